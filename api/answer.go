@@ -1,0 +1,23 @@
+package api
+
+// Refusal returns the answer that goes with cause.
+func Refusal(cause Cause, reason string) *Answer {
+	return &Answer{Outcome: cause.outcome(), Cause: cause, Reason: reason}
+}
+
+// outcome relies on the schema numbering causes in tens, by outcome.
+func (c Cause) outcome() Outcome {
+	switch {
+	case c >= Cause_MALFORMED:
+		return Outcome_INVALID
+	case c >= Cause_CLOCK_AHEAD:
+		return Outcome_UNKNOWN
+	default:
+		return Outcome_NOT_APPLIED
+	}
+}
+
+// Response wraps a for the stream.
+func (a *Answer) Response() *Response {
+	return &Response{Response: &Response_Answer{Answer: a}}
+}

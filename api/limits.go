@@ -1,0 +1,137 @@
+package api
+
+import (
+	"fmt"
+	"unicode/utf8"
+)
+
+// Limits on a request. Sizes are in bytes.
+const (
+	MaxClientSize = 128
+	MaxKeySize    = 512
+	MaxFieldSize  = 64
+	MaxStateSize  = 128
+	MaxEventSize  = 64 << 10
+	MaxOps        = 64
+
+	// MaxWriteSize bounds the events of one write, taken together.
+	MaxWriteSize = 256 << 10
+
+	// MaxFields bounds a record. A write that would pass it fails as a condition does.
+	MaxFields = 128
+
+	DefaultPageEvents = 100
+	MaxPageEvents     = 1000
+	// MaxPageSize ends a page of history early, after at least one event.
+	MaxPageSize = 512 << 10
+
+	// MaxFrameSize bounds one encoded request or response.
+	MaxFrameSize = 1 << 20
+)
+
+// A seq outside the years 2020 to 2200 is taken for a counter or for a time in another unit.
+const (
+	minSeq = 1_577_836_800_000_000
+	maxSeq = 7_258_118_400_000_000
+)
+
+// Check returns an INVALID answer if r is malformed or passes a limit, and nil otherwise.
+func (r *Request) Check() *Answer {
+	var c checker
+	switch body := r.Request.(type) {
+	case *Request_Write:
+		c.write(body.Write)
+	case *Request_Cancel:
+		c.id(body.Cancel.GetClient(), body.Cancel.GetSeq())
+	case *Request_Outcome:
+		c.id(body.Outcome.GetClient(), body.Outcome.GetSeq())
+	case *Request_History:
+		c.name("field", body.History.GetField(), MaxFieldSize)
+	case *Request_Record, *Request_Route:
+	case *Request_Map, *Request_Ping:
+		return nil
+	default:
+		c.refuse(Cause_MALFORMED, "the request is empty, or of a kind that this version does not know")
+	}
+	c.name("key", r.Key(), MaxKeySize)
+	return c.refusal
+}
+
+// checker keeps the first fault that it finds.
+type checker struct {
+	refusal *Answer
+}
+
+func (c *checker) refuse(cause Cause, format string, args ...any) {
+	if c.refusal == nil {
+		c.refusal = Refusal(cause, fmt.Sprintf(format, args...))
+	}
+}
+
+func (c *checker) write(w *WriteRequest) {
+	c.id(w.GetClient(), w.GetSeq())
+	switch after := w.GetAfter(); {
+	case after >= w.GetSeq():
+		c.refuse(Cause_MALFORMED, "after must be less than seq: it names an earlier write")
+	case after != 0 && after < minSeq:
+		c.refuse(Cause_MALFORMED, "after must be 0 or the seq of an earlier write")
+	}
+	switch count := len(w.GetOps()); {
+	case count == 0:
+		c.refuse(Cause_MALFORMED, "ops is empty: give at least one add, append or move")
+	case count > MaxOps:
+		c.refuse(Cause_TOO_LARGE, "ops has %d operations, and the limit is %d", count, MaxOps)
+	}
+	size := 0
+	for _, op := range w.GetOps() {
+		c.op(op)
+		size += len(op.GetAppend().GetEvent())
+	}
+	if size > MaxWriteSize {
+		c.refuse(Cause_TOO_LARGE, "the events come to %d bytes, and the limit is %d", size, MaxWriteSize)
+	}
+}
+
+func (c *checker) op(op *Op) {
+	switch body := op.GetOp().(type) {
+	case *Op_Add:
+		add := body.Add
+		c.name("field", add.GetField(), MaxFieldSize)
+		if add != nil && add.Min != nil && add.Max != nil && *add.Min > *add.Max {
+			c.refuse(Cause_MALFORMED, "min is greater than max")
+		}
+	case *Op_Append:
+		c.name("field", body.Append.GetField(), MaxFieldSize)
+		c.text("event", body.Append.GetEvent(), MaxEventSize)
+	case *Op_Move:
+		c.name("field", body.Move.GetField(), MaxFieldSize)
+		c.text("from", body.Move.GetFrom(), MaxStateSize)
+		c.text("to", body.Move.GetTo(), MaxStateSize)
+	default:
+		c.refuse(Cause_MALFORMED, "each operation must be one of add, append and move")
+	}
+}
+
+func (c *checker) id(client string, seq uint64) {
+	c.name("client", client, MaxClientSize)
+	if seq < minSeq || seq > maxSeq {
+		c.refuse(Cause_MALFORMED, "seq %d is not a time: use the time of the write's first send, "+
+			"in microseconds since 1970, as given by GET /v1/time or by `now` in any answer", seq)
+	}
+}
+
+func (c *checker) name(what, value string, limit int) {
+	if value == "" {
+		c.refuse(Cause_MALFORMED, "%s is missing", what)
+	}
+	c.text(what, value, limit)
+}
+
+func (c *checker) text(what, value string, limit int) {
+	switch {
+	case len(value) > limit:
+		c.refuse(Cause_TOO_LARGE, "%s has %d bytes, and the limit is %d", what, len(value), limit)
+	case !utf8.ValidString(value):
+		c.refuse(Cause_MALFORMED, "%s is not UTF-8", what)
+	}
+}

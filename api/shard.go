@@ -1,0 +1,27 @@
+package api
+
+import "github.com/cespare/xxhash/v2"
+
+// ShardOf returns the shard of key in a cluster with the given number of shards.
+func ShardOf(key string, shards int) uint32 {
+	return uint32(xxhash.Sum64String(key) % uint64(shards))
+}
+
+// Key returns the key that r is about, or "" if it is about none.
+func (r *Request) Key() string {
+	switch body := r.Request.(type) {
+	case *Request_Write:
+		return body.Write.GetKey()
+	case *Request_Cancel:
+		return body.Cancel.GetKey()
+	case *Request_Outcome:
+		return body.Outcome.GetKey()
+	case *Request_Record:
+		return body.Record.GetKey()
+	case *Request_History:
+		return body.History.GetKey()
+	case *Request_Route:
+		return body.Route.GetKey()
+	}
+	return ""
+}

@@ -1,0 +1,26 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Node returns the node with the given id.
+func (m *Map) Node(id NodeID) (Node, bool) {
+	i, found := slices.BinarySearchFunc(m.Nodes, id, func(n Node, id NodeID) int {
+		return cmp.Compare(n.ID, id)
+	})
+	if !found {
+		return Node{}, false
+	}
+	return m.Nodes[i], true
+}
+
+// NodeNamed returns the node with the given name.
+func (m *Map) NodeNamed(name string) (Node, bool) {
+	i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.Name == name })
+	if i < 0 {
+		return Node{}, false
+	}
+	return m.Nodes[i], true
+}

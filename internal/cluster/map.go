@@ -1,0 +1,59 @@
+// Package cluster holds the plain facts that all parts of a node share: who
+// the nodes are, where replicas should be, and where they are.
+package cluster
+
+import "time"
+
+// NodeID names a node for as long as the cluster exists. Zero is no node.
+type NodeID uint16
+
+// DiskID names one life of a node's directory. It is drawn at random when the
+// directory is made, so a node that lost its data never passes for its old self.
+type DiskID uint64
+
+// Node is a member of the cluster.
+type Node struct {
+	ID   NodeID `json:"id"`
+	Name string `json:"name"`
+	Zone string `json:"zone"`
+	// ClientAddr and PeerAddr are each a host and port.
+	ClientAddr string `json:"client_addr"`
+	PeerAddr   string `json:"peer_addr"`
+	// Draining nodes are given no replicas, and lose those they have.
+	Draining bool `json:"draining,omitempty"`
+	// FoundingDisk is the disk that the node founded the cluster with, or zero
+	// if it joined later. Only that disk may create replicas out of nothing.
+	FoundingDisk DiskID `json:"founding_disk,omitempty"`
+}
+
+// Settings are chosen when the cluster is founded.
+type Settings struct {
+	Shards       int           `json:"shards"`
+	Replicas     int           `json:"replicas"`
+	Window       time.Duration `json:"window"`
+	KeepOutcomes time.Duration `json:"keep_outcomes"`
+}
+
+// Placement says where one shard's replicas should be. The shard's owner moves
+// them there, one at a time.
+type Placement struct {
+	// Nodes begins with the preferred owner.
+	Nodes []NodeID `json:"nodes"`
+	// Revision rises with each change of Nodes, from 0 at the founding. An
+	// owner ignores a placement older than one that the shard has acted on.
+	Revision uint64 `json:"revision,omitempty"`
+}
+
+// Map is the catalog's content at one moment. It is never changed once shared.
+type Map struct {
+	// ID tells this cluster from any other.
+	ID       string `json:"id"`
+	Revision uint64 `json:"revision"`
+	Settings
+	// Nodes is sorted by ID.
+	Nodes []Node `json:"nodes"`
+	// Placements and Founding are indexed by shard. Founding lists the nodes
+	// that each shard started on, and never changes.
+	Placements []Placement `json:"placements"`
+	Founding   [][]NodeID  `json:"founding"`
+}

@@ -1,0 +1,25 @@
+package cluster
+
+// Report is what one node says of itself, to operators and to the balancer.
+type Report struct {
+	Node NodeID `json:"node"`
+	// Ready is true once the node serves and its replicas have caught up and vote.
+	Ready bool `json:"ready"`
+	// Replicas counts the replicas on the node's disk.
+	Replicas int          `json:"replicas"`
+	Owned    []OwnedShard `json:"owned"`
+}
+
+// OwnedShard is a shard as its owner sees it.
+type OwnedShard struct {
+	Shard    uint32   `json:"shard"`
+	Term     uint64   `json:"term"`
+	Voters   []NodeID `json:"voters"`
+	Learners []NodeID `json:"learners,omitempty"`
+	// Settled is true when the voters are exactly the nodes of the placement
+	// with this Revision, each on its present disk, and no change is under way.
+	Settled  bool   `json:"settled"`
+	Revision uint64 `json:"revision"`
+	// Load is recent requests a second.
+	Load float64 `json:"load"`
+}

@@ -1,0 +1,109 @@
+// Package codec reads and writes the varints and byte strings that the log and
+// the links between nodes are made of. Reading copies nothing.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports input that no writer could have produced.
+var ErrMalformed = errors.New("malformed encoding")
+
+// AppendUint appends n as a varint.
+func AppendUint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int32 | ~int64](buf []byte, n T) []byte {
+	return binary.AppendUvarint(buf, uint64(n))
+}
+
+// AppendFixed appends n in eight bytes, which suits hashes and times.
+func AppendFixed(buf []byte, n uint64) []byte {
+	return binary.LittleEndian.AppendUint64(buf, n)
+}
+
+// AppendBool appends b in one byte.
+func AppendBool(buf []byte, b bool) []byte {
+	if b {
+		return append(buf, 1)
+	}
+	return append(buf, 0)
+}
+
+// AppendBytes appends s after its length.
+func AppendBytes[T ~string | ~[]byte](buf []byte, s T) []byte {
+	return append(AppendUint(buf, len(s)), s...)
+}
+
+// Reader takes values off the front of a buffer. After the first fault it
+// returns zeros, so callers check Err once, at the end.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader returns a reader of buf.
+func NewReader(buf []byte) Reader {
+	return Reader{rest: buf}
+}
+
+// Len returns the number of bytes left.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// More reports whether any bytes are left.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Err returns ErrMalformed if any read has failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() {
+	r.rest, r.failed = nil, true
+}
+
+// Uint reads a varint.
+func (r *Reader) Uint() uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+// Count reads the length of a list whose items take at least a byte each, so
+// that a false length cannot make the caller allocate without bound.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+// Fixed reads what AppendFixed wrote.
+func (r *Reader) Fixed() uint64 {
+	if len(r.rest) < 8 {
+		r.Fail()
+		return 0
+	}
+	n := binary.LittleEndian.Uint64(r.rest)
+	r.rest = r.rest[8:]
+	return n
+}
+
+// Bool reads what AppendBool wrote.
+func (r *Reader) Bool() bool { return r.Uint() != 0 }
+
+// Bytes reads a byte string. The result shares the reader's buffer.
+func (r *Reader) Bytes() []byte {
+	n := r.Count()
+	value := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return value
+}
