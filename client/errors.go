@@ -1,0 +1,82 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// The ways in which a write can fail. An error from a write matches exactly one.
+var (
+	// ErrNotApplied means that no copy of the write has applied, and none ever will.
+	ErrNotApplied = errors.New("waybill: not applied")
+	// ErrExpired means that the id is too old to retry. The write may have applied.
+	ErrExpired = errors.New("waybill: expired")
+	// ErrInvalid means that the request is malformed or not allowed, and did nothing.
+	ErrInvalid = errors.New("waybill: invalid")
+	// ErrUnknown means that the write may have applied, or may yet.
+	ErrUnknown = errors.New("waybill: outcome unknown")
+	// ErrNotSent means that the request never left this process.
+	ErrNotSent = errors.New("waybill: not sent")
+)
+
+// Reasons that come wrapped in ErrNotSent or ErrUnknown, as a context's error does.
+var (
+	ErrQueueFull = errors.New("too many requests are waiting")
+	ErrClosed    = errors.New("the client is closed")
+)
+
+// ErrNotFound answers a read of a key that was never written.
+var ErrNotFound = errors.New("waybill: no such record")
+
+// RefusedError is an answer other than APPLIED. It matches ErrNotApplied,
+// ErrExpired, ErrInvalid or ErrUnknown, by its Outcome.
+type RefusedError struct {
+	Outcome api.Outcome
+	Cause   api.Cause
+	Reason  string
+}
+
+func refused(a *api.Answer) *RefusedError {
+	return &RefusedError{Outcome: a.GetOutcome(), Cause: a.GetCause(), Reason: a.GetReason()}
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("%v: %s", e.Unwrap(), e.Reason)
+}
+
+// Unwrap returns the error that stands for e's outcome.
+func (e *RefusedError) Unwrap() error {
+	switch e.Outcome {
+	case api.Outcome_NOT_APPLIED:
+		return ErrNotApplied
+	case api.Outcome_EXPIRED:
+		return ErrExpired
+	case api.Outcome_INVALID:
+		return ErrInvalid
+	default:
+		return ErrUnknown
+	}
+}
+
+// UnknownError reports a write that was sent and has no final answer. It
+// matches ErrUnknown. Issuing the write again could apply it twice: save Write
+// and retry that.
+type UnknownError struct {
+	// Write has no operations if the call was Cancel or Outcome.
+	Write SavedWrite
+	// Err says why the library stopped trying.
+	Err error
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("%v for client %q, seq %d: %v", ErrUnknown, e.Write.ID.Client, e.Write.ID.Seq, e.Err)
+}
+
+// Unwrap returns ErrUnknown and e.Err.
+func (e *UnknownError) Unwrap() []error { return []error{ErrUnknown, e.Err} }
+
+func notSent(why error) error {
+	return fmt.Errorf("%w: %w", ErrNotSent, why)
+}

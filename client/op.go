@@ -1,0 +1,49 @@
+package client
+
+import "github.com/parcelwise/waybill/api"
+
+// Op is one operation of a write. The library never changes one, so it may be shared.
+type Op = *api.Op
+
+// Add adds amount to a counter. Its result is the new total.
+func Add(field string, amount int64) Op {
+	// One allocation holds the three layers of the message, here and below.
+	o := &struct {
+		op   api.Op
+		kind api.Op_Add
+		body api.Add
+	}{body: api.Add{Field: field, Amount: amount}}
+	o.op.Op, o.kind.Add = &o.kind, &o.body
+	return &o.op
+}
+
+// AddWithin is Add, but the write is not applied if the total would be under min or over max.
+func AddWithin(field string, amount, min, max int64) Op {
+	op := Add(field, amount)
+	add := op.GetAdd()
+	add.Min, add.Max = &min, &max
+	return op
+}
+
+// Append adds an event to a history. Its result is the event's position.
+func Append(field, event string) Op {
+	o := &struct {
+		op   api.Op
+		kind api.Op_Append
+		body api.Append
+	}{body: api.Append{Field: field, Event: event}}
+	o.op.Op, o.kind.Append = &o.kind, &o.body
+	return &o.op
+}
+
+// Move changes a state. The write is not applied unless the state is from. A
+// state that was never set is "".
+func Move(field, from, to string) Op {
+	o := &struct {
+		op   api.Op
+		kind api.Op_Move
+		body api.Move
+	}{body: api.Move{Field: field, From: from, To: to}}
+	o.op.Op, o.kind.Move = &o.kind, &o.body
+	return &o.op
+}

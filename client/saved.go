@@ -1,0 +1,50 @@
+package client
+
+import (
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// ID names a write. Client and Seq are the request id, and Key finds its shard.
+type ID struct {
+	Client string `json:"client"`
+	Seq    uint64 `json:"seq,string"`
+	Key    string `json:"key"`
+}
+
+// Receipt describes a write. Beside an error it has no results, and it has no
+// Seq if the write was never sent.
+type Receipt struct {
+	ID ID
+	// Results has one entry for each operation.
+	Results []*api.Result
+	// Attempts counts the times that this call sent the request.
+	Attempts int
+}
+
+// SavedWrite is all that a retry needs. As JSON it is the body of POST
+// /v1/write, so it can be retried with curl too.
+type SavedWrite struct {
+	ID ID
+	// After is the seq of the write that this one waits for, or 0.
+	After uint64
+	Ops   []Op
+}
+
+// MarshalJSON implements [encoding/json.Marshaler].
+func (s SavedWrite) MarshalJSON() ([]byte, error) {
+	return protojson.Marshal(&api.WriteRequest{
+		Client: s.ID.Client, Seq: s.ID.Seq, After: s.After, Key: s.ID.Key, Ops: s.Ops,
+	})
+}
+
+// UnmarshalJSON implements [encoding/json.Unmarshaler].
+func (s *SavedWrite) UnmarshalJSON(data []byte) error {
+	var w api.WriteRequest
+	if err := protojson.Unmarshal(data, &w); err != nil {
+		return err
+	}
+	*s = SavedWrite{ID: ID{Client: w.Client, Seq: w.Seq, Key: w.Key}, After: w.After, Ops: w.Ops}
+	return nil
+}
