@@ -1,0 +1,67 @@
+// Waybill is a sharded, replicated store that applies every write exactly once.
+// This one program is the node, the client and the test rig, with a file for each verb.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for an orderly stop. A second one ends the process at once.
+	context.AfterFunc(ctx, stop)
+
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "waybill:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "waybill",
+		Short: "A sharded, replicated store that applies every write exactly once",
+		Long: "Waybill is a sharded, replicated store that applies every write exactly once.\n" +
+			"To try it, run `waybill dev`.",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(usageError)
+	root.CompletionOptions.HiddenDefaultCmd = true
+	cobra.EnableCommandSorting = false
+
+	addGroup(root, "Run a cluster:",
+		newDevCommand(),
+	)
+	return root
+}
+
+// addGroup adds verbs, which the help lists together under title.
+func addGroup(root *cobra.Command, title string, verbs ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, verb := range verbs {
+		verb.GroupID = title
+		root.AddCommand(verb)
+	}
+}
+
+// usageError adds to err how the verb is used.
+func usageError(cmd *cobra.Command, err error) error {
+	return fmt.Errorf("%w\nUsage: %s\nRun `%s --help` for more", err, cmd.UseLine(), cmd.CommandPath())
+}
+
+// exactArgs is cobra.ExactArgs with an error that names the arguments.
+func exactArgs(count int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != count {
+			return usageError(cmd, fmt.Errorf("%s takes %d arguments, and got %d", cmd.Name(), count, len(args)))
+		}
+		return nil
+	}
+}
