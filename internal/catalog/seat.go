@@ -1,0 +1,225 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/parcelwise/waybill/internal/catalog/member"
+)
+
+const (
+	// crashLimit is how many times a member may fail, without a calm spell in
+	// between, before it is replaced.
+	crashLimit = 2
+	calmSpell  = time.Minute
+	// MaxSuspension bounds how long a drill can take the catalog down.
+	MaxSuspension = time.Hour
+)
+
+// seat runs this node's etcd member, if it should have one, and repairs it.
+//
+// There is one repair for every fault: have the other members remove this one,
+// delete its files, and come back as a new learner. Removal takes a majority of
+// the others, so files are deleted only when they are proven not to be needed.
+type seat struct {
+	c *Catalog
+	// ticket and used are what the directory held at start-up.
+	ticket string
+	used   bool
+	// suspendedUntil is set by a drill.
+	suspendedUntil atomic.Pointer[time.Time]
+	// wake makes a waiting seat look at the world again.
+	wake chan struct{}
+
+	// crashes and damaged belong to run.
+	crashes int
+	damaged bool
+}
+
+func newSeat(c *Catalog) (*seat, error) {
+	s := &seat{c: c, wake: make(chan struct{}, 1)}
+	cl := s.readClaim()
+	_, noMark := os.Stat(s.markPath())
+	s.ticket, s.used = cl.Ticket, cl.Charter != "" || noMark == nil
+	if s.ticket != "" || s.used || c.State() != nil || c.cfg.Join != "" {
+		return s, nil
+	}
+	var err error
+	s.ticket, err = s.newTicket()
+	return s, err
+}
+
+func (s *seat) run() {
+	ctx := s.c.ctx
+	if s.c.cfg.Trusted != nil {
+		select {
+		case <-s.c.cfg.Trusted:
+		case <-ctx.Done():
+		}
+	}
+	var complained time.Time
+	for failures := 0; ctx.Err() == nil; {
+		state, newer := s.c.watch()
+		me, _ := s.c.self(state)
+		cl, isMember := s.claimFor(state.Charter)
+		var err error
+		switch {
+		case s.suspended():
+			sleep(ctx, 100*time.Millisecond)
+		case isMember:
+			err = s.serveOrRetire(ctx, cl)
+		case state.Seated(me.ID):
+			err = s.rejoin(ctx)
+		default:
+			select {
+			case <-newer:
+			case <-ctx.Done():
+			}
+		}
+		if err == nil {
+			failures = 0
+			continue
+		}
+		if time.Since(complained) > 30*time.Second && ctx.Err() == nil {
+			s.c.log.Warn("this node's catalog member is not running", "reason", err)
+			complained = time.Now()
+		}
+		failures++
+		sleep(ctx, min(time.Duration(failures)*200*time.Millisecond, 5*time.Second))
+	}
+}
+
+// serveOrRetire runs the member until it stops. One that keeps failing is
+// retired if the others can do without it, and otherwise tried again.
+func (s *seat) serveOrRetire(ctx context.Context, cl claim) error {
+	if s.damaged || s.crashes >= crashLimit {
+		if err := s.retire(ctx); err == nil {
+			return nil
+		}
+	}
+	began := time.Now()
+	err := s.serve(ctx, cl)
+	if err == nil {
+		return nil
+	}
+	if time.Since(began) > calmSpell {
+		s.crashes = 0
+	}
+	s.crashes++
+	s.damaged = errors.Is(err, member.ErrDamaged) || errors.Is(err, errBadValue) || errors.Is(err, errLeftOut)
+	return err
+}
+
+// retire has the others remove any member of this node, and deletes its files.
+func (s *seat) retire(ctx context.Context) error {
+	others, err := s.connectOthers(ctx)
+	if err != nil {
+		return err
+	}
+	defer others.Close()
+	ctx, cancel := context.WithTimeout(ctx, editTimeout)
+	defer cancel()
+	list, err := others.MemberList(ctx)
+	if err != nil {
+		return err
+	}
+	for _, m := range list.Members {
+		if !s.isMine(m) {
+			continue
+		}
+		if _, err := others.MemberRemove(ctx, m.ID); err != nil {
+			return err
+		}
+		s.c.log.Info("removed this node's old catalog member")
+	}
+	s.crashes, s.damaged = 0, false
+	return s.discard()
+}
+
+// rejoin makes this node a new learner, which votes only once it has caught up.
+func (s *seat) rejoin(ctx context.Context) error {
+	if err := s.retire(ctx); err != nil {
+		return err
+	}
+	others, err := s.connectOthers(ctx)
+	if err != nil {
+		return err
+	}
+	defer others.Close()
+	if me, _ := s.c.self(others.state); !others.state.Seated(me.ID) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, editTimeout)
+	defer cancel()
+	added, err := others.MemberAddAsLearner(ctx, []string{s.peerURL()})
+	if err != nil {
+		return err
+	}
+	var peers []string
+	for _, m := range added.Members {
+		// Only this member's own name matters, and the others may have none yet.
+		name := fmt.Sprintf("@%x", m.ID)
+		if m.ID == added.Member.ID {
+			name = s.c.cfg.Name
+		}
+		peers = append(peers, name+"="+m.PeerURLs[0])
+	}
+	s.c.log.Info("joining the catalog as a learner")
+	return s.startOver(claim{Charter: others.state.Charter.ID, Peers: strings.Join(peers, ",")})
+}
+
+func (s *seat) connectOthers(ctx context.Context) (*conn, error) {
+	state := s.c.State()
+	me, _ := s.c.self(state)
+	return s.c.connect(ctx, state, me.ID)
+}
+
+func (s *seat) peerURL() string { return s.c.net.url(s.c.cfg.Advertise, etcdPeerPort) }
+
+// isMine knows a member by its name or, as it has none until it starts, its URL.
+func (s *seat) isMine(m *etcdserverpb.Member) bool {
+	return m.Name == s.c.cfg.Name || slices.Contains(m.PeerURLs, s.peerURL())
+}
+
+func (s *seat) suspended() bool {
+	until := s.suspendedUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+func (s *seat) serveSuspend(w http.ResponseWriter, r *http.Request) {
+	d, err := time.ParseDuration(r.FormValue("for"))
+	if err != nil || d < 0 || d > MaxSuspension {
+		http.Error(w, fmt.Sprintf("for: want a duration from 0 to %v", MaxSuspension), http.StatusBadRequest)
+		return
+	}
+	s.suspendedUntil.Store(new(time.Now().Add(d)))
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Suspend takes the catalog down for d, as a drill, by stopping the member on
+// every seated node. Zero brings it back, and so does restarting those nodes.
+func (c *Catalog) Suspend(ctx context.Context, d time.Duration) error {
+	state := c.State()
+	var errs []error
+	for _, id := range state.Seats {
+		node, _ := state.Node(id)
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		if _, err := c.call(ctx, http.MethodPost, node.ClientAddr, "/catalog/suspend?for="+d.String()); err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", node.Name, err))
+		}
+		cancel()
+	}
+	return errors.Join(errs...)
+}
