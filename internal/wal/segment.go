@@ -1,0 +1,114 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// searchChunk is how much hasBatchFrom reads at a time.
+const searchChunk = 1 << 20
+
+// segment is one open file of the log.
+type segment struct {
+	file   vfs.File
+	number uint64
+	salt   uint64
+	start  uint64 // the position of its first batch, once it has one
+	size   int64  // of the file; kept up by whoever writes it
+}
+
+// offset turns a position in the log into an offset in the file.
+func (s *segment) offset(position uint64) int64 {
+	return segmentHeaderSize + int64(position-s.start)
+}
+
+func (s *segment) readAt(p []byte, offset int64) error {
+	n, err := s.file.ReadAt(p, offset)
+	switch {
+	case n == len(p):
+		return nil
+	case errors.Is(err, io.EOF):
+		return damaged("segment %d is cut short at offset %d", s.number, offset+int64(n))
+	default:
+		return fmt.Errorf("wal: read segment %d: %w", s.number, err)
+	}
+}
+
+// load reads the header of a file that an earlier process left. That process
+// may have died before a sync, or seen one fail, which leaves bytes in the page
+// cache that are not on the disk. Recovery must see only what is on the disk.
+func (s *segment) load() error {
+	if err := s.file.SyncData(); err != nil {
+		return err
+	}
+	if err := dropCache(s.file); err != nil {
+		return err
+	}
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	s.size = info.Size()
+	header := make([]byte, segmentHeaderSize)
+	if err := s.readAt(header, 0); err != nil {
+		return err
+	}
+	s.salt, err = decodeSegmentHeader(header, s.number)
+	return err
+}
+
+// reset empties the segment, durably, by giving it a new salt. The header lies
+// in one sector, so a crash leaves the old one or the new.
+func (s *segment) reset() error {
+	s.salt = nextSalt(s.salt)
+	s.size = max(s.size, segmentHeaderSize)
+	if _, err := s.file.WriteAt(encodeSegmentHeader(s.number, s.salt), 0); err != nil {
+		return err
+	}
+	return s.file.SyncData()
+}
+
+// firstBatch returns the header of the segment's first batch, if it has one.
+func (s *segment) firstBatch() (header batchHeader, ok bool, err error) {
+	if s.size < segmentHeaderSize+batchHeaderSize {
+		return batchHeader{}, false, nil
+	}
+	data := make([]byte, batchHeaderSize)
+	if err := s.readAt(data, segmentHeaderSize); err != nil {
+		return batchHeader{}, false, err
+	}
+	header, ok = decodeBatchHeader(data, s.salt)
+	return header, ok, nil
+}
+
+// hasBatchFrom reports whether a batch header starts anywhere from offset on.
+func (s *segment) hasBatchFrom(offset int64) (bool, error) {
+	salt := order.AppendUint64(nil, s.salt)
+	// Chunks overlap, so that every header lies whole in one of them.
+	buffer := make([]byte, max(0, min(s.size-offset, searchChunk+batchHeaderSize)))
+	for ; offset+batchHeaderSize <= s.size; offset += searchChunk {
+		chunk := buffer[:min(int64(len(buffer)), s.size-offset)]
+		if err := s.readAt(chunk, offset); err != nil {
+			return false, err
+		}
+		for i := bytes.Index(chunk, salt); i >= 0; i = bytes.Index(chunk, salt) {
+			if _, ok := decodeBatchHeader(chunk[i:], s.salt); ok {
+				return true, nil
+			}
+			chunk = chunk[i+1:]
+		}
+	}
+	return false, nil
+}
+
+func closeAll(segments []*segment) error {
+	var err error
+	for _, s := range segments {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}
