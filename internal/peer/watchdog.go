@@ -1,0 +1,90 @@
+package peer
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	watchInterval = 100 * time.Millisecond
+
+	// maxSilence, plus a few round trips, is how long the other machine may
+	// owe an acknowledgement. It leaves TCP time for one retransmission.
+	maxSilence = 500 * time.Millisecond
+)
+
+// tcpState is what the kernel knows about a connection's sending side.
+type tcpState struct {
+	pending   bool // bytes are unsent or unacknowledged
+	owed      bool // the other machine should answer: it isn't just full
+	sinceAck  time.Duration
+	roundTrip time.Duration
+}
+
+// watchdog gives up a connection whose other machine has fallen silent. Left
+// alone, TCP would retransmit ever more rarely, and the link would stay dead
+// long after the network had healed. A receiver that is slow or paused is not
+// silent, since its kernel answers. The watchdog sleeps while nothing is sent.
+type watchdog struct {
+	conn   *idleConn
+	socket net.Conn
+	giveUp func()
+
+	mu        sync.Mutex
+	timer     *time.Timer
+	armed     bool
+	writing   bool
+	owedSince time.Time // zero if no answer is owed
+}
+
+func watch(conn *idleConn, giveUp func()) *watchdog {
+	w := &watchdog{conn: conn, socket: socket(conn.Conn), giveUp: giveUp, armed: true}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.timer = time.AfterFunc(watchInterval, w.check)
+	return w
+}
+
+func (w *watchdog) Write(p []byte) (int, error) {
+	w.setWriting(true)
+	defer w.setWriting(false)
+	return w.conn.Write(p)
+}
+
+func (w *watchdog) setWriting(writing bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.writing = writing
+	if !w.armed {
+		w.armed, w.owedSince = true, time.Now()
+		w.timer.Reset(watchInterval)
+	}
+}
+
+func (w *watchdog) check() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	state, known := readTCPState(w.socket)
+	if !w.armed || !known || !state.pending && !w.writing {
+		w.armed = false
+		return
+	}
+	switch {
+	case !state.owed:
+		w.owedSince = time.Time{}
+	case w.owedSince.IsZero():
+		w.owedSince = time.Now()
+	case min(time.Since(w.owedSince), state.sinceAck) >= maxSilence+4*state.roundTrip:
+		w.giveUp()
+		return
+	}
+	w.timer.Reset(watchInterval)
+}
+
+func (w *watchdog) stop() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.armed = false
+	w.timer.Stop()
+}
