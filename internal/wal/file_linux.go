@@ -12,3 +12,14 @@ func dropCache(file vfs.File) error {
 	}
 	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
+
+// bypassCache switches a file to direct I/O, where the file system has it.
+func bypassCache(file vfs.File) {
+	if file.Fd() != vfs.InvalidFd {
+		unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	}
+}
+
+func fallocate(file vfs.File, size int64) error {
+	return unix.Fallocate(int(file.Fd()), 0, 0, size)
+}

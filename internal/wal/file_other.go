@@ -7,3 +7,7 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 // dropCache does nothing here: only on Linux does the log guard against pages
 // that a failed sync left in the cache.
 func dropCache(vfs.File) error { return nil }
+
+func bypassCache(vfs.File) {}
+
+func fallocate(file vfs.File, size int64) error { return file.Preallocate(0, size) }

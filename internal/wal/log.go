@@ -219,5 +219,5 @@ func (l *Log) Close() error {
 		return nil
 	}
 	l.syncing.err = errClosed
-	return errors.Join(closeAll(segments), l.dir.close())
+	return errors.Join(l.syncing.writer.close(), closeAll(segments), l.dir.close())
 }

@@ -1,6 +1,12 @@
 package wal
 
-import "errors"
+import (
+	"errors"
+	"slices"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 const (
 	blockSize = 4096
@@ -9,15 +15,25 @@ const (
 	minBlockedSegment = 16 * blockSize
 )
 
+// method is a way of writing. BenchmarkSync compares them.
+type method struct {
+	fallocate bool
+	direct    bool
+	zeroAhead int
+}
+
 // writer puts batches on the disk.
 type writer struct {
 	dir         *directory
 	segmentSize int64
+	method      method
 	segment     *segment // nil until the first batch since Open
+	file        vfs.File // the segment's file, opened for the writer alone
 
-	// buffer holds what the segment has in its last, partly filled block.
+	// partial is what the segment has in its last, partly filled block.
 	// Writing whole blocks saves the kernel from reading the stale ones first.
-	buffer []byte
+	partial []byte
+	buffer  []byte
 }
 
 // write makes batch durable at position. If the batch is the first of a
@@ -26,37 +42,79 @@ func (w *writer) write(batch []byte, position uint64) (begun *segment, err error
 	if w.segment != nil && w.segment.offset(position)+int64(len(batch)) <= w.segmentSize {
 		return nil, w.extend(batch, position)
 	}
-	if w.segment, err = w.dir.takeSpare(); err != nil {
+	if begun, err = w.dir.takeSpare(); err != nil {
 		return nil, err
 	}
-	w.segment.start = position
-	w.buffer = append(w.buffer[:0], encodeSegmentHeader(w.segment.number, w.segment.salt)...)
-	if err := w.extend(batch, position); err != nil {
-		return nil, errors.Join(err, w.segment.file.Close())
+	if err = w.begin(begun, position); err == nil {
+		err = w.extend(batch, position)
 	}
-	return w.segment, nil
+	if err != nil {
+		return nil, errors.Join(err, begun.file.Close())
+	}
+	return begun, nil
+}
+
+func (w *writer) begin(s *segment, position uint64) error {
+	if err := w.close(); err != nil {
+		return err
+	}
+	file, err := w.dir.fs.OpenReadWrite(w.dir.name(s.number, segmentSuffix), writeCategory)
+	if err != nil {
+		return err
+	}
+	s.start = position
+	w.segment, w.file = s, file
+	w.partial = encodeSegmentHeader(s.number, s.salt)
+	if w.method.direct {
+		bypassCache(file)
+	}
+	if w.method.fallocate {
+		return fallocate(file, w.segmentSize)
+	}
+	return nil
 }
 
 func (w *writer) extend(batch []byte, position uint64) error {
 	s := w.segment
 	finishBatch(batch, s.salt, position)
 
-	offset := s.offset(position) - int64(len(w.buffer))
-	data := append(w.buffer, batch...)
-	filled, partial := len(data), 0
+	offset := s.offset(position) - int64(len(w.partial))
+	filled := len(w.partial) + len(batch)
+	length, whole := filled, filled
 	if w.segmentSize >= minBlockedSegment {
-		partial = filled % blockSize
-		data = append(data, make([]byte, (blockSize-partial)%blockSize)...)
+		whole = filled &^ (blockSize - 1)
+		length = (filled + blockSize - 1) &^ (blockSize - 1)
+		if offset+int64(length) > s.size {
+			length = max(length, w.method.zeroAhead)
+		}
 	}
-	if _, err := s.file.WriteAt(data, offset); err != nil {
+	data := w.alignedBuffer(length)
+	copy(data[copy(data, w.partial):], batch)
+	clear(data[filled:])
+	w.partial = append(w.partial[:0], data[whole:filled]...)
+
+	if _, err := w.file.WriteAt(data, offset); err != nil {
 		return err
 	}
-	s.size = max(s.size, offset+int64(len(data)))
+	s.size = max(s.size, offset+int64(length))
+	return w.file.SyncData()
+}
 
-	w.buffer = data[:0]
-	if cap(data) > maxKeptBuffer {
-		w.buffer = nil
+// alignedBuffer returns memory that starts on a block boundary.
+func (w *writer) alignedBuffer(length int) []byte {
+	buffer := slices.Grow(w.buffer[:0], length+blockSize)
+	if cap(buffer) <= maxKeptBuffer {
+		w.buffer = buffer
 	}
-	w.buffer = append(w.buffer, data[filled-partial:filled]...)
-	return s.file.SyncData()
+	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % blockSize)
+	return buffer[skip : skip+length]
+}
+
+func (w *writer) close() error {
+	file := w.file
+	if file == nil {
+		return nil
+	}
+	w.file = nil
+	return file.Close()
 }
