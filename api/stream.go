@@ -7,6 +7,12 @@ package api
 //
 // A frame is the length of its message and the message's CRC-32C, each in four
 // bytes, little-endian, and then the message.
+//
+// Requests should have tags other than 0, which the node uses for notices about
+// the stream as a whole. An overloaded node stops reading, pings included, and
+// then sends an OVERLOADED notice at least twice a second: it is alive and has
+// lost nothing, so sending again would not help. After a frame that is too long
+// or fails its checksum, it sends an INVALID notice and hangs up.
 const (
 	StreamPath     = "/v1/stream"
 	StreamProtocol = "waybill/1"

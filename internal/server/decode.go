@@ -1,0 +1,166 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+const (
+	// maxBodySize fits the largest write even if JSON escapes every byte of it.
+	maxBodySize = 2 << 20
+	// A body up to smallBodySize is not counted against maxBuffered.
+	smallBodySize = 4 << 10
+	// maxReasonSize cuts an error short that quotes the input.
+	maxReasonSize = 300
+)
+
+// read returns the checked request in r and its size, or the refusal.
+func (s *Server) read(w http.ResponseWriter, r *http.Request, e endpoint) (*api.Request, int, *api.Answer) {
+	input := []byte(r.URL.RawQuery)
+	if e.method == http.MethodPost {
+		body := &countedBody{server: s, body: http.MaxBytesReader(w, r.Body, maxBodySize)}
+		defer body.release()
+		var err error
+		if input, err = io.ReadAll(body); err != nil {
+			return nil, 0, refuseBody(err)
+		}
+	}
+	request, err := e.decode(input)
+	if err != nil {
+		return nil, 0, malformed(err)
+	}
+	return request, len(input), request.Check()
+}
+
+func refuseBody(err error) *api.Answer {
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return api.Refusal(api.Cause_TOO_LARGE, fmt.Sprintf("the body is over the limit of %d bytes", maxBodySize))
+	}
+	if errors.Is(err, errNoMemory) {
+		return overloaded(err.Error())
+	}
+	return malformed(fmt.Errorf("reading the body: %w", err))
+}
+
+func malformed(err error) *api.Answer {
+	reason := err.Error()
+	if len(reason) > maxReasonSize {
+		reason = reason[:maxReasonSize] + "..."
+	}
+	return api.Refusal(api.Cause_MALFORMED, strings.ToValidUTF8(reason, "?"))
+}
+
+var errNoMemory = errors.New("this node has no room for another large request")
+
+// countedBody counts a body against maxBuffered as it arrives, not as it is announced.
+type countedBody struct {
+	server *Server
+	body   io.Reader
+	size   int64
+}
+
+func (b *countedBody) Read(p []byte) (int, error) {
+	n, err := b.body.Read(p)
+	b.size += int64(n)
+	if b.server.buffered.Add(int64(n)) > maxBuffered && b.size > smallBodySize {
+		return n, errNoMemory
+	}
+	return n, err
+}
+
+func (b *countedBody) release() { b.server.buffered.Add(-b.size) }
+
+func decodeWrite(body []byte) (*api.Request, error) {
+	write := &api.WriteRequest{}
+	err := decodeJSON(body, write, `{"client":…,"seq":…,"key":…,"ops":[…]}`)
+	return &api.Request{Request: &api.Request_Write{Write: write}}, err
+}
+
+func decodeCancel(body []byte) (*api.Request, error) {
+	id := &api.WriteID{}
+	err := decodeJSON(body, id, `{"client":…,"seq":…,"key":…}`)
+	return &api.Request{Request: &api.Request_Cancel{Cancel: id}}, err
+}
+
+// decodeJSON refuses unknown fields: a misspelt "max" must not become an add without a limit.
+func decodeJSON(body []byte, into proto.Message, form string) error {
+	if err := protojson.Unmarshal(body, into); err != nil {
+		detail := strings.TrimSpace(strings.TrimPrefix(err.Error(), "proto:"))
+		return fmt.Errorf("the body must be JSON of the form %s: %s", form, detail)
+	}
+	return nil
+}
+
+func decodeOutcome(raw []byte) (*api.Request, error) {
+	q := parseQuery(raw, "client", "seq", "key")
+	id := &api.WriteID{Client: q.Get("client"), Seq: q.number("seq"), Key: q.Get("key")}
+	return &api.Request{Request: &api.Request_Outcome{Outcome: id}}, q.err
+}
+
+func decodeRecord(raw []byte) (*api.Request, error) {
+	q := parseQuery(raw, "key")
+	return &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: q.Get("key")}}}, q.err
+}
+
+func decodeRoute(raw []byte) (*api.Request, error) {
+	q := parseQuery(raw, "key")
+	return &api.Request{Request: &api.Request_Route{Route: &api.KeyRequest{Key: q.Get("key")}}}, q.err
+}
+
+func decodeHistory(raw []byte) (*api.Request, error) {
+	q := parseQuery(raw, "key", "field", "from", "limit")
+	history := &api.HistoryRequest{
+		Key:   q.Get("key"),
+		Field: q.Get("field"),
+		From:  q.number("from"),
+		Limit: uint32(min(q.number("limit"), math.MaxUint32)),
+	}
+	return &api.Request{Request: &api.Request_History{History: history}}, q.err
+}
+
+// query is a URL's parameters, and a fault that was found in them.
+type query struct {
+	url.Values
+	err error
+}
+
+func parseQuery(raw []byte, known ...string) *query {
+	values, err := url.ParseQuery(string(raw))
+	if err != nil {
+		return &query{err: fmt.Errorf("the query is not URL-encoded: %w", err)}
+	}
+	for name, given := range values {
+		if !slices.Contains(known, name) {
+			return &query{err: fmt.Errorf("the query may have %s, but not %q", strings.Join(known, ", "), name)}
+		}
+		if len(given) > 1 {
+			return &query{err: fmt.Errorf("the query has %s more than once", name)}
+		}
+	}
+	return &query{Values: values}
+}
+
+// number takes a parameter that is missing or empty for 0.
+func (q *query) number(name string) uint64 {
+	text := q.Get(name)
+	if text == "" {
+		return 0
+	}
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		q.err = fmt.Errorf("%s must be a whole number that is not negative and fits 64 bits, and is %q", name, text)
+	}
+	return value
+}

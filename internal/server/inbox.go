@@ -1,0 +1,79 @@
+package server
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+const (
+	// An inbox up to freeInboxSize is not counted against maxBuffered.
+	minInboxSize  = 1 << 10
+	freeInboxSize = 4 << 10
+)
+
+// inbox holds the bytes that were read from a stream and not yet handled.
+type inbox struct {
+	buffered *atomic.Int64 // the node's count
+	counted  atomic.Int64  // this inbox's part of it
+	buf      []byte
+	// pending is the end of buf that is still to be handled.
+	pending []byte
+}
+
+// start takes the bytes that came behind the upgrade.
+func (in *inbox) start(buffered *atomic.Int64, early []byte) {
+	in.buffered = buffered
+	in.buf = append(make([]byte, 0, max(len(early), minInboxSize)), early...)
+	in.pending = in.buf
+}
+
+// ready reports whether there is a whole frame to handle, or a header that no frame may have.
+func (in *inbox) ready() bool {
+	if len(in.pending) < api.FrameHeaderSize {
+		return false
+	}
+	length := binary.LittleEndian.Uint32(in.pending)
+	return length > api.MaxFrameSize || len(in.pending) >= api.FrameHeaderSize+int(length)
+}
+
+// room returns space for the next read, whose length goes to filled. The buffer
+// grows as bytes arrive, so a header alone cannot claim memory.
+func (in *inbox) room() ([]byte, error) {
+	size := cap(in.buf)
+	switch {
+	case len(in.pending) > size/2, len(in.buf) == size && size < freeInboxSize:
+		size *= 2
+	case len(in.pending) == 0:
+		size = min(size, freeInboxSize)
+	}
+	if size != cap(in.buf) {
+		in.buf = make([]byte, size)
+		if !in.count(size) {
+			return nil, errNoMemory
+		}
+	}
+	in.buf = append(in.buf[:0], in.pending...)
+	in.pending = in.buf
+	return in.buf[len(in.buf):size], nil
+}
+
+func (in *inbox) filled(n int) {
+	in.buf = in.buf[:len(in.buf)+n]
+	in.pending = in.buf
+}
+
+// count makes size this inbox's part of the node's count, and reports whether that fits.
+func (in *inbox) count(size int) bool {
+	if size <= freeInboxSize {
+		size = 0
+	}
+	total := in.buffered.Add(int64(size) - in.counted.Swap(int64(size)))
+	return size == 0 || total <= maxBuffered
+}
+
+func (in *inbox) close() {
+	in.buf, in.pending = nil, nil
+	in.count(0)
+}

@@ -1,0 +1,97 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+const (
+	// With more than backlogSize bytes unsent, a stream is not read. So only
+	// the requests that are already open can add to them.
+	backlogSize = 256 << 10
+	// With more than maxUnsent, or with the node at maxBuffered, an outbox takes only small responses.
+	maxUnsent         = 4 << 20
+	smallResponseSize = 256
+	// keptBufferSize bounds each of the two buffers that an idle outbox keeps.
+	keptBufferSize = 2 << 10
+	// maxChunkSize bounds one write, so that a slow client is seen to make progress.
+	maxChunkSize = 64 << 10
+)
+
+// outbox holds the encoded responses of a stream until its one writer takes them.
+type outbox struct {
+	// wake tells the writer that the outbox is no longer empty. It must not block.
+	wake     func()
+	buffered *atomic.Int64 // the node's count
+	unsent   atomic.Int64  // frames, and whatever the writer has taken and not yet sent
+	sent     atomic.Int64  // bytes, ever
+
+	mu     sync.Mutex
+	frames []byte
+	awake  bool // the writer will call next without being woken
+	closed bool
+
+	// The writer has sent taken up to offset.
+	taken  []byte
+	offset int
+}
+
+// add queues response, unless it is large and there is no room. It never waits for I/O.
+func (o *outbox) add(response *api.Response) (fits bool) {
+	if (o.unsent.Load() > maxUnsent || o.buffered.Load() > maxBuffered) && response.SizeVT() > smallResponseSize {
+		return false
+	}
+	o.mu.Lock()
+	before := len(o.frames)
+	if !o.closed {
+		o.frames = api.AppendFrame(o.frames, response)
+		o.count(len(o.frames) - before)
+	}
+	asleep := !o.awake
+	o.awake = true
+	o.mu.Unlock()
+	if asleep {
+		o.wake()
+	}
+	return true
+}
+
+// next returns bytes to send, or none if the outbox is empty. Only then will
+// wake be called again. The writer tells advance how many it sent.
+func (o *outbox) next() []byte {
+	if o.offset == len(o.taken) {
+		spare := o.taken[:0]
+		if cap(spare) > keptBufferSize {
+			spare = nil
+		}
+		o.mu.Lock()
+		o.taken, o.frames, o.offset = o.frames, spare, 0
+		o.awake = len(o.taken) > 0
+		o.mu.Unlock()
+	}
+	return o.taken[o.offset:min(len(o.taken), o.offset+maxChunkSize)]
+}
+
+func (o *outbox) advance(n int) {
+	o.offset += n
+	o.sent.Add(int64(n))
+	o.count(-n)
+}
+
+// close discards what is queued, and all that is added later. The writer must be done.
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.count(-int(o.unsent.Load()))
+	o.frames, o.taken, o.offset = nil, nil, 0
+	o.closed, o.awake = true, true
+}
+
+func (o *outbox) count(bytes int) {
+	o.unsent.Add(int64(bytes))
+	o.buffered.Add(int64(bytes))
+}
+
+func (o *outbox) backlogged() bool { return o.unsent.Load() > backlogSize }

@@ -1,0 +1,117 @@
+package server
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"time"
+)
+
+// pump moves a stream's bytes with two goroutines, a reader and a writer.
+type pump struct {
+	*stream
+	conn net.Conn
+
+	filled    chan struct{} // the outbox has frames
+	drained   chan struct{} // the writer has sent some
+	readDone  chan struct{}
+	writeDone chan struct{}
+}
+
+// startStream takes over conn, unless the server has stopped.
+func (s *Server) startStream(conn net.Conn, early []byte) bool {
+	p := &pump{
+		conn:      conn,
+		filled:    make(chan struct{}, 1),
+		drained:   make(chan struct{}, 1),
+		readDone:  make(chan struct{}),
+		writeDone: make(chan struct{}),
+	}
+	p.stream = newStream(s, early, func() { signal(p.filled) }, p.closeSocket)
+	return s.track(p.stream, func() {
+		s.routines.Go(p.runReader)
+		s.routines.Go(p.runWriter)
+	})
+}
+
+// closeSocket skips the farewell of TLS, which would wait for a client that does not read.
+func (p *pump) closeSocket() {
+	if secure, ok := p.conn.(*tls.Conn); ok {
+		secure.NetConn().Close()
+		return
+	}
+	p.conn.Close()
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (p *pump) runReader() {
+	for !p.failed.Load() && p.step() {
+	}
+	if p.failed.Load() {
+		_, _ = io.Copy(io.Discard, p.conn) // Until either side hangs up.
+	}
+	p.closeSocket()
+	close(p.readDone)
+	<-p.writeDone
+	p.end()
+}
+
+// step does the reader's next piece of work, and reports whether the connection is still good.
+func (p *pump) step() bool {
+	switch {
+	case !p.in.ready():
+		n, err := p.conn.Read(p.room())
+		p.in.filled(n)
+		return n > 0 || err == nil
+	case p.out.backlogged():
+		select {
+		case <-p.drained:
+		case <-p.writeDone:
+			return false
+		}
+	case p.server.gate.busy():
+		p.queueForTurn()
+	default:
+		p.takeTurn(time.Now())
+	}
+	return true
+}
+
+// queueForTurn relies on a channel serving its senders in order. Only the first
+// in the queue watches the gate.
+func (p *pump) queueForTurn() {
+	p.hold(true)
+	p.server.turn <- struct{}{}
+	for p.server.gate.full() {
+		time.Sleep(time.Millisecond)
+	}
+	p.takeTurn(time.Now())
+	p.hold(false)
+	<-p.server.turn
+}
+
+func (p *pump) runWriter() {
+	defer close(p.writeDone)
+	defer p.closeSocket()
+	for {
+		select {
+		case <-p.filled:
+		case <-p.readDone:
+			return
+		}
+		for chunk := p.out.next(); len(chunk) > 0; chunk = p.out.next() {
+			n, err := p.conn.Write(chunk)
+			p.out.advance(n)
+			if err != nil {
+				return
+			}
+			signal(p.drained)
+		}
+	}
+}

@@ -1,0 +1,226 @@
+// Package server is a node's client port. It turns HTTP/JSON requests and the
+// library's stream into calls for a Backend, and carries the replies back.
+//
+// Both protocols check a request, take a ticket for it at the gate, and submit
+// it. The gate is what keeps an overloaded node useful: see gate.go.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/call"
+)
+
+// Backend is the node behind the port. Its methods are called from many goroutines, and none may block.
+type Backend interface {
+	// Submit takes a checked request that has a key. The call gets exactly one
+	// reply, within about call.Patience unless the node is stuck or stopping.
+	// The backend sets the response's Now, Tag and Hint.
+	Submit(*call.Call)
+	// Now returns cluster time, or 0 while that is unknown.
+	Now() uint64
+	// Ready says why /readyz should fail, or returns nil.
+	Ready() error
+	// Map returns nil while the map is unknown. The server does not change the result.
+	Map(owners bool) *api.ShardMap
+}
+
+// Config is what a Server needs. Only Backend is required.
+type Config struct {
+	Backend Backend
+	Logger  *slog.Logger
+	// Registry is shown at /metrics. The server adds its own figures and those of the process.
+	Registry *prometheus.Registry
+	// Extra serves /v1/admin/ and /debug/.
+	Extra http.Handler
+}
+
+const (
+	// answerTimeout is how long the server waits for a backend that does not keep its word.
+	answerTimeout = call.Patience + 500*time.Millisecond
+	// clientTimeout is how long a client may leave answers unread, or a large frame unfinished.
+	clientTimeout = 10 * time.Second
+	// maxBuffered bounds the bytes held for all clients together, in large
+	// requests that are still arriving and in answers that are not yet sent.
+	maxBuffered = 128 << 20
+)
+
+// Server serves clients on any number of listeners.
+type Server struct {
+	backend Backend
+	metrics *metrics
+	gate    *gate
+	http    *http.Server
+
+	connections    atomic.Int64
+	maxConnections int64
+	buffered       atomic.Int64
+	// turn is held by the stream whose turn it is. The others queue for it.
+	turn chan struct{}
+
+	mu       sync.Mutex
+	streams  map[*stream]struct{} // nil once the server has stopped
+	stopped  chan struct{}
+	routines sync.WaitGroup
+}
+
+// New returns a Server, which runs until Shutdown.
+func New(config Config) *Server {
+	s := &Server{
+		backend:        config.Backend,
+		gate:           newGate(),
+		maxConnections: connectionLimit(),
+		turn:           make(chan struct{}, 1),
+		streams:        map[*stream]struct{}{},
+		stopped:        make(chan struct{}),
+	}
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	registry := cmp.Or(config.Registry, prometheus.NewRegistry())
+	s.metrics = newMetrics(registry, s)
+	s.http = &http.Server{
+		Handler:           s.routes(registry, config.Extra),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ConnState:         s.countConnection,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	s.routines.Go(s.keepHouse)
+	return s
+}
+
+// Serve accepts clients until Shutdown, and then returns nil. The listener may be one of crypto/tls.
+func (s *Server) Serve(listener net.Listener) error {
+	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown refuses new requests, gives those in flight until ctx ends to be
+// answered, and closes every connection. It never takes much over call.Patience.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.gate.close()
+	patient, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	// Neither failure matters: a broken connection means UNKNOWN, which is true.
+	_ = s.http.Shutdown(patient)
+	_ = s.http.Close()
+	for patient.Err() == nil && s.owesAnswers() {
+		time.Sleep(5 * time.Millisecond)
+	}
+
+	s.mu.Lock()
+	if s.streams != nil {
+		close(s.stopped)
+	}
+	for st := range s.streams {
+		st.hangUp()
+	}
+	s.streams = nil
+	s.mu.Unlock()
+	s.routines.Wait()
+	return ctx.Err()
+}
+
+func (s *Server) owesAnswers() (owes bool) {
+	s.eachStream(func(st *stream) { owes = owes || st.owesAnswers() })
+	return owes
+}
+
+// track adds a stream and starts it, unless the server has stopped.
+func (s *Server) track(st *stream, start func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.streams == nil {
+		return false
+	}
+	s.streams[st] = struct{}{}
+	start()
+	return true
+}
+
+func (s *Server) forget(st *stream) {
+	s.connections.Add(-1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.streams, st)
+}
+
+func (s *Server) eachStream(visit func(*stream)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for st := range s.streams {
+		visit(st)
+	}
+}
+
+// keepHouse does the periodic work, so that no request or connection needs a timer for it.
+func (s *Server) keepHouse() {
+	review, watch := time.NewTicker(reviewInterval), time.NewTicker(watchInterval)
+	defer review.Stop()
+	defer watch.Stop()
+	for knowsShards := false; ; {
+		if !knowsShards {
+			if shards := s.backend.Map(false).GetShards(); shards > 0 {
+				s.gate.setShards(int(shards))
+				knowsShards = true
+			}
+		}
+		select {
+		case <-review.C:
+			s.gate.review()
+		case now := <-watch.C:
+			s.eachStream(func(st *stream) { st.watch(now) })
+		case <-s.stopped:
+			return
+		}
+	}
+}
+
+// countConnection hangs up on a client that is one too many. A hijacked
+// connection stays in the count until its stream ends.
+func (s *Server) countConnection(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		if s.connections.Add(1) > s.maxConnections {
+			s.metrics.dropped(droppedTooMany)
+			conn.Close()
+		}
+	case http.StateClosed:
+		s.connections.Add(-1)
+	}
+}
+
+// connectionLimit keeps clients from taking the file descriptors that the log and the store need.
+func connectionLimit() int64 {
+	const most, spare = 100_000, 2048
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil || files.Cur > most+spare {
+		return most
+	}
+	return max(int64(files.Cur)-spare, int64(files.Cur)/2)
+}
+
+// refusal returns an answer that the server gives without asking the backend.
+func (s *Server) refusal(cause api.Cause, reason string) *api.Response {
+	return s.stamp(api.Refusal(cause, reason).Response())
+}
+
+func (s *Server) stamp(response *api.Response) *api.Response {
+	response.Now = s.backend.Now()
+	return response
+}

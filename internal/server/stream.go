@@ -1,0 +1,172 @@
+package server
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/call"
+)
+
+// turnFrames is how many requests a stream may submit before it looks at the
+// gate again. Under overload streams take turns, so each gets the same.
+const turnFrames = 16
+
+// stream is the protocol of one upgraded connection, without the I/O. One
+// goroutine at a time gives it input. Replies come from any.
+type stream struct {
+	server *Server
+	hangUp func() // ends the connection, from any goroutine
+	in     inbox
+	out    outbox
+	open   atomic.Int64 // its work at the gate
+	held   atomic.Bool  // it has requests, and waits for a turn
+	failed atomic.Bool  // it takes no more input
+	turns  atomic.Int64
+	seen   sighting
+}
+
+func newStream(server *Server, early []byte, wake, hangUp func()) *stream {
+	st := &stream{server: server, hangUp: hangUp}
+	st.in.start(&server.buffered, early)
+	st.out.buffered, st.out.wake = &server.buffered, wake
+	return st
+}
+
+// end is the last call by the goroutine that gives the stream its input.
+func (st *stream) end() {
+	st.hold(false)
+	st.in.close()
+	st.out.close()
+	st.server.forget(st)
+}
+
+// room returns space for the next read. If there is none, the stream is failing.
+func (st *stream) room() []byte {
+	room, err := st.in.room()
+	if err != nil {
+		st.fail(droppedNoMemory, overloaded(err.Error()))
+	}
+	return room
+}
+
+// takeTurn handles up to turnFrames requests from the inbox.
+func (st *stream) takeTurn(now time.Time) {
+	st.turns.Add(1)
+	for range turnFrames {
+		message, size, err := api.CutFrame(st.in.pending)
+		if err != nil {
+			st.fail(droppedBadFrame, malformed(fmt.Errorf("the stream ends here, because %w", err)))
+			return
+		}
+		if size > len(st.in.pending) {
+			return
+		}
+		st.handle(message, now)
+		st.in.pending = st.in.pending[size:]
+	}
+}
+
+// fail tells the client why its stream ends, and leaves hanging up to watch.
+// Closing a socket that has unread input resets it, and the notice could be lost.
+func (st *stream) fail(reason string, notice *api.Answer) {
+	st.server.metrics.dropped(reason)
+	st.notify(notice)
+	st.in.close()
+	st.failed.Store(true)
+}
+
+func (st *stream) handle(message []byte, now time.Time) {
+	server := st.server
+	c := &streamCall{stream: st, started: now}
+	request := &c.request
+	if err := request.UnmarshalVT(message); err != nil {
+		st.refuse(request, malformed(fmt.Errorf("the frame does not hold a Request: %w", err)))
+		return
+	}
+	if refusal := request.Check(); refusal != nil {
+		st.refuse(request, refusal)
+		return
+	}
+	switch body := request.Request.(type) {
+	case *api.Request_Ping:
+		st.send(server.stamp(&api.Response{Tag: request.Tag}))
+	case *api.Request_Map:
+		st.sendMap(request, body.Map.GetOwners())
+	default:
+		ticket, refusal := server.gate.enter(request, len(message), st.open.Load())
+		if refusal != nil {
+			st.refuse(request, refusal)
+			return
+		}
+		st.open.Add(ticket.units)
+		c.ticket, c.kind = ticket, kindOf(request)
+		c.call = call.Call{Request: request, Replier: c}
+		server.backend.Submit(&c.call)
+	}
+}
+
+func (st *stream) sendMap(request *api.Request, owners bool) {
+	shardMap := st.server.backend.Map(owners)
+	if shardMap == nil {
+		st.refuse(request, api.Refusal(api.Cause_NOT_SERVING, "this node does not know the cluster yet: use another"))
+		return
+	}
+	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))
+}
+
+// streamCall is all that the server keeps for a request, in one allocation.
+type streamCall struct {
+	call    call.Call
+	request api.Request
+	stream  *stream
+	ticket  ticket
+	started time.Time
+	kind    kind
+}
+
+// Reply runs in the node's round, so it only encodes the response and counts it.
+func (c *streamCall) Reply(response *api.Response) {
+	st, server := c.stream, c.stream.server
+	server.gate.leave(c.ticket, response)
+	server.metrics.answered(c.kind, response)
+	server.metrics.waited(c.kind, c.started)
+	st.send(response)
+	st.open.Add(-c.ticket.units)
+}
+
+func (st *stream) refuse(request *api.Request, refusal *api.Answer) {
+	response := st.server.stamp(refusal.Response())
+	response.Tag = request.Tag
+	st.server.metrics.answered(kindOf(request), response)
+	st.send(response)
+}
+
+// notify tells the client something about the stream as a whole, under tag 0.
+func (st *stream) notify(notice *api.Answer) { st.send(st.server.stamp(notice.Response())) }
+
+func (st *stream) send(response *api.Response) {
+	if !st.out.add(response) {
+		// UNKNOWN is true of any request, and far smaller than the answer.
+		instead := overloaded("too many answers are waiting to be sent").Response()
+		instead.Tag, instead.Now = response.Tag, response.Now
+		st.out.add(instead)
+	}
+}
+
+// hold marks the stream as waiting for a turn, or as no longer waiting.
+func (st *stream) hold(held bool) {
+	if st.held.Swap(held) == held {
+		return
+	}
+	if held {
+		st.server.gate.waiting.Add(1)
+	} else {
+		st.server.gate.waiting.Add(-1)
+	}
+}
+
+func (st *stream) owesAnswers() bool {
+	return st.open.Load() > 0 || st.held.Load() || st.out.unsent.Load() > 0
+}

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + api.StreamProtocol + "\r\n\r\n"
+
+// serveUpgrade turns an HTTP connection into a stream. It returns at once, which
+// frees net/http's buffers and the deep stack of its goroutine.
+func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
+	if !strings.EqualFold(r.Header.Get("Upgrade"), api.StreamProtocol) {
+		writeResponse(w, s.refusal(api.Cause_MALFORMED,
+			`this path is for the client library, and needs the header "Upgrade: `+api.StreamProtocol+`"`))
+		return
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		writeResponse(w, s.refusal(api.Cause_MALFORMED, "the stream needs HTTP/1.1"))
+		return
+	}
+	// A client may send its first frames without waiting for the upgrade.
+	early, _ := buffered.Peek(buffered.Reader.Buffered())
+
+	if err := confirmUpgrade(conn); err != nil || !s.startStream(conn, early) {
+		conn.Close()
+		s.connections.Add(-1)
+	}
+}
+
+func confirmUpgrade(conn net.Conn) error {
+	if err := conn.SetWriteDeadline(time.Now().Add(clientTimeout)); err != nil {
+		return err
+	}
+	if _, err := conn.Write([]byte(upgraded)); err != nil {
+		return err
+	}
+	return conn.SetWriteDeadline(time.Time{})
+}

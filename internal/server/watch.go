@@ -1,0 +1,54 @@
+package server
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+const (
+	// A stream that is held back hears from the node within two of these. The
+	// library takes a longer silence for the death of the node.
+	watchInterval = 150 * time.Millisecond
+	// lingerTime lets a client read why its stream ends.
+	lingerTime = 500 * time.Millisecond
+)
+
+// sighting is what watch last saw of a stream, and when it last saw all well.
+type sighting struct {
+	sent, turns               int64
+	reading, writing, healthy time.Time
+}
+
+// watch stands in for every timer that a stream would need. It runs every
+// watchInterval. A client that vanishes while idle is left to TCP's keep-alive.
+func (st *stream) watch(now time.Time) {
+	seen := &st.seen
+	first := seen.healthy.IsZero()
+	sent, turns := st.out.sent.Load(), st.turns.Load()
+	silent := sent == seen.sent
+	if first || !silent || st.out.unsent.Load() == 0 {
+		seen.reading = now
+	}
+	if first || turns != seen.turns || st.in.counted.Load() == 0 || st.held.Load() || st.out.backlogged() {
+		seen.writing = now
+	}
+	if first || !st.failed.Load() {
+		seen.healthy = now
+	}
+	seen.sent, seen.turns = sent, turns
+
+	switch {
+	case now.Sub(seen.healthy) > lingerTime:
+		st.hangUp()
+	case now.Sub(seen.reading) > clientTimeout:
+		st.server.metrics.dropped(droppedNotReading)
+		st.hangUp()
+	case now.Sub(seen.writing) > clientTimeout:
+		st.server.metrics.dropped(droppedUnfinished)
+		st.hangUp()
+	case silent && st.held.Load():
+		// The client's pings lie unread behind its requests.
+		st.notify(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn"))
+	}
+}
