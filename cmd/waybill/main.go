@@ -39,6 +39,9 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Run a cluster:",
 		newDevCommand(),
 	)
+	addGroup(root, "Check its promises:",
+		newAuditCommand(),
+	)
 	return root
 }
 

@@ -47,6 +47,7 @@ type faultJSON struct {
 	Detail string   `json:"detail,omitempty"`
 	Start  int64    `json:"start"`
 	End    int64    `json:"end"`
+	Outage bool     `json:"outage,omitempty"`
 }
 
 // String returns x as one line of the JSON form.
@@ -73,7 +74,7 @@ func (f *Fault) String() string { return string(faultLine(f)) }
 func (h Header) String() string { return string(headerLine(h)) }
 
 func faultLine(f *Fault) []byte {
-	return line{Fault: &faultJSON{f.Kind, f.Nodes, f.Detail, f.Start.UnixMicro(), f.End.UnixMicro()}}.encode()
+	return line{Fault: &faultJSON{f.Kind, f.Nodes, f.Detail, f.Start.UnixMicro(), f.End.UnixMicro(), f.Outage}}.encode()
 }
 
 func headerLine(h Header) []byte {
@@ -118,7 +119,7 @@ func parseLine(text []byte) (Item, error) {
 		return Item{}, err
 	}
 	if f := l.Fault; f != nil {
-		return Item{Fault: &Fault{f.Kind, f.Nodes, f.Detail, time.UnixMicro(f.Start), time.UnixMicro(f.End)}}, nil
+		return Item{Fault: &Fault{f.Kind, f.Nodes, f.Detail, time.UnixMicro(f.Start), time.UnixMicro(f.End), f.Outage}}, nil
 	}
 	x, err := l.exchange()
 	return Item{Exchange: x}, err

@@ -93,6 +93,10 @@ type Fault struct {
 	Detail string
 	// Start is when the harm began, and End when it was undone.
 	Start, End time.Time
+	// Outage marks a fault that no store could serve through, such as the loss
+	// of a majority. The time that it lasts does not count against the longest
+	// wait promised. Every other promise still holds.
+	Outage bool
 }
 
 // Item is one record of a file. Exactly one field is set.
