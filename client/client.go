@@ -2,82 +2,159 @@ package client
 
 import (
 	"context"
-	"errors"
+	"crypto/rand"
+	"fmt"
+	"math"
+	"sync"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 )
 
+const (
+	// suffixSize is in base-32 digits: 60 random bits, among the runs of one name.
+	suffixSize = 12
+
+	never = time.Duration(math.MaxInt64)
+)
+
 // Client is one identity in a cluster. It is safe for concurrent use.
-type Client struct{}
+//
+// It is a state machine under one lock, moved by calls, by responses and by one
+// timer. Each connection has a goroutine that reads, and a request has none.
+type Client struct {
+	config   Config
+	identity string
+
+	life       context.Context // ends with Close
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mu     sync.Mutex
+	now    time.Duration // the device's clock when mu was taken
+	closed bool
+
+	queued    callList         // waiting for room in active, in issue order
+	active    callList         // being sent and retried, in issue order
+	abandoned callList         // writes that the caller gave up on, oldest first
+	byNumber  map[uint64]*call // active and abandoned
+	lanes     map[laneKey]*call
+	ended     *call // callbacks to run once mu is released
+	numbered  uint64
+
+	stamper stamper
+	pace    pace
+	budget  budget
+	cluster clusterMap
+	links   links
+
+	timer *time.Timer
+	alarm time.Time // when timer fires, or zero
+}
 
 // Dial tries the nodes until one answers or ctx ends. Later, ctx has no effect.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	if _, err := config.complete(); err != nil {
+	config, err := config.complete()
+	if err != nil {
 		return nil, err
 	}
-	return nil, refused(api.Refusal(api.Cause_NOT_SERVING, "the library has no transport yet"))
+	c := &Client{
+		config:   config,
+		identity: config.Name + "/" + rand.Text()[:suffixSize],
+		byNumber: map[uint64]*call{},
+		lanes:    map[laneKey]*call{},
+		budget:   newBudget(config.MaxInFlight),
+		cluster:  newClusterMap(config.Addrs),
+	}
+	c.life, c.stop = context.WithCancel(context.Background())
+	c.timer = time.AfterFunc(never, c.tick)
+	c.cluster.refreshing = true
+	if _, err := c.await(ctx, c.newMapCall()); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("dialling %v: %w", config.Addrs, err)
+	}
+	return c, nil
 }
 
 // Identity returns the `client` of this client's writes.
-func (c *Client) Identity() string { return "" }
+func (c *Client) Identity() string { return c.identity }
 
 // Shards returns the number of shards in the cluster.
-func (c *Client) Shards() int { return 0 }
+func (c *Client) Shards() int { return c.cluster.shards }
 
 // Close ends every open call, as the end of its context would, and returns
 // once the callbacks have run. A callback must not call it.
-func (c *Client) Close() error { return nil }
-
-// Write applies ops to the record at key, all or none of them, and retries
-// until it has a final answer or ctx ends.
-func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, error) {
-	return Receipt{}, notSent(errors.ErrUnsupported)
+func (c *Client) Close() error {
+	c.lock()
+	c.closed = true
+	c.timer.Stop()
+	c.stop()
+	c.giveUpAll(ErrClosed)
+	for len(c.links.open) > 0 {
+		c.closeLink(c.links.open[0])
+	}
+	c.unlock()
+	c.goroutines.Wait()
+	return nil
 }
 
-// WriteAsync is Write without the wait. Writes to a shard apply in the order of
-// the calls. It never blocks, and keeps ops until the write ends.
-//
-// If it returns an error (ErrInvalid or ErrNotSent), done is not called.
-// Otherwise done is called once, on a goroutine of the library. It may start
-// more asynchronous calls, but must not block. Callbacks run in any order, and
-// perhaps at once. A context that cannot end, such as context.Background, is cheapest.
-func (c *Client) WriteAsync(ctx context.Context, key string, ops []Op, done func(Receipt, error)) error {
-	return notSent(errors.ErrUnsupported)
+func (c *Client) lock() { c.lockAt(c.config.clock()) }
+
+// lockAt lets a batch of responses share one reading of the clock.
+func (c *Client) lockAt(now time.Duration) {
+	c.mu.Lock()
+	c.now = max(c.now, now)
 }
 
-// Retry sends a saved write again under its own id, and returns its one true outcome.
-func (c *Client) Retry(ctx context.Context, write SavedWrite) (Receipt, error) {
-	return Receipt{}, notSent(errors.ErrUnsupported)
+// unlock runs the callbacks of the calls that ended under the lock.
+func (c *Client) unlock() {
+	ended := c.ended
+	if ended == nil {
+		c.mu.Unlock()
+		return
+	}
+	c.ended = nil
+	c.goroutines.Add(1)
+	defer c.goroutines.Done()
+	c.mu.Unlock()
+	for ; ended != nil; ended = ended.nextEnded {
+		ended.report()
+	}
 }
 
-// Cancel settles a write: it returns the write's result if it has applied, and
-// otherwise makes sure that it never will, and returns ErrNotApplied.
-func (c *Client) Cancel(ctx context.Context, id ID) (Receipt, error) {
-	return Receipt{}, notSent(errors.ErrUnsupported)
+// wakeAt makes sure of a tick at the given time or before it.
+func (c *Client) wakeAt(when time.Duration) {
+	// The alarm is kept on the timer's own clock, which stops while the device sleeps.
+	wait := when - c.now
+	alarm := time.Now().Add(wait)
+	if !c.closed && (c.alarm.IsZero() || alarm.Before(c.alarm)) {
+		c.alarm = alarm
+		c.timer.Reset(wait)
+	}
 }
 
-// Outcome looks up what became of a write, also after the window. It changes nothing.
-func (c *Client) Outcome(ctx context.Context, id ID) (Receipt, error) {
-	return Receipt{}, notSent(errors.ErrUnsupported)
+// tick does all that has come due, and sets the timer for what comes next.
+func (c *Client) tick() {
+	c.lock()
+	defer c.unlock()
+	if c.closed {
+		return
+	}
+	c.alarm = time.Time{}
+	c.probeLinks()
+	c.refreshIfDue()
+	c.sendAll()
 }
 
-// Get reads a record. It reflects every write acknowledged before the call.
-func (c *Client) Get(ctx context.Context, key string) (*api.Record, error) {
-	return nil, notSent(errors.ErrUnsupported)
+// A tag is a call's number and, in its low bits, the count of its attempts.
+const attemptBits = 16
+
+func (c *Client) nextNumber() uint64 {
+	c.numbered++
+	return c.numbered
 }
 
-// GetAsync is Get without the wait, under the rules of WriteAsync.
-func (c *Client) GetAsync(ctx context.Context, key string, done func(*api.Record, error)) error {
-	return notSent(errors.ErrUnsupported)
-}
-
-// History reads one page of a history: up to limit events (0 for the default),
-// starting at position from. The page's Next is the next page's from, or 0.
-func (c *Client) History(ctx context.Context, key, field string, from uint64, limit int) (*api.HistoryPage, error) {
-	return nil, notSent(errors.ErrUnsupported)
-}
-
-// Route asks the owner of key where it lives.
-func (c *Client) Route(ctx context.Context, key string) (*api.Route, error) {
-	return nil, notSent(errors.ErrUnsupported)
+// ping returns a request whose response counts only as a sign of life.
+func (c *Client) ping() *api.Request {
+	return &api.Request{Tag: c.nextNumber() << attemptBits, Request: &api.Request_Ping{Ping: &api.Empty{}}}
 }

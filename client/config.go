@@ -5,8 +5,14 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 // Config says how to reach a cluster. Only Name and Addrs are required.
@@ -15,8 +21,8 @@ type Config struct {
 	// identity is Name, a slash and a random suffix.
 	Name string
 
-	// Addrs lists some nodes, as "host:port" or "http://host:port". The client
-	// starts at a random one and learns the others from it.
+	// Addrs lists some nodes, as "host:port" or as URLs. The client starts at a
+	// random one and learns the others from it. "https://" turns TLS on.
 	Addrs []string
 
 	// Direct is for hub servers: the client holds the shard map and connects to
@@ -42,24 +48,49 @@ type Config struct {
 
 	// Tap, if set, sees every message and may drop it.
 	Tap Tap
+
+	// clock stands in for the device's clock in tests.
+	clock func() time.Duration
 }
+
+// maxNameSize leaves room in an identity for the slash and the suffix.
+const maxNameSize = api.MaxClientSize - 1 - suffixSize
 
 // complete checks c and fills in the defaults.
 func (c Config) complete() (Config, error) {
 	switch {
-	case c.Name == "":
-		return c, errors.New("waybill: Config.Name is missing")
+	case c.Name == "" || len(c.Name) > maxNameSize || !utf8.ValidString(c.Name):
+		return c, fmt.Errorf("waybill: Config.Name must be 1 to %d bytes of UTF-8", maxNameSize)
 	case len(c.Addrs) == 0:
 		return c, errors.New("waybill: Config.Addrs is empty")
 	case c.MaxInFlight < 0 || c.MaxQueued < 0:
 		return c, errors.New("waybill: Config.MaxInFlight and Config.MaxQueued cannot be negative")
+	case strings.ContainsFunc(c.Token, unicode.IsControl):
+		return c, errors.New("waybill: Config.Token has a line break or another control character in it")
 	}
 	c.MaxInFlight = cmp.Or(c.MaxInFlight, 256)
 	c.MaxQueued = cmp.Or(c.MaxQueued, 4096)
+	if c.Dialer == nil {
+		c.Dialer = dialTCP
+	}
+	if c.clock == nil {
+		c.clock = deviceClock
+	}
+	return c, c.completeAddrs()
+}
+
+func (c *Config) completeAddrs() error {
 	addrs := make([]string, len(c.Addrs))
-	for i, addr := range c.Addrs {
+	for i, given := range c.Addrs {
+		addr, secure := strings.CutPrefix(given, "https://")
+		if secure && c.TLS == nil {
+			c.TLS = &tls.Config{}
+		}
 		addrs[i] = strings.TrimSuffix(strings.TrimPrefix(addr, "http://"), "/")
+		if _, _, err := net.SplitHostPort(addrs[i]); err != nil {
+			return fmt.Errorf("waybill: Config.Addrs: %w", err)
+		}
 	}
 	c.Addrs = addrs
-	return c, nil
+	return nil
 }

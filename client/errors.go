@@ -60,6 +60,11 @@ func (e *RefusedError) Unwrap() error {
 	}
 }
 
+// text returns an error that reads like e, but claims no outcome.
+func (e *RefusedError) text() error {
+	return fmt.Errorf("refused as %v: %s", e.Cause, e.Reason)
+}
+
 // UnknownError reports a write that was sent and has no final answer. It
 // matches ErrUnknown. Issuing the write again could apply it twice: save Write
 // and retry that.
@@ -79,4 +84,8 @@ func (e *UnknownError) Unwrap() []error { return []error{ErrUnknown, e.Err} }
 
 func notSent(why error) error {
 	return fmt.Errorf("%w: %w", ErrNotSent, why)
+}
+
+func unansweredRead(why error) error {
+	return fmt.Errorf("waybill: no answer: %w", why)
 }

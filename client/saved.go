@@ -13,6 +13,10 @@ type ID struct {
 	Key    string `json:"key"`
 }
 
+func (id ID) message() *api.WriteID {
+	return &api.WriteID{Client: id.Client, Seq: id.Seq, Key: id.Key}
+}
+
 // Receipt describes a write. Beside an error it has no results, and it has no
 // Seq if the write was never sent.
 type Receipt struct {

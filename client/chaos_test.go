@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// badLink loses, copies and delays messages, and breaks connections.
+type badLink struct {
+	f            *fakeCluster
+	loss, breaks float64
+}
+
+func (b badLink) Request(link Link, r *api.Request) bool {
+	if rand.Float64() < 0.01 {
+		late := proto.CloneOf(r)
+		b.f.later(rand.N(2*time.Second), func() { link.Send(late) })
+	}
+	if rand.Float64() < b.breaks {
+		link.Break()
+	}
+	return rand.Float64() >= b.loss
+}
+
+func (b badLink) Response(Link, *api.Response) bool { return rand.Float64() >= b.loss }
+
+// harm fails a node at a time, and mends it, for the given time.
+func (f *fakeCluster) harm(lasting time.Duration) {
+	for began := time.Now(); time.Since(began) < lasting; time.Sleep(time.Second) {
+		id, fault := rand.N(3), faults[rand.N(len(faults))]
+		f.fail(id, fault.how, fault.failover)
+		time.Sleep(fault.failover + rand.N(2*time.Second))
+		f.with(func() { f.nodes[id].health = healthy })
+	}
+}
+
+// Whatever goes wrong, every write that was sent applies once and in issue
+// order: none is shut out by a successor, and none waits for ever.
+func TestEveryWriteAppliesOnceAndInOrder(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		causes := []api.Cause{api.Cause_OVERLOADED, api.Cause_TIMED_OUT, api.Cause_NO_OWNER, api.Cause_NOT_SERVING}
+		f.answer = func(_ *fakeNode, r *api.Request) *api.Response {
+			switch {
+			case eventOf(r.GetWrite()) == "invalid":
+				return refusal(api.Cause_TOO_LARGE)
+			case rand.N(100) == 0:
+				return refusal(causes[rand.N(len(causes))])
+			}
+			return nil
+		}
+		config.Tap, config.MaxInFlight = badLink{f, 0.05, 0.002}, 64
+		c := f.dial(config)
+		f.wg.Go(func() { f.harm(20 * time.Second) })
+
+		issued := map[string][]*future{}
+		for range 1500 {
+			key, ctx := keyOn(rand.N[uint32](3)), context.Background()
+			if rand.N(5) == 0 {
+				ctx = within(t, rand.N(300*time.Millisecond))
+			}
+			if rand.N(50) == 0 {
+				issue(ctx, c, key, "invalid")
+			}
+			issued[key] = append(issued[key], issue(ctx, c, key, fmt.Sprint(len(issued[key]))))
+			time.Sleep(rand.N(40 * time.Millisecond))
+		}
+
+		for key, writes := range issued {
+			var want []string
+			for i, w := range writes {
+				if errors.Is(w.wait(t), ErrNotSent) {
+					continue
+				}
+				if w.err != nil {
+					w.receipt, w.err = c.Retry(within(t, time.Minute), w.saved(t))
+				}
+				require.NoError(t, w.err)
+				want = append(want, fmt.Sprint(i))
+				require.EqualValues(t, len(want), w.receipt.Results[0].GetPosition())
+			}
+			require.Equal(t, want, f.history(key))
+		}
+	})
+}

@@ -1,0 +1,207 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+var allNodes = []string{"n0:7400", "n1:7400", "n2:7400"}
+
+var faults = []struct {
+	name     string
+	how      health
+	failover time.Duration
+	limit    time.Duration
+}{
+	{"killed", killed, 100 * time.Millisecond, 500 * time.Millisecond},
+	{"paused", paused, 1200 * time.Millisecond, 2 * time.Second},
+	{"isolated", isolated, 1200 * time.Millisecond, 2 * time.Second},
+}
+
+// storm has each client write once to a shard while it has no owner.
+func storm(t *testing.T, f *fakeCluster, clients []*Client, how health, failover time.Duration) (attempts float64, longest time.Duration) {
+	writes := make([]*future, len(clients))
+	for _, c := range clients {
+		issue(t.Context(), c, keyOn(3), "connects a hub server to the owner")
+	}
+	time.Sleep(time.Second)
+	f.fail(0, how, failover)
+	var wg sync.WaitGroup
+	for i, c := range clients {
+		wg.Go(func() {
+			time.Sleep(rand.N(50 * time.Millisecond))
+			writes[i] = issue(t.Context(), c, key, fmt.Sprint(i))
+		})
+	}
+	wg.Wait()
+	for _, w := range writes {
+		attempts += float64(w.applied(t).receipt.Attempts) / float64(len(writes))
+		longest = max(longest, w.took)
+	}
+	require.Len(t, f.history(key), len(clients))
+	return attempts, longest
+}
+
+func TestAFailoverIsAPause(t *testing.T) {
+	for _, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+				config.Addrs = allNodes
+				clients := make([]*Client, 256)
+				for i := range clients {
+					clients[i] = f.dial(config)
+				}
+				attempts, longest := storm(t, f, clients, fault.how, fault.failover)
+				t.Logf("%.2f attempts a write, and the longest wait is %v", attempts, longest)
+				require.LessOrEqual(t, attempts, 2.0)
+				require.LessOrEqual(t, longest, fault.limit)
+			})
+		})
+	}
+}
+
+func TestAScannerKeepsOneConnection(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{})
+		for shard := range uint32(fakeShards) {
+			issue(t.Context(), c, keyOn(shard), "a").applied(t)
+		}
+		require.Equal(t, 1, f.count(dials))
+		f.fail(0, isolated, time.Second)
+		issue(t.Context(), c, key, "b").applied(t)
+		require.Equal(t, 1, f.count(connections))
+	})
+}
+
+func TestAPausedNodeDoesNotHoldUpADial(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		f.fail(0, paused, 0)
+		f.fail(1, killed, 0)
+		for range 20 {
+			began := time.Now()
+			f.dial(Config{Addrs: allNodes})
+			require.LessOrEqual(t, time.Since(began), dialStagger)
+		}
+		_, err := Dial(within(t, time.Second), f.complete(Config{Addrs: allNodes[1:2]}))
+		require.ErrorContains(t, err, "connection refused")
+	})
+}
+
+func TestImpatientCallersDoNotHideADeadNode(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c, began := f.dial(Config{}), time.Now()
+		f.fail(0, paused, time.Hour)
+		for issue(within(t, 50*time.Millisecond), c, keyOn(1), "a").wait(t) != nil {
+			require.Less(t, time.Since(began), time.Second)
+		}
+	})
+}
+
+func TestAHubGoesToOwnersFallsBackAndReturns(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{Direct: true})
+		forwarded := func() int {
+			before := f.count(forwards)
+			for shard := range uint32(fakeShards) {
+				issue(t.Context(), c, keyOn(shard), "a").applied(t)
+			}
+			return f.count(forwards) - before
+		}
+		forwarded()
+		require.Zero(t, forwarded())
+
+		f.fail(1, paused, time.Second)
+		require.Positive(t, forwarded())
+		require.Zero(t, forwarded(), "hints name the new owner")
+
+		f.with(func() {
+			f.nodes[1].health = healthy
+			f.handOver(2, 1)
+		})
+		time.Sleep(shunTime)
+		forwarded()
+		forwarded()
+		require.Zero(t, forwarded())
+	})
+}
+
+func TestOnlyALaterTermMovesAShard(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		f.terms[0] = 5
+		c := f.dial(Config{Direct: true})
+		ownerAfter := func(hint *api.Hint) string {
+			c.lock()
+			defer c.unlock()
+			c.takeHint(hint)
+			return c.cluster.owner(0).addr
+		}
+		for _, term := range []uint64{0, 4, 5} {
+			require.Equal(t, "n0:7400", ownerAfter(&api.Hint{Node: 1, Term: term}))
+		}
+		require.Equal(t, "n0:7400", ownerAfter(&api.Hint{Shard: fakeShards, Node: 1, Term: 6}))
+		require.Equal(t, "n1:7400", ownerAfter(&api.Hint{Node: 1, Term: 6}))
+		time.Sleep(2 * refreshEvery)
+		require.Equal(t, "n1:7400", ownerAfter(nil), "an older map does not undo a hint")
+	})
+}
+
+func TestSomeRefusalsMeanAnotherNode(t *testing.T) {
+	for _, cause := range []api.Cause{api.Cause_NO_OWNER, api.Cause_NOT_SERVING} {
+		t.Run(cause.String(), func(t *testing.T) {
+			inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+				f.refuse(cause, func(n *fakeNode, _ *api.WriteRequest) bool { return n.id == 0 })
+				w := issue(t.Context(), f.dial(config), key, "a").applied(t)
+				require.Equal(t, 2, w.receipt.Attempts)
+				require.Less(t, w.took, 100*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestANodeThatKnowsNoMapIsLeft(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		f.answer = func(n *fakeNode, _ *api.Request) *api.Response {
+			if n.id < 2 {
+				return &api.Response{Response: &api.Response_Map{Map: &api.ShardMap{}}}
+			}
+			return nil
+		}
+		for range 10 {
+			require.Equal(t, fakeShards, f.dial(Config{Addrs: allNodes}).Shards())
+		}
+	})
+}
+
+func TestTheListOfNodesFollowsTheCluster(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		c := f.dial(config)
+		f.with(func() {
+			f.addNode()
+			f.nodes[1].addr = "moved:7400"
+			f.handOver(0, 3)
+		})
+		time.Sleep(refreshEvery)
+		for id := range 3 {
+			f.fail(id, killed, time.Hour)
+		}
+		issue(t.Context(), c, key, "a").applied(t)
+		c.lock()
+		defer c.unlock()
+		require.Len(t, c.cluster.nodes, 4)
+	})
+}
+
+func TestAnIdleClientIsQuiet(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		issue(t.Context(), f.dial(config), key, "a").applied(t)
+		time.Sleep(10 * time.Minute)
+		require.LessOrEqual(t, f.count(func(n *fakeNode) int { return n.pings + n.maps }), 1+20)
+	})
+}

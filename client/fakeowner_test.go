@@ -1,0 +1,157 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// take handles a request that has just arrived.
+func (f *fakeCluster) take(c *fakeCall) {
+	n, r := c.node, c.request
+	if n.health == paused {
+		return
+	}
+	if refusal := r.Check(); refusal != nil {
+		f.t.Errorf("the library sent %v: %s", r, refusal.Reason)
+	}
+	if r.GetWrite() != nil {
+		n.writes++
+		if f.owners[api.ShardOf(r.Key(), fakeShards)] != n.id {
+			n.forwards++
+		}
+	}
+	if f.answer != nil {
+		if response := f.answer(n, r); response != nil {
+			f.reply(c, response)
+			return
+		}
+	}
+	switch {
+	case r.GetPing() != nil:
+		n.pings++
+		f.reply(c, &api.Response{})
+	case r.GetMap() != nil:
+		n.maps++
+		f.reply(c, &api.Response{Response: &api.Response_Map{Map: f.shardMap(r.GetMap().Owners)}})
+	case f.serve(c):
+		for before := -1; before != len(f.waiting); {
+			before = len(f.waiting)
+			f.waiting = slices.DeleteFunc(f.waiting, f.serve)
+		}
+	default:
+		f.waiting = append(f.waiting, c)
+		f.later(fakeHold, func() {})
+		f.later(fakePark, func() {})
+	}
+}
+
+func (f *fakeCluster) reply(c *fakeCall, response *api.Response) {
+	response.Tag, response.Now = c.request.Tag, f.now()
+	at := time.Now()
+	if key := c.request.Key(); key != "" {
+		at = at.Add(fakeCommit)
+		if shard := api.ShardOf(key, fakeShards); response.Hint == nil && f.owners[shard] != c.node.id {
+			response.Hint = &api.Hint{Shard: shard, Node: uint32(f.owners[shard]), Term: f.terms[shard]}
+		}
+	}
+	select {
+	case c.out <- fakeReply{at, response}:
+	default:
+	}
+}
+
+func (f *fakeCluster) shardMap(owners bool) *api.ShardMap {
+	m := &api.ShardMap{Shards: fakeShards, WindowMicros: uint64(fakeWindow.Microseconds())}
+	for _, n := range f.nodes {
+		m.Nodes = append(m.Nodes, &api.NodeAddress{Id: uint32(n.id), Address: n.addr})
+	}
+	for shard := 0; owners && shard < fakeShards; shard++ {
+		m.Owners, m.Terms = append(m.Owners, uint32(f.owners[shard])), append(m.Terms, f.terms[shard])
+	}
+	return m
+}
+
+// serve answers c, or reports false if it has to wait.
+func (f *fakeCluster) serve(c *fakeCall) bool {
+	r, waited := c.request, time.Since(c.arrived)
+	var response *api.Response
+	switch owner := f.nodes[f.owners[api.ShardOf(r.Key(), fakeShards)]]; {
+	case c.node.health == killed || c.node.health == paused:
+		return true
+	case c.node.health == isolated || owner.health != healthy:
+		if waited < fakePark {
+			return false
+		}
+		response = refusal(api.Cause_NO_OWNER)
+	case r.GetRecord() != nil || r.GetHistory() != nil:
+		response = f.read(r)
+	default:
+		answer := f.decide(r)
+		if answer.Cause == api.Cause_WAITING && waited < fakeHold {
+			return false
+		}
+		response = answer.Response()
+	}
+	f.reply(c, response)
+	return true
+}
+
+func refusal(cause api.Cause) *api.Response { return api.Refusal(cause, "by the fake").Response() }
+
+func (f *fakeCluster) read(r *api.Request) *api.Response {
+	events := f.events[r.Key()]
+	if events == nil {
+		return &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}}
+	}
+	if r.GetRecord() != nil {
+		record := &api.Record{Histories: map[string]uint64{"log": uint64(len(events))}}
+		return &api.Response{Response: &api.Response_Record{Record: record}}
+	}
+	page := &api.HistoryPage{}
+	for i, event := range events {
+		page.Events = append(page.Events, &api.Event{Position: uint64(i + 1), Event: event})
+	}
+	return &api.Response{Response: &api.Response_History{History: page}}
+}
+
+// decide is the owner's table. Appends apply, and any other operation fails its condition.
+func (f *fakeCluster) decide(r *api.Request) *api.Answer {
+	write, lookUp := r.GetWrite(), r.GetOutcome()
+	id := ID{write.GetClient(), write.GetSeq(), r.Key()}
+	for _, other := range []*api.WriteID{r.GetCancel(), lookUp} {
+		if other != nil {
+			id.Client, id.Seq = other.Client, other.Seq
+		}
+	}
+	lane := laneKey{id.Client, api.ShardOf(id.Key, fakeShards)}
+	grace := uint64((fakeWindow / 15).Microseconds())
+	horizon := f.now() - uint64(fakeWindow.Microseconds()) - grace
+	switch {
+	case id.Seq < horizon && lookUp == nil:
+		return &api.Answer{Outcome: api.Outcome_EXPIRED}
+	case f.records[id] != nil:
+		return f.records[id]
+	case id.Seq < horizon:
+		return api.Refusal(api.Cause_NEVER_ARRIVED, "")
+	case f.latest[lane] > id.Seq:
+		return api.Refusal(api.Cause_SUPERSEDED, "")
+	case lookUp != nil:
+		return api.Refusal(api.Cause_STILL_OPEN, "")
+	case id.Seq > f.now()+grace:
+		return api.Refusal(api.Cause_CLOCK_AHEAD, "")
+	case write.GetAfter() >= horizon && f.latest[lane] < write.GetAfter():
+		return api.Refusal(api.Cause_WAITING, "")
+	}
+	answer := api.Refusal(api.Cause_CANCELLED, "")
+	if write != nil && write.Ops[0].GetAppend() == nil {
+		answer = api.Refusal(api.Cause_CONDITION_FAILED, "")
+	} else if write != nil {
+		f.events[id.Key] = append(f.events[id.Key], write.Ops[0].GetAppend().Event)
+		position := &api.Result_Position{Position: uint64(len(f.events[id.Key]))}
+		answer = &api.Answer{Outcome: api.Outcome_APPLIED, Results: []*api.Result{{Result: position}}}
+	}
+	f.records[id], f.latest[lane] = answer, id.Seq
+	return answer
+}

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A node that owes an answer and says nothing is pinged at each probeEvery, and
+// given up after maxProbes pings. Pings are counted, and not time, so that a
+// pause of this process is not blamed on the node.
+const (
+	probeEvery = 200 * time.Millisecond
+	maxProbes  = 3
+
+	// Each connection in a row that goes silent doubles the interval, up to this
+	// often, so that a large write gets through a slow link in the end.
+	maxSilences = 5
+)
+
+func (c *Client) probeInterval(link *link) time.Duration {
+	return max(probeEvery, link.roundTrip) << c.links.silences
+}
+
+// expectAnswer starts the watch on link, if it is not on, and returns the time of the next probe.
+func (c *Client) expectAnswer(link *link) time.Duration {
+	if link.probeAt == never {
+		link.probeAt = c.now + c.probeInterval(link)
+	}
+	return link.probeAt
+}
+
+// heard notes a sign of life. Nothing else ends a watch: callers who give up
+// early must not hide a dead node.
+func (c *Client) heard(link *link) {
+	link.probes = 0
+	watched := link.probeAt != never
+	link.probeAt = never
+	if link.owed > 0 {
+		if at := c.expectAnswer(link); !watched {
+			c.wakeAt(at)
+		}
+	}
+}
+
+func (c *Client) probeLinks() {
+	next := never
+	for _, link := range slices.Backward(c.links.open) {
+		if c.now >= link.probeAt {
+			if link.probes == maxProbes {
+				c.links.silences = min(c.links.silences+1, maxSilences)
+				c.shun(link.node)
+				c.linkFailed(link, fmt.Errorf("%s went silent", link.node.addr))
+				continue
+			}
+			link.probes++
+			link.probeAt = c.now + c.probeInterval(link)
+			link.offer(c.ping())
+		}
+		next = min(next, link.probeAt)
+	}
+	if next != never {
+		c.wakeAt(next)
+	}
+}

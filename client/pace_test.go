@@ -1,0 +1,70 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+func TestTheTimeoutIsShortOnlyWhileLossesAreRecent(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		tap := newTap()
+		c := f.dial(Config{Tap: tap})
+		recovery := func() time.Duration {
+			tap.lose("lost", 1, 0)
+			return issue(t.Context(), c, key, "lost").applied(t).took
+		}
+		require.GreaterOrEqual(t, recovery(), failoverTime)
+		require.Less(t, recovery(), 2*minTimeout)
+		for range lossMemory {
+			issue(t.Context(), c, key, "clean").applied(t)
+		}
+		require.GreaterOrEqual(t, recovery(), failoverTime)
+	})
+}
+
+func TestTheTimeoutFollowsSlowAnswers(t *testing.T) {
+	p := pace{lossy: lossMemory}
+	p.measure(time.Minute)
+	require.Less(t, p.timeout(0, 0, true), 3*minTimeout, "one outlier counts for little")
+	for range 50 {
+		p.measure(600 * time.Millisecond)
+	}
+	require.InDelta(t, 700*time.Millisecond, p.timeout(0, 0, true), float64(100*time.Millisecond))
+	require.Less(t, p.timeout(0, maxDoublings, true), 2*maxTimeout)
+}
+
+func TestOverloadIsMetWithBackoff(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		began := time.Now()
+		f.refuse(api.Cause_OVERLOADED, func(*fakeNode, *api.WriteRequest) bool { return time.Since(began) < 10*time.Second })
+		w := issue(t.Context(), f.dial(Config{}), key, "a").applied(t)
+		require.LessOrEqual(t, w.receipt.Attempts, 15)
+		require.Equal(t, 1, f.count(dials), "another node would only forward it")
+	})
+}
+
+func TestRetriesStayWithinTheBudget(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		f.refuse(api.Cause_TIMED_OUT, func(*fakeNode, *api.WriteRequest) bool { return true })
+		c := f.dial(Config{MaxInFlight: 4})
+		for shard := range uint32(4) {
+			issue(t.Context(), c, keyOn(shard), "a")
+		}
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, f.count(writes), 4+14+2, "first attempts, a full budget and a second's trickle")
+	})
+}
+
+func TestBackoffIsJittered(t *testing.T) {
+	seen := map[time.Duration]bool{}
+	for range 100 {
+		wait := backoff(firstBackoff, 200)
+		require.True(t, wait >= maxBackoff/2 && wait <= maxBackoff)
+		seen[wait] = true
+	}
+	require.Greater(t, len(seen), 50)
+}

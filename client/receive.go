@@ -1,0 +1,148 @@
+package client
+
+import (
+	"fmt"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// maxWaits is how often a retry hears WAITING, for a predecessor that this
+// client does not have, before it tells its caller.
+const maxWaits = 3
+
+// receive handles a response. It does not keep r itself.
+func (c *Client) receive(link *link, r *api.Response) {
+	c.takeHint(r.Hint)
+	w := c.byNumber[r.Tag>>attemptBits]
+	if w == nil {
+		return
+	}
+	latest := r.Tag == w.request.Tag
+	askedAt := w.firstSentAt
+	if latest {
+		askedAt = w.sentAt
+	}
+	c.stamper.sample(r.Now, askedAt, c.now)
+	link.roundTrip = min(link.roundTrip, c.now-askedAt)
+
+	answer := r.GetAnswer()
+	if w.kind == kindMap && answer == nil {
+		answer = c.takeMap(r)
+	}
+	if isFinal(w, r, answer) {
+		c.noteService(w, link, r.Tag)
+		c.resolve(w, r, answer)
+	} else if latest && w.link != nil {
+		c.retryLater(w, answer)
+	}
+	c.admit()
+}
+
+// isFinal reports whether r ends w. What the library does not understand is not final.
+func isFinal(w *call, r *api.Response, answer *api.Answer) bool {
+	switch answer.GetOutcome() {
+	case api.Outcome_INVALID:
+		return true
+	case api.Outcome_APPLIED, api.Outcome_NOT_APPLIED, api.Outcome_EXPIRED:
+		return w.write.Seq != 0
+	}
+	if answer != nil {
+		return w.kind == kindOutcome && answer.Cause == api.Cause_STILL_OPEN
+	}
+	return w.write.Seq == 0 && r.Response != nil
+}
+
+// noteService learns from a final answer to the attempt with the given tag.
+func (c *Client) noteService(w *call, link *link, tag uint64) {
+	link.node.failures = 0
+	c.links.trouble = nil
+	latest := tag == w.request.Tag
+	c.pace.answered()
+	if latest && w.timedOutOn != nil {
+		c.pace.overtaken(w.timedOutOn == link, c.now-w.sentAt)
+	}
+	if w.kind == kindMap {
+		return // A node needs no peer and no disk for that.
+	}
+	link.servedAt, c.links.silences = c.now, 0
+	c.budget.earn()
+	if latest {
+		c.pace.measure(c.now - w.sentAt)
+	} else if uint16(tag) == 1 {
+		c.pace.measure(c.now - w.firstSentAt)
+	}
+}
+
+// resolve ends w with its final answer.
+func (c *Client) resolve(w *call, r *api.Response, answer *api.Answer) {
+	outcome := answer.GetOutcome()
+	recorded := outcome == api.Outcome_APPLIED || outcome == api.Outcome_NOT_APPLIED
+	switch {
+	case c.isAbandoned(w):
+	case r.GetNotFound() != nil:
+		c.end(w, nil, ErrNotFound)
+	case answer == nil:
+		w.response = &api.Response{Response: r.Response}
+		c.end(w, nil, nil)
+	case outcome == api.Outcome_APPLIED:
+		c.end(w, answer.Results, nil)
+	case outcome == api.Outcome_EXPIRED && w.kind == kindWrite:
+		c.lookUp(w)
+		return
+	case outcome == api.Outcome_UNKNOWN:
+		c.end(w, nil, w.unanswered(refused(answer)))
+	case isAboutCredentials(answer) && (w.kind == kindRetry || w.kind == kindWrite && w.attempts > 1):
+		// Another copy may have been let in.
+		c.end(w, nil, w.unanswered(refused(answer).text()))
+	default:
+		c.end(w, nil, refused(answer))
+	}
+	c.forget(w, recorded)
+	if w.kind == kindMap {
+		c.sendAll() // Writes may have waited for the time.
+	}
+}
+
+func isAboutCredentials(answer *api.Answer) bool {
+	return answer.Cause == api.Cause_UNAUTHENTICATED || answer.Cause == api.Cause_FORBIDDEN
+}
+
+// lookUp turns an expired write into a look-up of its outcome. The call gets a
+// new number, so that late answers to the write are not taken for the look-up's.
+func (c *Client) lookUp(w *call) {
+	c.forget(w, false)
+	w.kind, w.due, w.setbacks, w.charged = kindOutcome, c.now, 0, false
+	w.request.Request = &api.Request_Outcome{Outcome: w.id().message()}
+	c.start(w)
+}
+
+// retryLater handles an answer that is not final.
+func (c *Client) retryLater(w *call, answer *api.Answer) {
+	link := w.link
+	c.links.trouble = fmt.Errorf("%s said %v: %s", link.node.addr, answer.GetCause(), answer.GetReason())
+	first := firstBackoff
+	switch answer.GetCause() {
+	case api.Cause_NOT_SERVING:
+		c.shun(link.node)
+	case api.Cause_NO_OWNER:
+		// A hub server does not leave a working owner for the sake of one shard.
+		w.avoid = link.node
+		if !c.config.Direct || link.servedAt <= w.nodeSince {
+			c.shun(link.node)
+		}
+	case api.Cause_WAITING:
+		w.slow = true
+		if w.kind == kindRetry && !c.isAbandoned(w) && w.minAfter != 0 && !w.hasInLane(w.write.After) {
+			if w.waits++; w.waits == maxWaits {
+				c.giveUp(w, fmt.Errorf("retry or cancel seq %d first: %w", w.minAfter, refused(answer)))
+				return
+			}
+		}
+	case api.Cause_TIMED_OUT:
+	default:
+		first = firstOverloadBackoff
+	}
+	w.timedOutOn = nil
+	c.setBack(w, backoff(first, w.setbacks))
+	c.sendFrom(w)
+}

@@ -1,0 +1,225 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// shunTime is how long a node that failed this client is its last choice.
+	shunTime = 3 * time.Second
+
+	// dialStagger is how long one dial gets before another node is dialled as well.
+	dialStagger = 250 * time.Millisecond
+	// eagerDials is how many dials in a row a search makes before it backs off.
+	eagerDials  = 3
+	firstRedial = 50 * time.Millisecond
+)
+
+// links holds the client's connections, and the state of its search for one.
+type links struct {
+	open []*link
+	// home takes whatever does not go straight to an owner. A scanner has no other.
+	home *link
+
+	dials    uint8         // made by the search since a connection last opened
+	searchAt time.Duration // the earliest next one
+	holdTo   time.Duration // until then, calls would rather wait than use a shunned node
+
+	silences uint8 // connections given up as silent since the last answer
+	trouble  error // the last thing that went wrong since then, for error messages
+}
+
+// pick returns the connection for w's next attempt, or nil if w must wait for one.
+func (c *Client) pick(w *call) *link {
+	if !c.config.Direct {
+		return c.anyLink(nil)
+	}
+	if owner := c.cluster.owner(w.shard); w.kind != kindMap && owner != nil && c.suits(owner, w.avoid) {
+		if owner.link != nil {
+			return owner.link
+		}
+		if c.mayDial(owner) {
+			c.dial(owner)
+		}
+	}
+	return c.anyLink(w.avoid)
+}
+
+func (c *Client) suits(n, avoid *node) bool { return n != avoid && c.now >= n.shunnedTo }
+
+func (c *Client) mayDial(n *node) bool { return n.link == nil && !n.dialling && c.now >= n.dialAt }
+
+// anyLink returns a connection to a node that will forward.
+func (c *Client) anyLink(avoid *node) *link {
+	ls := &c.links
+	if ls.home != nil && c.suits(ls.home.node, avoid) {
+		return ls.home
+	}
+	if count := len(ls.open); count > 0 {
+		start := rand.N(count) // The clients of a failed node must not all choose the same.
+		for i := range count {
+			if link := ls.open[(start+i)%count]; c.suits(link.node, avoid) {
+				ls.home = link
+				return link
+			}
+		}
+	}
+	c.search(avoid)
+	if c.now < ls.holdTo {
+		c.wakeAt(ls.holdTo)
+		return nil
+	}
+	if len(ls.open) > 0 {
+		return ls.open[rand.N(len(ls.open))]
+	}
+	return nil
+}
+
+// search dials one more node, if it is time to. A node that is paused accepts
+// connections and says nothing, so dials overlap.
+func (c *Client) search(avoid *node) {
+	ls := &c.links
+	if c.now < ls.searchAt {
+		c.wakeAt(ls.searchAt)
+		return
+	}
+	n := c.bestToDial(avoid)
+	if n == nil {
+		c.awaitRedial()
+		return
+	}
+	c.dial(n)
+	if ls.dials == 0 {
+		ls.holdTo = c.now + 2*dialStagger
+	}
+	ls.dials = min(ls.dials+1, eagerDials+maxDoublings)
+	ls.searchAt = c.now + dialStagger
+	if ls.dials > eagerDials {
+		ls.searchAt = c.now + backoff(dialStagger/2, ls.dials-eagerDials)/2
+	}
+	c.wakeAt(ls.searchAt)
+}
+
+// awaitRedial wakes the client when another node may be dialled.
+func (c *Client) awaitRedial() {
+	dialling := false
+	for _, n := range c.cluster.nodes {
+		dialling = dialling || n.dialling
+		if n.dialAt > c.now {
+			c.wakeAt(n.dialAt)
+		}
+	}
+	if !dialling {
+		c.links.holdTo = 0
+	}
+}
+
+// bestToDial draws one of the nodes that have failed least.
+func (c *Client) bestToDial(avoid *node) (best *node) {
+	var bestRank, ties int
+	for _, n := range c.cluster.nodes {
+		rank := int(n.failures)
+		if !c.suits(n, avoid) {
+			if len(c.links.open) > 0 {
+				continue // It is no better than what the client has.
+			}
+			rank += maxDoublings
+		}
+		if !c.mayDial(n) {
+			continue
+		}
+		if best == nil || rank < bestRank {
+			bestRank, ties = rank, 0
+		}
+		if rank == bestRank {
+			if ties++; rand.N(ties) == 0 {
+				best = n
+			}
+		}
+	}
+	return best
+}
+
+func (c *Client) dial(n *node) {
+	n.dialling = true
+	c.goroutines.Go(func() {
+		link, err := c.connect(n)
+		if c.dialled(n, link, err) {
+			c.read(link)
+		}
+	})
+}
+
+// dialled takes the result of a dial, and reports whether the connection is wanted.
+func (c *Client) dialled(n *node, link *link, err error) bool {
+	c.lock()
+	defer c.unlock()
+	ls := &c.links
+	n.dialling = false
+	defer c.sendAll()
+	if err != nil {
+		c.nodeFailed(n, err)
+		if ls.dials <= eagerDials {
+			ls.searchAt = c.now
+		}
+		if refusal, ok := errors.AsType[*RefusedError](err); ok && len(ls.open) == 0 {
+			c.refuseAll(refusal)
+		}
+		return false
+	}
+	ls.dials, ls.searchAt, ls.holdTo = 0, 0, 0
+	if c.closed || n.gone() || !c.config.Direct && ls.home != nil && c.suits(ls.home.node, nil) {
+		link.Break()
+		return false
+	}
+	if !c.config.Direct && ls.home != nil {
+		c.closeLink(ls.home)
+	}
+	n.link, ls.open = link, append(ls.open, link)
+	if ls.home == nil {
+		ls.home = link
+	}
+	return true
+}
+
+func (c *Client) nodeFailed(n *node, err error) {
+	c.links.trouble = err
+	n.dialAt = c.now + backoff(firstRedial, n.failures)
+	n.failures = min(n.failures+1, maxDoublings)
+}
+
+func (c *Client) shun(n *node) {
+	n.shunnedTo = c.now + shunTime
+	c.refreshWithin(refreshAfterTrouble)
+}
+
+// linkFailed closes a connection that broke or went silent.
+func (c *Client) linkFailed(link *link, err error) {
+	if !link.closed {
+		c.nodeFailed(link.node, err)
+		c.closeLink(link)
+		c.refreshWithin(refreshAfterTrouble)
+	}
+}
+
+// closeLink makes what was out on link due at once, and free of the budget.
+func (c *Client) closeLink(link *link) {
+	ls := &c.links
+	link.Break()
+	link.closed, link.node.link = true, nil
+	at := slices.Index(ls.open, link)
+	ls.open = slices.Delete(ls.open, at, at+1)
+	if ls.home == link {
+		ls.home, ls.dials, ls.searchAt = nil, 0, 0
+	}
+	for w := c.active.first; w != nil; w = w.next {
+		if w.link == link {
+			c.withdraw(w)
+			w.due = c.now
+		}
+	}
+	c.wakeAt(c.now)
+}

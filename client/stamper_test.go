@@ -1,0 +1,87 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+func TestSeqRisesAndErrsBehind(t *testing.T) {
+	var s stamper
+	s.sample(fakeEpoch, time.Second, 2*time.Second)
+	require.EqualValues(t, fakeEpoch, s.next(2*time.Second))
+	require.EqualValues(t, fakeEpoch+1, s.next(2*time.Second))
+	require.EqualValues(t, fakeEpoch+9_800_000, s.next(12*time.Second))
+
+	s.sample(0, 12*time.Second, 12*time.Second)
+	require.True(t, s.fresh(12*time.Second, fakeWindow), "a node that does not know the time is ignored")
+	s.sample(fakeEpoch, 12*time.Second, 12*time.Second)
+	require.EqualValues(t, fakeEpoch+9_800_001, s.next(12*time.Second), "a node that is behind does not take it back")
+}
+
+func TestASampleAgesFromItsRequest(t *testing.T) {
+	var s stamper
+	require.False(t, s.fresh(0, fakeWindow))
+	s.sample(fakeEpoch, time.Second, time.Hour)
+	require.False(t, s.fresh(time.Hour, fakeWindow))
+	s.sample(fakeEpoch, time.Hour, time.Hour)
+	require.True(t, s.fresh(time.Hour+10*time.Second, fakeWindow))
+	require.False(t, s.fresh(time.Hour+10*time.Second, time.Minute), "a short window has a short grace")
+}
+
+func TestWritesWorkAfterAnHourOfSleep(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		c := f.dial(config)
+		f.with(func() { f.slept += time.Hour })
+		w := issue(t.Context(), c, key, "a").applied(t)
+		require.Equal(t, 1, w.receipt.Attempts)
+		f.with(func() { require.InDelta(t, f.now(), w.receipt.ID.Seq, 100_000) })
+	})
+}
+
+func TestAResponseThatSleptInTheSocketIsNoSample(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{})
+		a := issue(t.Context(), c, key, "a")
+		time.Sleep(fakeCommit / 2)
+		f.with(func() { f.slept += time.Hour })
+		a.applied(t)
+		issue(t.Context(), c, key, "b").applied(t)
+	})
+}
+
+func TestAWriteInFlightThroughASleepLearnsItsOutcome(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{Tap: newTap().lose("applied", 0, 1).lose("lost", 1, 0)})
+		applied, lost := issue(t.Context(), c, key, "applied"), issue(t.Context(), c, key, "lost")
+		time.Sleep(2 * fakeCommit)
+		f.with(func() { f.slept += time.Hour })
+		require.EqualValues(t, 1, applied.applied(t).receipt.Results[0].GetPosition())
+		requireOnly(t, lost.wait(t), ErrNotApplied)
+		requireCause(t, lost.err, api.Cause_NEVER_ARRIVED)
+	})
+}
+
+func TestAWriteQueuedOfflineCannotExpire(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{})
+		for id := range 3 {
+			f.fail(id, killed, 24*time.Hour)
+		}
+		time.Sleep(time.Millisecond)
+		w := issue(t.Context(), c, key, "a")
+		time.Sleep(2 * fakeWindow)
+		require.Less(t, f.count(dials), 2*int(2*fakeWindow/time.Second), "the search backs off")
+		f.with(func() { f.nodes[0].health = healthy })
+		w.applied(t)
+	})
+}
+
+func TestDeviceClockRuns(t *testing.T) {
+	before := deviceClock()
+	time.Sleep(time.Millisecond)
+	require.GreaterOrEqual(t, deviceClock()-before, time.Millisecond/2)
+}
