@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 	)
 	addGroup(root, "Check its promises:",
+		newBenchCommand(),
 		newAuditCommand(),
 	)
 	return root

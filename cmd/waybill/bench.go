@@ -1,0 +1,201 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/load"
+	"github.com/parcelwise/waybill/internal/load/usage"
+)
+
+// bench is the settings of `waybill bench`.
+type bench struct {
+	load load.Config
+	// cluster is started for each run if load has no addresses.
+	cluster  devcluster.Config
+	loadCPUs string
+	search   bool
+	limit    time.Duration
+	json     bool
+}
+
+func newBenchCommand() *cobra.Command {
+	b := &bench{load: load.Standard(2000, 30*time.Second)}
+	cmd := &cobra.Command{
+		Use:   "bench [flags] [-- flags for serve]",
+		Short: "Measure a cluster under Parcelwise's load, and check every answer",
+		Long: "Bench plays scanners and hub servers against a cluster of its own, or the one at --addr.\n" +
+			"It is open loop: a wait runs from when the write was due. It checks every answer, reads\n" +
+			"the records back, and fails on any wrong answer. docs/benchmarks.md has the details.",
+		Example: "  waybill bench --rate 2000 --duration 30s\n" +
+			"  waybill bench --search --rate 50000 --duration 60s --server-cpus 0-11 --load-cpus 12-27",
+	}
+	parse := b.addFlags(cmd.Flags())
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
+			return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
+		}
+		return nil
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		b.cluster.Flags, b.load.Progress = args, cmd.ErrOrStderr()
+		if err := parse(); err != nil {
+			return usageError(cmd, err)
+		}
+		if err := load.TuneProcess(b.loadCPUs); err != nil {
+			return err
+		}
+		if b.search {
+			return b.runSearch(cmd.Context(), cmd.OutOrStdout())
+		}
+		result, err := b.run(cmd.Context(), b.load)
+		if result != nil {
+			err = errors.Join(err, printBench(cmd, result, b.json))
+		}
+		return err
+	}
+	cmd.AddCommand(newBenchMergeCommand())
+	return cmd
+}
+
+// run may return a result beside an error, if a node of its own cluster died.
+func (b *bench) run(ctx context.Context, config load.Config) (result *load.Result, err error) {
+	if len(config.Addrs) > 0 {
+		return load.Run(ctx, config)
+	}
+	own := b.cluster
+	if own.Dir, err = newBenchDir(own.Dir); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if ctx.Err() == nil && (err != nil || result.Err() != nil) {
+			fmt.Fprintln(config.Progress, "the cluster's data and logs are kept in", own.Dir)
+		} else {
+			err = errors.Join(err, os.RemoveAll(own.Dir))
+		}
+	}()
+
+	began := time.Now()
+	cluster, err := devcluster.Start(ctx, own)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(config.Progress, "%d nodes with %d shards ready in %.1f s\n", own.Nodes, own.Shards, time.Since(began).Seconds())
+	config.Addrs = cluster.Addresses()
+	if runtime.GOOS == "linux" {
+		for _, node := range cluster.Nodes() {
+			config.Nodes = append(config.Nodes, usage.Process(node.Name, node.PID))
+		}
+	}
+	result, err = load.Run(ctx, config)
+	// The data is thrown away, so there is no need to wait for an orderly stop.
+	for _, node := range cluster.Nodes() {
+		err = errors.Join(err, node.Crashed())
+		node.Kill()
+	}
+	return result, errors.Join(err, cluster.Close())
+}
+
+// newBenchDir makes a fresh directory under parent. That is the working
+// directory by default, since /tmp is often memory, where fsync is free.
+func newBenchDir(parent string) (string, error) {
+	if err := os.MkdirAll(parent, 0o755); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(parent, "waybill-bench-")
+}
+
+func (b *bench) runSearch(ctx context.Context, out io.Writer) error {
+	config := b.load
+	config.GiveUpOver = b.limit
+	varied := &config.Rate
+	if config.Rate == 0 {
+		varied = &config.Hot.Rate
+	}
+	found, err := load.Search(*varied, b.limit, func(rate float64) (*load.Result, error) {
+		fmt.Fprintf(config.Progress, "\ntrying %.0f writes/s\n", rate)
+		*varied = rate
+		result, err := b.run(ctx, config)
+		if result != nil {
+			result.WriteSummary(config.Progress)
+		}
+		config.Seed++
+		return result, err
+	})
+	if err != nil {
+		return err
+	}
+	if b.json {
+		err = json.NewEncoder(out).Encode(found)
+	} else {
+		printSearch(out, found, b.limit)
+	}
+	if found.Best == nil {
+		return fmt.Errorf("no rate had a p99 of %v or less", b.limit)
+	}
+	return err
+}
+
+func printSearch(out io.Writer, found *load.Found, limit time.Duration) {
+	fmt.Fprintln(out)
+	for _, trial := range found.Trials {
+		verdict := "failed"
+		if trial.Passed {
+			verdict = "passed"
+		}
+		fmt.Fprintf(out, "%8.0f offered, %8.0f applied, p99 %10v: %s\n", trial.Rate, trial.WritesPerSecond, trial.P99, verdict)
+	}
+	if found.Best != nil {
+		fmt.Fprintf(out, "\nThe best run with a p99 of %v or less:\n", limit)
+		found.Best.WriteSummary(out)
+	}
+}
+
+// printBench prints a result, and returns an error if it holds a wrong answer.
+func printBench(cmd *cobra.Command, result *load.Result, asJSON bool) error {
+	fmt.Fprintln(cmd.ErrOrStderr())
+	if !asJSON {
+		result.WriteSummary(cmd.OutOrStdout())
+		return result.Err()
+	}
+	result.WriteSummary(cmd.ErrOrStderr())
+	return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(result), result.Err())
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Join the results of `bench --part i/n --json`, and check the shared counters",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			parts := make([]*load.Result, len(paths))
+			for i, path := range paths {
+				text, err := os.ReadFile(path)
+				if err != nil {
+					return err
+				}
+				parts[i] = new(load.Result)
+				if err := json.Unmarshal(text, parts[i]); err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+			}
+			whole, err := load.Merge(parts)
+			if err != nil {
+				return err
+			}
+			return printBench(cmd, whole, asJSON)
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as JSON")
+	return cmd
+}

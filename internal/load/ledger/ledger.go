@@ -1,0 +1,179 @@
+// Package ledger makes up a load's writes and reads, and knows what their
+// answers must be.
+//
+// It keeps no list of writes. A parcel takes eight bytes and a counter
+// thirty-two, with no pointers, so the garbage collector never looks inside.
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+)
+
+// The fields that the load writes.
+const (
+	FieldTotal   = "total"
+	FieldState   = "state"
+	FieldCash    = "cod_cents"
+	FieldHistory = "history"
+)
+
+// Kind is a kind of write.
+type Kind uint8
+
+const (
+	// Scan moves a parcel's state and appends an event.
+	Scan Kind = iota
+	// Count adds to one of the many counters.
+	Count
+	// Cash adds to a parcel's counter and appends an event.
+	Cash
+	// Hot adds to a hot counter.
+	Hot
+)
+
+// Config describes the keys of one run.
+type Config struct {
+	// Prefix starts every key.
+	Prefix string
+	// Part of Parts is this process's share of the run. Parcels belong to one
+	// part, and counters to all.
+	Part, Parts int
+
+	LiveParcels int
+	EventSize   int
+	Counters    int
+	// Skew is the exponent of the counters' Zipf distribution. 0 is uniform.
+	Skew float64
+	// HotCounters further counters all live in one of Shards shards.
+	HotCounters, Shards int
+}
+
+// Ledger is safe for concurrent use.
+type Ledger struct {
+	config   Config
+	parcels  *parcels
+	counters *counters
+	findings *Findings
+}
+
+// New returns an empty ledger that reports wrong answers to findings.
+func New(config Config, findings *Findings) *Ledger {
+	return &Ledger{
+		config:   config,
+		parcels:  newParcels(fmt.Sprintf("%s/parcel/%d-", config.Prefix, config.Part), config.LiveParcels),
+		counters: newCounters(config),
+		findings: findings,
+	}
+}
+
+// Target is a parcel or a counter.
+type Target struct {
+	parcel bool
+	index  uint32
+}
+
+// Key returns the key of t's record.
+func (l *Ledger) Key(t Target) string {
+	if t.parcel {
+		return l.parcels.key(t.index)
+	}
+	return l.counters.keys[t.index]
+}
+
+// Write is all that is needed to send a write, send it again, and judge its answer.
+type Write struct {
+	Target Target
+	kind   Kind
+	// before is a parcel's progress ahead of this write.
+	before progress
+	amount int64
+	// floor is a total that the counter had reached before this write began.
+	floor     int64
+	eventSeed uint64
+}
+
+// Begin makes up a write. It stays in doubt until Applied or NotApplied is called.
+func (l *Ledger) Begin(kind Kind, random *rand.Rand) Write {
+	if kind == Count || kind == Hot {
+		return l.counters.begin(kind, random)
+	}
+	return l.parcels.begin(kind, random)
+}
+
+// Ops returns w's operations, the same each time.
+func (l *Ledger) Ops(w Write) []client.Op {
+	switch w.kind {
+	case Scan:
+		move := client.Move(FieldState, route[w.before.scans], route[w.before.scans+1])
+		return []client.Op{move, client.Append(FieldHistory, l.event(w))}
+	case Cash:
+		return []client.Op{client.Add(FieldCash, w.amount), client.Append(FieldHistory, l.event(w))}
+	default:
+		return []client.Op{client.Add(FieldTotal, w.amount)}
+	}
+}
+
+// Applied checks the results of w and enters it in the ledger.
+func (l *Ledger) Applied(w Write, id client.ID, results []*api.Result) {
+	var err error
+	if w.Target.parcel {
+		err = w.checkParcelResults(results)
+		l.parcels.applied(w, hashEvent(l.event(w), id.Client, id.Seq))
+	} else {
+		err = l.counters.applied(w, results)
+	}
+	if err != nil {
+		l.findings.Add(WrongResult, "%s, write %s %d: %v", id.Key, id.Client, id.Seq, err)
+	}
+}
+
+// NotApplied notes that w has had no effect and never will.
+func (l *Ledger) NotApplied(w Write) {
+	if w.Target.parcel {
+		l.parcels.notApplied(w)
+	} else {
+		l.counters.all[w.Target.index].issued.Add(-w.amount)
+	}
+}
+
+// Pick returns a record that a write of the given kind might have gone to.
+func (l *Ledger) Pick(kind Kind, random *rand.Rand) Target {
+	if kind == Scan || kind == Cash {
+		if t, ok := l.parcels.pick(random); ok {
+			return t
+		}
+	}
+	return l.counters.pick(kind, random)
+}
+
+// Read holds what was already acknowledged when a strong read began.
+type Read struct {
+	target Target
+	before progress
+	floor  int64
+}
+
+// BeginRead must be called before the read is sent.
+func (l *Ledger) BeginRead(t Target) Read {
+	if t.parcel {
+		return Read{target: t, before: l.parcels.get(t.index).acked}
+	}
+	return Read{target: t, floor: l.counters.all[t.index].highest.Load()}
+}
+
+// EndRead checks a read's answer. A nil record stands for "not found".
+func (l *Ledger) EndRead(r Read, record *api.Record) {
+	var err error
+	if r.target.parcel {
+		_, err = checkParcel(r.target.index, record, r.before, l.parcels.get(r.target.index).issued())
+	} else {
+		err = l.counters.read(r, record.GetCounters()[FieldTotal])
+	}
+	if err != nil {
+		l.findings.Add(WrongRead, "%s: %v", l.Key(r.target), err)
+	}
+}
