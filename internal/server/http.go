@@ -36,10 +36,10 @@ var endpoints = []endpoint{
 
 func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	door := &door{Server: s}
+	s.door = &door{Server: s}
 	for _, e := range endpoints {
 		mux.HandleFunc(e.path, func(w http.ResponseWriter, r *http.Request) {
-			response := door.answer(w, r, e)
+			response := s.door.answer(w, r, e)
 			s.metrics.answered(e.kind, response)
 			writeResponse(w, response)
 		})

@@ -62,6 +62,7 @@ type Server struct {
 	backend Backend
 	metrics *metrics
 	gate    *gate
+	door    *door
 	http    *http.Server
 
 	connections    atomic.Int64
