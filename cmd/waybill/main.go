@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -19,8 +20,17 @@ func main() {
 
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "waybill:", err)
+		if exit, ok := errors.AsType[*exitError](err); ok {
+			os.Exit(exit.status)
+		}
 		os.Exit(1)
 	}
+}
+
+// exitError is an error with an exit status of its own, for scripts to tell apart.
+type exitError struct {
+	status int
+	error
 }
 
 func newRootCommand() *cobra.Command {
@@ -38,6 +48,15 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Run a cluster:",
 		newDevCommand(),
+	)
+	addGroup(root, "Read and write:",
+		newAddCommand(),
+		newAppendCommand(),
+		newMoveCommand(),
+		newGetCommand(),
+		newHistoryCommand(),
+		newOutcomeCommand(),
+		newCancelCommand(),
 	)
 	addGroup(root, "Check its promises:",
 		newBenchCommand(),
@@ -64,7 +83,7 @@ func usageError(cmd *cobra.Command, err error) error {
 func exactArgs(count int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) != count {
-			return usageError(cmd, fmt.Errorf("%s takes %d arguments, and got %d", cmd.Name(), count, len(args)))
+			return usageError(cmd, fmt.Errorf("wrong number of arguments: %s takes %d, and got %d", cmd.Name(), count, len(args)))
 		}
 		return nil
 	}

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/client"
+)
+
+// dialTimeout is short because the library keeps trying, and the usual cause is a wrong address.
+const dialTimeout = 3 * time.Second
+
+// clientFlags are common to the verbs that read and write records.
+type clientFlags struct {
+	addr    string
+	json    bool
+	timeout time.Duration
+}
+
+func (f *clientFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.addr, "addr", cmp.Or(os.Getenv("WAYBILL_ADDR"), "http://127.0.0.1:7400"),
+		"any node, or several with commas between (also from WAYBILL_ADDR)")
+	flags.BoolVar(&f.json, "json", false, "print JSON")
+	flags.DurationVar(&f.timeout, "timeout", 15*time.Second, "how long to keep retrying a request")
+}
+
+func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, min(dialTimeout, f.timeout))
+	defer cancel()
+	c, err := client.Dial(ctx, client.Config{Name: "cli", Addrs: strings.Split(f.addr, ",")})
+	if err != nil {
+		return nil, fmt.Errorf("no node answers at %s: %s\n"+
+			"Start a cluster with `waybill dev`, or name a node with --addr", f.addr, plain(err))
+	}
+	return c, nil
+}
+
+// once connects, and runs one request within the timeout.
+func (f *clientFlags) once(ctx context.Context, request func(context.Context, *client.Client) error) error {
+	c, err := f.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	return request(ctx, c)
+}
+
+// plain drops the library's prefix from an error, since main adds the same.
+func plain(err error) string { return strings.ReplaceAll(err.Error(), "waybill: ", "") }

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+)
+
+const exitStatusHelp = "\n\nThe exit status is 0 for APPLIED, 3 for NOT_APPLIED, 4 for UNKNOWN, 5 for EXPIRED,\n" +
+	"and 1 if the request was invalid or never sent."
+
+// writeFlags are common to the verbs that write, or that name a write.
+type writeFlags struct {
+	clientFlags
+	id client.ID
+}
+
+func (f *writeFlags) register(cmd *cobra.Command) {
+	f.clientFlags.register(cmd)
+	cmd.Flags().StringVar(&f.id.Client, "client", "", "with --seq, the id of a write that was sent before")
+	cmd.Flags().Uint64Var(&f.id.Seq, "seq", 0, "the time of that write's first send, in microseconds since 1970")
+	cmd.MarkFlagsRequiredTogether("client", "seq")
+	cmd.Long += exitStatusHelp
+}
+
+// write applies op under a new id, or resends it under the id in the flags.
+func (f *writeFlags) write(cmd *cobra.Command, key string, op client.Op) error {
+	return f.settle(cmd, key, func(c *client.Client, ctx context.Context, id client.ID) (client.Receipt, error) {
+		if cmd.Flags().Changed("seq") {
+			return c.Retry(ctx, client.SavedWrite{ID: id, Ops: []client.Op{op}})
+		}
+		return c.Write(ctx, key, op)
+	})
+}
+
+// settler has the form of the methods Cancel and Outcome.
+type settler func(*client.Client, context.Context, client.ID) (client.Receipt, error)
+
+// settle makes one request about a write, and reports the outcome.
+func (f *writeFlags) settle(cmd *cobra.Command, key string, request settler) error {
+	f.id.Key = key
+	return f.once(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+		receipt, err := request(c, ctx, f.id)
+		answer := answerOf(receipt, err)
+		if answer == nil {
+			return errors.New(plain(err))
+		}
+		if f.json {
+			if err := printAnswerJSON(cmd.OutOrStdout(), receipt.ID, answer); err != nil {
+				return err
+			}
+		} else if answer.Outcome == api.Outcome_APPLIED {
+			fmt.Fprintf(cmd.OutOrStdout(), "APPLIED  %s  (%s)\n", describeResults(answer.Results), idFlags(receipt.ID))
+		}
+		return failureOf(cmd.Name(), receipt.ID, answer)
+	})
+}
+
+// answerOf puts the library's result in the API's terms. It returns nil if there was no answer and no attempt.
+func answerOf(receipt client.Receipt, err error) *api.Answer {
+	if err == nil {
+		return &api.Answer{Outcome: api.Outcome_APPLIED, Results: receipt.Results}
+	}
+	if unknown, ok := errors.AsType[*client.UnknownError](err); ok {
+		return &api.Answer{Outcome: api.Outcome_UNKNOWN, Reason: plain(unknown.Err)}
+	}
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok && !errors.Is(err, client.ErrNotSent) {
+		return &api.Answer{Outcome: refused.Outcome, Cause: refused.Cause, Reason: refused.Reason}
+	}
+	return nil
+}
+
+// failureOf says what to do next about any outcome but APPLIED.
+func failureOf(verb string, id client.ID, answer *api.Answer) error {
+	fail := func(status int, advice string) error {
+		return &exitError{status, fmt.Errorf("%v: %s\n%s", answer.Outcome, answer.Reason, advice)}
+	}
+	switch answer.Outcome {
+	case api.Outcome_APPLIED:
+		return nil
+	case api.Outcome_NOT_APPLIED:
+		return fail(3, "The write changed nothing, and never will.")
+	case api.Outcome_UNKNOWN:
+		if verb == "outcome" || verb == "cancel" {
+			return fail(4, "The write may have applied, or may yet. `waybill cancel` settles that for good.")
+		}
+		return fail(4, "The write may have applied. To retry it safely, run the same command with "+idFlags(id))
+	case api.Outcome_EXPIRED:
+		if verb == "outcome" {
+			return fail(5, "The write may have applied. Only the record itself can tell now.")
+		}
+		return fail(5, fmt.Sprintf("The write may have applied. Ask with: waybill outcome %q %s", id.Key, idFlags(id)))
+	}
+	return fmt.Errorf("%v: %s", answer.Outcome, answer.Reason)
+}
+
+func idFlags(id client.ID) string { return fmt.Sprintf("--client %s --seq %d", id.Client, id.Seq) }
+
+func describeResults(results []*api.Result) string {
+	var parts []string
+	for _, result := range results {
+		switch r := result.Result.(type) {
+		case *api.Result_Total:
+			parts = append(parts, fmt.Sprint("total ", r.Total))
+		case *api.Result_Position:
+			parts = append(parts, fmt.Sprint("position ", r.Position))
+		case *api.Result_State:
+			parts = append(parts, fmt.Sprintf("state %q", r.State))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// printAnswerJSON prints the answer as the HTTP API would, with the write's id in it.
+func printAnswerJSON(out io.Writer, id client.ID, answer *api.Answer) error {
+	encoded, err := protojson.Marshal(answer)
+	if err != nil {
+		return err
+	}
+	var fields map[string]any
+	if err := json.Unmarshal(encoded, &fields); err != nil {
+		return err
+	}
+	fields["id"] = id
+	return json.NewEncoder(out).Encode(fields)
+}
+
+// printMessageJSON prints message on one line. The encoder removes the spaces that protojson varies.
+func printMessageJSON(out io.Writer, message proto.Message) error {
+	encoded, err := protojson.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(out).Encode(json.RawMessage(encoded))
+}
