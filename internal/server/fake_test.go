@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,7 +22,13 @@ import (
 	"github.com/parcelwise/waybill/internal/call"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if plan := os.Getenv(clientPlanVariable); plan != "" {
+		runClients(plan)
+		return
+	}
+	goleak.VerifyTestMain(m)
+}
 
 const (
 	testNow    = 1_799_070_000_000_000
@@ -108,6 +115,9 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	r := &rig{t: t, backend: &fakeBackend{submit: submit}, address: listener.Addr().String()}
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
 	config := Config{Backend: r.backend, Extra: extra}
+	if via.name == "websocket" {
+		config.Extra = http.HandlerFunc(r.serveWebSocket)
+	}
 	if via.secure {
 		var serverTLS *tls.Config
 		serverTLS, r.tls = testCertificate()
