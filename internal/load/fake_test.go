@@ -70,7 +70,6 @@ func startFake(t testing.TB, bug bug, shards int, window time.Duration) (f *fake
 	for i := range f.shards {
 		f.shards[i] = fakeShard{records: map[string]*fakeRecord{}, answers: map[fakeID]*api.Answer{}, latest: map[string]uint64{}}
 	}
-	port := server.New(server.Config{Backend: f})
 	var listeners []net.Listener
 	for i, name := range []string{"n1", "n2", "n3"} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -78,6 +77,7 @@ func startFake(t testing.TB, bug bug, shards int, window time.Duration) (f *fake
 		listeners, addrs = append(listeners, listener), append(addrs, listener.Addr().String())
 		f.nodes = append(f.nodes, &api.NodeAddress{Id: uint32(i + 1), Name: name, Address: addrs[i]})
 	}
+	port := server.New(server.Config{Backend: f})
 	for _, listener := range listeners {
 		go port.Serve(listener)
 	}

@@ -19,13 +19,15 @@ import (
 var (
 	generatorRate     = flag.Float64("rate", 50_000, "writes a second in BenchmarkGenerator")
 	generatorDuration = flag.Duration("duration", 20*time.Second, "length of BenchmarkGenerator")
+	generatorCPUs     = flag.String("load-cpus", "", "CPUs for the load in BenchmarkGenerator")
+	fakeCPUs          = flag.String("fake-cpus", "", "CPUs for the fake in BenchmarkGenerator")
 )
 
 // BenchmarkGenerator shows what the load itself costs, and how much it delays
 // its own writes, against a fake in another process that answers at once.
 func BenchmarkGenerator(b *testing.B) {
-	child := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkServeFake$")
-	child.Env = append(os.Environ(), "SERVE_FAKE=1", "GOGC=off") // Its collections would count as waits.
+	child := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkServeFake$", "-fake-cpus", *fakeCPUs)
+	child.Env = append(os.Environ(), "SERVE_FAKE=1", "GOGC=off", "GODEBUG=") // Its collections would count as waits.
 	stop, err := child.StdinPipe()
 	require.NoError(b, err)
 	output, err := child.StderrPipe()
@@ -36,7 +38,7 @@ func BenchmarkGenerator(b *testing.B) {
 	addrs, err := bufio.NewReader(output).ReadString('\n')
 	require.NoError(b, err)
 
-	require.NoError(b, load.TuneProcess(""))
+	require.NoError(b, load.TuneProcess(*generatorCPUs))
 	config := load.Standard(*generatorRate, *generatorDuration)
 	config.Addrs, config.Progress, config.CheckTime = strings.Fields(addrs), os.Stderr, 2*time.Second
 	result, err := load.Run(b.Context(), config)
@@ -52,6 +54,7 @@ func BenchmarkServeFake(b *testing.B) {
 	if os.Getenv("SERVE_FAKE") == "" {
 		b.Skip("only BenchmarkGenerator runs this")
 	}
+	require.NoError(b, load.TuneProcess(*fakeCPUs))
 	_, addrs := startFake(b, "", 2000, 10*time.Second)
 	fmt.Fprintln(os.Stderr, strings.Join(addrs, " "))
 	_, _ = io.Copy(io.Discard, os.Stdin)
