@@ -12,7 +12,7 @@
 //	0000000000000009.log     header, stale bytes: a spare
 //
 // Dropped segments come back as spares, because overwriting a file's blocks
-// spares the file system a journal commit at every sync.
+// leaves a sync no metadata to write.
 //
 // Recovery rests on three rules:
 //

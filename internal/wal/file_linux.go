@@ -7,19 +7,11 @@ import (
 
 // dropCache makes later reads of a synced file come from the disk.
 func dropCache(file vfs.File) error {
-	if file.Fd() == vfs.InvalidFd {
-		return nil
-	}
 	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
 
-// bypassCache switches a file to direct I/O, where the file system has it.
+// bypassCache switches a file to direct I/O. A file system without it refuses,
+// and the same writes then go through the page cache.
 func bypassCache(file vfs.File) {
-	if file.Fd() != vfs.InvalidFd {
-		unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	}
-}
-
-func fallocate(file vfs.File, size int64) error {
-	return unix.Fallocate(int(file.Fd()), 0, 0, size)
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 }

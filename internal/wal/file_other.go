@@ -9,5 +9,3 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 func dropCache(vfs.File) error { return nil }
 
 func bypassCache(vfs.File) {}
-
-func fallocate(file vfs.File, size int64) error { return file.Preallocate(0, size) }

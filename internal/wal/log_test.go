@@ -2,12 +2,17 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 // written is a record and where it went.
@@ -97,4 +102,103 @@ func TestEmptyAndHugeRecords(t *testing.T) {
 	require.NoError(t, l.Close())
 	_, replayed := mustOpen(t, c, 0)
 	require.True(t, fmt.Sprint(want) == fmt.Sprint(replayed))
+}
+
+func TestReadAtRefusesWhatIsNotSynced(t *testing.T) {
+	l, _ := mustOpen(t, Config{FS: vfs.NewMem(), Dir: "log", SegmentSize: 1}, 0)
+	part := make([]byte, 3)
+	first := l.Append([]byte("one"))
+	require.Error(t, l.ReadAt(part, first))
+	mustSync(t, l)
+	second := l.Append([]byte("two"))
+	require.NoError(t, l.ReadAt(part, first))
+	require.Error(t, l.ReadAt(part, second))
+	mustSync(t, l)
+	require.Error(t, l.ReadAt(part, first+1))
+
+	require.NoError(t, l.DropBefore(l.End()))
+	require.Error(t, l.ReadAt(part, first))
+	require.NoError(t, l.ReadAt(part, second))
+	require.NoError(t, l.Close())
+	require.Error(t, l.ReadAt(part, second))
+}
+
+func TestSyncIsOneWriteAndOneSyncWhileSparesLast(t *testing.T) {
+	var calls []errorfs.OpKind
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpOpen && op.Kind != errorfs.OpFileClose {
+			calls = append(calls, op.Kind)
+		}
+		return nil
+	}))
+	l, _ := mustOpen(t, Config{FS: files, Dir: "log", SegmentSize: 200}, 0)
+	for range 20 {
+		calls = nil
+		l.Append(make([]byte, 30))
+		mustSync(t, l)
+		mustSync(t, l)
+		require.Equal(t, []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData}, calls)
+		require.NoError(t, l.DropBefore(l.End()))
+	}
+}
+
+func TestDroppingFreesFiles(t *testing.T) {
+	c := Config{FS: vfs.NewMem(), Dir: "log", SegmentSize: 1}
+	l, _ := mustOpen(t, c, 0)
+	for range 3 {
+		for range 3 * maxSpares {
+			l.Append([]byte("record"))
+			mustSync(t, l)
+		}
+		require.NoError(t, l.DropBefore(l.End()))
+		names, err := c.FS.List(c.Dir)
+		require.NoError(t, err)
+		require.Len(t, names, maxSpares+2, "the spares, the newest segment and the mark")
+	}
+}
+
+// Reads go through the page cache and writes around it, so this needs a disk.
+func TestEverythingAtOnce(t *testing.T) {
+	c := Config{FS: vfs.Default, Dir: t.TempDir(), SegmentSize: minBlockedSegment}
+	l, _ := mustOpen(t, c, 0)
+	appended, synced := make(chan written, 4), make(chan written, 4)
+	read := make(chan uint64, 1)
+	var group errgroup.Group
+	group.Go(func() error {
+		defer close(appended)
+		for i := range 1500 {
+			data := strings.Repeat(fmt.Sprint(i, " "), i%700)
+			appended <- written{l.Append([]byte(data)), data}
+		}
+		return nil
+	})
+	group.Go(func() (err error) {
+		defer close(synced)
+		var end uint64
+		for record := range appended {
+			if end < record.end() && err == nil {
+				end, err = l.Sync()
+			}
+			synced <- record
+		}
+		return err
+	})
+	group.Go(func() (err error) {
+		for position := range read {
+			err = errors.Join(err, l.DropBefore(position))
+		}
+		return err
+	})
+
+	for record := range synced {
+		data := make([]byte, len(record.data))
+		assert.NoError(t, l.ReadAt(data, record.position))
+		assert.True(t, record.data == string(data), "the record at %d", record.position)
+		select {
+		case read <- record.end():
+		default:
+		}
+	}
+	close(read)
+	require.NoError(t, group.Wait())
 }

@@ -88,6 +88,9 @@ func (r *recovery) run(segments []*segment) (used int, err error) {
 	if r.from == 0 && len(begun) > 0 {
 		r.from = begun[0].start
 	}
+	if len(begun) > 0 && r.from < begun[0].start {
+		return 0, damaged("position %d is before the log's start at %d", r.from, begun[0].start)
+	}
 	r.reached = r.from == 0
 
 	for i, s := range begun {

@@ -45,8 +45,10 @@ func (s *segment) load() error {
 	if err := s.file.SyncData(); err != nil {
 		return err
 	}
-	if err := dropCache(s.file); err != nil {
-		return err
+	if onDisk(s.file) {
+		if err := dropCache(s.file); err != nil {
+			return err
+		}
 	}
 	info, err := s.file.Stat()
 	if err != nil {
@@ -103,6 +105,11 @@ func (s *segment) hasBatchFrom(offset int64) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// onDisk tells a file of the operating system from one in memory.
+func onDisk(file vfs.File) bool {
+	return file.Fd() != vfs.InvalidFd
 }
 
 func closeAll(segments []*segment) error {

@@ -63,7 +63,7 @@ func (d *directory) ensureSpare() error {
 // firstSalt is secret on a real disk, so that no client can send bytes that
 // would pass for a batch once they are stale. In memory it is repeatable.
 func firstSalt(file vfs.File, number uint64) uint64 {
-	if file.Fd() == vfs.InvalidFd {
+	if !onDisk(file) {
 		return number
 	}
 	var secret [8]byte

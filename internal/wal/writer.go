@@ -13,26 +13,23 @@ const (
 
 	// minBlockedSegment is the smallest segment worth writing in whole blocks.
 	minBlockedSegment = 16 * blockSize
+
+	// A sync costs more when the file has grown. So a small write that must
+	// grow it is filled up with zeros to growthStep, for the next few to
+	// overwrite.
+	growthStep = 256 << 10
+	smallWrite = growthStep / 4
 )
 
-// method is a way of writing. BenchmarkSync compares them.
-type method struct {
-	fallocate bool
-	direct    bool
-	zeroAhead int
-}
-
-// writer puts batches on the disk.
+// writer puts batches on the disk. It writes whole blocks, as direct I/O must;
+// through the page cache, a part of a stale block would first be read.
 type writer struct {
 	dir         *directory
 	segmentSize int64
-	method      method
-	segment     *segment // nil until the first batch since Open
-	file        vfs.File // the segment's file, opened for the writer alone
 
-	// partial is what the segment has in its last, partly filled block.
-	// Writing whole blocks saves the kernel from reading the stale ones first.
-	partial []byte
+	segment *segment // nil until the first batch since Open
+	file    vfs.File // the segment's file again, since reads go through the cache
+	partial []byte   // the segment's last, partly filled block, to be written again
 	buffer  []byte
 }
 
@@ -65,11 +62,8 @@ func (w *writer) begin(s *segment, position uint64) error {
 	s.start = position
 	w.segment, w.file = s, file
 	w.partial = encodeSegmentHeader(s.number, s.salt)
-	if w.method.direct {
+	if w.segmentSize >= minBlockedSegment && onDisk(file) {
 		bypassCache(file)
-	}
-	if w.method.fallocate {
-		return fallocate(file, w.segmentSize)
 	}
 	return nil
 }
@@ -84,8 +78,8 @@ func (w *writer) extend(batch []byte, position uint64) error {
 	if w.segmentSize >= minBlockedSegment {
 		whole = filled &^ (blockSize - 1)
 		length = (filled + blockSize - 1) &^ (blockSize - 1)
-		if offset+int64(length) > s.size {
-			length = max(length, w.method.zeroAhead)
+		if offset+int64(length) > s.size && length <= smallWrite && onDisk(w.file) {
+			length = growthStep
 		}
 	}
 	data := w.alignedBuffer(length)
