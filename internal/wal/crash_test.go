@@ -193,3 +193,26 @@ func tear(t *testing.T, c Config, old map[string][]byte, kept int) (changed bool
 	}
 	return changed
 }
+
+// A process may die after it has named a spare and before that name is durable.
+// The next one must not write to a file that a loss of power would take away.
+func TestOpenMakesNamesDurable(t *testing.T) {
+	disk, h, renamed := vfs.NewCrashableMem(), &history{}, false
+	dying := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if renamed {
+			return errorfs.ErrInjected
+		}
+		renamed = op.Kind == errorfs.OpRename
+		return nil
+	}))
+	random := rand.New(rand.NewPCG(7, 8))
+	c := Config{FS: dying, Dir: "log", SegmentSize: 200}
+	require.ErrorIs(t, h.work(t, c, random, 0), errorfs.ErrInjected)
+
+	c.FS = disk
+	l, _ := mustOpen(t, c, 0)
+	h.records = append(h.records, appendRandom(l, random, 10))
+	h.synced = mustSync(t, l)
+	c.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, h.work(t, c, random, 0))
+}

@@ -139,7 +139,9 @@ func (l *Log) ReadAt(p []byte, position uint64) error {
 	if err != nil {
 		return err
 	}
-	return s.readAt(p, s.offset(position))
+	offset := s.offset(position)
+	s.prefetch(offset)
+	return s.readAt(p, offset)
 }
 
 // locate finds the segment that holds length bytes at position.

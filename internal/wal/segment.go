@@ -5,12 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// searchChunk is how much hasBatchFrom reads at a time.
-const searchChunk = 1 << 20
+const (
+	// searchChunk is how much hasBatchFrom reads at a time.
+	searchChunk = 1 << 20
+
+	prefetchWindow = 256 << 10
+)
 
 // segment is one open file of the log.
 type segment struct {
@@ -19,6 +24,8 @@ type segment struct {
 	salt   uint64
 	start  uint64 // the position of its first batch, once it has one
 	size   int64  // of the file; kept up by whoever writes it
+
+	prefetched atomic.Int64 // the end of the window that was fetched last
 }
 
 // offset turns a position in the log into an offset in the file.
@@ -35,6 +42,16 @@ func (s *segment) readAt(p []byte, offset int64) error {
 		return damaged("segment %d is cut short at offset %d", s.number, offset+int64(n))
 	default:
 		return fmt.Errorf("wal: read segment %d: %w", s.number, err)
+	}
+}
+
+// prefetch brings the window around offset into the page cache, where direct
+// writes leave nothing. One shard's entries lie too far apart for the kernel to
+// see that they are read in order, so each would cost a disk read of its own.
+func (s *segment) prefetch(offset int64) {
+	start := offset - offset%prefetchWindow
+	if end := start + prefetchWindow; s.prefetched.Swap(end) != end {
+		_ = s.file.Prefetch(start, prefetchWindow) // only a hint
 	}
 }
 
