@@ -12,8 +12,9 @@ import (
 
 // inbound keeps one node's packets in order from one connection to the next.
 type inbound struct {
-	// newest is the connection that the sender uses. Links.mu guards it.
+	// newest is the connection with the highest ticket. Links.mu guards both.
 	newest net.Conn
+	ticket uint64
 	// delivering is held for as long as a connection is read.
 	delivering sync.Mutex
 }
@@ -36,12 +37,14 @@ func (l *Links) receive(from cluster.NodeID, raw net.Conn) {
 
 	// The sender gives up an unused link first, unless it has vanished.
 	conn := &idleConn{Conn: raw, in: raw, limit: 2 * l.unusedAfter}
-	// The sender can't use this connection before the welcome, so all that the
-	// older ones still deliver was sent earlier.
-	in := l.supersede(from, raw)
+	// A sender waits for the welcome before it uses a connection, so those it
+	// uses have rising tickets. One that it has given up fails the welcome, and
+	// so can't displace the one in use.
+	ticket := l.tickets.Add(1)
 	if welcome(conn) != nil {
 		return
 	}
+	in := l.supersede(from, raw, ticket)
 	in.delivering.Lock()
 	err := l.deliver(from, conn)
 	in.delivering.Unlock()
@@ -55,16 +58,19 @@ func (l *Links) receive(from cluster.NodeID, raw net.Conn) {
 	}
 }
 
-// supersede makes conn the newest connection from a node, and ends the last.
-func (l *Links) supersede(from cluster.NodeID, conn net.Conn) *inbound {
+// supersede ends the older of conn and the node's newest connection so far.
+func (l *Links) supersede(from cluster.NodeID, conn net.Conn, ticket uint64) *inbound {
 	l.mu.Lock()
 	in := l.mu.inbound[from]
 	if in == nil {
 		in = new(inbound)
 		l.mu.inbound[from] = in
 	}
-	older := in.newest
-	in.newest = socket(conn)
+	older := conn
+	if ticket > in.ticket {
+		older = in.newest
+		in.newest, in.ticket = socket(conn), ticket
+	}
 	l.mu.Unlock()
 	if older != nil {
 		abort(older)

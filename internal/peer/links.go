@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,6 +29,7 @@ type Handler interface {
 	// Gone says that a node's process has ended: a link broke, and a redial
 	// was refused or reset. Silence never causes it. The node may be back by
 	// the time of the call, so it is a hint for acting early, not a proof.
+	// It may come once for each direction.
 	Gone(node cluster.NodeID)
 	// Stream runs on its own goroutine. conn is closed when it returns.
 	Stream(from cluster.NodeID, conn net.Conn)
@@ -60,6 +62,7 @@ type Links struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	streams  chan struct{} // a slot for each incoming stream
+	tickets  atomic.Uint64 // numbers incoming links
 	warnings *rate.Limiter
 	counters counters
 

@@ -24,12 +24,15 @@ func readTCPState(conn net.Conn) (state tcpState, known bool) {
 	if closed != nil || err != nil {
 		return tcpState{}, false
 	}
-	pending := info.Unacked > 0 || info.Notsent_bytes > 0
-	// A receiver without room for a segment owes answers only to probes.
-	hasRoom := info.Snd_wnd >= info.Snd_mss
+	inFlight := info.Unacked > 0 && info.Snd_wnd > 0
+	// With room at the receiver, only a lost route keeps bytes unsent.
+	stuck := info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss
+	// A full receiver owes answers only to window probes. Linux answers those
+	// at most twice a second, so it may skip one.
+	unanswered := info.Probes > 1
 	return tcpState{
-		pending:   pending,
-		owed:      pending && hasRoom || info.Probes > 0,
+		pending:   info.Unacked > 0 || info.Notsent_bytes > 0,
+		owed:      inFlight || stuck || unanswered,
 		sinceAck:  time.Duration(info.Last_ack_recv) * time.Millisecond,
 		roundTrip: time.Duration(info.Rtt) * time.Microsecond,
 	}, true
