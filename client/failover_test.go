@@ -1,6 +1,7 @@
 package client
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 )
+
+var stormClients = flag.Int("clients", 256, "the size of the storm in TestAFailoverIsAPause")
 
 var allNodes = []string{"n0:7400", "n1:7400", "n2:7400"}
 
@@ -54,7 +57,7 @@ func TestAFailoverIsAPause(t *testing.T) {
 		t.Run(fault.name, func(t *testing.T) {
 			inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
 				config.Addrs = allNodes
-				clients := make([]*Client, 256)
+				clients := make([]*Client, *stormClients)
 				for i := range clients {
 					clients[i] = f.dial(config)
 				}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,6 +45,40 @@ func TestOverloadIsMetWithBackoff(t *testing.T) {
 		w := issue(t.Context(), f.dial(Config{}), key, "a").applied(t)
 		require.LessOrEqual(t, w.receipt.Attempts, 15)
 		require.Equal(t, 1, f.count(dials), "another node would only forward it")
+	})
+}
+
+func TestARequestThatWaitsItsTurnIsNotResent(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{})
+		f.fail(1, killed, 3*time.Second)
+		w := issue(t.Context(), c, keyOn(1), "a")
+		time.Sleep(time.Second)
+		f.with(func() {
+			f.reply(&fakeCall{request: &api.Request{}, out: f.waiting[0].out}, refusal(api.Cause_OVERLOADED))
+		})
+		require.Equal(t, 1, w.applied(t).receipt.Attempts)
+	})
+}
+
+func TestABadLinkCostsLittle(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{Tap: badLink{f: f, loss: 0.05}, MaxInFlight: 4})
+		writes := make([]*future, 5000)
+		for i := range writes {
+			writes[i] = issue(t.Context(), c, keyOn(uint32(i%fakeShards)), "a")
+			time.Sleep(500 * time.Millisecond)
+		}
+		attempts, waits := 0.0, []time.Duration{}
+		for _, w := range writes {
+			attempts += float64(w.applied(t).receipt.Attempts) / float64(len(writes))
+			waits = append(waits, w.took)
+		}
+		slices.Sort(waits)
+		p95, p99 := waits[len(waits)*95/100], waits[len(waits)*99/100]
+		t.Logf("%.2f attempts a write, p95 %v, p99 %v", attempts, p95, p99)
+		require.Less(t, attempts, 1.3)
+		require.Less(t, p95, 2*minTimeout)
 	})
 }
 

@@ -13,6 +13,14 @@ const maxWaits = 3
 // receive handles a response. It does not keep r itself.
 func (c *Client) receive(link *link, r *api.Response) {
 	c.takeHint(r.Hint)
+	if notice := r.GetAnswer(); r.Tag == 0 && notice != nil {
+		// It is about the stream as a whole.
+		c.noteTrouble(link, notice)
+		if notice.Cause == api.Cause_OVERLOADED {
+			link.heldAt = c.now
+		}
+		return
+	}
 	w := c.byNumber[r.Tag>>attemptBits]
 	if w == nil {
 		return
@@ -119,7 +127,7 @@ func (c *Client) lookUp(w *call) {
 // retryLater handles an answer that is not final.
 func (c *Client) retryLater(w *call, answer *api.Answer) {
 	link := w.link
-	c.links.trouble = fmt.Errorf("%s said %v: %s", link.node.addr, answer.GetCause(), answer.GetReason())
+	c.noteTrouble(link, answer)
 	first := firstBackoff
 	switch answer.GetCause() {
 	case api.Cause_NOT_SERVING:
@@ -145,4 +153,8 @@ func (c *Client) retryLater(w *call, answer *api.Answer) {
 	w.timedOutOn = nil
 	c.setBack(w, backoff(first, w.setbacks))
 	c.sendFrom(w)
+}
+
+func (c *Client) noteTrouble(link *link, answer *api.Answer) {
+	c.links.trouble = fmt.Errorf("%s said %v: %s", link.node.addr, answer.GetCause(), answer.GetReason())
 }

@@ -105,6 +105,11 @@ func (c *Client) setBack(w *call, wait time.Duration) {
 
 func (c *Client) timeOut(w *call) {
 	link := w.link
+	if link.heldAt > w.sentAt && c.now-w.sentAt < maxTimeout {
+		// The node has not read it yet, and a copy would only join the queue.
+		w.due = c.now + failoverTime
+		return
+	}
 	w.timedOutOn, w.slow = link, true
 	c.setBack(w, 0)
 	if c.now-w.nodeSince < failoverTime {
