@@ -1,6 +1,7 @@
 package client
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 )
+
+func init() { flag.StringVar(&timeoutRule, "rule", timeoutRule, "eager, patient or learning") }
 
 func TestTheTimeoutIsShortOnlyWhileLossesAreRecent(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
