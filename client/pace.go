@@ -26,9 +26,6 @@ const (
 	maxDoublings         = 8
 )
 
-// timeoutRule is "eager", "patient" or "learning", while the three are compared.
-var timeoutRule = "learning"
-
 // pace says how long to wait for an answer.
 //
 // A lost request and a parked one look the same, and only the first is worth a
@@ -63,7 +60,7 @@ func (p *pace) overtaken(sameLink bool, took time.Duration) {
 
 func (p *pace) timeout(roundTrip time.Duration, setbacks uint8, mayBeParked bool) time.Duration {
 	wait := max(p.usual(), 2*roundTrip) << setbacks
-	if mayBeParked && (timeoutRule == "patient" || timeoutRule == "learning" && p.lossy == 0) {
+	if mayBeParked && p.lossy == 0 {
 		wait = max(wait, failoverTime)
 	}
 	wait = min(wait, maxTimeout)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -10,8 +9,6 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 )
-
-func init() { flag.StringVar(&timeoutRule, "rule", timeoutRule, "eager, patient or learning") }
 
 func TestTheTimeoutIsShortOnlyWhileLossesAreRecent(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
