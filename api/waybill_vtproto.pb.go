@@ -7,6 +7,7 @@ package api
 import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 )
@@ -17,6 +18,1813 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+func (m *WriteRequest) CloneVT() *WriteRequest {
+	if m == nil {
+		return (*WriteRequest)(nil)
+	}
+	r := new(WriteRequest)
+	r.Client = m.Client
+	r.Seq = m.Seq
+	r.After = m.After
+	r.Key = m.Key
+	if rhs := m.Ops; rhs != nil {
+		tmpContainer := make([]*Op, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Ops = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *WriteRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Op) CloneVT() *Op {
+	if m == nil {
+		return (*Op)(nil)
+	}
+	r := new(Op)
+	if m.Op != nil {
+		r.Op = m.Op.(interface{ CloneVT() isOp_Op }).CloneVT()
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Op) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Op_Add) CloneVT() isOp_Op {
+	if m == nil {
+		return (*Op_Add)(nil)
+	}
+	r := new(Op_Add)
+	r.Add = m.Add.CloneVT()
+	return r
+}
+
+func (m *Op_Append) CloneVT() isOp_Op {
+	if m == nil {
+		return (*Op_Append)(nil)
+	}
+	r := new(Op_Append)
+	r.Append = m.Append.CloneVT()
+	return r
+}
+
+func (m *Op_Move) CloneVT() isOp_Op {
+	if m == nil {
+		return (*Op_Move)(nil)
+	}
+	r := new(Op_Move)
+	r.Move = m.Move.CloneVT()
+	return r
+}
+
+func (m *Add) CloneVT() *Add {
+	if m == nil {
+		return (*Add)(nil)
+	}
+	r := new(Add)
+	r.Field = m.Field
+	r.Amount = m.Amount
+	if rhs := m.Min; rhs != nil {
+		tmpVal := *rhs
+		r.Min = &tmpVal
+	}
+	if rhs := m.Max; rhs != nil {
+		tmpVal := *rhs
+		r.Max = &tmpVal
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Add) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Append) CloneVT() *Append {
+	if m == nil {
+		return (*Append)(nil)
+	}
+	r := new(Append)
+	r.Field = m.Field
+	r.Event = m.Event
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Append) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Move) CloneVT() *Move {
+	if m == nil {
+		return (*Move)(nil)
+	}
+	r := new(Move)
+	r.Field = m.Field
+	r.From = m.From
+	r.To = m.To
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Move) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Result) CloneVT() *Result {
+	if m == nil {
+		return (*Result)(nil)
+	}
+	r := new(Result)
+	if m.Result != nil {
+		r.Result = m.Result.(interface{ CloneVT() isResult_Result }).CloneVT()
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Result) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Result_Total) CloneVT() isResult_Result {
+	if m == nil {
+		return (*Result_Total)(nil)
+	}
+	r := new(Result_Total)
+	r.Total = m.Total
+	return r
+}
+
+func (m *Result_Position) CloneVT() isResult_Result {
+	if m == nil {
+		return (*Result_Position)(nil)
+	}
+	r := new(Result_Position)
+	r.Position = m.Position
+	return r
+}
+
+func (m *Result_State) CloneVT() isResult_Result {
+	if m == nil {
+		return (*Result_State)(nil)
+	}
+	r := new(Result_State)
+	r.State = m.State
+	return r
+}
+
+func (m *Answer) CloneVT() *Answer {
+	if m == nil {
+		return (*Answer)(nil)
+	}
+	r := new(Answer)
+	r.Outcome = m.Outcome
+	r.Reason = m.Reason
+	r.Now = m.Now
+	r.Cause = m.Cause
+	if rhs := m.Results; rhs != nil {
+		tmpContainer := make([]*Result, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Results = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Answer) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *WriteID) CloneVT() *WriteID {
+	if m == nil {
+		return (*WriteID)(nil)
+	}
+	r := new(WriteID)
+	r.Client = m.Client
+	r.Seq = m.Seq
+	r.Key = m.Key
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *WriteID) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *KeyRequest) CloneVT() *KeyRequest {
+	if m == nil {
+		return (*KeyRequest)(nil)
+	}
+	r := new(KeyRequest)
+	r.Key = m.Key
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *KeyRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Record) CloneVT() *Record {
+	if m == nil {
+		return (*Record)(nil)
+	}
+	r := new(Record)
+	if rhs := m.Counters; rhs != nil {
+		tmpContainer := make(map[string]int64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.Counters = tmpContainer
+	}
+	if rhs := m.States; rhs != nil {
+		tmpContainer := make(map[string]string, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.States = tmpContainer
+	}
+	if rhs := m.Histories; rhs != nil {
+		tmpContainer := make(map[string]uint64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.Histories = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Record) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *HistoryRequest) CloneVT() *HistoryRequest {
+	if m == nil {
+		return (*HistoryRequest)(nil)
+	}
+	r := new(HistoryRequest)
+	r.Key = m.Key
+	r.Field = m.Field
+	r.From = m.From
+	r.Limit = m.Limit
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *HistoryRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Event) CloneVT() *Event {
+	if m == nil {
+		return (*Event)(nil)
+	}
+	r := new(Event)
+	r.Position = m.Position
+	r.Event = m.Event
+	r.Client = m.Client
+	r.Seq = m.Seq
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Event) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *HistoryPage) CloneVT() *HistoryPage {
+	if m == nil {
+		return (*HistoryPage)(nil)
+	}
+	r := new(HistoryPage)
+	r.Next = m.Next
+	if rhs := m.Events; rhs != nil {
+		tmpContainer := make([]*Event, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Events = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *HistoryPage) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Route) CloneVT() *Route {
+	if m == nil {
+		return (*Route)(nil)
+	}
+	r := new(Route)
+	r.Shard = m.Shard
+	r.Owner = m.Owner
+	r.Term = m.Term
+	if rhs := m.Replicas; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Replicas = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Route) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Empty) CloneVT() *Empty {
+	if m == nil {
+		return (*Empty)(nil)
+	}
+	r := new(Empty)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Empty) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Time) CloneVT() *Time {
+	if m == nil {
+		return (*Time)(nil)
+	}
+	r := new(Time)
+	r.Now = m.Now
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Time) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Hint) CloneVT() *Hint {
+	if m == nil {
+		return (*Hint)(nil)
+	}
+	r := new(Hint)
+	r.Shard = m.Shard
+	r.Node = m.Node
+	r.Term = m.Term
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Hint) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *NodeAddress) CloneVT() *NodeAddress {
+	if m == nil {
+		return (*NodeAddress)(nil)
+	}
+	r := new(NodeAddress)
+	r.Id = m.Id
+	r.Name = m.Name
+	r.Address = m.Address
+	r.Zone = m.Zone
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NodeAddress) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *MapRequest) CloneVT() *MapRequest {
+	if m == nil {
+		return (*MapRequest)(nil)
+	}
+	r := new(MapRequest)
+	r.Owners = m.Owners
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *MapRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ShardMap) CloneVT() *ShardMap {
+	if m == nil {
+		return (*ShardMap)(nil)
+	}
+	r := new(ShardMap)
+	r.Shards = m.Shards
+	r.WindowMicros = m.WindowMicros
+	if rhs := m.Nodes; rhs != nil {
+		tmpContainer := make([]*NodeAddress, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Nodes = tmpContainer
+	}
+	if rhs := m.Owners; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Owners = tmpContainer
+	}
+	if rhs := m.Terms; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Terms = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ShardMap) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Request) CloneVT() *Request {
+	if m == nil {
+		return (*Request)(nil)
+	}
+	r := new(Request)
+	r.Tag = m.Tag
+	if m.Request != nil {
+		r.Request = m.Request.(interface{ CloneVT() isRequest_Request }).CloneVT()
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Request) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Request_Write) CloneVT() isRequest_Request {
+	if m == nil {
+		return (*Request_Write)(nil)
+	}
+	r := new(Request_Write)
+	r.Write = m.Write.CloneVT()
+	return r
+}
+
+func (m *Request_Cancel) CloneVT() isRequest_Request {
+	if m == nil {
+		return (*Request_Cancel)(nil)
+	}
+	r := new(Request_Cancel)
+	r.Cancel = m.Cancel.CloneVT()
+	return r
+}
+
+func (m *Request_Outcome) CloneVT() isRequest_Request {
+	if m == nil {
+		return (*Request_Outcome)(nil)
+	}
+	r := new(Request_Outcome)
+	r.Outcome = m.Outcome.CloneVT()
+	return r
+}
+
+func (m *Request_Record) CloneVT() isRequest_Request {
+	if m == nil {
+		return (*Request_Record)(nil)
+	}
+	r := new(Request_Record)
+	r.Record = m.Record.CloneVT()
+	return r
+}
+
+func (m *Request_History) CloneVT() isRequest_Request {
+	if m == nil {
+		return (*Request_History)(nil)
+	}
+	r := new(Request_History)
+	r.History = m.History.CloneVT()
+	return r
+}
+
+func (m *Request_Route) CloneVT() isRequest_Request {
+	if m == nil {
+		return (*Request_Route)(nil)
+	}
+	r := new(Request_Route)
+	r.Route = m.Route.CloneVT()
+	return r
+}
+
+func (m *Request_Map) CloneVT() isRequest_Request {
+	if m == nil {
+		return (*Request_Map)(nil)
+	}
+	r := new(Request_Map)
+	r.Map = m.Map.CloneVT()
+	return r
+}
+
+func (m *Request_Ping) CloneVT() isRequest_Request {
+	if m == nil {
+		return (*Request_Ping)(nil)
+	}
+	r := new(Request_Ping)
+	r.Ping = m.Ping.CloneVT()
+	return r
+}
+
+func (m *Response) CloneVT() *Response {
+	if m == nil {
+		return (*Response)(nil)
+	}
+	r := new(Response)
+	r.Tag = m.Tag
+	r.Now = m.Now
+	r.Hint = m.Hint.CloneVT()
+	if m.Response != nil {
+		r.Response = m.Response.(interface{ CloneVT() isResponse_Response }).CloneVT()
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Response) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Response_Answer) CloneVT() isResponse_Response {
+	if m == nil {
+		return (*Response_Answer)(nil)
+	}
+	r := new(Response_Answer)
+	r.Answer = m.Answer.CloneVT()
+	return r
+}
+
+func (m *Response_Record) CloneVT() isResponse_Response {
+	if m == nil {
+		return (*Response_Record)(nil)
+	}
+	r := new(Response_Record)
+	r.Record = m.Record.CloneVT()
+	return r
+}
+
+func (m *Response_History) CloneVT() isResponse_Response {
+	if m == nil {
+		return (*Response_History)(nil)
+	}
+	r := new(Response_History)
+	r.History = m.History.CloneVT()
+	return r
+}
+
+func (m *Response_Route) CloneVT() isResponse_Response {
+	if m == nil {
+		return (*Response_Route)(nil)
+	}
+	r := new(Response_Route)
+	r.Route = m.Route.CloneVT()
+	return r
+}
+
+func (m *Response_Map) CloneVT() isResponse_Response {
+	if m == nil {
+		return (*Response_Map)(nil)
+	}
+	r := new(Response_Map)
+	r.Map = m.Map.CloneVT()
+	return r
+}
+
+func (m *Response_NotFound) CloneVT() isResponse_Response {
+	if m == nil {
+		return (*Response_NotFound)(nil)
+	}
+	r := new(Response_NotFound)
+	r.NotFound = m.NotFound.CloneVT()
+	return r
+}
+
+func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Client != that.Client {
+		return false
+	}
+	if this.Seq != that.Seq {
+		return false
+	}
+	if this.After != that.After {
+		return false
+	}
+	if this.Key != that.Key {
+		return false
+	}
+	if len(this.Ops) != len(that.Ops) {
+		return false
+	}
+	for i, vx := range this.Ops {
+		vy := that.Ops[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Op{}
+			}
+			if q == nil {
+				q = &Op{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *WriteRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*WriteRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Op) EqualVT(that *Op) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Op == nil && that.Op != nil {
+		return false
+	} else if this.Op != nil {
+		if that.Op == nil {
+			return false
+		}
+		if !this.Op.(interface{ EqualVT(isOp_Op) bool }).EqualVT(that.Op) {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Op) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Op)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Op_Add) EqualVT(thatIface isOp_Op) bool {
+	that, ok := thatIface.(*Op_Add)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Add, that.Add; p != q {
+		if p == nil {
+			p = &Add{}
+		}
+		if q == nil {
+			q = &Add{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Op_Append) EqualVT(thatIface isOp_Op) bool {
+	that, ok := thatIface.(*Op_Append)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Append, that.Append; p != q {
+		if p == nil {
+			p = &Append{}
+		}
+		if q == nil {
+			q = &Append{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Op_Move) EqualVT(thatIface isOp_Op) bool {
+	that, ok := thatIface.(*Op_Move)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Move, that.Move; p != q {
+		if p == nil {
+			p = &Move{}
+		}
+		if q == nil {
+			q = &Move{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Add) EqualVT(that *Add) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Field != that.Field {
+		return false
+	}
+	if this.Amount != that.Amount {
+		return false
+	}
+	if p, q := this.Min, that.Min; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.Max, that.Max; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Add) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Add)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Append) EqualVT(that *Append) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Field != that.Field {
+		return false
+	}
+	if this.Event != that.Event {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Append) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Append)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Move) EqualVT(that *Move) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Field != that.Field {
+		return false
+	}
+	if this.From != that.From {
+		return false
+	}
+	if this.To != that.To {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Move) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Move)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Result) EqualVT(that *Result) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Result == nil && that.Result != nil {
+		return false
+	} else if this.Result != nil {
+		if that.Result == nil {
+			return false
+		}
+		if !this.Result.(interface{ EqualVT(isResult_Result) bool }).EqualVT(that.Result) {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Result) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Result)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Result_Total) EqualVT(thatIface isResult_Result) bool {
+	that, ok := thatIface.(*Result_Total)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Total != that.Total {
+		return false
+	}
+	return true
+}
+
+func (this *Result_Position) EqualVT(thatIface isResult_Result) bool {
+	that, ok := thatIface.(*Result_Position)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Position != that.Position {
+		return false
+	}
+	return true
+}
+
+func (this *Result_State) EqualVT(thatIface isResult_Result) bool {
+	that, ok := thatIface.(*Result_State)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.State != that.State {
+		return false
+	}
+	return true
+}
+
+func (this *Answer) EqualVT(that *Answer) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Outcome != that.Outcome {
+		return false
+	}
+	if this.Reason != that.Reason {
+		return false
+	}
+	if len(this.Results) != len(that.Results) {
+		return false
+	}
+	for i, vx := range this.Results {
+		vy := that.Results[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Result{}
+			}
+			if q == nil {
+				q = &Result{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Now != that.Now {
+		return false
+	}
+	if this.Cause != that.Cause {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Answer) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Answer)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *WriteID) EqualVT(that *WriteID) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Client != that.Client {
+		return false
+	}
+	if this.Seq != that.Seq {
+		return false
+	}
+	if this.Key != that.Key {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *WriteID) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*WriteID)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *KeyRequest) EqualVT(that *KeyRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Key != that.Key {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *KeyRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*KeyRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Record) EqualVT(that *Record) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Counters) != len(that.Counters) {
+		return false
+	}
+	for i, vx := range this.Counters {
+		vy, ok := that.Counters[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.States) != len(that.States) {
+		return false
+	}
+	for i, vx := range this.States {
+		vy, ok := that.States[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Histories) != len(that.Histories) {
+		return false
+	}
+	for i, vx := range this.Histories {
+		vy, ok := that.Histories[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Record) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Record)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *HistoryRequest) EqualVT(that *HistoryRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Key != that.Key {
+		return false
+	}
+	if this.Field != that.Field {
+		return false
+	}
+	if this.From != that.From {
+		return false
+	}
+	if this.Limit != that.Limit {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *HistoryRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*HistoryRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Event) EqualVT(that *Event) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Position != that.Position {
+		return false
+	}
+	if this.Event != that.Event {
+		return false
+	}
+	if this.Client != that.Client {
+		return false
+	}
+	if this.Seq != that.Seq {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Event) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Event)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *HistoryPage) EqualVT(that *HistoryPage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Events) != len(that.Events) {
+		return false
+	}
+	for i, vx := range this.Events {
+		vy := that.Events[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Event{}
+			}
+			if q == nil {
+				q = &Event{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Next != that.Next {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *HistoryPage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*HistoryPage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Route) EqualVT(that *Route) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Shard != that.Shard {
+		return false
+	}
+	if this.Owner != that.Owner {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
+	}
+	if len(this.Replicas) != len(that.Replicas) {
+		return false
+	}
+	for i, vx := range this.Replicas {
+		vy := that.Replicas[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Route) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Route)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Empty) EqualVT(that *Empty) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Empty) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Empty)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Time) EqualVT(that *Time) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Now != that.Now {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Time) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Time)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Hint) EqualVT(that *Hint) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Shard != that.Shard {
+		return false
+	}
+	if this.Node != that.Node {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Hint) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Hint)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NodeAddress) EqualVT(that *NodeAddress) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if this.Address != that.Address {
+		return false
+	}
+	if this.Zone != that.Zone {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NodeAddress) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NodeAddress)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *MapRequest) EqualVT(that *MapRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Owners != that.Owners {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *MapRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MapRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ShardMap) EqualVT(that *ShardMap) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Shards != that.Shards {
+		return false
+	}
+	if this.WindowMicros != that.WindowMicros {
+		return false
+	}
+	if len(this.Nodes) != len(that.Nodes) {
+		return false
+	}
+	for i, vx := range this.Nodes {
+		vy := that.Nodes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NodeAddress{}
+			}
+			if q == nil {
+				q = &NodeAddress{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Owners) != len(that.Owners) {
+		return false
+	}
+	for i, vx := range this.Owners {
+		vy := that.Owners[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Terms) != len(that.Terms) {
+		return false
+	}
+	for i, vx := range this.Terms {
+		vy := that.Terms[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ShardMap) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ShardMap)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Request) EqualVT(that *Request) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Request == nil && that.Request != nil {
+		return false
+	} else if this.Request != nil {
+		if that.Request == nil {
+			return false
+		}
+		if !this.Request.(interface{ EqualVT(isRequest_Request) bool }).EqualVT(that.Request) {
+			return false
+		}
+	}
+	if this.Tag != that.Tag {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Request) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Request)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Request_Write) EqualVT(thatIface isRequest_Request) bool {
+	that, ok := thatIface.(*Request_Write)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Write, that.Write; p != q {
+		if p == nil {
+			p = &WriteRequest{}
+		}
+		if q == nil {
+			q = &WriteRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Cancel) EqualVT(thatIface isRequest_Request) bool {
+	that, ok := thatIface.(*Request_Cancel)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Cancel, that.Cancel; p != q {
+		if p == nil {
+			p = &WriteID{}
+		}
+		if q == nil {
+			q = &WriteID{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Outcome) EqualVT(thatIface isRequest_Request) bool {
+	that, ok := thatIface.(*Request_Outcome)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Outcome, that.Outcome; p != q {
+		if p == nil {
+			p = &WriteID{}
+		}
+		if q == nil {
+			q = &WriteID{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Record) EqualVT(thatIface isRequest_Request) bool {
+	that, ok := thatIface.(*Request_Record)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Record, that.Record; p != q {
+		if p == nil {
+			p = &KeyRequest{}
+		}
+		if q == nil {
+			q = &KeyRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_History) EqualVT(thatIface isRequest_Request) bool {
+	that, ok := thatIface.(*Request_History)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.History, that.History; p != q {
+		if p == nil {
+			p = &HistoryRequest{}
+		}
+		if q == nil {
+			q = &HistoryRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Route) EqualVT(thatIface isRequest_Request) bool {
+	that, ok := thatIface.(*Request_Route)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Route, that.Route; p != q {
+		if p == nil {
+			p = &KeyRequest{}
+		}
+		if q == nil {
+			q = &KeyRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Map) EqualVT(thatIface isRequest_Request) bool {
+	that, ok := thatIface.(*Request_Map)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Map, that.Map; p != q {
+		if p == nil {
+			p = &MapRequest{}
+		}
+		if q == nil {
+			q = &MapRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Ping) EqualVT(thatIface isRequest_Request) bool {
+	that, ok := thatIface.(*Request_Ping)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Ping, that.Ping; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response) EqualVT(that *Response) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Response == nil && that.Response != nil {
+		return false
+	} else if this.Response != nil {
+		if that.Response == nil {
+			return false
+		}
+		if !this.Response.(interface {
+			EqualVT(isResponse_Response) bool
+		}).EqualVT(that.Response) {
+			return false
+		}
+	}
+	if this.Tag != that.Tag {
+		return false
+	}
+	if this.Now != that.Now {
+		return false
+	}
+	if !this.Hint.EqualVT(that.Hint) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Response) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Response)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Response_Answer) EqualVT(thatIface isResponse_Response) bool {
+	that, ok := thatIface.(*Response_Answer)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Answer, that.Answer; p != q {
+		if p == nil {
+			p = &Answer{}
+		}
+		if q == nil {
+			q = &Answer{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_Record) EqualVT(thatIface isResponse_Response) bool {
+	that, ok := thatIface.(*Response_Record)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Record, that.Record; p != q {
+		if p == nil {
+			p = &Record{}
+		}
+		if q == nil {
+			q = &Record{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_History) EqualVT(thatIface isResponse_Response) bool {
+	that, ok := thatIface.(*Response_History)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.History, that.History; p != q {
+		if p == nil {
+			p = &HistoryPage{}
+		}
+		if q == nil {
+			q = &HistoryPage{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_Route) EqualVT(thatIface isResponse_Response) bool {
+	that, ok := thatIface.(*Response_Route)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Route, that.Route; p != q {
+		if p == nil {
+			p = &Route{}
+		}
+		if q == nil {
+			q = &Route{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_Map) EqualVT(thatIface isResponse_Response) bool {
+	that, ok := thatIface.(*Response_Map)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Map, that.Map; p != q {
+		if p == nil {
+			p = &ShardMap{}
+		}
+		if q == nil {
+			q = &ShardMap{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_NotFound) EqualVT(thatIface isResponse_Response) bool {
+	that, ok := thatIface.(*Response_NotFound)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.NotFound, that.NotFound; p != q {
+		if p == nil {
+			p = &Empty{}
+		}
+		if q == nil {
+			q = &Empty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
 
 func (m *WriteRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {

@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"unsafe"
 )
 
 // ErrMalformed reports input that no writer could have produced.
@@ -106,4 +107,9 @@ func (r *Reader) Bytes() []byte {
 	value := r.rest[:n:n]
 	r.rest = r.rest[n:]
 	return value
+}
+
+// View returns the bytes of s without copying them. They must not be changed.
+func View(s string) []byte {
+	return unsafe.Slice(unsafe.StringData(s), len(s))
 }

@@ -1,0 +1,78 @@
+package once
+
+import "hash/maphash"
+
+// Recent lets an owner judge a first attempt without reading the disk.
+//
+// It knows each client's latest record, if that is above a floor or not yet
+// applied. A client that it doesn't know has no record above the floor. So its
+// size follows the last few seconds, however long the window is.
+type Recent struct {
+	floor   uint64
+	clients map[ClientKey]Latest
+	// sweeps counts the times that clients were forgotten.
+	sweeps uint64
+}
+
+// Latest is a client's latest record in a shard.
+type Latest struct {
+	Seq uint64
+	// Entry is the number of the owner's entry that holds the record.
+	Entry uint64
+}
+
+// ClientKey stands for a client's name and holds no pointer for the garbage
+// collector to follow. Its 128 bits are keyed by this process, so names collide
+// neither by chance nor by design.
+type ClientKey [2]uint64
+
+var clientSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+// KeyOf returns the key of a client.
+func KeyOf(client string) ClientKey {
+	return ClientKey{maphash.String(clientSeeds[0], client), maphash.String(clientSeeds[1], client)}
+}
+
+// NewRecent starts a new owner's memory. No record of the shard is above
+// highest, so there is nothing to load.
+func NewRecent(highest uint64) Recent {
+	return Recent{floor: highest, clients: make(map[ClientKey]Latest)}
+}
+
+// Latest returns a client's latest record, if it is in memory.
+func (r *Recent) Latest(client ClientKey) (Latest, bool) {
+	latest, ok := r.clients[client]
+	return latest, ok
+}
+
+// Covers reports whether every client with a record from seq on is in memory.
+func (r *Recent) Covers(seq uint64) bool { return seq > r.floor }
+
+// Add notes a client's new latest record.
+func (r *Recent) Add(client ClientKey, latest Latest) { r.clients[client] = latest }
+
+// Len returns the number of clients in memory.
+func (r *Recent) Len() int { return len(r.clients) }
+
+// Sweeps changes whenever clients are forgotten. A read of the disk that began
+// before such a change may have missed a record that memory no longer has.
+func (r *Recent) Sweeps() uint64 { return r.sweeps }
+
+// Sweep forgets the clients whose latest record is below seq and in an applied entry.
+func (r *Recent) Sweep(seq, appliedEntry uint64) {
+	before := len(r.clients)
+	for client, latest := range r.clients {
+		if latest.Seq < seq && latest.Entry <= appliedEntry {
+			r.floor = max(r.floor, latest.Seq)
+			delete(r.clients, client)
+		}
+	}
+	if len(r.clients) == before {
+		return
+	}
+	r.sweeps++
+	if len(r.clients) == 0 {
+		// A map keeps the size of its busiest moment.
+		r.clients = make(map[ClientKey]Latest)
+	}
+}

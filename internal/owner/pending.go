@@ -1,0 +1,145 @@
+package owner
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/entry"
+)
+
+// fullEntrySize closes an entry, so that a busy shard's entries stay a modest size.
+const fullEntrySize = 128 << 10
+
+// pendingEntry is a log entry that is not yet applied, with all that waits for it.
+type pendingEntry struct {
+	times   entry.Times
+	highest uint64
+	data    []byte
+	changes []change
+	answers []*task
+	// retries are other copies of ids that this entry settles.
+	retries []*task
+	// lookUps wait for this entry's times.
+	lookUps []*task
+}
+
+// change is a record's new head.
+type change struct {
+	key  string
+	head []byte
+}
+
+// pending holds the owner's entries in log order. It numbers them from 1.
+type pending struct {
+	entries []*pendingEntry
+	// applied is the number of the last applied entry.
+	applied uint64
+	// proposed counts the entries at the front that Raft has accepted.
+	proposed int
+	size     int
+	// spare is an applied entry, kept for its buffers.
+	spare *pendingEntry
+}
+
+func (p *pending) numbered(number uint64) *pendingEntry {
+	return p.entries[number-p.applied-1]
+}
+
+// open returns the entry that takes new writes, or nil.
+func (p *pending) open() *pendingEntry {
+	if len(p.entries) == p.proposed {
+		return nil
+	}
+	if last := p.entries[len(p.entries)-1]; len(last.data) < fullEntrySize {
+		return last
+	}
+	return nil
+}
+
+// add puts w into the last entry, and returns that entry's number.
+func (p *pending) add(w *entry.Write) uint64 {
+	last := p.entries[len(p.entries)-1]
+	before := len(last.data)
+	last.data = entry.AppendWrite(last.data, w)
+	last.highest = max(last.highest, w.Seq)
+	p.size += len(last.data) - before
+	return p.applied + uint64(len(p.entries))
+}
+
+// times returns the times that a write decided now is logged with.
+func (o *Owner) times() entry.Times {
+	if open := o.pending.open(); open != nil {
+		return open.times
+	}
+	latest := o.applied.Times
+	if n := len(o.pending.entries); n > 0 {
+		latest = o.pending.entries[n-1].times
+	}
+	return o.env.Policy.Advance(latest, o.env.Now.Cluster)
+}
+
+// open returns the entry that takes new writes, and starts one if need be.
+func (o *Owner) open() *pendingEntry {
+	p := &o.pending
+	if open := p.open(); open != nil {
+		return open
+	}
+	open := p.spare
+	if p.spare = nil; open == nil {
+		open = &pendingEntry{}
+	}
+	open.times = o.times()
+	open.data = entry.AppendTimes(open.data, open.times)
+	p.entries = append(p.entries, open)
+	p.size += len(open.data)
+	return open
+}
+
+// LogTime makes sure that an entry is proposed, if only to carry the time.
+func (o *Owner) LogTime() { o.open() }
+
+// Propose offers the new entries to Raft, which must copy them. After an error
+// the pending state no longer matches the log, and the owner must resign.
+func (o *Owner) Propose(propose func(data []byte) error) error {
+	p := &o.pending
+	for ; p.proposed < len(p.entries); p.proposed++ {
+		if err := propose(p.entries[p.proposed].data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Applied tells the owner that the oldest entry it proposed is committed and
+// in the store. This is the only place where a write is first acknowledged.
+func (o *Owner) Applied() {
+	p := &o.pending
+	e := p.entries[0]
+	p.entries = slices.Delete(p.entries, 0, 1)
+	p.applied++
+	p.proposed--
+	p.size -= len(e.data)
+	o.applied = Applied{Times: e.times, Highest: max(o.applied.Highest, e.highest)}
+
+	for _, c := range e.changes {
+		o.heads.release(c.key, c.head)
+	}
+	for _, t := range e.answers {
+		if !t.answered() {
+			o.answer(t, t.answer)
+		}
+	}
+	for _, t := range e.retries {
+		o.find(t)
+	}
+	for _, t := range e.lookUps {
+		o.lookUp(t)
+	}
+
+	const maxSpareSize = 4 << 10
+	if cap(e.data) <= maxSpareSize {
+		clear(e.changes)
+		clear(e.answers)
+		*e = pendingEntry{data: e.data[:0], changes: e.changes[:0], answers: e.answers[:0]}
+		p.spare = e
+	}
+}
