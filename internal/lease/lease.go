@@ -1,0 +1,201 @@
+// Package lease tracks which nodes are live, from heartbeats between pairs of nodes.
+//
+// An owner holds its lease while it is in contact with a majority of its
+// shard. The lease says who may accept work and when a successor may stand. It
+// decides no answer: the Raft term is the fence, so a wrong guess here only costs time.
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/identity"
+)
+
+const (
+	// Interval is the longest that a node stays silent toward a peer that watches it.
+	Interval = 100 * time.Millisecond
+	// Duration is how long contact lasts, from when we sent the heartbeat that was
+	// echoed. Packets that sat in a queue therefore prove nothing.
+	Duration = time.Second
+	// promptEcho is the longest round trip after which a peer's clock reading is used.
+	promptEcho = 300 * time.Millisecond
+)
+
+type peer struct {
+	id cluster.NodeID
+
+	// witnessed is the peer's latest mark. It moves to another boot only when
+	// that boot has seen it and lives up to it.
+	witnessed identity.Mark
+	unlogged  bool
+	// cleared is the peer's memory of us, once we have checked it.
+	cleared  identity.Mark
+	answered bool
+
+	// theirSent is the latest Sent from the witnessed boot, and echo their latest Echo.
+	theirSent, echo time.Duration
+	condition       Condition
+	goneAt          time.Duration
+
+	watched      bool
+	watchesUntil time.Duration
+	lastSent     time.Duration
+	// owed is set when the peer needs to hear from us before the next heartbeat is due.
+	owed bool
+
+	inContact, live bool
+	liveSince       time.Duration
+}
+
+// Table is one node's view of its peers, and of itself.
+type Table struct {
+	identity *identity.Identity
+	self     *peer
+	peers    []*peer
+	byID     map[cluster.NodeID]*peer
+	now      time.Duration
+	isolated bool
+}
+
+// New returns the table of a node that has heard from nobody.
+func New(self cluster.NodeID, id *identity.Identity) *Table {
+	own := &peer{id: self, witnessed: id.Mark(0), answered: true, inContact: true}
+	return &Table{identity: id, self: own, byID: map[cluster.NodeID]*peer{self: own}}
+}
+
+func (t *Table) peer(id cluster.NodeID) *peer {
+	p := t.byID[id]
+	if p == nil {
+		p = &peer{id: id}
+		t.byID[id] = p
+		i, _ := slices.BinarySearchFunc(t.peers, id, func(p *peer, id cluster.NodeID) int { return cmp.Compare(p.id, id) })
+		t.peers = slices.Insert(t.peers, i, p)
+	}
+	return p
+}
+
+// Watch sets the nodes that we exchange heartbeats with even when idle.
+func (t *Table) Watch(nodes []cluster.NodeID) {
+	for _, p := range t.peers {
+		p.watched = false
+	}
+	for _, id := range nodes {
+		t.peer(id).watched = true
+	}
+}
+
+// Receipt says how far a packet may be believed.
+type Receipt struct {
+	// Trusted means that its sender's disk is not known to be stale, so its Raft messages count.
+	Trusted bool
+	// Prompt means that it was sent a moment ago.
+	Prompt bool
+}
+
+// Receive takes a packet's heartbeat. An error proves that our own disk is stale.
+func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (Receipt, error) {
+	if err := t.identity.Check(h.Witnessed); err != nil {
+		return Receipt{}, err
+	}
+	p := t.peer(from)
+	knowsUs := h.Witnessed.SameBoot(t.self.witnessed)
+	if !knowsUs && (h.Witnessed != p.cleared || !p.answered) {
+		p.cleared, p.owed = h.Witnessed, true
+	}
+	p.answered = true
+	if h.Watching {
+		p.watchesUntil = now + Duration
+	}
+
+	if !h.Mark.SameBoot(p.witnessed) {
+		p.owed = p.owed || now-p.lastSent >= Interval/10 || h.Cleared == p.witnessed
+		if h.Cleared != p.witnessed {
+			return Receipt{}, nil
+		}
+		p.witnessed, p.unlogged = h.Mark, true
+		p.theirSent, p.echo = 0, 0
+	}
+	if h.Mark.Position > p.witnessed.Position {
+		p.witnessed.Position, p.unlogged = h.Mark.Position, true
+	}
+	if h.Sent > p.theirSent {
+		p.theirSent, p.condition = h.Sent, h.Condition
+	}
+	if !knowsUs || h.Echo == 0 {
+		return Receipt{Trusted: true}, nil
+	}
+	if p.echo == 0 {
+		// The peer is waiting for the same proof.
+		p.owed = true
+	}
+	p.echo = max(p.echo, h.Echo)
+	return Receipt{Trusted: true, Prompt: now-h.Echo < promptEcho}, nil
+}
+
+// Gone ends contact with a node whose process is known to have ended. Only an
+// echo of something sent after now brings it back.
+func (t *Table) Gone(id cluster.NodeID, now time.Duration) {
+	t.peer(id).goneAt = now
+}
+
+// Advance moves to a new moment, with our own condition. It reports whether any
+// node's standing changed.
+func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
+	t.now = now
+	if own != t.self.condition {
+		t.self.condition, changed = own, true
+		for _, p := range t.peers {
+			p.owed = p.owed || now < p.watchesUntil
+		}
+	}
+	t.self.setLive(own.Fit, now)
+
+	watching, heard := false, false
+	for _, p := range t.peers {
+		inContact := p.echo > p.goneAt && now < p.echo+Duration
+		live := inContact && p.condition.Fit
+		changed = changed || inContact != p.inContact || live != p.live
+		p.inContact = inContact
+		p.setLive(live, now)
+		watching = watching || p.watched
+		heard = heard || p.watched && inContact
+	}
+	t.isolated = watching && !heard
+	return changed
+}
+
+func (p *peer) setLive(live bool, now time.Duration) {
+	if live && !p.live {
+		p.liveSince = now
+	}
+	p.live = live
+}
+
+// Due appends the peers that must be sent a packet now, even an empty one.
+func (t *Table) Due(nodes []cluster.NodeID) []cluster.NodeID {
+	for _, p := range t.peers {
+		regular := p.watched || t.now < p.watchesUntil
+		if p.owed || regular && (p.lastSent == 0 || t.now-p.lastSent >= Interval) {
+			nodes = append(nodes, p.id)
+		}
+	}
+	return nodes
+}
+
+// Heartbeat returns the heartbeat for a packet sent now, less its clock reading.
+func (t *Table) Heartbeat(to cluster.NodeID, synced uint64) Heartbeat {
+	p := t.peer(to)
+	p.lastSent, p.owed = t.now, false
+	return Heartbeat{
+		Mark:      t.identity.Mark(synced),
+		Witnessed: p.witnessed,
+		Cleared:   p.cleared,
+		Sent:      t.now,
+		Echo:      p.theirSent,
+		Watching:  p.watched,
+		Condition: t.self.condition,
+	}
+}

@@ -1,0 +1,65 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/cluster"
+)
+
+// The methods in this file only read, so many goroutines may call them between
+// changes to the table.
+
+var stranger peer
+
+func (t *Table) lookUp(id cluster.NodeID) *peer {
+	if p := t.byID[id]; p != nil {
+		return p
+	}
+	return &stranger
+}
+
+// InContact reports whether packets flow both ways between us and a node.
+func (t *Table) InContact(id cluster.NodeID) bool { return t.lookUp(id).inContact }
+
+// Live reports whether a node is in contact and fit to own shards.
+func (t *Table) Live(id cluster.NodeID) bool { return t.lookUp(id).live }
+
+// LiveFor reports whether a node has been live for at least d without a break.
+func (t *Table) LiveFor(id cluster.NodeID, d time.Duration) bool {
+	p := t.lookUp(id)
+	return p.live && t.now-p.liveSince >= d
+}
+
+// Down reports whether a node is known not to be live. Of a node that we do not
+// watch, silence tells nothing.
+func (t *Table) Down(id cluster.NodeID) bool {
+	p := t.lookUp(id)
+	return p.watched && !p.live
+}
+
+// Condition returns what a node last said of itself.
+func (t *Table) Condition(id cluster.NodeID) Condition { return t.lookUp(id).condition }
+
+// Disk returns the disk that a node in contact runs on, or else 0.
+func (t *Table) Disk(id cluster.NodeID) cluster.DiskID {
+	if p := t.lookUp(id); p.inContact {
+		return p.witnessed.Disk
+	}
+	return 0
+}
+
+// Answered reports whether a node has shown us, since we started, the mark that it remembers.
+func (t *Table) Answered(id cluster.NodeID) bool { return t.lookUp(id).answered }
+
+// AllAnswered reports whether every watched node has answered.
+func (t *Table) AllAnswered() bool {
+	for _, p := range t.peers {
+		if p.watched && !p.answered {
+			return false
+		}
+	}
+	return true
+}
+
+// Isolated reports whether we watch some nodes and are in contact with none.
+func (t *Table) Isolated() bool { return t.isolated }

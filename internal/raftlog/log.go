@@ -1,0 +1,224 @@
+// Package raftlog keeps each replica's Raft log inside the node's one shared log.
+//
+// Entries stay in memory until they are applied. After that only their places
+// in the shared log are kept, to read them back for a follower that lags.
+package raftlog
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/wal"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// EntryID names one entry.
+type EntryID struct {
+	Index, Term uint64
+}
+
+// HardState is what Raft must not forget.
+type HardState struct {
+	Term, Vote, Commit uint64
+}
+
+// place is where an entry's type and data lie in the shared log.
+type place struct {
+	position uint64
+	size     uint32
+	checksum uint32
+}
+
+// Log is one replica's log.
+type Log struct {
+	Shard   uint32
+	Replica uint64
+	Hard    HardState
+
+	// terms has the first entry of each term. It starts with the base: the
+	// entry before the first that is kept.
+	terms []EntryID
+	// places has every entry after the base, and tail those not yet applied.
+	places []place
+	tail   []*pb.Entry
+}
+
+// New returns an empty log that follows base.
+func New(shard uint32, replica uint64, base EntryID) *Log {
+	l := &Log{Shard: shard, Replica: replica}
+	l.Restart(base)
+	return l
+}
+
+// Restart drops all entries, because the store holds the state up to base.
+func (l *Log) Restart(base EntryID) {
+	l.terms, l.places, l.tail = []EntryID{base}, nil, nil
+	if l.Hard.Term < base.Term {
+		l.Hard.Term, l.Hard.Vote = base.Term, raft.None
+	}
+	l.Hard.Commit = base.Index
+}
+
+func (l *Log) base() uint64 { return l.terms[0].Index }
+
+// Last returns the last entry's id.
+func (l *Log) Last() EntryID {
+	return EntryID{Index: l.lastIndex(), Term: l.terms[len(l.terms)-1].Term}
+}
+
+func (l *Log) lastIndex() uint64 { return l.base() + uint64(len(l.places)) }
+
+func (l *Log) applied() uint64 { return l.lastIndex() - uint64(len(l.tail)) }
+
+// Unapplied returns the entries that are not yet applied.
+func (l *Log) Unapplied() []*pb.Entry { return l.tail }
+
+// Contains reports whether the log has the given entry, or has it as its base.
+func (l *Log) Contains(id EntryID) bool {
+	term, err := l.Term(id.Index)
+	return err == nil && term == id.Term
+}
+
+// Term implements raft.Storage.
+func (l *Log) Term(index uint64) (uint64, error) {
+	if index > l.lastIndex() {
+		return 0, raft.ErrUnavailable
+	}
+	for _, first := range slices.Backward(l.terms) {
+		if index >= first.Index {
+			return first.Term, nil
+		}
+	}
+	return 0, raft.ErrCompacted
+}
+
+// FirstIndex implements raft.Storage.
+func (l *Log) FirstIndex() (uint64, error) { return l.base() + 1, nil }
+
+// LastIndex implements raft.Storage.
+func (l *Log) LastIndex() (uint64, error) { return l.lastIndex(), nil }
+
+// add appends e, in place of any entries from its index on.
+func (l *Log) add(e *pb.Entry, at place) {
+	index := e.GetIndex()
+	if replaced := int(l.lastIndex() + 1 - index); replaced > 0 {
+		l.places = l.places[:len(l.places)-replaced]
+		l.tail = slices.Delete(l.tail, len(l.tail)-replaced, len(l.tail))
+		l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index >= index })
+	}
+	if e.GetTerm() != l.terms[len(l.terms)-1].Term {
+		l.terms = append(l.terms, EntryID{Index: index, Term: e.GetTerm()})
+	}
+	l.places = append(l.places, at)
+	l.tail = append(l.tail, e)
+}
+
+// Release lets go of the entries up to index, which are applied.
+func (l *Log) Release(index uint64) {
+	l.tail = slices.Delete(l.tail, 0, int(index-l.applied()))
+}
+
+// Trim forgets the applied entries that lie before a position in the shared log.
+func (l *Log) Trim(position uint64) {
+	count := 0
+	for count < len(l.places)-len(l.tail) && l.places[count].position < position {
+		count++
+	}
+	if count == 0 {
+		return
+	}
+	index := l.base() + uint64(count)
+	term, _ := l.Term(index)
+	l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index <= index })
+	l.terms = slices.Insert(l.terms, 0, EntryID{Index: index, Term: term})
+	l.places = slices.Delete(l.places, 0, count)
+	if cap(l.places) > 4*len(l.places) {
+		l.places = slices.Clone(l.places)
+	}
+}
+
+// Archive is the part of the shared log that applied entries are read back from.
+type Archive struct {
+	Log interface {
+		ReadAt(p []byte, position uint64) error
+	}
+	// First is the lowest position that may be read.
+	First uint64
+	// Budget is how many reads are allowed for now. It keeps a node that
+	// catches up on a thousand shards from taking over this one.
+	Budget int
+	// Err is the first failure.
+	Err error
+}
+
+// budgetBytes of an entry cost as much of the budget as one read.
+const budgetBytes = 2 << 10
+
+// Has reports whether the log can still supply the entries from index on.
+func (l *Log) Has(index uint64, archive *Archive) bool {
+	if index > l.applied() {
+		return true
+	}
+	return index > l.base() && l.places[index-l.base()-1].position >= archive.First
+}
+
+// Entries returns as many of the entries in [lo, hi) as fit maxSize and the
+// archive's budget. That is at least one if lo is not yet applied.
+func (l *Log) Entries(lo, hi, maxSize uint64, archive *Archive) []*pb.Entry {
+	if !l.Has(lo, archive) {
+		return nil
+	}
+	entries := make([]*pb.Entry, 0, min(hi-lo, 64))
+	size := uint64(0)
+	for index := lo; index < hi; index++ {
+		at := l.places[index-l.base()-1]
+		if size += uint64(at.size); size > maxSize && index > lo {
+			break
+		}
+		if applied := l.applied(); index > applied {
+			entries = append(entries, l.tail[index-applied-1])
+			continue
+		}
+		if archive.Budget <= 0 || archive.Err != nil {
+			break
+		}
+		archive.Budget -= 1 + int(at.size)/budgetBytes
+		e, err := l.read(index, at, archive)
+		if err != nil {
+			archive.Err = fmt.Errorf("read entry %d of shard %d: %w", index, l.Shard, err)
+			break
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+func (l *Log) read(index uint64, at place, archive *Archive) (*pb.Entry, error) {
+	stored := make([]byte, at.size)
+	if err := archive.Log.ReadAt(stored, at.position); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(stored, castagnoli) != at.checksum {
+		return nil, wal.ErrDamaged
+	}
+	term, _ := l.Term(index)
+	return NewEntry(EntryID{Index: index, Term: term}, pb.EntryType(stored[0]), stored[1:]), nil
+}
+
+// NewEntry returns an entry in one allocation, where its pointer fields would take four.
+func NewEntry(id EntryID, kind pb.EntryType, data []byte) *pb.Entry {
+	e := &struct {
+		entry pb.Entry
+		id    EntryID
+	}{id: id}
+	e.entry.Index, e.entry.Term, e.entry.Data = &e.id.Index, &e.id.Term, data
+	if kind != pb.EntryNormal {
+		e.entry.Type = kind.Enum()
+	}
+	return &e.entry
+}

@@ -1,0 +1,79 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+const (
+	searchInterval = 75 * time.Millisecond
+	// detourTime is how long we wait for an owner that others can reach and we
+	// cannot, before we send clients to those others.
+	detourTime = 500 * time.Millisecond
+)
+
+// search is the one search for a shard's owner, however many calls wait for it.
+type search struct {
+	// began is 0 while there is no search.
+	began, asked time.Duration
+}
+
+func (r *Router) pollSearch(needed bool) {
+	s := &r.search
+	if !needed {
+		*s = search{}
+		return
+	}
+	// Poll is only called while the router is busy, so a search may have been left standing.
+	if s.began == 0 || r.now()-s.asked > 2*searchInterval {
+		s.began = r.now()
+	} else if r.now()-s.asked < searchInterval {
+		return
+	}
+	s.asked = r.now()
+	r.env.Stats.Searches++
+	nodes := r.env.Map.Placements[r.shard].Nodes
+	if r.hint.Node != 0 && !slices.Contains(nodes, r.hint.Node) {
+		nodes = append(slices.Clip(nodes), r.hint.Node)
+	}
+	for _, node := range nodes {
+		if node != r.env.Self {
+			r.send(node, wire.Message{Kind: wire.WhoOwns})
+		}
+	}
+}
+
+// Asked answers another node's search, if the local replica knows a live leader.
+func (r *Router) Asked(from cluster.NodeID) {
+	if r.Local == nil {
+		return
+	}
+	node, term := r.Local.Leader()
+	if node == r.env.Self && !r.Local.Owns() || !r.env.Peers.Live(node) {
+		return
+	}
+	r.send(from, wire.Message{Kind: wire.Owner, Node: node, Term: term})
+}
+
+// Told takes an answer to a search.
+func (r *Router) Told(from cluster.NodeID, hint Hint) {
+	switch {
+	case r.learn(hint):
+		r.recallFlights()
+	case hint != r.hint:
+	case from == hint.Node:
+		// It is the owner after all, or again.
+		r.denied = false
+	case r.search.began != 0 && r.now()-r.search.began >= detourTime && r.env.Peers.Down(hint.Node):
+		r.unpark(func(c *call.Call) bool {
+			r.refuse(c, api.Cause_NO_OWNER, "this node cannot reach the shard's owner: try another")
+			return true
+		})
+	}
+	r.release()
+}

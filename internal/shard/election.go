@@ -1,0 +1,209 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// Followers are never ticked inside Raft, whose timers are slow and random.
+// They stand for election when the leader's lease lapses, in an agreed order.
+// Beneath that, a follower that hears nothing from its own leader for long
+// enough stands whatever the leases say.
+const (
+	// stagger separates candidates, so that the first usually wins alone.
+	stagger = 150 * time.Millisecond
+	// A candidate tries again after firstBackoff, and then ever more slowly, so
+	// that votes on slow disks have time to arrive.
+	firstBackoff = 300 * time.Millisecond
+	maxBackoff   = 2 * time.Second
+	// steadyTime is how long a majority must have been live before anyone
+	// stands. A node that has just woken hears its peers come back one by one.
+	steadyTime = 250 * time.Millisecond
+
+	// After this many silent ticks a follower gives up on its leader.
+	forgetTicks = 6
+	// After this many it stands whatever the leases say.
+	fallbackTicks = 8
+)
+
+type election struct {
+	silentTicks int
+	// settled means that a live leader is known, and only a change of standing can alter that.
+	settled bool
+	// standAt is when to stand next, or 0.
+	standAt time.Duration
+	backoff time.Duration
+
+	// early is a pre-vote that came while our leader still seemed live. Its
+	// sender may simply have learnt of a death a moment before us.
+	early   *pb.Message
+	earlyAt time.Duration
+}
+
+func (r *Replica) leaderIsLive() bool {
+	return r.leader != 0 && r.env.Peers.Live(r.leader.Node()) && r.election.silentTicks < forgetTicks
+}
+
+func (r *Replica) tickElection() {
+	r.election.silentTicks++
+	if ticks := r.election.silentTicks; ticks >= forgetTicks && ticks%heartbeatTicks == 0 {
+		r.askIfMember()
+	}
+	r.pollElection(true)
+}
+
+// askIfMember is how a replica that was removed while it was away finds out.
+func (r *Replica) askIfMember() {
+	nodes := slices.Clone(r.env.Map.Placements[r.state.Shard].Nodes)
+	for _, m := range r.state.Group.Members {
+		nodes = append(nodes, m.ID.Node())
+	}
+	slices.Sort(nodes)
+	for _, node := range slices.Compact(nodes) {
+		if node != r.state.Replica.Node() {
+			r.env.Outbox.Send(node, &wire.Message{Kind: wire.IsMember, Shard: r.state.Shard, ID: uint64(r.state.Replica)})
+		}
+	}
+}
+
+func (r *Replica) pollElection(changed bool) (acted bool) {
+	e := &r.election
+	if e.settled && !changed {
+		return false
+	}
+	if e.settled = r.leaderIsLive(); e.settled {
+		e.standAt = 0
+		return false
+	}
+	if r.leader != 0 {
+		r.forgetLeader()
+		acted = true
+	}
+	if early := e.early; early != nil {
+		if e.early = nil; r.now()-e.earlyAt < firstBackoff {
+			r.stepElection(early)
+			acted = true
+		}
+	}
+
+	if !r.mayStand() {
+		e.standAt = 0
+		return acted
+	}
+	if e.standAt == 0 {
+		e.standAt, e.backoff = r.now()+time.Duration(r.rank())*stagger, firstBackoff
+	}
+	if r.now() < e.standAt {
+		return acted
+	}
+	// The rank keeps two candidates from trying again in step for ever.
+	e.standAt = r.now() + e.backoff + time.Duration(r.rank())*stagger/2
+	e.backoff = min(2*e.backoff, maxBackoff)
+	_ = r.raft.Campaign() // It fails only for a replica that has no vote.
+	return true
+}
+
+func (r *Replica) forgetLeader() {
+	_ = r.raft.ForgetLeader() // It fails only with lease-based reads, which are off.
+	r.leader, r.election.settled = 0, false
+}
+
+func (r *Replica) mayStand() bool {
+	if !r.votes() || r.silenced() {
+		return false
+	}
+	if r.election.silentTicks >= fallbackTicks {
+		return true
+	}
+	self, peers := r.state.Replica.Node(), r.env.Peers
+	steady := func(m membership.Member) bool { return peers.LiveFor(m.ID.Node(), steadyTime) }
+	return peers.LiveFor(self, steadyTime) && !peers.Condition(self).Leaving && r.state.Group.HasMajority(steady)
+}
+
+// rank counts the candidates that should stand before this one.
+func (r *Replica) rank() int {
+	rank := 0
+	for _, m := range r.byPreference() {
+		if m.ID == r.state.Replica {
+			break
+		}
+		if r.couldOwn(m) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// byPreference returns the members with the preferred owner first. The rest
+// take turns from shard to shard, so that a dead node's shards are shared out.
+func (r *Replica) byPreference() []membership.Member {
+	members := r.state.Group.Members
+	turn := int(r.state.Shard * 0x9e3779b1 >> 16) // Placements repeat with the shard's number, so mix it.
+	target := r.situation().Target().Nodes
+	order := func(m membership.Member) int {
+		switch i := slices.Index(target, m.ID.Node()); {
+		case i < 0:
+			return len(target) + 1
+		case i == 0:
+			return 0
+		default:
+			return 1 + (i+turn)%(len(target)-1)
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(members), func(a, b membership.Member) int { return order(a) - order(b) })
+}
+
+func (r *Replica) couldOwn(m membership.Member) bool {
+	return m.Votes() && r.isLive(m) && !r.env.Peers.Condition(m.ID.Node()).Leaving
+}
+
+// isLive reports whether the member's node is live on the member's own disk.
+func (r *Replica) isLive(m membership.Member) bool {
+	return r.env.Peers.Live(m.ID.Node()) && r.env.Peers.Disk(m.ID.Node()) == m.Disk
+}
+
+// stepElection takes another replica's request for a vote, or a leader's offer of its place.
+func (r *Replica) stepElection(m *pb.Message) {
+	e := &r.election
+	if m.GetType() == pb.MsgTimeoutNow {
+		if !r.env.Peers.Condition(r.state.Replica.Node()).Leaving {
+			r.giveElectionTime()
+			r.step(m)
+		}
+		return
+	}
+
+	if r.role != raft.StateLeader && r.leader != 0 && m.GetTerm() > r.log.Hard.Term {
+		// A leader that stands for election has lost its place, perhaps by restarting.
+		if !r.leaderIsLive() || m.GetFrom() == uint64(r.leader) {
+			r.forgetLeader()
+		} else if m.GetType() == pb.MsgPreVote {
+			e.early, e.earlyAt = m, r.now()
+			return
+		}
+	}
+
+	last := r.log.Last()
+	behindUs := m.GetLogTerm() < last.Term || m.GetLogTerm() == last.Term && m.GetIndex() < last.Index
+	switch {
+	case behindUs && r.role == raft.StateFollower:
+		// It cannot have our vote, so there is no point in waiting for its turn to pass.
+		e.standAt, e.backoff = r.now(), firstBackoff
+	case !behindUs && m.GetType() == pb.MsgVote:
+		r.giveElectionTime()
+	}
+	r.step(m)
+}
+
+// giveElectionTime keeps this replica from disturbing an election that is under way.
+func (r *Replica) giveElectionTime() {
+	e := &r.election
+	e.backoff = max(e.backoff, firstBackoff)
+	e.standAt = r.now() + e.backoff + time.Duration(r.rank())*stagger/2
+}

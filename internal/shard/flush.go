@@ -1,0 +1,173 @@
+package shard
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelwise/waybill/internal/entry"
+	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/raftlog"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// Unsynced holds a replica's votes and acknowledgements, its own included,
+// which may count only once what they speak of is on disk.
+type Unsynced struct {
+	Replica   *Replica
+	responses []*pb.Message
+}
+
+// Synced delivers the responses. The replica must be flushed afterwards.
+func (u Unsynced) Synced() {
+	r := u.Replica
+	if r.closed {
+		return
+	}
+	for _, m := range u.responses {
+		if m.GetTo() == uint64(r.state.Replica) {
+			r.step(m)
+		} else {
+			r.send(m)
+		}
+	}
+}
+
+// Flush proposes what the owner has decided, and carries out all that Raft asks for.
+func (r *Replica) Flush() {
+	r.newCalls = false
+	for {
+		r.propose()
+		if !r.raft.HasReady() {
+			break
+		}
+		r.handle(r.raft.Ready())
+	}
+	if r.role == raft.StateLeader && r.owner == nil {
+		r.maybeReign()
+	}
+}
+
+func (r *Replica) handle(ready raft.Ready) {
+	// An owner whose term has ended must be gone before other leaders' entries are applied.
+	if soft := ready.SoftState; soft != nil {
+		r.changeRole(soft.RaftState, membership.ReplicaID(soft.Lead))
+	}
+	for _, e := range ready.CommittedEntries {
+		r.probing = r.probing || e.GetType() != pb.EntryNormal
+	}
+	probing := r.probing
+	r.probing = false
+
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case pb.MsgStorageAppend:
+			r.append(m)
+		case pb.MsgStorageApply:
+			r.apply(m)
+		case pb.MsgApp:
+			// News of a commit would double a shard's messages. It can wait for
+			// the next entry or heartbeat, as followers answer nobody.
+			if len(m.Entries) > 0 || probing {
+				r.send(m)
+			}
+		case pb.MsgHeartbeat:
+			// Raft leaves this field unused. It tells a follower how far it has to go.
+			m.Index = new(r.log.Hard.Commit)
+			r.send(m)
+		default:
+			r.send(m)
+		}
+	}
+	for _, read := range ready.ReadStates {
+		r.confirmReads(read.RequestCtx)
+	}
+}
+
+func (r *Replica) send(m *pb.Message) {
+	to := membership.ReplicaID(m.GetTo()).Node()
+	// A node that we have not heard from has not yet had its say about our disk.
+	if r.env.Peers.Answered(to) && to != r.state.Replica.Node() {
+		r.env.Outbox.Send(to, &wire.Message{Kind: wire.Raft, Shard: r.state.Shard, Raft: m})
+	}
+}
+
+// append writes new entries and votes to the shared log.
+func (r *Replica) append(m *pb.Message) {
+	voted := false
+	if m.Term != nil {
+		hard := raftlog.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
+		voted = hard.Term != r.log.Hard.Term || hard.Vote != r.log.Hard.Vote
+		r.log.Hard = hard
+	}
+	if voted || len(m.Entries) > 0 {
+		r.env.Batch.Append(r.log, m.Entries)
+	}
+	if len(m.Responses) > 0 {
+		r.env.Unsynced = append(r.env.Unsynced, Unsynced{Replica: r, responses: m.Responses})
+	}
+}
+
+// apply takes entries that are committed, and synced on this node too.
+func (r *Replica) apply(m *pb.Message) {
+	for _, e := range m.Entries {
+		r.state.Applied = raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
+		var err error
+		switch {
+		case e.GetType() != pb.EntryNormal:
+			err = r.applyChange(e.Data)
+		case len(e.Data) > 0:
+			err = r.applyWrites(e.Data)
+		}
+		if err != nil {
+			// Checksums passed, so the entry is from a newer version or a bug.
+			// Skipping it would make this replica differ from the others.
+			panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", r.state.Shard, e.GetIndex(), err))
+		}
+	}
+	r.env.Stats.EntriesApplied += uint64(len(m.Entries))
+	r.log.Release(r.state.Applied.Index)
+	for _, response := range m.Responses {
+		r.step(response)
+	}
+}
+
+// applyWrites stores the effects that the owner decided. A follower decides nothing.
+func (r *Replica) applyWrites(data []byte) error {
+	reader := entry.Read(data)
+	for w := &r.env.write; reader.Next(w); {
+		r.state.Highest = max(r.state.Highest, w.Seq)
+	}
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	r.state.Times = reader.Times
+	r.env.Store.Apply(r.state.Shard, data)
+	if r.owner != nil {
+		r.owner.Applied()
+	}
+	return nil
+}
+
+func (r *Replica) applyChange(data []byte) error {
+	change := &pb.ConfChangeV2{}
+	if err := proto.Unmarshal(data, change); err != nil {
+		return err
+	}
+	group, err := membership.Changed(change)
+	if err != nil {
+		return err
+	}
+	if err := r.raft.ApplyConfChange(change).Equivalent(group.ConfState()); err != nil {
+		return err
+	}
+	before := r.state.Group
+	r.state.Group = group
+	r.env.Regrouped = true
+	if r.role == raft.StateLeader {
+		r.regrouped(&before)
+	}
+	return nil
+}

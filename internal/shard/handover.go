@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/membership"
+)
+
+const (
+	// handOverTime bounds how long a shard goes without an owner for the sake of a hand-over.
+	handOverTime = 300 * time.Millisecond
+	// handOverPause follows one that failed.
+	handOverPause = time.Second
+	// probation is how long the preferred node must be live before it gets its shards back.
+	probation = 2 * time.Second
+)
+
+// stepAside hands the shard to the best member that can take it now.
+func (r *Replica) stepAside() {
+	for _, m := range r.byPreference() {
+		if m.ID != r.state.Replica && r.canTakeOver(m) {
+			r.handOver(m)
+			return
+		}
+	}
+}
+
+// yieldToPreferred hands the shard to its placement's first node, once that is fit for it.
+func (r *Replica) yieldToPreferred() {
+	preferred, peers := r.situation().Target().Nodes[0], r.env.Peers
+	if preferred == r.state.Replica.Node() || !peers.LiveFor(preferred, probation) || !peers.Condition(preferred).Ready {
+		return
+	}
+	// Two nodes that see the catalog at different moments may prefer each other.
+	if r.reign.ticks < int(probation/TickInterval) {
+		return
+	}
+	if m, ok := r.state.Group.On(preferred, peers.Disk(preferred)); ok && r.canTakeOver(m) {
+		r.handOver(m)
+	}
+}
+
+func (r *Replica) canTakeOver(m membership.Member) bool {
+	return m.Role != membership.Outgoing && r.couldOwn(m) && r.caughtUp(m)
+}
+
+// handOver resigns first, as Raft drops proposals during a transfer. The calls
+// in progress are parked, and reach the next owner as retries.
+func (r *Replica) handOver(to membership.Member) {
+	if r.now() < r.reign.nextHandOver {
+		return
+	}
+	r.resign()
+	r.reign.handOverUntil = r.now() + handOverTime
+	r.probing = true
+	r.raft.TransferLeader(uint64(to.ID))
+}
+
+func (r *Replica) abandonHandOver() {
+	// A transfer to the leader itself ends the one in progress.
+	r.raft.TransferLeader(uint64(r.state.Replica))
+	r.reign.handOverUntil, r.reign.nextHandOver = 0, r.now()+handOverPause
+}

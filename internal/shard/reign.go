@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/owner"
+)
+
+// reign is what a replica keeps while it leads. It is cleared when the term ends.
+type reign struct {
+	ticks int
+	// confirmations numbers the rounds that confirm reads.
+	confirmations uint64
+
+	// requests counts calls since the last tick, and load is their smoothed rate.
+	requests int
+	load     float64
+
+	// handOverUntil is set while Raft tries to pass leadership on.
+	handOverUntil time.Duration
+	nextHandOver  time.Duration
+
+	move move
+	// sending has the members that a snapshot is wished for or on its way to.
+	sending []membership.ReplicaID
+}
+
+func (r *Replica) changeRole(role raft.StateType, leader membership.ReplicaID) {
+	if role != r.role && (role == raft.StateLeader || r.role == raft.StateLeader) {
+		r.resign()
+		r.reign = reign{}
+		r.election.silentTicks = 0
+		if role == raft.StateLeader {
+			r.env.Stats.Elections++
+			r.election = election{}
+		}
+	}
+	if role == raft.StateCandidate && r.role != role {
+		r.giveElectionTime()
+	}
+	r.role, r.leader = role, leader
+	r.election.settled = false
+}
+
+// maybeReign makes the leader the owner, once its whole log is applied. That
+// includes an entry of its own term, and so all that any owner acknowledged.
+func (r *Replica) maybeReign() {
+	applied := r.state.Applied
+	if applied != r.log.Last() || applied.Term != r.log.Hard.Term || r.reign.handOverUntil != 0 || !r.holdsLease() {
+		return
+	}
+	r.owner = owner.New(&r.env.Owners, r.state.Shard, owner.Applied{Times: r.state.Times, Highest: r.state.Highest})
+	r.reign.move = move{settledAt: applied.Index + 1}
+	r.env.Stats.Reigns++
+}
+
+func (r *Replica) holdsLease() bool {
+	peers := r.env.Peers
+	inContact := func(m membership.Member) bool { return peers.Disk(m.ID.Node()) == m.Disk }
+	return peers.Live(r.state.Replica.Node()) && r.state.Group.HasMajority(inContact)
+}
+
+func (r *Replica) resign() {
+	if r.owner != nil {
+		r.returned = append(r.returned, r.owner.Resign()...)
+		r.owner = nil
+	}
+}
+
+// propose passes the owner's new entries and reads to Raft.
+func (r *Replica) propose() {
+	if r.owner == nil {
+		return
+	}
+	if err := r.owner.Propose(r.raft.Propose); err != nil {
+		r.resign()
+		return
+	}
+	if number := r.reign.confirmations + 1; r.owner.AskToConfirm(number) {
+		r.reign.confirmations = number
+		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, number))
+	}
+}
+
+func (r *Replica) confirmReads(context []byte) {
+	if r.owner != nil {
+		r.owner.Confirmed(binary.LittleEndian.Uint64(context))
+	}
+}
+
+func (r *Replica) pollReign(changed bool) bool {
+	reign := &r.reign
+	switch {
+	case reign.handOverUntil != 0:
+		if r.now() < reign.handOverUntil {
+			return false
+		}
+		r.abandonHandOver()
+	case r.owner == nil:
+		// Flush starts the reign, if the lease is back.
+		return changed
+	case changed && !r.holdsLease():
+		r.resign()
+	case r.env.Peers.Condition(r.state.Replica.Node()).Leaving:
+		r.stepAside()
+	case r.now() < reign.move.briskUntil:
+		r.advanceMove()
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Replica) tickReign() {
+	reign := &r.reign
+	reign.ticks++
+	const smoothing = 0.1
+	reign.load += smoothing * (float64(reign.requests)/TickInterval.Seconds() - reign.load)
+	reign.requests = 0
+
+	r.wishForSnapshots()
+	if r.owner != nil {
+		r.owner.Tick()
+		r.advanceMove()
+	}
+}
+
+// Leads reports whether the replica is its shard's Raft leader.
+func (r *Replica) Leads() bool { return r.role == raft.StateLeader }
+
+// Owns reports whether the replica is its shard's owner.
+func (r *Replica) Owns() bool { return r.owner != nil }
+
+// Remembered returns the number of clients that the owner holds in memory.
+func (r *Replica) Remembered() int { return r.owner.Remembered() }
+
+// Describe returns the shard as its owner sees it.
+func (r *Replica) Describe() cluster.OwnedShard {
+	situation := r.situation()
+	owned := cluster.OwnedShard{
+		Shard:    r.state.Shard,
+		Term:     r.log.Hard.Term,
+		Settled:  situation.Plan().Settled && len(r.reign.move.departed) == 0,
+		Revision: situation.Target().Revision,
+		Load:     r.reign.load,
+	}
+	for _, m := range r.state.Group.Members {
+		if m.Votes() {
+			owned.Voters = append(owned.Voters, m.ID.Node())
+		} else {
+			owned.Learners = append(owned.Learners, m.ID.Node())
+		}
+	}
+	return owned
+}

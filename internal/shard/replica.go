@@ -1,0 +1,273 @@
+// Package shard is one replica of one shard: a Raft group member that becomes
+// the shard's owner while it leads and holds the lease.
+//
+// A Replica does no I/O and reads no clock. Its caller gives it messages, calls
+// and ticks, and then calls Flush, which leaves work in the Env: bytes for the
+// shared log, messages to send, and responses that must wait for a sync.
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/entry"
+	"github.com/parcelwise/waybill/internal/identity"
+	"github.com/parcelwise/waybill/internal/lease"
+	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/owner"
+	"github.com/parcelwise/waybill/internal/raftlog"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// TickInterval is how often Tick must be called. Leases do the quick work, so ticks can be rare.
+const TickInterval = 500 * time.Millisecond
+
+const (
+	heartbeatTicks = 2
+	// quorumTicks is how long a leader goes on without hearing from a majority.
+	quorumTicks = 5
+
+	maxMessageSize      = 256 << 10
+	maxInflightMessages = 128
+	maxInflightSize     = 8 << 20
+)
+
+// Env is what the replicas on one goroutine share.
+type Env struct {
+	Owners owner.Env
+	Peers  *lease.Table
+	Map    *cluster.Map
+	Store  interface {
+		Apply(shard uint32, data []byte)
+	}
+	Archive raftlog.Archive
+	Caution Caution
+
+	// What follows is left for the caller.
+	Batch  raftlog.Batch
+	Outbox *wire.Outbox
+	// Unsynced must be handed back once everything in Batch so far is synced.
+	Unsynced []Unsynced
+	// Starved replicas ran out of Archive budget, and wait for ResumeCatchUp.
+	Starved []*Replica
+	Wishes  []SnapshotWish
+	// Regrouped is set when a shard's members change.
+	Regrouped bool
+	// Err is the first failure that the node cannot carry on after.
+	Err   error
+	Stats Stats
+
+	// write is scratch space for reading entries.
+	write entry.Write
+}
+
+// Stats count what replicas have done.
+type Stats struct {
+	EntriesApplied uint64
+	// Elections counts the terms won, and Reigns the times that ownership began.
+	Elections, Reigns uint64
+}
+
+// Caution is how far a node that has just started trusts its own disk.
+type Caution uint8
+
+const (
+	// Trusting is the normal state.
+	Trusting Caution = iota
+	// InDoubt silences each replica until all its peers have answered.
+	InDoubt
+	// Holding silences all replicas.
+	Holding
+)
+
+// Replica is one member of a shard.
+type Replica struct {
+	env  *Env
+	raft *raft.RawNode
+	log  *raftlog.Log
+	// state is the summary of all that has been applied.
+	state Summary
+
+	// role and leader are as of the last Flush.
+	role   raft.StateType
+	leader membership.ReplicaID
+
+	owner *owner.Owner
+	// returned has the calls that an owner gave back when it resigned.
+	returned []*call.Call
+	newCalls bool
+
+	election election
+	reign    reign
+	// probing is set when Raft's next empty appends are more than news of a commit.
+	probing bool
+	starved bool
+	// goal is the leader's commit index when we first heard from it.
+	goal   uint64
+	closed bool
+}
+
+// New starts a replica from its applied state and its log.
+func New(env *Env, state Summary, log *raftlog.Log) *Replica {
+	r := &Replica{env: env, log: log, state: state}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(state.Replica),
+		Applied:                   state.Applied.Index,
+		Storage:                   storage{Log: log, replica: r},
+		Logger:                    panicsOnly{},
+		HeartbeatTick:             heartbeatTicks,
+		ElectionTick:              quorumTicks,
+		MaxSizePerMsg:             maxMessageSize,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightSize,
+		AsyncStorageWrites:        true,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+	})
+	if err != nil {
+		panic(err) // Only a wrong constant above can cause this.
+	}
+	r.raft = node
+	return r
+}
+
+// Summary describes the replica's applied state.
+func (r *Replica) Summary() *Summary { return &r.state }
+
+// Log returns the replica's log.
+func (r *Replica) Log() *raftlog.Log { return r.log }
+
+// Leader returns the node that leads the shard and its term. The node is 0 if none is known.
+func (r *Replica) Leader() (cluster.NodeID, uint64) { return r.leader.Node(), r.log.Hard.Term }
+
+// Submit gives a call to the owner, and returns false if this replica is not the owner.
+func (r *Replica) Submit(c *call.Call) bool {
+	if r.owner == nil {
+		return false
+	}
+	r.reign.requests++
+	r.newCalls = true
+	r.owner.Submit(c)
+	return true
+}
+
+// HasNewCalls reports whether a call was submitted since the last Flush.
+func (r *Replica) HasNewCalls() bool { return r.newCalls }
+
+// TakeReturned returns the calls that need a new owner.
+func (r *Replica) TakeReturned() []*call.Call {
+	calls := r.returned
+	r.returned = nil
+	return calls
+}
+
+// Step takes a message from another replica.
+func (r *Replica) Step(m *pb.Message) {
+	if m.GetTo() != uint64(r.state.Replica) || r.silenced() {
+		return
+	}
+	switch m.GetType() {
+	case pb.MsgApp:
+		if r.env.Owners.Congested && len(m.Entries) > 0 {
+			return
+		}
+		r.heardLeader(m, m.GetCommit())
+	case pb.MsgHeartbeat:
+		// A heartbeat's commit index is one that this replica has acknowledged.
+		if m.GetCommit() > r.log.Last().Index {
+			r.fail(fmt.Errorf("%w: shard %d lacks entries that it acknowledged", identity.ErrStale, r.state.Shard))
+			return
+		}
+		r.heardLeader(m, m.GetIndex())
+	case pb.MsgAppResp:
+		r.probing = r.probing || m.GetReject()
+	case pb.MsgHeartbeatResp:
+		r.probing = true
+	case pb.MsgPreVote, pb.MsgVote, pb.MsgTimeoutNow:
+		r.stepElection(m)
+		return
+	}
+	r.step(m)
+}
+
+// step ignores Raft's errors, which all mean a message from a replica that has left.
+func (r *Replica) step(m *pb.Message) {
+	_ = r.raft.Step(m)
+}
+
+func (r *Replica) heardLeader(m *pb.Message, leaderCommit uint64) {
+	if m.GetTerm() < r.log.Hard.Term {
+		return
+	}
+	r.election.silentTicks = 0
+	if r.goal == 0 {
+		r.goal = leaderCommit
+	}
+}
+
+// silenced reports whether the replica must neither vote nor acknowledge,
+// because a peer that could prove its disk stale has not been heard yet.
+func (r *Replica) silenced() bool {
+	if r.env.Caution != InDoubt {
+		return r.env.Caution == Holding
+	}
+	for _, m := range r.state.Group.Members {
+		if !r.env.Peers.Answered(m.ID.Node()) {
+			return true
+		}
+	}
+	return false
+}
+
+// Poll acts on the leases and on short timers. Changed says that some node's
+// standing has changed. It reports whether there may be anything to flush.
+func (r *Replica) Poll(changed bool) bool {
+	if r.role == raft.StateLeader {
+		return r.pollReign(changed)
+	}
+	return r.pollElection(changed)
+}
+
+// Tick drives the slow timers.
+func (r *Replica) Tick() {
+	if r.role == raft.StateLeader {
+		r.raft.Tick()
+		r.tickReign()
+	} else {
+		r.tickElection()
+	}
+}
+
+// Ready reports whether the replica votes and has caught up with a leader.
+func (r *Replica) Ready() bool {
+	if r.role == raft.StateLeader {
+		return r.owner != nil
+	}
+	return r.votes() && r.leader != 0 && r.goal != 0 && r.state.Applied.Index >= r.goal
+}
+
+func (r *Replica) votes() bool {
+	self, _ := r.state.Group.Member(r.state.Replica)
+	return self.Votes()
+}
+
+// Close ends the replica. Its calls are then in TakeReturned.
+func (r *Replica) Close() {
+	r.resign()
+	r.closed, r.role = true, raft.StateFollower
+}
+
+func (r *Replica) now() time.Duration { return r.env.Owners.Now.Mono }
+
+func (r *Replica) fail(err error) {
+	if r.env.Err == nil {
+		r.env.Err = err
+	}
+}

@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/parcelwise/waybill/internal/membership"
+)
+
+// A member that the log cannot bring up to date gets the shard's applied state
+// as a stream. Applied state is committed, so the receiver may take it from
+// anyone. It restarts its replica from it, as it would after a crash, and Raft
+// on the sender hears of this as an ordinary acknowledgement.
+
+// learnerTicks is how long a new leader gives a learner to answer, before it
+// takes the learner not to exist yet.
+const learnerTicks = 4
+
+// SnapshotWish asks the node to stream a shard to a member when it has room to.
+type SnapshotWish struct {
+	Replica *Replica
+	To      membership.ReplicaID
+}
+
+func (r *Replica) wishForSnapshots() {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		absent := progress.IsLearner && progress.Match == 0 && r.reign.ticks >= learnerTicks
+		if absent || !r.log.Has(progress.Next, &r.env.Archive) {
+			m, _ := r.state.Group.Member(membership.ReplicaID(id))
+			r.wishForSnapshot(m)
+		}
+	})
+}
+
+func (r *Replica) wishForSnapshot(m membership.Member) {
+	if m.ID != r.state.Replica && r.isLive(m) && !slices.Contains(r.reign.sending, m.ID) {
+		r.reign.sending = append(r.reign.sending, m.ID)
+		r.env.Wishes = append(r.env.Wishes, SnapshotWish{Replica: r, To: m.ID})
+	}
+}
+
+// Summary returns the summary that goes with a snapshot taken now, or false if
+// none is needed any longer. Either way the caller must call Done.
+func (w SnapshotWish) Summary() (Summary, bool) {
+	r := w.Replica
+	m, member := r.state.Group.Member(w.To)
+	summary := r.state
+	summary.Replica = w.To
+	return summary, r.Leads() && slices.Contains(r.reign.sending, w.To) && member && r.isLive(m)
+}
+
+// Done reports how far the member's disk is now known to reach, or 0 after a
+// failure. The replica must be flushed afterwards.
+func (w SnapshotWish) Done(index uint64) {
+	r := w.Replica
+	if !r.Leads() {
+		return
+	}
+	r.reign.sending = slices.DeleteFunc(r.reign.sending, func(id membership.ReplicaID) bool { return id == w.To })
+	if index != 0 {
+		r.stepFrom(w.To, pb.MsgAppResp, index)
+		r.reign.move.briskUntil = r.now() + briskTime
+	}
+}
+
+// ResumeCatchUp sends more of the log to lagging members, now that the archive has budget.
+func (r *Replica) ResumeCatchUp() {
+	r.starved = false
+	if !r.Leads() {
+		return
+	}
+	var lagging []membership.ReplicaID
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.Next <= r.state.Applied.Index && progress.RecentActive {
+			lagging = append(lagging, membership.ReplicaID(id))
+		}
+	})
+	for _, id := range lagging {
+		// Without a context this confirms no read. It only prompts Raft to send.
+		r.stepFrom(id, pb.MsgHeartbeatResp, 0)
+	}
+}
+
+// stepFrom gives Raft a response on a member's behalf.
+func (r *Replica) stepFrom(id membership.ReplicaID, kind pb.MessageType, index uint64) {
+	r.probing = true
+	r.step(&pb.Message{
+		Type:  kind.Enum(),
+		From:  new(uint64(id)),
+		To:    new(uint64(r.state.Replica)),
+		Term:  new(r.log.Hard.Term),
+		Index: &index,
+	})
+}

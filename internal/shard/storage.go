@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/raftlog"
+)
+
+// storage shows a replica's log to Raft.
+type storage struct {
+	*raftlog.Log
+	replica *Replica
+}
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	hard := &pb.HardState{Term: new(s.Hard.Term), Vote: new(s.Hard.Vote), Commit: new(s.Hard.Commit)}
+	return hard, s.replica.state.Group.ConfState(), nil
+}
+
+// Entries fails only for applied entries, which Raft wants only for a lagging
+// follower. It then asks for a snapshot, is refused, and tries again later.
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+	r := s.replica
+	entries := s.Log.Entries(lo, hi, maxSize, &r.env.Archive)
+	if len(entries) > 0 {
+		return entries, nil
+	}
+	if !r.starved && s.Has(lo, &r.env.Archive) {
+		r.starved = true
+		r.env.Starved = append(r.env.Starved, r)
+	}
+	return nil, raft.ErrCompacted
+}
+
+// Snapshot always refuses. Snapshots are streamed outside Raft: see snapshot.go.
+func (storage) Snapshot() (*pb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+// panicsOnly is Raft's logger. With thousands of groups its narration is noise.
+type panicsOnly struct{}
+
+func (panicsOnly) Debug(...any)                   {}
+func (panicsOnly) Debugf(string, ...any)          {}
+func (panicsOnly) Info(...any)                    {}
+func (panicsOnly) Infof(string, ...any)           {}
+func (panicsOnly) Warning(...any)                 {}
+func (panicsOnly) Warningf(string, ...any)        {}
+func (panicsOnly) Error(...any)                   {}
+func (panicsOnly) Errorf(string, ...any)          {}
+func (panicsOnly) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (panicsOnly) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
+func (panicsOnly) Panic(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (panicsOnly) Panicf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
