@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Run a cluster:",
 		newDevCommand(),
+		newServeCommand(),
 	)
 	addGroup(root, "Read and write:",
 		newAddCommand(),

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/catalog"
+	"github.com/parcelwise/waybill/internal/node"
+	"github.com/parcelwise/waybill/internal/server"
+)
+
+type serveCommand struct {
+	node                          node.Config
+	founders, memory, retainedLog string
+	insecure                      bool
+}
+
+func newServeCommand() *cobra.Command {
+	var s serveCommand
+	cmd := &cobra.Command{
+		Use:   "serve --name NAME --dir DIR (--founders NAME=HOST:PORT,... | --join HOST:PORT)",
+		Short: "Run one node",
+		Long: "Run one node. It listens on four ports: clients use the one in --listen, other nodes\n" +
+			"the next, and the catalog the two after that.\n\n" +
+			"The same command line starts the node again, also on an empty or old directory.",
+		Args: exactArgs(0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := s.parse(); err != nil {
+				return usageError(cmd, err)
+			}
+			return s.runOrRestart(cmd.Context())
+		},
+	}
+	flags, who := cmd.Flags(), &s.node.Catalog
+	flags.SortFlags = false
+	flags.StringVar(&who.Name, "name", "", "this node's name")
+	flags.StringVar(&s.node.Dir, "dir", "", "this node's directory")
+	flags.StringVar(&who.Listen, "listen", "127.0.0.1:7400", "the address to listen on for clients")
+	flags.StringVar(&who.Advertise, "advertise", "", "the address by which others reach --listen (default --listen)")
+	flags.StringVar(&who.Zone, "zone", "", "what fails together with this node; a shard's replicas go to different zones")
+	flags.StringVar(&s.founders, "founders", "", "all the nodes that start a new cluster, this one included")
+	flags.StringVar(&who.Join, "join", "", "any node of the cluster to join")
+	flags.IntVar(&who.Settings.Shards, "shards", 64, "the number of shards of a new cluster")
+	flags.IntVar(&who.Settings.Replicas, "replicas", 3, "the replicas of each shard of a new cluster")
+	flags.DurationVar(&who.Settings.Window, "window", 15*time.Minute, "how long a new cluster answers a retry with its original result")
+	flags.DurationVar(&who.Settings.KeepOutcomes, "keep-outcomes", 24*time.Hour, "how long a new cluster keeps outcomes for look-up")
+	flags.StringVar(&s.memory, "memory", "2GiB", "the memory budget")
+	flags.StringVar(&s.retainedLog, "retained-log", "1GiB", "log kept for nodes that have been away; beyond it they need snapshots")
+	flags.BoolVar(&s.insecure, "insecure", false, "allow addresses other than loopback without TLS")
+	return cmd
+}
+
+func (s *serveCommand) parse() (err error) {
+	who := &s.node.Catalog
+	if who.Name == "" || s.node.Dir == "" {
+		return errors.New("--name and --dir are required")
+	}
+	if who.Founders, err = catalog.ParseFounders(s.founders); err != nil {
+		return fmt.Errorf("--founders: %w", err)
+	}
+	memory, err := humanize.ParseBytes(s.memory)
+	if err != nil || memory < node.MinMemory {
+		return fmt.Errorf("--memory must be a size of at least %s", humanize.IBytes(node.MinMemory))
+	}
+	s.node.Memory = int64(memory)
+	if s.node.RetainedLog, err = humanize.ParseBytes(s.retainedLog); err != nil {
+		return errors.New("--retained-log must be a size, such as 1GiB")
+	}
+	address, err := net.ResolveTCPAddr("tcp", who.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if !address.IP.IsLoopback() && !s.insecure {
+		return fmt.Errorf("anyone who can reach %s could read and write everything: pass --insecure to accept that", who.Listen)
+	}
+	s.node.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", who.Name)
+	who.Logger = s.node.Logger
+	return nil
+}
+
+// restarted is set in the environment of a process that has replaced a failed one.
+const restarted = "WAYBILL_RESTARTED"
+
+// runOrRestart replaces the process when the node fails. After a disk error
+// nothing in memory can be trusted to match the disk, and recovery is the one
+// path that is built for that. Peers see the connections close and fail over at once.
+func (s *serveCommand) runOrRestart(ctx context.Context) error {
+	if os.Getenv(restarted) != "" {
+		// A disk that stays full must not make the node spin.
+		time.Sleep(time.Second)
+	}
+	err := s.run(ctx)
+	switch {
+	case ctx.Err() != nil && errors.Is(err, context.Canceled):
+		return nil
+	case ctx.Err() != nil || !errors.As(err, &node.Failure{}):
+		return err
+	}
+	s.node.Logger.Error("the node failed, and will start again", "error", err)
+	binary, lookUpErr := os.Executable()
+	if lookUpErr != nil {
+		return errors.Join(err, lookUpErr)
+	}
+	return errors.Join(err, os.Setenv(restarted, "1"), syscall.Exec(binary, os.Args, os.Environ()))
+}
+
+func (s *serveCommand) run(ctx context.Context) error {
+	n, err := node.New(s.node)
+	if err != nil {
+		return err
+	}
+	clients, peers, err := listen(s.node.Catalog.Listen)
+	if err != nil {
+		return err
+	}
+
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(n)
+	extra := http.NewServeMux()
+	extra.HandleFunc("/debug/pprof/", pprof.Index)
+	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	front := server.New(server.Config{Backend: n, Logger: s.node.Logger, Registry: registry, Extra: extra})
+	go func() {
+		if err := front.Serve(clients); err != nil {
+			s.node.Logger.Error("the client port has closed", "error", err)
+		}
+	}()
+
+	return n.Run(ctx, peers, func() {
+		ctx, cancel := context.WithTimeout(context.Background(), call.Patience/4)
+		defer cancel()
+		_ = front.Shutdown(ctx) // Clients retry whatever is cut off.
+	})
+}
+
+// listen opens the client port and the peer port after it.
+func listen(address string) (clients, peers net.Listener, err error) {
+	if clients, err = net.Listen("tcp", address); err != nil {
+		return nil, nil, err
+	}
+	host, _, _ := net.SplitHostPort(address)
+	port := clients.Addr().(*net.TCPAddr).Port
+	peers, err = net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port+1)))
+	return clients, peers, err
+}

@@ -1,0 +1,95 @@
+package core
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/state"
+)
+
+const (
+	// checkpointInterval is the longest that applied entries wait for a checkpoint.
+	checkpointInterval = 20 * time.Second
+	// While a snapshot is on its way, the log after it is kept up to this many times longer.
+	snapshotRetention = 4
+)
+
+// storeJobs runs checkpoints and replacements, one at a time. So a checkpoint
+// never meets a replica that is half replaced.
+type storeJobs struct {
+	running bool
+	queued  []replacement
+
+	// These describe the last checkpoint.
+	replayFrom     uint64
+	at             time.Duration
+	entriesApplied uint64
+	restatedSize   uint64
+}
+
+func (c *Core) startStoreJob() {
+	switch jobs := &c.storeJobs; {
+	case jobs.running:
+	case c.round.beat && c.checkpointDue():
+		c.checkpoint()
+	case len(jobs.queued) > 0:
+		c.replace()
+	}
+}
+
+func (c *Core) checkpointDue() bool {
+	jobs, size := &c.storeJobs, c.config.CheckpointSize
+	if c.config.Store.Buffered() >= size || c.log.End()-jobs.replayFrom >= jobs.restatedSize+uint64(size) {
+		return true
+	}
+	return c.now.Mono-jobs.at >= checkpointInterval && c.entriesApplied() != jobs.entriesApplied
+}
+
+func (c *Core) entriesApplied() (sum uint64) {
+	for _, l := range c.lanes {
+		sum += l.shards.Stats.EntriesApplied
+	}
+	return sum
+}
+
+// checkpoint makes applied state durable in the store, so that recovery can
+// start from here. All that is not applied is logged again, so even a shard
+// that has been stuck for days pins no old part of the log.
+func (c *Core) checkpoint() {
+	jobs := &c.storeJobs
+	checkpoint := state.Checkpoint{ReplayFrom: c.log.End()}
+	c.batch.Note(c.peers.AppendMarks(nil, true))
+	for _, l := range c.lanes {
+		for _, s := range l.slots {
+			if s.replica != nil {
+				c.batch.Restate(s.replica.Log())
+				checkpoint.Summaries = append(checkpoint.Summaries, s.replica.Summary().Encode())
+			}
+		}
+	}
+	c.batch.Flush(c.log)
+	finish := c.config.Store.BeginCheckpoint(checkpoint)
+
+	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
+	jobs.replayFrom, jobs.restatedSize = checkpoint.ReplayFrom, c.log.End()-checkpoint.ReplayFrom
+	c.afterSync(func() { c.host.Go(finish, c.truncateLog) })
+}
+
+// truncateLog drops the part of the log that neither recovery nor a lagging follower is likely to need.
+func (c *Core) truncateLog() {
+	end, retained := c.log.End(), c.config.RetainedLog
+	first := min(c.storeJobs.replayFrom, end-min(end, retained))
+	for _, began := range c.snapshots.sending {
+		if end-began <= snapshotRetention*retained {
+			first = min(first, began)
+		}
+	}
+	for _, l := range c.lanes {
+		l.shards.Archive.First = max(l.shards.Archive.First, first)
+		for _, s := range l.slots {
+			if s.replica != nil {
+				s.replica.Log().Trim(first)
+			}
+		}
+	}
+	c.host.Go(func() error { return c.log.DropBefore(first) }, func() { c.storeJobs.running = false })
+}

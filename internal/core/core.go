@@ -1,0 +1,107 @@
+// Package core is one node as a deterministic state machine.
+//
+// It runs in rounds. A round takes all that has arrived since the last, works
+// through it shard by shard, and ends with one sync of the shared log and one
+// packet to each peer. A shard sees too few writes to batch them, so this
+// batching across shards is what makes a write cheap.
+//
+// The core has no goroutines, sockets or clocks. A Host supplies those: package
+// node in production, and package sim under test.
+package core
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/clock"
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/identity"
+	"github.com/parcelwise/waybill/internal/lease"
+	"github.com/parcelwise/waybill/internal/owner"
+	"github.com/parcelwise/waybill/internal/raftlog"
+	"github.com/parcelwise/waybill/internal/shard"
+	"github.com/parcelwise/waybill/internal/state"
+	"github.com/parcelwise/waybill/internal/wal"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// Host does the core's waiting for it. Apart from Parallel, its methods return
+// at once. Each done function comes back in the Input of a later round.
+type Host interface {
+	// Send takes over a packet, which may be lost.
+	Send(to cluster.NodeID, packet []byte)
+	// Sync asks for the log to be synced. The result comes back as Input.Synced.
+	Sync()
+	// Go runs work that waits for the disk. If it fails, the node must stop.
+	Go(work func() error, done func())
+	// SendSnapshot streams a snapshot to a node's ReceiveSnapshot, and closes it.
+	SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, done func(installed bool))
+	// Parallel calls work(0) to work(n-1), on up to width goroutines, and waits for them.
+	Parallel(n, width int, work func(i int))
+}
+
+// Config is what a core is made of.
+type Config struct {
+	Self cluster.NodeID
+	Map  *cluster.Map
+	Host Host
+
+	// Identity gains a run, whose nonce is Nonce. SaveIdentity makes it durable.
+	Identity     *identity.Identity
+	Nonce        uint64
+	SaveIdentity func(identity.Identity) error
+
+	Log        wal.Config
+	Store      state.Store
+	Checkpoint state.Checkpoint
+	Cache      owner.Cache
+
+	// CheckpointSize is how much may be applied or logged between checkpoints.
+	// It bounds the store's buffers and the time that a restart takes.
+	CheckpointSize int64
+	// RetainedLog is how much log is kept for followers that have been away.
+	RetainedLog uint64
+
+	Logger *slog.Logger
+}
+
+// Core is one node. Its methods must be called from one goroutine at a time,
+// except where they say otherwise.
+type Core struct {
+	config Config
+	host   Host
+	layout *cluster.Map
+
+	now   clock.Now
+	clock *clock.Clock
+	peers *lease.Table
+	log   *wal.Log
+	// batch is for what the node logs as a whole.
+	batch raftlog.Batch
+
+	lanes    [wire.Lanes]*lane
+	outboxes [wire.Lanes]wire.Outbox
+	// slots is indexed by shard.
+	slots []*slot
+
+	round     round
+	standing  standing
+	syncs     syncs
+	storeJobs storeJobs
+	snapshots snapshots
+}
+
+// Close closes the log. The store is the caller's.
+func (c *Core) Close() error { return c.log.Close() }
+
+// Log returns the shared log, for the host to sync.
+func (c *Core) Log() *wal.Log { return c.log }
+
+// Now returns the time of the last round.
+func (c *Core) Now() clock.Now { return c.now }
+
+// beat is how often timers are polled.
+const beat = 25 * time.Millisecond
+
+// beatsPerTick spreads the shards' ticks evenly over time.
+const beatsPerTick = int(shard.TickInterval / beat)

@@ -1,0 +1,254 @@
+package core
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/internal/once"
+	"github.com/parcelwise/waybill/internal/owner"
+	"github.com/parcelwise/waybill/internal/raftlog"
+	"github.com/parcelwise/waybill/internal/route"
+	"github.com/parcelwise/waybill/internal/shard"
+	"github.com/parcelwise/waybill/internal/state"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// A lane may read back one old entry for lagging followers in each archivePeriod,
+// and archiveBurst at once. Over all lanes that is 400,000 a second.
+const (
+	archivePeriod = 40 * time.Microsecond
+	archiveBurst  = 128
+)
+
+// lane is a share of the node's shards that one goroutine works on at a time.
+type lane struct {
+	core   *Core
+	slots  []*slot
+	shards shard.Env
+	routes route.Env
+
+	// The round's input.
+	sections []section
+	calls    []admitted
+	loaded   []load
+
+	// dirty has the slots that must be flushed.
+	dirty []*slot
+	// unsynced waits for the log, oldest first.
+	unsynced []unsynced
+	// loads and removals are left for the core.
+	loads    []load
+	removals []shard.Summary
+
+	archiveFilled time.Duration
+}
+
+// section is the part of a packet that is about this lane's shards.
+type section struct {
+	from    cluster.NodeID
+	data    []byte
+	trusted bool
+}
+
+type admitted struct {
+	slot *slot
+	call *call.Call
+}
+
+// load is an owner's read of the store.
+type load struct {
+	slot *slot
+	read func(state.Reader) error
+	done func()
+}
+
+// unsynced has the responses that may go once the log is synced to end.
+type unsynced struct {
+	end       uint64
+	responses []shard.Unsynced
+}
+
+func (c *Core) makeLanes() {
+	for i := range c.lanes {
+		l := &lane{core: c}
+		l.shards = shard.Env{
+			Owners: owner.Env{
+				Now:    &c.now,
+				Policy: once.Policy{Window: c.layout.Window, KeepOutcomes: c.layout.KeepOutcomes},
+				Cache:  c.config.Cache,
+				Load:   l.queueLoad,
+				Route:  c.route,
+			},
+			Peers:   c.peers,
+			Map:     c.layout,
+			Store:   c.config.Store,
+			Archive: raftlog.Archive{Log: c.log},
+			Outbox:  &c.outboxes[i],
+		}
+		l.routes = route.Env{
+			Self:    c.config.Self,
+			Now:     &c.now,
+			Peers:   c.peers,
+			Map:     c.layout,
+			Outbox:  &c.outboxes[i],
+			FirstID: c.config.Nonce,
+		}
+		c.lanes[i] = l
+	}
+	for id := range uint32(c.layout.Shards) {
+		l := c.lanes[wire.LaneOf(id)]
+		s := &slot{lane: l, shard: id, router: route.New(&l.routes, id)}
+		l.slots = append(l.slots, s)
+		c.slots = append(c.slots, s)
+	}
+}
+
+func (l *lane) hasWork() bool {
+	return len(l.sections)+len(l.calls)+len(l.loaded)+len(l.dirty)+len(l.shards.Starved) > 0 || l.hasSynced()
+}
+
+func (l *lane) hasSynced() bool {
+	return len(l.unsynced) > 0 && l.unsynced[0].end <= l.core.syncs.synced
+}
+
+// estimateWork returns the lane's work, in units of about one call.
+func (l *lane) estimateWork() int {
+	const bytesPerUnit = 128
+	work := len(l.calls) + len(l.loaded) + len(l.dirty)
+	for _, s := range l.sections {
+		work += len(s.data) / bytesPerUnit
+	}
+	if l.hasSynced() {
+		work += len(l.unsynced[0].responses) / 2
+	}
+	if l.core.round.changed {
+		work += len(l.slots)
+	}
+	return work
+}
+
+// run is a lane's part of a round. What frees resources comes before what takes them.
+func (l *lane) run() {
+	c := l.core
+	l.shards.Map, l.routes.Map = c.layout, c.layout
+	l.shards.Caution = c.standing.caution
+	l.shards.Owners.Congested = c.standing.congested
+
+	if c.round.beat || c.round.changed {
+		l.poll()
+	}
+	l.deliverSynced()
+	l.resumeCatchUps()
+	for _, s := range l.sections {
+		l.receive(s)
+	}
+	for _, load := range l.loaded {
+		load.done()
+		load.slot.touch()
+	}
+	for _, a := range l.calls {
+		a.slot.router.Submit(a.call)
+		a.slot.touch()
+	}
+	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
+
+	// Flushing one slot may touch it again.
+	for i := 0; i < len(l.dirty); i++ {
+		l.dirty[i].flush()
+	}
+	l.dirty = l.dirty[:0]
+	l.shards.Batch.Flush(c.log)
+	if responses := l.shards.Unsynced; len(responses) > 0 {
+		l.unsynced = append(l.unsynced, unsynced{end: c.log.End(), responses: responses})
+		l.shards.Unsynced = make([]shard.Unsynced, 0, len(responses))
+	}
+}
+
+// poll runs the timers. It comes first, so that an owner that has just woken
+// from a pause gives up its shards before it looks at what was queued for it.
+func (l *lane) poll() {
+	r := &l.core.round
+	for i, s := range l.slots {
+		s.poll(r.changed, r.beat && i%beatsPerTick == r.beats%beatsPerTick)
+	}
+}
+
+func (l *lane) deliverSynced() {
+	for l.hasSynced() {
+		for _, u := range l.unsynced[0].responses {
+			u.Synced()
+			l.core.slots[u.Replica.Summary().Shard].touch()
+		}
+		l.unsynced[0] = unsynced{}
+		l.unsynced = l.unsynced[1:]
+	}
+}
+
+// resumeCatchUps refills the archive's budget, and spends it on the replicas that waited longest.
+func (l *lane) resumeCatchUps() {
+	archive, now := &l.shards.Archive, l.core.now.Mono
+	earned := int((now - l.archiveFilled) / archivePeriod)
+	l.archiveFilled += time.Duration(earned) * archivePeriod
+	archive.Budget = min(archive.Budget+earned, archiveBurst)
+
+	for archive.Budget > 0 && len(l.shards.Starved) > 0 {
+		replica := l.shards.Starved[0]
+		l.shards.Starved = l.shards.Starved[1:]
+		archive.Budget--
+		replica.ResumeCatchUp()
+		l.core.slots[replica.Summary().Shard].touch()
+	}
+}
+
+func (l *lane) receive(s section) {
+	c := l.core
+	var m wire.Message
+	for r := codec.NewReader(s.data); r.More(); {
+		err := wire.ReadMessage(&r, &m)
+		if err != nil || int(m.Shard) >= len(c.slots) || c.slots[m.Shard].lane != l {
+			c.warnMalformed(s.from, err)
+			return
+		}
+		c.slots[m.Shard].receive(s.from, s.trusted, &m)
+	}
+}
+
+func (l *lane) queueLoad(shard uint32, read func(state.Reader) error, done func()) {
+	l.loads = append(l.loads, load{slot: l.core.slots[shard], read: read, done: done})
+}
+
+// collect hands what a run left behind to the core. It runs between lanes' runs.
+func (l *lane) collect() error {
+	c := l.core
+	if loads := l.loads; len(loads) > 0 {
+		l.loads = nil
+		readAll := func() error {
+			for _, load := range loads {
+				if err := load.read(c.config.Store); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		c.host.Go(readAll, func() { l.loaded = append(l.loaded, loads...) })
+	}
+	for _, tombstone := range l.removals {
+		c.queueReplacement(replacement{summary: tombstone})
+	}
+	c.snapshots.wishes = append(c.snapshots.wishes, l.shards.Wishes...)
+	c.standing.rewatch = c.standing.rewatch || l.shards.Regrouped
+	l.removals, l.shards.Wishes, l.shards.Regrouped = nil, nil, false
+
+	if l.shards.Err != nil {
+		return l.shards.Err
+	}
+	return l.shards.Archive.Err
+}
+
+// emptied returns s with no elements, and nothing kept alive by its array.
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}

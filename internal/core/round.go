@@ -1,0 +1,173 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/clock"
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// Input is all that has arrived since the last round.
+type Input struct {
+	// Mono is above 0, and never goes back. Wall is in microseconds since 1970.
+	Mono time.Duration
+	Wall uint64
+
+	// Calls must have passed Check, and have a key.
+	Calls   []*call.Call
+	Packets []Packet
+	// Gone lists nodes whose processes have ended.
+	Gone []cluster.NodeID
+	// Synced is how far the log is known to be synced.
+	Synced uint64
+	// Done has the done functions of finished work, and anything else that must run between rounds.
+	Done []func()
+	// Map is the catalog's newest, or nil.
+	Map *cluster.Map
+}
+
+// Packet is a packet from a peer. The core keeps its bytes.
+type Packet struct {
+	From cluster.NodeID
+	Data []byte
+}
+
+// round is what one round's steps pass to each other.
+type round struct {
+	nextBeat time.Duration
+	beats    int
+	// beat is set if timers are due, and changed if some node's standing is new.
+	beat, changed bool
+
+	busy []*lane
+	to   []cluster.NodeID
+}
+
+// Round runs one round. After an error the node must stop.
+func (c *Core) Round(in *Input) error {
+	c.now = c.clock.At(in.Mono)
+	if c.round.beat = in.Mono >= c.round.nextBeat; c.round.beat {
+		c.round.nextBeat = in.Mono + beat
+		c.round.beats++
+	}
+	if in.Map != nil {
+		c.layout, c.standing.rewatch = in.Map, true
+	}
+	c.noteSynced(in.Synced)
+	for _, done := range in.Done {
+		done()
+	}
+	for _, packet := range in.Packets {
+		if err := c.receive(packet); err != nil {
+			return err
+		}
+	}
+	for _, node := range in.Gone {
+		c.peers.Gone(node, in.Mono)
+	}
+	c.updateStanding(in.Wall)
+	for _, call := range in.Calls {
+		c.admit(call)
+	}
+
+	if err := c.runLanes(); err != nil {
+		return err
+	}
+
+	c.sendSnapshots()
+	c.startStoreJob()
+	c.requestSync()
+	c.sendPackets(in.Wall)
+	return nil
+}
+
+// NextRound returns when a round is due even if nothing arrives.
+func (c *Core) NextRound() time.Duration {
+	for _, l := range c.lanes {
+		if l.hasWork() {
+			return c.now.Mono
+		}
+	}
+	return c.round.nextBeat
+}
+
+// receive takes a packet's heartbeat, and queues its sections for their lanes.
+func (c *Core) receive(p Packet) error {
+	packet, err := wire.Unpack(p.Data)
+	if err != nil || p.From == c.config.Self {
+		c.warnMalformed(p.From, err)
+		return nil
+	}
+	receipt, err := c.peers.Receive(p.From, &packet.Heartbeat, c.now.Mono)
+	if err != nil {
+		return err
+	}
+	if receipt.Prompt {
+		c.clock.Observe(p.From, packet.Heartbeat.Clock, c.now.Mono)
+	}
+	for i, data := range packet.Sections {
+		if len(data) > 0 {
+			l := c.lanes[i]
+			l.sections = append(l.sections, section{from: p.From, data: data, trusted: receipt.Trusted})
+		}
+	}
+	return nil
+}
+
+func (c *Core) warnMalformed(from cluster.NodeID, err error) {
+	c.config.Logger.Warn("dropped a packet that makes no sense", "from", from, "error", err)
+}
+
+// admit queues a client's call for its shard's lane.
+func (c *Core) admit(next *call.Call) {
+	if c.now.Cluster == 0 {
+		next.Refuse(api.Cause_NOT_SERVING, "this node is starting, and has not reached the others yet")
+		return
+	}
+	next.Deadline = c.now.Mono + call.Patience
+	s := c.slots[api.ShardOf(next.Request.Key(), len(c.slots))]
+	s.lane.calls = append(s.lane.calls, admitted{slot: s, call: next})
+}
+
+// runLanes works through the shards. Lanes share nothing that they change, so they run side by side.
+func (c *Core) runLanes() error {
+	r := &c.round
+	r.busy = r.busy[:0]
+	work := 0
+	for _, l := range c.lanes {
+		if r.beat || r.changed || l.hasWork() {
+			r.busy = append(r.busy, l)
+			work += l.estimateWork()
+		}
+	}
+	// Waking a goroutine costs about as much as a few calls, so each should get many.
+	const workPerGoroutine = 48
+	c.host.Parallel(len(r.busy), 1+work/workPerGoroutine, func(i int) { r.busy[i].run() })
+
+	for _, l := range r.busy {
+		if err := l.collect(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendPackets sends one packet to each node that has messages waiting or is due a heartbeat.
+func (c *Core) sendPackets(wall uint64) {
+	to := c.peers.Due(c.round.to[:0])
+	for i := range c.outboxes {
+		to = append(to, c.outboxes[i].To...)
+		c.outboxes[i].To = c.outboxes[i].To[:0]
+	}
+	slices.Sort(to)
+	for _, node := range slices.Compact(to) {
+		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
+		heartbeat.Clock = clock.Reading{Wall: wall, Cluster: c.now.Cluster}
+		c.host.Send(node, wire.Pack(node, &heartbeat, &c.outboxes))
+	}
+	c.round.to = to
+}

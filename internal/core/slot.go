@@ -1,0 +1,119 @@
+package core
+
+import (
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/raftlog"
+	"github.com/parcelwise/waybill/internal/route"
+	"github.com/parcelwise/waybill/internal/shard"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// slot is one shard on this node: always a router, and sometimes a replica.
+type slot struct {
+	lane    *lane
+	shard   uint32
+	dirty   bool
+	router  *route.Router
+	replica *shard.Replica
+	// lastReplica is the latest that this disk has held. No earlier one may ever be made here.
+	lastReplica membership.ReplicaID
+}
+
+// start gives the slot a replica.
+func (s *slot) start(summary shard.Summary, log *raftlog.Log) {
+	env := &s.lane.shards
+	if len(log.Unapplied()) == 0 {
+		// The shared log may know nothing of this log yet.
+		env.Batch.Restate(log)
+	}
+	s.replica, s.lastReplica = shard.New(env, summary, log), summary.Replica
+	s.router.Local = s.replica
+	env.Regrouped = true
+	s.touch()
+}
+
+// stop takes the replica away, and routes its calls elsewhere.
+func (s *slot) stop() {
+	replica := s.replica
+	replica.Close()
+	s.replica, s.router.Local = nil, nil
+	s.router.Return(replica.TakeReturned())
+	s.lane.shards.Regrouped = true
+}
+
+// touch has the slot flushed before the lane's run ends.
+func (s *slot) touch() {
+	if !s.dirty {
+		s.dirty = true
+		s.lane.dirty = append(s.lane.dirty, s)
+	}
+}
+
+func (s *slot) flush() {
+	s.dirty = false
+	replica := s.replica
+	if replica == nil {
+		return
+	}
+	replica.Flush()
+	s.router.Return(replica.TakeReturned())
+	s.router.Update()
+	if replica.HasNewCalls() {
+		s.touch()
+	}
+}
+
+func (s *slot) poll(changed, tick bool) {
+	if s.replica != nil {
+		if s.dirty {
+			// A replica's timers go by its role, which is known as of its last flush.
+			s.replica.Flush()
+		}
+		if s.replica.Poll(changed) {
+			s.touch()
+		}
+		if tick {
+			s.replica.Tick()
+			s.touch()
+		}
+	}
+	if s.router.Busy() {
+		s.router.Poll()
+		s.touch()
+	}
+}
+
+func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
+	s.touch()
+	switch m.Kind {
+	case wire.Forward:
+		s.router.Forwarded(from, m.ID, m.Request)
+	case wire.Reply:
+		s.router.Replied(from, m.ID, m.Response)
+	case wire.WhoOwns:
+		s.router.Asked(from)
+	case wire.Owner:
+		s.router.Told(from, route.Hint{Node: m.Node, Term: m.Term})
+	default:
+		if trusted && s.replica != nil {
+			s.receiveFromReplica(from, m)
+		}
+	}
+}
+
+func (s *slot) receiveFromReplica(from cluster.NodeID, m *wire.Message) {
+	switch id := membership.ReplicaID(m.ID); m.Kind {
+	case wire.Raft:
+		if membership.ReplicaID(m.Raft.GetFrom()).Node() == from {
+			s.replica.Step(m.Raft)
+		}
+	case wire.IsMember:
+		s.replica.AskedIfMember(id)
+	case wire.Removed:
+		// This is the only proof on which a replica is deleted. What the catalog says is not.
+		if id == s.replica.Summary().Replica {
+			s.lane.removals = append(s.lane.removals, shard.Tombstone(s.shard, id))
+		}
+	}
+}

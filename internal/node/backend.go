@@ -1,0 +1,54 @@
+package node
+
+import (
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/call"
+)
+
+// These methods are what package server needs of a node. None blocks.
+
+// Submit queues a client's call for the next round.
+func (n *Node) Submit(c *call.Call) {
+	switch {
+	case !n.running.Load():
+		c.Refuse(api.Cause_NOT_SERVING, "this node is starting")
+	case !n.inbox.addCall(c):
+		c.Refuse(api.Cause_OVERLOADED, "this node has too many requests waiting")
+	}
+}
+
+// Now returns cluster time, or 0 while that is unknown.
+func (n *Node) Now() uint64 {
+	offset := n.status.Load().offset
+	if offset == 0 {
+		return 0
+	}
+	return offset + uint64(n.mono().Microseconds())
+}
+
+// Ready returns nil once the node serves, and its replicas have caught up and vote.
+func (n *Node) Ready() error { return n.status.Load().ready }
+
+// Map returns the cluster's nodes and, if asked, this node's best guess at each shard's owner.
+func (n *Node) Map(owners bool) *api.ShardMap {
+	if !n.running.Load() {
+		return nil
+	}
+	layout := n.catalog.Map()
+	m := &api.ShardMap{Shards: uint32(layout.Shards), WindowMicros: uint64(layout.Window.Microseconds())}
+	for _, node := range layout.Nodes {
+		m.Nodes = append(m.Nodes, &api.NodeAddress{Id: uint32(node.ID), Name: node.Name, Address: node.ClientAddr, Zone: node.Zone})
+	}
+	if !owners {
+		return m
+	}
+	m.Owners, m.Terms = make([]uint32, layout.Shards), make([]uint64, layout.Shards)
+	for shard, placement := range layout.Placements {
+		hint := n.core.Hint(uint32(shard))
+		if hint.Term == 0 {
+			hint.Node = placement.Nodes[0]
+		}
+		m.Owners[shard], m.Terms[shard] = uint32(hint.Node), hint.Term
+	}
+	return m
+}

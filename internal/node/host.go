@@ -1,0 +1,126 @@
+package node
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// diskWorkers bounds the threads that wait for the disk at once. Idle workers
+// keep their grown stacks, which reading the store needs.
+const diskWorkers = 32
+
+// host does the core's waiting.
+type host struct {
+	node       *Node
+	syncWanted chan struct{}
+	syncTimes  histogram
+
+	jobs    chan func()
+	working sync.WaitGroup
+	helpers chan func()
+
+	snapshots snapshotLimits
+}
+
+func (h *host) init(n *Node) {
+	h.node = n
+	h.syncWanted = make(chan struct{}, 1)
+	h.syncTimes = newSyncHistogram()
+	h.snapshots = newSnapshotLimits()
+	h.jobs, h.helpers = make(chan func()), make(chan func(), wire.Lanes)
+	for range diskWorkers {
+		go runAll(h.jobs)
+	}
+	for range wire.Lanes - 1 {
+		go runAll(h.helpers)
+	}
+}
+
+func runAll(work <-chan func()) {
+	for do := range work {
+		do()
+	}
+}
+
+// close waits for the work in progress. The rounds must have ended.
+func (h *host) close() {
+	h.working.Wait()
+	close(h.jobs)
+	close(h.helpers)
+}
+
+func (h *host) Send(to cluster.NodeID, packet []byte) { h.node.links.Send(to, packet) }
+
+func (h *host) Sync() {
+	select {
+	case h.syncWanted <- struct{}{}:
+	default:
+	}
+}
+
+// runSyncs is the one goroutine that syncs the log. All that is appended during a sync shares the next.
+func (h *host) runSyncs() {
+	n := h.node
+	for {
+		select {
+		case <-h.syncWanted:
+		case <-n.failed.Done():
+			return
+		}
+		began := time.Now()
+		synced, err := n.core.Log().Sync()
+		if err != nil {
+			n.fail(fmt.Errorf("sync the log: %w", err))
+			return
+		}
+		n.inbox.add(func(in *core.Input) { in.Synced = synced })
+		h.syncTimes.Observe(time.Since(began).Seconds())
+	}
+}
+
+func (h *host) Go(work func() error, done func()) {
+	h.working.Add(1)
+	job := func() {
+		defer h.working.Done()
+		if err := work(); err != nil {
+			h.node.fail(err)
+			return
+		}
+		h.node.inbox.addDone(done)
+	}
+	select {
+	case h.jobs <- job:
+	default:
+		// Every job stands for a call in progress, and those are bounded.
+		go func() { h.jobs <- job }()
+	}
+}
+
+// Parallel lets each goroutine take the next item as it becomes free. The
+// caller works too, and does not wait for a helper that never got to start.
+func (h *host) Parallel(n, width int, work func(i int)) {
+	var next atomic.Int32
+	var unfinished sync.WaitGroup
+	unfinished.Add(n)
+	takeItems := func() {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			work(i)
+			unfinished.Done()
+		}
+	}
+	for range min(n, width, runtime.GOMAXPROCS(0)) - 1 {
+		select {
+		case h.helpers <- takeItems:
+		default:
+		}
+	}
+	takeItems()
+	unfinished.Wait()
+}

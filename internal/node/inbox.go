@@ -1,0 +1,109 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/core"
+)
+
+const (
+	// callsPerRound keeps a round short however many clients are waiting, so
+	// that heartbeats and replication are never starved.
+	callsPerRound = 2048
+	maxCalls      = 128 << 10
+	// maxPacketBytes is where peers' connections stop being read.
+	maxPacketBytes = 64 << 20
+)
+
+// inbox gathers the next round's input from all goroutines.
+type inbox struct {
+	// wake holds a token while there may be input.
+	wake chan struct{}
+
+	mu struct {
+		sync.Mutex
+		next core.Input
+		// later has the calls that the next round has no room for.
+		later       []*call.Call
+		packetBytes int
+		closed      bool
+	}
+	roomForPackets sync.Cond
+}
+
+func (b *inbox) init() {
+	b.wake = make(chan struct{}, 1)
+	b.roomForPackets.L = &b.mu
+}
+
+func (b *inbox) signal() {
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// add changes the next round's input, and asks for that round.
+func (b *inbox) add(change func(*core.Input)) {
+	b.mu.Lock()
+	change(&b.mu.next)
+	b.mu.Unlock()
+	b.signal()
+}
+
+func (b *inbox) addDone(done func()) {
+	b.add(func(in *core.Input) { in.Done = append(in.Done, done) })
+}
+
+// addCall returns false if there is no room.
+func (b *inbox) addCall(c *call.Call) (added bool) {
+	b.add(func(in *core.Input) {
+		switch added = len(b.mu.later) < maxCalls; {
+		case len(in.Calls) < callsPerRound:
+			in.Calls = append(in.Calls, c)
+		case added:
+			b.mu.later = append(b.mu.later, c)
+		}
+	})
+	return added
+}
+
+// addPacket waits for room.
+func (b *inbox) addPacket(from cluster.NodeID, data []byte) {
+	b.add(func(in *core.Input) {
+		for b.mu.packetBytes > maxPacketBytes && !b.mu.closed {
+			b.roomForPackets.Wait()
+		}
+		b.mu.packetBytes += len(data)
+		in.Packets = append(in.Packets, core.Packet{From: from, Data: data})
+	})
+}
+
+// swap takes the gathered input, in exchange for the last round's, whose slices it reuses.
+func (b *inbox) swap(in *core.Input) {
+	clear(in.Calls)
+	clear(in.Packets)
+	clear(in.Done)
+	empty := core.Input{Calls: in.Calls[:0], Packets: in.Packets[:0], Done: in.Done[:0]}
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	*in, b.mu.next = b.mu.next, empty
+	b.mu.packetBytes = 0
+	b.roomForPackets.Broadcast()
+	if count := min(len(b.mu.later), callsPerRound); count > 0 {
+		b.mu.next.Calls = append(b.mu.next.Calls, b.mu.later[:count]...)
+		clear(b.mu.later[:count])
+		b.mu.later = b.mu.later[count:]
+		b.signal()
+	}
+}
+
+func (b *inbox) close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.mu.closed = true
+	b.roomForPackets.Broadcast()
+}

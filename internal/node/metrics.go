@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/parcelwise/waybill/internal/core"
+)
+
+type histogram = prometheus.Histogram
+
+func newSyncHistogram() histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name:    "waybill_log_sync_seconds",
+		Help:    "How long each sync of the shared log took.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+	})
+}
+
+// Describe makes a Node an unchecked prometheus.Collector.
+func (n *Node) Describe(chan<- *prometheus.Desc) {}
+
+// Collect reports the node's figures.
+func (n *Node) Collect(out chan<- prometheus.Metric) {
+	n.host.syncTimes.Collect(out)
+	ctx, cancel := context.WithTimeout(context.Background(), askTime)
+	defer cancel()
+	stats, err := ask(ctx, n, (*core.Core).Stats)
+	if err != nil {
+		return
+	}
+	emit := func(kind prometheus.ValueType, name, help string, value uint64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("waybill_"+name, help, nil, nil), kind, float64(value))
+	}
+	counter := func(name, help string, value uint64) { emit(prometheus.CounterValue, name+"_total", help, value) }
+	gauge := func(name, help string, value uint64) { emit(prometheus.GaugeValue, name, help, value) }
+
+	counter("writes_decided", "Writes and cancels that owners here evaluated and logged.", stats.Decided)
+	counter("duplicates", "Retries answered from their completion records.", stats.Duplicates)
+	counter("head_loads", "Heads that owners read from the store.", stats.HeadLoads)
+	counter("record_look_ups", "Searches of the store for completion records.", stats.Finds)
+	counter("entries_applied", "Log entries applied by all replicas here.", stats.EntriesApplied)
+	counter("owner_changes", "Terms won by replicas here.", stats.Elections)
+	counter("reigns", "Times that a replica here began to own its shard, also after a lapse of its lease.", stats.Reigns)
+	counter("forwards", "Requests forwarded to an owner.", stats.Forwards)
+	counter("bounces", "Forwarded requests sent back because the owner is elsewhere.", stats.Bounces)
+	counter("parks", "Requests that waited for their shard to have an owner.", stats.Parks)
+	counter("merges", "Copies of a parked write that were merged with it.", stats.Merges)
+	counter("searches", "Rounds of asking who owns a shard.", stats.Searches)
+	counter("snapshots_sent", "Snapshots that other nodes have installed.", stats.SnapshotsSent)
+	counter("log_bytes", "Bytes ever appended to the shared log.", stats.LogBytes)
+	gauge("replicas", "Replicas on this node.", stats.Replicas)
+	gauge("shards_owned", "Shards that this node owns.", stats.Owned)
+	gauge("dedup_clients_in_memory", "Clients whose latest record an owner holds in memory.", stats.Remembered)
+	gauge("snapshots_waiting", "Snapshots queued or on their way.", stats.SnapshotsWaiting)
+
+	stored := n.store.Stats()
+	gauge("store_head_bytes", "Disk space of heads.", stored.HeadBytes)
+	gauge("store_event_bytes", "Disk space of histories.", stored.EventBytes)
+	gauge("store_completion_record_bytes", "Disk space of completion records.", stored.RecordBytes)
+	gauge("store_buffered_bytes", "Applied entries that await a checkpoint.", stored.BufferedBytes)
+	gauge("store_compaction_debt_bytes", "What compactions have yet to rewrite.", stored.CompactionDebt)
+
+	links := n.links.Stats()
+	counter("peer_packets_sent", "Packets sent to other nodes.", links.PacketsSent)
+	counter("peer_bytes_sent", "Bytes sent to other nodes, less snapshots.", links.BytesSent)
+	counter("peer_packets_dropped", "Packets dropped for a full queue or a broken link.", links.DroppedFull+links.DroppedUnreachable)
+}

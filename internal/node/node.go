@@ -1,0 +1,220 @@
+// Package node runs a core on a real machine. It owns the goroutines, the
+// directory and the links to other nodes, and makes no decisions about shards.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/VictoriaMetrics/fastcache"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/catalog"
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/identity"
+	"github.com/parcelwise/waybill/internal/peer"
+	"github.com/parcelwise/waybill/internal/store"
+	"github.com/parcelwise/waybill/internal/wal"
+)
+
+// Config describes a node.
+type Config struct {
+	Dir string
+	// Catalog says who the node is and how it finds its cluster. New sets its Dir, Disk and Trusted.
+	Catalog catalog.Config
+	// Memory is the budget for the whole process, in bytes.
+	Memory int64
+	// RetainedLog is how many bytes of log are kept for nodes that have been away.
+	RetainedLog uint64
+	Logger      *slog.Logger
+}
+
+// Node is a running node.
+type Node struct {
+	config    Config
+	directory *directory
+	catalog   *catalog.Catalog
+	trusted   chan struct{}
+
+	// These are set before running is.
+	store *store.Store
+	core  *core.Core
+	links *peer.Links
+
+	running atomic.Bool
+	started time.Time
+	inbox   inbox
+	host    host
+	status  atomic.Pointer[status]
+
+	// failed ends with the first failure as its cause.
+	failed context.Context
+	fail   context.CancelCauseFunc
+}
+
+// New claims the node's directory. It does not use the network.
+func New(config Config) (*Node, error) {
+	directory, err := openDirectory(config.Dir, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, directory: directory, trusted: make(chan struct{}), started: time.Now()}
+	n.failed, n.fail = context.WithCancelCause(context.Background())
+	n.inbox.init()
+	n.host.init(n)
+	n.status.Store(&status{ready: errNoCluster})
+
+	config.Catalog.Dir, config.Catalog.Disk = directory.path("catalog"), directory.identity.Disk
+	config.Catalog.Trusted = n.trusted
+	n.catalog, err = catalog.New(config.Catalog)
+	return n, err
+}
+
+// Catalog returns the node's part of the catalog.
+func (n *Node) Catalog() *catalog.Catalog { return n.catalog }
+
+// Run serves other nodes on peers, and runs rounds until ctx ends or the node
+// fails. It then hands its shards over, and calls drain while it still forwards.
+//
+// After a failure nothing is closed, as a bad disk could make that hang. The
+// caller must end or replace the process: see Failure.
+func (n *Node) Run(ctx context.Context, peers net.Listener, drain func()) error {
+	mux := http.NewServeMux()
+	n.catalog.Register(mux)
+	mux.HandleFunc("GET /report", n.serveReport)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	go func() { n.fail(server.Serve(peers)) }()
+
+	if err := n.catalog.Start(ctx); err != nil {
+		return err
+	}
+	if err := n.open(); err != nil {
+		return n.directory.judge(err, false)
+	}
+	n.links.Register(mux)
+	n.running.Store(true)
+
+	var loops sync.WaitGroup
+	loops.Go(n.runRounds)
+	loops.Go(n.host.runSyncs)
+	loops.Go(n.followCatalog)
+	select {
+	case <-n.failed.Done():
+		return n.directory.judge(context.Cause(n.failed), true)
+	case <-ctx.Done():
+	}
+
+	n.handOver()
+	drain()
+	n.fail(errStopped)
+	return closeWithin(closeTime, func() {
+		loops.Wait()
+		n.inbox.close()
+		n.host.close()
+		_ = server.Close()
+		for _, closer := range []func() error{n.links.Close, n.catalog.Close, n.core.Close, n.store.Close} {
+			if err := closer(); err != nil {
+				n.config.Logger.Warn("trouble while stopping", "error", err)
+			}
+		}
+	})
+}
+
+// open recovers the store and the log.
+func (n *Node) open() error {
+	layout, logger := n.catalog.Map(), n.config.Logger
+	self, _ := layout.NodeNamed(n.config.Catalog.Name)
+	budget := splitMemory(n.config.Memory)
+	budget.limitHeap()
+
+	stored, checkpoint, err := store.Open(store.Config{
+		Dir:       n.directory.path("store"),
+		CacheSize: budget.blocks,
+		Logger:    logger,
+		OnFailure: n.fail,
+	})
+	if err != nil {
+		return fmt.Errorf("open the store: %w", err)
+	}
+	n.store = stored
+	n.core, err = core.Open(core.Config{
+		Self:           self.ID,
+		Map:            layout,
+		Host:           &n.host,
+		Identity:       n.directory.identity,
+		Nonce:          identity.Random(),
+		SaveIdentity:   n.directory.saveIdentity,
+		Log:            wal.Config{FS: vfs.Default, Dir: n.directory.path("log")},
+		Store:          stored,
+		Checkpoint:     checkpoint,
+		Cache:          fastcache.New(int(budget.heads)),
+		CheckpointSize: budget.checkpoint,
+		RetainedLog:    n.config.RetainedLog,
+		Logger:         logger,
+	})
+	if err != nil {
+		return fmt.Errorf("recover from the log: %w", err)
+	}
+	n.links = peer.New(peer.Config{
+		Cluster: layout.ID,
+		Self:    self.ID,
+		Address: n.peerAddress,
+		LocalIP: listenIP(n.config.Catalog.Listen),
+		Handler: peerHandler{n},
+		Logger:  logger,
+	})
+	return nil
+}
+
+func (n *Node) peerAddress(id cluster.NodeID) (string, bool) {
+	node, ok := n.catalog.Map().Node(id)
+	return node.PeerAddr, ok
+}
+
+// listenIP returns the one address that a node listens on, or nil if it listens on all.
+func listenIP(address string) net.IP {
+	host, _, _ := net.SplitHostPort(address)
+	if ip := net.ParseIP(host); ip != nil && !ip.IsUnspecified() {
+		return ip
+	}
+	return nil
+}
+
+const (
+	// handOverTime bounds the wait for other nodes to take the shards.
+	handOverTime = 2 * time.Second
+	closeTime    = 10 * time.Second
+)
+
+// handOver passes on every shard that another node can take.
+func (n *Node) handOver() {
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTime)
+	defer cancel()
+	for done := false; !done && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		done, _ = ask(ctx, n, func(c *core.Core) bool {
+			c.Leave()
+			return c.Left()
+		})
+	}
+}
+
+func closeWithin(limit time.Duration, closeAll func()) error {
+	closed := make(chan struct{})
+	go func() {
+		closeAll()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+		return nil
+	case <-time.After(limit):
+		return fmt.Errorf("files were still busy after %v; nothing acknowledged is lost", limit)
+	}
+}

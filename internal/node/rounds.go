@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/core"
+)
+
+// pace is the least time from one round's start to the next. Each round may
+// cost a sync and a packet to each peer, so a little waiting buys a lot of batching.
+const pace = time.Millisecond
+
+var (
+	errNoCluster = errors.New("looking for the cluster")
+	errStopped   = errors.New("the node has stopped")
+)
+
+// status is what other goroutines may know of the core.
+type status struct {
+	// offset turns the monotonic clock into cluster time. It is 0 while that is unknown.
+	offset uint64
+	ready  error
+}
+
+func (n *Node) mono() time.Duration { return time.Since(n.started) }
+
+// runRounds is the one goroutine that drives the core.
+func (n *Node) runRounds() {
+	var in core.Input
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-n.inbox.wake:
+		case <-timer.C:
+		case <-n.failed.Done():
+			return
+		}
+		n.inbox.swap(&in)
+		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
+		if err := n.core.Round(&in); err != nil {
+			n.fail(err)
+			return
+		}
+		n.publishStatus()
+
+		time.Sleep(in.Mono + pace - n.mono())
+		timer.Reset(n.core.NextRound() - n.mono())
+	}
+}
+
+func (n *Node) publishStatus() {
+	was, is := *n.status.Load(), status{ready: n.core.Ready()}
+	if now := n.core.Now(); now.Cluster != 0 {
+		is.offset = now.Cluster - uint64(now.Mono.Microseconds())
+	}
+	if is != was {
+		n.status.Store(&is)
+	}
+	if n.trusted != nil && n.core.Trusted() {
+		close(n.trusted)
+		n.trusted = nil
+	}
+	switch {
+	case is.ready == was.ready:
+	case is.ready == nil:
+		n.config.Logger.Info("ready")
+		go n.directory.dropSetAside()
+	default:
+		n.config.Logger.Info("not ready", "because", is.ready)
+	}
+}
+
+func (n *Node) followCatalog() {
+	for {
+		select {
+		case <-n.catalog.Changed():
+			n.inbox.add(func(in *core.Input) { in.Map = n.catalog.Map() })
+		case <-n.failed.Done():
+			return
+		}
+	}
+}
+
+// ask runs question between two rounds, and returns its answer.
+func ask[T any](ctx context.Context, n *Node, question func(*core.Core) T) (T, error) {
+	var none T
+	if !n.running.Load() {
+		return none, errNoCluster
+	}
+	answer := make(chan T, 1)
+	n.inbox.addDone(func() { answer <- question(n.core) })
+	select {
+	case value := <-answer:
+		return value, nil
+	case <-ctx.Done():
+		return none, ctx.Err()
+	case <-n.failed.Done():
+		return none, errStopped
+	}
+}

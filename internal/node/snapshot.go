@@ -1,0 +1,164 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/shard"
+	"github.com/parcelwise/waybill/internal/state"
+)
+
+// A snapshot has a connection of its own. The receiver sends a byte to say
+// that it has room, the sender sends the summary and the data, and the receiver
+// sends another byte once the replica durably holds them.
+const proceed = 1
+
+const (
+	maxReceiving = 32
+	// snapshotRate is in bytes a second, for all the snapshots that a node sends.
+	snapshotRate   = 96 << 20
+	snapshotBuffer = 64 << 10
+	maxSummarySize = 64 << 10
+	// roomTime bounds the wait for a turn to be received.
+	roomTime = 20 * time.Second
+)
+
+type snapshotLimits struct {
+	receiving chan struct{}
+	sendRate  *rate.Limiter
+}
+
+func newSnapshotLimits() snapshotLimits {
+	return snapshotLimits{
+		receiving: make(chan struct{}, maxReceiving),
+		sendRate:  rate.NewLimiter(snapshotRate, 16*snapshotBuffer),
+	}
+}
+
+func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, done func(bool)) {
+	n := h.node
+	h.working.Go(func() {
+		err := errors.Join(h.sendSnapshot(to, summary, snapshot), snapshot.Close())
+		if errors.Is(err, state.ErrDamaged) {
+			n.fail(err)
+		} else if err != nil {
+			n.config.Logger.Debug("could not send a snapshot", "shard", summary.Shard, "to", to, "error", err)
+		}
+		n.inbox.addDone(func() { done(err == nil) })
+	})
+}
+
+func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot) error {
+	ctx := h.node.failed
+	conn, err := h.node.links.OpenStream(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+
+	if err := awaitProceed(conn); err != nil {
+		return err
+	}
+	w := bufio.NewWriterSize(throttled{ctx: ctx, w: conn, limiter: h.snapshots.sendRate}, snapshotBuffer)
+	header := binary.LittleEndian.AppendUint32(nil, uint32(len(summary.Data)))
+	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(summary.Data))
+	if _, err := w.Write(append(header, summary.Data...)); err != nil {
+		return err
+	}
+	if _, err := snapshot.WriteTo(w); err != nil {
+		return err
+	}
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	return awaitProceed(conn)
+}
+
+func awaitProceed(conn net.Conn) error {
+	var word [1]byte
+	if _, err := io.ReadFull(conn, word[:]); err != nil || word[0] != proceed {
+		return fmt.Errorf("the receiver did not take the snapshot: %w", err)
+	}
+	return nil
+}
+
+func (h *host) receiveSnapshot(conn net.Conn) error {
+	n := h.node
+	select {
+	case h.snapshots.receiving <- struct{}{}:
+		defer func() { <-h.snapshots.receiving }()
+	case <-time.After(roomTime):
+		return nil
+	case <-n.failed.Done():
+		return nil
+	}
+	if _, err := conn.Write([]byte{proceed}); err != nil {
+		return err
+	}
+	r := bufio.NewReaderSize(conn, snapshotBuffer)
+	summary, err := readSummary(r)
+	if err != nil {
+		return err
+	}
+	staged, err := n.store.Stage(summary.Shard, r)
+	if err != nil {
+		return err
+	}
+
+	verdict := make(chan bool, 1)
+	n.inbox.addDone(func() {
+		n.core.ReceiveSnapshot(summary, staged, func(installed bool) { verdict <- installed })
+	})
+	select {
+	case installed := <-verdict:
+		if installed {
+			_, err = conn.Write([]byte{proceed})
+		}
+	case <-n.failed.Done():
+	}
+	return err
+}
+
+func readSummary(r io.Reader) (shard.Summary, error) {
+	var header [8]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return shard.Summary{}, err
+	}
+	data := make([]byte, min(binary.LittleEndian.Uint32(header[:]), maxSummarySize))
+	if _, err := io.ReadFull(r, data); err != nil {
+		return shard.Summary{}, err
+	}
+	if crc32.ChecksumIEEE(data) != binary.LittleEndian.Uint32(header[4:]) {
+		return shard.Summary{}, errors.New("the snapshot's summary fails its checksum")
+	}
+	return shard.DecodeSummary(data)
+}
+
+// throttled keeps snapshots from taking the network and the disks from writes.
+type throttled struct {
+	ctx     context.Context
+	w       io.Writer
+	limiter *rate.Limiter
+}
+
+func (t throttled) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		size := min(len(p)-written, snapshotBuffer)
+		if err = t.limiter.WaitN(t.ctx, size); err == nil {
+			size, err = t.w.Write(p[written : written+size])
+			written += size
+		}
+	}
+	return written, err
+}
