@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -21,8 +20,6 @@ const (
 	// between, before it is replaced.
 	crashLimit = 2
 	calmSpell  = time.Minute
-	// MaxSuspension bounds how long a drill can take the catalog down.
-	MaxSuspension = time.Hour
 )
 
 // seat runs this node's etcd member, if it should have one, and repairs it.
@@ -37,7 +34,9 @@ type seat struct {
 	used   bool
 	// suspendedUntil is set by a drill.
 	suspendedUntil atomic.Pointer[time.Time]
-	// wake makes a waiting seat look at the world again.
+	// rebuilding is the id of a charter whose first member this node is to be.
+	rebuilding atomic.Pointer[string]
+	// wake tells a running member's watcher that suspendedUntil has changed.
 	wake chan struct{}
 
 	// crashes and damaged belong to run.
@@ -77,6 +76,10 @@ func (s *seat) run() {
 			sleep(ctx, 100*time.Millisecond)
 		case isMember:
 			err = s.serveOrRetire(ctx, cl)
+		case s.isRebuilding(state.Charter):
+			err = s.startOver(claim{Charter: state.Charter.ID, Peers: state.Charter.Peers, Founding: true})
+			s.rebuilding.Store(nil)
+			s.crashes, s.damaged = 0, false
 		case state.Seated(me.ID):
 			err = s.rejoin(ctx)
 		default:
@@ -89,7 +92,7 @@ func (s *seat) run() {
 			failures = 0
 			continue
 		}
-		if time.Since(complained) > 30*time.Second && ctx.Err() == nil {
+		if failures > 0 && time.Since(complained) > 30*time.Second && ctx.Err() == nil {
 			s.c.log.Warn("this node's catalog member is not running", "reason", err)
 			complained = time.Now()
 		}
@@ -101,7 +104,9 @@ func (s *seat) run() {
 // serveOrRetire runs the member until it stops. One that keeps failing is
 // retired if the others can do without it, and otherwise tried again.
 func (s *seat) serveOrRetire(ctx context.Context, cl claim) error {
-	if s.damaged || s.crashes >= crashLimit {
+	state := s.c.State()
+	me, _ := s.c.self(state)
+	if s.damaged || s.crashes >= crashLimit || s.crashes > 0 && !state.Seated(me.ID) {
 		if err := s.retire(ctx); err == nil {
 			return nil
 		}
@@ -115,6 +120,9 @@ func (s *seat) serveOrRetire(ctx context.Context, cl claim) error {
 		s.crashes = 0
 	}
 	s.crashes++
+	if s.crashes <= crashLimit {
+		s.c.log.Warn("this node's catalog member stopped", "reason", err)
+	}
 	s.damaged = errors.Is(err, member.ErrDamaged) || errors.Is(err, errBadValue) || errors.Is(err, errLeftOut)
 	return err
 }
@@ -188,38 +196,4 @@ func (s *seat) peerURL() string { return s.c.net.url(s.c.cfg.Advertise, etcdPeer
 // isMine knows a member by its name or, as it has none until it starts, its URL.
 func (s *seat) isMine(m *etcdserverpb.Member) bool {
 	return m.Name == s.c.cfg.Name || slices.Contains(m.PeerURLs, s.peerURL())
-}
-
-func (s *seat) suspended() bool {
-	until := s.suspendedUntil.Load()
-	return until != nil && time.Now().Before(*until)
-}
-
-func (s *seat) serveSuspend(w http.ResponseWriter, r *http.Request) {
-	d, err := time.ParseDuration(r.FormValue("for"))
-	if err != nil || d < 0 || d > MaxSuspension {
-		http.Error(w, fmt.Sprintf("for: want a duration from 0 to %v", MaxSuspension), http.StatusBadRequest)
-		return
-	}
-	s.suspendedUntil.Store(new(time.Now().Add(d)))
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
-// Suspend takes the catalog down for d, as a drill, by stopping the member on
-// every seated node. Zero brings it back, and so does restarting those nodes.
-func (c *Catalog) Suspend(ctx context.Context, d time.Duration) error {
-	state := c.State()
-	var errs []error
-	for _, id := range state.Seats {
-		node, _ := state.Node(id)
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		if _, err := c.call(ctx, http.MethodPost, node.ClientAddr, "/catalog/suspend?for="+d.String()); err != nil {
-			errs = append(errs, fmt.Errorf("%s: %w", node.Name, err))
-		}
-		cancel()
-	}
-	return errors.Join(errs...)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/catalog/sealed"
 	"github.com/parcelwise/waybill/internal/cluster"
@@ -19,9 +18,9 @@ type State struct {
 	LastNode cluster.NodeID `json:"last_node"`
 	// Seats are the nodes that should run an etcd member.
 	Seats []cluster.NodeID `json:"seats"`
-	// Pins says when an operator placed each of these shards by hand.
-	Pins    map[uint32]time.Time `json:"pins,omitempty"`
-	Charter Charter              `json:"charter"`
+	// Pins lists the shards that an operator placed by hand, and at which Revision.
+	Pins    map[uint32]uint64 `json:"pins,omitempty"`
+	Charter Charter           `json:"charter"`
 
 	encoded []byte
 }
@@ -54,7 +53,7 @@ func (s *State) draft() *State {
 	d.Nodes = slices.Clone(s.Nodes)
 	d.Placements = slices.Clone(s.Placements)
 	d.Seats = slices.Clone(s.Seats)
-	d.Pins = map[uint32]time.Time{}
+	d.Pins = map[uint32]uint64{}
 	maps.Copy(d.Pins, s.Pins)
 	d.encoded = nil
 	return &d

@@ -71,6 +71,8 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 	defer client.Close()
 	own := &conn{Client: client}
 	var edits clientv3.WatchChan
+	chores := time.NewTicker(checkEvery)
+	defer chores.Stop()
 	for strikes := 0; ctx.Err() == nil; {
 		known := s.c.State()
 		if known.Charter.ID != cl.Charter {
@@ -102,7 +104,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 				edits = nil
 				sleep(ctx, recheckEvery)
 			}
-		case <-time.After(checkEvery):
+		case <-chores.C:
 			s.keepHouse(ctx, own)
 		case <-ctx.Done():
 		}
@@ -153,6 +155,7 @@ func (s *seat) keepHouse(ctx context.Context, own *conn) {
 		if i := slices.IndexFunc(list.Members, s.isMine); i >= 0 {
 			s.correctURL(ctx, own, list.Members[i])
 		}
+		s.removeUnseated(ctx, own, list.Members)
 	}
 	// etcd refuses writes from the moment that it is over its quota until it
 	// is told otherwise, even if there is room again.
@@ -164,6 +167,23 @@ func (s *seat) keepHouse(ctx context.Context, own *conn) {
 	_, _ = own.Compact(ctx, status.Header.Revision, clientv3.WithCompactPhysical())
 	if _, err := own.Defragment(ctx, own.Endpoints()[0]); err == nil {
 		_, _ = own.AlarmDisarm(ctx, &clientv3.AlarmMember{})
+	}
+}
+
+// removeUnseated removes a member whose node has lost its seat. etcd can't fence
+// a removal, so the balancer makes only the edit, and the members do the rest.
+func (s *seat) removeUnseated(ctx context.Context, own *conn, members []*etcdserverpb.Member) {
+	// Read after the list was, so that a member that was just added has its seat.
+	if own.read(ctx, s.c.State()) != nil {
+		return
+	}
+	for _, m := range members {
+		if node := s.c.nodeOf(own.state, m); !own.state.Seated(node.ID) {
+			if _, err := own.MemberRemove(ctx, m.ID); err == nil {
+				s.c.log.Info("removed a catalog member that has no seat", "member", m.Name)
+			}
+			return
+		}
 	}
 }
 

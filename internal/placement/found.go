@@ -20,14 +20,21 @@ import (
 func Found(nodes []cluster.Node, shards, replicas int) [][]cluster.NodeID {
 	replicas = min(replicas, len(nodes))
 	copysets := min(shards, len(nodes))
-	perZone := zoneLimit(nodes, replicas)
+	zoneSizes := map[string]int{}
+	for _, n := range nodes {
+		zoneSizes[n.Zone]++
+	}
+	perZone := zoneLimit(zoneSizes, replicas)
 	held := map[cluster.NodeID]int{}
 	owned := map[cluster.NodeID]int{}
-	met := map[[2]cluster.NodeID]int{}
+	met := map[pair]int{}
 
 	placed := make([][]cluster.NodeID, shards)
 	for c := range copysets {
-		set := nextCopyset(nodes, replicas, perZone, held, met)
+		// Ties go to the first node seen. Starting elsewhere on each pass keeps
+		// the same few from always being left over, to share every copyset.
+		start := c * replicas / len(nodes) * len(nodes) / replicas % len(nodes)
+		set := nextCopyset(slices.Concat(nodes[start:], nodes[:start]), replicas, perZone, held, met)
 		for shard := c; shard < shards; shard += copysets {
 			first := 0
 			for i, id := range set {
@@ -36,15 +43,37 @@ func Found(nodes []cluster.Node, shards, replicas int) [][]cluster.NodeID {
 				}
 			}
 			owned[set[first]]++
-			placed[shard] = slices.Concat(set[first:], set[:first])
+			placed[shard] = withFirst(set, first)
 		}
 	}
+	polish(nodes, placed, replicas)
 	return placed
+}
+
+// polish makes at once the changes that a balancer would start with, where the
+// numbers didn't divide evenly.
+func polish(nodes []cluster.Node, placed [][]cluster.NodeID, replicas int) {
+	v := View{Shards: make([]Shard, len(placed)), Replicas: replicas, MovesPerNode: len(placed)}
+	for _, n := range nodes {
+		v.Nodes = append(v.Nodes, Node{ID: n.ID, Zone: n.Zone})
+	}
+	for {
+		for i, set := range placed {
+			v.Shards[i] = Shard{Nodes: set, Owner: set[0]}
+		}
+		changes := Next(v)
+		if len(changes) == 0 {
+			return
+		}
+		for _, c := range changes {
+			placed[c.Shard] = c.Nodes
+		}
+	}
 }
 
 // nextCopyset picks the nodes that are in the fewest copysets so far and,
 // among those, the ones that have met each other least.
-func nextCopyset(nodes []cluster.Node, size, perZone int, held map[cluster.NodeID]int, met map[[2]cluster.NodeID]int) []cluster.NodeID {
+func nextCopyset(nodes []cluster.Node, size, perZone int, held map[cluster.NodeID]int, met map[pair]int) []cluster.NodeID {
 	var set []cluster.NodeID
 	inZone := map[string]int{}
 	for len(set) < size {
@@ -56,37 +85,18 @@ func nextCopyset(nodes []cluster.Node, size, perZone int, held map[cluster.NodeI
 			}
 			cost := [2]int{held[n.ID], 0}
 			for _, other := range set {
-				cost[1] += met[[2]cluster.NodeID{n.ID, other}]
+				cost[1] += met[pairOf(n.ID, other)]
 			}
 			if best.ID == 0 || slices.Compare(cost[:], bestCost[:]) < 0 {
 				best, bestCost = n, cost
 			}
 		}
 		for _, other := range set {
-			met[[2]cluster.NodeID{best.ID, other}]++
-			met[[2]cluster.NodeID{other, best.ID}]++
+			met[pairOf(best.ID, other)]++
 		}
 		set = append(set, best.ID)
 		held[best.ID]++
 		inZone[best.Zone]++
 	}
 	return set
-}
-
-// zoneLimit is the fewest replicas of one shard that some zone must hold.
-func zoneLimit(nodes []cluster.Node, replicas int) int {
-	sizes := map[string]int{}
-	for _, n := range nodes {
-		sizes[n.Zone]++
-	}
-	for limit := 1; limit < replicas; limit++ {
-		room := 0
-		for _, size := range sizes {
-			room += min(size, limit)
-		}
-		if room >= replicas {
-			return limit
-		}
-	}
-	return replicas
 }

@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// Client calls the API of one node.
+type Client struct {
+	// URL is the node's, such as http://127.0.0.1:7400. The scheme may be left out.
+	URL string
+	// HTTP defaults to http.DefaultClient.
+	HTTP *http.Client
+	// Progress, if set, is told how a long operation stands whenever that changes.
+	Progress func(string)
+}
+
+// Status sums up the cluster.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	var status Status
+	err := c.call(ctx, "GET", "status", nil, &status)
+	return status, err
+}
+
+// Nodes lists the nodes.
+func (c *Client) Nodes(ctx context.Context) ([]Node, error) {
+	var nodes []Node
+	err := c.call(ctx, "GET", "nodes", nil, &nodes)
+	return nodes, err
+}
+
+// Shards lists the shards.
+func (c *Client) Shards(ctx context.Context) ([]Shard, error) {
+	var shards []Shard
+	err := c.call(ctx, "GET", "shards", nil, &shards)
+	return shards, err
+}
+
+// Undrain lets a node take replicas again.
+func (c *Client) Undrain(ctx context.Context, name string) error {
+	return c.call(ctx, "POST", "nodes/"+url.PathEscape(name)+"/undrain", nil, new(Edited))
+}
+
+// SuspendCatalog takes the catalog down for d, as a drill. Zero brings it back.
+func (c *Client) SuspendCatalog(ctx context.Context, d time.Duration) error {
+	return c.call(ctx, "POST", "catalog/suspend?for="+url.QueryEscape(d.String()), nil, new(struct{}))
+}
+
+func (c *Client) call(ctx context.Context, method, path string, request, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	var body io.Reader
+	if request != nil {
+		text, err := json.Marshal(request)
+		if err != nil {
+			return err
+		}
+		body = bytes.NewReader(text)
+	}
+	base := strings.TrimSuffix(c.URL, "/")
+	if !strings.Contains(base, "://") {
+		base = "http://" + base
+	}
+	req, err := http.NewRequestWithContext(ctx, method, base+Prefix+path, body)
+	if err != nil {
+		return err
+	}
+	resp, err := cmp.Or(c.HTTP, http.DefaultClient).Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusOK {
+		return json.NewDecoder(resp.Body).Decode(answer)
+	}
+	refusal := &Error{Status: resp.StatusCode}
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
+	if json.Unmarshal(text, refusal) != nil || refusal.Message == "" {
+		refusal.Message = fmt.Sprintf("%s: %s", resp.Status, bytes.TrimSpace(text))
+	}
+	return refusal
+}
