@@ -59,6 +59,12 @@ func newRootCommand() *cobra.Command {
 		newOutcomeCommand(),
 		newCancelCommand(),
 	)
+	addGroup(root, "Look after it:",
+		newStatusCommand(),
+		newNodeCommand(),
+		newShardCommand(),
+		newCatalogCommand(),
+	)
 	addGroup(root, "Check its promises:",
 		newBenchCommand(),
 		newAuditCommand(),

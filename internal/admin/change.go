@@ -15,7 +15,7 @@ type MoveRequest struct {
 	To []string `json:"to"`
 }
 
-// DrainRequest names nodes to drain together.
+// DrainRequest names nodes to drain, or undrain, together.
 type DrainRequest struct {
 	Nodes []string `json:"nodes"`
 }
@@ -96,35 +96,27 @@ func destinations(s *catalog.State, names []string) ([]cluster.NodeID, error) {
 	return to, nil
 }
 
-func (h *handler) drain(r *http.Request) (any, error) {
-	var req DrainRequest
-	if err := decode(r, &req); err != nil {
-		return nil, err
-	}
-	return h.edit(r, func(s *catalog.State) error {
-		for _, name := range req.Nodes {
-			n, err := named(s, name)
-			if err != nil {
-				return err
+func (h *handler) setDraining(draining bool) func(*http.Request) (any, error) {
+	return func(r *http.Request) (any, error) {
+		var req DrainRequest
+		if err := decode(r, &req); err != nil {
+			return nil, err
+		}
+		return h.edit(r, func(s *catalog.State) error {
+			for _, name := range req.Nodes {
+				n, err := named(s, name)
+				if err != nil {
+					return err
+				}
+				n.Draining = draining
 			}
-			n.Draining = true
-		}
-		staying := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Draining })
-		if len(staying) < s.Replicas {
-			return refuse(http.StatusConflict, "that would leave %d nodes for %d replicas: add a node first", len(staying), s.Replicas)
-		}
-		return nil
-	})
-}
-
-func (h *handler) undrain(r *http.Request) (any, error) {
-	return h.edit(r, func(s *catalog.State) error {
-		n, err := named(s, r.PathValue("name"))
-		if err == nil {
-			n.Draining = false
-		}
-		return err
-	})
+			staying := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Draining })
+			if draining && len(staying) < s.Replicas {
+				return refuse(http.StatusConflict, "that would leave %d nodes for %d replicas: add a node first", len(staying), s.Replicas)
+			}
+			return nil
+		})
+	}
 }
 
 // remove forgets a node that has been drained.

@@ -44,9 +44,9 @@ func (c *Client) Shards(ctx context.Context) ([]Shard, error) {
 	return shards, err
 }
 
-// Undrain lets a node take replicas again.
-func (c *Client) Undrain(ctx context.Context, name string) error {
-	return c.call(ctx, "POST", "nodes/"+url.PathEscape(name)+"/undrain", nil, new(Edited))
+// Undrain lets nodes take replicas again.
+func (c *Client) Undrain(ctx context.Context, names ...string) error {
+	return c.submit(ctx, "POST", "nodes/undrain", DrainRequest{Nodes: names}, new(Edited))
 }
 
 // SuspendCatalog takes the catalog down for d, as a drill. Zero brings it back.

@@ -132,7 +132,7 @@ func (c *Catalog) Start(ctx context.Context) error {
 	c.workers.Go(c.follow)
 	c.workers.Go(c.remindFirstFounder)
 	c.workers.Go(c.keepAddress)
-	c.workers.Go(c.seat.run)
+	c.seat.start()
 	return nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/devcluster"
 )
 
 const patience = 90 * time.Second
@@ -24,36 +24,23 @@ const patience = 90 * time.Second
 // testNode is a catalog with a peer port, and a real etcd member if it has a seat.
 type testNode struct {
 	*Catalog
-	t       *testing.T
+	t       testing.TB
 	cfg     Config
 	server  *http.Server
 	started chan error
 }
 
-// freeAddr finds four free ports in a row, below those that the kernel hands out.
-func freeAddr() string {
-search:
-	for {
-		addr := fmt.Sprintf("127.0.0.1:%d", 2000+4*rand.N(1200))
-		for offset := range 4 {
-			l, err := net.Listen("tcp", withPort(addr, offset))
-			if err != nil {
-				continue search
-			}
-			l.Close()
-		}
-		if _, taken := handedOut.LoadOrStore(addr, true); !taken {
-			return addr
-		}
-	}
+func freeAddr(t testing.TB) string {
+	ports, err := devcluster.ReservePorts(1)
+	require.NoError(t, err)
+	t.Cleanup(ports.Release)
+	return fmt.Sprint("127.0.0.1:", ports.First)
 }
 
-var handedOut sync.Map
-
-func newNode(t *testing.T, name string) *testNode {
+func newNode(t testing.TB, name string) *testNode {
 	n := &testNode{t: t, cfg: Config{
 		Dir: filepath.Join(t.TempDir(), "catalog"), Name: name, Zone: "zone-" + name,
-		Disk: cluster.DiskID(rand.Uint64()), Listen: freeAddr(),
+		Disk: cluster.DiskID(rand.Uint64()), Listen: freeAddr(t),
 		Settings: cluster.Settings{Shards: 2000, Replicas: 3, Window: time.Minute, KeepOutcomes: time.Hour},
 		Logger:   slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 	}}
@@ -61,7 +48,7 @@ func newNode(t *testing.T, name string) *testNode {
 	return n
 }
 
-func newFounders(t *testing.T, count int) []*testNode {
+func newFounders(t testing.TB, count int) []*testNode {
 	var nodes []*testNode
 	var founders []Founder
 	for i := range count {
@@ -76,7 +63,7 @@ func newFounders(t *testing.T, count int) []*testNode {
 }
 
 // found returns a running cluster.
-func found(t *testing.T, count int) []*testNode {
+func found(t testing.TB, count int) []*testNode {
 	nodes := newFounders(t, count)
 	start(nodes...)
 	return nodes
@@ -134,7 +121,7 @@ func (n *testNode) wipe() {
 	n.cfg.Disk++
 }
 
-func eventually(t *testing.T, check func(t *assert.CollectT)) {
+func eventually(t testing.TB, check func(t *assert.CollectT)) {
 	t.Helper()
 	require.EventuallyWithT(t, check, patience, 50*time.Millisecond)
 }

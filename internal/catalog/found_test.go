@@ -106,7 +106,7 @@ func TestJoin(t *testing.T) {
 
 	// It comes back empty and elsewhere, and is still node 4.
 	n4.wipe()
-	n4.cfg.Listen = freeAddr()
+	n4.cfg.Listen = freeAddr(t)
 	start(n4)
 	awaitRevision(3, nodes[0])
 	me, _ = nodes[0].Map().Node(4)

@@ -20,6 +20,8 @@ const (
 	// between, before it is replaced.
 	crashLimit = 2
 	calmSpell  = time.Minute
+	// mendingLimit is how long a repair may hold up the node's readiness.
+	mendingLimit = 15 * time.Second
 )
 
 // seat runs this node's etcd member, if it should have one, and repairs it.
@@ -34,6 +36,8 @@ type seat struct {
 	used   bool
 	// suspendedUntil is set by a drill.
 	suspendedUntil atomic.Pointer[time.Time]
+	// brokenSince is when the member was found missing or broken, until it votes again.
+	brokenSince atomic.Pointer[time.Time]
 	// rebuilding is the id of a charter whose first member this node is to be.
 	rebuilding atomic.Pointer[string]
 	// wake tells a running member's watcher that suspendedUntil has changed.
@@ -55,6 +59,26 @@ func newSeat(c *Catalog) (*seat, error) {
 	var err error
 	s.ticket, err = s.newTicket()
 	return s, err
+}
+
+// Mending reports whether this node's member is being replaced. The node should
+// not call itself ready meanwhile, or an operator might take the next one down.
+// It gives up after a while: a catalog that is down must not stop the node.
+func (c *Catalog) Mending() bool {
+	since := c.seat.brokenSince.Load()
+	if since == nil || time.Since(*since) > mendingLimit {
+		return false
+	}
+	me, _ := c.self(c.State())
+	return c.State().Seated(me.ID)
+}
+
+// start notes a missing member before it returns, so that Mending is never late.
+func (s *seat) start() {
+	if _, isMember := s.claimFor(s.c.State().Charter); !isMember {
+		s.brokenSince.Store(new(time.Now()))
+	}
+	s.c.workers.Go(s.run)
 }
 
 func (s *seat) run() {
@@ -120,6 +144,7 @@ func (s *seat) serveOrRetire(ctx context.Context, cl claim) error {
 		s.crashes = 0
 	}
 	s.crashes++
+	s.brokenSince.CompareAndSwap(nil, new(time.Now()))
 	if s.crashes <= crashLimit {
 		s.c.log.Warn("this node's catalog member stopped", "reason", err)
 	}

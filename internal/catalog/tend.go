@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -94,6 +95,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 			continue
 		}
 		strikes = 0
+		s.brokenSince.Store(nil)
 		s.c.adopt(own.state)
 		if edits == nil {
 			edits = own.Watch(ctx, stateKey, clientv3.WithRev(own.version+1))
@@ -160,10 +162,10 @@ func (s *seat) keepHouse(ctx context.Context, own *conn) {
 	// etcd refuses writes from the moment that it is over its quota until it
 	// is told otherwise, even if there is room again.
 	status, err := own.Status(ctx, own.Endpoints()[0])
-	if err != nil || len(status.Errors) == 0 {
+	if err != nil || !strings.Contains(strings.Join(status.Errors, " "), etcdserverpb.AlarmType_NOSPACE.String()) {
 		return
 	}
-	s.c.log.Warn("the catalog raised an alarm; compacting it", "alarms", status.Errors)
+	s.c.log.Warn("the catalog is over its quota; compacting it")
 	_, _ = own.Compact(ctx, status.Header.Revision, clientv3.WithCompactPhysical())
 	if _, err := own.Defragment(ctx, own.Endpoints()[0]); err == nil {
 		_, _ = own.AlarmDisarm(ctx, &clientv3.AlarmMember{})

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/admin"
+)
+
+// adminClient adds --addr to an operator's verb, and returns the client that it sets.
+func adminClient(cmd *cobra.Command) *admin.Client {
+	var last time.Time
+	client := &admin.Client{Progress: func(text string) {
+		if time.Since(last) >= 500*time.Millisecond {
+			last = time.Now()
+			fmt.Fprintln(cmd.ErrOrStderr(), text)
+		}
+	}}
+	cmd.Flags().StringVar(&client.URL, "addr", "http://127.0.0.1:7400", "`URL` of any node")
+	return client
+}
+
+// showAs makes cmd print what get returns: through table, or with --json as it is.
+func showAs[T any](cmd *cobra.Command, get func(*admin.Client, context.Context) (T, error), table func(io.Writer, T)) *cobra.Command {
+	client := adminClient(cmd)
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.Args = exactArgs(0)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		value, err := get(client, cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			encoder := json.NewEncoder(cmd.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(value)
+		}
+		columns := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		table(columns, value)
+		return columns.Flush()
+	}
+	return cmd
+}
+
+// noun groups verbs under one word, and refuses a verb that it doesn't have.
+func noun(name, short string, verbs ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   name,
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(verbs...)
+	return cmd
+}

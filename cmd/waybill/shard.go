@@ -1,0 +1,64 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/admin"
+)
+
+func newShardCommand() *cobra.Command {
+	return noun("shard", "List and move shards",
+		showAs(&cobra.Command{Use: "list", Short: "List the shards"}, (*admin.Client).Shards, printShards),
+		newShardMoveCommand(),
+	)
+}
+
+func newShardMoveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "move SHARD --to NAME,NAME,NAME",
+		Short: "Move a shard, and wait until it is there",
+		Long: "Move puts a shard's replicas on the named nodes, while it serves. The first becomes its owner.\n" +
+			"The balancer then leaves the shard alone for an hour, unless one of those nodes is drained or dies.",
+		Args: exactArgs(1),
+	}
+	client := adminClient(cmd)
+	to := cmd.Flags().StringSlice("to", nil, "the shard's new `nodes`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		shard, err := strconv.Atoi(args[0])
+		if err != nil {
+			return usageError(cmd, fmt.Errorf("%q is not a shard's number", args[0]))
+		}
+		if len(*to) == 0 {
+			return usageError(cmd, errors.New("--to is required"))
+		}
+		if err := client.Move(cmd.Context(), shard, *to); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "shard %d is on %s\n", shard, strings.Join(*to, ","))
+		return nil
+	}
+	return cmd
+}
+
+func printShards(w io.Writer, shards []admin.Shard) {
+	fmt.Fprintln(w, "SHARD\tOWNER\tTERM\tREPLICAS\tREQUESTS/S\tNOTE")
+	for _, s := range shards {
+		note := ""
+		switch placement := strings.Join(s.Placement, ","); {
+		case s.Owner == "":
+			note = "no owner; placed on " + placement
+		case !s.Settled:
+			note = "moving to " + placement
+		case s.Pinned:
+			note = "placed by hand"
+		}
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%.0f\t%s\n", s.Shard, cmp.Or(s.Owner, "-"), s.Term, strings.Join(s.Replicas, ","), s.Load, note)
+	}
+}
