@@ -86,7 +86,7 @@ func (c *Cluster) prepare() error {
 			return err
 		}
 		c.reserved, config.Port = append(c.reserved, ports), ports.First
-	} else if config.Customize == nil {
+	} else if config.Customize == nil { // It could move the nodes off loopback.
 		// Otherwise another cluster's /readyz could pass for this one's.
 		if err := checkFree(config.Port, config.Nodes); err != nil {
 			return fmt.Errorf("%w: stop what is running there, or choose another --port", err)
