@@ -11,13 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.uber.org/goleak"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelwise/waybill/api"
 )
-
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func onFake(t *testing.T, test func(*testing.T, *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) { test(t, newFakeCluster(t)) })

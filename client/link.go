@@ -37,6 +37,7 @@ type link struct {
 	owed      int           // attempts that callers wait for
 	roundTrip time.Duration // the shortest seen
 	servedAt  time.Duration // the last final answer
+	heardAt   time.Duration // the last sign of life
 	heldAt    time.Duration // the last notice that requests wait their turn
 	probeAt   time.Duration
 	probes    int

@@ -33,7 +33,7 @@ func (c *Client) expectAnswer(link *link) time.Duration {
 // heard notes a sign of life. Nothing else ends a watch: callers who give up
 // early must not hide a dead node.
 func (c *Client) heard(link *link) {
-	link.probes = 0
+	link.probes, link.heardAt = 0, c.now
 	watched := link.probeAt != never
 	link.probeAt = never
 	if link.owed > 0 {

@@ -105,19 +105,21 @@ func (c *Client) setBack(w *call, wait time.Duration) {
 
 func (c *Client) timeOut(w *call) {
 	link := w.link
-	if link.heldAt > w.sentAt && c.now-w.sentAt < maxTimeout {
-		// The node has not read it yet, and a copy would only join the queue.
-		w.due = c.now + failoverTime
+	overdue := c.now-w.nodeSince >= failoverTime
+	held := link.heldAt > w.sentAt && c.now-w.sentAt < maxTimeout
+	if held || overdue && link.heardAt <= w.nodeSince {
+		// The node is too busy to read it, or it is still on its way, and a copy
+		// would only join the queue. If the node is dead, the pings will tell.
+		w.due = c.now + jitter(failoverTime)
 		return
 	}
 	w.timedOutOn, w.slow = link, true
 	c.setBack(w, 0)
-	if c.now-w.nodeSince < failoverTime {
-		return
-	}
-	// The node answers pings, but it may be cut off from its peers.
-	w.avoid = link.node
-	if link.servedAt <= w.nodeSince {
-		c.shun(link.node)
+	if overdue {
+		// The node answers pings, but it may be cut off from its peers.
+		w.avoid = link.node
+		if link.servedAt <= w.nodeSince {
+			c.shun(link.node)
+		}
 	}
 }
