@@ -14,6 +14,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/devcluster"
 	"github.com/parcelwise/waybill/internal/load"
+	"github.com/parcelwise/waybill/internal/load/tune"
 	"github.com/parcelwise/waybill/internal/load/usage"
 )
 
@@ -51,7 +52,7 @@ func newBenchCommand() *cobra.Command {
 		if err := parse(); err != nil {
 			return usageError(cmd, err)
 		}
-		if err := load.TuneProcess(b.loadCPUs); err != nil {
+		if err := tune.Pin(b.loadCPUs); err != nil {
 			return err
 		}
 		if b.search {
@@ -69,6 +70,7 @@ func newBenchCommand() *cobra.Command {
 
 // run may return a result beside an error, if a node of its own cluster died.
 func (b *bench) run(ctx context.Context, config load.Config) (result *load.Result, err error) {
+	defer tune.Heap((config.Rate + config.Hot.Rate) / float64(config.Parts))()
 	if len(config.Addrs) > 0 {
 		return load.Run(ctx, config)
 	}

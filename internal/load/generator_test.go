@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/load"
+	"github.com/parcelwise/waybill/internal/load/tune"
 )
 
 var (
@@ -38,7 +39,8 @@ func BenchmarkGenerator(b *testing.B) {
 	addrs, err := bufio.NewReader(output).ReadString('\n')
 	require.NoError(b, err)
 
-	require.NoError(b, load.TuneProcess(*generatorCPUs))
+	require.NoError(b, tune.Pin(*generatorCPUs))
+	defer tune.Heap(*generatorRate)()
 	config := load.Standard(*generatorRate, *generatorDuration)
 	config.Addrs, config.Progress, config.CheckTime = strings.Fields(addrs), os.Stderr, 2*time.Second
 	result, err := load.Run(b.Context(), config)
@@ -54,7 +56,7 @@ func BenchmarkServeFake(b *testing.B) {
 	if os.Getenv("SERVE_FAKE") == "" {
 		b.Skip("only BenchmarkGenerator runs this")
 	}
-	require.NoError(b, load.TuneProcess(*fakeCPUs))
+	require.NoError(b, tune.Pin(*fakeCPUs))
 	_, addrs := startFake(b, "", 2000, 10*time.Second)
 	fmt.Fprintln(os.Stderr, strings.Join(addrs, " "))
 	_, _ = io.Copy(io.Discard, os.Stdin)

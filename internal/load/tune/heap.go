@@ -1,0 +1,86 @@
+package tune
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// garbagePerWrite is about what the library and the load allocate for a standard write.
+	garbagePerWrite = 1700
+	collectEvery    = 12 * time.Second
+	minRoom         = 128 << 20
+	maxRoom         = 8 << 30
+
+	pollGap   = 50 * time.Millisecond
+	blockSize = 32 << 20
+)
+
+// Heap makes collections rare until undo is called, unless GOGC is set.
+//
+// A collection walks thousands of connections and their goroutines, which
+// stalls the clients for tens of milliseconds, and the cluster gets the blame.
+// So the heap gets room for many seconds of garbage at the given writes a
+// second, up to an eighth of the machine's memory.
+func Heap(rate float64) (undo func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	room := uint64(max(minRoom, min(rate*garbagePerWrite*collectEvery.Seconds(), float64(machineMemory()/8), maxRoom)))
+	percent := debug.SetGCPercent(-1)
+	touch(room + minRoom)
+	runtime.GC()
+
+	stop := make(chan struct{})
+	go collect(room, stop)
+	return func() {
+		close(stop)
+		debug.SetGCPercent(percent)
+	}
+}
+
+// touch takes the heap's page faults now. In a virtual machine they are slow enough to show.
+func touch(size uint64) {
+	var wg sync.WaitGroup
+	for range size / blockSize {
+		wg.Go(func() {
+			block := make([]byte, blockSize)
+			for i := 0; i < len(block); i += os.Getpagesize() {
+				block[i] = 1
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func collect(room uint64, stop <-chan struct{}) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	for tick := time.Tick(pollGap); ; {
+		select {
+		case <-tick:
+		case <-stop:
+			return
+		}
+		metrics.Read(heap)
+		// A live heap that outgrows the room may double, or collections would never end.
+		if live, all := heap[0].Value.Uint64(), heap[1].Value.Uint64(); all > live+max(room, live) {
+			runtime.GC()
+		}
+	}
+}
+
+// machineMemory guesses where there is no /proc.
+func machineMemory() uint64 {
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if info, err := proc.Meminfo(); err == nil && info.MemTotalBytes != nil {
+			return *info.MemTotalBytes
+		}
+	}
+	return 8 << 30
+}
