@@ -1,0 +1,76 @@
+# Links between nodes
+
+## The problem
+
+Raft repairs lost packets, so a link need not be reliable. It must be cheap, and
+tell three troubles apart:
+
+- the other **process died**: say so at once, so that failover need not wait;
+- the **network is cut**: say nothing, and carry traffic soon after it heals;
+- the **receiver is slow**: keep the link, and push back.
+
+## A cut, or a slow receiver
+
+`BenchmarkHeal` cuts a busy link for 0.1 to 4 s, with a socket filter that drops
+everything, and times the first packet after the heal:
+
+    go test ./internal/peer -run '^$' -bench Heal -benchtime 15x
+
+| Way | Mean | Worst | A blocked receiver |
+|---|---|---|---|
+| leave it to TCP | 1,523 ms | 3,378 ms | not run |
+| `TCP_USER_TIMEOUT` of 500 ms, overlapping dials | 129 ms | 240 ms | **loses its link** |
+| watch `TCP_INFO`, one dial at a time | 414 ms | 966 ms | not run |
+| **watch `TCP_INFO`, overlapping dials** | 166 ms | 244 ms | keeps its link |
+
+The first three rows were edits of a line or two to 66fd847, and were never
+committed: `readTCPState` reporting nothing; that, with the socket option set in
+`connect`; and `connect` starting no second attempt.
+
+`TCP_USER_TIMEOUT` is the obvious tool, but Linux also applies it to a shut
+window, so both slow-receiver tests fail with it. Instead a timer, which runs
+only while bytes are outstanding, asks the kernel whether the other machine owes
+an answer, and resets the connection after half a second plus four round trips.
+
+Giving up is only half of it. A lost SYN is repeated after a second, so one dial
+at a time leaves the link dead for up to that long. A new attempt now starts
+every 250 ms beside those still waiting.
+
+**A wrong guess.** The first watchdog took one unanswered window probe for
+silence, and dropped a healthy, blocked receiver after 1.4 s. The kernel's
+counters showed why: Linux answers such probes at most every 500 ms
+(`tcp_invalid_ratelimit`), and the second probe comes 400 ms after the first.
+It now takes two unanswered probes.
+
+A reset discards what the kernel still holds, and packets that have waited half
+a second for a connection are dropped. So a long outage leaves no backlog.
+
+## Gone
+
+The sender keeps a read pending on its connection, and the receiver is reading
+anyway. When either sees a break, it dials at once, and a refusal or reset means
+that the process is gone. From `kill -9` until both kinds of neighbour know takes
+0.5 ms on loopback, and 2.7 ms at worst in 500 (`-bench Gone -benchtime 500x`).
+A link that is closed as unused says goodbye first, so nobody dials.
+
+Reading the first version showed a way to a false alarm. A node waking from a
+pause finds abandoned handshakes in its backlog, and each displaced the sender's
+newest connection, perhaps in mid-handshake, where a reset means death. Now a
+connection displaces another only once its own handshake is complete.
+
+## Cost
+
+A packet passes through one goroutine on its way out, and none besides the reader
+on its way in. Whatever queued up during a write goes into the next: bursts of
+100 packets of 1 kB go out about 90 at a time, for 2.5 µs a packet from end to end
+(`-bench Burst`). Large buffers are borrowed only while a link is busy, and an
+idle link takes 21 kB for both ends together (`-bench IdleLink -benchtime 500x`).
+
+## Limits
+
+- If the network is cut while the receiver's window is shut, the link recovers
+  only at TCP's next probes, or at the write deadline of 30 s.
+- A receiver that takes nothing for 30 s loses its link. After a shorter pause it
+  gets all that was queued, up to 32 MiB in the queue and as much being written.
+- Outside Linux there is no watchdog.
+- The watchdog has not been tried under packet loss or long round trips.
