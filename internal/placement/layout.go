@@ -167,8 +167,11 @@ func (l *layout) move(shard int, from cluster.NodeID, to *holder) {
 	} else {
 		nodes = append(nodes, to.ID)
 	}
-	to.busy++
-	l.node(s.Owner).busy++
+	// An owner that was on its way out, and now stays, needs no copy.
+	if to.ID != s.Owner {
+		to.busy++
+		l.node(s.Owner).busy++
+	}
 	l.place(shard, nodes)
 }
 

@@ -81,7 +81,8 @@ func (w *world) start(c Change) {
 		require.Equal(w.t, Up, w.Nodes[added[0]-1].Status)
 		w.moved++
 	}
-	s.Nodes, s.Moving, s.Arriving = c.Nodes, true, added
+	s.Nodes, s.Moving = c.Nodes, true
+	s.Arriving = slices.DeleteFunc(added, func(id cluster.NodeID) bool { return id == s.Owner })
 }
 
 func (w *world) busy() map[cluster.NodeID]int {
