@@ -22,7 +22,7 @@ func adminClient(cmd *cobra.Command) *admin.Client {
 			fmt.Fprintln(cmd.ErrOrStderr(), text)
 		}
 	}}
-	cmd.Flags().StringVar(&client.URL, "addr", "http://127.0.0.1:7400", "`URL` of any node")
+	cmd.Flags().StringVar(&client.Addr, "addr", defaultAddr(), "any node, or several with commas between (also from WAYBILL_ADDR)")
 	return client
 }
 

@@ -16,6 +16,8 @@ import (
 // dialTimeout is short because the library keeps trying, and the usual cause is a wrong address.
 const dialTimeout = 3 * time.Second
 
+func defaultAddr() string { return cmp.Or(os.Getenv("WAYBILL_ADDR"), "http://127.0.0.1:7400") }
+
 // clientFlags are common to the verbs that read and write records.
 type clientFlags struct {
 	addr    string
@@ -25,7 +27,7 @@ type clientFlags struct {
 
 func (f *clientFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&f.addr, "addr", cmp.Or(os.Getenv("WAYBILL_ADDR"), "http://127.0.0.1:7400"),
+	flags.StringVar(&f.addr, "addr", defaultAddr(),
 		"any node, or several with commas between (also from WAYBILL_ADDR)")
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 	flags.DurationVar(&f.timeout, "timeout", 15*time.Second, "how long to keep retrying a request")

@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/parcelwise/waybill/internal/admin"
+	"github.com/parcelwise/waybill/internal/balancer"
 	"github.com/parcelwise/waybill/internal/call"
 	"github.com/parcelwise/waybill/internal/catalog"
 	"github.com/parcelwise/waybill/internal/node"
@@ -60,6 +62,8 @@ func newServeCommand() *cobra.Command {
 	flags.DurationVar(&who.Settings.KeepOutcomes, "keep-outcomes", 24*time.Hour, "how long a new cluster keeps outcomes for look-up")
 	flags.StringVar(&s.memory, "memory", "2GiB", "the memory budget")
 	flags.StringVar(&s.retainedLog, "retained-log", "1GiB", "log kept for nodes that have been away; beyond it they need snapshots")
+	flags.DurationVar(&s.node.Balancer.ReplaceAfter, "replace-after", balancer.DefaultReplaceAfter, "how long a node may be silent before its replicas are rebuilt elsewhere")
+	flags.IntVar(&s.node.Balancer.MovesPerNode, "moves-per-node", balancer.DefaultMovesPerNode, "how many shards the balancer has one node send and receive at a time")
 	flags.BoolVar(&s.insecure, "insecure", false, "allow addresses other than loopback without TLS")
 	return cmd
 }
@@ -71,6 +75,9 @@ func (s *serveCommand) parse() (err error) {
 	}
 	if who.Founders, err = catalog.ParseFounders(s.founders); err != nil {
 		return fmt.Errorf("--founders: %w", err)
+	}
+	if s.node.Balancer.ReplaceAfter <= 0 || s.node.Balancer.MovesPerNode <= 0 {
+		return errors.New("--replace-after and --moves-per-node must be more than 0")
 	}
 	memory, err := humanize.ParseBytes(s.memory)
 	if err != nil || memory < node.MinMemory {
@@ -88,7 +95,7 @@ func (s *serveCommand) parse() (err error) {
 		return fmt.Errorf("anyone who can reach %s could read and write everything: pass --insecure to accept that", who.Listen)
 	}
 	s.node.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", who.Name)
-	who.Logger = s.node.Logger
+	who.Logger, s.node.Balancer.Logger = s.node.Logger, s.node.Logger
 	return nil
 }
 
@@ -102,6 +109,8 @@ func (s *serveCommand) runOrRestart(ctx context.Context) error {
 	if os.Getenv(restarted) != "" {
 		// A disk that stays full must not make the node spin.
 		time.Sleep(time.Second)
+		// The failed process's catalog member has ended by now, and is this one's to reap.
+		_, _ = syscall.Wait4(-1, nil, syscall.WNOHANG, nil)
 	}
 	err := s.run(ctx)
 	switch {
@@ -131,6 +140,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(n)
 	extra := http.NewServeMux()
+	extra.Handle(admin.Prefix, admin.Handler(n.Catalog()))
 	extra.HandleFunc("/debug/pprof/", pprof.Index)
 	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)

@@ -13,10 +13,11 @@ import (
 	"time"
 )
 
-// Client calls the API of one node.
+// Client calls the API.
 type Client struct {
-	// URL is the node's, such as http://127.0.0.1:7400. The scheme may be left out.
-	URL string
+	// Addr is a node's URL, such as http://127.0.0.1:7400, or several with commas
+	// between. The scheme may be left out. Each call goes to the first that answers.
+	Addr string
 	// HTTP defaults to http.DefaultClient.
 	HTTP *http.Client
 	// Progress, if set, is told how a long operation stands whenever that changes.
@@ -54,7 +55,16 @@ func (c *Client) SuspendCatalog(ctx context.Context, d time.Duration) error {
 	return c.call(ctx, "POST", "catalog/suspend?for="+url.QueryEscape(d.String()), nil, new(struct{}))
 }
 
-func (c *Client) call(ctx context.Context, method, path string, request, answer any) error {
+func (c *Client) call(ctx context.Context, method, path string, request, answer any) (err error) {
+	for addr := range strings.SplitSeq(c.Addr, ",") {
+		if err = c.callNode(ctx, addr, method, path, request, answer); err == nil || statusOf(err) != 0 {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) callNode(ctx context.Context, addr, method, path string, request, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	var body io.Reader
@@ -65,7 +75,7 @@ func (c *Client) call(ctx context.Context, method, path string, request, answer 
 		}
 		body = bytes.NewReader(text)
 	}
-	base := strings.TrimSuffix(c.URL, "/")
+	base := strings.TrimSuffix(addr, "/")
 	if !strings.Contains(base, "://") {
 		base = "http://" + base
 	}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
 )
@@ -26,8 +28,16 @@ func (n *Node) Now() uint64 {
 	return offset + uint64(n.mono().Microseconds())
 }
 
+var errMending = errors.New("this node's catalog member is rejoining")
+
 // Ready returns nil once the node serves, and its replicas have caught up and vote.
-func (n *Node) Ready() error { return n.status.Load().ready }
+func (n *Node) Ready() error {
+	err := n.status.Load().ready
+	if err == nil && n.catalog.Mending() {
+		return errMending
+	}
+	return err
+}
 
 // Map returns the cluster's nodes and, if asked, this node's best guess at each shard's owner.
 func (n *Node) Map(owners bool) *api.ShardMap {

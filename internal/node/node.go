@@ -15,6 +15,7 @@ import (
 	"github.com/VictoriaMetrics/fastcache"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/parcelwise/waybill/internal/balancer"
 	"github.com/parcelwise/waybill/internal/catalog"
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/core"
@@ -29,6 +30,8 @@ type Config struct {
 	Dir string
 	// Catalog says who the node is and how it finds its cluster. New sets its Dir, Disk and Trusted.
 	Catalog catalog.Config
+	// Balancer applies while this node is the elected one.
+	Balancer balancer.Config
 	// Memory is the budget for the whole process, in bytes.
 	Memory int64
 	// RetainedLog is how many bytes of log are kept for nodes that have been away.
@@ -104,7 +107,10 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, drain func()) error 
 	var loops sync.WaitGroup
 	loops.Go(n.runRounds)
 	loops.Go(n.host.runSyncs)
-	loops.Go(n.followCatalog)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	loops.Go(func() { n.followCatalog(stop) })
+	loops.Go(func() { balancer.Run(ctx, n.catalog, n.config.Balancer) })
 	select {
 	case <-n.failed.Done():
 		return n.directory.judge(context.Cause(n.failed), true)

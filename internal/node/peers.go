@@ -40,6 +40,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	report.Ready = report.Ready && !n.catalog.Mending()
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(report) // The caller has gone.
 }

@@ -72,10 +72,17 @@ func (n *Node) publishStatus() {
 	}
 }
 
-func (n *Node) followCatalog() {
+// followCatalog passes new maps to the core, and calls stop if one lacks this node.
+func (n *Node) followCatalog(stop func()) {
+	self, _ := n.catalog.Map().NodeNamed(n.config.Catalog.Name)
 	for {
 		select {
 		case <-n.catalog.Changed():
+			if _, listed := n.catalog.Map().Node(self.ID); !listed {
+				n.config.Logger.Warn("this node was removed from the cluster, and stops")
+				stop()
+				return
+			}
 			n.inbox.add(func(in *core.Input) { in.Map = n.catalog.Map() })
 		case <-n.failed.Done():
 			return
