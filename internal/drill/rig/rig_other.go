@@ -1,0 +1,36 @@
+//go:build !linux
+
+package rig
+
+import (
+	"context"
+	"errors"
+)
+
+var errNotLinux = errors.New("this needs Linux")
+
+type (
+	Firewall struct{}
+	Gate     struct{}
+	Volume   struct{}
+)
+
+func Isolate(context.Context) (int, error) { return 0, errNotLinux }
+func Isolated() bool                       { return false }
+
+func NewFirewall() (*Firewall, error) { return nil, errNotLinux }
+func (*Firewall) Drop(...Flow) error  { return errNotLinux }
+func (*Firewall) Heal() error         { return errNotLinux }
+
+func NewGate() (*Gate, error)          { return nil, errNotLinux }
+func ExecGated(string, []string) error { return errNotLinux }
+func (*Gate) Address() string          { return "" }
+func (*Gate) Set(SyncMode) int         { return 0 }
+func (*Gate) Close() error             { return nil }
+
+func NewVolume(string, int64) (*Volume, error) { return nil, errNotLinux }
+func (*Volume) PowerOff() error                { return errNotLinux }
+func (*Volume) PowerOn() error                 { return errNotLinux }
+func (*Volume) Fill() error                    { return errNotLinux }
+func (*Volume) Free() error                    { return errNotLinux }
+func (*Volume) Close() error                   { return nil }
