@@ -67,8 +67,10 @@ func newRootCommand() *cobra.Command {
 	)
 	addGroup(root, "Check its promises:",
 		newBenchCommand(),
+		newDrillCommand(),
 		newAuditCommand(),
 	)
+	root.AddCommand(newGateCommand())
 	return root
 }
 

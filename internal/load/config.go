@@ -37,6 +37,8 @@ type Config struct {
 	CheckTime time.Duration
 	// GiveUpOver, if set, stops the arrivals early once p99 is sure to be over it.
 	GiveUpOver time.Duration
+	// Stop, once closed, stops the arrivals early. The run then ends as usual.
+	Stop <-chan struct{}
 
 	// TraceDir, if set, gets a trace of every attempt and answer.
 	TraceDir string

@@ -32,6 +32,11 @@ func (r *run) watch(ctx context.Context) int {
 		}
 		figures := r.meter.Second(start)
 		r.sayProgress(figures)
+		select {
+		case <-r.Stop:
+			return max(0, second+1)
+		default:
+		}
 
 		// Half of such a second's writes are too slow, so 2% of such seconds decide p99.
 		if second >= 0 && r.GiveUpOver > 0 && r.judged(figures.Figures).P50 > millis(r.GiveUpOver) {

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/drill"
+	"github.com/parcelwise/waybill/internal/drill/rig"
+)
+
+func newDrillCommand() *cobra.Command {
+	config := drill.Defaults()
+	var nodeCPUs, loadCPUs string
+	var isolate bool
+	cmd := &cobra.Command{
+		Use:   "drill [flags] [-- flags for serve]",
+		Short: "Run a cluster under load and faults, and audit it",
+		Long: "Drill starts a cluster on this machine, plays the standard load, makes one fault after\n" +
+			"another, and audits all that the clients saw. On a broken promise, or a node that dies or\n" +
+			"does not recover, it exits non-zero and keeps its directory.\n\n" + drill.Help(),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
+				return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
+			}
+			if isolate && !rig.Isolated() {
+				code, err := rig.Isolate(cmd.Context())
+				if err == nil {
+					os.Exit(code) // The isolated copy has said all there is to say.
+				}
+				fmt.Fprintln(cmd.OutOrStdout(), "Running without namespaces:", err)
+			}
+			if config.Scenario == "storm" {
+				keep(cmd, "storm-clients", &config.StormClients, 5000)
+				keep(cmd, "storm-rate", &config.StormRate, 10_000)
+			}
+			if nodeCPUs != "" {
+				config.NodeCPUs = strings.Split(nodeCPUs, "/")
+			}
+			if loadCPUs != "" {
+				if output, err := exec.Command("taskset", "-a", "-p", "-c", loadCPUs, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+					return fmt.Errorf("--load-cpus: %w: %s", err, output)
+				}
+			}
+			config.ServeFlags, config.Out = args, cmd.OutOrStdout()
+			return runDrill(cmd, config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&config.Seed, "seed", config.Seed, "seed of the faults and the load")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "how long the load runs")
+	flags.StringSliceVar(&config.Faults, "faults", nil, "the faults to draw from (default all)")
+	flags.StringVar(&config.Scenario, "scenario", "", "play a script, and hold its figures to their targets")
+	flags.Float64Var(&config.Rate, "rate", config.Rate, "writes a second")
+	flags.IntVar(&config.Clients, "clients", config.Clients, "scanners and hub servers (the standard load has 6000)")
+	flags.IntVar(&config.StormClients, "storm-clients", config.StormClients, "clients on the hot shard (5000 in the scenario)")
+	flags.Float64Var(&config.StormRate, "storm-rate", config.StormRate, "their writes a second (10000 in the scenario)")
+	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "number of nodes at the start")
+	flags.IntVar(&config.Shards, "shards", config.Shards, "number of shards")
+	flags.DurationVar(&config.Window, "window", config.Window, "how long a retry gets its original result")
+	flags.IntVar(&config.Port, "port", 0, "first port: each node takes ten (default free ones)")
+	flags.Int64Var(&config.DiskSize, "disk-size", config.DiskSize, "bytes in each node's sparse file system, if a fault needs one")
+	flags.StringVar(&nodeCPUs, "node-cpus", "", "pin the nodes: 0-11 for all, or 0-3/4-7/8-11 for each")
+	flags.StringVar(&loadCPUs, "load-cpus", "", "pin the load and the audit, and any node that --node-cpus does not")
+	flags.StringVar(&config.Dir, "dir", "", "a new directory, which is kept (default a temporary one, kept on failure)")
+	flags.BoolVar(&isolate, "isolate", true, "run in namespaces of its own, which cuts and power loss need")
+	return cmd
+}
+
+func runDrill(cmd *cobra.Command, config drill.Config) (err error) {
+	if config.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	temporary := config.Dir == ""
+	if temporary {
+		config.Dir, err = os.MkdirTemp("", "waybill-drill-")
+	} else if used, _ := os.ReadDir(config.Dir); len(used) > 0 {
+		err = fmt.Errorf("%s is not empty, and a drill needs new keys", config.Dir)
+	} else if config.Dir, err = filepath.Abs(config.Dir); err == nil {
+		err = os.MkdirAll(config.Dir, 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(config.Out, "Drill with seed %d in %s\n", config.Seed, config.Dir)
+	if err := drill.Run(cmd.Context(), config); err != nil {
+		if os.Remove(config.Dir) == nil { // It was empty: nothing ran.
+			return err
+		}
+		return fmt.Errorf("%w\nThe logs, the data and the trace are kept in %s", err, config.Dir)
+	}
+	if temporary {
+		fmt.Fprintln(config.Out, "\nPassed. Give --dir to keep the trace and the chart.")
+		return os.RemoveAll(config.Dir)
+	}
+	fmt.Fprintln(config.Out, "\nPassed. The chart is", filepath.Join(config.Dir, "waits.svg"))
+	return nil
+}
+
+// newGateCommand is how a drill starts a node whose syncs it can stall or fail.
+func newGateCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:                drill.GateVerb + " GATE COMMAND...",
+		Hidden:             true,
+		DisableFlagParsing: true,
+		Args:               cobra.MinimumNArgs(2),
+		RunE:               func(_ *cobra.Command, args []string) error { return rig.ExecGated(args[0], args[1:]) },
+	}
+}

@@ -1,0 +1,128 @@
+package drill
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// These faults rob one node of what it had synced. The schedule waits for
+// /readyz before the next fault, so only a minority is ever in that state,
+// unless the node claims to be ready before it is.
+
+func (s *strike) emptyDisk() error {
+	n := s.victim()
+	s.begin(n)
+	n.Kill()
+	return errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Dir, 0o755))
+}
+
+func (s *strike) oldDisk() error {
+	n := s.victim()
+	backup := filepath.Join(s.Dir, n.Name+".backup")
+	defer removeAll(backup)
+	s.begin(n)
+	// Pausing makes the copy that of one moment, as a snapshot would be.
+	err := errors.Join(n.Pause(), sleep(s.ctx, 50*time.Millisecond), copyDir(n.Dir, backup), n.Resume())
+	if err = errors.Join(err, sleep(s.ctx, s.between(2*time.Second, 5*time.Second))); err != nil {
+		return err
+	}
+	n.Kill()
+	s.note("rolled back %.1fs", time.Since(s.fault.Start).Seconds())
+	return errors.Join(os.RemoveAll(n.Dir), copyDir(backup, n.Dir))
+}
+
+func copyDir(from, to string) error {
+	if output, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
+		return fmt.Errorf("copying %s: %w: %s", from, err, output)
+	}
+	return nil
+}
+
+func removeAll(paths ...string) {
+	for _, path := range paths {
+		_ = os.RemoveAll(path) // Litter in the drill's own directory does no harm.
+	}
+}
+
+func (s *strike) truncatedDisk() error {
+	return s.damage("cut", func(file *os.File, offset int64, _ byte) error { return file.Truncate(offset) })
+}
+
+func (s *strike) flippedDisk() error {
+	return s.damage("flipped", func(file *os.File, offset int64, old byte) error {
+		_, err := file.WriteAt([]byte{old ^ 1<<s.random.IntN(8)}, offset)
+		return err
+	})
+}
+
+// damage harms up to three files. It draws a folder first, so that one with
+// many files does not take all the harm.
+func (s *strike) damage(verb string, harm func(file *os.File, offset int64, old byte) error) error {
+	n := s.victim()
+	s.begin(n)
+	n.Kill()
+	folders, err := filesByFolder(n.Dir)
+	if err != nil {
+		return err
+	}
+	for range 1 + s.random.IntN(3) {
+		files := folders[s.random.IntN(len(folders))]
+		path := files[s.random.IntN(len(files))]
+		file, err := os.OpenFile(filepath.Join(n.Dir, path), os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		if offset, old, found := s.liveByte(file); found {
+			s.note("%s %s at %d", verb, path, offset)
+			err = harm(file, offset, old)
+		}
+		if err = errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// liveByte looks for a byte that is not zero, since logs are padded with those.
+// Each miss narrows the search toward the start, where a log's content is.
+func (s *strike) liveByte(file *os.File) (offset int64, value byte, found bool) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, 0, false
+	}
+	var b [1]byte
+	for limit := info.Size(); limit > 0; limit = limit * 9 / 10 {
+		offset = s.random.Int64N(limit)
+		if _, err := file.ReadAt(b[:], offset); err == nil && b[0] != 0 {
+			return offset, b[0], true
+		}
+	}
+	return 0, 0, false
+}
+
+func filesByFolder(root string) (folders [][]string, err error) {
+	err = fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		if info, err := entry.Info(); err != nil || info.Size() == 0 {
+			return err
+		}
+		i := slices.IndexFunc(folders, func(files []string) bool { return filepath.Dir(files[0]) == filepath.Dir(path) })
+		if i < 0 {
+			i, folders = len(folders), append(folders, nil)
+		}
+		folders[i] = append(folders[i], path)
+		return nil
+	})
+	if err == nil && len(folders) == 0 {
+		err = fmt.Errorf("%s holds no data", root)
+	}
+	return folders, err
+}

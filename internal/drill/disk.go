@@ -1,0 +1,95 @@
+package drill
+
+import (
+	"errors"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/drill/rig"
+)
+
+func (s *strike) stalledDisk() error {
+	n := s.victim()
+	gate := s.machine(n).gate
+	s.begin(n)
+	gate.Set(rig.Stall)
+	err := s.hold()
+	s.note("%d syncs stalled", gate.Set(rig.Pass))
+	return err
+}
+
+func (s *strike) failedSync() error {
+	n := s.victim()
+	gate := s.machine(n).gate
+	defer s.excuseExit(n)()
+	s.begin(n)
+	gate.Set(rig.Fail)
+	err := s.hold()
+	s.note("%d syncs failed", gate.Set(rig.Pass))
+	return err
+}
+
+// failedSyncAll catches an acknowledgement that rests on a failed sync. Power
+// must go too, or the kernel would write the data out after all.
+func (s *strike) failedSyncAll() error {
+	s.fault.Outage = true
+	s.begin(s.members()...)
+	for _, n := range s.members() {
+		defer s.excuseExit(n)()
+		s.machine(n).gate.Set(rig.Fail)
+	}
+	return errors.Join(sleep(s.ctx, time.Second), s.cutPower(s.members()...))
+}
+
+func (s *strike) fullDisk() error {
+	n := s.victim()
+	volume := s.machine(n).volume
+	defer s.excuseExit(n)()
+	s.begin(n)
+	// A node may write for a while to space that it holds already.
+	for range 80 {
+		if err := errors.Join(volume.Fill(), sleep(s.ctx, 100*time.Millisecond)); err != nil {
+			return errors.Join(err, volume.Free())
+		}
+	}
+	return volume.Free()
+}
+
+// excuseExit lets n stop while its disk fails. It is then started again, as a
+// supervisor would, and the report says so.
+func (s *strike) excuseExit(n *node) (done func()) {
+	s.edit(n, func(m *machine) { m.mayExit = true })
+	return func() {
+		s.end()
+		_ = sleep(s.ctx, 500*time.Millisecond) // It may be on its way out.
+		if n.Crashed() != nil {
+			s.note("%s exited and was restarted", n.Name)
+		}
+		s.edit(n, func(m *machine) { m.mayExit = false })
+	}
+}
+
+func (s *strike) powerLoss() error {
+	n := s.victim()
+	s.begin(n)
+	return errors.Join(s.cutPower(n), s.hold())
+}
+
+func (s *strike) powerLossAll() error {
+	s.fault.Outage = true
+	s.begin(s.members()...)
+	return s.cutPower(s.members()...)
+}
+
+func (s *strike) cutPower(nodes ...*node) error {
+	for _, n := range nodes {
+		s.edit(n, func(m *machine) { m.mayExit = true }) // A call under way may yet see the disk go.
+		defer s.edit(n, func(m *machine) { m.mayExit = false })
+		_ = n.Pause() // It fails only for a node that is down already.
+	}
+	return together(nodes, func(n *node) error {
+		volume := s.machine(n).volume
+		err := volume.PowerOff()
+		n.Kill()
+		return errors.Join(err, volume.PowerOn())
+	})
+}

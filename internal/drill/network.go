@@ -1,0 +1,108 @@
+package drill
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/drill/rig"
+)
+
+// A node's other ports, counted from its client port.
+const (
+	peerPort        = 1
+	catalogPort     = 2
+	catalogPeerPort = 3
+)
+
+func ip(n *node) netip.Addr { return netip.MustParseAddrPort(n.Listen).Addr() }
+
+func port(n *node, offset uint16) uint16 { return netip.MustParseAddrPort(n.Listen).Port() + offset }
+
+func (s *strike) outOf(n *node) (flows []rig.Flow) {
+	for _, other := range s.others(n) {
+		flows = append(flows, rig.Flow{From: ip(n), To: ip(other)})
+	}
+	return flows
+}
+
+// into also closes n's catalog ports, since the catalog's connections do not
+// show by their address which node made them.
+func (s *strike) into(n *node) []rig.Flow {
+	flows := catalogOf(n)
+	for _, other := range s.others(n) {
+		flows = append(flows, rig.Flow{From: ip(other), To: ip(n)})
+	}
+	return flows
+}
+
+func (s *strike) around(n *node) []rig.Flow { return slices.Concat(s.outOf(n), s.into(n)) }
+
+func catalogOf(n *node) []rig.Flow {
+	return []rig.Flow{{To: ip(n), ToPort: port(n, catalogPort)}, {To: ip(n), ToPort: port(n, catalogPeerPort)}}
+}
+
+func (s *strike) drop(flows []rig.Flow, victims ...*node) error {
+	s.begin(victims...)
+	return errors.Join(s.firewall.Drop(flows...), s.hold())
+}
+
+func (s *strike) cut() error {
+	n := s.victim()
+	return s.drop(s.around(n), n)
+}
+
+func (s *strike) cutOut() error {
+	n := s.victim()
+	return s.drop(s.outOf(n), n)
+}
+
+func (s *strike) cutIn() error {
+	n := s.victim()
+	return s.drop(s.into(n), n)
+}
+
+// cutDial is the one-way cut that TCP survives. Dropping packets one way also
+// drops acknowledgements, and so soon stops both directions.
+func (s *strike) cutDial() error {
+	n := s.victim()
+	var flows []rig.Flow
+	for _, other := range s.others(n) {
+		flows = append(flows, rig.Flow{From: ip(n), To: ip(other), ToPort: port(other, peerPort)})
+	}
+	return s.drop(flows, n)
+}
+
+func (s *strike) cutPair() error {
+	a := s.victim()
+	b := s.anyOf(s.others(a))
+	return s.drop([]rig.Flow{{From: ip(a), To: ip(b)}, {From: ip(b), To: ip(a)}}, a, b)
+}
+
+// silentDeath is a machine that vanishes: no reset tells anyone that the process is gone.
+func (s *strike) silentDeath() error {
+	n := s.victim()
+	s.begin(n)
+	err := s.firewall.Drop(rig.Flow{From: ip(n)}, rig.Flow{To: ip(n)})
+	n.Kill()
+	return errors.Join(err, s.hold())
+}
+
+func (s *strike) catalogDown() error {
+	// Long enough for the catalog's members to lose their leader and know it.
+	const settle = 6 * time.Second
+	n := s.victim()
+	var flows []rig.Flow
+	for _, member := range s.members() {
+		flows = append(flows, catalogOf(member)...)
+	}
+	s.begin(n)
+	if err := errors.Join(s.firewall.Drop(flows...), sleep(s.ctx, settle)); err != nil {
+		return err
+	}
+	s.turn = time.Now()
+	n.Kill()
+	s.note("killed %v in", settle)
+	return s.hold()
+}
