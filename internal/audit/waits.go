@@ -112,25 +112,25 @@ func (t *Timeline) impacts(faults []trace.Fault) []Impact {
 				next = later.Start
 			}
 		}
-		recovery := t.Recovery(f.Start, f.End, normal)
+		recovery, after := t.Recovery(f.Start, f.End, normal), t.after(f.End, next)
 		impacts[i] = Impact{
-			Fault: f, During: t.Between(f.Start, f.End), After: t.after(f.End, next),
+			Fault: f, During: t.Between(f.Start, f.End), After: after.Between(f.End, next),
 			Stricken:         t.Between(f.Start, f.Start.Add(recovery)),
-			NormalAfterStart: recovery, NormalAfterEnd: t.Recovery(f.End, next, normal),
+			NormalAfterStart: recovery, NormalAfterEnd: after.Recovery(f.End, next, normal),
 		}
 	}
 	return impacts
 }
 
-// after leaves out the last ticks, whose writes the next fault may have caught.
-func (t *Timeline) after(end, next time.Time) Waits {
-	var sum waits
-	for index, w := range t.ticks {
-		if index > tickOf(end) && index < tickOf(next) && (w.slowest == nil || w.slowest.Received.Before(next)) {
-			sum.merge(w)
+// after returns the ticks between two faults, less those whose writes the second may have caught.
+func (t *Timeline) after(end, next time.Time) *Timeline {
+	part := newTimeline()
+	for index := tickOf(end) + 1; index < tickOf(next); index++ {
+		if w := t.ticks[index]; w != nil && (w.slowest == nil || w.slowest.Received.Before(next)) {
+			part.ticks[index] = w
 		}
 	}
-	return sum.summary()
+	return part
 }
 
 // checkWaits judges each tick by its slowest write. The first of an outage's
