@@ -245,8 +245,12 @@ func (r *Replica) Tick() {
 	}
 }
 
-// Ready reports whether the replica votes and has caught up with a leader.
+// Ready reports whether the replica has caught up with a leader and has a full
+// vote. In a joint group it has not: the voter that it replaces still counts.
 func (r *Replica) Ready() bool {
+	if r.state.Group.Joint() {
+		return false
+	}
 	if r.role == raft.StateLeader {
 		return r.owner != nil
 	}
