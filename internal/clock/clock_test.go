@@ -1,0 +1,61 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/clock"
+)
+
+const (
+	noon = uint64(1_800_000_000_000_000)
+	hour = uint64(time.Hour / time.Microsecond)
+)
+
+func TestColdStartTakesTheMedianButNotBelowTheLog(t *testing.T) {
+	for logged, want := range map[uint64]uint64{0: noon, noon + 5: noon + 5} {
+		c := clock.New(logged)
+		c.Observe(2, clock.Reading{Wall: noon}, 0)
+		c.Observe(3, clock.Reading{Wall: noon - hour}, 0)
+		c.Adjust(0, noon+hour, false)
+		require.Zero(t, c.At(0).Cluster)
+		c.Adjust(0, noon+hour, true)
+		require.Equal(t, want, c.At(0).Cluster)
+	}
+}
+
+func TestRestartAdoptsThePeersTime(t *testing.T) {
+	c := clock.New(0)
+	c.Observe(2, clock.Reading{Wall: noon + hour, Cluster: noon}, 0)
+	c.Adjust(0, noon+hour, true)
+	require.Equal(t, noon, c.At(0).Cluster)
+}
+
+func TestSteppedWallClocksMoveTimeByOnePercentAtMost(t *testing.T) {
+	c := clock.New(0)
+	c.Adjust(0, noon, true)
+	c.Adjust(100*time.Second, noon+hour, true)
+	require.Equal(t, noon+101_000_000, c.At(100*time.Second).Cluster)
+}
+
+func TestOneSteppedWallClockOfTwoMovesNothing(t *testing.T) {
+	c := clock.New(0)
+	c.Adjust(0, noon, true)
+	later := noon + 1_000_000
+	c.Observe(2, clock.Reading{Wall: later, Cluster: later}, time.Second)
+	c.Adjust(time.Second, later+hour, true)
+	require.Equal(t, later, c.At(time.Second).Cluster)
+}
+
+func TestOnlyAMajorityOverrulesANodesTime(t *testing.T) {
+	c := clock.New(0)
+	c.Adjust(0, noon+hour, true)
+	c.Observe(2, clock.Reading{Wall: noon, Cluster: noon}, 0)
+	c.Adjust(0, noon+hour, true)
+	require.Equal(t, noon+hour, c.At(0).Cluster)
+	c.Observe(3, clock.Reading{Wall: noon, Cluster: noon}, 0)
+	c.Adjust(0, noon+hour, true)
+	require.Equal(t, noon, c.At(0).Cluster)
+}

@@ -1,0 +1,184 @@
+// Package test checks the promises from outside: real processes, sockets and
+// disks, and nothing but the HTTP API.
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/devcluster"
+)
+
+// patience is far longer than anything should take. These tests check answers, not speed.
+const patience = 90 * time.Second
+
+var binary string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "waybill-test")
+	if err == nil {
+		binary, err = devcluster.Build(context.Background(), dir)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	code := m.Run()
+	os.RemoveAll(dir)
+	os.Exit(code)
+}
+
+type cluster struct {
+	*devcluster.Cluster
+	t *testing.T
+}
+
+func start(t *testing.T, config devcluster.Config) cluster {
+	t.Parallel()
+	config.Dir, config.Binary = t.TempDir(), binary
+	if config.Shards == 0 {
+		config.Shards = 8
+	}
+	config.OnExit = func(node *devcluster.Node, err error) { t.Errorf("%s ended by itself: %v", node.Name, err) }
+	running, err := devcluster.Start(t.Context(), config)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, running.Close())
+		for _, node := range running.Nodes() {
+			if log, err := os.ReadFile(node.Log); err == nil && t.Failed() {
+				t.Logf("%s:\n%s", node.Name, log)
+			}
+		}
+	})
+	return cluster{Cluster: running, t: t}
+}
+
+// reply has the fields of every kind of answer.
+type reply struct {
+	Status  int `json:"-"`
+	Outcome string
+	Reason  string
+	Results []map[string]string
+	Now     uint64 `json:",string"`
+
+	Counters, States, Histories map[string]string
+	Events                      []struct{ Position, Event, Client, Seq string }
+	Next                        string
+
+	Shard    int
+	Owner    string
+	Replicas []string
+}
+
+type write struct {
+	Client string `json:"client"`
+	Seq    uint64 `json:"seq"`
+	After  uint64 `json:"after,omitempty"`
+	Key    string `json:"key"`
+	Ops    []op   `json:"ops,omitempty"`
+}
+
+type op map[string]map[string]any
+
+func add(amount int) op       { return op{"add": {"field": "cod_cents", "amount": amount}} }
+func event(text string) op    { return op{"append": {"field": "history", "event": text}} }
+func move(from, to string) op { return op{"move": {"field": "state", "from": from, "to": to}} }
+
+// try makes one attempt. Silence and broken connections mean UNKNOWN.
+func try(node *devcluster.Node, path string, body any) reply {
+	method, encoded := http.MethodGet, []byte(nil)
+	if body != nil {
+		method = http.MethodPost
+		encoded, _ = json.Marshal(body)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	request, _ := http.NewRequestWithContext(ctx, method, node.URL()+path, bytes.NewReader(encoded))
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return reply{Outcome: "UNKNOWN", Reason: err.Error()}
+	}
+	defer response.Body.Close()
+	answer := reply{Status: response.StatusCode}
+	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+		return reply{Outcome: "UNKNOWN", Reason: err.Error()}
+	}
+	return answer
+}
+
+// settle retries on one node until the answer is final.
+func (c cluster) settle(node *devcluster.Node, path string, body any) reply {
+	c.t.Helper()
+	var answer reply
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if answer = try(node, path, body); answer.Outcome != "UNKNOWN" {
+			return answer
+		}
+	}
+	require.FailNow(c.t, "no final answer", "%s %+v: %+v", path, body, answer)
+	return answer
+}
+
+func (c cluster) write(node *devcluster.Node, w write) reply {
+	c.t.Helper()
+	return c.settle(node, "/v1/write", w)
+}
+
+func (c cluster) record(node *devcluster.Node, key string) reply {
+	c.t.Helper()
+	return c.settle(node, "/v1/record?key="+url.QueryEscape(key), nil)
+}
+
+func outcomePath(w write) string {
+	return fmt.Sprintf("/v1/outcome?client=%s&seq=%d&key=%s", url.QueryEscape(w.Client), w.Seq, url.QueryEscape(w.Key))
+}
+
+func (c cluster) now(node *devcluster.Node) uint64 {
+	c.t.Helper()
+	return c.settle(node, "/v1/time", nil).Now
+}
+
+// roles returns the owner of key and the other nodes.
+func (c cluster) roles(key string) (owner *devcluster.Node, others []*devcluster.Node) {
+	c.t.Helper()
+	owner = c.Node(c.settle(c.Nodes()[0], "/v1/route?key="+url.QueryEscape(key), nil).Owner)
+	for _, node := range c.Nodes() {
+		if node != owner {
+			others = append(others, node)
+		}
+	}
+	return owner, others
+}
+
+// collect adds $40 to a parcel under a new id, and returns the write with its answer.
+func (c cluster) collect(node *devcluster.Node, key string) (write, reply) {
+	c.t.Helper()
+	w := write{Client: "scanner-17", Seq: c.now(node), Key: key, Ops: []op{add(4000), event("collected $40")}}
+	answer := c.write(node, w)
+	require.Equal(c.t, "APPLIED", answer.Outcome, answer.Reason)
+	return w, answer
+}
+
+func (c cluster) requireOriginal(node *devcluster.Node, w write, original reply) {
+	c.t.Helper()
+	again := c.write(node, w)
+	again.Now = original.Now
+	require.Equal(c.t, original, again)
+}
+
+func (c cluster) restart(nodes ...*devcluster.Node) {
+	c.t.Helper()
+	for _, node := range nodes {
+		require.NoError(c.t, node.Restart())
+	}
+	require.NoError(c.t, c.WaitReady(c.t.Context()))
+}
