@@ -160,6 +160,11 @@ func (c *Catalog) Changed() <-chan struct{} { return c.changed }
 
 func (c *Catalog) self(s *State) (cluster.Node, bool) { return s.NodeNamed(c.cfg.Name) }
 
+func (c *Catalog) seated(s *State) bool {
+	me, _ := c.self(s)
+	return s.Seated(me.ID)
+}
+
 // watch returns the state, and a channel that is closed when there is a newer one.
 func (c *Catalog) watch() (*State, <-chan struct{}) {
 	c.mu.Lock()

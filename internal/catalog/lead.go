@@ -40,7 +40,7 @@ func (o *Office) Voters(ctx context.Context) ([]cluster.NodeID, error) {
 func (c *Catalog) Lead(ctx context.Context, work func(context.Context, *Office)) {
 	for ctx.Err() == nil {
 		s, newer := c.watch()
-		if me, _ := c.self(s); !s.Seated(me.ID) {
+		if !c.seated(s) {
 			select {
 			case <-newer:
 			case <-ctx.Done():
@@ -79,8 +79,14 @@ func (c *Catalog) stand(ctx context.Context, work func(context.Context, *Office)
 		return err
 	}
 	go func() {
-		<-session.Done()
-		cancel()
+		defer cancel()
+		for s, newer := c.watch(); c.seated(s); s, newer = c.watch() {
+			select {
+			case <-newer:
+			case <-session.Done():
+				return
+			}
+		}
 	}()
 
 	election := concurrency.NewElection(session, electionPrefix)

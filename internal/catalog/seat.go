@@ -69,8 +69,7 @@ func (c *Catalog) Mending() bool {
 	if since == nil || time.Since(*since) > mendingLimit {
 		return false
 	}
-	me, _ := c.self(c.State())
-	return c.State().Seated(me.ID)
+	return c.seated(c.State())
 }
 
 // start notes a missing member before it returns, so that Mending is never late.
@@ -92,7 +91,6 @@ func (s *seat) run() {
 	var complained time.Time
 	for failures := 0; ctx.Err() == nil; {
 		state, newer := s.c.watch()
-		me, _ := s.c.self(state)
 		cl, isMember := s.claimFor(state.Charter)
 		var err error
 		switch {
@@ -104,7 +102,7 @@ func (s *seat) run() {
 			err = s.startOver(claim{Charter: state.Charter.ID, Peers: state.Charter.Peers, Founding: true})
 			s.rebuilding.Store(nil)
 			s.crashes, s.damaged = 0, false
-		case state.Seated(me.ID):
+		case s.c.seated(state):
 			err = s.rejoin(ctx)
 		default:
 			select {
@@ -128,9 +126,7 @@ func (s *seat) run() {
 // serveOrRetire runs the member until it stops. One that keeps failing is
 // retired if the others can do without it, and otherwise tried again.
 func (s *seat) serveOrRetire(ctx context.Context, cl claim) error {
-	state := s.c.State()
-	me, _ := s.c.self(state)
-	if s.damaged || s.crashes >= crashLimit || s.crashes > 0 && !state.Seated(me.ID) {
+	if s.damaged || s.crashes >= crashLimit || s.crashes > 0 && !s.c.seated(s.c.State()) {
 		if err := s.retire(ctx); err == nil {
 			return nil
 		}
@@ -188,7 +184,7 @@ func (s *seat) rejoin(ctx context.Context) error {
 		return err
 	}
 	defer others.Close()
-	if me, _ := s.c.self(others.state); !others.state.Seated(me.ID) {
+	if !s.c.seated(others.state) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, editTimeout)
