@@ -22,7 +22,11 @@ func (r *run) startArrivals(ctx context.Context, wg *sync.WaitGroup) {
 		for range pacers {
 			random := r.random(streamArrivals, started)
 			started++
-			wg.Go(func() { r.pace(ctx, c, c.rate/float64(pacers), random) })
+			r.pacers.Add(1)
+			wg.Go(func() {
+				defer r.pacers.Add(-1)
+				r.pace(ctx, c, c.rate/float64(pacers), random)
+			})
 		}
 	}
 }

@@ -176,8 +176,7 @@ func (r *run) addresses() []string {
 	return addrs
 }
 
-// disconnect closes every client, and sums up their writes.
-func (r *run) disconnect() (sum Counts) {
+func (r *run) disconnect() {
 	var group errgroup.Group
 	group.SetLimit(parallelDials)
 	for s := range r.seats() {
@@ -186,6 +185,10 @@ func (r *run) disconnect() (sum Counts) {
 	_ = group.Wait() // Nothing fails.
 	r.leaving.Wait()
 	r.retries.close()
+}
+
+// counts sums up the writes, once they have all ended.
+func (r *run) counts() (sum Counts) {
 	for s := range r.seats() {
 		sum.add(s.counts)
 	}

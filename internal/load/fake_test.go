@@ -27,6 +27,7 @@ const (
 	losesEvent       bug = "loses an event"
 	corruptsEvent    bug = "stores other text for an event"
 	wrongState       bug = "answers with the old state"
+	wrongPosition    bug = "answers with the next position"
 	readsStale       bug = "reads from old state"
 	refuses          bug = "refuses a good write"
 	reapplies        bug = "keeps no completion record"
@@ -204,6 +205,9 @@ func (f *fake) append(record *fakeRecord, w *api.WriteRequest, event string) uin
 	}
 	if !f.has(losesEvent) {
 		record.events = append(record.events, &api.Event{Position: position, Event: event, Client: w.Client, Seq: w.Seq})
+	}
+	if f.has(wrongPosition) {
+		position++
 	}
 	return position
 }

@@ -121,6 +121,8 @@ func (r *Result) Passes(limit time.Duration) bool {
 	return whole && r.Err() == nil && r.P99 <= millis(limit)
 }
 
+func millis(d time.Duration) meter.Millis { return meter.Millis(d.Seconds() * 1000) }
+
 // judged returns the waits by which a run passes or fails.
 func (s Shape) judged(f meter.Figures) meter.Waits {
 	if s.Rate == 0 {

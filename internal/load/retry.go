@@ -98,11 +98,11 @@ func (rs *retries) age(random *rand.Rand) time.Duration {
 	return time.Duration(random.Float64() * float64(min(rs.r.cluster.window, rs.r.Duration)))
 }
 
-// run sends retries as they fall due until arriving ends, and waits for them until ctx does.
-func (rs *retries) run(ctx, arriving context.Context) {
+// run sends retries as they fall due until measuring ends, and waits for them until ctx does.
+func (rs *retries) run(ctx, measuring context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for rs.share > 0 && rs.r.sleepUntil(arriving, rs.r.now()+retryGap) {
+	for rs.share > 0 && rs.r.sleepUntil(measuring, rs.r.now()+retryGap) {
 		for next, ok := rs.next(); ok; next, ok = rs.next() {
 			if rs.open.Load() == maxOpenRetries {
 				rs.r.meter.Record(meter.Retries, next.due, meter.Never, false)

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/load/ledger"
@@ -35,6 +36,8 @@ type run struct {
 
 	// zero is the end of the warm-up. Other times are offsets from it.
 	zero time.Time
+	// pacers counts the goroutines that still have arrivals to take up.
+	pacers atomic.Int64
 	// leaving counts the clients that churn has replaced, until they are closed.
 	leaving sync.WaitGroup
 }
@@ -95,27 +98,31 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	}
 	result := &Result{Shape: r.Shape, Part: r.Part + 1, Shards: r.cluster.shards, Window: r.cluster.window, Zero: r.zero}
 
-	arriving, stopArrivals := context.WithCancel(ctx)
-	defer stopArrivals()
-	retrying, stopRetries := context.WithCancel(ctx)
-	defer stopRetries()
-	var arrivals, background sync.WaitGroup
-	r.startArrivals(arriving, &arrivals)
-	arrivals.Go(func() { r.churn(arriving) })
-	arrivals.Go(func() { result.Generators, result.Nodes = r.sampleUsage(ctx, arriving) })
-	background.Go(func() { r.retries.run(retrying, arriving) })
+	running, endRun := context.WithCancel(ctx)
+	defer endRun()
+	measuring, endMeasuring := context.WithCancel(running)
+	defer endMeasuring()
+	pacing, endPacing := context.WithCancel(ctx)
+	defer endPacing()
 
-	result.Seconds = r.watch(arriving)
-	if result.Seconds < int(r.Duration.Seconds()) {
-		stopArrivals()
+	var sides, pacers, retries sync.WaitGroup
+	r.startArrivals(pacing, &pacers)
+	sides.Go(func() { r.churn(measuring) })
+	sides.Go(func() { result.Generators, result.Nodes = r.sampleUsage(ctx, measuring) })
+	retries.Go(func() { r.retries.run(running, measuring) })
+
+	if result.Seconds = r.watch(ctx); result.Seconds < int(r.Duration.Seconds()) {
+		endPacing()
 	}
-	arrivals.Wait()
-	stopArrivals()
+	endMeasuring()
+	sides.Wait()
 	r.drain(ctx)
-	stopRetries()
-	background.Wait()
-	result.Counts = r.disconnect()
-	result.Retried = r.retries.counts
+	endRun()
+	retries.Wait()
+	r.disconnect()
+	// A pacer that is still behind finds the seats closed, and so counts the rest as never answered.
+	pacers.Wait()
+	result.Counts, result.Retried = r.counts(), r.retries.counts
 
 	r.meter.Collect(r.now())
 	result.Series = r.meter.Series()

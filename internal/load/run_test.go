@@ -73,7 +73,8 @@ func TestEveryBugIsCaught(t *testing.T) {
 		{bug: losesAdd, want: ledger.WrongStored},
 		{bug: doublesAdd, want: ledger.WrongStored},
 		{bug: repeatsTotal, want: ledger.WrongResult},
-		{bug: losesEvent, want: ledger.WrongResult},
+		{bug: losesEvent, want: ledger.WrongStored},
+		{bug: wrongPosition, want: ledger.WrongResult},
 		{bug: corruptsEvent, want: ledger.WrongStored},
 		{bug: wrongState, want: ledger.WrongResult},
 		{bug: readsStale, want: ledger.WrongRead, adjust: func(c *load.Config) { c.Reads = 1 }},
@@ -111,11 +112,12 @@ func TestEveryBugIsCaught(t *testing.T) {
 
 func TestOldIDsExpire(t *testing.T) {
 	t.Parallel()
-	_, config := small(t, "", 500*time.Millisecond)
-	config.Duration = 2 * time.Second
+	_, config := small(t, "", 2*time.Second)
+	config.Duration, config.RetryAges = 4*time.Second, []time.Duration{2400 * time.Millisecond}
 	result := run(t, config)
 	require.NoError(t, result.Err())
 	assert.Positive(t, result.Retried.Expired)
+	assert.Zero(t, result.Retried.Original)
 }
 
 // A store that stops answering must not slow the arrivals, and what it
@@ -151,6 +153,16 @@ func TestAWaitRunsFromWhenTheWriteWasDue(t *testing.T) {
 	require.NoError(t, result.Err())
 	assert.Zero(t, result.Figures.Writes.Unanswered)
 	assert.Greater(t, float64(result.Figures.Writes.P50), 500.0)
+}
+
+func TestAHopelessRunGivesUp(t *testing.T) {
+	t.Parallel()
+	_, config := small(t, "", time.Minute)
+	config.Duration, config.GiveUpOver = 30*time.Second, time.Nanosecond
+	result := run(t, config)
+	require.NoError(t, result.Err())
+	assert.Less(t, result.Seconds, 30)
+	assert.False(t, result.Passes(time.Hour))
 }
 
 // runParts runs two parts side by side, and passes their results through JSON.

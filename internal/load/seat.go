@@ -31,6 +31,7 @@ type seat struct {
 	// open counts the calls that the library has, for all members.
 	open    int
 	backlog []arrival
+	closed  bool
 	// last is the record of the latest acknowledged write, if wrote is set.
 	last   ledger.Target
 	wrote  bool
@@ -62,6 +63,8 @@ func (a arrival) read() bool         { return a&1 != 0 }
 func (s *seat) arrive(a arrival) {
 	s.mu.Lock()
 	switch {
+	case s.closed:
+		s.shed(a)
 	case s.open < 2*s.crowd.inFlight:
 		s.sendAndUnlock(a)
 		return
@@ -174,7 +177,7 @@ func (s *seat) waiting() int {
 	return s.open + len(s.backlog)
 }
 
-// close gives up on all that still waits.
+// close gives up on all that still waits, and on any later arrival.
 func (s *seat) close() {
 	s.mu.Lock()
 	for _, a := range s.backlog {
@@ -184,7 +187,7 @@ func (s *seat) close() {
 	if s.member != nil {
 		members = append(members, s.member)
 	}
-	s.backlog, s.former = nil, nil
+	s.backlog, s.former, s.closed = nil, nil, true
 	s.mu.Unlock()
 	for _, m := range members {
 		s.hangUp(m)

@@ -12,8 +12,6 @@ import (
 
 const (
 	collectGap = 100 * time.Millisecond
-	// reportLag gives a second's writes time to end before its line is printed.
-	reportLag = 2 * collectGap
 	// scrapeSeconds spaces the reads of /metrics, which cost the nodes some work.
 	scrapeSeconds = 5
 )
@@ -21,44 +19,42 @@ const (
 // watch feeds the meter and reports progress. It returns the number of seconds
 // that were measured: all of them, unless it gave up.
 func (r *run) watch(ctx context.Context) int {
-	seconds, hopeless := int(r.Duration.Seconds()), 0
+	group, rate := meter.Writes, r.Rate
+	if r.Rate == 0 {
+		group, rate = meter.HotWrites, r.Hot.Rate
+	}
+	r.meter.Follow(group, r.GiveUpOver)
+	// With twice the slow writes that p99 allows, no luck in the arrivals can save it.
+	hopeless := 100 + int64(0.02*rate*r.Duration.Seconds())
+
+	seconds := int(r.Duration.Seconds())
 	for second := -int(r.Warmup.Seconds()); second < seconds; second++ {
 		start := time.Duration(second) * time.Second
-		for r.now() < start+time.Second+reportLag {
-			if !r.sleepUntil(ctx, r.now()+collectGap) {
+		for end := start + time.Second; r.now() < end; r.meter.Collect(r.now()) {
+			if !r.sleepUntil(ctx, min(end, r.now()+collectGap)) {
 				return max(0, second)
 			}
-			r.meter.Collect(r.now())
 		}
-		figures := r.meter.Second(start)
-		r.sayProgress(figures)
-		select {
-		case <-r.Stop:
+		live := r.meter.Live()
+		r.sayProgress(second, r.meter.Applied(start), live.Waits)
+		if r.GiveUpOver > 0 && live.Slow > hopeless {
+			r.say("giving up: p99 can no longer be %v or less", r.GiveUpOver)
 			return max(0, second+1)
-		default:
-		}
-
-		// Half of such a second's writes are too slow, so 2% of such seconds decide p99.
-		if second >= 0 && r.GiveUpOver > 0 && r.judged(figures.Figures).P50 > millis(r.GiveUpOver) {
-			if hopeless++; hopeless > 1+seconds/50 {
-				r.say("giving up: p99 can no longer be %v or less", r.GiveUpOver)
-				return second + 1
-			}
 		}
 	}
 	return seconds
 }
 
-func millis(d time.Duration) meter.Millis { return meter.Millis(d.Seconds() * 1000) }
-
-func (r *run) sayProgress(s meter.Second) {
-	when := fmt.Sprintf("%d s", s.Second+1)
-	if s.Second < 0 {
+func (r *run) sayProgress(second int, applied int64, waits meter.Waits) {
+	when := fmt.Sprintf("%d s", second+1)
+	if second < 0 {
 		when = "warm-up"
 	}
-	waits := r.judged(s.Figures)
-	r.say("%7s %8d writes/s   p50 %9v   p99 %9v   max %9v   waiting %6d   wrong %d",
-		when, s.Applied, waits.P50, waits.P99, waits.Max, r.waiting(), r.findings.Wrong().Count)
+	figures := fmt.Sprintf("p50 %9v   p99 %9v   max %9v", waits.P50, waits.P99, waits.Max)
+	if waits.Count == 0 {
+		figures = "no answers"
+	}
+	r.say("%7s %8d writes/s   %-45s   waiting %6d   wrong %d", when, applied, figures, r.waiting(), r.findings.Wrong().Count)
 }
 
 func (r *run) waiting() (count int) {
@@ -68,12 +64,13 @@ func (r *run) waiting() (count int) {
 	return count
 }
 
-// drain waits for the last answers.
+// drain waits for the last answers, and for a generator that is behind.
 func (r *run) drain(ctx context.Context) {
 	deadline := r.now() + r.Drain
 	for tick := 1; r.now() < deadline; tick++ {
+		paced := r.pacers.Load() == 0
 		waiting := r.waiting() + int(r.retries.open.Load())
-		if waiting == 0 || !r.sleepUntil(ctx, r.now()+collectGap) {
+		if paced && waiting == 0 || !r.sleepUntil(ctx, r.now()+collectGap) {
 			return
 		}
 		r.meter.Collect(r.now())
@@ -85,7 +82,7 @@ func (r *run) drain(ctx context.Context) {
 
 // sampleUsage samples this process, and the nodes if this is the first part,
 // from second 0 to the end of the arrivals.
-func (r *run) sampleUsage(ctx, arriving context.Context) (generator, nodes []usage.Report) {
+func (r *run) sampleUsage(ctx, measuring context.Context) (generator, nodes []usage.Report) {
 	self := usage.NewWatch([]usage.Source{usage.Self(fmt.Sprintf("part %d", r.Part+1))})
 	sources, step := r.Nodes, 1
 	if sources == nil && r.Part == 0 {
@@ -96,7 +93,8 @@ func (r *run) sampleUsage(ctx, arriving context.Context) (generator, nodes []usa
 	cluster := usage.NewWatch(sources)
 	seconds := int(r.Duration.Seconds())
 	for second, alive := 0, true; alive; second = min(second+step, seconds) {
-		alive = r.sleepUntil(arriving, time.Duration(second)*time.Second) && second < seconds
+		alive = r.sleepUntil(measuring, time.Duration(second)*time.Second) && second < seconds
+		second = max(0, min(second, int(r.now().Seconds())))
 		self.Sample(ctx, second)
 		cluster.Sample(ctx, second)
 	}

@@ -40,6 +40,22 @@ type Meter struct {
 	series Series
 	open   map[cell]*openTally
 	spare  []sample
+	live   *live
+}
+
+// Live is what is known of the followed group while the run goes on.
+type Live struct {
+	// Waits covers the waits that ended since the last view, whenever they were due.
+	Waits Waits
+	// Slow counts the slow waits since the warm-up.
+	Slow int64
+}
+
+type live struct {
+	group  Group
+	limit  time.Duration
+	recent *tally
+	slow   int64
 }
 
 type buffer struct {
@@ -113,6 +129,13 @@ func (m *Meter) add(s sample, now time.Duration) {
 	t.add(s.wait)
 	t.touched = now
 
+	if l := m.live; l != nil && s.group == l.group {
+		l.recent.add(s.wait)
+		if s.wait > l.limit && s.due >= 0 {
+			l.slow++
+		}
+	}
+
 	if s.applied {
 		index := m.index(s.due + s.wait)
 		m.series[index].Applied++
@@ -135,15 +158,22 @@ func (m *Meter) pack(c cell) {
 	*m.series[c.index].of(Group(c.group)) = m.open[c].waits()
 }
 
-// Second returns what is known so far of the second that holds t.
-func (m *Meter) Second(t time.Duration) Second {
+// Follow starts a live view of one group, in which a wait over limit is slow.
+func (m *Meter) Follow(group Group, limit time.Duration) {
+	m.live = &live{group: group, limit: limit, recent: newTally()}
+}
+
+// Live returns the view, and starts its Waits afresh.
+func (m *Meter) Live() Live {
+	view := Live{Waits: m.live.recent.waits(), Slow: m.live.slow}
+	m.live.recent = newTally()
+	return view
+}
+
+// Applied returns the writes that were acknowledged in the second that holds t.
+func (m *Meter) Applied(t time.Duration) int64 {
 	index := m.index(t)
-	for c := range m.open {
-		if int(c.index) == index {
-			m.pack(c)
-		}
-	}
-	return m.series[index]
+	return m.series[index].Applied
 }
 
 // Series returns every second that has been collected.

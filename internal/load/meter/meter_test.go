@@ -48,6 +48,6 @@ func TestAWaitBelongsToTheSecondWhenItWasDue(t *testing.T) {
 	assert.EqualValues(t, 2, first.Writes.Count)
 	assert.InEpsilon(t, 60_000, float64(first.Writes.Max), 0.001)
 	assert.EqualValues(t, 2, first.Applied)
-	assert.EqualValues(t, 1, m.Second(time.Minute).Applied)
-	assert.EqualValues(t, 1, m.Second(-time.Second).Writes.Count)
+	assert.EqualValues(t, 1, m.Applied(time.Minute))
+	assert.EqualValues(t, 1, m.Series()[0].Writes.Count)
 }
