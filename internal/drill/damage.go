@@ -61,8 +61,8 @@ func (s *strike) flippedDisk() error {
 	})
 }
 
-// damage harms up to three files. It draws a folder first, so that one with
-// many files does not take all the harm.
+// damage harms up to four files. It draws a folder first, so that one with many
+// files does not take all the harm, and then mostly a large file, where data is.
 func (s *strike) damage(verb string, harm func(file *os.File, offset int64, old byte) error) error {
 	n := s.victim()
 	s.begin(n)
@@ -71,9 +71,12 @@ func (s *strike) damage(verb string, harm func(file *os.File, offset int64, old 
 	if err != nil {
 		return err
 	}
-	for range 1 + s.random.IntN(3) {
+	for range 1 + s.random.IntN(4) {
 		files := folders[s.random.IntN(len(folders))]
 		path := files[s.random.IntN(len(files))]
+		if s.random.IntN(3) > 0 {
+			path = s.drawBySize(n.Dir, files)
+		}
 		file, err := os.OpenFile(filepath.Join(n.Dir, path), os.O_RDWR, 0)
 		if err != nil {
 			return err
@@ -87,6 +90,18 @@ func (s *strike) damage(verb string, harm func(file *os.File, offset int64, old 
 		}
 	}
 	return nil
+}
+
+func (s *strike) drawBySize(dir string, files []string) string {
+	drawn, total := files[0], int64(0)
+	for _, path := range files {
+		if info, err := os.Stat(filepath.Join(dir, path)); err == nil && info.Size() > 0 {
+			if total += info.Size(); s.random.Int64N(total) < info.Size() {
+				drawn = path
+			}
+		}
+	}
+	return drawn
 }
 
 // liveByte looks for a byte that is not zero, since logs are padded with those.
