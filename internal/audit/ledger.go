@@ -123,10 +123,10 @@ func (a *auditor) checkEffects(l *ledger) {
 	}
 	a.checkPages(l)
 	a.checkAtomic(l)
-	a.countFreshReads(l)
 	if !exact || a.sampled(l.key) {
 		a.checkLinearizable(l)
 	}
+	a.countFreshReads(l)
 }
 
 // closeAccount counts the cases that w made, and passes it on to the third pass.

@@ -55,6 +55,11 @@ func (a *auditor) checkLinearizable(l *ledger) {
 	for _, op := range operations {
 		a.tested(Linearizable, micros(op.Call), micros(op.Return))
 	}
+	if len(l.reads) > 0 {
+		for _, f := range l.fields {
+			f.vouch(at(l.reads[len(l.reads)-1].Sent))
+		}
+	}
 	if result == porcupine.Illegal {
 		a.broke(Linearizable, evidence[:min(len(evidence), maxSearchLines)], "no order explains the %d operations on %s", len(operations), l.key)
 	}

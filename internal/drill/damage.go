@@ -19,22 +19,57 @@ func (s *strike) emptyDisk() error {
 	n := s.victim()
 	s.begin(n)
 	n.Kill()
-	return errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Dir, 0o755))
+	return wipe(n)
 }
+
+func wipe(n *node) error { return errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Dir, 0o755)) }
 
 func (s *strike) oldDisk() error {
 	n := s.victim()
-	backup := filepath.Join(s.Dir, n.Name+".backup")
-	defer removeAll(backup)
 	s.begin(n)
-	// Pausing makes the copy that of one moment, as a snapshot would be.
-	err := errors.Join(n.Pause(), sleep(s.ctx, 50*time.Millisecond), copyDir(n.Dir, backup), n.Resume())
-	if err = errors.Join(err, sleep(s.ctx, s.between(2*time.Second, 5*time.Second))); err != nil {
+	if err := errors.Join(s.backUp(n), sleep(s.ctx, s.between(2*time.Second, 5*time.Second))); err != nil {
 		return err
 	}
 	n.Kill()
 	s.note("rolled back %.1fs", time.Since(s.fault.Start).Seconds())
-	return errors.Join(os.RemoveAll(n.Dir), copyDir(backup, n.Dir))
+	return s.restore(n)
+}
+
+func (s *strike) backupOf(n *node) string { return filepath.Join(s.Dir, n.Name+".backup") }
+
+// backUp pauses n, so that the copy is that of one moment, as a snapshot would be.
+func (s *strike) backUp(n *node) error {
+	return errors.Join(n.Pause(), sleep(s.ctx, 50*time.Millisecond), copyDir(n.Dir, s.backupOf(n)), n.Resume())
+}
+
+func (s *strike) restore(n *node) error {
+	return errors.Join(os.RemoveAll(n.Dir), copyDir(s.backupOf(n), n.Dir), os.RemoveAll(s.backupOf(n)))
+}
+
+func (s *strike) amnesiaEmpty() error { return s.amnesia(func(*node) error { return nil }, wipe) }
+
+func (s *strike) amnesiaOld() error { return s.amnesia(s.backUp, s.restore) }
+
+// amnesia sets up the one case in which a single bad disk can lose a write:
+//
+//  1. The laggard is down, so only the victim and the witness hold new writes.
+//  2. Both die, and the victim forgets.
+//  3. The victim and the laggard start. They are a majority that knows nothing
+//     of those writes, and must not serve until the witness is back.
+func (s *strike) amnesia(prepare, forget func(*node) error) error {
+	members, order := s.members(), s.random.Perm(len(s.members()))
+	victim, witness, laggard := members[order[0]], members[order[1]], members[order[2]]
+	s.fault.Outage = true
+	s.begin(victim)
+	s.note("%s lagged, %s was the witness", laggard.Name, witness.Name)
+	err := prepare(victim)
+	laggard.Kill()
+	if err = errors.Join(err, sleep(s.ctx, 2*time.Second)); err != nil {
+		return err
+	}
+	witness.Kill()
+	victim.Kill()
+	return errors.Join(forget(victim), victim.Restart(), laggard.Restart(), sleep(s.ctx, 7*time.Second))
 }
 
 func copyDir(from, to string) error {

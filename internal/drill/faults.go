@@ -26,6 +26,7 @@ var kinds = []*kind{
 	{"rolling-restart", "stop and start each node in turn", 12 * second, 0, (*strike).rollingRestart},
 	{"kill-all", "kill -9 every node at once", 8 * second, 0, (*strike).killAll},
 	{"stop-all", "stop every node at once", 10 * second, 0, (*strike).stopAll},
+	{"kill-round", "kill one node after another, waiting for none to be ready", 12 * second, 0, (*strike).killRound},
 	{"pause", "freeze a node for 0.3 to 5 s", 6 * second, 0, (*strike).pause},
 	{"zombie", "freeze an owner for 20 s, with requests queued in its sockets", 28 * second, 0, (*strike).zombie},
 	{"zombie-cut", "the same, and it wakes cut off from its peers", 30 * second, needsFirewall, (*strike).zombieCut},
@@ -36,6 +37,7 @@ var kinds = []*kind{
 	{"cut-in", "drop the packets that its peers send to a node", 8 * second, needsFirewall, (*strike).cutIn},
 	{"cut-dial", "block the connections that a node makes, but not those made to it", 8 * second, needsFirewall, (*strike).cutDial},
 	{"cut-pair", "cut two nodes off from each other only", 8 * second, needsFirewall, (*strike).cutPair},
+	{"cut-round", "move a cut from node to node, about as fast as owners change", 14 * second, needsFirewall, (*strike).cutRound},
 	{"catalog-down", "block every catalog port, and kill a node meanwhile", 18 * second, needsFirewall, (*strike).catalogDown},
 
 	{"stalled-disk", "make a node's syncs hang", 8 * second, needsGate, (*strike).stalledDisk},
@@ -46,6 +48,8 @@ var kinds = []*kind{
 	{"failed-sync-all", "fail every node's syncs, then cut all power", 10 * second, needsGate | needsVolume, (*strike).failedSyncAll},
 	{"empty-disk", "restart a node on an empty directory", 12 * second, 0, (*strike).emptyDisk},
 	{"old-disk", "restart a node on an earlier copy of its directory", 15 * second, 0, (*strike).oldDisk},
+	{"amnesia-empty", "empty a node while the only other holder of its last writes is down", 18 * second, 0, (*strike).amnesiaEmpty},
+	{"amnesia-old", "the same, but with an earlier copy of its directory", 18 * second, 0, (*strike).amnesiaOld},
 	{"truncated-disk", "restart a node with some files cut short", 12 * second, 0, (*strike).truncatedDisk},
 	{"flipped-disk", "restart a node with bits flipped in some files", 12 * second, 0, (*strike).flippedDisk},
 

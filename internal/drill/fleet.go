@@ -94,7 +94,7 @@ func (f *fleet) tryGate() error {
 
 func (f *fleet) tryVolume() error {
 	dir := filepath.Join(f.config.Dir, "trial")
-	defer removeAll(dir, dir+".img")
+	defer removeAll(dir, dir+".img", dir+".disk")
 	volume, err := rig.NewVolume(dir, 64<<20)
 	if err != nil {
 		return err

@@ -80,6 +80,20 @@ func (s *strike) cutPair() error {
 	return s.drop([]rig.Flow{{From: ip(a), To: ip(b)}, {From: ip(b), To: ip(a)}}, a, b)
 }
 
+func (s *strike) cutRound() error {
+	s.fault.Outage = true // A node that was just cut off is not yet part of a majority.
+	s.begin(s.members()...)
+	for range 8 {
+		n := s.anyOf(s.members())
+		flows := [][]rig.Flow{s.around(n), s.outOf(n), s.into(n)}[s.random.IntN(3)]
+		err := errors.Join(s.firewall.Heal(), s.firewall.Drop(flows...), sleep(s.ctx, s.between(500*time.Millisecond, 1800*time.Millisecond)))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // silentDeath is a machine that vanishes: no reset tells anyone that the process is gone.
 func (s *strike) silentDeath() error {
 	n := s.victim()

@@ -32,6 +32,18 @@ func (s *strike) crashLoop() error {
 	return nil
 }
 
+// killRound leaves entries of many short terms in the logs, some of them never committed.
+func (s *strike) killRound() error {
+	s.fault.Outage = true // A majority is often still starting.
+	s.begin(s.members()...)
+	for range 8 {
+		if err := errors.Join(s.anyOf(s.members()).Restart(), sleep(s.ctx, s.between(50*time.Millisecond, time.Second))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *strike) rollingRestart() error {
 	s.begin(s.members()...)
 	for _, n := range s.members() {

@@ -2,6 +2,7 @@ package rig_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -98,21 +99,27 @@ func TestVolumeLosesOnlyWhatWasNotSynced(t *testing.T) {
 	if err != nil {
 		t.Skip(err)
 	}
+	// Direct writes need aligned memory.
+	block, err := syscall.Mmap(-1, 0, 4096, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	require.NoError(t, err)
 	path := filepath.Join(dir, "log")
-	require.NoError(t, os.WriteFile(path, []byte("synced"), 0o644))
-	require.NoError(t, syncPath(path))
-	require.NoError(t, syncPath(dir))
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	require.NoError(t, err)
-	_, err = file.WriteString("cached only")
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
-
-	require.NoError(t, volume.PowerOff())
-	require.NoError(t, volume.PowerOn())
-	left, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, "synced", string(left))
+	write := func(text string, flags int) {
+		file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|flags, 0o644)
+		require.NoError(t, err)
+		copy(block, text)
+		_, err = file.Write(block)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	for _, flags := range []int{0, syscall.O_DIRECT} {
+		write("synced", flags)
+		require.NoError(t, errors.Join(syncPath(path), syncPath(dir)))
+		write("cached", flags)
+		require.NoError(t, volume.PowerOff())
+		require.NoError(t, volume.PowerOn())
+		left, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, "synced", string(left[:6]))
+	}
 
 	require.NoError(t, volume.Fill())
 	require.ErrorIs(t, os.WriteFile(path, make([]byte, 1<<20), 0o644), syscall.ENOSPC)
