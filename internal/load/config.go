@@ -139,8 +139,8 @@ func (s Shape) name() string { return strconv.FormatUint(s.Seed, 36) }
 // liveParcels returns how many parcels one part keeps under way, so that a
 // parcel's scans are spread over half of the run.
 func (s Shape) liveParcels() int {
-	scans := s.Rate * s.Mix.Scans / s.Mix.sum() * (s.Warmup + s.Duration).Seconds()
-	return max(1, int(scans/2)/ledger.ScansPerParcel/s.Parts)
+	writes := s.Rate * max(s.Mix.Scans, s.Mix.Cash) / s.Mix.sum() * (s.Warmup + s.Duration).Seconds()
+	return max(1, int(writes/2)/ledger.ScansPerParcel/s.Parts)
 }
 
 func (m Mix) sum() float64 { return m.Scans + m.Counts + m.Cash }

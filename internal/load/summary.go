@@ -34,7 +34,7 @@ func (r *Result) writeHeadline(out io.Writer) {
 		fmt.Fprintf(out, "Offered   %.0f writes/s from %d scanners and %d hub servers\n", s.Rate, s.Scanners, s.Hubs)
 	}
 	if s.Hot.Rate > 0 {
-		fmt.Fprintf(out, "Offered   %.0f hot writes/s from %d writers to %d counters in one shard, and %.0f/s were applied\n",
+		fmt.Fprintf(out, "Offered   %.0f hot writes/s from %d writers to one shard (counters: %d), and %.0f/s were applied\n",
 			s.Hot.Rate, s.Hot.Writers, s.Hot.Counters, float64(r.Figures.HotApplied)/float64(max(1, r.Seconds)))
 	}
 	fmt.Fprintf(out, "Measured  %d s, after a warm-up of %v that is left out; %d shards, window %v, seed %d\n",

@@ -63,8 +63,9 @@ func (ps *parcels) begin(kind Kind, random *rand.Rand) Write {
 
 // choose returns the place of a parcel that can take a write of the given kind.
 func (b *bin) choose(kind Kind, slots int, random *rand.Rand) uint32 {
-	if kind == Cash && len(b.live) > 0 {
-		slots = len(b.live) // Cash is paid for a parcel that exists.
+	if kind == Cash {
+		// Cash is nearly always paid for a parcel that exists.
+		slots = min(slots, len(b.live)+1)
 	}
 	var slot int
 	for range pickTries {
