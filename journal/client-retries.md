@@ -113,12 +113,12 @@ price of a new identity is that writes open at a crash stay unknown, unless the 
 ## Cost
 
 A client is one lock and one timer, and a connection has one goroutine, which reads. A second one exists
-only while there are frames to write, and takes all that are ready. Sending a write allocates one object.
+only while there are frames to write, and takes all that are ready. A write's state is one allocation.
 
     go test ./client -run XXX -bench WriteAsync
 
 gave 3.0 µs a write with 256 in flight, on four cores, with the node's client port in the same process.
-With 6,000 clients at 60,000 writes a second, few frames share a packet: the whole load generator then took
+With 6,000 clients at 60,000 writes a second, few frames share a packet: in one run on a busy machine, the whole load generator then took
 42 µs a write, a third of it in system calls (`BenchmarkGenerator` in `internal/load`).
 
 ## Do the tests bite?
