@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/shard"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// sighting is how a replica stood after a round.
+type sighting struct {
+	replica       membership.ReplicaID
+	term, applied uint64
+	leads, owns   bool
+}
+
+// inspect looks at a node after each of its rounds.
+func (w *world) inspect(p *process) {
+	switch {
+	case p.knowsTime:
+	case p.core.Now().Cluster != 0:
+		w.noteTime(p)
+	default:
+		p.machine.timelessAt = w.now
+	}
+	for _, l := range w.ledgers {
+		replica := p.core.Replica(l.shard)
+		if replica == nil {
+			continue
+		}
+		summary := replica.Summary()
+		_, term := replica.Leader()
+		was := p.seen[l.shard]
+		is := sighting{replica: summary.Replica, term: term, applied: summary.Applied.Index, leads: replica.Leads(), owns: replica.Owns()}
+		if is == was {
+			continue
+		}
+		p.seen[l.shard] = is
+		if w.log != nil && (is.term != was.term || is.leads != was.leads || is.owns != was.owns) {
+			w.logf("%v shard %d: %+v", p.machine, l.shard, is)
+		}
+		if is.leads || is.owns {
+			w.checkLeader(p.machine, l, is)
+		}
+		w.checkApplied(p.machine, l, summary)
+	}
+}
+
+func (w *world) checkLeader(m *machine, l *ledger, is sighting) {
+	switch leader := l.leaders[is.term]; leader {
+	case is.replica:
+	case 0:
+		l.leaders[is.term] = is.replica
+		if len(l.leaders) > 1 {
+			w.reach(OwnerChanged)
+		}
+		w.ambush(m)
+	default:
+		w.violate(OneOwner, "both %v and %v lead term %d of shard %d", leader, is.replica, is.term, l.shard)
+	}
+}
+
+// checkApplied covers the entries that never reach the store: those of new terms and of changes of members.
+func (w *world) checkApplied(m *machine, l *ledger, replica *shard.Summary) {
+	id := replica.Applied
+	if e := l.entries[id.Index]; e != nil && (e.term != id.Term || e.times != replica.Times) {
+		w.violate(SameEntries, "%v has another entry %d of shard %d than was applied before", m, id.Index, l.shard)
+	}
+	w.noteGroup(m, replica)
+}
+
+func (w *world) noteGroup(m *machine, replica *shard.Summary) {
+	l := w.ledgers[replica.Shard]
+	if replica.Applied.Index < l.groups[len(l.groups)-1].from || slices.Equal(replica.Group.Members, l.group().Members) {
+		return
+	}
+	if replica.Applied.Index < l.last.index || replica.Applied.Index == l.groups[len(l.groups)-1].from {
+		w.violate(SameEntries, "%v has other members for shard %d: %s", m, l.shard, describe(&replica.Group))
+	}
+	l.groups = append(l.groups, era{from: replica.Applied.Index, group: replica.Group})
+	w.logf("shard %d has the members %s by entry %d", l.shard, describe(l.group()), replica.Applied.Index)
+	if l.group().Joint() {
+		w.reach(JointGroup)
+	}
+	w.ambush(m)
+}
+
+// inspectPacket checks that only the node that a client chose forwards its call.
+func (w *world) inspectPacket(from, to *machine, data []byte) {
+	packet, err := wire.Unpack(data)
+	must(err)
+	var m wire.Message
+	for _, section := range &packet.Sections {
+		for r := codec.NewReader(section); r.More(); {
+			must(wire.ReadMessage(&r, &m))
+			if w.log != nil {
+				w.logMessage(from, to, &m)
+			}
+			if m.Kind != wire.Forward {
+				continue
+			}
+			if a := w.attempts[m.Request.Tag]; a.process != from.process {
+				w.violate(OneForward, "%v forwards the %v, which %v got from its client", from, a, a.process.machine)
+			}
+		}
+	}
+}
+
+func (w *world) logMessage(from, to *machine, m *wire.Message) {
+	switch r := m.Raft; m.Kind {
+	case wire.Raft:
+		w.logf("  %v>%v shard %d %v to %v term %d index %d commit %d entries %d reject %v", from, to, m.Shard,
+			r.GetType(), membership.ReplicaID(r.GetTo()), r.GetTerm(), r.GetIndex(), r.GetCommit(), len(r.Entries), r.GetReject())
+	case wire.Forward:
+		w.logf("  %v>%v forwards #%d", from, to, m.Request.Tag)
+	case wire.IsMember:
+		w.logf("  %v>%v shard %d asks if %v is a member", from, to, m.Shard, membership.ReplicaID(m.ID))
+	case wire.Removed:
+		w.logf("  %v>%v shard %d says that %v is removed", from, to, m.Shard, membership.ReplicaID(m.ID))
+	}
+}
+
+// checkFailure allows a node to stop only for what the simulator has done to its disk.
+func (w *world) checkFailure(m *machine, err error, stale bool) {
+	switch {
+	case stale && !m.disk.harmed:
+		w.violate(HealthyDisks, "%v gives up its disk: %v", m, err)
+	case !stale && !errors.Is(err, errDisk):
+		w.violate(NoPanic, "%v stops: %v", m, err)
+	}
+}

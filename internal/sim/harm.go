@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/wal"
+	"github.com/parcelwise/waybill/internal/wire"
+)
+
+// The faults in this file lose data that was synced. Waybill promises to
+// survive that on a minority, and, where the disk itself shows no sign of it,
+// only if the node can reach a witness. They stay inside that promise.
+
+// testimonyTime is within the second for which a starting node waits for its peers.
+const testimonyTime = 800 * time.Millisecond
+
+// mayHarm reports whether the harmed disks would still be a minority of any shard with m's among them.
+func (w *world) mayHarm(m *machine) bool {
+	harmed := 1
+	for _, d := range w.disks {
+		if d != m.disk && d.harmed && (!d.gone || w.holdsSeat(d)) {
+			harmed++
+		}
+	}
+	return harmed <= (w.shape.replicas-1)/2
+}
+
+func (w *world) holdsSeat(d *disk) bool {
+	return slices.ContainsFunc(w.ledgers, func(l *ledger) bool {
+		return slices.ContainsFunc(l.group().Members, func(m membership.Member) bool { return m.Disk == d.id })
+	})
+}
+
+// backUp takes images of some disks, to roll back to.
+func (w *world) backUp() {
+	wanted := slices.Contains(w.shape.faults, "old-copy") || slices.Contains(w.shape.faults, "old-blocks")
+	if m := w.anyMember(); wanted && !w.calm {
+		m.backUp()
+	}
+}
+
+func (m *machine) backUp() {
+	m.disk.backup = new(m.disk.clone(m.world.dice, false))
+}
+
+func (w *world) emptyDisk(m *machine) {
+	if w.mayHarm(m) {
+		w.reach(DiskEmptied)
+		m.restart(w.anyEnding(), w.outage())
+		m.disk.harmed = true
+		m.replaceDisk()
+	}
+}
+
+// restoreCopy puts back a copy of the node's directory. The node can tell that
+// its files are copies, so it needs no witness at hand.
+func (w *world) restoreCopy(m *machine) {
+	if d := m.disk; d.backup != nil && w.mayHarm(m) {
+		w.reach(CopyRestored)
+		m.restart(w.anyEnding(), w.outage())
+		d.image, d.harmed = d.backup.clone(w.dice, false), true
+		d.identity.InDoubt = true
+	}
+}
+
+// restoreBlocks rolls the disk back beneath the file system, which leaves no trace.
+func (w *world) restoreBlocks(m *machine) {
+	if backup := m.disk.backup; backup != nil && w.swapWitnessed(m, backup.clone(w.dice, false)) {
+		w.reach(BlocksRestored)
+	}
+}
+
+// spoilFile cuts one of the log's files short, or flips a bit in it.
+func (w *world) spoilFile(m *machine) {
+	spoilt := m.disk.clone(w.dice, false)
+	names, _ := spoilt.files.List(logDir) // A disk that never ran has no files.
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	if len(names) == 0 {
+		return
+	}
+	slices.Sort(names)
+	rewrite(spoilt.files, spoilt.files.PathJoin(logDir, pick(w.dice, names...)), func(data []byte) []byte {
+		if len(data) == 0 {
+			return data
+		}
+		at := w.dice.IntN(len(data))
+		data[at] ^= 1 << w.dice.IntN(8)
+		return pick(w.dice, data, data[:at])
+	})
+	if w.swapWitnessed(m, spoilt) {
+		w.reach(FileSpoilt)
+	}
+}
+
+func rewrite(fs *vfs.MemFS, path string, change func([]byte) []byte) {
+	old, err := fs.Open(path)
+	must(err)
+	data, err := io.ReadAll(old)
+	must(err)
+	changed, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	must(err)
+	_, err = changed.Write(change(data))
+	must(err)
+	must(changed.Sync())
+	dir, err := fs.OpenDir(logDir)
+	must(err)
+	must(dir.Sync())
+}
+
+// swapWitnessed restarts m on a worse image, if the log's own checks or a peer can show that it is.
+func (w *world) swapWitnessed(m *machine, worse image) bool {
+	if !w.mayHarm(m) {
+		return false
+	}
+	_, checkpoint := worse.store.Crash()
+	config := wal.Config{FS: worse.clone(w.dice, false).files, Dir: logDir}
+	log, err := wal.Open(config, checkpoint.ReplayFrom, func(uint64, []byte) error { return nil })
+	var testimony *core.Packet
+	if err == nil {
+		if testimony = w.witness(m, worse, log.End()); testimony == nil {
+			return false
+		}
+	}
+	m.restart(w.anyEnding(), w.outage())
+	m.disk.image, m.disk.harmed, m.testimony = worse, true, testimony
+	return true
+}
+
+// witness returns a packet in which a peer remembers more of m than an image
+// holds. To make that peer reachable whatever else goes wrong, the packet is
+// delivered soon after each start of m, and ahead of any other news of the peer.
+func (w *world) witness(m *machine, of image, logEnd uint64) *core.Packet {
+	var boots uint64
+	if runs := of.identity.Runs; len(runs) > 0 {
+		boots = runs[len(runs)-1].Count
+	}
+	for _, id := range w.shuffledNodes() {
+		data := w.network[id][m.id].last
+		packet, err := wire.Unpack(data)
+		if err != nil {
+			continue
+		}
+		mark := packet.Heartbeat.Witnessed
+		if mark.Disk == m.disk.id && (mark.Boot.Count > boots || mark.Boot.Count == boots && mark.Position > logEnd) && w.shareShard(m, w.machine(id)) {
+			return &core.Packet{From: id, Data: data}
+		}
+	}
+	return nil
+}
+
+func (w *world) shareShard(a, b *machine) bool {
+	for _, placement := range w.layout().Placements {
+		if slices.Contains(placement.Nodes, a.id) && slices.Contains(placement.Nodes, b.id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *process) testify() {
+	if testimony := p.machine.testimony; testimony != nil {
+		p.input.Packets = append(p.input.Packets, *testimony)
+		p.wake()
+	}
+}

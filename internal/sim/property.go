@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+// Property is a promise that a run checks.
+type Property string
+
+// The promises to clients.
+const (
+	AtMostOnce       Property = "a write applies at most once"
+	NothingLost      Property = "nothing acknowledged is lost"
+	RightResults     Property = "results follow from the writes before"
+	AnswersAgree     Property = "all final answers to an id agree"
+	TrueRefusals     Property = "a write that was refused for good never applies"
+	FullWindow       Property = "an id lasts for its window, and little longer"
+	IssueOrder       Property = "a client's writes apply in issue order"
+	StrongReads      Property = "a strong read reflects every acknowledged write"
+	SyncedOnMajority Property = "an acknowledged write is synced on a majority"
+	OneReply         Property = "every call gets one reply, within 5 s"
+)
+
+// The promises inside the cluster.
+const (
+	OneOwner     Property = "a term has one owner"
+	SameEntries  Property = "replicas apply the same entries"
+	OneForward   Property = "no call is forwarded twice"
+	HealthyDisks Property = "a healthy disk is never declared stale"
+	NoPanic      Property = "no node panics or fails without cause"
+	Liveness     Property = "the cluster mends once faults stop"
+)
+
+// Failure is a broken promise.
+type Failure struct {
+	Property Property
+	At       time.Duration
+	Detail   string
+}
+
+func (f *Failure) Error() string {
+	return fmt.Sprintf("at %v, broken: %s: %s", f.At, f.Property, f.Detail)
+}
+
+// violate ends the run.
+func (w *world) violate(property Property, format string, args ...any) {
+	w.failure = &Failure{Property: property, At: w.now, Detail: fmt.Sprintf(format, args...)}
+	w.logf("%v", w.failure)
+	panic(w.failure)
+}

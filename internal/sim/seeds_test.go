@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	seedCount   = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
+	firstSeed   = flag.Uint64("first", 1, "the first seed, or 0 for fresh ones")
+	oneSeed     = flag.Uint64("seed", 0, "run this seed alone, and print its story")
+	maxFailures = flag.Int("failures", 10, "stop after this many seeds have failed")
+)
+
+// seedsToReachAll is enough seeds to reach every mark.
+const seedsToReachAll = 300
+
+func TestMain(m *testing.M) {
+	// A run keeps little and makes much garbage.
+	debug.SetGCPercent(1000)
+	os.Exit(m.Run())
+}
+
+// tally sums the results of many runs.
+type tally struct {
+	sync.Mutex
+	runs, failures int
+	elapsed        time.Duration
+	reached        map[Mark]int
+}
+
+// add reports whether to go on.
+func (s *tally) add(result Result) bool {
+	s.Lock()
+	defer s.Unlock()
+	s.runs++
+	s.elapsed += result.Elapsed
+	for mark, count := range result.Reached {
+		s.reached[mark] += count
+	}
+	if result.Failure != nil {
+		s.failures++
+	}
+	return s.failures < *maxFailures
+}
+
+func (s *tally) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
+	for _, mark := range Marks {
+		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
+	}
+	return text.String()
+}
+
+func TestSeeds(t *testing.T) {
+	if *oneSeed != 0 {
+		if failure := Run(*oneSeed, os.Stdout).Failure; failure != nil {
+			t.Fatal(failure)
+		}
+		return
+	}
+	first := *firstSeed
+	if first == 0 {
+		first = uint64(time.Now().UnixMicro())
+	}
+	t.Logf("seeds from %d", first)
+
+	sum := &tally{reached: make(map[Mark]int)}
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= *seedCount; n = taken.Add(1) {
+				seed := first + n - 1
+				result := Run(seed, nil)
+				if result.Failure != nil {
+					t.Errorf("-seed %d: %v", seed, result.Failure)
+				}
+				if !sum.add(result) {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+
+	t.Log(sum)
+	for _, mark := range Marks {
+		if sum.runs >= seedsToReachAll && sum.reached[mark] == 0 {
+			t.Errorf("no seed reached this: %s", mark)
+		}
+	}
+}
+
+func TestSeedsReplayExactly(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(defaultSeeds / 15) {
+		var story strings.Builder
+		first, second := Run(seed, nil), Run(seed, &story)
+		require.Equal(t, first.Digest, second.Digest, "seed %d", seed)
+		require.NotEqual(t, first.Digest, Run(seed+1000, nil).Digest)
+	}
+}
