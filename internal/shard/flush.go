@@ -73,6 +73,8 @@ func (r *Replica) handle(ready raft.Ready) {
 			if len(m.Entries) > 0 || probing {
 				r.send(m)
 			}
+		case pb.MsgReadIndex:
+			// The owner asked just after Raft had stepped down. Its reads went back to the router.
 		case pb.MsgHeartbeat:
 			// Raft leaves this field unused. It tells a follower how far it has to go.
 			m.Index = new(r.log.Hard.Commit)
