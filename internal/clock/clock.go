@@ -37,6 +37,8 @@ type Reading struct {
 	Wall uint64
 	// Cluster is 0 from a node that does not know cluster time yet.
 	Cluster uint64
+	// Logged is the latest time that the node knows to be in some shard's log.
+	Logged uint64
 }
 
 // sample is a peer's reading, as offsets from our monotonic clock.
@@ -56,7 +58,7 @@ type Clock struct {
 }
 
 // New returns a clock that does not know the time yet. Logged is the latest
-// time in the node's log, below which a cold start never goes.
+// time in the node's log.
 func New(logged uint64) *Clock {
 	return &Clock{logged: logged, samples: make(map[cluster.NodeID]sample)}
 }
@@ -69,8 +71,19 @@ func (c *Clock) At(mono time.Duration) Now {
 	return Now{Mono: mono, Cluster: uint64(mono.Microseconds() + c.offset)}
 }
 
+// Logged notes a time that is in some shard's log. A shard's time never goes
+// back, so ids stamped with a much earlier one would be expired from the start.
+// Cluster time therefore never stays behind it, whatever the wall clocks say.
+func (c *Clock) Logged(time uint64) { c.logged = max(c.logged, time) }
+
+// Read returns what to tell peers.
+func (c *Clock) Read(mono time.Duration, wall uint64) Reading {
+	return Reading{Wall: wall, Cluster: c.At(mono).Cluster, Logged: c.logged}
+}
+
 // Observe takes a reading that a peer made a moment ago.
 func (c *Clock) Observe(peer cluster.NodeID, r Reading, mono time.Duration) {
+	c.Logged(r.Logged)
 	c.samples[peer] = sample{
 		at:      mono,
 		wall:    int64(r.Wall) - mono.Microseconds(),
@@ -111,8 +124,9 @@ func (c *Clock) Adjust(mono time.Duration, wall uint64, coldStart bool) {
 	case len(peers) > 0:
 		c.known, c.offset = true, lowerMedian(peers)
 	case coldStart:
-		c.known, c.offset = true, max(lowerMedian(walls), int64(c.logged)-mono.Microseconds())
+		c.known, c.offset = true, lowerMedian(walls)
 	}
+	c.offset = max(c.offset, int64(c.logged)-mono.Microseconds())
 }
 
 // lowerMedian settles a tie for the earlier time, which cannot shorten the window.

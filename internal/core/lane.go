@@ -237,6 +237,7 @@ func (l *lane) collect() error {
 	for _, tombstone := range l.removals {
 		c.queueReplacement(replacement{summary: tombstone})
 	}
+	c.clock.Logged(l.shards.Time)
 	c.snapshots.wishes = append(c.snapshots.wishes, l.shards.Wishes...)
 	c.standing.rewatch = c.standing.rewatch || l.shards.Regrouped
 	l.removals, l.shards.Wishes, l.shards.Regrouped = nil, nil, false

@@ -6,7 +6,6 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
-	"github.com/parcelwise/waybill/internal/clock"
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/wire"
 )
@@ -166,7 +165,7 @@ func (c *Core) sendPackets(wall uint64) {
 	slices.Sort(to)
 	for _, node := range slices.Compact(to) {
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
-		heartbeat.Clock = clock.Reading{Wall: wall, Cluster: c.now.Cluster}
+		heartbeat.Clock = c.clock.Read(c.now.Mono, wall)
 		c.host.Send(node, wire.Pack(node, &heartbeat, &c.outboxes))
 	}
 	c.round.to = to

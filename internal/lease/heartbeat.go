@@ -48,7 +48,8 @@ func (h *Heartbeat) Append(buf []byte) []byte {
 		buf = codec.AppendBool(buf, flag)
 	}
 	buf = codec.AppendFixed(buf, h.Clock.Wall)
-	return codec.AppendFixed(buf, h.Clock.Cluster)
+	buf = codec.AppendFixed(buf, h.Clock.Cluster)
+	return codec.AppendFixed(buf, h.Clock.Logged)
 }
 
 // ReadHeartbeat reads what Append wrote.
@@ -61,6 +62,6 @@ func ReadHeartbeat(r *codec.Reader) Heartbeat {
 		Echo:      time.Duration(r.Uint()),
 		Watching:  r.Bool(),
 		Condition: Condition{Fit: r.Bool(), Ready: r.Bool(), Leaving: r.Bool()},
-		Clock:     clock.Reading{Wall: r.Fixed(), Cluster: r.Fixed()},
+		Clock:     clock.Reading{Wall: r.Fixed(), Cluster: r.Fixed(), Logged: r.Fixed()},
 	}
 }

@@ -146,6 +146,7 @@ func (r *Replica) applyWrites(data []byte) error {
 		return err
 	}
 	r.state.Times = reader.Times
+	r.env.Time = max(r.env.Time, reader.Times.Time)
 	r.env.Store.Apply(r.state.Shard, data)
 	if r.owner != nil {
 		r.owner.Applied()

@@ -58,6 +58,8 @@ type Env struct {
 	Wishes  []SnapshotWish
 	// Regrouped is set when a shard's members change.
 	Regrouped bool
+	// Time is the latest that any replica has applied.
+	Time uint64
 	// Err is the first failure that the node cannot carry on after.
 	Err   error
 	Stats Stats
@@ -115,6 +117,7 @@ type Replica struct {
 // New starts a replica from its applied state and its log.
 func New(env *Env, state Summary, log *raftlog.Log) *Replica {
 	r := &Replica{env: env, log: log, state: state}
+	env.Time = max(env.Time, state.Times.Time)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(state.Replica),
 		Applied:                   state.Applied.Index,
