@@ -58,12 +58,18 @@ type Group struct {
 	Placement cluster.Placement
 }
 
+// lostDisk is a disk that no node runs on. Zero would not do, as that is the disk of any node out of contact.
+const lostDisk = ^cluster.DiskID(0)
+
 // Found returns the group that a shard starts with.
 func Found(m *cluster.Map, shard uint32) Group {
 	group := Group{Placement: cluster.Placement{Nodes: m.Founding[shard]}}
 	for _, id := range m.Founding[shard] {
 		// A founder that has since left keeps its seat until it is replaced like any lost disk.
-		node, _ := m.Node(id)
+		node, listed := m.Node(id)
+		if !listed {
+			node.FoundingDisk = lostDisk
+		}
 		group.LastSerial++
 		member := Member{ID: newReplicaID(group.LastSerial, id), Disk: node.FoundingDisk, Role: Voter}
 		group.Members = append(group.Members, member)
