@@ -28,6 +28,9 @@ type move struct {
 	proposed   bool
 	briskUntil time.Duration
 
+	// unannounced is set from when a change is applied until entry settledAt is.
+	// Before that, a restart may make the others forget that it committed.
+	unannounced bool
 	// departed replicas are told to delete themselves once entry settledAt is
 	// applied. That entry carried the news that they are out to a majority.
 	// Until then the rest might still need their votes.
@@ -80,7 +83,7 @@ func (r *Replica) advanceMove() {
 func (r *Replica) regrouped(before *membership.Group) {
 	move := &r.reign.move
 	move.proposed, move.briskUntil = false, r.now()+briskTime
-	move.settledAt = r.log.Last().Index + 1
+	move.unannounced, move.settledAt = true, r.log.Last().Index+1
 	for _, m := range before.Members {
 		r.AskedIfMember(m.ID)
 	}
@@ -103,7 +106,7 @@ func (r *Replica) AskedIfMember(id membership.ReplicaID) {
 func (r *Replica) tellDeparted() {
 	move := &r.reign.move
 	switch {
-	case len(move.departed) == 0:
+	case len(move.departed) == 0 && !move.unannounced:
 	case r.log.Last().Index < move.settledAt:
 		r.owner.LogTime()
 	case r.state.Applied.Index >= move.settledAt:
@@ -112,6 +115,6 @@ func (r *Replica) tellDeparted() {
 				r.env.Outbox.Send(id.Node(), &wire.Message{Kind: wire.Removed, Shard: r.state.Shard, ID: uint64(id)})
 			}
 		}
-		move.departed = nil
+		move.departed, move.unannounced = nil, false
 	}
 }

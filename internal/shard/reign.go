@@ -55,7 +55,7 @@ func (r *Replica) maybeReign() {
 		return
 	}
 	r.owner = owner.New(&r.env.Owners, r.state.Shard, owner.Applied{Times: r.state.Times, Highest: r.state.Highest})
-	r.reign.move = move{settledAt: applied.Index + 1}
+	r.reign.move = move{unannounced: r.reign.move.unannounced, settledAt: applied.Index + 1}
 	r.env.Stats.Reigns++
 }
 
@@ -145,7 +145,7 @@ func (r *Replica) Describe() cluster.OwnedShard {
 	owned := cluster.OwnedShard{
 		Shard:    r.state.Shard,
 		Term:     r.log.Hard.Term,
-		Settled:  situation.Plan().Settled && len(r.reign.move.departed) == 0,
+		Settled:  situation.Plan().Settled && len(r.reign.move.departed) == 0 && !r.reign.move.unannounced,
 		Revision: situation.Target().Revision,
 		Load:     r.reign.load,
 	}
