@@ -90,7 +90,7 @@ func (w *world) checkAgainstLedger(a *attempt, answer *api.Answer) {
 // checkSynced looks for an acknowledged write's entry on the disks.
 func (w *world) checkSynced(wr *write) {
 	l, e := w.ledgerOf(wr.request.Key), wr.recorded.entry
-	holds := func(m membership.Member) bool { return w.disks[m.Disk].hasSynced(l.shard, e) }
+	holds := func(m membership.Member) bool { return w.disks[l.disks[m.ID]].hasSynced(l.shard, e) }
 	for _, group := range e.deciders {
 		if isMajority(&group, holds) {
 			return

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/membership"
@@ -74,13 +73,13 @@ func (w *world) checkApplied(m *machine, l *ledger, replica *shard.Summary) {
 
 func (w *world) noteGroup(m *machine, replica *shard.Summary) {
 	l := w.ledgers[replica.Shard]
-	if replica.Applied.Index < l.groups[len(l.groups)-1].from || slices.Equal(replica.Group.Members, l.group().Members) {
+	if replica.Applied.Index < l.groups[len(l.groups)-1].from || sameMembers(&replica.Group, l.group()) {
 		return
 	}
 	if replica.Applied.Index < l.last.index || replica.Applied.Index == l.groups[len(l.groups)-1].from {
 		w.violate(SameEntries, "%v has other members for shard %d: %s", m, l.shard, describe(&replica.Group))
 	}
-	l.groups = append(l.groups, era{from: replica.Applied.Index, group: replica.Group})
+	l.regroup(replica.Applied.Index, replica.Group)
 	w.logf("shard %d has the members %s by entry %d", l.shard, describe(l.group()), replica.Applied.Index)
 	if l.group().Joint() {
 		w.reach(JointGroup)
@@ -95,7 +94,9 @@ func (w *world) inspectPacket(from, to *machine, data []byte) {
 	var m wire.Message
 	for _, section := range &packet.Sections {
 		for r := codec.NewReader(section); r.More(); {
-			must(wire.ReadMessage(&r, &m))
+			if err := wire.ReadMessage(&r, &m); err != nil {
+				w.violate(NoPanic, "%v sends a message that %v cannot read: %v", from, to, m.Raft)
+			}
 			if w.log != nil {
 				w.logMessage(from, to, &m)
 			}

@@ -32,10 +32,23 @@ func (w *world) mayHarm(m *machine) bool {
 	return harmed <= (w.shape.replicas-1)/2
 }
 
+// holdsSeat reports whether some shard has had the disk since its owner last
+// called it settled. That is the word on which an operator would go on.
 func (w *world) holdsSeat(d *disk) bool {
-	return slices.ContainsFunc(w.ledgers, func(l *ledger) bool {
-		return slices.ContainsFunc(l.group().Members, func(m membership.Member) bool { return m.Disk == d.id })
-	})
+	for _, l := range w.ledgers {
+		if owner := w.owner(l.shard); owner != nil {
+			replica := owner.process.core.Replica(l.shard)
+			if replica.Describe().Settled && sameMembers(&replica.Summary().Group, l.group()) {
+				l.settled = len(l.groups) - 1
+			}
+		}
+		for _, era := range l.groups[l.settled:] {
+			if slices.ContainsFunc(era.group.Members, func(m membership.Member) bool { return l.disks[m.ID] == d.id }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // backUp takes images of some disks, to roll back to.

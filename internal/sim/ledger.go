@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/entry"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/shard"
@@ -20,6 +21,10 @@ type ledger struct {
 	last    *loggedEntry
 	// groups has each membership that the shard has had, oldest first.
 	groups []era
+	// settled is the latest of them that an owner has called settled.
+	settled int
+	// disks has the disk that each replica was made for.
+	disks map[membership.ReplicaID]cluster.DiskID
 	// leaders has the replica that led each term.
 	leaders map[uint64]membership.ReplicaID
 
@@ -65,15 +70,31 @@ type change struct {
 }
 
 func newLedger(shard uint32, founders membership.Group) *ledger {
-	return &ledger{
+	l := &ledger{
 		shard:   shard,
 		entries: make(map[uint64]*loggedEntry),
 		last:    &loggedEntry{},
-		groups:  []era{{group: founders}},
+		disks:   make(map[membership.ReplicaID]cluster.DiskID),
 		leaders: make(map[uint64]membership.ReplicaID),
 		records: make(map[string]*model),
 		latest:  make(map[string]uint64),
 	}
+	l.regroup(0, founders)
+	return l
+}
+
+func (l *ledger) regroup(from uint64, group membership.Group) {
+	l.groups = append(l.groups, era{from: from, group: group})
+	for _, m := range group.Members {
+		if l.disks[m.ID] == 0 {
+			l.disks[m.ID] = m.Disk
+		}
+	}
+}
+
+// sameMembers ignores disks, as a founder that starts late cannot know the disk of one that has left.
+func sameMembers(a, b *membership.Group) bool {
+	return slices.EqualFunc(a.Members, b.Members, func(a, b membership.Member) bool { return a.ID == b.ID && a.Role == b.Role })
 }
 
 func (w *world) ledgerOf(key string) *ledger { return w.ledgers[api.ShardOf(key, w.shape.shards)] }
