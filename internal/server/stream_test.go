@@ -98,11 +98,13 @@ func TestBadFrameEndsTheStream(t *testing.T) {
 	})
 }
 
-// passTime lets the watch see every stream before and after d has passed.
+// passTime lets the watch see each stream that holds much memory, before and after d has passed.
 func (r *rig) passTime(d time.Duration) {
 	r.eachStream(func(st *stream) {
-		st.watch(time.Now())
-		st.watch(time.Now().Add(d))
+		if st.out.backlogged() || st.in.counted.Load() > 0 {
+			st.watch(time.Now())
+			st.watch(time.Now().Add(d))
+		}
 	})
 }
 
@@ -115,6 +117,8 @@ func TestClientThatDoesNotReadIsDropped(t *testing.T) {
 		for tag := range uint64(cap(calls)) {
 			deaf.send(write(tag+1, "k"))
 		}
+		// Once its answers back up, a stream is read no further.
+		r.await("every request is in", func() bool { return len(calls) == cap(calls) })
 		for range cap(calls) {
 			reply(<-calls, &api.Response{Response: &api.Response_History{History: page}})
 		}
