@@ -40,6 +40,9 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	for _, e := range endpoints {
 		mux.HandleFunc(e.path, func(w http.ResponseWriter, r *http.Request) {
 			response := s.door.answer(w, r, e)
+			if response.Now == 0 {
+				response.Now = s.awaitTime()
+			}
 			s.metrics.answered(e.kind, response)
 			writeResponse(w, response)
 		})
@@ -112,6 +115,19 @@ type httpCall struct {
 func (c *httpCall) Reply(response *api.Response) {
 	c.gate.leave(c.ticket, response)
 	c.reply <- response
+}
+
+// awaitTime is for a node that has just started, as every answer must carry the
+// time. Clients stamp ids from it, so the wall clock is the last resort.
+func (s *Server) awaitTime() uint64 {
+	const limit, step = 2 * time.Second, 10 * time.Millisecond
+	for range limit / step {
+		if now := s.backend.Now(); now != 0 {
+			return now
+		}
+		time.Sleep(step)
+	}
+	return uint64(time.Now().UnixMicro())
 }
 
 func (s *Server) serveTime(w http.ResponseWriter, _ *http.Request) {
