@@ -66,13 +66,14 @@ func runClients(encodedPlan string) {
 		}
 		go clients[i].listen()
 	}
+	fmt.Println("connected")
+	time.Sleep(time.Second) // The server weighs its idle connections.
+
 	const senders = 3
 	for range senders {
 		go sendAtRandom(clients, float64(plan.Rate)/senders)
 	}
-	time.Sleep(warmTime / 3)
-	fmt.Println("connected")
-	time.Sleep(warmTime * 2 / 3)
+	time.Sleep(warmTime)
 	collect(clients)
 	fmt.Println("warm")
 	time.Sleep(measureTime)

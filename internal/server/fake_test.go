@@ -87,9 +87,23 @@ func ping(tag uint64) *api.Request {
 type transport struct {
 	name   string
 	secure bool
+	pumped bool // and not polled, even on Linux
 }
 
-var transports = []transport{{name: "tcp"}, {name: "tls", secure: true}}
+var transports = []transport{
+	{name: "tcp"},
+	{name: "tls", secure: true},
+	{name: "tcp-pump", pumped: true},
+	{name: "tls-pump", secure: true, pumped: true},
+}
+
+// opaqueListener hides that its connections are TCP, so that they get pumps.
+type opaqueListener struct{ net.Listener }
+
+func (l opaqueListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return struct{ net.Conn }{conn}, err
+}
 
 func eachTransport(t *testing.T, test func(*testing.T, transport)) {
 	for _, via := range transports {
@@ -119,9 +133,10 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 		config.Extra = http.HandlerFunc(r.serveWebSocket)
 	}
 	if via.secure {
-		var serverTLS *tls.Config
-		serverTLS, r.tls = testCertificate()
-		listener = tls.NewListener(listener, serverTLS)
+		config.TLS, r.tls = testCertificate()
+	}
+	if via.pumped {
+		listener = opaqueListener{listener}
 	}
 	r.Server = New(config)
 	served := make(chan error, 1)

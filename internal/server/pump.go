@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// pump moves a stream's bytes with two goroutines, a reader and a writer.
+// pump moves a stream's bytes with two goroutines, a reader and a writer. It
+// works on any connection and any system, at a higher cost than a poller.
 type pump struct {
 	*stream
 	conn net.Conn
@@ -18,8 +19,8 @@ type pump struct {
 	writeDone chan struct{}
 }
 
-// startStream takes over conn, unless the server has stopped.
-func (s *Server) startStream(conn net.Conn, early []byte) bool {
+// newPump returns a stream on conn, and the function that starts it.
+func newPump(s *Server, conn net.Conn, early []byte) (st *stream, start func() error) {
 	p := &pump{
 		conn:      conn,
 		filled:    make(chan struct{}, 1),
@@ -28,10 +29,11 @@ func (s *Server) startStream(conn net.Conn, early []byte) bool {
 		writeDone: make(chan struct{}),
 	}
 	p.stream = newStream(s, early, func() { signal(p.filled) }, p.closeSocket)
-	return s.track(p.stream, func() {
+	return p.stream, func() error {
 		s.routines.Go(p.runReader)
 		s.routines.Go(p.runWriter)
-	})
+		return nil
+	}
 }
 
 // closeSocket skips the farewell of TLS, which would wait for a client that does not read.

@@ -8,6 +8,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -45,6 +46,9 @@ type Config struct {
 	Registry *prometheus.Registry
 	// Extra serves /v1/admin/ and /debug/.
 	Extra http.Handler
+	// TLS, if set, secures every connection. A listener that does TLS itself
+	// works too, but its streams cost more: see poller_linux.go.
+	TLS *tls.Config
 }
 
 const (
@@ -64,11 +68,13 @@ type Server struct {
 	gate    *gate
 	door    *door
 	http    *http.Server
+	tls     *tls.Config
+	pollers pollers
 
 	connections    atomic.Int64
 	maxConnections int64
 	buffered       atomic.Int64
-	// turn is held by the stream whose turn it is. The others queue for it.
+	// turn is held by the pump whose turn it is. The others queue for it.
 	turn chan struct{}
 
 	mu       sync.Mutex
@@ -81,6 +87,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		backend:        config.Backend,
+		tls:            config.TLS,
 		gate:           newGate(),
 		maxConnections: connectionLimit(),
 		turn:           make(chan struct{}, 1),
@@ -99,12 +106,19 @@ func New(config Config) *Server {
 		ConnState:         s.countConnection,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
+	if err := s.pollers.start(s); err != nil {
+		logger.Warn("streams will cost more than they should", "err", err)
+	}
 	s.routines.Go(s.keepHouse)
 	return s
 }
 
-// Serve accepts clients until Shutdown, and then returns nil. The listener may be one of crypto/tls.
+// Serve accepts clients until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
+	listener = pollable(listener)
+	if s.tls != nil {
+		listener = tls.NewListener(listener, s.tls)
+	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
@@ -142,16 +156,22 @@ func (s *Server) owesAnswers() (owes bool) {
 	return owes
 }
 
-// track adds a stream and starts it, unless the server has stopped.
-func (s *Server) track(st *stream, start func()) bool {
+// startStream takes over conn, unless it fails or the server has stopped.
+func (s *Server) startStream(conn net.Conn, early []byte) error {
+	st, start := s.pollers.adopt(conn, early)
+	if st == nil {
+		st, start = newPump(s, conn, early)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.streams == nil {
-		return false
+		return http.ErrServerClosed
+	}
+	if err := start(); err != nil {
+		return err
 	}
 	s.streams[st] = struct{}{}
-	start()
-	return true
+	return nil
 }
 
 func (s *Server) forget(st *stream) {

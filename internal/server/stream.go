@@ -20,9 +20,10 @@ type stream struct {
 	hangUp func() // ends the connection, from any goroutine
 	in     inbox
 	out    outbox
-	open   atomic.Int64 // its work at the gate
-	held   atomic.Bool  // it has requests, and waits for a turn
-	failed atomic.Bool  // it takes no more input
+	open   atomic.Int64  // its work at the gate
+	owed   *atomic.Int64 // if set, the sum of open over all streams of a poller
+	held   atomic.Bool   // it has requests, and waits for a turn
+	failed atomic.Bool   // it takes no more input
 	turns  atomic.Int64
 	seen   sighting
 }
@@ -100,7 +101,7 @@ func (st *stream) handle(message []byte, now time.Time) {
 			st.refuse(request, refusal)
 			return
 		}
-		st.open.Add(ticket.units)
+		st.countOpen(ticket.units)
 		c.ticket, c.kind = ticket, kindOf(request)
 		c.call = call.Call{Request: request, Replier: c}
 		server.backend.Submit(&c.call)
@@ -133,7 +134,14 @@ func (c *streamCall) Reply(response *api.Response) {
 	server.metrics.answered(c.kind, response)
 	server.metrics.waited(c.kind, c.started)
 	st.send(response)
-	st.open.Add(-c.ticket.units)
+	st.countOpen(-c.ticket.units)
+}
+
+func (st *stream) countOpen(units int64) {
+	st.open.Add(units)
+	if st.owed != nil {
+		st.owed.Add(units)
+	}
 }
 
 func (st *stream) refuse(request *api.Request, refusal *api.Answer) {

@@ -202,3 +202,39 @@ func TestShutdownAnswersWhatIsOpen(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+func TestClientsThatLeaveAreForgotten(t *testing.T) {
+	eachTransport(t, func(t *testing.T, via transport) {
+		const clients = 50
+		calls := make(chan *call.Call, clients)
+		r := startRig(t, via, func(c *call.Call) { calls <- c })
+		for range clients {
+			// The request and the end of the connection arrive together.
+			p := r.dial()
+			p.send(write(1, "k"))
+			require.NoError(t, p.conn.Close())
+		}
+		r.await("the streams end", func() bool { return r.connections.Load() == 0 })
+
+		// Late replies must not reach a client that was given the same descriptor.
+		next := r.dial()
+		for range clients {
+			apply(<-calls)
+		}
+		next.send(ping(2))
+		require.EqualValues(t, 2, next.receive().Tag)
+		require.Zero(t, r.gate.open.Load())
+	})
+}
+
+func TestConnectionsAreBounded(t *testing.T) {
+	r := startRig(t, transport{}, apply)
+	first := r.dial()
+	r.connections.Add(r.maxConnections - 1)
+	defer r.connections.Add(1 - r.maxConnections)
+
+	_, err := httpClient.Get("http://" + r.address + "/readyz")
+	require.Error(t, err)
+	first.send(ping(1))
+	first.receive()
+}

@@ -27,7 +27,7 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 	// A client may send its first frames without waiting for the upgrade.
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 
-	if err := confirmUpgrade(conn); err != nil || !s.startStream(conn, early) {
+	if confirmUpgrade(conn) != nil || s.startStream(conn, early) != nil {
 		conn.Close()
 		s.connections.Add(-1)
 	}

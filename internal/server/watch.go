@@ -9,7 +9,7 @@ import (
 const (
 	// A stream that is held back hears from the node within two of these. The
 	// library takes a longer silence for the death of the node.
-	watchInterval = 150 * time.Millisecond
+	watchInterval = 100 * time.Millisecond
 	// lingerTime lets a client read why its stream ends.
 	lingerTime = 500 * time.Millisecond
 )

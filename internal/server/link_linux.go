@@ -1,0 +1,103 @@
+package server
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// link is a stream in the care of a poller. Only the poller's goroutine calls its methods.
+type link struct {
+	*stream
+	poller *poller
+	conn   net.Conn // the socket, or TLS on top of it
+	socket *socket
+
+	unread  bool // conn may have input, which TLS can hold when the socket has none
+	queued  bool
+	sending int // bytes of the outbox that were written, but are partly in socket.rest
+	closed  bool
+	doomed  atomic.Bool // it was told to hang up
+}
+
+func newLink(p *poller, conn net.Conn, socket *socket, early []byte) *link {
+	l := &link{poller: p, conn: conn, socket: socket, unread: true}
+	wake := func() { p.wake(l) }
+	l.stream = newStream(p.server, early, wake, func() {
+		l.doomed.Store(true)
+		wake()
+	})
+	l.owed = &p.owed
+	return l
+}
+
+// wantsTurn leaves out a client that is behind with its answers.
+func (l *link) wantsTurn() bool {
+	return !l.closed && !l.failed.Load() && (l.unread || l.in.ready()) && !l.out.backlogged()
+}
+
+// receive reads, unless there are requests in hand, and takes a turn.
+func (l *link) receive(now time.Time) {
+	if !l.wantsTurn() {
+		return
+	}
+	if !l.in.ready() {
+		room := l.room()
+		if room == nil {
+			return
+		}
+		n, err := l.read(room)
+		l.in.filled(n)
+		if n == 0 && err != nil {
+			l.close()
+			return
+		}
+	}
+	if l.in.ready() {
+		l.takeTurn(now)
+	}
+}
+
+// read fills room as far as it can without waiting. TLS yields one record at a time.
+func (l *link) read(room []byte) (filled int, err error) {
+	for filled < len(room) && err == nil {
+		var n int
+		n, err = l.conn.Read(room[filled:])
+		filled += n
+	}
+	if err == errWouldBlock {
+		l.unread = false
+		return filled, nil
+	}
+	return filled, err
+}
+
+// send writes until the outbox is empty, or the kernel is full. An event says when it has room again.
+func (l *link) send() {
+	if l.closed {
+		return
+	}
+	err := l.socket.flush()
+	for err == nil && len(l.socket.rest) == 0 {
+		l.out.advance(l.sending)
+		l.sending = 0
+		chunk := l.out.next()
+		if len(chunk) == 0 {
+			break
+		}
+		l.sending, err = l.conn.Write(chunk)
+	}
+	if err != nil || l.doomed.Load() {
+		l.close()
+	}
+}
+
+func (l *link) close() {
+	l.closed = true
+	delete(l.poller.links, int32(l.socket.fd))
+	l.poller.epoll.remove(l.socket.fd)
+	unix.Close(l.socket.fd)
+	l.end()
+}

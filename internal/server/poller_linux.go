@@ -1,0 +1,200 @@
+package server
+
+import (
+	"fmt"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// pollInterval is added, half of it on average, to the way in and to the way out.
+	pollInterval = time.Millisecond
+	// idleWait bounds the wait of a poller that is owed no reply. Only input wakes
+	// it, so this is how late it may notice a hang-up or the end of the server.
+	idleWait = 100 * time.Millisecond
+	// Each poller costs a wake-up an interval, so there are no more than can be
+	// kept busy: the stream is less than a third of a node's work.
+	coresPerPoller = 3
+)
+
+// pollers shares out the streams.
+type pollers struct {
+	all  []*poller
+	next atomic.Uint32
+}
+
+func (ps *pollers) start(s *Server) error {
+	for range (runtime.GOMAXPROCS(0) + coresPerPoller - 1) / coresPerPoller {
+		epoll, err := newEpoll()
+		if err != nil {
+			return err
+		}
+		p := &poller{server: s, epoll: epoll, links: map[int32]*link{}}
+		ps.all = append(ps.all, p)
+		s.routines.Go(p.run)
+	}
+	return nil
+}
+
+// adopt returns a stream on conn and the function that starts it, or nil if conn needs a pump.
+func (ps *pollers) adopt(conn net.Conn, early []byte) (st *stream, start func() error) {
+	socket := socketUnder(conn)
+	if socket == nil || len(ps.all) == 0 {
+		return nil, nil
+	}
+	p := ps.all[ps.next.Add(1)%uint32(len(ps.all))]
+	l := newLink(p, conn, socket, early)
+	return l.stream, func() error { return p.add(l) }
+}
+
+// poller moves the bytes of many streams on one goroutine, in passes.
+//
+// Most streams carry one small frame at a time, and waking a goroutine for it
+// costs more than all the rest. A busy poller is never woken, by a request or by
+// a reply. It comes round every pollInterval, and deals with
+// whatever has gathered: one read for each stream that has input, and one write
+// for each that has replies.
+type poller struct {
+	server *Server
+	epoll  *epoll
+
+	mu     sync.Mutex
+	joined []*link
+	woken  []*link // with replies to send, or told to hang up
+
+	// owed counts the work that the backend has yet to reply to.
+	owed atomic.Int64
+
+	links map[int32]*link
+	queue []*link // with input, in the order of their turns
+	spare []*link
+}
+
+func (p *poller) add(l *link) error {
+	if err := l.socket.detach(); err != nil {
+		return err
+	}
+	// The poller takes the lock between an event and its look-up, so it finds the link.
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := p.epoll.add(l.socket.fd); err != nil {
+		unix.Close(l.socket.fd)
+		return fmt.Errorf("epoll_ctl: %w", err)
+	}
+	p.joined = append(p.joined, l)
+	return nil
+}
+
+func (p *poller) wake(l *link) {
+	p.mu.Lock()
+	p.woken = append(p.woken, l)
+	p.mu.Unlock()
+}
+
+func (p *poller) run() {
+	defer p.stop()
+	for {
+		select {
+		case <-p.server.stopped:
+			return
+		default:
+		}
+		started := time.Now()
+		events := p.epoll.poll()
+		p.note(events)
+		p.giveTurns(started)
+		// This comes first: a reply wakes its link before it ceases to be owed.
+		owed := p.owed.Load()
+		p.sendReplies()
+
+		switch {
+		case len(events) == maxEvents, len(p.queue) > 0 && !p.server.gate.full():
+			runtime.Gosched()
+		case owed > 0 || len(p.queue) > 0:
+			time.Sleep(pollInterval - time.Since(started))
+		default:
+			p.epoll.wait(idleWait)
+		}
+	}
+}
+
+// note queues the links that have input, and resumes those that waited for room to write.
+func (p *poller) note(events []unix.EpollEvent) {
+	p.welcome()
+	for _, event := range events {
+		l := p.links[event.Fd]
+		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+			l.socket.ending = true
+		}
+		if event.Events&unix.EPOLLIN != 0 || l.socket.ending {
+			l.socket.readable, l.unread = true, true
+		}
+		if len(l.socket.rest) > 0 {
+			l.send()
+		}
+		p.enqueue(l)
+	}
+}
+
+func (p *poller) welcome() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.joined {
+		p.links[int32(l.socket.fd)] = l
+	}
+	p.joined = nil
+}
+
+func (p *poller) enqueue(l *link) {
+	if !l.queued && l.wantsTurn() {
+		l.queued = true
+		p.queue = append(p.queue, l)
+	}
+}
+
+// giveTurns gives each link in the queue one turn, for as long as the gate has room.
+func (p *poller) giveTurns(now time.Time) {
+	done := 0
+	for end := len(p.queue); done < end && !p.server.gate.full(); done++ {
+		l := p.queue[done]
+		l.queued = false
+		l.hold(false)
+		l.receive(now)
+		p.enqueue(l)
+	}
+	p.queue = slices.Delete(p.queue, 0, done)
+	if p.server.gate.full() {
+		// Those that are held already are at the front.
+		for i := len(p.queue) - 1; i >= 0 && !p.queue[i].held.Load(); i-- {
+			p.queue[i].hold(!p.queue[i].closed)
+		}
+	}
+}
+
+func (p *poller) sendReplies() {
+	p.mu.Lock()
+	woken := p.woken
+	p.woken = p.spare
+	p.mu.Unlock()
+	for _, l := range woken {
+		l.send()
+		p.enqueue(l) // It may have been waiting for its client to catch up.
+	}
+	clear(woken)
+	p.spare = woken[:0]
+}
+
+// stop runs once the server takes no more streams.
+func (p *poller) stop() {
+	p.welcome()
+	for _, l := range p.links {
+		l.close()
+	}
+	p.epoll.close()
+}

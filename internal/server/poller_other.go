@@ -1,0 +1,14 @@
+//go:build !linux
+
+package server
+
+import "net"
+
+// Only Linux has pollers. Elsewhere each stream gets a pump.
+type pollers struct{}
+
+func pollable(listener net.Listener) net.Listener { return listener }
+
+func (*pollers) start(*Server) error { return nil }
+
+func (*pollers) adopt(net.Conn, []byte) (*stream, func() error) { return nil, nil }

@@ -1,0 +1,140 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// errWouldBlock is a timeout because that is the one error after which a tls.Conn can read on.
+var errWouldBlock = os.ErrDeadlineExceeded
+
+// socket is an ordinary connection for as long as it speaks HTTP. Once detached,
+// it belongs to a poller, and neither Read nor Write ever waits. TLS lies on
+// top of it, and does not notice the change.
+type socket struct {
+	*net.TCPConn
+	detached bool
+	fd       int
+
+	// readable is set by the poller, and cleared by a read that empties the
+	// kernel's buffer. So no system call is spent to learn that there is no more.
+	readable bool
+	// ending means that the client has hung up. No event will follow, so reads go on to the end.
+	ending bool
+	// rest is what Write accepted and the kernel has not yet.
+	rest []byte
+}
+
+// socketListener puts each TCP connection in a socket.
+type socketListener struct{ net.Listener }
+
+func pollable(listener net.Listener) net.Listener { return socketListener{listener} }
+
+func (l socketListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		return &socket{TCPConn: tcp}, err
+	}
+	return conn, err
+}
+
+// socketUnder returns the socket that carries conn, or nil.
+func socketUnder(conn net.Conn) *socket {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	s, _ := conn.(*socket)
+	return s
+}
+
+// detach takes the connection from the runtime, whose own poller would
+// otherwise still wake a thread for every packet.
+func (s *socket) detach() error {
+	raw, err := s.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var dupErr error
+	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(err, dupErr); err != nil {
+		return err
+	}
+	s.TCPConn.Close()
+	s.detached = true
+	return nil
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if !s.detached {
+		return s.TCPConn.Read(p)
+	}
+	if !s.readable {
+		return 0, errWouldBlock
+	}
+	n, err := s.transfer(unix.SYS_RECVFROM, p, 0)
+	s.readable = n == len(p) || s.ending
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// Write accepts all of p, because TLS cannot resume half a record. The caller
+// keeps rest small by writing no more until flush has emptied it.
+func (s *socket) Write(p []byte) (int, error) {
+	if !s.detached {
+		return s.TCPConn.Write(p)
+	}
+	sent := 0
+	if len(s.rest) == 0 {
+		var err error
+		if sent, err = s.send(p); err != nil {
+			return 0, err
+		}
+	} else if len(s.rest) > 2*maxChunkSize {
+		// TLS also writes of its own accord, whenever a client asks for new keys.
+		return 0, errors.New("the client does not read")
+	}
+	s.rest = append(s.rest, p[sent:]...)
+	return len(p), nil
+}
+
+// flush sends as much of rest as the kernel will take.
+func (s *socket) flush() error {
+	if len(s.rest) == 0 {
+		return nil
+	}
+	sent, err := s.send(s.rest)
+	if s.rest = s.rest[sent:]; len(s.rest) == 0 {
+		s.rest = nil
+	}
+	return err
+}
+
+func (s *socket) send(p []byte) (int, error) {
+	n, err := s.transfer(unix.SYS_SENDTO, p, unix.MSG_NOSIGNAL)
+	if err == errWouldBlock {
+		return 0, nil
+	}
+	return n, err
+}
+
+// transfer makes a system call that cannot block, and so need not be announced to the scheduler.
+func (s *socket) transfer(trap uintptr, p []byte, flags uintptr) (int, error) {
+	n, _, errno := syscall.RawSyscall6(trap,
+		uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags|unix.MSG_DONTWAIT, 0, 0)
+	switch errno {
+	case 0:
+		return int(n), nil
+	case unix.EAGAIN:
+		return 0, errWouldBlock
+	}
+	return 0, errno
+}
