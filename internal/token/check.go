@@ -1,0 +1,120 @@
+package token
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// Checker checks tokens. Both functions may give other answers as time passes.
+type Checker struct {
+	Keys        func() []ed25519.PublicKey
+	Revocations Revocations
+}
+
+// Revocations knows which tokens have been taken back.
+type Revocations interface {
+	// Known is false until the node has asked what it missed while it was away.
+	Known() bool
+	Revoked(name string, issued time.Time) bool
+}
+
+// Grant is a token whose signature was good.
+type Grant struct {
+	Claims
+	signer ed25519.PublicKey
+}
+
+// Check returns a token's grant, or the refusal.
+func (c *Checker) Check(text string, now time.Time) (*Grant, *api.Answer) {
+	if text == "" {
+		return nil, unauthenticated(`this cluster needs a token: send the header "Authorization: Bearer TOKEN"`)
+	}
+	if !c.Revocations.Known() {
+		return nil, api.Refusal(api.Cause_NOT_SERVING, "this node is starting")
+	}
+	grant, err := c.verify(text)
+	if err != nil {
+		return nil, unauthenticated("the token is no good: %.200v", err)
+	}
+	if refusal := c.Lapsed(grant, now); refusal != nil {
+		return nil, refusal
+	}
+	return grant, nil
+}
+
+func (c *Checker) verify(text string) (*Grant, error) {
+	for _, key := range c.Keys() {
+		var p payload
+		_, err := parser.ParseWithClaims(text, &p, func(*jwt.Token) (any, error) { return key, nil })
+		if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		claims, err := p.claims()
+		return &Grant{Claims: claims, signer: key}, err
+	}
+	return nil, errors.New("this cluster's key did not sign it")
+}
+
+// Lapsed returns the refusal if a grant no longer holds. It checks no signature.
+func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
+	switch {
+	case !now.Before(g.Expires):
+		return unauthenticated("the token expired at %s", g.Expires.UTC().Format(time.RFC3339))
+	case g.Issued.After(now.Add(MaxAhead)):
+		return unauthenticated("the token was issued in the future, by this node's clock")
+	case c.Revocations.Revoked(g.Name, g.Issued):
+		return unauthenticated("the token has been revoked")
+	case !slices.ContainsFunc(c.Keys(), func(key ed25519.PublicKey) bool { return string(key) == string(g.signer) }):
+		return unauthenticated("the key that signed the token has been retired")
+	}
+	return nil
+}
+
+func unauthenticated(format string, args ...any) *api.Answer {
+	return api.Refusal(api.Cause_UNAUTHENTICATED, fmt.Sprintf(format, args...)+
+		". If this request was a retry, an earlier copy may have applied: send the same id with a good token")
+}
+
+// Needs returns the refusal if the grant's role is less than role.
+func (g *Grant) Needs(role Role) *api.Answer {
+	if g.Role >= role {
+		return nil
+	}
+	return api.Refusal(api.Cause_FORBIDDEN, fmt.Sprintf("this needs the role %v, and the token has the role %v", role, g.Role))
+}
+
+// Forbids returns the refusal if the grant does not allow a request. No role,
+// not even admin, reaches the ids of another name.
+func (g *Grant) Forbids(request *api.Request) *api.Answer {
+	var client string
+	switch body := request.Request.(type) {
+	case *api.Request_Write:
+		client = body.Write.GetClient()
+	case *api.Request_Cancel:
+		client = body.Cancel.GetClient()
+	case *api.Request_Outcome:
+		client = body.Outcome.GetClient()
+	case *api.Request_Record, *api.Request_History, *api.Request_Route, *api.Request_Map, *api.Request_Ping:
+		return nil
+	default:
+		return api.Refusal(api.Cause_FORBIDDEN, "no role allows this kind of request")
+	}
+	if refusal := g.Needs(Write); refusal != nil {
+		return refusal
+	}
+	if name, _, _ := strings.Cut(client, "/"); name != g.Name {
+		return api.Refusal(api.Cause_FORBIDDEN,
+			fmt.Sprintf("the token is for the clients %q and %q, not for %q", g.Name, g.Name+"/...", client))
+	}
+	return nil
+}

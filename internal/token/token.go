@@ -1,0 +1,137 @@
+// Package token issues and checks the tokens that clients show.
+//
+// A token is a JWT signed with Ed25519, so a node can check one and can't make
+// one. Checking the signature gives a Grant, once for each connection. What is
+// left for each request is to compare a role and a name.
+package token
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	// MaxLifetime bounds a token's life, and so how long a revocation must be kept.
+	MaxLifetime = 366 * 24 * time.Hour
+	// MaxAhead is how far the clock of whoever issues or revokes may be ahead of a node's.
+	MaxAhead = 5 * time.Minute
+	// MaxClients bounds Claims.Clients.
+	MaxClients = 100_000
+
+	maxNameSize = 64
+	audience    = "waybill"
+)
+
+// Role says what a token allows. Each allows all that the one before it does.
+type Role uint8
+
+const (
+	Read Role = iota + 1
+	Write
+	Admin
+)
+
+var roleNames = []string{Read: "read", Write: "write", Admin: "admin"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole reads the name of a role.
+func ParseRole(name string) (Role, error) {
+	if i := slices.Index(roleNames, name); i > 0 {
+		return Role(i), nil
+	}
+	return 0, fmt.Errorf("the role must be read, write or admin, not %.20q", name)
+}
+
+// Claims are what a token says. Its times are kept to the second.
+type Claims struct {
+	// Name has no slash, so no id falls under two names.
+	Name            string
+	Role            Role
+	Issued, Expires time.Time
+	// Clients is how many clients share the name, as behind a gateway. A node's
+	// limits on one client are multiplied by it. Zero means one.
+	Clients int
+}
+
+// payload is Claims as a JWT has them.
+type payload struct {
+	jwt.RegisteredClaims
+	Role    string `json:"role"`
+	Clients int    `json:"clients,omitempty"`
+}
+
+// CheckName says why a token can't have a name, or returns nil.
+func CheckName(name string) error {
+	odd := func(r rune) bool { return r == '/' || !unicode.IsPrint(r) }
+	if name == "" || len(name) > maxNameSize || !utf8.ValidString(name) || strings.ContainsFunc(name, odd) {
+		return fmt.Errorf("a token's name must be 1 to %d bytes of text without a slash", maxNameSize)
+	}
+	return nil
+}
+
+func (c Claims) check() error {
+	switch life := c.Expires.Sub(c.Issued); {
+	case c.Role < Read || c.Role > Admin:
+		return errors.New("a token needs a role")
+	case life <= 0 || life > MaxLifetime:
+		return fmt.Errorf("a token must last for some time, and at most %.0f days", MaxLifetime.Hours()/24)
+	case c.Clients < 0 || c.Clients > MaxClients:
+		return fmt.Errorf("1 to %d clients may share a token", MaxClients)
+	}
+	return CheckName(c.Name)
+}
+
+// Issue signs claims.
+func Issue(key ed25519.PrivateKey, c Claims) (string, error) {
+	if err := c.check(); err != nil {
+		return "", err
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, payload{
+		RegisteredClaims: jwt.RegisteredClaims{
+			Subject:   c.Name,
+			Audience:  jwt.ClaimStrings{audience},
+			IssuedAt:  jwt.NewNumericDate(c.Issued),
+			ExpiresAt: jwt.NewNumericDate(c.Expires),
+		},
+		Role:    c.Role.String(),
+		Clients: c.Clients,
+	}).SignedString(key)
+}
+
+func (p *payload) claims() (Claims, error) {
+	if p.IssuedAt == nil || p.ExpiresAt == nil || p.NotBefore != nil || !slices.Contains(p.Audience, audience) {
+		return Claims{}, fmt.Errorf(`a token must have "iat", "exp" and the "aud" %q, and no "nbf"`, audience)
+	}
+	role, err := ParseRole(p.Role)
+	if err != nil {
+		return Claims{}, err
+	}
+	c := Claims{Name: p.Subject, Role: role, Issued: p.IssuedAt.Time, Expires: p.ExpiresAt.Time, Clients: cmp.Or(p.Clients, 1)}
+	return c, c.check()
+}
+
+// parser leaves the times to Checker.Lapsed, which also asks about them later.
+var parser = jwt.NewParser(
+	jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
+	jwt.WithStrictDecoding(),
+	jwt.WithoutClaimsValidation(),
+)
+
+// Peek reads a token without checking its signature, for its holder to learn its name.
+func Peek(text string) (Claims, error) {
+	var p payload
+	if _, _, err := parser.ParseUnverified(text, &p); err != nil {
+		return Claims{}, err
+	}
+	return p.claims()
+}
