@@ -25,6 +25,7 @@ const (
 type Client struct {
 	config   Config
 	identity string
+	bearer   bearer
 
 	life       context.Context // ends with Close
 	stop       context.CancelFunc
@@ -61,6 +62,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config:   config,
 		identity: config.Name + "/" + rand.Text()[:suffixSize],
+		bearer:   bearer{token: config.Token},
 		byNumber: map[uint64]*call{},
 		lanes:    map[laneKey]*call{},
 		budget:   newBudget(config.MaxInFlight),

@@ -40,8 +40,17 @@ type Config struct {
 	// TLS, if set, secures every connection.
 	TLS *tls.Config
 
-	// Token, if set, is presented to every node as a bearer token.
+	// Token, if set, is presented to every node as a bearer token. To write, Name
+	// must be the token's name, or begin with that and a slash.
 	Token string
+
+	// RenewToken, if set, is asked for another token when a node finds the
+	// current one missing, expired or revoked. Open calls then go on under their
+	// ids, and wait while it fails. It must return once ctx ends.
+	//
+	// Without it, or if the new token is refused too, a write that was sent ends
+	// in ErrUnknown. Any client with a good token of the same name can Retry it.
+	RenewToken func(ctx context.Context) (string, error)
 
 	// Dialer, if set, opens connections in place of a TCP dial.
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)

@@ -28,8 +28,8 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
 }
 
-// connect opens a stream to n. It returns a *RefusedError if n refuses the token.
-func (c *Client) connect(n *node) (*link, error) {
+// connectWith opens a stream to n. It returns a *RefusedError if n refuses the token.
+func (c *Client) connectWith(n *node, token string) (*link, error) {
 	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
 	defer cancel()
 	socket, err := c.config.Dialer(ctx, n.addr)
@@ -47,7 +47,7 @@ func (c *Client) connect(n *node) (*link, error) {
 
 	unwatch := context.AfterFunc(ctx, l.Break)
 	began := c.config.clock()
-	err = l.upgrade(c.config.Token)
+	err = l.upgrade(token)
 	l.roundTrip = min(c.config.clock()-began, dialTimeout)
 	if !unwatch() {
 		err = ctx.Err()

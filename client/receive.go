@@ -13,6 +13,11 @@ const maxWaits = 3
 // receive handles a response. It does not keep r itself.
 func (c *Client) receive(link *link, r *api.Response) {
 	c.takeHint(r.Hint)
+	if answer := r.GetAnswer(); c.renewsAfter(answer.GetCause()) {
+		// The next dial gets a new token, and what was out on this link is sent again.
+		c.linkFailed(link, refused(answer).text())
+		return
+	}
 	if notice := r.GetAnswer(); r.Tag == 0 && notice != nil {
 		// It is about the stream as a whole.
 		c.noteTrouble(link, notice)
@@ -99,7 +104,7 @@ func (c *Client) resolve(w *call, r *api.Response, answer *api.Answer) {
 		return
 	case outcome == api.Outcome_UNKNOWN:
 		c.end(w, nil, w.unanswered(refused(answer)))
-	case isAboutCredentials(answer) && (w.kind == kindRetry || w.kind == kindWrite && w.attempts > 1):
+	case w.mayHideAWrite(answer.Cause):
 		// Another copy may have been let in.
 		c.end(w, nil, w.unanswered(refused(answer).text()))
 	default:
@@ -109,10 +114,6 @@ func (c *Client) resolve(w *call, r *api.Response, answer *api.Answer) {
 	if w.kind == kindMap {
 		c.sendAll() // Writes may have waited for the time.
 	}
-}
-
-func isAboutCredentials(answer *api.Answer) bool {
-	return answer.Cause == api.Cause_UNAUTHENTICATED || answer.Cause == api.Cause_FORBIDDEN
 }
 
 // lookUp turns an expired write into a look-up of its outcome. The call gets a

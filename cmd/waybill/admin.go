@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"text/tabwriter"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/parcelwise/waybill/internal/admin"
 )
 
-// adminClient adds --addr to an operator's verb, and returns the client that it sets.
+// adminClient adds --addr and the flags of access to an operator's verb, and returns the client that it sets.
 func adminClient(cmd *cobra.Command) *admin.Client {
 	var last time.Time
 	client := &admin.Client{Progress: func(text string) {
@@ -23,6 +24,15 @@ func adminClient(cmd *cobra.Command) *admin.Client {
 		}
 	}}
 	cmd.Flags().StringVar(&client.Addr, "addr", defaultAddr(), "any node, or several with commas between (also from WAYBILL_ADDR)")
+	var access access
+	access.register(cmd.Flags())
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		err := access.load(client.Addr)
+		if access.tls != nil {
+			client.HTTP, client.Token = &http.Client{Transport: &http.Transport{TLSClientConfig: access.tls}}, access.token
+		}
+		return err
+	}
 	return client
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/internal/load"
 	"github.com/parcelwise/waybill/internal/load/tune"
 	"github.com/parcelwise/waybill/internal/load/usage"
+	"github.com/parcelwise/waybill/internal/token"
 )
 
 // bench is the settings of `waybill bench`.
@@ -92,7 +93,12 @@ func (b *bench) run(ctx context.Context, config load.Config) (result *load.Resul
 		return nil, err
 	}
 	fmt.Fprintf(config.Progress, "%d nodes with %d shards ready in %.1f s\n", own.Nodes, own.Shards, time.Since(began).Seconds())
-	config.Addrs = cluster.Addresses()
+	config.Addrs, config.TLS = cluster.Addresses(), cluster.TLS()
+	if own.Secure {
+		if config.Token, err = cluster.Token("bench", token.Write, token.MaxClients); err != nil {
+			return nil, errors.Join(err, cluster.Close())
+		}
+	}
 	if runtime.GOOS == "linux" {
 		for _, node := range cluster.Nodes() {
 			config.Nodes = append(config.Nodes, usage.Process(node.Name, node.PID))

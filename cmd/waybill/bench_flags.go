@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -13,7 +14,7 @@ import (
 )
 
 // ownClusterFlags describe the cluster that bench starts when it has no --addr.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus", "secure"}
 
 // addFlags returns a function that completes and checks b once the flags are parsed.
 func (b *bench) addFlags(flags *pflag.FlagSet) func() error {
@@ -48,6 +49,9 @@ func (b *bench) addFlags(flags *pflag.FlagSet) func() error {
 func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 	own := &b.cluster
 	flags.StringSliceVar(&b.load.Addrs, "addr", nil, "nodes of a running cluster (default: start one)")
+	var access access
+	access.register(flags)
+	flags.BoolVar(&own.Secure, "secure", false, "own cluster: use TLS on every connection, and tokens")
 	flags.IntVar(&own.Nodes, "nodes", 3, "own cluster: number of nodes")
 	flags.IntVar(&own.Shards, "shards", 2000, "own cluster: number of shards")
 	flags.IntVar(&own.Replicas, "replicas", 0, "own cluster: replicas of each shard (default 3)")
@@ -65,7 +69,9 @@ func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 					return fmt.Errorf("--%s is for a cluster that bench starts, so it does not go with --addr", name)
 				}
 			}
-			return nil
+			err := access.load(strings.Join(b.load.Addrs, ","))
+			b.load.TLS, b.load.Token = access.tls, access.token
+			return err
 		}
 		if b.loadCPUs != "" && own.CPUs == "" {
 			return errors.New("--load-cpus needs --server-cpus, or the nodes would share the load's CPUs")

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -20,6 +21,7 @@ func defaultAddr() string { return cmp.Or(os.Getenv("WAYBILL_ADDR"), "http://127
 
 // clientFlags are common to the verbs that read and write records.
 type clientFlags struct {
+	access  access
 	addr    string
 	json    bool
 	timeout time.Duration
@@ -29,14 +31,23 @@ func (f *clientFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.addr, "addr", defaultAddr(),
 		"any node, or several with commas between (also from WAYBILL_ADDR)")
+	f.access.register(flags)
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 	flags.DurationVar(&f.timeout, "timeout", 15*time.Second, "how long to keep retrying a request")
 }
 
 func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
+	if err := f.access.load(f.addr); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, min(dialTimeout, f.timeout))
 	defer cancel()
-	c, err := client.Dial(ctx, client.Config{Name: "cli", Addrs: strings.Split(f.addr, ",")})
+	c, err := client.Dial(ctx, client.Config{
+		Name: cmp.Or(f.access.name, "cli"), Addrs: strings.Split(f.addr, ","), TLS: f.access.tls, Token: f.access.token,
+	})
+	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && errors.Is(err, client.ErrInvalid) {
+		return nil, fmt.Errorf("%s\nGive a token with --token-file, from `waybill token issue`", refusal.Reason)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("no node answers at %s: %s\n"+
 			"Start a cluster with `waybill dev`, or name a node with --addr", f.addr, plain(err))

@@ -49,6 +49,8 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Run a cluster:",
 		newDevCommand(),
 		newServeCommand(),
+		newCertsCommand(),
+		newTokenCommand(),
 	)
 	addGroup(root, "Read and write:",
 		newAddCommand(),

@@ -22,13 +22,15 @@ import (
 	"github.com/parcelwise/waybill/internal/call"
 	"github.com/parcelwise/waybill/internal/catalog"
 	"github.com/parcelwise/waybill/internal/node"
+	"github.com/parcelwise/waybill/internal/pki"
 	"github.com/parcelwise/waybill/internal/server"
+	"github.com/parcelwise/waybill/internal/token"
 )
 
 type serveCommand struct {
-	node                          node.Config
-	founders, memory, retainedLog string
-	insecure                      bool
+	node                                 node.Config
+	founders, memory, retainedLog, certs string
+	insecure                             bool
 }
 
 func newServeCommand() *cobra.Command {
@@ -64,6 +66,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&s.retainedLog, "retained-log", "1GiB", "log kept for nodes that have been away; beyond it they need snapshots")
 	flags.DurationVar(&s.node.Balancer.ReplaceAfter, "replace-after", balancer.DefaultReplaceAfter, "how long a node may be silent before its replicas are rebuilt elsewhere")
 	flags.IntVar(&s.node.Balancer.MovesPerNode, "moves-per-node", balancer.DefaultMovesPerNode, "how many shards the balancer has one node send and receive at a time")
+	flags.StringVar(&s.certs, "certs", "", "this node's `directory` from \"waybill certs\", which turns on TLS and tokens")
 	flags.BoolVar(&s.insecure, "insecure", false, "allow addresses other than loopback without TLS")
 	return cmd
 }
@@ -91,8 +94,13 @@ func (s *serveCommand) parse() (err error) {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if !address.IP.IsLoopback() && !s.insecure {
-		return fmt.Errorf("anyone who can reach %s could read and write everything: pass --insecure to accept that", who.Listen)
+	if s.certs != "" {
+		if s.node.Credentials, err = pki.Load(s.certs, who.Name); err != nil {
+			return err
+		}
+	} else if !address.IP.IsLoopback() && !s.insecure {
+		return fmt.Errorf("anyone who can reach %s could read and write everything: "+
+			"give --certs (see `waybill certs`), or --insecure to accept that", who.Listen)
 	}
 	s.node.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", who.Name)
 	who.Logger, s.node.Balancer.Logger = s.node.Logger, s.node.Logger
@@ -141,10 +149,16 @@ func (s *serveCommand) run(ctx context.Context) error {
 	registry.MustRegister(n)
 	extra := http.NewServeMux()
 	extra.Handle(admin.Prefix, admin.Handler(n.Catalog()))
+	extra.Handle(admin.RevocationsPath, admin.Revocations(n.Revocations()))
 	extra.HandleFunc("/debug/pprof/", pprof.Index)
 	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	front := server.New(server.Config{Backend: n, Logger: s.node.Logger, Registry: registry, Extra: extra})
+	config := server.Config{Backend: n, Logger: s.node.Logger, Registry: registry, Extra: extra}
+	if credentials := s.node.Credentials; credentials != nil {
+		config.TLS = credentials.ForClients()
+		config.Tokens = &token.Checker{Keys: credentials.TokenKeys, Revocations: n.Revocations().List}
+	}
+	front := server.New(config)
 	go func() {
 		if err := front.Serve(clients); err != nil {
 			s.node.Logger.Error("the client port has closed", "error", err)

@@ -20,6 +20,8 @@ type Client struct {
 	Addr string
 	// HTTP defaults to http.DefaultClient.
 	HTTP *http.Client
+	// Token, if set, must have the role admin. An Addr without a scheme then means https.
+	Token string
 	// Progress, if set, is told how a long operation stands whenever that changes.
 	Progress func(string)
 }
@@ -76,12 +78,19 @@ func (c *Client) callNode(ctx context.Context, addr, method, path string, reques
 		body = bytes.NewReader(text)
 	}
 	base := strings.TrimSuffix(addr, "/")
-	if !strings.Contains(base, "://") {
+	switch {
+	case strings.Contains(base, "://"):
+	case c.Token != "":
+		base = "https://" + base
+	default:
 		base = "http://" + base
 	}
 	req, err := http.NewRequestWithContext(ctx, method, base+Prefix+path, body)
 	if err != nil {
 		return err
+	}
+	if c.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	resp, err := cmp.Or(c.HTTP, http.DefaultClient).Do(req)
 	if err != nil {
@@ -93,8 +102,9 @@ func (c *Client) callNode(ctx context.Context, addr, method, path string, reques
 	}
 	refusal := &Error{Status: resp.StatusCode}
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
-	if json.Unmarshal(text, refusal) != nil || refusal.Message == "" {
-		refusal.Message = fmt.Sprintf("%s: %s", resp.Status, bytes.TrimSpace(text))
-	}
+	// The client port refuses a token in its own form, with a reason.
+	var said struct{ Error, Reason string }
+	_ = json.Unmarshal(text, &said)
+	refusal.Message = cmp.Or(said.Error, said.Reason, fmt.Sprintf("%s: %s", resp.Status, bytes.TrimSpace(text)))
 	return refusal
 }

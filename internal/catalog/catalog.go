@@ -71,7 +71,7 @@ func New(cfg Config) (*Catalog, error) {
 	c := &Catalog{
 		cfg:     cfg,
 		log:     cmp.Or(cfg.Logger, slog.Default()),
-		net:     newNetwork(),
+		net:     newNetwork(cfg.Credentials),
 		changed: make(chan struct{}, 1),
 	}
 	c.mu.newer = make(chan struct{})

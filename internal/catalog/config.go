@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/pki"
 )
 
 // Config describes this node, and how it finds its cluster.
@@ -29,7 +30,9 @@ type Config struct {
 	// Trusted is closed once the node's peers have vouched for its disk. Until
 	// then no etcd member runs here. Nil means at once.
 	Trusted <-chan struct{}
-	Logger  *slog.Logger
+	// Credentials, if set, put mutual TLS on every connection, etcd's too.
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
 }
 
 // Founder is one of the nodes that start a cluster together.

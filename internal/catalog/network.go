@@ -4,6 +4,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"github.com/parcelwise/waybill/internal/catalog/member"
 	"github.com/parcelwise/waybill/internal/catalog/sealed"
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/pki"
 )
 
 // A node's ports, counted from its client port.
@@ -59,17 +61,38 @@ func withPort(addr string, offset int) string {
 // network reaches other nodes, which it knows by their client addresses.
 type network struct {
 	client *http.Client
+	// These are nil in a cluster without TLS.
+	credentials *pki.Credentials
+	tls         *tls.Config
 }
 
-func newNetwork() *network {
-	return &network{client: &http.Client{Transport: &http.Transport{
+func newNetwork(credentials *pki.Credentials) *network {
+	n := &network{credentials: credentials}
+	if credentials != nil {
+		n.tls = credentials.ForNodes()
+	}
+	n.client = &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     n.tls,
+		TLSHandshakeTimeout: callTimeout,
 		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 		MaxIdleConnsPerHost: 2,
 		IdleConnTimeout:     30 * time.Second,
-	}}}
+	}}
+	return n
+}
+
+// rootsChanged signals the next change of ca.pem, which etcd reads only when it starts.
+func (n *network) rootsChanged() <-chan struct{} {
+	if n.credentials == nil {
+		return nil
+	}
+	return n.credentials.RootsChanged()
 }
 
 func (n *network) url(addr string, offset int) string {
+	if n.tls != nil {
+		return "https://" + withPort(addr, offset)
+	}
 	return "http://" + withPort(addr, offset)
 }
 
@@ -82,12 +105,16 @@ func (n *network) endpoints(listen, advertise string) member.Endpoints {
 		}
 		listen = ip.String()
 	}
-	return member.Endpoints{
+	endpoints := member.Endpoints{
 		ListenPeer:      n.url(listen, etcdPeerPort),
 		AdvertisePeer:   n.url(advertise, etcdPeerPort),
 		ListenClient:    n.url(listen, etcdClientPort),
 		AdvertiseClient: n.url(advertise, etcdClientPort),
 	}
+	if n.credentials != nil {
+		endpoints.CAFile, endpoints.NodeFile = n.credentials.Path(pki.CAFile), n.credentials.Path(pki.NodeFile)
+	}
+	return endpoints
 }
 
 // dialEtcd returns a client of the one member at addr. It connects on first use.
@@ -95,6 +122,7 @@ func (n *network) dialEtcd(addr string) (*clientv3.Client, error) {
 	retry := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}
 	return clientv3.New(clientv3.Config{
 		Endpoints:          []string{n.url(addr, etcdClientPort)},
+		TLS:                n.tls,
 		MaxCallSendMsgSize: 8 << 20,
 		Logger:             zap.NewNop(),
 		DialOptions: []grpc.DialOption{

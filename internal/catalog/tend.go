@@ -28,7 +28,7 @@ var errLeftOut = errors.New("the catalog goes on without this member")
 // serve runs the member and watches over it. It returns nil if it stopped the
 // member for no fault of the member's.
 func (s *seat) serve(ctx context.Context, cl claim) error {
-	cfg := s.c.cfg
+	cfg, rootsChanged := s.c.cfg, s.c.net.rootsChanged()
 	process, err := member.Start(member.Spec{
 		Name: cfg.Name, Dir: s.etcdDir(), MarkFile: s.markPath(),
 		Endpoints: s.c.net.endpoints(cfg.Listen, cfg.Advertise),
@@ -46,6 +46,8 @@ func (s *seat) serve(ctx context.Context, cl claim) error {
 		for !s.suspended() {
 			select {
 			case <-s.wake:
+			case <-rootsChanged:
+				return
 			case <-process.Done():
 				return
 			case <-running.Done():

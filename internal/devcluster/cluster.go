@@ -6,6 +6,7 @@ package devcluster
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -21,6 +23,7 @@ import (
 type Cluster struct {
 	config    Config
 	freePorts bool // the ports were picked, not given
+	tls       atomic.Pointer[tls.Config]
 
 	mu       sync.Mutex
 	nodes    []*Node
@@ -57,6 +60,9 @@ func (c *Cluster) start(ctx context.Context) error {
 		founders = append(founders, spec.Name+"="+spec.Address())
 	}
 	for _, spec := range specs {
+		if err := c.certify(spec); err != nil {
+			return err
+		}
 		argv := c.config.argv(spec, "--founders", strings.Join(founders, ","))
 		c.nodes = append(c.nodes, &Node{Spec: spec, Argv: argv, cluster: c})
 	}
@@ -171,6 +177,9 @@ func (c *Cluster) newJoiner() (*Node, error) {
 		c.reserved, port = append(c.reserved, ports), ports.First
 	}
 	spec := c.config.spec(len(c.nodes), port)
+	if err := c.certify(spec); err != nil {
+		return nil, err
+	}
 	node := &Node{Spec: spec, Argv: c.config.argv(spec, "--join", c.nodes[through].Address()), cluster: c}
 	c.nodes = append(c.nodes, node)
 	return node, nil

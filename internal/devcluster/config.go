@@ -24,6 +24,9 @@ type Config struct {
 	Window       time.Duration
 	KeepOutcomes time.Duration
 
+	// Secure turns on TLS and tokens, with keys that are made in Dir.
+	Secure bool
+
 	// Binary is the waybill program: by default, the one that is running. Tests use Build.
 	Binary string
 	// CPUs, Flags and Env are the start of each node's Spec.
@@ -60,13 +63,20 @@ type Spec struct {
 	Flags []string
 	// Env is added to this process's environment, as NAME=value.
 	Env []string
+
+	secure bool
 }
 
 // Address returns the host and port that clients dial.
 func (s *Spec) Address() string { return cmp.Or(s.Advertise, s.Listen) }
 
 // URL returns the base of the node's HTTP API.
-func (s *Spec) URL() string { return "http://" + s.Address() }
+func (s *Spec) URL() string {
+	if s.secure {
+		return "https://" + s.Address()
+	}
+	return "http://" + s.Address()
+}
 
 func (c *Config) fillDefaults() (err error) {
 	c.Nodes = cmp.Or(c.Nodes, 3)
@@ -96,6 +106,7 @@ func (c *Config) spec(index, port int) Spec {
 		Log:    filepath.Join(c.Dir, name+".log"),
 		Listen: loopback(port),
 		CPUs:   c.CPUs,
+		secure: c.Secure,
 		Flags:  append([]string(nil), c.Flags...),
 		Env:    append([]string(nil), c.Env...),
 	}
@@ -124,6 +135,10 @@ func (c *Config) argv(spec Spec, membership ...string) []string {
 	if c.KeepOutcomes != 0 {
 		argv = append(argv, "--keep-outcomes", c.KeepOutcomes.String())
 	}
-	argv = append(argv, "--insecure")
+	if c.Secure {
+		argv = append(argv, "--certs", filepath.Join(c.keysDir(), "nodes", spec.Name))
+	} else {
+		argv = append(argv, "--insecure")
+	}
 	return append(argv, spec.Flags...)
 }

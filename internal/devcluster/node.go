@@ -156,14 +156,13 @@ func (n *Node) WaitReady(ctx context.Context) error {
 	}
 }
 
-// prober uses no proxy and keeps no connection.
-var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
 func (n *Node) ready(ctx context.Context) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/readyz", nil)
 	if err != nil {
 		return err
 	}
+	// The prober uses no proxy and keeps no connection.
+	prober := &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.cluster.TLS()}}
 	response, err := prober.Do(request)
 	if err != nil {
 		return err

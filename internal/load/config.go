@@ -13,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/load/ledger"
 	"github.com/parcelwise/waybill/internal/load/usage"
+	"github.com/parcelwise/waybill/internal/token"
 )
 
 // Config describes a run. Start from [Standard]: a zero means zero, not a default.
@@ -22,6 +23,7 @@ type Config struct {
 	// Addrs lists some of the nodes.
 	Addrs []string
 	TLS   *tls.Config
+	// Token is shared by all the clients, so it must be issued for that many.
 	Token string
 
 	// Part, from 0 to Parts-1, is the share of the run that this process takes.
@@ -186,4 +188,12 @@ func (c Config) Check() error {
 		return fmt.Errorf("an event can have at most %d bytes", api.MaxEventSize)
 	}
 	return nil
+}
+
+// clientName puts a client's name under the token's, as a secured cluster demands.
+func (c Config) clientName(name string) string {
+	if claims, err := token.Peek(c.Token); err == nil {
+		return claims.Name + "/" + name
+	}
+	return name
 }

@@ -34,7 +34,7 @@ func dialControl(ctx context.Context, config Config) (*control, error) {
 	defer cancel()
 	var tap mapTap
 	conn, err := client.Dial(ctx, client.Config{
-		Name: config.name() + "-control", Addrs: config.Addrs, TLS: config.TLS, Token: config.Token, Tap: &tap,
+		Name: config.clientName(config.name() + "-control"), Addrs: config.Addrs, TLS: config.TLS, Token: config.Token, Tap: &tap,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("reaching the cluster: %w", err)

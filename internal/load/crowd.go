@@ -160,6 +160,7 @@ func (s *seat) dial(ctx context.Context, seed uint64) (*member, error) {
 func (r *run) dial(ctx context.Context, config client.Config) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	config.Name = r.clientName(config.Name)
 	config.Addrs, config.TLS, config.Token = r.addresses(), r.TLS, r.Token
 	return client.Dial(ctx, config)
 }

@@ -22,6 +22,7 @@ import (
 // directory is a node's place on disk:
 //
 //	lock
+//	revocations        the list of revoked tokens, of which an old copy does no harm
 //	data/identity, data/log, data/store, data/catalog
 //	set-aside-TIME/    an earlier data, kept until the node has caught up without it
 //

@@ -55,6 +55,11 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	gauge("dedup_clients_in_memory", "Clients whose latest record an owner holds in memory.", stats.Remembered)
 	gauge("snapshots_waiting", "Snapshots queued or on their way.", stats.SnapshotsWaiting)
 
+	if credentials := n.config.Credentials; credentials != nil {
+		gauge("certificate_expiry_timestamp_seconds", "When this node's certificate ends.", uint64(credentials.Expires().Unix()))
+		gauge("revoked_names", "Names on the list of revoked tokens.", uint64(len(n.revocations.List.Entries())))
+	}
+
 	stored := n.store.Stats()
 	gauge("store_head_bytes", "Disk space of heads.", stored.HeadBytes)
 	gauge("store_event_bytes", "Disk space of histories.", stored.EventBytes)

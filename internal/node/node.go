@@ -21,6 +21,8 @@ import (
 	"github.com/parcelwise/waybill/internal/core"
 	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/peer"
+	"github.com/parcelwise/waybill/internal/pki"
+	"github.com/parcelwise/waybill/internal/revocation"
 	"github.com/parcelwise/waybill/internal/store"
 	"github.com/parcelwise/waybill/internal/wal"
 )
@@ -28,10 +30,12 @@ import (
 // Config describes a node.
 type Config struct {
 	Dir string
-	// Catalog says who the node is and how it finds its cluster. New sets its Dir, Disk and Trusted.
+	// Catalog says who the node is and how it finds its cluster. New sets its Dir, Disk, Trusted and Credentials.
 	Catalog catalog.Config
 	// Balancer applies while this node is the elected one.
 	Balancer balancer.Config
+	// Credentials, if set, keep all but this cluster's nodes off the ports for peers and the catalog.
+	Credentials *pki.Credentials
 	// Memory is the budget for the whole process, in bytes.
 	Memory int64
 	// RetainedLog is how many bytes of log are kept for nodes that have been away.
@@ -41,10 +45,11 @@ type Config struct {
 
 // Node is a running node.
 type Node struct {
-	config    Config
-	directory *directory
-	catalog   *catalog.Catalog
-	trusted   chan struct{}
+	config      Config
+	directory   *directory
+	catalog     *catalog.Catalog
+	trusted     chan struct{}
+	revocations *revocation.Spreader
 
 	// These are set before running is.
 	store *store.Store
@@ -75,7 +80,10 @@ func New(config Config) (*Node, error) {
 	n.status.Store(&status{ready: errNoCluster})
 
 	config.Catalog.Dir, config.Catalog.Disk = directory.path("catalog"), directory.identity.Disk
-	config.Catalog.Trusted = n.trusted
+	config.Catalog.Trusted, config.Catalog.Credentials = n.trusted, config.Credentials
+	if config.Credentials != nil {
+		n.revocations = n.openRevocations()
+	}
 	n.catalog, err = catalog.New(config.Catalog)
 	return n, err
 }
@@ -92,12 +100,12 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, drain func()) error 
 	mux := http.NewServeMux()
 	n.catalog.Register(mux)
 	mux.HandleFunc("GET /report", n.serveReport)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
-	go func() { n.fail(server.Serve(peers)) }()
+	server := n.servePeers(peers, mux)
 
 	if err := n.catalog.Start(ctx); err != nil {
 		return err
 	}
+	n.followRevocations(ctx)
 	if err := n.open(); err != nil {
 		return n.directory.judge(err, false)
 	}
@@ -173,6 +181,8 @@ func (n *Node) open() error {
 		Self:    self.ID,
 		Address: n.peerAddress,
 		LocalIP: listenIP(n.config.Catalog.Listen),
+		TLS:     n.peerTLS(),
+		Vouch:   n.vouch,
 		Handler: peerHandler{n},
 		Logger:  logger,
 	})

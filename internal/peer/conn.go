@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -45,8 +44,8 @@ func (c *idleConn) CloseWrite() error {
 
 // socket returns the connection under TLS, if there is any.
 func socket(conn net.Conn) net.Conn {
-	if secure, ok := conn.(*tls.Conn); ok {
-		return secure.NetConn()
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return socket(wrapper.NetConn())
 	}
 	return conn
 }

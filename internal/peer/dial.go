@@ -40,6 +40,9 @@ func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, idle t
 	if !stop() {
 		err = ctx.Err()
 	}
+	if secure, ok := conn.(*tls.Conn); ok && err == nil {
+		err = l.config.Vouch(to, secure.ConnectionState())
+	}
 	if err != nil {
 		abort(conn)
 		return nil, fmt.Errorf("node %d at %s: handshake: %w", to, address, err)

@@ -76,6 +76,8 @@ func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 		return 0, fmt.Errorf("this is node %d, not node %.10q", l.config.Self, query.Get("to"))
 	case err != nil || from == 0:
 		return 0, fmt.Errorf("%.10q is not a node id", query.Get("from"))
+	case l.config.TLS != nil:
+		return cluster.NodeID(from), l.config.Vouch(cluster.NodeID(from), *r.TLS)
 	}
 	return cluster.NodeID(from), nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -55,6 +56,20 @@ func withTLS(n *node) {
 	n.server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 	n.server.StartTLS()
 	n.config.TLS = n.server.Client().Transport.(*http.Transport).TLSClientConfig
+	n.config.Vouch = func(cluster.NodeID, tls.ConnectionState) error { return nil }
+}
+
+func TestBothEndsMustBeVouchedFor(t *testing.T) {
+	var w network
+	doubting := func(n *node) {
+		withTLS(n)
+		n.config.Vouch = func(id cluster.NodeID, _ tls.ConnectionState) error { return fmt.Errorf("not node %d", id) }
+	}
+	a, b := w.start(t, 1, withTLS), w.start(t, 2, doubting)
+	_, err := a.OpenStream(context.Background(), 2)
+	require.ErrorContains(t, err, "not node 1")
+	_, err = b.OpenStream(context.Background(), 1)
+	require.ErrorContains(t, err, "not node 1")
 }
 
 func TestTLS(t *testing.T) {

@@ -45,8 +45,10 @@ type Config struct {
 	// LocalIP, if set, is the address to dial from.
 	LocalIP net.IP
 	// TLS, if set, is used for dialing, and links that come without TLS are
-	// refused. Checking the dialer's certificate is the HTTP server's job.
-	TLS     *tls.Config
+	// refused. Checking who signed the dialer's certificate is the HTTP server's job.
+	TLS *tls.Config
+	// Vouch, which TLS requires, says why the other end is not the given node, or returns nil.
+	Vouch   func(cluster.NodeID, tls.ConnectionState) error
 	Handler Handler
 	Logger  *slog.Logger
 }

@@ -25,6 +25,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -146,4 +147,9 @@ func sign(template *x509.Certificate, lifetime time.Duration, parent *tls.Certif
 	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(lifetime)
 	der, err := x509.CreateCertificate(rand.Reader, template, parent.Leaf, key.Public(), parent.PrivateKey)
 	return encode("CERTIFICATE", der, nil), key, err
+}
+
+// IsNoHost reports whether host is plainly neither an IP address nor a DNS name.
+func IsNoHost(host string) bool {
+	return net.ParseIP(host) == nil && (host == "" || strings.ContainsAny(host, ":/= "))
 }

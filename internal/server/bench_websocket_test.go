@@ -44,7 +44,7 @@ func (w *webSocket) Write(p []byte) (int, error) {
 func (r *rig) serveWebSocket(w http.ResponseWriter, request *http.Request) {
 	upgrader := websocket.Upgrader{ReadBufferSize: 1 << 10, WriteBufferSize: 1 << 10}
 	if socket, err := upgrader.Upgrade(w, request, nil); err == nil {
-		must(r.startStream(&webSocket{Conn: socket.NetConn(), socket: socket}, nil))
+		must(r.startStream(&pass{conn: &webSocket{Conn: socket.NetConn(), socket: socket}}, nil))
 	}
 }
 

@@ -24,7 +24,8 @@ const (
 
 	// maxAside bounds the work that is open and adds no pressure.
 	maxAside = 96 << 10
-	// maxPerStream bounds one connection. Work set aside may fill only half of it.
+	// maxPerStream bounds one client: a connection, or all those of a token's name.
+	// Work set aside may fill only half of it.
 	maxPerStream = 4 << 10
 
 	// historyUnits allows for an answer far larger than its request.
@@ -96,7 +97,7 @@ func (g *gate) full() bool { return g.pressure() >= g.limit.Load() && !g.closed.
 // busy reports whether new work would go past others that wait.
 func (g *gate) busy() bool { return g.waiting.Load() > 0 || g.full() }
 
-// enter admits a request of size bytes, from a connection that has mine units
+// enter admits a request of size bytes, from a client that has mine units
 // open, or returns the refusal. Minding busy is the caller's part.
 func (g *gate) enter(request *api.Request, size int, mine int64) (ticket, *api.Answer) {
 	if g.closed.Load() {
@@ -115,7 +116,7 @@ func (g *gate) enter(request *api.Request, size int, mine int64) (ticket, *api.A
 	case open >= maxAside+2*maxLimit:
 		return ticket{}, overloaded("this node has too many requests open")
 	case mine >= maxPerStream:
-		return ticket{}, overloaded("this connection has too many requests open")
+		return ticket{}, overloaded("this client has too many requests open")
 	}
 	g.count(t.shard, t.units)
 	return t, nil

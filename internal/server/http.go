@@ -53,8 +53,8 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.HandleFunc("GET /{$}", servePage)
 	if extra != nil {
-		mux.Handle("/v1/admin/", extra)
-		mux.Handle("/debug/", extra)
+		mux.Handle("/v1/admin/", s.forAdmins(extra))
+		mux.Handle("/debug/", s.forAdmins(extra))
 	}
 	return mux
 }
@@ -79,6 +79,9 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 	}
 
 	request, size, refusal := d.read(w, r, e)
+	if refusal == nil {
+		refusal = passOf(r).forbids(request)
+	}
 	if refusal != nil {
 		return d.stamp(refusal.Response())
 	}

@@ -20,12 +20,13 @@ type link struct {
 	sending int // bytes of the outbox that were written, but are partly in socket.rest
 	closed  bool
 	doomed  atomic.Bool // it was told to hang up
+	resting atomic.Bool // its client has asked for too many chores
 }
 
-func newLink(p *poller, conn net.Conn, socket *socket, early []byte) *link {
-	l := &link{poller: p, conn: conn, socket: socket, unread: true}
+func newLink(p *poller, pass *pass, socket *socket, early []byte) *link {
+	l := &link{poller: p, conn: pass.conn, socket: socket, unread: true}
 	wake := func() { p.wake(l) }
-	l.stream = newStream(p.server, early, wake, func() {
+	l.stream = newStream(p.server, pass, early, wake, func() {
 		l.doomed.Store(true)
 		wake()
 	})
@@ -35,7 +36,7 @@ func newLink(p *poller, conn net.Conn, socket *socket, early []byte) *link {
 
 // wantsTurn leaves out a client that is behind with its answers.
 func (l *link) wantsTurn() bool {
-	return !l.closed && !l.failed.Load() && (l.unread || l.in.ready()) && !l.out.backlogged()
+	return !l.closed && !l.failed.Load() && !l.resting.Load() && (l.unread || l.in.ready()) && !l.out.backlogged()
 }
 
 // receive reads, unless there are requests in hand, and takes a turn.
@@ -57,6 +58,13 @@ func (l *link) receive(now time.Time) {
 	}
 	if l.in.ready() {
 		l.takeTurn(now)
+	}
+	if rest := l.payForChores(); rest > 0 {
+		l.resting.Store(true)
+		time.AfterFunc(rest, func() {
+			l.resting.Store(false)
+			l.poller.wake(l)
+		})
 	}
 }
 

@@ -45,6 +45,8 @@ const (
 	droppedNotReading = "not_reading"
 	droppedUnfinished = "unfinished_frame"
 	droppedNoMemory   = "no_memory"
+	droppedStranger   = "too_many_strangers"
+	droppedLapsed     = "token_lapsed"
 )
 
 // metrics holds each series that the hot path needs, so that it never looks up labels.

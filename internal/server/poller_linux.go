@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -42,14 +41,14 @@ func (ps *pollers) start(s *Server) error {
 	return nil
 }
 
-// adopt returns a stream on conn and the function that starts it, or nil if conn needs a pump.
-func (ps *pollers) adopt(conn net.Conn, early []byte) (st *stream, start func() error) {
-	socket := socketUnder(conn)
+// adopt returns a stream on a connection and the function that starts it, or nil if it needs a pump.
+func (ps *pollers) adopt(pass *pass, early []byte) (st *stream, start func() error) {
+	socket := socketUnder(pass.conn)
 	if socket == nil || len(ps.all) == 0 {
 		return nil, nil
 	}
 	p := ps.all[ps.next.Add(1)%uint32(len(ps.all))]
-	l := newLink(p, conn, socket, early)
+	l := newLink(p, pass, socket, early)
 	return l.stream, func() error { return p.add(l) }
 }
 

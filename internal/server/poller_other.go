@@ -11,4 +11,4 @@ func pollable(listener net.Listener) net.Listener { return listener }
 
 func (*pollers) start(*Server) error { return nil }
 
-func (*pollers) adopt(net.Conn, []byte) (*stream, func() error) { return nil, nil }
+func (*pollers) adopt(*pass, []byte) (*stream, func() error) { return nil, nil }

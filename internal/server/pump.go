@@ -19,16 +19,16 @@ type pump struct {
 	writeDone chan struct{}
 }
 
-// newPump returns a stream on conn, and the function that starts it.
-func newPump(s *Server, conn net.Conn, early []byte) (st *stream, start func() error) {
+// newPump returns a stream on a connection, and the function that starts it.
+func newPump(s *Server, pass *pass, early []byte) (st *stream, start func() error) {
 	p := &pump{
-		conn:      conn,
+		conn:      pass.conn,
 		filled:    make(chan struct{}, 1),
 		drained:   make(chan struct{}, 1),
 		readDone:  make(chan struct{}),
 		writeDone: make(chan struct{}),
 	}
-	p.stream = newStream(s, early, func() { signal(p.filled) }, p.closeSocket)
+	p.stream = newStream(s, pass, early, func() { signal(p.filled) }, p.closeSocket)
 	return p.stream, func() error {
 		s.routines.Go(p.runReader)
 		s.routines.Go(p.runWriter)
@@ -67,6 +67,8 @@ func (p *pump) runReader() {
 // step does the reader's next piece of work, and reports whether the connection is still good.
 func (p *pump) step() bool {
 	switch {
+	case p.chores > 0:
+		time.Sleep(p.payForChores())
 	case !p.in.ready():
 		n, err := p.conn.Read(p.room())
 		p.in.filled(n)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,6 +23,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/lobby"
+	"github.com/parcelwise/waybill/internal/token"
 )
 
 // Backend is the node behind the port. Its methods are called from many goroutines, and none may block.
@@ -49,6 +52,8 @@ type Config struct {
 	// TLS, if set, secures every connection. A listener that does TLS itself
 	// works too, but its streams cost more: see poller_linux.go.
 	TLS *tls.Config
+	// Tokens, if set, decides who may do what: see access.go.
+	Tokens *token.Checker
 }
 
 const (
@@ -71,6 +76,10 @@ type Server struct {
 	tls     *tls.Config
 	pollers pollers
 
+	tokens   *token.Checker
+	passes   sync.Map // by net.Conn
+	accounts accounts
+
 	connections    atomic.Int64
 	maxConnections int64
 	buffered       atomic.Int64
@@ -87,8 +96,10 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		backend:        config.Backend,
-		tls:            config.TLS,
 		gate:           newGate(),
+		tls:            config.TLS,
+		tokens:         config.Tokens,
+		accounts:       accounts{byName: map[string]*account{}},
 		maxConnections: connectionLimit(),
 		turn:           make(chan struct{}, 1),
 		streams:        map[*stream]struct{}{},
@@ -98,13 +109,14 @@ func New(config Config) *Server {
 	registry := cmp.Or(config.Registry, prometheus.NewRegistry())
 	s.metrics = newMetrics(registry, s)
 	s.http = &http.Server{
-		Handler:           s.routes(registry, config.Extra),
+		Handler:           s.guard(s.routes(registry, config.Extra)),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
+		ConnContext:       s.welcome,
 		ConnState:         s.countConnection,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:          lobby.ErrorLog(logger),
 	}
 	if err := s.pollers.start(s); err != nil {
 		logger.Warn("streams will cost more than they should", "err", err)
@@ -117,7 +129,12 @@ func New(config Config) *Server {
 func (s *Server) Serve(listener net.Listener) error {
 	listener = pollable(listener)
 	if s.tls != nil {
-		listener = tls.NewListener(listener, s.tls)
+		listener = lobby.New(listener, lobby.Config{
+			TLS:                 s.tls,
+			Size:                int(min(maxStrangers, s.maxConnections/4)),
+			HandshakesPerSecond: handshakesPerCore * runtime.GOMAXPROCS(0),
+			OnDrop:              func() { s.metrics.dropped(droppedStranger) },
+		})
 	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -157,10 +174,10 @@ func (s *Server) owesAnswers() (owes bool) {
 }
 
 // startStream takes over conn, unless it fails or the server has stopped.
-func (s *Server) startStream(conn net.Conn, early []byte) error {
-	st, start := s.pollers.adopt(conn, early)
+func (s *Server) startStream(pass *pass, early []byte) error {
+	st, start := s.pollers.adopt(pass, early)
 	if st == nil {
-		st, start = newPump(s, conn, early)
+		st, start = newPump(s, pass, early)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -175,7 +192,7 @@ func (s *Server) startStream(conn net.Conn, early []byte) error {
 }
 
 func (s *Server) forget(st *stream) {
-	s.connections.Add(-1)
+	s.farewell(st.pass.conn)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.streams, st)
@@ -206,6 +223,7 @@ func (s *Server) keepHouse() {
 			s.gate.review()
 		case now := <-watch.C:
 			s.eachStream(func(st *stream) { st.watch(now) })
+			s.accounts.sweep()
 		case <-s.stopped:
 			return
 		}
@@ -222,7 +240,7 @@ func (s *Server) countConnection(conn net.Conn, state http.ConnState) {
 			conn.Close()
 		}
 	case http.StateClosed:
-		s.connections.Add(-1)
+		s.farewell(conn)
 	}
 }
 

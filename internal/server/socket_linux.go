@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -47,8 +46,8 @@ func (l socketListener) Accept() (net.Conn, error) {
 
 // socketUnder returns the socket that carries conn, or nil.
 func socketUnder(conn net.Conn) *socket {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return socketUnder(wrapper.NetConn())
 	}
 	s, _ := conn.(*socket)
 	return s

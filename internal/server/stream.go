@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,9 @@ const turnFrames = 16
 // goroutine at a time gives it input. Replies come from any.
 type stream struct {
 	server *Server
-	hangUp func() // ends the connection, from any goroutine
+	pass   *pass
+	lapsed atomic.Pointer[api.Answer] // why its token no longer holds
+	hangUp func()                     // ends the connection, from any goroutine
 	in     inbox
 	out    outbox
 	open   atomic.Int64  // its work at the gate
@@ -25,11 +28,12 @@ type stream struct {
 	held   atomic.Bool   // it has requests, and waits for a turn
 	failed atomic.Bool   // it takes no more input
 	turns  atomic.Int64
+	chores int // not yet paid for
 	seen   sighting
 }
 
-func newStream(server *Server, early []byte, wake, hangUp func()) *stream {
-	st := &stream{server: server, hangUp: hangUp}
+func newStream(server *Server, pass *pass, early []byte, wake, hangUp func()) *stream {
+	st := &stream{server: server, pass: pass, hangUp: hangUp}
 	st.in.start(&server.buffered, early)
 	st.out.buffered, st.out.wake = &server.buffered, wake
 	return st
@@ -55,7 +59,7 @@ func (st *stream) room() []byte {
 // takeTurn handles up to turnFrames requests from the inbox.
 func (st *stream) takeTurn(now time.Time) {
 	st.turns.Add(1)
-	for range turnFrames {
+	for range st.turnSize() {
 		message, size, err := api.CutFrame(st.in.pending)
 		if err != nil {
 			st.fail(droppedBadFrame, malformed(fmt.Errorf("the stream ends here, because %w", err)))
@@ -86,17 +90,19 @@ func (st *stream) handle(message []byte, now time.Time) {
 		st.refuse(request, malformed(fmt.Errorf("the frame does not hold a Request: %w", err)))
 		return
 	}
-	if refusal := request.Check(); refusal != nil {
+	if refusal := cmp.Or(st.lapsed.Load(), request.Check(), st.pass.forbids(request)); refusal != nil {
 		st.refuse(request, refusal)
 		return
 	}
 	switch body := request.Request.(type) {
 	case *api.Request_Ping:
+		st.chores++
 		st.send(server.stamp(&api.Response{Tag: request.Tag}))
 	case *api.Request_Map:
+		st.chores += mapChores
 		st.sendMap(request, body.Map.GetOwners())
 	default:
-		ticket, refusal := server.gate.enter(request, len(message), st.open.Load())
+		ticket, refusal := server.gate.enter(request, len(message), st.mine())
 		if refusal != nil {
 			st.refuse(request, refusal)
 			return
@@ -142,9 +148,13 @@ func (st *stream) countOpen(units int64) {
 	if st.owed != nil {
 		st.owed.Add(units)
 	}
+	if account := st.pass.account; account != nil {
+		account.open.Add(units)
+	}
 }
 
 func (st *stream) refuse(request *api.Request, refusal *api.Answer) {
+	st.chores++
 	response := st.server.stamp(refusal.Response())
 	response.Tag = request.Tag
 	st.server.metrics.answered(kindOf(request), response)

@@ -27,9 +27,9 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 	// A client may send its first frames without waiting for the upgrade.
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 
-	if confirmUpgrade(conn) != nil || s.startStream(conn, early) != nil {
+	if confirmUpgrade(conn) != nil || s.startStream(passOf(r), early) != nil {
 		conn.Close()
-		s.connections.Add(-1)
+		s.farewell(conn)
 	}
 }
 

@@ -114,7 +114,7 @@ func (g *Grant) Forbids(request *api.Request) *api.Answer {
 	}
 	if name, _, _ := strings.Cut(client, "/"); name != g.Name {
 		return api.Refusal(api.Cause_FORBIDDEN,
-			fmt.Sprintf("the token is for the clients %q and %q, not for %q", g.Name, g.Name+"/...", client))
+			fmt.Sprintf("the token is for the clients %q and %q, not for %.128q", g.Name, g.Name+"/...", client))
 	}
 	return nil
 }

@@ -11,8 +11,11 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"github.com/parcelwise/waybill/internal/pki"
 )
 
 // The child takes over here and not in main, so that every binary that can
@@ -103,5 +106,13 @@ func (e Endpoints) configure(cfg *embed.Config) error {
 	}
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = parse(e.ListenPeer), parse(e.AdvertisePeer)
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = parse(e.ListenClient), parse(e.AdvertiseClient)
+	if e.CAFile != "" {
+		// As on the peer port, a node is known by the mark in its certificate, and not by its address.
+		cfg.PeerTLSInfo = transport.TLSInfo{
+			CertFile: e.NodeFile, KeyFile: e.NodeFile, TrustedCAFile: e.CAFile, ClientCertAuth: true,
+			AllowedHostnames: []string{pki.NodeMark}, ServerName: pki.NodeMark, SkipClientSANVerify: true,
+		}
+		cfg.ClientTLSInfo, cfg.TlsMinVersion = cfg.PeerTLSInfo, "TLS1.3"
+	}
 	return errors.Join(errs...)
 }

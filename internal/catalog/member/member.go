@@ -35,6 +35,8 @@ type Spec struct {
 type Endpoints struct {
 	ListenPeer, AdvertisePeer     string
 	ListenClient, AdvertiseClient string
+	// CAFile and NodeFile, if set, put mutual TLS on both ports.
+	CAFile, NodeFile string
 }
 
 // ErrDamaged means that the member's files failed their check, and that it

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/parcelwise/waybill/internal/pki"
+	"github.com/parcelwise/waybill/internal/token"
+)
+
+// access is how a verb gets into a secured cluster. No flag takes the token
+// itself, because every user of a machine can read a command line.
+type access struct {
+	caFile, tokenFile string
+
+	// These are set by load, and stay empty for a cluster without TLS.
+	tls         *tls.Config
+	token, name string
+}
+
+func (a *access) register(flags *pflag.FlagSet) {
+	flags.StringVar(&a.caFile, "ca", os.Getenv("WAYBILL_CA"), "the cluster's ca.pem, as a `file` (also from WAYBILL_CA)")
+	flags.StringVar(&a.tokenFile, "token-file", os.Getenv("WAYBILL_TOKEN_FILE"),
+		"a `file` with a token (also from WAYBILL_TOKEN_FILE, or the token itself from WAYBILL_TOKEN)")
+}
+
+// load reads the files, for use on addrs. A token turns TLS on, with the system's authorities if there is no --ca.
+func (a *access) load(addrs string) (err error) {
+	a.token = os.Getenv("WAYBILL_TOKEN")
+	if a.tokenFile != "" {
+		text, err := os.ReadFile(a.tokenFile)
+		if err != nil {
+			return fmt.Errorf("--token-file: %w", err)
+		}
+		a.token = string(text)
+	}
+	if a.caFile != "" {
+		if a.tls, err = pki.Trusting(a.caFile); err != nil {
+			return fmt.Errorf("--ca: %w", err)
+		}
+	}
+	if a.token = strings.TrimSpace(a.token); a.token == "" {
+		return nil
+	}
+	if strings.Contains(addrs, "http://") {
+		return errors.New("the token would travel in the clear: give --addr with https://")
+	}
+	claims, err := token.Peek(a.token)
+	if err != nil {
+		return fmt.Errorf("the token is not one from `waybill token issue`: %w", err)
+	}
+	a.tls, a.name = cmp.Or(a.tls, &tls.Config{}), claims.Name
+	return nil
+}

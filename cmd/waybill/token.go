@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/admin"
+	"github.com/parcelwise/waybill/internal/pki"
+	"github.com/parcelwise/waybill/internal/revocation"
+	"github.com/parcelwise/waybill/internal/token"
+)
+
+func newTokenCommand() *cobra.Command {
+	revoked := &cobra.Command{Use: "revoked", Short: "List the names whose tokens are revoked"}
+	return noun("token", "Issue and revoke clients' tokens",
+		newTokenIssueCommand(), newTokenRevokeCommand(), showAs(revoked, (*admin.Client).Revocations, printRevocations))
+}
+
+func newTokenIssueCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "issue NAME --role read|write|admin",
+		Short: "Print a new token. This needs the keys, and no cluster",
+		Long: "Issue prints a token. With the role write or admin, it may write, cancel and look up as the\n" +
+			"client NAME and as any client that begins with NAME and a slash, and as no other.",
+		Args: exactArgs(1),
+	}
+	flags := cmd.Flags()
+	roleName := flags.String("role", "", "read, write or admin; each allows what the one before does")
+	lifetime := flags.Duration("for", 30*24*time.Hour, "how long the token lasts")
+	clients := flags.Int("clients", 1, "how many clients share the token, as behind a gateway; it multiplies a client's limits")
+	dir := flags.String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		role, err := token.ParseRole(*roleName)
+		if err != nil {
+			return usageError(cmd, err)
+		}
+		key, err := pki.ReadTokenKey(*dir)
+		if err != nil {
+			return fmt.Errorf("%w\n`waybill certs` makes the keys, and --keys says where they are", err)
+		}
+		now := time.Now()
+		text, err := token.Issue(key, token.Claims{Name: args[0], Role: role, Issued: now, Expires: now.Add(*lifetime), Clients: *clients})
+		if err != nil {
+			return usageError(cmd, err)
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), text)
+		return err
+	}
+	return cmd
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Revoke the tokens that a name has now, on every node",
+		Long: "Revoke ends every token that NAME has been issued so far, also on open connections.\n" +
+			"One that is issued afterwards works. It does not need the catalog.",
+		Args: exactArgs(1),
+	}
+	client := adminClient(cmd)
+	until := cmd.Flags().Time("issued-until", time.Time{}, []string{time.RFC3339}, "spare the tokens issued after this time, in RFC 3339")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if until.IsZero() {
+			// Tokens are dated to the second, and one issued after this command must fall in the next.
+			*until = time.Now()
+			defer func() { time.Sleep(time.Until(until.Truncate(time.Second).Add(time.Second))) }()
+		}
+		answer, err := client.Revoke(cmd.Context(), admin.RevokeRequest{Name: args[0], Until: *until})
+		if err != nil {
+			return err
+		}
+		if len(answer.Missed) == 0 {
+			fmt.Fprintln(cmd.OutOrStdout(), "revoked on every node")
+		} else {
+			fmt.Fprintf(cmd.OutOrStdout(), "revoked; not confirmed by %s, which will learn it from the others\n", strings.Join(answer.Missed, ", "))
+		}
+		return nil
+	}
+	return cmd
+}
+
+func printRevocations(out io.Writer, entries revocation.Entries) {
+	fmt.Fprintln(out, "NAME\tISSUED UNTIL")
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		fmt.Fprintf(out, "%s\t%s\n", name, time.Unix(entries[name], 0).UTC().Format(time.RFC3339))
+	}
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/lobby"
+	"github.com/parcelwise/waybill/internal/pki"
+	"github.com/parcelwise/waybill/internal/revocation"
+)
+
+// The peer port's bounds on those who have not yet shown a node's certificate.
+const (
+	maxStrangers        = 512
+	handshakesPerSecond = 1000
+)
+
+func (n *Node) openRevocations() *revocation.Spreader {
+	return &revocation.Spreader{
+		List: revocation.Open(filepath.Join(n.config.Dir, "revocations"), n.config.Logger),
+		Others: func() []cluster.Node {
+			isSelf := func(node cluster.Node) bool { return node.Name == n.config.Catalog.Name }
+			return slices.DeleteFunc(slices.Clone(n.catalog.Map().Nodes), isSelf)
+		},
+		Client: &http.Client{Transport: &http.Transport{
+			TLSClientConfig:     n.config.Credentials.ForNodes(),
+			TLSHandshakeTimeout: 2 * time.Second,
+			IdleConnTimeout:     30 * time.Second,
+		}},
+	}
+}
+
+// Revocations returns the node's list of revoked tokens, or nil if it has no credentials.
+func (n *Node) Revocations() *revocation.Spreader { return n.revocations }
+
+// servePeers serves the peer port. With credentials, no handler sees a request but a node's.
+func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Server {
+	server := &http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          lobby.ErrorLog(n.config.Logger),
+	}
+	if credentials := n.config.Credentials; credentials != nil {
+		n.revocations.Register(mux)
+		listener = lobby.New(listener, lobby.Config{
+			TLS: credentials.ForNodes(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond,
+		})
+		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			// The handshake checked this too, but the connection may be older than ca.pem.
+			if err := credentials.VerifyNode(*r.TLS); err != nil {
+				http.Error(w, err.Error(), http.StatusForbidden)
+				return
+			}
+			mux.ServeHTTP(w, r)
+		})
+		server.ConnState = func(conn net.Conn, state http.ConnState) {
+			if state == http.StateActive { // It has got past the handshake.
+				lobby.Admit(conn)
+			}
+		}
+		go credentials.Follow(n.failed, n.config.Logger)
+	}
+	go func() { n.fail(server.Serve(listener)) }()
+	return server
+}
+
+// followRevocations returns once the node may judge tokens.
+func (n *Node) followRevocations(ctx context.Context) {
+	if n.revocations != nil {
+		n.revocations.CatchUp(ctx)
+		go n.revocations.Run(n.failed)
+	}
+}
+
+// peerTLS returns the settings for dialling other nodes, or nil.
+func (n *Node) peerTLS() *tls.Config {
+	if n.config.Credentials == nil {
+		return nil
+	}
+	return n.config.Credentials.ForNodes()
+}
+
+// vouch checks that the other end of a link has the certificate of the node that it should be.
+func (n *Node) vouch(id cluster.NodeID, state tls.ConnectionState) error {
+	name := pki.NodeName(state)
+	if node, ok := n.catalog.Map().Node(id); !ok || node.Name != name {
+		return fmt.Errorf("the certificate is that of %q, which is not node %d here", name, id)
+	}
+	return nil
+}
