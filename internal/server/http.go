@@ -79,7 +79,7 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 	}
 
 	request, size, refusal := d.read(w, r, e)
-	if refusal == nil {
+	if refusal == nil && d.tokens != nil {
 		refusal = passOf(r).forbids(request)
 	}
 	if refusal != nil {
