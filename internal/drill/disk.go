@@ -20,7 +20,6 @@ func (s *strike) stalledDisk() error {
 func (s *strike) failedSync() error {
 	n := s.victim()
 	gate := s.machine(n).gate
-	defer s.excuseExit(n)()
 	s.begin(n)
 	gate.Set(rig.Fail)
 	err := s.hold()
@@ -34,7 +33,6 @@ func (s *strike) failedSyncAll() error {
 	s.fault.Outage = true
 	s.begin(s.members()...)
 	for _, n := range s.members() {
-		defer s.excuseExit(n)()
 		s.machine(n).gate.Set(rig.Fail)
 	}
 	return errors.Join(sleep(s.ctx, time.Second), s.cutPower(s.members()...))
@@ -43,7 +41,6 @@ func (s *strike) failedSyncAll() error {
 func (s *strike) fullDisk() error {
 	n := s.victim()
 	volume := s.machine(n).volume
-	defer s.excuseExit(n)()
 	s.begin(n)
 	// A node may write for a while to space that it holds already.
 	for range 80 {
@@ -52,20 +49,6 @@ func (s *strike) fullDisk() error {
 		}
 	}
 	return volume.Free()
-}
-
-// excuseExit lets n stop while its disk fails. It is then started again, as a
-// supervisor would, and the report says so.
-func (s *strike) excuseExit(n *node) (done func()) {
-	s.edit(n, func(m *machine) { m.mayExit = true })
-	return func() {
-		s.end()
-		_ = sleep(s.ctx, 500*time.Millisecond) // It may be on its way out.
-		if n.Crashed() != nil {
-			s.note("%s exited and was restarted", n.Name)
-		}
-		s.edit(n, func(m *machine) { m.mayExit = false })
-	}
 }
 
 func (s *strike) powerLoss() error {

@@ -47,7 +47,7 @@ func (f Failure) Unwrap() error { return f.error }
 func openDirectory(root string, logger *slog.Logger) (*directory, error) {
 	d := &directory{root: root, logger: logger}
 	if err := d.open(); err != nil {
-		return nil, d.judge(err, false)
+		return nil, failureIfDisk(err)
 	}
 	return d, nil
 }
@@ -113,19 +113,26 @@ func (d *directory) dropSetAside() {
 	}
 }
 
-// judge returns a Failure if a restart may mend err. If the disk can no longer
-// be trusted, it first disowns the data, so that the restart sets it aside.
-func (d *directory) judge(err error, wasRunning bool) error {
-	is := func(target error) bool { return errors.Is(err, target) }
-	switch {
-	case slices.ContainsFunc([]error{identity.ErrStale, wal.ErrDamaged, state.ErrDamaged}, is):
+// judge turns an error of the store, the log or the core into a Failure. If the
+// disk can no longer be trusted, it disowns the data, so that the restart sets it aside.
+func (d *directory) judge(err error) Failure {
+	if isAny(err, identity.ErrStale, wal.ErrDamaged, state.ErrDamaged) {
 		disowned := os.Rename(d.path("identity"), d.path("identity.stale"))
-		return Failure{errors.Join(err, disowned, syncDir(d.path("")))}
-	case wasRunning || slices.ContainsFunc([]error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}, is):
-		return Failure{err}
-	default:
-		return err
+		err = errors.Join(err, disowned, syncDir(d.path("")))
 	}
+	return Failure{err}
+}
+
+// failureIfDisk tells a disk's troubles, which may pass, from mistakes that an operator must mend.
+func failureIfDisk(err error) error {
+	if isAny(err, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS) {
+		return Failure{err}
+	}
+	return err
+}
+
+func isAny(err error, targets ...error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
 func syncDir(path string) error {

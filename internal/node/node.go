@@ -84,8 +84,10 @@ func New(config Config) (*Node, error) {
 	if config.Credentials != nil {
 		n.revocations = n.openRevocations()
 	}
-	n.catalog, err = catalog.New(config.Catalog)
-	return n, err
+	if n.catalog, err = catalog.New(config.Catalog); err != nil {
+		return nil, failureIfDisk(err)
+	}
+	return n, nil
 }
 
 // Catalog returns the node's part of the catalog.
@@ -103,11 +105,11 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, drain func()) error 
 	server := n.servePeers(peers, mux)
 
 	if err := n.catalog.Start(ctx); err != nil {
-		return err
+		return failureIfDisk(err)
 	}
 	n.followRevocations(ctx)
 	if err := n.open(); err != nil {
-		return n.directory.judge(err, false)
+		return n.directory.judge(err)
 	}
 	n.links.Register(mux)
 	n.running.Store(true)
@@ -121,7 +123,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, drain func()) error 
 	loops.Go(func() { balancer.Run(ctx, n.catalog, n.config.Balancer) })
 	select {
 	case <-n.failed.Done():
-		return n.directory.judge(context.Cause(n.failed), true)
+		return n.directory.judge(context.Cause(n.failed))
 	case <-ctx.Done():
 	}
 
