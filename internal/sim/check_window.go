@@ -14,6 +14,8 @@ import (
 type timeline struct {
 	// ahead is how far, in µs, the fastest node's cluster time was last seen ahead of true time.
 	ahead int64
+	// highest is the latest time that any node has had. It may be in a log, and so come back after a cold start has set time back.
+	highest uint64
 	// jumped sums the jumps forward at cold starts.
 	jumped time.Duration
 	// stepped is set once any wall clock has been stepped.
@@ -47,11 +49,8 @@ func (w *world) frontier() uint64 {
 	if _, fastest := w.clusterTimes(); fastest != 0 {
 		w.time.ahead = int64(fastest) - w.trueTime()
 	}
-	frontier := uint64(w.trueTime() + w.time.ahead)
-	for _, l := range w.ledgers {
-		frontier = max(frontier, l.last.times.Time)
-	}
-	return frontier
+	w.time.highest = max(w.time.highest, uint64(w.trueTime()+w.time.ahead))
+	return w.time.highest
 }
 
 func (w *world) stamp(seq uint64) stamp {

@@ -118,6 +118,7 @@ func (m *machine) stop(how ending) {
 		return
 	}
 	w.logf("%v stops: %+v", m, how)
+	w.frontier()
 	m.process = nil
 	p.end()
 	m.disk.crash(how.keepUnsynced)
