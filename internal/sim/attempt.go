@@ -124,6 +124,8 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 	return a
 }
 
+func (w *world) submitWrite(m *machine, wr *write) *attempt { return w.submit(m, wr.copy(), wr, nil) }
+
 // Reply checks a response at the moment that the node gives it.
 func (a *attempt) Reply(response *api.Response) {
 	w := a.process.world

@@ -37,6 +37,7 @@ func init() {
 		{"empty-disk", 2, (*world).emptyDisk},
 		{"old-copy", 3, (*world).restoreCopy},
 		{"old-blocks", 3, (*world).restoreBlocks},
+		{"lone-holder", 3, (*world).leaveLoneHolder},
 		{"bad-file", 2, (*world).spoilFile},
 
 		{"clock-step", 2, func(w *world, m *machine) { m.setClock(w.anyStep()) }},

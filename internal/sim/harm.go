@@ -83,6 +83,44 @@ func (w *world) restoreCopy(m *machine) {
 	}
 }
 
+// leaveLoneHolder is the worst case for an old disk, which chance would seldom
+// build. Writes commit on a bare majority. Then one of its disks goes back, and
+// the rest of it goes down, just as the replicas that missed the writes return.
+func (w *world) leaveLoneHolder(*machine) {
+	shard := uint32(w.dice.IntN(w.shape.shards))
+	owner := w.owner(shard)
+	if owner == nil || w.shape.replicas == 1 {
+		return
+	}
+	var others []*machine
+	for _, id := range w.shuffledNodes() {
+		if id != owner.id && slices.Contains(w.layout().Placements[shard].Nodes, id) {
+			others = append(others, w.machine(id))
+		}
+	}
+	holders := append([]*machine{owner}, others[:w.shape.replicas/2]...)
+	span, victim := w.dice.upTo(4*time.Second), pick(w.dice, holders...)
+	for _, m := range others[w.shape.replicas/2:] {
+		w.isolate(m, span)
+	}
+	victim.backUp()
+	disk, backup := victim.disk, victim.disk.backup
+	c := w.newClient()
+	c.offset = int64(owner.process.clusterTime()) - w.now.Microseconds()
+	w.submitWrite(owner, c.draft(w.keys[shard]))
+
+	w.after(span, func() {
+		if w.calm || victim.disk != disk || !victim.member {
+			return
+		}
+		disk.backup = backup
+		pick(w.dice, w.restoreCopy, w.restoreCopy, w.restoreBlocks, w.emptyDisk)(victim)
+		for _, m := range holders {
+			m.restart(w.anyEnding(), w.outage())
+		}
+	})
+}
+
 // restoreBlocks rolls the disk back beneath the file system, which leaves no trace.
 func (w *world) restoreBlocks(m *machine) {
 	if backup := m.disk.backup; backup != nil && w.swapWitnessed(m, backup.clone(w.dice, false)) {

@@ -56,7 +56,11 @@ func (p *process) Go(work func() error, done func()) {
 			p.machine.fail(err)
 			return
 		}
-		p.onDisk(func() { p.between(done) })
+		var late time.Duration
+		if w := p.world; !w.calm && w.dice.chance(w.shape.lateDone) {
+			late = w.dice.between(0, 3*time.Second)
+		}
+		p.after(late, func() { p.onDisk(func() { p.between(done) }) })
 	})
 }
 

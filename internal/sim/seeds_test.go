@@ -63,6 +63,23 @@ func (s *tally) String() string {
 	return text.String()
 }
 
+// runSeeds runs seeds on all cores, for as long as each returns true.
+func runSeeds(first, count uint64, each func(seed uint64, result Result) bool) {
+	var taken atomic.Uint64
+	var stop atomic.Bool
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= count && !stop.Load(); n = taken.Add(1) {
+				if seed := first + n - 1; !each(seed, Run(seed, nil)) {
+					stop.Store(true)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
 func TestSeeds(t *testing.T) {
 	if *oneSeed != 0 {
 		if failure := Run(*oneSeed, os.Stdout).Failure; failure != nil {
@@ -77,24 +94,12 @@ func TestSeeds(t *testing.T) {
 	t.Logf("seeds from %d", first)
 
 	sum := &tally{reached: make(map[Mark]int)}
-	var taken atomic.Uint64
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for n := taken.Add(1); n <= *seedCount; n = taken.Add(1) {
-				seed := first + n - 1
-				result := Run(seed, nil)
-				if result.Failure != nil {
-					t.Errorf("-seed %d: %v", seed, result.Failure)
-				}
-				if !sum.add(result) {
-					return
-				}
-			}
-		})
-	}
-	workers.Wait()
-
+	runSeeds(first, *seedCount, func(seed uint64, result Result) bool {
+		if result.Failure != nil {
+			t.Errorf("-seed %d: %v", seed, result.Failure)
+		}
+		return sum.add(result)
+	})
 	t.Log(sum)
 	for _, mark := range Marks {
 		if sum.runs >= seedsToReachAll && sum.reached[mark] == 0 {

@@ -1,0 +1,164 @@
+package sim
+
+// plantedBug is one wrong edit to the production code, and the check that must catch it.
+type plantedBug struct {
+	name string
+	// file is under internal, and holds old exactly once.
+	file, old, new string
+	breaks         Property
+}
+
+var plantedBugs = []plantedBug{
+	{
+		name: "no-record-written", breaks: AtMostOnce,
+		file: "state/memory_shard.go",
+		old:  "s.records[client] = append(records, memoryRecord{w.Seq, w.Completion})", new: "",
+	},
+	{
+		name: "record-dropped-early", breaks: AtMostOnce,
+		file: "shard/summary.go",
+		old:  "KeptFrom: s.Times.KeptFrom, Data", new: "KeptFrom: s.Times.Time, Data",
+	},
+	{
+		name: "floor-not-raised", breaks: AtMostOnce,
+		file: "once/recent.go",
+		old:  "r.floor = max(r.floor, latest.Seq)", new: "",
+	},
+	{
+		name: "new-owner-has-no-floor", breaks: AtMostOnce,
+		file: "once/recent.go",
+		old:  "floor: highest", new: "floor: 0",
+	},
+	{
+		name: "old-read-of-the-store-trusted", breaks: AtMostOnce,
+		file: "owner/write.go",
+		old:  "t.found != nil && t.foundSweeps == o.recent.Sweeps()", new: "t.found != nil",
+	},
+	{
+		name: "answer-before-commit", breaks: SyncedOnMajority,
+		file: "owner/write.go",
+		old:  "t.answer = answer", new: "o.answer(t, answer)",
+	},
+	{
+		name: "no-fsync", breaks: SyncedOnMajority,
+		file: "wal/writer.go",
+		old:  "return w.file.SyncData()", new: "return nil",
+	},
+	{
+		name: "acknowledged-before-sync", breaks: SyncedOnMajority,
+		file: "core/lane.go",
+		old:  "l.unsynced[0].end <= l.core.syncs.synced", new: "true",
+	},
+	{
+		name: "read-without-majority", breaks: StrongReads,
+		file: "owner/owner.go",
+		old:  "o.unconfirmed = append(o.unconfirmed, t)", new: "o.read(t)",
+	},
+	{
+		name: "read-of-pending-state", breaks: StrongReads,
+		file: "owner/read.go",
+		old:  "record.Read(head.applied)", new: "record.Read(head.latest)",
+	},
+	{
+		name: "owner-before-own-entry", breaks: StrongReads,
+		file: "shard/reign.go",
+		old:  "applied != r.log.Last() || applied.Term != r.log.Hard.Term || ", new: "",
+	},
+	{
+		name: "heads-of-an-earlier-reign", breaks: RightResults,
+		file: "owner/owner.go",
+		old:  "env.reigns++", new: "",
+	},
+	{
+		name: "issue-order-ignored", breaks: IssueOrder,
+		file: "once/table.go",
+		old:  "a.hasPredecessor(t) && found.Latest < a.After", new: "false",
+	},
+	{
+		name: "superseded-write-applied", breaks: IssueOrder,
+		file: "once/table.go",
+		old:  "found.Latest > a.Seq", new: "false",
+	},
+	{
+		name: "open-id-called-not-applied", breaks: TrueRefusals,
+		file: "once/table.go",
+		old:  "api.Cause_STILL_OPEN", new: "api.Cause_NEVER_ARRIVED",
+	},
+	{
+		name: "expired-before-logged", breaks: TrueRefusals,
+		file: "owner/write.go",
+		old:  "attempt.Seq < o.applied.Times.Horizon", new: "true",
+	},
+	{
+		name: "fingerprint-ignored", breaks: AnswersAgree,
+		file: "once/completion.go",
+		old:  "fingerprint != record.Fingerprint &&", new: "false &&",
+	},
+	{
+		name: "time-follows-the-wall-clock", breaks: FullWindow,
+		file: "clock/clock.go",
+		old:  "min(max(gap, -limit), limit)", new: "max(gap, -limit)",
+	},
+	{
+		name: "retries-never-expire", breaks: FullWindow,
+		file: "once/table.go",
+		old:  "uint64(p.Window.Microseconds())+p.grace()", new: "2*uint64(p.Window.Microseconds())",
+	},
+	{
+		name: "vote-not-logged", breaks: OneOwner,
+		file: "raftlog/batch.go",
+		old:  "l.Hard.Vote)", new: "uint64(0))",
+	},
+	{
+		name: "wiped-node-votes", breaks: SameEntries,
+		file: "core/open.go",
+		old:  "group.On(config.Self, config.Identity.Disk)", new: "group.On(config.Self, c.layout.Nodes[min(int(config.Self), len(c.layout.Nodes))-1].FoundingDisk)",
+	},
+	{
+		name: "marks-ignored", breaks: SameEntries,
+		file: "identity/identity.go",
+		old:  "if m.Disk != id.Disk ||", new: "if true ||",
+	},
+	{
+		name: "doubt-ignored", breaks: SameEntries,
+		file: "core/standing.go",
+		old:  "waited && !id.InDoubt", new: "waited",
+	},
+	{
+		name: "mark-ahead-of-the-disk", breaks: HealthyDisks,
+		file: "core/round.go",
+		old:  "node, c.syncs.synced)", new: "node, c.log.End())",
+	},
+	{
+		name: "snapshot-without-records", breaks: NothingLost,
+		file: "state/memory_snapshot.go",
+		old:  "return memoryStaged{shard}, nil", new: "clear(shard.records); return memoryStaged{shard}, nil",
+	},
+	{
+		name: "forwarded-again", breaks: OneForward,
+		file: "route/router.go",
+		old:  "case known && !c.Forwarded:", new: "case known:",
+	},
+	{
+		name: "calls-dropped-at-resignation", breaks: OneReply,
+		file: "shard/reign.go",
+		old:  "r.returned = append(r.returned, r.owner.Resign()...)", new: "r.owner.Resign()",
+	},
+	{
+		name: "removed-replica-never-asks", breaks: Liveness,
+		file: "shard/election.go",
+		old:  "\t\tr.askIfMember()", new: "",
+	},
+
+	// These put back bugs that the simulator found. See journal/bugs.md.
+	{
+		name: "deposed-owner-sends-its-read", breaks: NoPanic,
+		file: "shard/flush.go",
+		old:  "case pb.MsgReadIndex:", new: "case pb.MsgSnap:",
+	},
+	{
+		name: "time-stays-behind-the-log", breaks: Liveness,
+		file: "clock/clock.go",
+		old:  "c.logged = max(c.logged, time)", new: "",
+	},
+}
