@@ -85,6 +85,8 @@ func (c *Core) makeLanes() {
 			Map:     c.layout,
 			Store:   c.config.Store,
 			Archive: raftlog.Archive{Log: c.log},
+			Doubted: c.config.Identity.InDoubt,
+			Nonce:   c.config.Nonce,
 			Outbox:  &c.outboxes[i],
 		}
 		l.routes = route.Env{

@@ -95,6 +95,10 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 		s.router.Asked(from)
 	case wire.Owner:
 		s.router.Told(from, route.Hint{Node: m.Node, Term: m.Term})
+	case wire.HowFar:
+		if trusted {
+			s.tellHowFar(from, m.ID)
+		}
 	default:
 		if trusted && s.replica != nil {
 			s.receiveFromReplica(from, m)
@@ -102,11 +106,26 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 	}
 }
 
+func (s *slot) tellHowFar(to cluster.NodeID, id uint64) {
+	answer := wire.Message{Kind: wire.ThisFar, Shard: s.shard, ID: id}
+	if s.replica != nil {
+		answer.Term, answer.Last = s.replica.HowFar()
+	} else if s.lane.core.storeJobs.running {
+		// The replica may only be stopped for a snapshot. The question will come again.
+		return
+	}
+	s.lane.shards.Outbox.Send(to, &answer)
+}
+
 func (s *slot) receiveFromReplica(from cluster.NodeID, m *wire.Message) {
 	switch id := membership.ReplicaID(m.ID); m.Kind {
 	case wire.Raft:
 		if membership.ReplicaID(m.Raft.GetFrom()).Node() == from {
 			s.replica.Step(m.Raft)
+		}
+	case wire.ThisFar:
+		if m.ID == s.lane.shards.Nonce {
+			s.replica.ToldHowFar(from, m.Term, m.Last)
 		}
 	case wire.IsMember:
 		s.replica.AskedIfMember(id)

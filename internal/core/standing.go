@@ -63,6 +63,7 @@ func (c *Core) updateStanding(wall uint64) {
 			c.watch()
 		}
 		c.checkCaughtUp()
+		c.liftDoubt()
 	}
 	before := s.caution
 	c.updateCaution(waited)
@@ -84,15 +85,26 @@ func (c *Core) updateCaution(waited bool) {
 		return
 	}
 	switch vouched := c.peers.AllAnswered(); {
-	case vouched && id.InDoubt:
-		s.caution, id.InDoubt = shard.Trusting, false
-		vouchedFor := *id
-		c.host.Go(func() error { return c.config.SaveIdentity(vouchedFor) }, func() {})
 	case vouched || waited && !id.InDoubt:
 		s.caution = shard.Trusting
 	case waited:
 		s.caution = shard.InDoubt
 	}
+}
+
+// liftDoubt clears the disk's name once every replica has made up for whatever it may have lost.
+func (c *Core) liftDoubt() {
+	id := c.config.Identity
+	inDoubt := func(s *slot) bool { return s.replica != nil && s.replica.InDoubt() }
+	if !id.InDoubt || !c.Trusted() || c.storeJobs.running || slices.ContainsFunc(c.slots, inDoubt) {
+		return
+	}
+	id.InDoubt = false
+	for _, l := range c.lanes {
+		l.shards.Doubted = false
+	}
+	cleared := *id
+	c.afterSync(func() { c.host.Go(func() error { return c.config.SaveIdentity(cleared) }, func() {}) })
 }
 
 // watch works out which nodes we need heartbeats from.

@@ -22,6 +22,11 @@ type EntryID struct {
 	Index, Term uint64
 }
 
+// Before reports whether a log that ends at id is less recent than one that ends at other.
+func (id EntryID) Before(other EntryID) bool {
+	return id.Term < other.Term || id.Term == other.Term && id.Index < other.Index
+}
+
 // HardState is what Raft must not forget.
 type HardState struct {
 	Term, Vote, Commit uint64

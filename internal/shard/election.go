@@ -7,7 +7,9 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/raftlog"
 	"github.com/parcelwise/waybill/internal/wire"
 )
 
@@ -60,16 +62,19 @@ func (r *Replica) tickElection() {
 
 // askIfMember is how a replica that was removed while it was away finds out.
 func (r *Replica) askIfMember() {
+	for _, node := range r.peerNodes() {
+		r.env.Outbox.Send(node, &wire.Message{Kind: wire.IsMember, Shard: r.state.Shard, ID: uint64(r.state.Replica)})
+	}
+}
+
+// peerNodes returns the other nodes that hold the shard or should.
+func (r *Replica) peerNodes() []cluster.NodeID {
 	nodes := slices.Clone(r.env.Map.Placements[r.state.Shard].Nodes)
 	for _, m := range r.state.Group.Members {
 		nodes = append(nodes, m.ID.Node())
 	}
 	slices.Sort(nodes)
-	for _, node := range slices.Compact(nodes) {
-		if node != r.state.Replica.Node() {
-			r.env.Outbox.Send(node, &wire.Message{Kind: wire.IsMember, Shard: r.state.Shard, ID: uint64(r.state.Replica)})
-		}
-	}
+	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == r.state.Replica.Node() })
 }
 
 func (r *Replica) pollElection(changed bool) (acted bool) {
@@ -115,7 +120,7 @@ func (r *Replica) forgetLeader() {
 }
 
 func (r *Replica) mayStand() bool {
-	if !r.votes() || r.silenced() {
+	if !r.votes() || r.silenced() || r.doubts(r.log.Last()) {
 		return false
 	}
 	if r.election.silentTicks >= fallbackTicks {
@@ -172,7 +177,7 @@ func (r *Replica) isLive(m membership.Member) bool {
 func (r *Replica) stepElection(m *pb.Message) {
 	e := &r.election
 	if m.GetType() == pb.MsgTimeoutNow {
-		if !r.env.Peers.Condition(r.state.Replica.Node()).Leaving {
+		if !r.env.Peers.Condition(r.state.Replica.Node()).Leaving && !r.doubts(r.log.Last()) {
 			r.giveElectionTime()
 			r.step(m)
 		}
@@ -189,9 +194,10 @@ func (r *Replica) stepElection(m *pb.Message) {
 		}
 	}
 
-	last := r.log.Last()
-	behindUs := m.GetLogTerm() < last.Term || m.GetLogTerm() == last.Term && m.GetIndex() < last.Index
-	switch {
+	theirs := raftlog.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}
+	switch behindUs := theirs.Before(r.log.Last()); {
+	case !behindUs && r.doubts(theirs):
+		return
 	case behindUs && r.role == raft.StateFollower:
 		// It cannot have our vote, so there is no point in waiting for its turn to pass.
 		e.standAt, e.backoff = r.now(), firstBackoff

@@ -47,6 +47,9 @@ type Env struct {
 	}
 	Archive raftlog.Archive
 	Caution Caution
+	// Doubted is set while the disk may be an old copy. Nonce tells this run of the node from any other.
+	Doubted bool
+	Nonce   uint64
 
 	// What follows is left for the caller.
 	Batch  raftlog.Batch
@@ -104,6 +107,8 @@ type Replica struct {
 	returned []*call.Call
 	newCalls bool
 
+	// doubt is nil unless the disk may be an old copy.
+	doubt    *doubt
 	election election
 	reign    reign
 	// probing is set when Raft's next empty appends are more than news of a commit.
@@ -138,6 +143,9 @@ func New(env *Env, state Summary, log *raftlog.Log) *Replica {
 		panic(err) // Only a wrong constant above can cause this.
 	}
 	r.raft = node
+	if env.Doubted {
+		r.doubt = &doubt{asking: true}
+	}
 	return r
 }
 
@@ -218,6 +226,9 @@ func (r *Replica) heardLeader(m *pb.Message, leaderCommit uint64) {
 // silenced reports whether the replica must neither vote nor acknowledge,
 // because a peer that could prove its disk stale has not been heard yet.
 func (r *Replica) silenced() bool {
+	if r.doubt != nil && r.doubt.asking {
+		return true
+	}
 	if r.env.Caution != InDoubt {
 		return r.env.Caution == Holding
 	}
@@ -232,6 +243,9 @@ func (r *Replica) silenced() bool {
 // Poll acts on the leases and on short timers. Changed says that some node's
 // standing has changed. It reports whether there may be anything to flush.
 func (r *Replica) Poll(changed bool) bool {
+	if r.doubt != nil && r.pollDoubt() {
+		return true
+	}
 	if r.role == raft.StateLeader {
 		return r.pollReign(changed)
 	}

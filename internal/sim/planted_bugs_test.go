@@ -121,8 +121,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "doubt-ignored", breaks: SameEntries,
-		file: "core/standing.go",
-		old:  "waited && !id.InDoubt", new: "waited",
+		file: "core/lane.go",
+		old:  "Doubted: c.config.Identity.InDoubt", new: "Doubted: false",
 	},
 	{
 		name: "mark-ahead-of-the-disk", breaks: HealthyDisks,

@@ -10,6 +10,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/internal/raftlog"
 )
 
 // Kind tells what a message is.
@@ -30,6 +31,10 @@ const (
 	IsMember
 	// Removed is the owner's word that the replica with this ID does not.
 	Removed
+	// HowFar is the question of a replica in doubt, under an ID.
+	HowFar
+	// ThisFar answers the HowFar with that ID, with a Term and a Last entry.
+	ThisFar
 )
 
 // Message is one message about one shard. Its kind says which fields are set.
@@ -43,6 +48,7 @@ type Message struct {
 	Response *api.Response
 	Node     cluster.NodeID
 	Term     uint64
+	Last     raftlog.EntryID
 }
 
 func appendMessage(buf []byte, m *Message) []byte {
@@ -57,8 +63,12 @@ func appendMessage(buf []byte, m *Message) []byte {
 		buf = appendAPI(codec.AppendFixed(buf, m.ID), m.Response)
 	case Owner:
 		buf = codec.AppendUint(codec.AppendUint(buf, m.Node), m.Term)
-	case IsMember, Removed:
+	case IsMember, Removed, HowFar:
 		buf = codec.AppendUint(buf, m.ID)
+	case ThisFar:
+		for _, n := range [...]uint64{m.ID, m.Term, m.Last.Index, m.Last.Term} {
+			buf = codec.AppendUint(buf, n)
+		}
 	}
 	return buf
 }
@@ -87,8 +97,10 @@ func ReadMessage(r *codec.Reader, m *Message) error {
 	case WhoOwns:
 	case Owner:
 		m.Node, m.Term = cluster.NodeID(r.Uint()), r.Uint()
-	case IsMember, Removed:
+	case IsMember, Removed, HowFar:
 		m.ID = r.Uint()
+	case ThisFar:
+		m.ID, m.Term, m.Last = r.Uint(), r.Uint(), raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}
 	default:
 		r.Fail()
 	}
