@@ -93,6 +93,14 @@ func Read(data []byte) Reader {
 	return r
 }
 
+// ReadWrites starts reading writes that were taken out of their entries.
+func ReadWrites(writes []byte) Reader {
+	return Reader{codec: codec.NewReader(writes)}
+}
+
+// Len returns the number of bytes not yet read.
+func (r *Reader) Len() int { return r.codec.Len() }
+
 // Next reads the next write into w, whose Events it reuses and whose bytes
 // then share the entry's. It returns false at the end and on a fault.
 func (r *Reader) Next(w *Write) bool {

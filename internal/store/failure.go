@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,48 +17,51 @@ import (
 type failure struct {
 	log    *slog.Logger
 	notify func(error)
+	first  atomic.Pointer[error]
 
-	once sync.Once
-	// happened is closed once err is set.
-	happened chan struct{}
-	err      error
+	// halted is closed when a goroutine is parked for good, perhaps holding locks.
+	halted   chan struct{}
+	haltOnce sync.Once
 }
 
+// report makes the store fail, unless err is nil.
 func (f *failure) report(err error) {
-	f.once.Do(func() {
-		f.err = err
-		close(f.happened)
-		// Pebble may hold its locks here, and the caller may want to close the store.
+	if err == nil {
+		return
+	}
+	err = classify(err)
+	if f.first.CompareAndSwap(nil, &err) && f.notify != nil {
+		// Pebble may hold its locks here, and the callback may want to close the store.
 		go f.notify(err)
-	})
+	}
 }
 
 // check returns the failure, if there has been one.
 func (f *failure) check() error {
-	select {
-	case <-f.happened:
-		return f.err
-	default:
-		return nil
+	if err := f.first.Load(); err != nil {
+		return *err
 	}
+	return nil
 }
 
-// guard runs work that may never return once the disk has failed: Pebble tries
-// a failed flush again for ever, and Fatalf parks its caller.
+// halt reports an error that Pebble must not see a return from, or it would
+// carry on as if a failed sync had worked. It parks until the process ends.
+func (f *failure) halt(err error) {
+	f.report(err)
+	f.haltOnce.Do(func() { close(f.halted) })
+	select {}
+}
+
+// guard runs work that a halt could leave waiting for ever.
 func (f *failure) guard(work func() error) error {
-	if err := f.check(); err != nil {
-		return err
-	}
 	done := make(chan error, 1)
 	go func() { done <- work() }()
 	select {
 	case err := <-done:
-		if err != nil {
-			f.report(classify(err))
-		}
-	case <-f.happened:
+		return classify(err)
+	case <-f.halted:
+		return f.check()
 	}
-	return f.check()
 }
 
 // Infof implements pebble.Logger.
@@ -70,18 +74,9 @@ func (f *failure) Errorf(format string, args ...any) {
 	f.log.Error("pebble: " + fmt.Sprintf(format, args...))
 }
 
-// Fatalf implements pebble.Logger. It must not return, or Pebble would carry on
-// as if a failed sync had worked, so it parks until the process ends.
+// Fatalf implements pebble.Logger.
 func (f *failure) Fatalf(format string, args ...any) {
-	f.report(fmt.Errorf("pebble: "+format, args...))
-	select {}
-}
-
-func (f *failure) listener() *pebble.EventListener {
-	return &pebble.EventListener{
-		BackgroundError: func(err error) { f.report(classify(err)) },
-		DataCorruption:  func(info pebble.DataCorruptionInfo) { f.report(damaged("%s: %v", info.Path, info.Details)) },
-	}
+	f.halt(fmt.Errorf("pebble: "+format, args...))
 }
 
 func damaged(format string, args ...any) error {

@@ -6,16 +6,19 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 
-	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/entry"
 )
 
-// A snapshot travels as a version byte and then frames of keys and values. A
-// frame is its length, a checksum and its pairs, and an empty one is the end
-// mark. Each checksum covers all the frames so far, so none can go missing.
+// A snapshot travels as frames of writes. Each checksum covers all the frames
+// so far, so none can go missing. A frame without writes is the end mark.
+//
+//	checksum (4 bytes), version, effectsOnly, size (4 bytes), writes
 const (
-	frameHeaderSize = 8
+	snapshotVersion = 2
+
+	frameHeaderSize = 10
 	frameTargetSize = 64 << 10
 	frameMaxSize    = 4 << 20
 )
@@ -26,98 +29,102 @@ var (
 	errCorruptSnapshot = errors.New("the snapshot is corrupt")
 )
 
-func extendChecksum(checksum uint32, length, pairs []byte) uint32 {
-	return crc32.Update(crc32.Update(checksum, castagnoli, length), castagnoli, pairs)
+func extendChecksum(checksum uint32, header, writes []byte) uint32 {
+	return crc32.Update(crc32.Update(checksum, castagnoli, header[4:frameHeaderSize]), castagnoli, writes)
 }
 
+// frameWriter keeps its first error for end to return.
 type frameWriter struct {
-	w        io.Writer
-	frame    []byte
-	checksum uint32
-	written  int64
+	w           io.Writer
+	frame       []byte
+	effectsOnly bool
+	checksum    uint32
+	written     int64
+	err         error
 }
 
-func newFrameWriter(w io.Writer) (*frameWriter, error) {
-	n, err := w.Write([]byte{formatVersion})
-	return &frameWriter{w: w, frame: make([]byte, frameHeaderSize), written: int64(n)}, err
+func newFrameWriter(w io.Writer) *frameWriter {
+	return &frameWriter{w: w, frame: make([]byte, frameHeaderSize)}
 }
 
-func (f *frameWriter) add(key, value []byte) error {
-	f.frame = codec.AppendBytes(codec.AppendBytes(f.frame, key), value)
-	if len(f.frame) < frameTargetSize {
-		return nil
+func (f *frameWriter) add(w *entry.Write, effectsOnly bool) {
+	if size := len(f.frame) - frameHeaderSize; size >= frameTargetSize || (size > 0 && effectsOnly != f.effectsOnly) {
+		f.flush()
 	}
-	return f.flush()
+	f.frame, f.effectsOnly = entry.AppendWrite(f.frame, w), effectsOnly
 }
 
-func (f *frameWriter) flush() error {
-	pairs := f.frame[frameHeaderSize:]
-	binary.LittleEndian.PutUint32(f.frame, uint32(len(pairs)))
-	f.checksum = extendChecksum(f.checksum, f.frame[:4], pairs)
-	binary.LittleEndian.PutUint32(f.frame[4:], f.checksum)
-	n, err := f.w.Write(f.frame)
-	f.written += int64(n)
-	f.frame = f.frame[:frameHeaderSize]
-	return err
+func (f *frameWriter) flush() {
+	header, writes := f.frame[:frameHeaderSize], f.frame[frameHeaderSize:]
+	header[4], header[5] = snapshotVersion, 0
+	if f.effectsOnly {
+		header[5] = 1
+	}
+	binary.LittleEndian.PutUint32(header[6:], uint32(len(writes)))
+	f.checksum = extendChecksum(f.checksum, header, writes)
+	binary.LittleEndian.PutUint32(header, f.checksum)
+	if f.err == nil {
+		n, err := f.w.Write(f.frame)
+		f.written, f.err = f.written+int64(n), err
+	}
+	f.frame = header
 }
 
-// end writes the last pairs and the end mark.
+// end writes the last frame and the end mark.
 func (f *frameWriter) end() error {
 	if len(f.frame) > frameHeaderSize {
-		if err := f.flush(); err != nil {
-			return err
-		}
+		f.flush()
 	}
-	return f.flush()
+	f.flush()
+	return f.err
 }
 
-// readFrames visits the pairs of a snapshot, and reads nothing past its end mark.
-func readFrames(r io.Reader, visit func(key, value []byte) error) error {
-	var header [frameHeaderSize]byte
-	if err := readFull(r, header[:1]); err != nil {
-		return err
-	}
-	if header[0] != formatVersion {
-		return fmt.Errorf("the snapshot's format is %d, and this program reads only %d", header[0], formatVersion)
-	}
-	var pairs []byte
-	var checksum uint32
-	for {
-		if err := readFull(r, header[:]); err != nil {
+// readFrames hands over each frame of a snapshot, and reads nothing past its end mark.
+func readFrames(r io.Reader, take func(chunk) error) error {
+	header := make([]byte, frameHeaderSize)
+	for checksum := uint32(0); ; {
+		if err := readFull(r, header); err != nil {
 			return err
 		}
-		size := binary.LittleEndian.Uint32(header[:])
+		if header[4] != snapshotVersion {
+			return fmt.Errorf("the snapshot's version is %d, and this program reads only %d", header[4], snapshotVersion)
+		}
+		size := binary.LittleEndian.Uint32(header[6:])
 		if size > frameMaxSize {
 			return errCorruptSnapshot
 		}
-		pairs = slices.Grow(pairs[:0], int(size))[:size]
-		if err := readFull(r, pairs); err != nil {
+		writes := make([]byte, size)
+		if err := readFull(r, writes); err != nil {
 			return err
 		}
-		checksum = extendChecksum(checksum, header[:4], pairs)
-		if checksum != binary.LittleEndian.Uint32(header[4:]) {
+		checksum = extendChecksum(checksum, header, writes)
+		if checksum != binary.LittleEndian.Uint32(header) || !wellFormed(writes) {
 			return errCorruptSnapshot
 		}
 		if size == 0 {
 			return nil
 		}
-		if err := visitPairs(pairs, visit); err != nil {
+		if err := take(chunk{writes, header[5] != 0}); err != nil {
 			return err
 		}
 	}
 }
 
-func visitPairs(pairs []byte, visit func(key, value []byte) error) error {
-	for r := codec.NewReader(pairs); r.More(); {
-		key, value := r.Bytes(), r.Bytes()
-		if r.Err() != nil {
-			return errCorruptSnapshot
+// wellFormed reports whether writes can be decoded, and have names that fit in keys.
+func wellFormed(writes []byte) bool {
+	var w entry.Write
+	r := entry.ReadWrites(writes)
+	for r.Next(&w) {
+		if len(w.Client) > api.MaxClientSize || len(w.Key) > api.MaxKeySize {
+			return false
 		}
-		if err := visit(key, value); err != nil {
-			return err
+		for _, event := range w.Events {
+			if len(event.Field) > api.MaxFieldSize {
+				return false
+			}
 		}
 	}
-	return nil
+	return r.Err() == nil
 }
 
 func readFull(r io.Reader, buf []byte) error {

@@ -1,52 +1,91 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
-
-	"github.com/parcelwise/waybill/internal/codec"
+	"math"
 )
 
-// A key is a kind, a shard and a name.
+// The first byte of a key is its kind. The kinds that Pebble compacts sort
+// before the segments, so that no compaction's range reaches a segment.
+//
+//	h slot key                     a head, and stretches of early events
+//	h slot key field position      a stretch of later events, up to that position
+//	m                              the last epoch, the last slot and ReplayFrom
+//	n shard                        the shard's slot
+//	o shard                        the shard's summary
+//	r epoch slot client seq        a pack of completion records, up to that one
+//	t epoch slot number            a pack of event texts
+//	r|t epoch noSlot               what is known of the segment that ends here
 const (
-	kindEvent   = 'e' // key, field, position: client, seq, text
-	kindHead    = 'h' // key: head
-	kindRecord  = 'r' // client, seq: fingerprint, answer
-	kindSummary = 's' // KeptFrom, data
-
-	prefixSize = 5
+	kindHead     = 'h'
+	kindProgress = 'm'
+	kindSlot     = 'n'
+	kindSummary  = 'o'
+	kindRecords  = 'r'
+	kindTexts    = 't'
 )
 
-// dataKinds are the kinds that a snapshot carries, in order.
-var dataKinds = []byte{kindEvent, kindHead, kindRecord}
+// A slot holds one shard's data from one Replace to the next. Slots count from 1.
+type slot uint32
 
-var (
-	replayKey  = []byte("t")
-	versionKey = []byte("v")
+const noSlot slot = math.MaxUint32
+
+const (
+	headPrefixSize = 1 + 4
+	packPrefixSize = 1 + 8 + 4
 )
 
-func prefix(buf []byte, kind byte, shard uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(buf, kind), shard)
+type name interface{ string | []byte }
+
+// appendName encodes names in the order of compareNames.
+func appendName[T name](buf []byte, name T) []byte {
+	return append(binary.BigEndian.AppendUint16(buf, uint16(len(name))), name...)
 }
 
-func span(kind byte, shard uint32) (start, end []byte) {
-	return prefix(nil, kind, shard), prefix(nil, kind, shard+1)
+func compareNames(a, b []byte) int {
+	if len(a) != len(b) {
+		return len(a) - len(b)
+	}
+	return bytes.Compare(a, b)
 }
 
-func headKey[T string | []byte](buf []byte, shard uint32, key T) []byte {
-	return append(prefix(buf, kindHead, shard), key...)
+func shardKey(kind byte, shard uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{kind}, shard)
 }
 
-func eventKey[T string | []byte](buf []byte, shard uint32, key, field T, position uint64) []byte {
-	buf = codec.AppendBytes(prefix(buf, kindEvent, shard), key)
-	return binary.BigEndian.AppendUint64(codec.AppendBytes(buf, field), position)
+func headPrefix(buf []byte, slot slot) []byte {
+	return binary.BigEndian.AppendUint32(append(buf, kindHead), uint32(slot))
 }
 
-func recordKey[T string | []byte](buf []byte, shard uint32, client T, seq uint64) []byte {
-	buf = codec.AppendBytes(prefix(buf, kindRecord, shard), client)
+func headKey[T name](buf []byte, slot slot, key T) []byte {
+	return appendName(headPrefix(buf, slot), key)
+}
+
+// splitHeadKey takes apart a key of kindHead. It is a stretch's unless isHead.
+func splitHeadKey(key []byte) (_ slot, recordKey []byte, isHead bool) {
+	size, rest := int(binary.BigEndian.Uint16(key[headPrefixSize:])), key[headPrefixSize+2:]
+	return slot(binary.BigEndian.Uint32(key[1:])), rest[:size], len(rest) == size
+}
+
+func stretchKey[T name](buf []byte, slot slot, key, field T, last uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendName(headKey(buf, slot, key), field), last)
+}
+
+func packPrefix(buf []byte, kind byte, epoch uint64, slot slot) []byte {
+	buf = binary.BigEndian.AppendUint64(append(buf, kind), epoch)
+	return binary.BigEndian.AppendUint32(buf, uint32(slot))
+}
+
+func packSlot(key []byte) slot {
+	return slot(binary.BigEndian.Uint32(key[packPrefixSize-4:]))
+}
+
+func recordsKey[T name](buf []byte, epoch uint64, slot slot, client T, seq uint64) []byte {
+	buf = appendName(packPrefix(buf, kindRecords, epoch, slot), client)
 	return binary.BigEndian.AppendUint64(buf, seq)
 }
 
-// lastNumber returns the position of an event's key, or the seq of a completion record's.
-func lastNumber(key []byte) uint64 {
-	return binary.BigEndian.Uint64(key[len(key)-8:])
+func textsKey(buf []byte, epoch uint64, slot slot, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(packPrefix(buf, kindTexts, epoch, slot), number)
 }

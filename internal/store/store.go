@@ -1,28 +1,22 @@
-// Package store keeps the applied state of a node's shards in one Pebble
-// database, with one key for each head, event and completion record.
-//
-// Pebble's own log is off: the node's log covers what no checkpoint has flushed.
-// Data may reach the disk ahead of a checkpoint, and replay writes it again.
 package store
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/state"
 )
 
-const formatVersion = 1
+// scratchDir holds tables until they are ingested.
+const scratchDir = "scratch"
 
 // Config says where a store is. Only Dir is required.
 type Config struct {
@@ -31,131 +25,121 @@ type Config struct {
 	// CacheSize bounds the cache of disk blocks, in bytes.
 	CacheSize int64
 	Logger    *slog.Logger
-	// OnFailure is called once, on its own goroutine, when the store cannot go on.
+	// OnFailure is called once, on its own goroutine, when the store cannot go
+	// on. From then on its methods return that error.
 	OnFailure func(error)
+
+	sizes *sizes
 }
 
 // Store implements state.Store on disk.
 type Store struct {
 	fs      vfs.FS
-	staging string
+	dir     string
+	sizes   *sizes
 	options *pebble.Options
 	db      *pebble.DB
 	failure *failure
 
-	buffered atomic.Int64
-	tables   atomic.Uint64
-	sweeper  sweeper
+	// writing is held by whoever changes the database, and so the view. It is taken before mu.
+	writing sync.Mutex
+	epoch   uint64
+	mark    *mark
+
+	// The store's contents are view, then frozen, then active. They change together, under mu.
+	mu     sync.RWMutex
+	view   *view
+	frozen *buffers
+	active atomic.Pointer[buffers]
+
+	slots     slots
+	lastTable atomic.Uint64
+
+	wake       chan struct{}
+	stop       context.CancelFunc
+	background sync.WaitGroup
 }
 
 var _ state.Store = (*Store)(nil)
 
 // Open opens or creates a store, and returns its last checkpoint.
 func Open(config Config) (*Store, state.Checkpoint, error) {
-	s := &Store{
-		fs:      cmp.Or(config.FS, vfs.Default),
-		failure: &failure{log: cmp.Or(config.Logger, slog.Default()), notify: config.OnFailure, happened: make(chan struct{})},
-		sweeper: sweeper{keptFrom: map[uint32]uint64{}},
-	}
-	if config.OnFailure == nil {
-		s.failure.notify = func(error) {}
-	}
-	s.staging = s.fs.PathJoin(config.Dir, "staging")
-	s.options = s.pebbleOptions(config.CacheSize)
+	s := newStore(config)
 	var checkpoint state.Checkpoint
 	err := s.failure.guard(func() (err error) {
-		if s.db, err = pebble.Open(config.Dir, s.options); err != nil {
-			return err
-		}
-		if checkpoint, err = s.recover(); err != nil {
-			return errors.Join(err, s.db.Close())
-		}
-		return nil
+		checkpoint, err = s.open()
+		return err
 	})
 	if err != nil {
 		return nil, state.Checkpoint{}, fmt.Errorf("opening the store in %s: %w", config.Dir, err)
 	}
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.background.Go(func() { s.keepTidy(ctx) })
+	s.background.Go(func() { s.keepScrubbing(ctx) })
 	return s, checkpoint, nil
 }
 
-func (s *Store) pebbleOptions(cacheSize int64) *pebble.Options {
-	options := &pebble.Options{
-		FS:                          s.fs,
-		CacheSize:                   cacheSize,
-		Logger:                      s.failure,
-		EventListener:               s.failure.listener(),
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		DisableWAL:                  true,
-		MemTableSize:                64 << 20,
-		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       1000,
-		LBaseMaxBytes:               512 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+func newStore(config Config) *Store {
+	failure := &failure{log: cmp.Or(config.Logger, slog.Default()), notify: config.OnFailure, halted: make(chan struct{})}
+	s := &Store{
+		fs:      disk{cmp.Or(config.FS, vfs.Default), failure},
+		dir:     config.Dir,
+		sizes:   cmp.Or(config.sizes, &defaultSizes),
+		failure: failure,
+		frozen:  new(buffers),
+		wake:    make(chan struct{}, 1),
 	}
-	options.TargetFileSizes[0] = 16 << 20
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.EnsureDefaults()
-	return options
+	s.options = s.pebbleOptions(config.CacheSize)
+	s.active.Store(new(buffers))
+	s.slots.staged = map[slot]bool{}
+	// A crash may have left staged snapshots behind.
+	s.slots.vacated.Store(true)
+	s.wakeTidier()
+	return s
 }
 
-func (s *Store) recover() (c state.Checkpoint, err error) {
-	if err := errors.Join(s.fs.RemoveAll(s.staging), s.fs.MkdirAll(s.staging, 0o755)); err != nil {
+func (s *Store) open() (c state.Checkpoint, err error) {
+	if err := s.fs.MkdirAll(s.dir, 0o755); err != nil {
 		return c, err
 	}
-	switch version, err := s.get(versionKey); {
-	case err != nil:
+	if err := syncDir(s.fs, s.fs.PathDir(s.dir)); err != nil {
 		return c, err
-	case version == nil:
-		return c, s.db.Set(versionKey, []byte{formatVersion}, pebble.NoSync)
-	case !bytes.Equal(version, []byte{formatVersion}):
-		return c, fmt.Errorf("its format is %d, and this program reads only %d", version, formatVersion)
 	}
-	replayFrom, err := s.get(replayKey)
+	if s.mark, err = openMark(s.fs, s.dir); err != nil {
+		return c, err
+	}
+	if s.db, err = pebble.Open(s.dir, s.options); err != nil {
+		return c, err
+	}
+	if c, err = s.recover(); err != nil {
+		return c, errors.Join(err, s.db.Close())
+	}
+	return c, nil
+}
+
+func (s *Store) recover() (state.Checkpoint, error) {
+	v, c, err := s.load()
 	if err != nil {
 		return c, err
 	}
-	c.ReplayFrom, _ = binary.Uvarint(replayFrom)
-	err = s.scan([]byte{kindSummary}, []byte{kindSummary + 1}, func(key, value []byte) bool {
-		r := codec.NewReader(value)
-		summary := state.Summary{Shard: binary.BigEndian.Uint32(key[1:]), KeptFrom: r.Uint(), Data: bytes.Clone(r.Bytes())}
-		c.Summaries = append(c.Summaries, summary)
-		s.sweeper.keptFrom[summary.Shard] = summary.KeptFrom
-		return true
-	})
-	return c, err
+	if s.epoch < s.mark.epoch {
+		return c, damaged("the database had reached epoch %d, and is back at %d", s.mark.epoch, s.epoch)
+	}
+	scratch := s.fs.PathJoin(s.dir, scratchDir)
+	if err := errors.Join(s.fs.RemoveAll(scratch), s.fs.MkdirAll(scratch, 0o755)); err != nil {
+		return c, err
+	}
+	return c, s.publish(v, nil)
 }
 
-// Close frees the store, without a checkpoint. No other call may be running or follow.
+// Close frees the store, without a checkpoint. Its snapshots must be closed,
+// and no other call may be running or follow. After a failed sync it may have
+// to leave the files open and locked until the process ends.
 func (s *Store) Close() error {
-	return s.failure.guard(s.db.Close)
-}
-
-// Stats are a store's sizes, in bytes.
-type Stats struct {
-	// HeadBytes, EventBytes and RecordBytes estimate the disk space of heads,
-	// histories and completion records.
-	HeadBytes, EventBytes, RecordBytes uint64
-	// BufferedBytes await a checkpoint.
-	BufferedBytes uint64
-	// CompactionDebt is what compactions have yet to rewrite.
-	CompactionDebt uint64
-}
-
-// Stats returns the store's present sizes, or zeros after a failure. It may wait for the disk.
-func (s *Store) Stats() Stats {
-	stats := Stats{BufferedBytes: uint64(s.Buffered())}
-	err := s.failure.guard(func() (err error) {
-		stats.CompactionDebt = s.db.Metrics().Compact.EstimatedDebt
-		sizes := map[byte]*uint64{kindHead: &stats.HeadBytes, kindEvent: &stats.EventBytes, kindRecord: &stats.RecordBytes}
-		for kind, size := range sizes {
-			if *size, err = s.db.EstimateDiskUsage([]byte{kind}, []byte{kind + 1}); err != nil {
-				return err
-			}
-		}
-		return nil
+	s.stop()
+	return s.failure.guard(func() error {
+		s.background.Wait()
+		return errors.Join(s.view.pin.Close(), s.db.Close())
 	})
-	if err != nil {
-		return Stats{}
-	}
-	return stats
 }

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/internal/entry"
+)
+
+// A batch turns buffered writes into the tables of one epoch.
+type batch struct {
+	epoch   uint64
+	heads   *tableWriter
+	texts   *segmentWriter
+	records recordWriter
+
+	// The slot being written, and its open pack of texts.
+	slot       slot
+	pack       []byte
+	packNumber uint64
+
+	// Scratch space.
+	byKey, byClient sorter
+	write           entry.Write
+	events          []event
+	stretches       []stretch
+	key, value      []byte
+}
+
+// newBatch starts the next epoch. The caller holds s.writing until the batch is committed.
+func (s *Store) newBatch() *batch {
+	s.epoch++
+	return &batch{
+		epoch:   s.epoch,
+		heads:   s.newTableWriter(kindHead),
+		texts:   s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
+		records: recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
+	}
+}
+
+// add writes what one slot has buffered. Slots must come in rising order.
+func (b *batch) add(slot slot, writes chunks) {
+	b.slot, b.packNumber = slot, 0
+	b.byKey.reset()
+	b.byClient.reset()
+	w := &b.write
+	for at := range writes.walk(0, w) {
+		if len(w.Key) > 0 {
+			b.byKey.add(w.Key, at)
+		}
+		if chunk, _ := at.split(); !writes[chunk].effectsOnly {
+			b.byClient.add(w.Client, at)
+		}
+	}
+
+	for _, item := range b.byClient.sort() {
+		writes.read(item.at, w)
+		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
+	}
+
+	items := b.byKey.sort()
+	for i, item := range items {
+		writes.read(item.at, w)
+		for _, e := range w.Events {
+			b.events = append(b.events, event{e.Field, e.Position, w.Client, w.Seq, e.Text})
+		}
+		if i+1 == len(items) || !bytes.Equal(b.byKey.name(items[i+1]), w.Key) {
+			b.addHead(w.Key, w.Head, b.packEvents())
+		}
+	}
+	b.endPack()
+}
+
+// packEvents packs the events gathered for one key, and returns where they went.
+func (b *batch) packEvents() []stretch {
+	if len(b.events) > 1 {
+		slices.SortStableFunc(b.events, func(a, b event) int { return compareNames(a.field, b.field) })
+	}
+	b.stretches = b.stretches[:0]
+	for i := range b.events {
+		e := &b.events[i]
+		if len(b.pack) >= b.texts.sizes.pack {
+			b.endPack()
+		}
+		if n := len(b.stretches); n > 0 && b.extends(&b.stretches[n-1], e) {
+			b.stretches[n-1].count++
+		} else {
+			b.stretches = append(b.stretches, stretch{e.field, e.position, 1, b.epoch, b.packNumber, uint64(len(b.pack))})
+		}
+		b.pack = e.appendTo(b.pack)
+	}
+	b.events = b.events[:0]
+	return b.stretches
+}
+
+func (b *batch) extends(s *stretch, e *event) bool {
+	return s.pack == b.packNumber && s.last() != earlyEvents && s.last()+1 == e.position && bytes.Equal(s.field, e.field)
+}
+
+func (b *batch) endPack() {
+	if len(b.pack) > 0 {
+		b.key = textsKey(b.key[:0], b.epoch, b.slot, b.packNumber)
+		b.texts.set(b.key, b.pack)
+		b.texts.count(sample{b.slot, neverExpires}, len(b.pack))
+		b.pack = b.pack[:0]
+		b.packNumber++
+	}
+}
+
+func (b *batch) addHead(key, head []byte, stretches []stretch) {
+	b.key, b.value = headKey(b.key[:0], b.slot, key), codec.AppendBytes(b.value[:0], head)
+	for i := range stretches {
+		if s := &stretches[i]; s.first <= earlyEvents {
+			b.value = s.appendTo(b.value)
+		}
+	}
+	b.heads.merge(b.key, b.value)
+	for i := range stretches {
+		if s := &stretches[i]; s.first > earlyEvents {
+			b.key, b.value = stretchKey(b.key[:0], b.slot, key, s.field, s.last()), s.appendTo(b.value[:0])
+			b.heads.set(b.key, b.value)
+		}
+	}
+}
+
+// end adds the batch's segments to the view that will follow it, and returns its tables.
+func (b *batch) end(next *view) []*tableWriter {
+	b.records.flush()
+	next.records = append(next.records, b.records.end()...)
+	next.texts = append(next.texts, b.texts.end()...)
+	return []*tableWriter{b.heads, b.records.tableWriter, b.texts.tableWriter}
+}

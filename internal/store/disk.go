@@ -1,0 +1,116 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// bytesPerSync keeps the dirty pages few, so that the log's fsync never queues behind a whole table.
+	bytesPerSync = 512 << 10
+	// tableWriteSize is about a millisecond's work for a checkpoint or a compaction.
+	tableWriteSize = 128 << 10
+)
+
+// disk is the file system as the store and its Pebble use it.
+type disk struct {
+	vfs.FS
+	failure *failure
+}
+
+// Create implements vfs.FS.
+func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	buffer := tableBuffers.Get().(*bufio.Writer)
+	buffer.Reset(yieldingWriter{file})
+	return &tableFile{file, buffer}, nil
+}
+
+// OpenDir implements vfs.FS.
+func (d disk) OpenDir(name string) (vfs.File, error) {
+	dir, err := d.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return directory{dir, d.failure}, nil
+}
+
+// Unwrap implements vfs.FS.
+func (d disk) Unwrap() vfs.FS { return d.FS }
+
+// directory halts the store if a sync fails, where Pebble would panic.
+type directory struct {
+	vfs.File
+	failure *failure
+}
+
+func (d directory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.failure.halt(fmt.Errorf("syncing a directory: %w", err))
+	}
+	return nil
+}
+
+func syncDir(fs vfs.FS, name string) error {
+	dir, err := fs.OpenDir(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// tableFile gathers Pebble's writes, which would be a system call for each block.
+type tableFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableWriteSize) }}
+
+func (f *tableFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
+
+func (f *tableFile) Sync() error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func (f *tableFile) SyncData() error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	return f.File.SyncData()
+}
+
+func (f *tableFile) SyncTo(length int64) (fullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *tableFile) Close() error {
+	err := f.buffer.Flush()
+	tableBuffers.Put(f.buffer)
+	f.buffer = nil
+	return errors.Join(err, f.File.Close())
+}
+
+// yieldingWriter lets other goroutines run. Go would leave a table's writer on its core for 10 ms.
+type yieldingWriter struct{ io.Writer }
+
+func (w yieldingWriter) Write(p []byte) (int, error) {
+	runtime.Gosched()
+	return w.Writer.Write(p)
+}

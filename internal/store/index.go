@@ -1,0 +1,133 @@
+package store
+
+import (
+	"bytes"
+	"hash/maphash"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/entry"
+)
+
+// A buffer has an index for each way of reading it. An index catches up only
+// when it is used, so followers pay for none, and owners seldom for more than one.
+type indexKind int
+
+const (
+	byKey indexKind = iota
+	byEvent
+	byClient
+	byID
+	indexKinds
+)
+
+// indexEntrySize is about what an entry takes in a Go map.
+const indexEntrySize = 32
+
+// An index maps a hash to the last write that has it, among those before upTo.
+type index struct {
+	last map[uint64]place
+	upTo place
+}
+
+var indexSeed = maphash.MakeSeed()
+
+func hashBytes(b []byte) uint64 { return maphash.Bytes(indexSeed, b) }
+
+func hashString(s string) uint64 { return maphash.String(indexSeed, s) }
+
+func mix(hash, more uint64) uint64 { return hash*0x9e3779b97f4a7c15 + more }
+
+func (b *buffer) catchUp(kind indexKind) *index {
+	ix, w := &b.indexes[kind], &b.scratch
+	if ix.upTo == b.chunks.end() {
+		return ix
+	}
+	if ix.last == nil {
+		ix.last = map[uint64]place{}
+	}
+	before := len(ix.last)
+	for at := range b.chunks.walk(ix.upTo, w) {
+		switch kind {
+		case byKey:
+			ix.last[hashBytes(w.Key)] = at
+		case byEvent:
+			for _, event := range w.Events {
+				ix.last[mix(mix(hashBytes(w.Key), hashBytes(event.Field)), event.Position)] = at
+			}
+		case byClient:
+			ix.last[hashBytes(w.Client)] = at
+		case byID:
+			ix.last[mix(hashBytes(w.Client), w.Seq)] = at
+		}
+	}
+	ix.upTo = b.chunks.end()
+	b.charge((len(ix.last) - before) * indexEntrySize)
+	return ix
+}
+
+// search calls visit with every write that may be the last one with the hash, in
+// order. Visit reports whether the write is a true match.
+func (b *buffer) search(kind indexKind, hash uint64, visit func(*entry.Write) bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	at, ok := b.catchUp(kind).last[hash]
+	if !ok {
+		return
+	}
+	b.chunks.read(at, &b.scratch)
+	if visit(&b.scratch) {
+		return
+	}
+	// Hashes collided, which is too rare to be worth more than a walk.
+	for range b.chunks.walk(0, &b.scratch) {
+		visit(&b.scratch)
+	}
+}
+
+// head returns nil if the buffer has no write to key.
+func (b *buffer) head(key string) (head []byte) {
+	b.search(byKey, hashString(key), func(w *entry.Write) bool {
+		if len(w.Key) == 0 || string(w.Key) != key {
+			return false
+		}
+		head = append([]byte{}, w.Head...)
+		return true
+	})
+	return head
+}
+
+func (b *buffer) event(key, field string, position uint64) (found *api.Event) {
+	b.search(byEvent, mix(mix(hashString(key), hashString(field)), position), func(w *entry.Write) bool {
+		for _, event := range w.Events {
+			if event.Position == position && string(event.Field) == field && string(w.Key) == key {
+				found = &api.Event{Position: position, Event: string(event.Text), Client: string(w.Client), Seq: w.Seq}
+				return true
+			}
+		}
+		return false
+	})
+	return found
+}
+
+// latest returns a client's highest seq in the buffer, or 0.
+func (b *buffer) latest(client string) (seq uint64) {
+	b.search(byClient, hashString(client), func(w *entry.Write) bool {
+		if string(w.Client) != client {
+			return false
+		}
+		seq = w.Seq
+		return true
+	})
+	return seq
+}
+
+func (b *buffer) record(client string, seq uint64) (found *entry.Completion) {
+	b.search(byID, mix(hashString(client), seq), func(w *entry.Write) bool {
+		if w.Seq != seq || string(w.Client) != client {
+			return false
+		}
+		found = &entry.Completion{Fingerprint: w.Fingerprint, Answer: bytes.Clone(w.Answer)}
+		return true
+	})
+	return found
+}

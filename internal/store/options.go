@@ -1,0 +1,87 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// pebbleFormat is the first whose tables have a checksum on every byte that is read.
+const pebbleFormat = pebble.FormatTableFormatV6
+
+const (
+	// Each checkpoint adds a sublevel of heads. Compacting many at once costs
+	// less a write, but a read may have to look into each.
+	compactAtSublevels = 8
+	// At maxSublevels, commits wait for compactions.
+	maxSublevels = 32
+)
+
+// sizes are in bytes. None is part of the disk format, and tests shrink them.
+type sizes struct {
+	// pack is when a pack of records or texts ends.
+	pack int
+	// headTable and packTable are when tables end.
+	headTable, packTable int
+	// stagePiece bounds the memory of a Stage.
+	stagePiece int
+	// Segments smaller than minSegment count as equals when merges are chosen.
+	minSegment int
+	// Texts are merged only to keep the files few, and records also to keep Find short.
+	maxTextSegment, maxRecordSegment int
+}
+
+var defaultSizes = sizes{
+	pack:             4 << 10,
+	headTable:        16 << 20,
+	packTable:        128 << 20,
+	stagePiece:       8 << 20,
+	minSegment:       64 << 10,
+	maxTextSegment:   256 << 20,
+	maxRecordSegment: 8 << 30,
+}
+
+func (s *Store) pebbleOptions(cacheSize int64) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 s.fs,
+		CacheSize:          cacheSize,
+		Logger:             s.failure,
+		EventListener:      s.listener(),
+		FormatMajorVersion: pebbleFormat,
+		Merger:             headMerger,
+		DisableWAL:         true,
+		MemTableSize:       256 << 10,
+		BytesPerSync:       bytesPerSync,
+		// Pebble compacts at half of its threshold.
+		L0CompactionThreshold:      2 * compactAtSublevels,
+		L0StopWritesThreshold:      2 * maxSublevels,
+		LBaseMaxBytes:              1 << 30,
+		MaxManifestFileSize:        8 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+	}
+	// Reads must not start compactions: those could move a segment's tables.
+	options.Experimental.ReadSamplingMultiplier = -1
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = int64(s.sizes.headTable)
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].IndexBlockSize = 32 << 10
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
+	return options
+}
+
+func (s *Store) listener() *pebble.EventListener {
+	return &pebble.EventListener{
+		BackgroundError: func(err error) {
+			if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				s.failure.report(err)
+			}
+		},
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			s.failure.report(damaged("%s: %v", info.Path, info.Details))
+		},
+		CompactionEnd: func(pebble.CompactionInfo) { s.wakeTidier() },
+	}
+}

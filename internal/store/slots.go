@@ -1,0 +1,72 @@
+package store
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+)
+
+// slots hands out slots, and knows which are held by staged snapshots. Every
+// commit saves the last one, so no slot with data is ever handed out again.
+type slots struct {
+	mu     sync.Mutex
+	last   slot
+	staged map[slot]bool
+	// vacated is set when a slot may have been left with heads in it.
+	vacated atomic.Bool
+}
+
+func (s *slots) allocate() slot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last++
+	return s.last
+}
+
+func (s *slots) lastAllocated() slot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last
+}
+
+// stage returns a new slot, which stays in use until it is claimed.
+func (s *slots) stage() slot {
+	slot := s.allocate()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.staged[slot] = true
+	return slot
+}
+
+// claim takes a slot from its staged snapshot, for a shard or to be vacated.
+func (s *slots) claim(slot slot) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.staged[slot] {
+		return errors.New("the staged snapshot was already used or discarded")
+	}
+	delete(s.staged, slot)
+	return nil
+}
+
+// liveSlots maps each slot in use to the lowest seq that it must keep.
+type liveSlots map[slot]uint64
+
+// live returns the slots in use in v. The caller holds Store.writing.
+func (s *slots) live(v *view) liveSlots {
+	live := make(liveSlots, len(v.shards))
+	for _, t := range v.shards {
+		live[t.slot] = t.keptFrom
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for slot := range s.staged {
+		live[slot] = 0
+	}
+	return live
+}
+
+func (l liveSlots) keeps(slot slot, seq uint64) bool {
+	keptFrom, ok := l[slot]
+	return ok && seq >= keptFrom
+}

@@ -1,0 +1,42 @@
+package store
+
+// Stats are a store's sizes, in bytes.
+type Stats struct {
+	// HeadBytes, EventBytes and RecordBytes estimate the disk space of heads,
+	// event texts and completion records, with what is not yet tidied away.
+	HeadBytes, EventBytes, RecordBytes uint64
+	// BufferedBytes are in memory, waiting for a checkpoint to begin or end.
+	BufferedBytes uint64
+	// CompactionDebt is what Pebble's compactions have yet to rewrite.
+	CompactionDebt uint64
+}
+
+// Stats returns the store's present sizes, or zeros after a failure.
+func (s *Store) Stats() Stats {
+	s.mu.RLock()
+	stats := Stats{
+		EventBytes:    totalSize(s.view.texts),
+		RecordBytes:   totalSize(s.view.records),
+		BufferedBytes: uint64(max(0, s.Buffered()+s.frozen.size.Load())),
+	}
+	s.mu.RUnlock()
+	if s.failure.check() != nil {
+		return Stats{}
+	}
+	err := s.failure.guard(func() (err error) {
+		stats.CompactionDebt = s.db.Metrics().Compact.EstimatedDebt
+		stats.HeadBytes, err = s.db.EstimateDiskUsage([]byte{kindHead}, []byte{kindHead + 1})
+		return err
+	})
+	if err != nil {
+		return Stats{}
+	}
+	return stats
+}
+
+func totalSize(segments []*segment) (size uint64) {
+	for _, s := range segments {
+		size += uint64(s.size)
+	}
+	return size
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tableWriter writes keys that come in order to as many tables as they need,
+// for Pebble to ingest. It keeps its first error for close to return.
+type tableWriter struct {
+	store   *Store
+	sizes   *sizes
+	options sstable.WriterOptions
+	// A table ends once it has taken limit bytes.
+	taken, limit int
+
+	table *sstable.Writer
+	paths []string
+	err   error
+}
+
+func (s *Store) newTableWriter(kind byte) *tableWriter {
+	w := &tableWriter{store: s, sizes: s.sizes, limit: s.sizes.headTable}
+	w.options = s.options.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+	if kind == kindRecords || kind == kindTexts {
+		w.limit = s.sizes.packTable
+		w.options.FilterPolicy = pebble.NoFilterPolicy
+	}
+	return w
+}
+
+// ready reports whether there is a table to take size more bytes.
+func (w *tableWriter) ready(size int) bool {
+	if w.taken >= w.limit {
+		w.endTable()
+	}
+	if w.table == nil && w.err == nil {
+		w.startTable()
+	}
+	w.taken += size
+	return w.err == nil
+}
+
+func (w *tableWriter) startTable() {
+	s := w.store
+	path := s.fs.PathJoin(s.dir, scratchDir, fmt.Sprintf("%d.sst", s.lastTable.Add(1)))
+	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		w.err = err
+		return
+	}
+	w.paths = append(w.paths, path)
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.options)
+}
+
+func (w *tableWriter) endTable() {
+	if w.table != nil {
+		w.err = cmp.Or(w.err, w.table.Close())
+	}
+	w.table, w.taken = nil, 0
+}
+
+func (w *tableWriter) set(key, value []byte) {
+	if w.ready(len(key) + len(value)) {
+		w.err = w.table.Set(key, value)
+	}
+}
+
+func (w *tableWriter) merge(key, value []byte) {
+	if w.ready(len(key) + len(value)) {
+		w.err = w.table.Merge(key, value)
+	}
+}
+
+func (w *tableWriter) deleteRange(start, end []byte) {
+	if w.ready(len(start) + len(end)) {
+		w.err = w.table.DeleteRange(start, end)
+	}
+}
+
+// closeTables syncs the writers' tables and returns their paths. After an error it removes them.
+func closeTables(writers ...*tableWriter) (paths []string, err error) {
+	for _, w := range writers {
+		w.endTable()
+		paths, err = append(paths, w.paths...), cmp.Or(err, w.err)
+	}
+	if err == nil {
+		return paths, nil
+	}
+	for _, path := range paths {
+		_ = writers[0].store.fs.Remove(path) // The next Open removes what is left.
+	}
+	return nil, err
+}

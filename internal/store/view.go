@@ -1,0 +1,137 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/internal/state"
+)
+
+// A view is the database as one commit left it. It never changes once published.
+type view struct {
+	// pin holds Pebble's tables of that moment. It is only ever cloned, under
+	// Store.mu, and is closed when the next view is published.
+	pin *pebble.Iterator
+
+	shards map[uint32]tenancy
+	// The segments, in order of epoch.
+	records, texts []*segment
+	replayFrom     uint64
+}
+
+// tenancy is a shard's slot, and the KeptFrom of its durable summary.
+type tenancy struct {
+	slot     slot
+	keptFrom uint64
+}
+
+// next returns a copy of v to be changed and published.
+func (v *view) next() *view {
+	return &view{
+		shards:     maps.Clone(v.shards),
+		records:    slices.Clone(v.records),
+		texts:      slices.Clone(v.texts),
+		replayFrom: v.replayFrom,
+	}
+}
+
+func (v *view) segments(kind byte) *[]*segment {
+	if kind == kindRecords {
+		return &v.records
+	}
+	return &v.texts
+}
+
+// publish makes v the view of the database as it is now. The buffers that v has
+// made needless must go in the same step, which is what dropBuffers is for.
+// The caller holds s.writing.
+func (s *Store) publish(v *view, dropBuffers func()) (err error) {
+	if v.pin, err = s.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	old := s.view
+	s.view = v
+	if dropBuffers != nil {
+		dropBuffers()
+	}
+	s.mu.Unlock()
+	if old == nil {
+		return nil
+	}
+	return old.pin.Close()
+}
+
+// A reading is one consistent look at one shard.
+type reading struct {
+	// buffers follow on from the view, and the newest comes first.
+	buffers []*buffer
+	view    *view
+	tenancy
+	iter *pebble.Iterator
+}
+
+func (s *Store) read(shard uint32) (r reading, err error) {
+	if err := s.failure.check(); err != nil {
+		return r, err
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, generation := range []*buffers{s.active.Load(), s.frozen} {
+		if b := generation.get(shard); b != nil {
+			r.buffers = append(r.buffers, b)
+		}
+	}
+	r.view, r.tenancy = s.view, s.view.shards[shard]
+	r.iter, err = s.view.pin.Clone(pebble.CloneOptions{})
+	return r, err
+}
+
+// finish closes an iterator, and adds its error to the one that its user returns.
+func finish(iter *pebble.Iterator, err *error) {
+	*err = classify(errors.Join(*err, iter.Close()))
+}
+
+// load reads the view and the checkpoint from a database that was just opened.
+func (s *Store) load() (v *view, c state.Checkpoint, err error) {
+	iter, err := s.db.NewIter(nil)
+	if err != nil {
+		return nil, c, err
+	}
+	defer finish(iter, &err)
+	v = &view{shards: map[uint32]tenancy{}}
+	for iter.SeekGE([]byte{kindProgress}); iter.Valid() && iter.Key()[0] <= kindSummary; iter.Next() {
+		key, value := iter.Key(), codec.NewReader(iter.Value())
+		switch key[0] {
+		case kindProgress:
+			s.epoch = value.Uint()
+			s.slots.last = slot(value.Uint())
+			v.replayFrom = value.Uint()
+		case kindSlot:
+			v.shards[binary.BigEndian.Uint32(key[1:])] = tenancy{slot: slot(value.Uint())}
+		case kindSummary:
+			shard := binary.BigEndian.Uint32(key[1:])
+			summary := state.Summary{Shard: shard, KeptFrom: value.Uint(), Data: bytes.Clone(value.Bytes())}
+			v.shards[shard] = tenancy{v.shards[shard].slot, summary.KeptFrom}
+			c.Summaries = append(c.Summaries, summary)
+		}
+		if value.Err() != nil {
+			return nil, c, damaged("the value of %q: %v", key, value.Err())
+		}
+	}
+	if err := iter.Error(); err != nil {
+		return nil, c, err
+	}
+	c.ReplayFrom = v.replayFrom
+	if v.records, err = loadSegments(iter, kindRecords); err != nil {
+		return nil, c, err
+	}
+	v.texts, err = loadSegments(iter, kindTexts)
+	return v, c, err
+}
