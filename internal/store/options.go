@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -70,6 +72,33 @@ func (s *Store) pebbleOptions(cacheSize int64) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
 	return options
+}
+
+// openPebble tells damage from other errors where Pebble does not.
+func (s *Store) openPebble() (*pebble.DB, error) {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	// Pebble's note of its last options has no checksum, and the mark does its job.
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			if err := s.fs.Remove(s.fs.PathJoin(s.dir, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	s.options.ErrorIfNotExists = s.mark.epoch > 0
+	db, err := pebble.Open(s.dir, s.options)
+	if err == nil {
+		return db, nil
+	}
+	missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) ||
+		errors.Is(err, pebble.ErrDBNotPristine) // The file that gives Pebble's format is gone.
+	if missing || strings.Contains(err.Error(), "size mismatch") {
+		return nil, damaged("%v", err)
+	}
+	return nil, err
 }
 
 func (s *Store) listener() *pebble.EventListener {

@@ -109,7 +109,7 @@ func (s *Store) open() (c state.Checkpoint, err error) {
 	if s.mark, err = openMark(s.fs, s.dir); err != nil {
 		return c, err
 	}
-	if s.db, err = pebble.Open(s.dir, s.options); err != nil {
+	if s.db, err = s.openPebble(); err != nil {
 		return c, err
 	}
 	if c, err = s.recover(); err != nil {

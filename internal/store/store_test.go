@@ -2,60 +2,191 @@ package store
 
 import (
 	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/entry"
 	"github.com/parcelwise/waybill/internal/state"
 )
 
-func TestShardSurvivesMoveAndCrash(t *testing.T) {
-	write := entry.Write{
-		Client: []byte("scanner"), Seq: 7, Completion: entry.Completion{Fingerprint: 1, Answer: []byte("done")},
-		Key: []byte("parcel"), Head: []byte("head"),
-		Events: []entry.Event{{Field: []byte("history"), Position: 1, Text: []byte("signed")}},
+// numbered returns an entry with the nth write of one client to one history.
+func numbered(n uint64, text string) []byte {
+	return entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{
+		Client: []byte("client"), Seq: n, Completion: entry.Completion{Answer: fmt.Appendf(nil, "answer to %s", text)},
+		Key: []byte("key"), Head: fmt.Append(nil, n),
+		Events: []entry.Event{{Field: []byte("field"), Position: n, Text: []byte(text)}},
+	})
+}
+
+// requireGone waits for Pebble to delete the files that have some bytes.
+func requireGone(t *testing.T, disk *vfs.MemFS, text string) {
+	require.Eventually(t, func() bool { return !onDisk(t, disk, text) }, time.Minute, time.Millisecond, text)
+}
+
+func onDisk(t *testing.T, disk *vfs.MemFS, text string) bool {
+	image := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newWriter(0).random})
+	names, err := image.List(testDir)
+	require.NoError(t, err)
+	for _, name := range names {
+		if _, err := disk.Stat(disk.PathJoin(testDir, name)); err == nil && strings.HasSuffix(name, ".sst") &&
+			bytes.Contains(readFile(t, image, name), []byte(text)) {
+			return true
+		}
 	}
-	data := entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &write)
-	source, _, err := Open(Config{FS: vfs.NewMem(), Dir: "store"})
-	require.NoError(t, err)
-	defer source.Close()
-	source.Apply(3, data)
-	var stream bytes.Buffer
-	snapshot := source.Export(3)
-	_, err = snapshot.WriteTo(&stream)
-	require.NoError(t, err)
-	require.NoError(t, snapshot.Close())
+	return false
+}
 
+func TestExpiredRecordsLeaveTheDisk(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	target, checkpoint, err := Open(Config{FS: disk, Dir: "store"})
-	require.NoError(t, err)
-	require.Zero(t, checkpoint)
-	defer target.Close()
-	target.Apply(1, data)
-	summaries := []state.Summary{{Shard: 1, Data: []byte("one")}, {Shard: 3, KeptFrom: 2, Data: []byte("three")}}
-	require.NoError(t, target.BeginCheckpoint(state.Checkpoint{ReplayFrom: 9})())
-	staged, err := target.Stage(3, &stream)
-	require.NoError(t, err)
-	require.NoError(t, target.Replace([]state.Replacement{{Summary: summaries[0]}, {Summary: summaries[1], Data: staged}}))
+	s, _ := mustOpen(t, testConfig(disk))
+	defer s.Close()
+	s.Apply(0, numbered(1, "idle"))
+	for n := range uint64(100) {
+		s.Apply(1, numbered(n+1, "busy"))
+	}
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	require.True(t, onDisk(t, disk, "answer to busy"))
 
-	after, checkpoint, err := Open(Config{FS: disk.CrashClone(vfs.CrashCloneCfg{}), Dir: "store"})
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Summaries: []state.Summary{{Shard: 1, KeptFrom: 101}}})())
+	requireGone(t, disk, "answer to busy")
+	found, err := s.Find(0, state.Query{Client: "client", Seq: 1})
 	require.NoError(t, err)
-	defer after.Close()
-	require.Equal(t, state.Checkpoint{ReplayFrom: 9, Summaries: summaries}, checkpoint)
-	head, err := after.Head(1, "parcel")
+	require.NotNil(t, found.Record, "a shard whose KeptFrom stands still keeps its records")
+}
+
+func TestVacatedSlotsLeaveTheDisk(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s, _ := mustOpen(t, testConfig(disk))
+	s.Apply(0, numbered(1, "left behind"))
+	stream, err := export(s, 0)
 	require.NoError(t, err)
-	require.Nil(t, head)
-	head, err = after.Head(3, "parcel")
-	require.NoError(t, err)
-	require.Equal(t, write.Head, head)
-	events, err := after.Events(3, "parcel", "history", 1, 1)
-	require.NoError(t, err)
-	require.Equal(t, "signed", events[0].Event)
-	for seq, want := range map[uint64]state.Found{6: {Latest: 7}, 7: {Record: &write.Completion}, 8: {Latest: 7}} {
-		found, err := after.Find(3, state.Query{Client: "scanner", Seq: seq})
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	for _, discard := range []bool{true, false} {
+		staged, err := s.Stage(1, bytes.NewReader(stream))
 		require.NoError(t, err)
-		require.Equal(t, want, found)
+		if discard {
+			staged.Discard()
+		}
+	}
+	require.NoError(t, s.Replace([]state.Replacement{{}}))
+	require.NoError(t, s.Close())
+
+	s, _ = mustOpen(t, testConfig(disk))
+	defer s.Close()
+	requireGone(t, disk, "left behind")
+	tidyFully(t, s)
+	require.NoError(t, s.db.Compact(context.Background(), []byte{kindHead}, []byte{kindHead + 1}, false))
+	stats := s.Stats()
+	require.Zero(t, stats.HeadBytes+stats.EventBytes+stats.RecordBytes)
+}
+
+func TestSegmentsStayFewAndOnTheBottomLevel(t *testing.T) {
+	t.Parallel()
+	config := testConfig(vfs.NewMem())
+	config.sizes = &sizes{}
+	*config.sizes = defaultSizes
+	config.sizes.minSegment = 1
+	s, _ := mustOpen(t, config)
+	defer s.Close()
+	for n := range uint64(300) {
+		s.Apply(0, numbered(n+1, "text"))
+		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	}
+	tidyFully(t, s)
+	require.Less(t, len(s.view.records), 2*fanIn)
+	require.Less(t, len(s.view.texts), 2*fanIn)
+	levels, err := s.db.SSTables()
+	require.NoError(t, err)
+	for level, tables := range levels {
+		for _, table := range tables {
+			if kind := table.Largest.UserKey[0]; kind >= kindRecords {
+				require.Equal(t, 6, level)
+				require.Equal(t, kind, table.Smallest.UserKey[0])
+			}
+		}
+	}
+	page, err := s.Events(0, "key", "field", 1, 300)
+	require.NoError(t, err)
+	require.Len(t, page, 300)
+}
+
+func TestPageEndsAtItsSize(t *testing.T) {
+	s, _ := mustOpen(t, testConfig(vfs.NewMem()))
+	defer s.Close()
+	for n := range uint64(60) {
+		s.Apply(0, numbered(n+1, strings.Repeat("x", api.MaxEventSize)))
+		if n == 45 {
+			require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+		}
+	}
+	for first := uint64(1); first <= 50; first++ {
+		page, err := s.Events(0, "key", "field", first, 60)
+		require.NoError(t, err)
+		require.Len(t, page, api.MaxPageSize/api.MaxEventSize)
+		require.Equal(t, first, page[0].Position)
+	}
+	_, err := s.Events(0, "key", "field", 60, 61)
+	require.ErrorContains(t, err, "no event 61")
+}
+
+func TestIndexSurvivesCollision(t *testing.T) {
+	var generation buffers
+	for _, key := range []string{"a", "a", "b"} {
+		head := fmt.Append(nil, key, generation.size.Load() > 0)
+		generation.add(0, entry.AppendWrite(nil, &entry.Write{Key: []byte(key), Head: head}))
+	}
+	b := generation.get(0)
+	last := b.catchUp(byKey).last
+	last[hashString("a")] = last[hashString("b")]
+	require.Equal(t, "atrue", string(b.head("a")))
+}
+
+// TestReadsSeeWhatWasApplied reads while writes move from buffer to buffer to segment to segment.
+func TestReadsSeeWhatWasApplied(t *testing.T) {
+	t.Parallel()
+	s, _ := mustOpen(t, testConfig(vfs.NewMem()))
+	defer s.Close()
+	s.Apply(0, numbered(1, "text"))
+	var applied atomic.Uint64
+	applied.Store(1)
+	var readers sync.WaitGroup
+	ctx, stop := context.WithCancel(context.Background())
+	defer readers.Wait()
+	defer stop()
+	for seed := range uint64(2) {
+		readers.Go(func() {
+			for random := newWriter(seed).random; ctx.Err() == nil && !t.Failed(); {
+				last := applied.Load()
+				n := last - random.Uint64N(min(last, 30))
+				head, headErr := s.Head(0, "key")
+				page, pageErr := s.Events(0, "key", "field", n, last)
+				found, findErr := s.Find(0, state.Query{Client: "client", Seq: n, Since: n})
+				var seen uint64
+				_, _ = fmt.Sscan(string(head), &seen)
+				assert.Equal(t, []error{nil, nil, nil}, []error{headErr, pageErr, findErr})
+				assert.GreaterOrEqual(t, seen, last)
+				assert.Len(t, page, int(last-n+1))
+				assert.NotNil(t, found.Record)
+			}
+		})
+	}
+	for range 100 {
+		finished, finish := make(chan error), s.BeginCheckpoint(state.Checkpoint{})
+		go func() { finished <- finish() }()
+		for range 10 {
+			s.Apply(0, numbered(applied.Load()+1, "text"))
+			applied.Add(1)
+		}
+		require.NoError(t, <-finished)
 	}
 }
