@@ -103,6 +103,12 @@ func (r *Reader) Bool() bool { return r.Uint() != 0 }
 
 // Bytes reads a byte string. The result shares the reader's buffer.
 func (r *Reader) Bytes() []byte {
+	// Most strings are short, and have their length in one byte.
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		r.rest = rest[end:]
+		return rest[1:end:end]
+	}
 	n := r.Count()
 	value := r.rest[:n:n]
 	r.rest = r.rest[n:]

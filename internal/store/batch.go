@@ -40,35 +40,39 @@ func (s *Store) newBatch() *batch {
 }
 
 // add writes what one slot has buffered. Slots must come in rising order.
-func (b *batch) add(slot slot, writes chunks) {
+func (b *batch) add(slot slot, chunks []chunk) {
 	b.slot, b.packNumber = slot, 0
 	b.byKey.reset()
 	b.byClient.reset()
 	w := &b.write
-	for at := range writes.walk(0, w) {
-		if len(w.Key) > 0 {
-			b.byKey.add(w.Key, at)
-		}
-		if chunk, _ := at.split(); !writes[chunk].effectsOnly {
-			b.byClient.add(w.Client, at)
+	for i, chunk := range chunks {
+		for at := range walk(placeOf(i, 0), chunk.writes, w) {
+			if len(w.Key) > 0 {
+				b.byKey.add(w.Key, at)
+			}
+			if !chunk.effectsOnly {
+				b.byClient.add(w.Client, at)
+			}
 		}
 	}
+	read := func(at place) {
+		chunk, offset := at.split()
+		readWrite(chunks[chunk].writes[offset:], w)
+	}
 
-	for _, item := range b.byClient.sort() {
-		writes.read(item.at, w)
+	b.byClient.each(func(at place, _ bool) {
+		read(at)
 		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
-	}
-
-	items := b.byKey.sort()
-	for i, item := range items {
-		writes.read(item.at, w)
+	})
+	b.byKey.each(func(at place, last bool) {
+		read(at)
 		for _, e := range w.Events {
 			b.events = append(b.events, event{e.Field, e.Position, w.Client, w.Seq, e.Text})
 		}
-		if i+1 == len(items) || !bytes.Equal(b.byKey.name(items[i+1]), w.Key) {
+		if last {
 			b.addHead(w.Key, w.Head, b.packEvents())
 		}
-	}
+	})
 	b.endPack()
 }
 

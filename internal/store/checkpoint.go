@@ -14,7 +14,7 @@ import (
 // BeginCheckpoint implements state.Store.
 func (s *Store) BeginCheckpoint(c state.Checkpoint) func() error {
 	s.mu.Lock()
-	frozen := s.active.Swap(new(buffers))
+	frozen := s.active.Swap(newTape())
 	s.frozen = frozen
 	s.mu.Unlock()
 
@@ -28,7 +28,7 @@ func (s *Store) BeginCheckpoint(c state.Checkpoint) func() error {
 	}
 }
 
-func (s *Store) checkpoint(frozen *buffers, replayFrom uint64, summaries map[uint32]state.Summary) error {
+func (s *Store) checkpoint(frozen *tape, replayFrom uint64, summaries map[uint32]state.Summary) error {
 	next := s.view.next()
 	next.replayFrom = replayFrom
 	shards := frozen.shards()
@@ -40,14 +40,16 @@ func (s *Store) checkpoint(frozen *buffers, replayFrom uint64, summaries map[uin
 	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(next.shards[a].slot, next.shards[b].slot) })
 
 	b := s.newBatch()
+	var writes []byte
 	for _, shard := range shards {
-		b.add(next.shards[shard].slot, frozen.get(shard).pin())
+		writes = frozen.backlog(shard).gather(writes[:0])
+		b.add(next.shards[shard].slot, []chunk{{writes: writes}})
 	}
 	paths, err := closeTables(append(b.end(next), s.writeNotes(next, summaries))...)
 	if err != nil {
 		return err
 	}
-	if err := s.commit(paths, next, func() { s.frozen = new(buffers) }); err != nil {
+	if err := s.commit(paths, next, func() { s.frozen = newTape() }); err != nil {
 		return err
 	}
 	return s.mark.advance(s.epoch)

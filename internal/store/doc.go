@@ -1,7 +1,7 @@
 // Package store keeps the applied state of a node's shards in one Pebble database.
 //
 // The node's log is already durable, so nothing here is in a hurry. Apply only
-// copies an entry into its shard's buffer. A checkpoint sorts the buffers into
+// copies an entry to the end of a tape in memory. A checkpoint sorts the tape into
 // tables, which Pebble ingests all at once together with the shards' summaries.
 // Pebble's own log and memtable are never written.
 //
@@ -19,5 +19,5 @@
 // and Replace only points the shard at it. In the background, tidy.go merges
 // small segments, and removes expired records and the slots that nothing points at.
 //
-// Readers see the disk through a view, which changes in one step with the buffers.
+// Readers see the disk through a view, which changes in one step with the tapes.
 package store

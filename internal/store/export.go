@@ -15,8 +15,9 @@ import (
 // depend on the layout of either disk, and leaves all garbage behind.
 type snapshot struct {
 	reading
-	// buffered are the writes that follow the view, oldest first.
-	buffered []chunks
+	// buffered is a copy of the writes that follow the view. Holding on to them
+	// where they are would hold all other shards' too.
+	buffered []byte
 	err      error
 }
 
@@ -24,9 +25,10 @@ type snapshot struct {
 func (s *Store) Export(shard uint32) state.Snapshot {
 	r, err := s.read(shard)
 	pinned := &snapshot{reading: r, err: err}
-	for _, b := range slices.Backward(r.buffers) {
-		pinned.buffered = append(pinned.buffered, b.pin())
+	for _, b := range slices.Backward(r.backlogs) {
+		pinned.buffered = b.gather(pinned.buffered)
 	}
+	pinned.backlogs = nil
 	return pinned
 }
 
@@ -43,10 +45,8 @@ func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 		return out.written, classify(err)
 	}
 	var write entry.Write
-	for _, writes := range s.buffered {
-		for range writes.walk(0, &write) {
-			out.add(&write, false)
-		}
+	for range walk(0, s.buffered, &write) {
+		out.add(&write, false)
 	}
 	err := out.end()
 	return out.written, err

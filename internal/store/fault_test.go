@@ -96,7 +96,7 @@ func TestFlippedBitIsHarmlessOrDamage(t *testing.T) {
 		if strings.HasSuffix(name, ".sst") {
 			flips = 10
 		}
-		for range min(size, flips) {
+		for range min(size, flips/thinning) {
 			disk, bit := original.CrashClone(vfs.CrashCloneCfg{}), w.random.IntN(8*size)
 			flipBit(t, disk, name, bit)
 			if requireRightOrDamaged(t, w, disk, model, fmt.Sprintf("%s, bit %d", name, bit)) {
@@ -104,7 +104,7 @@ func TestFlippedBitIsHarmlessOrDamage(t *testing.T) {
 			}
 		}
 	}
-	require.Greater(t, noticed, 100)
+	require.Greater(t, noticed, 100/thinning)
 }
 
 func TestLostOrShortFileIsHarmlessOrDamage(t *testing.T) {
@@ -169,7 +169,7 @@ func TestFailingDisk(t *testing.T) {
 	t.Parallel()
 	for _, lasting := range []bool{false, true} {
 		for failAt := int64(1); runOnFailingDisk(t, failAt, lasting); {
-			failAt++
+			failAt += thinning
 		}
 	}
 }

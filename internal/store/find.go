@@ -24,7 +24,7 @@ func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err er
 		return found, nil
 	}
 	if latest != 0 {
-		for _, b := range r.buffers {
+		for _, b := range r.backlogs {
 			if record := b.record(query.Client, query.Seq); record != nil {
 				return state.Found{Record: record}, nil
 			}
@@ -47,7 +47,7 @@ func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err er
 }
 
 func (r *reading) latestInBuffers(client string) uint64 {
-	for _, b := range r.buffers {
+	for _, b := range r.backlogs {
 		if seq := b.latest(client); seq != 0 {
 			return seq
 		}

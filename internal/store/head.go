@@ -16,7 +16,7 @@ func (s *Store) Head(shard uint32, key string) (head []byte, err error) {
 		return nil, err
 	}
 	defer finish(r.iter, &err)
-	for _, b := range r.buffers {
+	for _, b := range r.backlogs {
 		if head := b.head(key); head != nil {
 			return head, nil
 		}

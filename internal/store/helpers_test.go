@@ -3,10 +3,13 @@ package store
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strconv"
 	"strings"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -32,6 +35,13 @@ var (
 	testFields  = []string{"h", "history", "notes"}
 	testClients = []string{"c", "c\x00", "d", "hub-1", "hub-10", "scanner-17"}
 )
+
+func TestMain(m *testing.M) {
+	if err := flag.Set("rapid.checks", strconv.Itoa(100/thinning)); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 type testingT interface {
 	require.TestingT

@@ -131,7 +131,7 @@ func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ [
 }
 
 func (r *reading) fillFromBuffers(p *page) {
-	for _, b := range slices.Backward(r.buffers) {
+	for _, b := range slices.Backward(r.backlogs) {
 		for !p.full() {
 			event := b.event(p.key, p.field, p.next)
 			if event == nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"hash/maphash"
+	"iter"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/entry"
@@ -23,10 +24,10 @@ const (
 // indexEntrySize is about what an entry takes in a Go map.
 const indexEntrySize = 32
 
-// An index maps a hash to the last write that has it, among those before upTo.
+// An index maps a hash to the last write that has it, among a buffer's first entries.
 type index struct {
-	last map[uint64]place
-	upTo place
+	last    map[uint64]place
+	entries int
 }
 
 var indexSeed = maphash.MakeSeed()
@@ -37,16 +38,31 @@ func hashString(s string) uint64 { return maphash.String(indexSeed, s) }
 
 func mix(hash, more uint64) uint64 { return hash*0x9e3779b97f4a7c15 + more }
 
-func (b *buffer) catchUp(kind indexKind) *index {
+// walk reads into w each write of some entries, and yields its place.
+func (b blocks) walk(entries []place, w *entry.Write) iter.Seq[place] {
+	return func(yield func(place) bool) {
+		for _, start := range entries {
+			_, writes := b.entry(start)
+			for at := range walk(start+entryHeaderSize, writes, w) {
+				if !yield(at) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// catchUp returns an index that covers the backlog. The caller holds b.indexing.
+func (b backlog) catchUp(kind indexKind) *index {
 	ix, w := &b.indexes[kind], &b.scratch
-	if ix.upTo == b.chunks.end() {
+	if ix.entries == len(b.entries) {
 		return ix
 	}
 	if ix.last == nil {
 		ix.last = map[uint64]place{}
 	}
 	before := len(ix.last)
-	for at := range b.chunks.walk(ix.upTo, w) {
+	for at := range b.blocks.walk(b.entries[ix.entries:], w) {
 		switch kind {
 		case byKey:
 			ix.last[hashBytes(w.Key)] = at
@@ -60,32 +76,35 @@ func (b *buffer) catchUp(kind indexKind) *index {
 			ix.last[mix(hashBytes(w.Client), w.Seq)] = at
 		}
 	}
-	ix.upTo = b.chunks.end()
-	b.charge((len(ix.last) - before) * indexEntrySize)
+	ix.entries = len(b.entries)
+	b.tape.size.Add(int64(len(ix.last)-before) * indexEntrySize)
 	return ix
 }
 
 // search calls visit with every write that may be the last one with the hash, in
 // order. Visit reports whether the write is a true match.
-func (b *buffer) search(kind indexKind, hash uint64, visit func(*entry.Write) bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+func (b backlog) search(kind indexKind, hash uint64, visit func(*entry.Write) bool) {
+	b.indexing.Lock()
+	defer b.indexing.Unlock()
+	if len(b.entries) > len(b.seen.entries) {
+		b.seen = b
+	}
+	b = b.seen
 	at, ok := b.catchUp(kind).last[hash]
 	if !ok {
 		return
 	}
-	b.chunks.read(at, &b.scratch)
-	if visit(&b.scratch) {
+	if readWrite(b.blocks.from(at), &b.scratch); visit(&b.scratch) {
 		return
 	}
 	// Hashes collided, which is too rare to be worth more than a walk.
-	for range b.chunks.walk(0, &b.scratch) {
+	for range b.blocks.walk(b.entries, &b.scratch) {
 		visit(&b.scratch)
 	}
 }
 
-// head returns nil if the buffer has no write to key.
-func (b *buffer) head(key string) (head []byte) {
+// head returns nil if the backlog has no write to key.
+func (b backlog) head(key string) (head []byte) {
 	b.search(byKey, hashString(key), func(w *entry.Write) bool {
 		if len(w.Key) == 0 || string(w.Key) != key {
 			return false
@@ -96,7 +115,7 @@ func (b *buffer) head(key string) (head []byte) {
 	return head
 }
 
-func (b *buffer) event(key, field string, position uint64) (found *api.Event) {
+func (b backlog) event(key, field string, position uint64) (found *api.Event) {
 	b.search(byEvent, mix(mix(hashString(key), hashString(field)), position), func(w *entry.Write) bool {
 		for _, event := range w.Events {
 			if event.Position == position && string(event.Field) == field && string(w.Key) == key {
@@ -109,8 +128,8 @@ func (b *buffer) event(key, field string, position uint64) (found *api.Event) {
 	return found
 }
 
-// latest returns a client's highest seq in the buffer, or 0.
-func (b *buffer) latest(client string) (seq uint64) {
+// latest returns a client's highest seq in the backlog, or 0.
+func (b backlog) latest(client string) (seq uint64) {
 	b.search(byClient, hashString(client), func(w *entry.Write) bool {
 		if string(w.Client) != client {
 			return false
@@ -121,7 +140,7 @@ func (b *buffer) latest(client string) (seq uint64) {
 	return seq
 }
 
-func (b *buffer) record(client string, seq uint64) (found *entry.Completion) {
+func (b backlog) record(client string, seq uint64) (found *entry.Completion) {
 	b.search(byID, mix(hashString(client), seq), func(w *entry.Write) bool {
 		if w.Seq != seq || string(w.Client) != client {
 			return false

@@ -25,7 +25,7 @@ func (s *staged) Discard() {
 // them a piece at a time, as checkpoints would.
 func (s *Store) Stage(shard uint32, r io.Reader) (state.Staged, error) {
 	result := &staged{s, s.slots.stage()}
-	var piece chunks
+	var piece []chunk
 	size := 0
 	err := readFrames(r, func(c chunk) error {
 		piece, size = append(piece, c), size+len(c.writes)
@@ -46,12 +46,12 @@ func (s *Store) Stage(shard uint32, r io.Reader) (state.Staged, error) {
 	return result, nil
 }
 
-func (s *Store) stagePiece(slot slot, writes chunks) error {
+func (s *Store) stagePiece(slot slot, piece []chunk) error {
 	// Until its tables are whole, a snapshot can fail without harm to the store.
 	var tablesErr error
 	err := s.exclusively(func() error {
 		next, b := s.view.next(), s.newBatch()
-		b.add(slot, writes)
+		b.add(slot, piece)
 		var paths []string
 		if paths, tablesErr = closeTables(append(b.end(next), s.writeNotes(next, nil))...); tablesErr != nil {
 			return nil

@@ -17,7 +17,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		EventBytes:    totalSize(s.view.texts),
 		RecordBytes:   totalSize(s.view.records),
-		BufferedBytes: uint64(max(0, s.Buffered()+s.frozen.size.Load())),
+		BufferedBytes: uint64(s.Buffered() + s.frozen.size.Load()),
 	}
 	s.mu.RUnlock()
 	if s.failure.check() != nil {

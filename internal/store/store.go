@@ -49,8 +49,8 @@ type Store struct {
 	// The store's contents are view, then frozen, then active. They change together, under mu.
 	mu     sync.RWMutex
 	view   *view
-	frozen *buffers
-	active atomic.Pointer[buffers]
+	frozen *tape
+	active atomic.Pointer[tape]
 
 	slots     slots
 	lastTable atomic.Uint64
@@ -87,11 +87,11 @@ func newStore(config Config) *Store {
 		dir:     config.Dir,
 		sizes:   cmp.Or(config.sizes, &defaultSizes),
 		failure: failure,
-		frozen:  new(buffers),
+		frozen:  newTape(),
 		wake:    make(chan struct{}, 1),
 	}
 	s.options = s.pebbleOptions(config.CacheSize)
-	s.active.Store(new(buffers))
+	s.active.Store(newTape())
 	s.slots.staged = map[slot]bool{}
 	// A crash may have left staged snapshots behind.
 	s.slots.vacated.Store(true)

@@ -71,6 +71,8 @@ func TestVacatedSlotsLeaveTheDisk(t *testing.T) {
 	stream, err := export(s, 0)
 	require.NoError(t, err)
 	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	const inHeads = "\x05field"
+	require.True(t, onDisk(t, disk, inHeads))
 	for _, discard := range []bool{true, false} {
 		staged, err := s.Stage(1, bytes.NewReader(stream))
 		require.NoError(t, err)
@@ -86,8 +88,9 @@ func TestVacatedSlotsLeaveTheDisk(t *testing.T) {
 	requireGone(t, disk, "left behind")
 	tidyFully(t, s)
 	require.NoError(t, s.db.Compact(context.Background(), []byte{kindHead}, []byte{kindHead + 1}, false))
+	requireGone(t, disk, inHeads)
 	stats := s.Stats()
-	require.Zero(t, stats.HeadBytes+stats.EventBytes+stats.RecordBytes)
+	require.Zero(t, stats.EventBytes+stats.RecordBytes)
 }
 
 func TestSegmentsStayFewAndOnTheBottomLevel(t *testing.T) {
@@ -140,15 +143,27 @@ func TestPageEndsAtItsSize(t *testing.T) {
 }
 
 func TestIndexSurvivesCollision(t *testing.T) {
-	var generation buffers
-	for _, key := range []string{"a", "a", "b"} {
-		head := fmt.Append(nil, key, generation.size.Load() > 0)
-		generation.add(0, entry.AppendWrite(nil, &entry.Write{Key: []byte(key), Head: head}))
+	tape := newTape()
+	for _, w := range [][2]string{{"a", "first"}, {"a", "second"}, {"b", "other"}} {
+		tape.add(0, entry.AppendWrite(nil, &entry.Write{Key: []byte(w[0]), Head: []byte(w[1])}))
 	}
-	b := generation.get(0)
+	b := tape.backlog(0)
 	last := b.catchUp(byKey).last
 	last[hashString("a")] = last[hashString("b")]
-	require.Equal(t, "atrue", string(b.head("a")))
+	require.Equal(t, "second", string(b.head("a")))
+}
+
+// A reader that saw seq 3 and not seq 2 would take an applied write for a superseded one.
+func TestOvertakenReaderSeesNoGap(t *testing.T) {
+	s, _ := mustOpen(t, testConfig(vfs.NewMem()))
+	defer s.Close()
+	s.Apply(0, numbered(1, ""))
+	overtaken := s.active.Load().backlog(0)
+	s.Apply(0, numbered(2, ""))
+	s.Apply(0, numbered(3, ""))
+	require.EqualValues(t, 3, s.active.Load().backlog(0).latest("client"))
+	require.EqualValues(t, 3, overtaken.latest("client"))
+	require.NotNil(t, overtaken.record("client", 2))
 }
 
 // TestReadsSeeWhatWasApplied reads while writes move from buffer to buffer to segment to segment.

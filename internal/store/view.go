@@ -70,9 +70,9 @@ func (s *Store) publish(v *view, dropBuffers func()) (err error) {
 
 // A reading is one consistent look at one shard.
 type reading struct {
-	// buffers follow on from the view, and the newest comes first.
-	buffers []*buffer
-	view    *view
+	// backlogs follow on from the view, and the newest comes first.
+	backlogs []backlog
+	view     *view
 	tenancy
 	iter *pebble.Iterator
 }
@@ -83,9 +83,9 @@ func (s *Store) read(shard uint32) (r reading, err error) {
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, generation := range []*buffers{s.active.Load(), s.frozen} {
-		if b := generation.get(shard); b != nil {
-			r.buffers = append(r.buffers, b)
+	for _, tape := range []*tape{s.active.Load(), s.frozen} {
+		if b := tape.backlog(shard); b.buffer != nil {
+			r.backlogs = append(r.backlogs, b)
 		}
 	}
 	r.view, r.tenancy = s.view, s.view.shards[shard]
