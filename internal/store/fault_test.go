@@ -29,8 +29,8 @@ func (w *writer) fill(s *Store, model *state.Memory, writes int) error {
 }
 
 // filledDisk returns a closed store of some checkpoints, and its model.
-func filledDisk(t *testing.T, w *writer, checkpoints int) (*vfs.MemFS, *state.Memory) {
-	disk, model := vfs.NewCrashableMem(), state.NewMemory()
+func filledDisk(t *testing.T, w *writer, checkpoints int) (*memDisk, *state.Memory) {
+	disk, model := newMemDisk(), state.NewMemory()
 	s, _ := mustOpen(t, testConfig(disk))
 	for range checkpoints {
 		require.NoError(t, w.fill(s, model, 2))
@@ -177,7 +177,7 @@ func TestFailingDisk(t *testing.T) {
 // runOnFailingDisk reports whether the run got as far as the failure.
 func runOnFailingDisk(t *testing.T, failAt int64, lasting bool) bool {
 	var ops atomic.Int64
-	disk := vfs.NewCrashableMem()
+	disk := newMemDisk()
 	config := testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
 			return nil

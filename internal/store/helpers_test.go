@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,6 +47,27 @@ func TestMain(m *testing.M) {
 type testingT interface {
 	require.TestingT
 	Helper()
+}
+
+// memDisk keeps Link and CrashClone apart. Pebble's MemFS.Link takes a read
+// lock twice, and deadlocks with a CrashClone that comes in between.
+type memDisk struct {
+	*vfs.MemFS
+	linking sync.Mutex
+}
+
+func newMemDisk() *memDisk { return &memDisk{MemFS: vfs.NewCrashableMem()} }
+
+func (d *memDisk) Link(oldName, newName string) error {
+	d.linking.Lock()
+	defer d.linking.Unlock()
+	return d.MemFS.Link(oldName, newName)
+}
+
+func (d *memDisk) CrashClone(config vfs.CrashCloneCfg) *memDisk {
+	d.linking.Lock()
+	defer d.linking.Unlock()
+	return &memDisk{MemFS: d.MemFS.CrashClone(config)}
 }
 
 func testConfig(disk vfs.FS) Config {

@@ -22,7 +22,7 @@ func TestAgreesWithMemory(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{writer: newWriter(rapid.Uint64().Draw(t, "seed")), model: state.NewMemory()}
-		m.start(t, vfs.NewCrashableMem())
+		m.start(t, newMemDisk())
 		defer func() { m.close(t) }()
 		t.Repeat(map[string]func(*rapid.T){
 			"apply":            m.apply,
@@ -66,11 +66,11 @@ type transfer[T any] struct {
 
 // crashingDisk takes the image that a crash would leave, just before a planned operation.
 type crashingDisk struct {
-	*vfs.MemFS
+	*memDisk
 	mu        sync.Mutex
 	countdown int
 	config    vfs.CrashCloneCfg
-	image     *vfs.MemFS
+	image     *memDisk
 }
 
 func (d *crashingDisk) beforeOp(op errorfs.Op) error {
@@ -84,8 +84,8 @@ func (d *crashingDisk) beforeOp(op errorfs.Op) error {
 	return nil
 }
 
-func (m *machine) start(t *rapid.T, disk *vfs.MemFS) (checkpoint state.Checkpoint) {
-	m.disk = &crashingDisk{MemFS: disk}
+func (m *machine) start(t *rapid.T, disk *memDisk) (checkpoint state.Checkpoint) {
+	m.disk = &crashingDisk{memDisk: disk}
 	m.store, checkpoint = mustOpen(t, testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(m.disk.beforeOp))))
 	m.keptFrom = keptFroms(checkpoint)
 	m.noteDurable()

@@ -18,6 +18,8 @@ import (
 // scratchDir holds tables until they are ingested.
 const scratchDir = "scratch"
 
+var errClosed = errors.New("the store is closed")
+
 // Config says where a store is. Only Dir is required.
 type Config struct {
 	FS  vfs.FS
@@ -134,9 +136,10 @@ func (s *Store) recover() (state.Checkpoint, error) {
 }
 
 // Close frees the store, without a checkpoint. Its snapshots must be closed,
-// and no other call may be running or follow. After a failed sync it may have
-// to leave the files open and locked until the process ends.
+// and no other call may be running; later ones fail. After a failed sync it may
+// have to leave the files open and locked until the process ends.
 func (s *Store) Close() error {
+	s.failure.first.CompareAndSwap(nil, &errClosed)
 	s.stop()
 	return s.failure.guard(func() error {
 		s.background.Wait()

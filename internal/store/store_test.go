@@ -29,11 +29,11 @@ func numbered(n uint64, text string) []byte {
 }
 
 // requireGone waits for Pebble to delete the files that have some bytes.
-func requireGone(t *testing.T, disk *vfs.MemFS, text string) {
+func requireGone(t *testing.T, disk *memDisk, text string) {
 	require.Eventually(t, func() bool { return !onDisk(t, disk, text) }, time.Minute, time.Millisecond, text)
 }
 
-func onDisk(t *testing.T, disk *vfs.MemFS, text string) bool {
+func onDisk(t *testing.T, disk *memDisk, text string) bool {
 	image := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newWriter(0).random})
 	names, err := image.List(testDir)
 	require.NoError(t, err)
@@ -47,7 +47,7 @@ func onDisk(t *testing.T, disk *vfs.MemFS, text string) bool {
 }
 
 func TestExpiredRecordsLeaveTheDisk(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := newMemDisk()
 	s, _ := mustOpen(t, testConfig(disk))
 	defer s.Close()
 	s.Apply(0, numbered(1, "idle"))
@@ -65,7 +65,7 @@ func TestExpiredRecordsLeaveTheDisk(t *testing.T) {
 }
 
 func TestVacatedSlotsLeaveTheDisk(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := newMemDisk()
 	s, _ := mustOpen(t, testConfig(disk))
 	s.Apply(0, numbered(1, "left behind"))
 	stream, err := export(s, 0)

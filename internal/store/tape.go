@@ -126,9 +126,9 @@ type buffer struct {
 	indexing sync.Mutex
 	// seen is the longest backlog that was searched. Every search covers it all,
 	// so none can miss a write that came before one that another has found.
-	seen backlog
-	indexes  [indexKinds]index
-	scratch  entry.Write
+	seen    backlog
+	indexes [indexKinds]index
+	scratch entry.Write
 }
 
 // A backlog is what a buffer held at one moment.
