@@ -37,6 +37,11 @@ func (r *run) watch(ctx context.Context) int {
 		}
 		live := r.meter.Live()
 		r.sayProgress(second, r.meter.Applied(start), live.Waits)
+		select {
+		case <-r.Stop:
+			return max(0, second+1)
+		default:
+		}
 		if r.GiveUpOver > 0 && live.Slow > hopeless {
 			r.say("giving up: p99 can no longer be %v or less", r.GiveUpOver)
 			return max(0, second+1)
