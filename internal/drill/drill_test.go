@@ -1,0 +1,44 @@
+package drill_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/audit"
+	"github.com/parcelwise/waybill/internal/devcluster"
+)
+
+// TestShortDrill runs the real program, since a drill starts itself again in
+// namespaces. It asserts nothing about speed but the brief's own 10 s.
+func TestShortDrill(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a drill takes half a minute")
+	}
+	program, err := devcluster.Build(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	dir := filepath.Join(t.TempDir(), "drill")
+	output, err := exec.CommandContext(t.Context(), program, "drill", "--dir", dir, "--seed", "1", "--duration", "24s",
+		"--faults", "kill,pause,cut,kill-all,power-loss-all", "--window", "5s", "--shards", "16", "--rate", "500", "--clients", "50").CombinedOutput()
+	t.Logf("%s", output)
+	if err != nil {
+		logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
+		for _, path := range logs {
+			log, _ := os.ReadFile(path)
+			t.Logf("%s:\n%s", path, log)
+		}
+	}
+	require.NoError(t, err)
+
+	// A drill that tested nothing would pass too.
+	report, err := audit.Run(t.Context(), []string{dir}, audit.Options{})
+	require.NoError(t, err)
+	require.NotEmpty(t, report.Impacts)
+	for _, v := range report.Verdicts {
+		require.Equal(t, "kept", v.Status(), v.Promise)
+	}
+	require.Positive(t, report.Verdicts[audit.Saved].AcrossFaults)
+}
