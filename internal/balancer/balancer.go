@@ -54,42 +54,45 @@ var errStale = errors.New("the map changed during the survey")
 
 func (b *balancer) run(ctx context.Context) {
 	for {
-		state := b.catalog.State()
+		state, newer := b.catalog.Watch()
 		busy, err := b.round(ctx, state)
 		if errors.Is(err, catalog.ErrDeposed) || ctx.Err() != nil {
 			return
 		}
 		if err != nil && !errors.Is(err, errStale) {
-			b.log.Warn("the balancer could not edit the map", "error", err)
+			b.log.Warn("the balancer can't use the catalog", "error", err)
+			wait(ctx, time.Second, nil)
 		}
 		// A survey calls every node, so a larger cluster is surveyed less often.
 		pause := max(100*time.Millisecond, time.Duration(len(state.Nodes))*2*time.Millisecond)
-		for range idlePauses {
-			select {
-			case <-time.After(pause):
-			case <-ctx.Done():
-				return
-			}
-			if busy || b.catalog.State() != state {
-				break
-			}
+		wait(ctx, pause, nil)
+		if !busy {
+			wait(ctx, max(pause, min(idlePause, b.judge.cfg.ReplaceAfter/4)), newer)
 		}
 	}
 }
 
-// idlePauses is how many times longer the balancer waits when nothing is moving.
-const idlePauses = 10
+// idlePause is the time between surveys while nothing moves and nobody edits.
+const idlePause = 4 * time.Second
+
+func wait(ctx context.Context, d time.Duration, interrupt <-chan struct{}) {
+	select {
+	case <-time.After(d):
+	case <-interrupt:
+	case <-ctx.Done():
+	}
+}
 
 // round makes at most one edit, and reports whether to look again soon.
 func (b *balancer) round(ctx context.Context, state *catalog.State) (busy bool, err error) {
 	voters, err := b.office.Voters(ctx)
 	if err != nil {
-		return false, err
+		return true, err
 	}
 	seen := survey.Take(ctx, b.catalog, &state.Map)
 	d := b.judge.decide(time.Now(), state, seen, voters)
 	if d.empty() {
-		return d.moving, nil
+		return d.unfinished, nil
 	}
 	_, err = b.office.Edit(ctx, func(s *catalog.State) error {
 		// An operator's edit may have come first, and must not be overwritten.

@@ -44,8 +44,8 @@ type decision struct {
 	unpin   []uint32
 	// seats is nil if they stay as they are.
 	seats []cluster.NodeID
-	// moving is true if copies that should soon finish are under way.
-	moving bool
+	// unfinished is true if something is under way that should soon end.
+	unfinished bool
 }
 
 func (d decision) empty() bool { return len(d.changes) == 0 && len(d.unpin) == 0 && d.seats == nil }
@@ -75,7 +75,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		Nodes: nodes, Replicas: state.Replicas, MovesPerNode: j.cfg.MovesPerNode,
 		RepairOnly: now.Sub(j.calmSince) < calmFor,
 	}
-	var d decision
+	d := decision{unfinished: view.RepairOnly}
 	for i, shard := range seen.Shards {
 		_, pinned := state.Pins[uint32(i)]
 		s := placement.Shard{
@@ -84,11 +84,13 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		}
 		view.Shards = append(view.Shards, s)
 		allAnswered := !slices.ContainsFunc(s.Nodes, func(id cluster.NodeID) bool { return !seen.Answered(id) })
-		d.moving = d.moving || s.Owner != 0 && s.Moving && allAnswered
+		d.unfinished = d.unfinished || s.Owner != 0 && s.Moving && allAnswered
 	}
 	d.changes = placement.Next(view)
 	d.unpin = j.expiredPins(now, state)
 	d.seats = nextSeats(state, nodes, seen, voters)
+	unseated, learning := without(voters, state.Seats...), without(state.Seats, voters...)
+	d.unfinished = d.unfinished || len(unseated) > 0 || slices.ContainsFunc(learning, seen.Answered)
 	return d
 }
 

@@ -18,7 +18,7 @@ func BenchmarkFoundAndSpread(b *testing.B) {
 			spread := func() {
 				revision := nodes[0].touch()
 				for _, n := range nodes {
-					for s, newer := n.watch(); s.Revision < revision; s, newer = n.watch() {
+					for s, newer := n.Watch(); s.Revision < revision; s, newer = n.Watch() {
 						<-newer
 					}
 				}

@@ -165,8 +165,8 @@ func (c *Catalog) seated(s *State) bool {
 	return s.Seated(me.ID)
 }
 
-// watch returns the state, and a channel that is closed when there is a newer one.
-func (c *Catalog) watch() (*State, <-chan struct{}) {
+// Watch returns the state, and a channel that is closed when there is a newer one.
+func (c *Catalog) Watch() (*State, <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.State(), c.mu.newer

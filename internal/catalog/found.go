@@ -166,7 +166,7 @@ const reminderEvery = 100 * time.Millisecond
 func (c *Catalog) remindFirstFounder() {
 	const reminders = 3
 	for c.ctx.Err() == nil {
-		s, newer := c.watch()
+		s, newer := c.Watch()
 		joined := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.FoundingDisk != 0 })
 		joined = joined[:min(len(joined), reminders)]
 		first, ok := s.Node(1)

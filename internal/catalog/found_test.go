@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/cluster"
 )
 
 func TestFoundersAgreeAndEditsSpread(t *testing.T) {
@@ -121,5 +124,42 @@ func TestParseFounders(t *testing.T) {
 	for _, bad := range []string{"n1", "n1=a", "n1=a:0", "n1=a:65535", "=a:1", "n1=a:1,n1=b:1", "n1=a:1,n2=a:1", "n1=a:1,"} {
 		_, err := ParseFounders(bad)
 		require.Error(t, err, bad)
+	}
+}
+
+// Founders are restarted at random around the moment of founding, one of them
+// on an empty disk. Any map that another founder has acted on must be the map.
+func TestFoundingSurvivesCrashes(t *testing.T) {
+	t.Parallel()
+	for round := range 6 {
+		nodes := newFounders(t, 3)
+		unlucky := nodes[round%2]
+		var seen []*cluster.Map
+		for _, n := range nodes {
+			n.launch()
+		}
+		time.Sleep(foundingPause)
+		for range 5 {
+			time.Sleep(rand.N(foundingPause / 5))
+			n := nodes[rand.N(len(nodes))]
+			n.stop()
+			if n == unlucky {
+				n.wipe()
+			} else if m := n.Map(); m != nil {
+				seen = append(seen, m)
+			}
+			n.launch()
+		}
+		for _, n := range nodes {
+			require.NoError(t, <-n.started)
+			seen = append(seen, n.Map())
+		}
+		for _, m := range seen {
+			require.Equal(t, seen[0], m)
+		}
+		nodes[2].touch()
+		for _, n := range nodes {
+			n.stop()
+		}
 	}
 }

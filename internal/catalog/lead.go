@@ -39,7 +39,7 @@ func (o *Office) Voters(ctx context.Context) ([]cluster.NodeID, error) {
 // time that it wins it calls work, with a context that ends with the office.
 func (c *Catalog) Lead(ctx context.Context, work func(context.Context, *Office)) {
 	for ctx.Err() == nil {
-		s, newer := c.watch()
+		s, newer := c.Watch()
 		if !c.seated(s) {
 			select {
 			case <-newer:
@@ -80,7 +80,7 @@ func (c *Catalog) stand(ctx context.Context, work func(context.Context, *Office)
 	}
 	go func() {
 		defer cancel()
-		for s, newer := c.watch(); c.seated(s); s, newer = c.watch() {
+		for s, newer := c.Watch(); c.seated(s); s, newer = c.Watch() {
 			select {
 			case <-newer:
 			case <-session.Done():

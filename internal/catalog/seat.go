@@ -90,7 +90,7 @@ func (s *seat) run() {
 	}
 	var complained time.Time
 	for failures := 0; ctx.Err() == nil; {
-		state, newer := s.c.watch()
+		state, newer := s.c.Watch()
 		cl, isMember := s.claimFor(state.Charter)
 		var err error
 		switch {

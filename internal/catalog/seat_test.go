@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -196,4 +197,19 @@ func TestDeposedBalancerCannotEdit(t *testing.T) {
 	s, err := second.Edit(ctx, func(*State) error { return nil })
 	require.NoError(t, err)
 	require.False(t, s.Nodes[0].Draining)
+}
+
+func TestMemberThatCannotStartComesBackWhenItCan(t *testing.T) {
+	t.Parallel()
+	nodes := settled(t)
+	nodes[0].stop()
+	squatter, err := net.Listen("tcp", withPort(nodes[0].cfg.Listen, etcdClientPort))
+	require.NoError(t, err)
+	defer squatter.Close()
+	start(nodes[0])
+	eventually(t, func(t *assert.CollectT) { require.True(t, nodes[0].Mending()) })
+	awaitRevision(nodes[1].touch(), nodes[0])
+
+	squatter.Close()
+	nodes[0].voterID()
 }

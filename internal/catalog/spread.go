@@ -32,7 +32,7 @@ func (c *Catalog) serveState(w http.ResponseWriter, r *http.Request) {
 	c.NoteCaller(r)
 	timeout := time.After(min(wait, holdFor))
 	for {
-		s, newer := c.watch()
+		s, newer := c.Watch()
 		if s != nil && s.Revision > after {
 			_, _ = w.Write(s.encoded)
 			return

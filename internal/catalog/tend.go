@@ -12,10 +12,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/parcelwise/waybill/internal/catalog/member"
+	"github.com/parcelwise/waybill/internal/cluster"
 )
 
 const (
-	checkEvery   = 2 * time.Second
+	checkEvery   = 5 * time.Second
 	recheckEvery = 200 * time.Millisecond
 	// strikeLimit is how many checks in a row a member may fail, while the
 	// others pass them, before it counts as broken.
@@ -74,6 +75,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 	defer client.Close()
 	own := &conn{Client: client}
 	var edits clientv3.WatchChan
+	var seats []cluster.NodeID
 	chores := time.NewTicker(checkEvery)
 	defer chores.Stop()
 	for strikes := 0; ctx.Err() == nil; {
@@ -99,6 +101,10 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 		strikes = 0
 		s.brokenSince.Store(nil)
 		s.c.adopt(own.state)
+		if !slices.Equal(seats, own.state.Seats) {
+			seats = own.state.Seats
+			s.keepHouse(ctx, own)
+		}
 		if edits == nil {
 			edits = own.Watch(ctx, stateKey, clientv3.WithRev(own.version+1))
 		}

@@ -13,9 +13,10 @@ const (
 	// cluster and by load in a busy one, with no switch between the two.
 	idleLoad = 2000
 	// loadSlack is how far a node's load may be from the mean. Measured load is
-	// noisy, so this is wider than the slack on counts, and at least noiseFloor.
-	loadSlack  = 0.25
-	noiseFloor = 500
+	// noisy, so this is wider than the slack on counts.
+	loadSlack = 0.25
+	// smallLoad is too little to move other shards for, if one or two shards carry it.
+	smallLoad = 500
 	// handOversPerNode bounds the shards that a node gains or loses in one plan.
 	handOversPerNode = 16
 )
@@ -45,7 +46,7 @@ func (l *layout) evenOwners() {
 	slices.SortStableFunc(heaviestFirst, func(a, b int) int { return cmp.Compare(l.Shards[b].Load, l.Shards[a].Load) })
 	meanLoad := load / float64(len(up))
 	mean := idleLoad + meanLoad
-	tolerance := slack*idleLoad + max(loadSlack*meanLoad, min(load, noiseFloor))
+	tolerance := slack*idleLoad + max(loadSlack*meanLoad, min(2*l.Shards[heaviestFirst[0]].Load, smallLoad))
 
 	handOvers := map[cluster.NodeID]int{}
 	for _, i := range heaviestFirst {

@@ -61,7 +61,7 @@ type Process struct {
 func Start(spec Spec, log *slog.Logger) (*Process, error) {
 	cmd := exec.Command(executable())
 	cmd.Args = []string{"waybill-catalog", spec.Name}
-	cmd.Env = append(os.Environ(), childEnv+"=1", "GOMAXPROCS=2", "GOGC=50", "GOMEMLIMIT=off")
+	cmd.Env = append(os.Environ(), childEnv+"=1", "GOMAXPROCS=1", "GOGC=50", "GOMEMLIMIT=off")
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err
