@@ -1,0 +1,107 @@
+# The catalog
+
+## The problem
+
+Every node needs the same list of nodes and placements. Changes to it need an
+order, and etcd gives that. But the catalog must never be the reason that a node
+doesn't start or a write doesn't finish, and nobody is there to repair it. Most
+of the work was in keeping etcd from mattering.
+
+The alternatives below were weighed by reasoning unless they come with numbers.
+
+## etcd runs in a child process
+
+The plan was etcd inside the node. Its start-up code ended that: it meets a bad
+snapshot with `Panic` and a directory that it can't make with `Fatal`, and a
+failed commit of its database is fatal too, on a goroutine of its own.
+
+| Option | Why not |
+|---|---|
+| Hook the logger's `Fatal` and `Panic`, and park the goroutine | The half-dead server keeps its ports and file locks. A plain panic or a fault in the mapped database passes no logger. |
+| Let the node crash, and restart it | A catalog fault becomes a failover of every shard on the node. |
+| **The same binary again, as a child** | Chosen. |
+
+The child holds a pipe from its node and exits when that closes, so `kill -9` of
+the node leaves nothing behind. It costs 9 MB of private memory and 8 MB of disk
+(`RssAnon` in `/proc/PID/status`; `du`), on three nodes. The price is that a node
+is no longer exactly one process: whoever measures its CPU by pid misses the
+child, and pausing the node doesn't pause its member.
+
+Filling a node's disk (a small tmpfs) showed the point. The member died with
+"failed to commit tx", again and again, while its node went on answering. When
+there was room it rejoined by itself. The same trial found a bug elsewhere:
+Pebble's fatal errors lost their cause, so a node that restarted on a full disk
+gave up instead of waiting.
+
+An idle member takes 0.9% of a core (ticks in `/proc/PID/stat` over 20 s). It was
+1.3%. We guessed at Raft's heartbeats, but slowing them from 200 to 300 ms and
+our own checks from 2 to 5 s only gave 1.2%, so the heartbeats went back. Giving
+the child one thread for Go code instead of two did the rest.
+
+## Founding doesn't use etcd
+
+Founding through etcd has a circle in it. Its members should be in different
+zones, which nobody knows until the founders have spoken. And a wiped founder,
+rerunning its command line, would start its old member with no memory.
+
+So the first founder calls the roll over plain HTTP. Only if every founder says
+twice that it never had a map does it make one. Three details close the races:
+
+- To answer "no map" drops any map that is on its way. Otherwise a first founder
+  could hand out one map, lose its disk, and make another.
+- Each founder offers a ticket, kept inside its etcd directory. Only directories
+  with a listed ticket become first members, so an emptied one can't.
+- Nodes that joined later are in nobody's `--founders`. Three of them keep a
+  request open to the first founder, and it waits 0.3 s between its two roll
+  calls to hear from them. That wait is most of the founding time, and it is a
+  courtesy, not a proof.
+
+## One value, spread down a tree
+
+The whole state is one gzipped value: an edit is one compare-and-swap, a reader
+never sees half of one, and gzip's checksum covers it in etcd's database, which
+has none. A key for each shard would make edits smaller, but the value is small
+enough. Only seated nodes read etcd. Each other node waits on a parent, eight to
+a parent, and turns to any node if that fails.
+
+With 2,000 shards, all nodes in one process on four cores of a shared machine
+(`GOMAXPROCS=4 go test ./internal/catalog -run - -bench . -benchtime 3x`):
+
+| Nodes | Founding | The value | One edit, until all have synced it |
+|--:|--:|--:|--:|
+| 3 | 0.4 s | 0.8 kB | 14 ms |
+| 120 | 1.3 s | 7.8 kB | 0.2 s |
+| 1,000 | 10 s | 47 kB | 2.6 s |
+
+The last row is a thousand nodes' decoding and syncing on one machine. It comes to
+about 10 ms of one core for each. It has not been run on separate machines.
+
+## One repair for every fault
+
+A member that is empty, rolled back, cut short or corrupt, or that keeps crashing,
+gets the same treatment. Its node asks the others to remove it, then deletes its
+files, then joins as a learner. Removal needs a majority of the others, so files
+are never deleted while they may be the last good copy.
+
+Noticing is the harder part. Before etcd opens a socket, the child checks the
+log's checksums, walks the database, and compares the log's end with a mark kept
+outside etcd's directory. A flipped bit inside the stored value is found on the
+first read. `TestDamagedMemberRejoinsUnderANewID` has eight such cases. A roll-back
+of the node's whole directory takes the mark with it, which is why a member also
+waits for the node's peers to vouch for the disk.
+
+A node isn't ready while its member is being replaced (for up to 15 s).
+Otherwise an operator who waits for `/readyz` could wipe the next member too soon.
+
+Two things in etcd were in the way. Its strict check on membership changes would
+refuse a repair while a member is down, so it is off, and the balancer takes a
+seat from a live node only when a majority remains. And a removal can't be put in
+a transaction, so it can't be fenced. The balancer therefore only edits the list
+of seats, under its fence, and the members remove whoever has none.
+
+## Mistakes on the way
+
+- We took any entry in etcd's `Status.Errors` for a quota alarm. "No leader" is
+  one too, and a test's log showed a member compacting in every election.
+- A balancer that drained its own node stayed in office until its lease ran out.
+  `waybill status` named a removed node as the balancer. It now resigns with its seat.
