@@ -37,6 +37,7 @@ func (r *rig) fails(via, command, prints string) {
 }
 
 func TestJoinMoveDrainRemove(t *testing.T) {
+	t.Parallel()
 	r := start(t, 3)
 	r.fails("n1", "node drain n1", "add a node first")
 	for range 3 {
@@ -73,6 +74,7 @@ func TestJoinMoveDrainRemove(t *testing.T) {
 }
 
 func TestDeadBalancerIsReplaced(t *testing.T) {
+	t.Parallel()
 	r := start(t, 4, "--replace-after", "2s")
 	var victim string
 	r.await("n4", func(t *assert.CollectT, s admin.Status, _ map[string]admin.Node) {
@@ -98,6 +100,7 @@ func TestDeadBalancerIsReplaced(t *testing.T) {
 }
 
 func TestEachCatalogMemberIsWipedInTurn(t *testing.T) {
+	t.Parallel()
 	r := start(t, 3)
 	r.awaitWhole("n1", "n2", "n3")
 	for _, node := range r.Nodes() {
@@ -111,6 +114,7 @@ func TestEachCatalogMemberIsWipedInTurn(t *testing.T) {
 }
 
 func TestFailoverAndRestartWithTheCatalogDown(t *testing.T) {
+	t.Parallel()
 	r := start(t, 4)
 	r.awaitWhole("n1", "n2", "n3")
 	r.succeeds("n4", "catalog suspend 1h", "starts again")
