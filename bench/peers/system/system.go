@@ -1,0 +1,120 @@
+// Package system runs one trial of one system, on a fresh cluster of three durable replicas.
+package system
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/parcelwise/waybill/bench/peers/host"
+	"github.com/parcelwise/waybill/bench/peers/load"
+)
+
+const replicas = 3
+
+// System is Waybill or a peer.
+type System struct {
+	Name string
+	// Rate is where a search on 12 cores begins.
+	Rate     float64
+	Settings Settings
+	// Install, if set, makes sure that the system's programs are there.
+	Install func(ctx context.Context) error
+	Run     func(ctx context.Context, trial Trial) (Result, error)
+}
+
+// All returns the systems at their best known settings, which journal/comparing-with-peers.md explains.
+func All() []*System {
+	return []*System{
+		{Name: "waybill", Rate: 120_000, Run: runWaybill, Settings: Settings{}},
+		{Name: "nats", Rate: 60_000, Run: peer(startNATS),
+			Settings: Settings{"streams": "1", "conns": "2", "window": "4096", "subjects": "stream", "gogc": "400"}},
+		{Name: "etcd", Rate: 50_000, Run: peer(startEtcd),
+			Settings: Settings{"conns": "4", "window": "8", "batch": "128", "gogc": "400"}},
+		{Name: "postgres", Rate: 80_000, Run: peer(startPostgres), Install: installPostgres,
+			Settings: Settings{"conns": "12", "batch": "500", "mode": "set"}},
+	}
+}
+
+// Trial says what to run, and where.
+type Trial struct {
+	load.Config
+	Settings Settings
+	// Bin holds the programs that bench/compare built, and Dir is empty.
+	Bin, Dir             string
+	ServerCPUs, LoadCPUs string
+}
+
+// Result is what a trial measured.
+type Result struct {
+	load.Figures
+	// Memory is all three replicas' at the end, in MiB.
+	Memory float64
+}
+
+// A starter starts a peer's cluster and connects to it. Both last until ctx ends.
+type starter func(ctx context.Context, trial Trial, servers *host.Servers) (load.Client, error)
+
+func peer(start starter) func(context.Context, Trial) (Result, error) {
+	return func(ctx context.Context, trial Trial) (Result, error) {
+		servers := &host.Servers{Dir: trial.Dir, CPUs: trial.ServerCPUs}
+		if percent, ok := trial.Settings["gogc"]; ok {
+			servers.Env = []string{"GOGC=" + percent}
+		}
+		defer servers.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		client, err := start(ctx, trial, servers)
+		if err != nil {
+			return Result{}, fmt.Errorf("starting: %w", err)
+		}
+		figures, err := load.Run(ctx, trial.Config, client, servers.CPU)
+		return Result{Figures: figures, Memory: float64(servers.Memory() >> 20)}, err
+	}
+}
+
+// Settings tunes a system and its client. bench/README.md lists them.
+type Settings map[string]string
+
+var (
+	countSettings = []string{"streams", "conns", "window", "batch", "gogc"}
+	wordSettings  = map[string][]string{"subjects": {"stream", "key"}, "mode": {"set", "pipeline"}}
+)
+
+// Set changes a setting. One that starts with "--" is a flag for the servers.
+func (s Settings) Set(name, value string) error {
+	if !strings.HasPrefix(name, "--") {
+		if _, known := s[name]; !known {
+			return fmt.Errorf("there is no setting %q", name)
+		}
+		if n, err := strconv.Atoi(value); slices.Contains(countSettings, name) && (err != nil || n < 1) {
+			return fmt.Errorf("%s must be a whole number, at least 1", name)
+		}
+		if words, ok := wordSettings[name]; ok && !slices.Contains(words, value) {
+			return fmt.Errorf("%s must be one of %v", name, words)
+		}
+	}
+	s[name] = value
+	return nil
+}
+
+func (s Settings) count(name string) int {
+	n, _ := strconv.Atoi(s[name]) // Set has checked it.
+	return n
+}
+
+func (s Settings) serverFlags() []string {
+	return slices.DeleteFunc(s.list(), func(pair string) bool { return !strings.HasPrefix(pair, "--") })
+}
+
+func (s Settings) list() (pairs []string) {
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		pairs = append(pairs, name+"="+s[name])
+	}
+	return pairs
+}
+
+func (s Settings) String() string { return strings.Join(s.list(), " ") }
