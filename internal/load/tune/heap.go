@@ -61,6 +61,8 @@ func touch(size uint64) {
 
 func collect(room uint64, stop <-chan struct{}) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	// The first collection under load is the slowest, so it comes early, in the warm-up.
+	allowed := room / 8
 	for tick := time.Tick(pollGap); ; {
 		select {
 		case <-tick:
@@ -69,8 +71,9 @@ func collect(room uint64, stop <-chan struct{}) {
 		}
 		metrics.Read(heap)
 		// A live heap that outgrows the room may double, or collections would never end.
-		if live, all := heap[0].Value.Uint64(), heap[1].Value.Uint64(); all > live+max(room, live) {
+		if live, all := heap[0].Value.Uint64(), heap[1].Value.Uint64(); all > live+max(allowed, live) {
 			runtime.GC()
+			allowed = room
 		}
 	}
 }
