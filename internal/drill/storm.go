@@ -26,7 +26,7 @@ type hotShard struct {
 func (s *strike) storm() error {
 	config := load.Standard(0, stormLength)
 	config.Seed, config.Addrs, config.TraceDir = s.random.Uint64(), s.addresses(), s.traceDir()
-	config.Warmup, config.Scanners, config.Hubs = time.Second, 0, 0
+	config.Warmup, config.Scanners, config.Hubs, config.Counters = time.Second, 0, 0, 1
 	config.Hot = load.Hot{Writers: s.StormClients, Rate: s.StormRate, Counters: 1000}
 	config.Nodes = s.usageSources()
 	started, ended := make(chan time.Time, 1), make(chan error, 1)
@@ -45,7 +45,7 @@ func (s *strike) storm() error {
 		err := errors.Join(sleep(s.ctx, time.Until(zero.Add(stormKillAt))), s.killOwner(config.HotKey()))
 		_ = sleep(s.ctx, time.Until(zero.Add(stormLength)))
 		s.end()
-		return errors.Join(err, <-ended)
+		return errors.Join(err, s.mend(), <-ended)
 	}
 }
 
