@@ -1,0 +1,36 @@
+# Making faults from outside the binary
+
+## The problem
+
+A fault hook in the server is a way to lose data in production, and a test through a hook tests the hook's idea of the fault. The drill had to cut links, stall and fail syncs, fill disks and drop unsynced data with the shipped program unchanged, and mostly without root.
+
+## Options
+
+Only the chosen means were built. The others were ruled out by argument, not by measurement.
+
+| Fault | Chosen | Passed over |
+|---|---|---|
+| Cuts | nftables in a private network namespace, through a library, so no tool need be installed. It works unprivileged where user namespaces do. | Proxies in the drill: a proxy's kernel goes on acknowledging packets, so it can't imitate silence, and every byte would pay for two more sockets. |
+| Stalled and failed syncs | A seccomp filter that hands each `fsync` to the drill. It needs no privilege. | Freezing the file system: it syncs everything first, needs root, and leaves processes that can't be killed if the drill dies. |
+| Power loss, full disk | Real ext4 on a loop device, shut down without a flush. Needs root. | A FUSE file system: no root, but its rules for what survives would be our own guesses, which is what the simulator has already. |
+
+## A wrong guess
+
+The first power loss was one ext4 on one loop device, and its test passed: a write that was not synced vanished. But the log writes with `O_DIRECT` into space that it has filled before. Such a write goes straight to the device, and a loop device has no cache to lose, so a missing `fdatasync` would have gone unnoticed. The image now lies in a second ext4, whose page cache plays the disk's cache and is shut down first. The test now covers a direct write too.
+
+To check the whole chain, the drill was once built so that every sync returned success and did nothing. After `power-loss-all` the drill failed, though not by a lost write: no shard found an owner again, so nothing could be read back.
+
+## Faults that one at a time can't reach
+
+Waiting for `/readyz` between faults keeps damage to a minority, and also means that an emptied node always has two good peers to learn from. The dangerous case is the one where it doesn't. So `amnesia-empty` and `amnesia-old` build it: one replica lags, the two that hold the new writes die, one of them forgets, and it comes back with only the laggard. `kill-round` and `cut-round` likewise skip the wait, to leave entries of many short terms in the logs.
+
+A zombie that wakes among its peers hears of the new term within a millisecond, perhaps before it reads a queued request. `zombie-cut` wakes it with its peers cut off, so that only its own caution stands between it and a stale answer.
+
+Dropping packets one way is not a one-way cut for long, since TCP's acknowledgements go with them. `cut-dial` blocks only the connections that one node makes, which can last for ever.
+
+## What the first drills found
+
+- A node that was still starting answered over HTTP without `now`.
+- A truncated table file stopped its node for good, where other damage was repaired.
+- A full disk or a failing sync ended the process, on the second error if not the first.
+- With 2,000 shards and too little CPU, one node's catching up made healthy nodes lose their leases.
