@@ -6,6 +6,8 @@ type plantedBug struct {
 	// file is under internal, and holds old exactly once.
 	file, old, new string
 	breaks         Property
+	// script names the test that must catch it. Without one, the seeds must.
+	script string
 }
 
 var plantedBugs = []plantedBug{
@@ -121,8 +123,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "doubt-ignored", breaks: SameEntries,
-		file: "core/lane.go",
-		old:  "Doubted: c.config.Identity.InDoubt", new: "Doubted: false",
+		file: "core/open.go",
+		old:  "c.makeLanes()", new: "config.Identity.InDoubt = false; c.makeLanes()",
 	},
 	{
 		name: "mark-ahead-of-the-disk", breaks: HealthyDisks,
@@ -152,13 +154,23 @@ var plantedBugs = []plantedBug{
 
 	// These put back bugs that the simulator found. See journal/bugs.md.
 	{
-		name: "deposed-owner-sends-its-read", breaks: NoPanic,
+		name: "deposed-owner-sends-its-read", breaks: NoPanic, script: "TestReadAtDeposedOwner",
 		file: "shard/flush.go",
 		old:  "case pb.MsgReadIndex:", new: "case pb.MsgSnap:",
 	},
 	{
-		name: "time-stays-behind-the-log", breaks: Liveness,
+		name: "time-stays-behind-the-log", breaks: Liveness, script: "TestColdStartBehindTheLog",
 		file: "clock/clock.go",
 		old:  "c.logged = max(c.logged, time)", new: "",
+	},
+	{
+		name: "witness-taken-at-its-word", breaks: SameEntries, script: "TestForgetfulWitness",
+		file: "core/lane.go",
+		old:  "Doubted: c.config.Identity.InDoubt", new: "Doubted: false",
+	},
+	{
+		name: "settled-too-soon", breaks: Liveness, script: "TestSettledSurvivesAnotherLoss",
+		file: "shard/reign.go",
+		old:  " && !r.reign.move.unannounced", new: "",
 	},
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -50,16 +51,16 @@ func writeOverlay(t *testing.T, path, source string) string {
 }
 
 func catch(t *testing.T, bug plantedBug, overlay string) {
-	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1",
-		"-v", "-run", "^TestHunt$", ".", "-hunt", string(bug.breaks))
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	caught := regexp.MustCompile("caught by .*").Find(output)
-	require.NotNil(t, caught, "%s", output)
-	t.Logf("%.200s", caught)
+	test := cmp.Or(bug.script, "TestHunt")
+	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-timeout=0",
+		"-run", "^"+test+"$", ".", "-hunt", string(bug.breaks))
+	output, _ := command.CombinedOutput() // It should fail, but only its words show why.
+	caught := regexp.MustCompile(`(seed|timing) \d+: at \S+ broken: ` + regexp.QuoteMeta(string(bug.breaks)) + `.*`).Find(output)
+	require.NotNil(t, caught, "the bug was not caught:\n%s", output)
+	t.Logf("%s caught it: %.200s", test, caught)
 }
 
-// TestHunt runs in the build with a planted bug. It passes if the bug is caught.
+// TestHunt runs in the build with a planted bug. It fails, and says whether that is by the right property.
 func TestHunt(t *testing.T) {
 	if *hunt == "" {
 		t.Skip("TestPlantedBugs runs this")
@@ -81,5 +82,5 @@ func TestHunt(t *testing.T) {
 		return failure == nil
 	})
 	require.NotNil(t, failure, "no seed broke it; other failures: %v", others)
-	t.Logf("caught by seed %d: %s: %s", first, failure.Property, failure.Detail)
+	t.Errorf("seed %d: %v", first, failure)
 }
