@@ -49,16 +49,16 @@ func (w *world) inspect(p *process) {
 }
 
 func (w *world) checkLeader(m *machine, l *ledger, is sighting) {
-	switch leader := l.leaders[is.term]; leader {
-	case is.replica:
-	case 0:
-		l.leaders[is.term] = is.replica
+	switch was, now := l.leaders[is.term], (leader{replica: is.replica, process: m.process}); was {
+	case now:
+	case leader{}:
+		l.leaders[is.term] = now
 		if len(l.leaders) > 1 {
 			w.reach(OwnerChanged)
 		}
 		w.ambush(m)
 	default:
-		w.violate(OneOwner, "both %v and %v lead term %d of shard %d", leader, is.replica, is.term, l.shard)
+		w.violate(OneOwner, "%v leads term %d of shard %d, which %v has led before", is.replica, is.term, l.shard, was.replica)
 	}
 }
 

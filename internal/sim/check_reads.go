@@ -25,7 +25,7 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 		}
 		return
 	case *api.Response_Route:
-		if leader := l.leaders[body.Route.Term]; leader == 0 || w.machine(leader.Node()).String() != body.Route.Owner {
+		if leader := l.leaders[body.Route.Term]; leader.process == nil || leader.process.machine.String() != body.Route.Owner {
 			w.violate(OneOwner, "the route %v names a node that did not lead that term", body.Route)
 		}
 		return

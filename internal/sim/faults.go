@@ -33,6 +33,7 @@ func init() {
 		{"block-in-turn", 2, (*world).blockInTurn},
 
 		{"stall", 2, func(w *world, m *machine) { m.stall(w.outage()) }},
+		{"slow-store", 2, (*world).slowStore},
 		{"disk-error", 4, (*world).lightFuse},
 		{"empty-disk", 2, (*world).emptyDisk},
 		{"old-copy", 3, (*world).restoreCopy},
@@ -179,6 +180,12 @@ func (w *world) blockInTurn(*machine) {
 
 func (m *machine) stall(d time.Duration) {
 	m.stalledUntil = max(m.stalledUntil, m.world.now+d)
+}
+
+// slowStore holds up reads and checkpoints for a while. The log still syncs, so the node keeps its shards.
+func (w *world) slowStore(m *machine) {
+	m.workDelay = w.outage()
+	w.after(w.dice.upTo(2*time.Second), func() { m.workDelay = 0 })
 }
 
 // lightFuse makes the disk fail a few changes from now, perhaps during recovery.

@@ -31,10 +31,10 @@ func (p *process) Parallel(n, _ int, work func(i int)) {
 	}
 }
 
-// onDisk runs do after the time that the disk takes, and not while it is stalled.
-func (p *process) onDisk(do func()) {
+// onDisk runs do after delay and the time that the disk takes, and not while it is stalled.
+func (p *process) onDisk(delay time.Duration, do func()) {
 	w := p.world
-	delay := w.dice.between(0, w.shape.diskLatency/2)
+	delay += w.dice.between(0, w.shape.diskLatency/2)
 	if !w.calm && w.dice.chance(w.shape.slowWork) {
 		delay += w.dice.upTo(3 * time.Second)
 	}
@@ -51,17 +51,20 @@ func (p *process) onDisk(do func()) {
 
 // Go implements core.Host. The work takes effect some time before the core hears of it.
 func (p *process) Go(work func() error, done func()) {
-	p.onDisk(func() {
+	p.onDisk(p.machine.workDelay+p.world.lateWork(), func() {
 		if err := work(); err != nil {
 			p.machine.fail(err)
 			return
 		}
-		var late time.Duration
-		if w := p.world; !w.calm && w.dice.chance(w.shape.lateDone) {
-			late = w.dice.between(0, 3*time.Second)
-		}
-		p.after(late, func() { p.onDisk(func() { p.between(done) }) })
+		p.onDisk(p.world.lateWork(), func() { p.between(done) })
 	})
+}
+
+func (w *world) lateWork() time.Duration {
+	if w.calm || !w.dice.chance(w.shape.lateWork) {
+		return 0
+	}
+	return w.dice.between(0, 3*time.Second)
 }
 
 // Sync implements core.Host.
@@ -71,14 +74,14 @@ func (p *process) Sync() {
 		return
 	}
 	p.syncing = true
-	p.onDisk(func() {
+	p.onDisk(0, func() {
 		p.syncWanted = false
 		synced, err := p.core.Log().Sync()
 		if err != nil {
 			p.machine.fail(err)
 			return
 		}
-		p.onDisk(func() {
+		p.onDisk(0, func() {
 			p.input.Synced, p.syncing = synced, false
 			p.wake()
 			if p.syncWanted {

@@ -25,14 +25,20 @@ type ledger struct {
 	settled int
 	// disks has the disk that each replica was made for.
 	disks map[membership.ReplicaID]cluster.DiskID
-	// leaders has the replica that led each term.
-	leaders map[uint64]membership.ReplicaID
+	// leaders has who led each term.
+	leaders map[uint64]leader
 
 	// written counts the completion records. The first shown of them are known to clients.
 	written, shown int
 	records        map[string]*model
 	// latest is the highest recorded seq of each client.
 	latest map[string]uint64
+}
+
+// leader is a replica in one run of its node. Even the same replica may not lead a term again after a restart.
+type leader struct {
+	replica membership.ReplicaID
+	process *process
 }
 
 // era is a membership, and the first entry by which it was seen to be applied.
@@ -75,7 +81,7 @@ func newLedger(shard uint32, founders membership.Group) *ledger {
 		entries: make(map[uint64]*loggedEntry),
 		last:    &loggedEntry{},
 		disks:   make(map[membership.ReplicaID]cluster.DiskID),
-		leaders: make(map[uint64]membership.ReplicaID),
+		leaders: make(map[uint64]leader),
 		records: make(map[string]*model),
 		latest:  make(map[string]uint64),
 	}

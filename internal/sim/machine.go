@@ -35,6 +35,8 @@ type machine struct {
 	timelessAt time.Duration
 
 	stalledUntil time.Duration
+	// workDelay holds up the work that the node starts, but not its syncs.
+	workDelay time.Duration
 	// testimony is a peer's packet that proves the disk stale. See witness.
 	testimony *core.Packet
 }

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/call"
 	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/shard"
 )
 
 // These are the bugs of journal/bugs.md. They are scripts because a seed tells
@@ -88,5 +91,79 @@ func TestSettledSurvivesAnotherLoss(t *testing.T) {
 		})
 		s.cutPower()
 		s.wipe(follower)
+	})
+}
+
+// A candidate's disk stalls, and it loses power just after the others' votes could have made it leader.
+func TestCandidateForgetsItsTerm(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		s.runFor(time.Second)
+		s.cutPower()
+		s.startAll()
+		// The preferred owner stands first.
+		s.until("the owner is about to stand", func() bool { return owner.process.core.Trusted() })
+		s.runFor(150 * time.Millisecond)
+		owner.stall(time.Second)
+		term := owner.process.seen[0].term
+		s.until("the others have voted", func() bool { return first.process.seen[0].term > term && second.process.seen[0].term > term })
+		// What it sends as leader is lost, so its log stays as good as theirs.
+		s.cut(owner, first, 100*time.Millisecond)
+		s.cut(owner, second, 100*time.Millisecond)
+		s.runFor(20 * time.Millisecond)
+		s.cutPower()
+		owner.stalledUntil = 0
+		s.startAll()
+	})
+}
+
+// An owner's read of a history is slow, and meanwhile the shard moves away and is deleted.
+func TestSlowReadOfDeletedShard(t *testing.T) {
+	tell(t, 4, func(s script) {
+		owner, first, second := s.cast()
+		s.apply(owner)
+		history := &api.HistoryRequest{Key: s.keys[0], Field: historyField}
+		s.submit(owner, &api.Request{Request: &api.Request_History{History: history}}, nil, nil)
+		owner.workDelay = 5 * time.Second
+		s.runFor(100 * time.Millisecond)
+		owner.workDelay = 0
+		s.place(0, first.id, second.id, s.others()[0].id)
+		s.runFor(6 * time.Second)
+	})
+}
+
+// A node loses power before its first round. A disk in doubt could not go on without every peer.
+func TestDeathBeforeTheFirstSyncCastsNoDoubt(t *testing.T) {
+	tell(t, 3, func(s script) {
+		_, follower, _ := s.cast()
+		s.wipe(follower)
+		follower.start()
+		follower.stop(powerCut)
+		follower.start()
+		if follower.disk.identity.InDoubt {
+			s.violate(HealthyDisks, "%v doubts its disk", follower)
+		}
+	})
+}
+
+// Rounds take nearly a beat each, and the owner's reads of its store take longer than a call may wait.
+func TestSlowRoundsDoNotStretchTicks(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		s.shape.pace = 24 * time.Millisecond
+		s.shape.forgetting = 1
+		// Input wakes the node just before each beat is due.
+		s.every(time.Millisecond, func() { owner.process.wake() })
+		owner.workDelay = 6 * time.Second
+		for range 5 {
+			wr := s.stamped(owner)
+			began := s.now
+			s.Equal(api.Cause_TIMED_OUT, s.ask(owner, wr.copy(), wr).Cause)
+			if waited := s.now - began; waited > call.Patience+shard.TickInterval+100*time.Millisecond {
+				s.violate(OneReply, "a time-out comes more than a tick late, after %v", waited)
+			}
+			s.runFor(s.dice.between(2*time.Second, 3*time.Second))
+		}
+		owner.workDelay = 0
 	})
 }

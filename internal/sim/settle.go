@@ -23,7 +23,7 @@ func (w *world) settle() {
 		for _, other := range w.machines {
 			w.network[m.id][other.id].cuts = 0
 		}
-		m.stalledUntil, m.disk.fuse = 0, -1
+		m.stalledUntil, m.workDelay, m.disk.fuse = 0, 0, -1
 		m.start()
 		m.refreshLayout()
 	}

@@ -29,8 +29,8 @@ type shape struct {
 	loss, copying, lateness float64
 	// slowWork is the chance that one use of the disk takes up to seconds.
 	slowWork float64
-	// lateDone is the chance that the core hears seconds late of work that is done, while syncs go on as usual.
-	lateDone        float64
+	// lateWork is the chance that other work starts seconds late, or that the core hears so late of it, while syncs go on as usual.
+	lateWork        float64
 	snapshotFailure float64
 
 	faultTime time.Duration
@@ -64,7 +64,7 @@ func drawShape(d dice) shape {
 		copying:         pick(d, 0, 0, 0.02, 0.2),
 		lateness:        pick(d, 0, 0, 0.01, 0.1),
 		slowWork:        pick(d, 0, 0, 0.01, 0.1),
-		lateDone:        pick(d, 0, 0, 0.05, 0.4),
+		lateWork:        pick(d, 0, 0, 0.03, 0.25),
 		snapshotFailure: pick(d, 0, 0.1, 0.5),
 
 		faultTime: d.between(5*time.Second, 20*time.Second),
