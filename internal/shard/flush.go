@@ -73,6 +73,10 @@ func (r *Replica) handle(ready raft.Ready) {
 			if len(m.Entries) > 0 || probing {
 				r.send(m)
 			}
+		case pb.MsgVote:
+			// The others' votes are enough to win. A winner that had not synced the
+			// term could lead it again after a crash, with another log.
+			r.env.Unsynced = append(r.env.Unsynced, Unsynced{Replica: r, responses: []*pb.Message{m}})
 		case pb.MsgReadIndex:
 			// The owner asked just after Raft had stepped down. Its reads went back to the router.
 		case pb.MsgHeartbeat:
