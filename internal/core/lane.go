@@ -147,6 +147,7 @@ func (l *lane) run() {
 		l.receive(s)
 	}
 	for _, load := range l.loaded {
+		load.slot.loading--
 		load.done()
 		load.slot.touch()
 	}
@@ -218,7 +219,9 @@ func (l *lane) receive(s section) {
 }
 
 func (l *lane) queueLoad(shard uint32, read func(state.Reader) error, done func()) {
-	l.loads = append(l.loads, load{slot: l.core.slots[shard], read: read, done: done})
+	s := l.core.slots[shard]
+	s.loading++
+	l.loads = append(l.loads, load{slot: s, read: read, done: done})
 }
 
 // collect hands what a run left behind to the core. It runs between lanes' runs.

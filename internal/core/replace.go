@@ -46,7 +46,7 @@ func (c *Core) replace() {
 	taken := make(map[uint32]bool)
 	for _, r := range jobs.queued {
 		switch {
-		case taken[r.summary.Shard]:
+		case taken[r.summary.Shard] || c.slots[r.summary.Shard].loading > 0:
 			later = append(later, r)
 		case c.accept(&r):
 			taken[r.summary.Shard] = true

@@ -16,6 +16,8 @@ type slot struct {
 	dirty   bool
 	router  *route.Router
 	replica *shard.Replica
+	// loading counts the reads of the store under way. The shard's data must stay until they end.
+	loading int
 	// lastReplica is the latest that this disk has held. No earlier one may ever be made here.
 	lastReplica membership.ReplicaID
 }
