@@ -50,7 +50,8 @@ type round struct {
 func (c *Core) Round(in *Input) error {
 	c.now = c.clock.At(in.Mono)
 	if c.round.beat = in.Mono >= c.round.nextBeat; c.round.beat {
-		c.round.nextBeat = in.Mono + beat
+		// Beats keep to a grid, or slow rounds would stretch every timer that counts them.
+		c.round.nextBeat = in.Mono.Truncate(beat) + beat
 		c.round.beats++
 	}
 	if in.Map != nil {
