@@ -30,21 +30,18 @@ func Open(config Config) (*Core, error) {
 }
 
 func (c *Core) recover(recovery *raftlog.Recovery, marks lease.Marks) error {
-	config, end := &c.config, c.log.End()
-	if end == 0 && len(config.Identity.Runs) > 0 {
-		// It ran before and has no log. Either it died at once, or the log was lost.
-		config.Identity.InDoubt = true
+	config := &c.config
+	if len(config.Identity.Runs) == 0 && c.log.End() == 0 {
+		if err := c.found(); err != nil {
+			return err
+		}
 	}
+	end := c.log.End()
 	if err := config.Identity.Begin(config.Nonce, end); err != nil {
 		return err
 	}
 	if err := config.SaveIdentity(*config.Identity); err != nil {
 		return err
-	}
-	if end == 0 && len(config.Checkpoint.Summaries) == 0 {
-		if err := c.found(); err != nil {
-			return err
-		}
 	}
 
 	c.syncs = syncs{synced: end, requested: end}
@@ -67,8 +64,10 @@ func (c *Core) recover(recovery *raftlog.Recovery, marks lease.Marks) error {
 }
 
 // found creates the replicas that this disk founded the cluster with, if it did.
+// It then starts the log, so that a disk which has run and has no log is known to have lost it.
 func (c *Core) found() error {
 	config := &c.config
+	config.Checkpoint.Summaries = nil
 	for id := range uint32(c.layout.Shards) {
 		group := membership.Found(c.layout, id)
 		if self, ok := group.On(config.Self, config.Identity.Disk); ok {
@@ -76,7 +75,13 @@ func (c *Core) found() error {
 			config.Checkpoint.Summaries = append(config.Checkpoint.Summaries, summary.Encode())
 		}
 	}
-	return config.Store.BeginCheckpoint(config.Checkpoint)()
+	if err := config.Store.BeginCheckpoint(config.Checkpoint)(); err != nil {
+		return err
+	}
+	c.batch.Note(nil)
+	c.batch.Flush(c.log)
+	_, err := c.log.Sync()
+	return err
 }
 
 // restore starts one replica, and returns the latest time in its log.
