@@ -173,4 +173,24 @@ var plantedBugs = []plantedBug{
 		file: "shard/reign.go",
 		old:  " && !r.reign.move.unannounced", new: "",
 	},
+	{
+		name: "votes-asked-before-sync", breaks: OneOwner, script: "TestCandidateForgetsItsTerm",
+		file: "shard/flush.go",
+		old:  "case pb.MsgVote:", new: "case pb.MsgSnap:",
+	},
+	{
+		name: "shard-deleted-under-a-read", breaks: NoPanic, script: "TestSlowReadOfDeletedShard",
+		file: "core/replace.go",
+		old:  ".loading > 0", new: ".loading < 0",
+	},
+	{
+		name: "early-death-casts-doubt", breaks: HealthyDisks, script: "TestDeathBeforeTheFirstSyncCastsNoDoubt",
+		file: "core/open.go",
+		old:  "_, err := c.log.Sync()", new: "var err error",
+	},
+	{
+		name: "beats-drift", breaks: OneReply, script: "TestSlowRoundsDoNotStretchTicks",
+		file: "core/round.go",
+		old:  "in.Mono.Truncate(beat)", new: "in.Mono",
+	},
 }
