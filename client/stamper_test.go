@@ -22,6 +22,13 @@ func TestSeqRisesAndErrsBehind(t *testing.T) {
 	require.EqualValues(t, fakeEpoch+9_800_001, s.next(12*time.Second), "a node that is behind does not take it back")
 }
 
+func TestSlowResponseDoesNotSetTheTimeBack(t *testing.T) {
+	var s stamper
+	s.sample(fakeEpoch, time.Second, time.Second)
+	s.sample(fakeEpoch+1_000_000, 2*time.Second, 3*time.Second)
+	require.EqualValues(t, fakeEpoch+1_960_000, s.next(3*time.Second))
+}
+
 func TestASampleAgesFromItsRequest(t *testing.T) {
 	var s stamper
 	require.False(t, s.fresh(0, fakeWindow))
