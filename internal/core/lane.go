@@ -1,6 +1,8 @@
 package core
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/call"
@@ -36,6 +38,10 @@ type lane struct {
 
 	// dirty has the slots that must be flushed.
 	dirty []*slot
+	// restless has the slots with short timers running. Others are polled only when leases change.
+	restless []*slot
+	// lingering has the slots whose entries wait for more writes, oldest first.
+	lingering []lingering
 	// unsynced waits for the log, oldest first.
 	unsynced []unsynced
 	// loads and removals are left for the core.
@@ -55,6 +61,11 @@ type section struct {
 type admitted struct {
 	slot *slot
 	call *call.Call
+}
+
+type lingering struct {
+	slot   *slot
+	opened time.Duration
 }
 
 // load is an owner's read of the store.
@@ -108,7 +119,16 @@ func (c *Core) makeLanes() {
 }
 
 func (l *lane) hasWork() bool {
-	return len(l.sections)+len(l.calls)+len(l.loaded)+len(l.dirty)+len(l.shards.Starved) > 0 || l.hasSynced()
+	return len(l.sections)+len(l.calls)+len(l.loaded)+len(l.dirty)+len(l.shards.Starved) > 0 || l.hasSynced() ||
+		l.ripeAt() <= l.core.now.Mono
+}
+
+// ripeAt returns when the oldest lingering entry must be proposed.
+func (l *lane) ripeAt() time.Duration {
+	if len(l.lingering) == 0 {
+		return math.MaxInt64
+	}
+	return l.lingering[0].opened + l.core.round.linger
 }
 
 func (l *lane) hasSynced() bool {
@@ -135,8 +155,8 @@ func (l *lane) estimateWork() int {
 func (l *lane) run() {
 	c := l.core
 	l.shards.Map, l.routes.Map = c.layout, c.layout
-	l.shards.Caution = c.standing.caution
-	l.shards.Owners.Congested = c.standing.congested
+	l.shards.Caution, l.shards.Linger = c.standing.caution, c.round.linger
+	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
 
 	if c.round.beat || c.round.changed {
 		l.poll()
@@ -157,6 +177,12 @@ func (l *lane) run() {
 	}
 	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
 
+	for l.ripeAt() <= c.now.Mono {
+		s := l.lingering[0].slot
+		l.lingering, s.lingers = l.lingering[1:], false
+		s.touch()
+	}
+
 	// Flushing one slot may touch it again.
 	for i := 0; i < len(l.dirty); i++ {
 		l.dirty[i].flush()
@@ -173,8 +199,19 @@ func (l *lane) run() {
 // from a pause gives up its shards before it looks at what was queued for it.
 func (l *lane) poll() {
 	r := &l.core.round
-	for i, s := range l.slots {
-		s.poll(r.changed, r.beat && i%beatsPerTick == r.beats%beatsPerTick)
+	due := l.restless
+	if r.changed {
+		due = l.slots
+	}
+	for _, s := range due {
+		s.poll(r.changed)
+	}
+	l.restless = slices.DeleteFunc(l.restless, func(s *slot) bool {
+		s.restless = s.hasTimers()
+		return !s.restless
+	})
+	for i := r.beats % beatsPerTick; r.beat && i < len(l.slots); i += beatsPerTick {
+		l.slots[i].tick()
 	}
 }
 

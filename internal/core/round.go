@@ -15,6 +15,8 @@ type Input struct {
 	// Mono is above 0, and never goes back. Wall is in microseconds since 1970.
 	Mono time.Duration
 	Wall uint64
+	// Linger is how long a busy shard's entry may wait for more writes to share its cost.
+	Linger time.Duration
 
 	// Calls must have passed Check, and have a key.
 	Calls   []*call.Call
@@ -39,6 +41,7 @@ type Packet struct {
 type round struct {
 	nextBeat time.Duration
 	beats    int
+	linger   time.Duration
 	// beat is set if timers are due, and changed if some node's standing is new.
 	beat, changed bool
 
@@ -48,7 +51,7 @@ type round struct {
 
 // Round runs one round. After an error the node must stop.
 func (c *Core) Round(in *Input) error {
-	c.now = c.clock.At(in.Mono)
+	c.now, c.round.linger = c.clock.At(in.Mono), in.Linger
 	if c.round.beat = in.Mono >= c.round.nextBeat; c.round.beat {
 		// Beats keep to a grid, or slow rounds would stretch every timer that counts them.
 		c.round.nextBeat = in.Mono.Truncate(beat) + beat
@@ -87,12 +90,14 @@ func (c *Core) Round(in *Input) error {
 
 // NextRound returns when a round is due even if nothing arrives.
 func (c *Core) NextRound() time.Duration {
+	next := c.round.nextBeat
 	for _, l := range c.lanes {
 		if l.hasWork() {
 			return c.now.Mono
 		}
+		next = min(next, l.ripeAt())
 	}
-	return c.round.nextBeat
+	return next
 }
 
 // receive takes a packet's heartbeat, and queues its sections for their lanes.

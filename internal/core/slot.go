@@ -11,9 +11,11 @@ import (
 
 // slot is one shard on this node: always a router, and sometimes a replica.
 type slot struct {
-	lane    *lane
-	shard   uint32
-	dirty   bool
+	lane  *lane
+	shard uint32
+	// These are set while the slot is in its lane's list of that name.
+	dirty, restless, lingers bool
+
 	router  *route.Router
 	replica *shard.Replica
 	// loading counts the reads of the store under way. The shard's data must stay until they end.
@@ -42,6 +44,7 @@ func (s *slot) stop() {
 	s.replica, s.router.Local = nil, nil
 	s.router.Return(replica.TakeReturned())
 	s.lane.shards.Regrouped = true
+	s.touch()
 }
 
 // touch has the slot flushed before the lane's run ends.
@@ -54,36 +57,50 @@ func (s *slot) touch() {
 
 func (s *slot) flush() {
 	s.dirty = false
-	replica := s.replica
-	if replica == nil {
-		return
+	if replica := s.replica; replica != nil {
+		replica.Flush()
+		s.router.Return(replica.TakeReturned())
+		s.router.Update()
+		if replica.HasNewCalls() {
+			s.touch()
+		} else if opened, ok := replica.Lingering(); ok && !s.lingers {
+			s.lingers = true
+			s.lane.lingering = append(s.lane.lingering, lingering{slot: s, opened: opened})
+		}
 	}
-	replica.Flush()
-	s.router.Return(replica.TakeReturned())
-	s.router.Update()
-	if replica.HasNewCalls() {
+	if !s.restless && s.hasTimers() {
+		s.restless = true
+		s.lane.restless = append(s.lane.restless, s)
+	}
+}
+
+func (s *slot) hasTimers() bool {
+	return s.router.Busy() || s.replica != nil && s.replica.HasTimers()
+}
+
+func (s *slot) poll(changed bool) {
+	if replica := s.settledReplica(); replica != nil {
+		replica.Poll(changed)
+	}
+	if s.router.Busy() {
+		s.router.Poll()
+	}
+	s.touch()
+}
+
+func (s *slot) tick() {
+	if replica := s.settledReplica(); replica != nil {
+		replica.Tick()
 		s.touch()
 	}
 }
 
-func (s *slot) poll(changed, tick bool) {
-	if s.replica != nil {
-		if s.dirty {
-			// A replica's timers go by its role, which is known as of its last flush.
-			s.replica.Flush()
-		}
-		if s.replica.Poll(changed) {
-			s.touch()
-		}
-		if tick {
-			s.replica.Tick()
-			s.touch()
-		}
+// settledReplica flushes the replica if need be. Its timers go by its role, which is known as of its last flush.
+func (s *slot) settledReplica() *shard.Replica {
+	if s.replica != nil && s.dirty {
+		s.replica.Flush()
 	}
-	if s.router.Busy() {
-		s.router.Poll()
-		s.touch()
-	}
+	return s.replica
 }
 
 func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {

@@ -20,6 +20,7 @@ import (
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/core"
 	"github.com/parcelwise/waybill/internal/identity"
+	"github.com/parcelwise/waybill/internal/pace"
 	"github.com/parcelwise/waybill/internal/peer"
 	"github.com/parcelwise/waybill/internal/pki"
 	"github.com/parcelwise/waybill/internal/revocation"
@@ -60,6 +61,7 @@ type Node struct {
 	started time.Time
 	inbox   inbox
 	host    host
+	pacer   pace.Pacer
 	status  atomic.Pointer[status]
 
 	// failed ends with the first failure as its cause.
@@ -116,6 +118,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, drain func()) error 
 
 	var loops sync.WaitGroup
 	loops.Go(n.runRounds)
+	loops.Go(func() { n.pacer.Run(n.failed) })
 	loops.Go(n.host.runSyncs)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

@@ -8,10 +8,6 @@ import (
 	"github.com/parcelwise/waybill/internal/core"
 )
 
-// pace is the least time from one round's start to the next. Each round may
-// cost a sync and a packet to each peer, so a little waiting buys a lot of batching.
-const pace = time.Millisecond
-
 var (
 	errNoCluster = errors.New("looking for the cluster")
 	errStopped   = errors.New("the node has stopped")
@@ -39,13 +35,15 @@ func (n *Node) runRounds() {
 		}
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
+		pacing := n.pacer.Pacing()
+		in.Linger = pacing.Linger
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)
 			return
 		}
 		n.publishStatus()
 
-		time.Sleep(in.Mono + pace - n.mono())
+		time.Sleep(in.Mono + pacing.Round - n.mono())
 		timer.Reset(n.core.NextRound() - n.mono())
 	}
 }

@@ -107,7 +107,7 @@ func (o *Owner) Submit(c *call.Call) {
 	case *api.Request_Write, *api.Request_Cancel:
 		o.decide(t)
 	default:
-		o.unconfirmed = append(o.unconfirmed, t)
+		o.awaitConfirmation(t)
 	}
 }
 

@@ -53,7 +53,7 @@ func TestWritesBuildOnPendingOnesButReadsDoNot(t *testing.T) {
 	r.settled(r.write(start, 0))
 	r.write(start+1, 0)
 	r.propose()
-	third, read := r.write(start+2, 0), r.read()
+	read, third := r.read(), r.write(start+2, 0)
 	r.confirmReads()
 	require.EqualValues(t, 1, read.response.GetRecord().Counters["bags"])
 	require.EqualValues(t, 3, r.settled(third).total())
@@ -68,6 +68,21 @@ func TestReadWaitsForAConfirmationAskedForAfterItArrived(t *testing.T) {
 	r.owner.Confirmed(100)
 	require.NotNil(t, early.response)
 	require.Nil(t, late.response)
+}
+
+func TestReadIsConfirmedOnlyByAnEntryProposedAfterIt(t *testing.T) {
+	r := newRig(t)
+	r.write(start, 0)
+	r.propose()
+	tooLate := r.read()
+	r.write(start+1, 0)
+	inTime := r.read()
+	r.propose()
+	r.commitNext()
+	require.Nil(t, tooLate.response)
+	require.Nil(t, inTime.response)
+	r.commitNext()
+	require.EqualValues(t, 2, inTime.response.GetRecord().Counters["bags"])
 }
 
 func TestReusedIDIsInvalidButAfterMayChange(t *testing.T) {

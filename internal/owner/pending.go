@@ -2,15 +2,21 @@ package owner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/entry"
 )
 
-// fullEntrySize closes an entry, so that a busy shard's entries stay a modest size.
-const fullEntrySize = 128 << 10
+const (
+	// fullEntrySize closes an entry, so that a busy shard's entries stay a modest size.
+	fullEntrySize = 128 << 10
+	// enoughWrites make an entry cheap enough that it need not linger for more.
+	enoughWrites = 16
+)
 
 // pendingEntry is a log entry that is not yet applied, with all that waits for it.
 type pendingEntry struct {
+	opened  time.Duration
 	times   entry.Times
 	highest uint64
 	data    []byte
@@ -18,8 +24,8 @@ type pendingEntry struct {
 	answers []*task
 	// retries are other copies of ids that this entry settles.
 	retries []*task
-	// lookUps wait for this entry's times.
-	lookUps []*task
+	// reads arrived before the entry was proposed, so its commit confirms them.
+	reads []*task
 }
 
 // change is a record's new head.
@@ -87,7 +93,7 @@ func (o *Owner) open() *pendingEntry {
 	if p.spare = nil; open == nil {
 		open = &pendingEntry{}
 	}
-	open.times = o.times()
+	open.opened, open.times = o.env.Now.Mono, o.times()
 	open.data = entry.AppendTimes(open.data, open.times)
 	p.entries = append(p.entries, open)
 	p.size += len(open.data)
@@ -97,11 +103,24 @@ func (o *Owner) open() *pendingEntry {
 // LogTime makes sure that an entry is proposed, if only to carry the time.
 func (o *Owner) LogTime() { o.open() }
 
-// Propose offers the new entries to Raft, which must copy them. After an error
-// the pending state no longer matches the log, and the owner must resign.
-func (o *Owner) Propose(propose func(data []byte) error) error {
+// Lingering returns when the entry that waits for more writes was opened, if there is one.
+func (o *Owner) Lingering() (opened time.Duration, ok bool) {
+	if open := o.pending.open(); open != nil {
+		return open.opened, true
+	}
+	return 0, false
+}
+
+// Propose offers the new entries to Raft, which must copy them. The last may
+// linger for more writes, which then share its cost. After an error the pending
+// state no longer matches the log, and the owner must resign.
+func (o *Owner) Propose(linger time.Duration, propose func(data []byte) error) error {
 	p := &o.pending
-	for ; p.proposed < len(p.entries); p.proposed++ {
+	ripe := len(p.entries)
+	if open := p.open(); open != nil && o.env.Now.Mono < open.opened+linger && len(open.answers) < enoughWrites {
+		ripe--
+	}
+	for ; p.proposed < ripe; p.proposed++ {
 		if err := propose(p.entries[p.proposed].data); err != nil {
 			return err
 		}
@@ -131,8 +150,8 @@ func (o *Owner) Applied() {
 	for _, t := range e.retries {
 		o.find(t)
 	}
-	for _, t := range e.lookUps {
-		o.lookUp(t)
+	for _, t := range e.reads {
+		o.read(t)
 	}
 
 	const maxSpareSize = 4 << 10

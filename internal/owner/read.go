@@ -15,6 +15,15 @@ import (
 // acknowledged write: earlier owners' were applied before the reign began, and
 // this owner acknowledges only what it has applied.
 
+// awaitConfirmation has a read confirmed by the open entry if there is one, which costs nothing.
+func (o *Owner) awaitConfirmation(t *task) {
+	if open := o.pending.open(); open != nil {
+		open.reads = append(open.reads, t)
+	} else {
+		o.unconfirmed = append(o.unconfirmed, t)
+	}
+}
+
 // AskToConfirm reports whether reads have arrived since it was last called. If
 // so, they wait for Confirmed with this number, which must rise from call to call.
 func (o *Owner) AskToConfirm(number uint64) bool {
@@ -32,18 +41,19 @@ func (o *Owner) AskToConfirm(number uint64) bool {
 func (o *Owner) Confirmed(number uint64) {
 	served := 0
 	for _, t := range o.unconfirmed {
-		if !t.answered() {
-			if t.confirmation == 0 || t.confirmation > number {
-				break
-			}
-			o.read(t)
+		if !t.answered() && (t.confirmation == 0 || t.confirmation > number) {
+			break
 		}
+		o.read(t)
 		served++
 	}
 	o.unconfirmed = slices.Delete(o.unconfirmed, 0, served)
 }
 
 func (o *Owner) read(t *task) {
+	if t.answered() {
+		return
+	}
 	switch t.call.Request.Request.(type) {
 	case *api.Request_Outcome:
 		o.lookUp(t)
@@ -95,9 +105,6 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, head []byte) {
 
 // lookUp says what became of an id.
 func (o *Owner) lookUp(t *task) {
-	if t.answered() {
-		return
-	}
 	attempt, now, applied := t.attempt(), o.times(), o.applied.Times
 	passed := func(was, is uint64) bool { return was <= attempt.Seq && attempt.Seq < is }
 	switch {
@@ -106,7 +113,7 @@ func (o *Owner) lookUp(t *task) {
 	case passed(applied.Horizon, now.Horizon) || passed(applied.KeptFrom, now.KeptFrom):
 		// Time has changed the answer, but that counts only once it is in the log.
 		open := o.open()
-		open.lookUps = append(open.lookUps, t)
+		open.reads = append(open.reads, t)
 	default:
 		o.query(attempt.Query(applied), func(found state.Found) {
 			o.answer(t, once.LookUp(attempt.Seq, found, applied.Horizon, o.applied.Times.KeptFrom))

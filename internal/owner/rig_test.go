@@ -139,14 +139,14 @@ func (r *rig) propose() {
 	for len(r.loads) > 0 {
 		r.readDisk()()
 	}
-	require.NoError(r.t, r.owner.Propose(func(data []byte) error {
+	require.NoError(r.t, r.owner.Propose(0, func(data []byte) error {
 		r.log = append(r.log, append([]byte(nil), data...))
 		return nil
 	}))
 }
 
 func (r *rig) dropProposals() error {
-	return r.owner.Propose(func([]byte) error { return errors.New("dropped") })
+	return r.owner.Propose(0, func([]byte) error { return errors.New("dropped") })
 }
 
 func (r *rig) confirmReads() {

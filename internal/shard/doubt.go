@@ -53,14 +53,13 @@ func (r *Replica) ToldHowFar(from cluster.NodeID, term uint64, last raftlog.Entr
 	}
 }
 
-// pollDoubt reports whether there may be anything to flush.
-func (r *Replica) pollDoubt() bool {
+func (r *Replica) pollDoubt() {
 	d := r.doubt
 	if !d.asking {
 		if !r.log.Last().Before(d.last) {
 			r.doubt = nil
 		}
-		return false
+		return
 	}
 	unheard := slices.DeleteFunc(r.peerNodes(), func(node cluster.NodeID) bool {
 		_, listed := r.env.Map.Node(node)
@@ -72,7 +71,7 @@ func (r *Replica) pollDoubt() bool {
 		self, term := uint64(r.state.Replica), max(d.term, r.log.Hard.Term)+1
 		r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &self, To: &self, Term: &term})
 		d.asking = false
-		return true
+		return
 	}
 	if r.now() >= d.askAt {
 		d.askAt = r.now() + askInterval
@@ -80,7 +79,6 @@ func (r *Replica) pollDoubt() bool {
 			r.env.Outbox.Send(node, &wire.Message{Kind: wire.HowFar, Shard: r.state.Shard, ID: r.env.Nonce})
 		}
 	}
-	return false
 }
 
 // doubts reports whether a log that ends at last may lack an entry that this replica helped to commit.

@@ -29,9 +29,9 @@ const (
 	steadyTime = 250 * time.Millisecond
 
 	// After this many silent ticks a follower gives up on its leader.
-	forgetTicks = 6
+	forgetTicks = 7
 	// After this many it stands whatever the leases say.
-	fallbackTicks = 8
+	fallbackTicks = 9
 )
 
 type election struct {
@@ -57,7 +57,7 @@ func (r *Replica) tickElection() {
 	if ticks := r.election.silentTicks; ticks >= forgetTicks && ticks%heartbeatTicks == 0 {
 		r.askIfMember()
 	}
-	r.pollElection(true)
+	r.pollElection()
 }
 
 // askIfMember is how a replica that was removed while it was away finds out.
@@ -77,45 +77,39 @@ func (r *Replica) peerNodes() []cluster.NodeID {
 	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == r.state.Replica.Node() })
 }
 
-func (r *Replica) pollElection(changed bool) (acted bool) {
+func (r *Replica) pollElection() {
 	e := &r.election
-	if e.settled && !changed {
-		return false
-	}
 	if e.settled = r.leaderIsLive(); e.settled {
 		e.standAt = 0
-		return false
+		return
 	}
 	if r.leader != 0 {
 		r.forgetLeader()
-		acted = true
 	}
 	if early := e.early; early != nil {
 		if e.early = nil; r.now()-e.earlyAt < firstBackoff {
 			r.stepElection(early)
-			acted = true
 		}
 	}
 
 	if !r.mayStand() {
 		e.standAt = 0
-		return acted
+		return
 	}
 	if e.standAt == 0 {
 		e.standAt, e.backoff = r.now()+time.Duration(r.rank())*stagger, firstBackoff
 	}
 	if r.now() < e.standAt {
-		return acted
+		return
 	}
 	// The rank keeps two candidates from trying again in step for ever.
 	e.standAt = r.now() + e.backoff + time.Duration(r.rank())*stagger/2
 	e.backoff = min(2*e.backoff, maxBackoff)
-	_ = r.raft.Campaign() // It fails only for a replica that has no vote.
-	return true
+	_ = r.driven().Campaign() // It fails only for a replica that has no vote.
 }
 
 func (r *Replica) forgetLeader() {
-	_ = r.raft.ForgetLeader() // It fails only with lease-based reads, which are off.
+	_ = r.driven().ForgetLeader() // It fails only with lease-based reads, which are off.
 	r.leader, r.election.settled = 0, false
 }
 
@@ -128,7 +122,7 @@ func (r *Replica) mayStand() bool {
 	}
 	self, peers := r.state.Replica.Node(), r.env.Peers
 	steady := func(m membership.Member) bool { return peers.LiveFor(m.ID.Node(), steadyTime) }
-	return peers.LiveFor(self, steadyTime) && !peers.Condition(self).Leaving && r.state.Group.HasMajority(steady)
+	return peers.LiveFor(self, steadyTime) && !r.env.Leaving && r.state.Group.HasMajority(steady)
 }
 
 // rank counts the candidates that should stand before this one.
@@ -177,7 +171,7 @@ func (r *Replica) isLive(m membership.Member) bool {
 func (r *Replica) stepElection(m *pb.Message) {
 	e := &r.election
 	if m.GetType() == pb.MsgTimeoutNow {
-		if !r.env.Peers.Condition(r.state.Replica.Node()).Leaving && !r.doubts(r.log.Last()) {
+		if !r.env.Leaving && !r.doubts(r.log.Last()) {
 			r.giveElectionTime()
 			r.step(m)
 		}

@@ -40,11 +40,12 @@ func (r *Replica) Flush() {
 	r.newCalls = false
 	for {
 		r.propose()
-		if !r.raft.HasReady() {
+		if !r.stirred || !r.raft.HasReady() {
 			break
 		}
 		r.handle(r.raft.Ready())
 	}
+	r.stirred = false
 	if r.role == raft.StateLeader && r.owner == nil {
 		r.maybeReign()
 	}
@@ -167,7 +168,7 @@ func (r *Replica) applyChange(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := r.raft.ApplyConfChange(change).Equivalent(group.ConfState()); err != nil {
+	if err := r.driven().ApplyConfChange(change).Equivalent(group.ConfState()); err != nil {
 		return err
 	}
 	before := r.state.Group

@@ -53,11 +53,11 @@ func (r *Replica) handOver(to membership.Member) {
 	r.resign()
 	r.reign.handOverUntil = r.now() + handOverTime
 	r.probing = true
-	r.raft.TransferLeader(uint64(to.ID))
+	r.driven().TransferLeader(uint64(to.ID))
 }
 
 func (r *Replica) abandonHandOver() {
 	// A transfer to the leader itself ends the one in progress.
-	r.raft.TransferLeader(uint64(r.state.Replica))
+	r.driven().TransferLeader(uint64(r.state.Replica))
 	r.reign.handOverUntil, r.reign.nextHandOver = 0, r.now()+handOverPause
 }

@@ -71,7 +71,7 @@ func (r *Replica) advanceMove() {
 	}
 	switch step := r.situation().Plan(); {
 	case step.Change != nil:
-		r.reign.move.proposed = r.raft.ProposeConfChange(r.state.Group.ChangeTo(step.Change)) == nil
+		r.reign.move.proposed = r.driven().ProposeConfChange(r.state.Group.ChangeTo(step.Change)) == nil
 	case step.StepAside:
 		r.stepAside()
 	default:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/membership"
@@ -14,6 +15,8 @@ import (
 // reign is what a replica keeps while it leads. It is cleared when the term ends.
 type reign struct {
 	ticks int
+	// quietTicks have passed with no request, no lagging member and no change of leases.
+	quietTicks int
 	// confirmations numbers the rounds that confirm reads.
 	confirmations uint64
 
@@ -77,14 +80,35 @@ func (r *Replica) propose() {
 	if r.owner == nil {
 		return
 	}
-	if err := r.owner.Propose(r.raft.Propose); err != nil {
+	if err := r.owner.Propose(r.linger(), r.proposeEntry); err != nil {
 		r.resign()
 		return
 	}
 	if number := r.reign.confirmations + 1; r.owner.AskToConfirm(number) {
 		r.reign.confirmations = number
-		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, number))
+		r.driven().ReadIndex(binary.LittleEndian.AppendUint64(nil, number))
 	}
+}
+
+func (r *Replica) proposeEntry(data []byte) error { return r.driven().Propose(data) }
+
+// linger is how long an entry may wait for more writes: not at all on a shard
+// so quiet that none is likely to come.
+func (r *Replica) linger() time.Duration {
+	const worthwhileWrites = 0.2
+	if r.reign.load*r.env.Linger.Seconds() < worthwhileWrites {
+		return 0
+	}
+	return r.env.Linger
+}
+
+// Lingering returns when the owner opened an entry that waits for more writes.
+// The replica must be flushed once Env.Linger has passed since then.
+func (r *Replica) Lingering() (opened time.Duration, ok bool) {
+	if r.owner == nil {
+		return 0, false
+	}
+	return r.owner.Lingering()
 }
 
 func (r *Replica) confirmReads(context []byte) {
@@ -93,41 +117,58 @@ func (r *Replica) confirmReads(context []byte) {
 	}
 }
 
-func (r *Replica) pollReign(changed bool) bool {
+func (r *Replica) pollReign(changed bool) {
 	reign := &r.reign
+	if changed {
+		reign.quietTicks = 0
+	}
 	switch {
 	case reign.handOverUntil != 0:
-		if r.now() < reign.handOverUntil {
-			return false
+		if r.now() >= reign.handOverUntil {
+			r.abandonHandOver()
 		}
-		r.abandonHandOver()
 	case r.owner == nil:
 		// Flush starts the reign, if the lease is back.
-		return changed
 	case changed && !r.holdsLease():
 		r.resign()
-	case r.env.Peers.Condition(r.state.Replica.Node()).Leaving:
+	case r.env.Leaving:
 		r.stepAside()
 	case r.now() < reign.move.briskUntil:
 		r.advanceMove()
-	default:
-		return false
 	}
-	return true
 }
 
 func (r *Replica) tickReign() {
 	reign := &r.reign
 	reign.ticks++
-	const smoothing = 0.1
+	if reign.quietTicks++; reign.requests > 0 || !r.allInStep() {
+		reign.quietTicks = 0
+	}
+	// Heartbeats are most of an idle node's work, so a quiet shard's clock runs at half speed.
+	if reign.quietTicks < quorumTicks || reign.quietTicks%2 == 0 {
+		r.driven().Tick()
+	}
+
+	const smoothing = 0.25
 	reign.load += smoothing * (float64(reign.requests)/TickInterval.Seconds() - reign.load)
 	reign.requests = 0
 
-	r.wishForSnapshots()
+	if reign.quietTicks == 0 {
+		r.wishForSnapshots()
+	}
 	if r.owner != nil {
 		r.owner.Tick()
 		r.advanceMove()
 	}
+}
+
+// allInStep reports whether every member has the whole log.
+func (r *Replica) allInStep() bool {
+	inStep, last := true, r.log.Last().Index
+	r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		inStep = inStep && progress.Match == last
+	})
+	return inStep
 }
 
 // Leads reports whether the replica is its shard's Raft leader.

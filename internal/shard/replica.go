@@ -50,6 +50,10 @@ type Env struct {
 	// Doubted is set while the disk may be an old copy. Nonce tells this run of the node from any other.
 	Doubted bool
 	Nonce   uint64
+	// Leaving is set when the node is about to stop.
+	Leaving bool
+	// Linger is how long an entry may wait for more writes.
+	Linger time.Duration
 
 	// What follows is left for the caller.
 	Batch  raftlog.Batch
@@ -94,7 +98,9 @@ const (
 type Replica struct {
 	env  *Env
 	raft *raft.RawNode
-	log  *raftlog.Log
+	// stirred is set when Raft may have work. Asking it costs several cache misses.
+	stirred bool
+	log     *raftlog.Log
 	// state is the summary of all that has been applied.
 	state Summary
 
@@ -121,7 +127,7 @@ type Replica struct {
 
 // New starts a replica from its applied state and its log.
 func New(env *Env, state Summary, log *raftlog.Log) *Replica {
-	r := &Replica{env: env, log: log, state: state}
+	r := &Replica{env: env, log: log, state: state, stirred: true}
 	env.Time = max(env.Time, state.Times.Time)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(state.Replica),
@@ -208,9 +214,15 @@ func (r *Replica) Step(m *pb.Message) {
 	r.step(m)
 }
 
+// driven returns Raft, for any call that may change it.
+func (r *Replica) driven() *raft.RawNode {
+	r.stirred = true
+	return r.raft
+}
+
 // step ignores Raft's errors, which all mean a message from a replica that has left.
 func (r *Replica) step(m *pb.Message) {
-	_ = r.raft.Step(m)
+	_ = r.driven().Step(m)
 }
 
 func (r *Replica) heardLeader(m *pb.Message, leaderCommit uint64) {
@@ -240,22 +252,33 @@ func (r *Replica) silenced() bool {
 	return false
 }
 
-// Poll acts on the leases and on short timers. Changed says that some node's
-// standing has changed. It reports whether there may be anything to flush.
-func (r *Replica) Poll(changed bool) bool {
-	if r.doubt != nil && r.pollDoubt() {
-		return true
+// Poll acts on the leases and on short timers. It must be called when some
+// node's standing has changed, and every few tens of milliseconds while HasTimers.
+func (r *Replica) Poll(changed bool) {
+	if r.doubt != nil {
+		r.pollDoubt()
 	}
 	if r.role == raft.StateLeader {
-		return r.pollReign(changed)
+		r.pollReign(changed)
+	} else if changed || !r.election.settled {
+		r.pollElection()
 	}
-	return r.pollElection(changed)
+}
+
+// HasTimers reports whether a short timer is running.
+func (r *Replica) HasTimers() bool {
+	if r.doubt != nil {
+		return true
+	}
+	if r.role != raft.StateLeader {
+		return !r.election.settled
+	}
+	return r.reign.handOverUntil != 0 || r.env.Leaving || r.now() < r.reign.move.briskUntil
 }
 
 // Tick drives the slow timers.
 func (r *Replica) Tick() {
 	if r.role == raft.StateLeader {
-		r.raft.Tick()
 		r.tickReign()
 	} else {
 		r.tickElection()

@@ -54,7 +54,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "read-without-majority", breaks: StrongReads,
 		file: "owner/owner.go",
-		old:  "o.unconfirmed = append(o.unconfirmed, t)", new: "o.read(t)",
+		old:  "o.awaitConfirmation(t)", new: "o.read(t)",
 	},
 	{
 		name: "read-of-pending-state", breaks: StrongReads,

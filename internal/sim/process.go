@@ -97,6 +97,7 @@ func (p *process) round() {
 		p.input.Packets, in.Packets = in.Packets, nil
 	}
 	in.Mono, in.Wall = p.mono(), p.machine.wall()
+	in.Linger = w.linger
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
 		return

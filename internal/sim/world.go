@@ -36,6 +36,7 @@ type Result struct {
 func Run(seed uint64, log io.Writer) Result {
 	dice := newDice(seed)
 	return newWorld(drawShape(dice), dice, log).play(func(w *world) {
+		w.linger = time.Duration(seed%3) * 20 * time.Millisecond
 		w.startClients()
 		w.startFaults()
 		w.runFor(w.shape.faultTime)
@@ -49,6 +50,8 @@ type world struct {
 	shape shape
 	dice  dice
 	log   io.Writer
+	// linger is how long entries of busy shards wait for more writes.
+	linger time.Duration
 
 	now    time.Duration
 	agenda agenda

@@ -1,0 +1,50 @@
+package pace
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// use is the use of the processors over one period.
+type use struct {
+	// cores is how many this process kept busy.
+	cores float64
+	// share is how much of what it could have had was taken, by it or by others.
+	share float64
+}
+
+type meter struct {
+	at      time.Time
+	own     time.Duration
+	machine machineTimes
+}
+
+// machineTimes are totals over the processors that this process may run on.
+type machineTimes struct {
+	busy, idle float64
+}
+
+func newMeter() *meter { return &meter{at: time.Now(), own: ownTime()} }
+
+func (m *meter) read() use {
+	was := *m
+	*m = meter{at: time.Now(), own: ownTime()}
+	cores := (m.own - was.own).Seconds() / m.at.Sub(was.at).Seconds()
+	u := use{cores: cores, share: cores / float64(runtime.GOMAXPROCS(0))}
+	if cores < idleCores {
+		return u
+	}
+	m.machine = readMachine()
+	busy, idle := m.machine.busy-was.machine.busy, m.machine.idle-was.machine.idle
+	if was.machine != (machineTimes{}) && busy > 0 {
+		u.share = max(u.share, busy/(busy+idle))
+	}
+	return u
+}
+
+func ownTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for a bad argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

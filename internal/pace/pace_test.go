@@ -1,0 +1,22 @@
+package pace
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
+	var p Pacer
+	settle := func(u use) Pacing {
+		for range 500 {
+			p.observe(u)
+		}
+		pacing := p.Pacing()
+		return Pacing{Round: pacing.Round.Round(10 * time.Microsecond), Linger: pacing.Linger.Round(10 * time.Microsecond)}
+	}
+	require.Equal(t, pressed, settle(use{cores: 4, share: 0.95}))
+	require.Equal(t, relaxed, settle(use{cores: 1, share: 0.2}))
+	require.Zero(t, settle(use{cores: 0.1, share: 0.95}), "waiting saves nothing on a node that is nearly idle")
+}
