@@ -98,9 +98,6 @@ func must(err error) {
 }
 
 func dialForBench(plan clientPlan) peer {
-	if plan.Via == "websocket" {
-		return dialWebSocket(plan.Address)
-	}
 	conn, err := net.Dial("tcp", plan.Address)
 	must(err)
 	if strings.Contains(plan.Via, "tls") {

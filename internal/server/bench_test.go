@@ -27,7 +27,7 @@ import (
 // BenchmarkStream measures what a request costs when the backend costs next to nothing.
 func BenchmarkStream(b *testing.B) {
 	for _, rate := range []int{20_000, 50_000, 100_000} {
-		for _, via := range benchTransports {
+		for _, via := range transports {
 			b.Run(fmt.Sprintf("%d/%s", rate, via.name), func(b *testing.B) {
 				measure(b, via, &rounds{}, rate)
 			})

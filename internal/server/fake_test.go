@@ -129,9 +129,6 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	r := &rig{t: t, backend: &fakeBackend{submit: submit}, address: listener.Addr().String()}
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
 	config := Config{Backend: r.backend, Extra: extra}
-	if via.name == "websocket" {
-		config.Extra = http.HandlerFunc(r.serveWebSocket)
-	}
 	if via.secure {
 		config.TLS, r.tls = testCertificate()
 	}

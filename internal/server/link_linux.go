@@ -17,7 +17,8 @@ type link struct {
 
 	unread  bool // conn may have input, which TLS can hold when the socket has none
 	queued  bool
-	sending int // bytes of the outbox that were written, but are partly in socket.rest
+	lap     int64 // of its next turn
+	sending int   // bytes of the outbox that were written, but are partly in socket.rest
 	closed  bool
 	doomed  atomic.Bool // it was told to hang up
 	resting atomic.Bool // its client has asked for too many chores

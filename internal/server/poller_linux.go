@@ -3,7 +3,6 @@ package server
 import (
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,17 +25,22 @@ const (
 type pollers struct {
 	all  []*poller
 	next atomic.Uint32
+	lap  atomic.Int64 // the latest in which a turn was taken: see turns_linux.go
 }
 
+// start runs as many pollers as it could make, also after an error.
 func (ps *pollers) start(s *Server) error {
+	defer func() {
+		for _, p := range ps.all {
+			s.routines.Go(p.run)
+		}
+	}()
 	for range (runtime.GOMAXPROCS(0) + coresPerPoller - 1) / coresPerPoller {
 		epoll, err := newEpoll()
 		if err != nil {
 			return err
 		}
-		p := &poller{server: s, epoll: epoll, links: map[int32]*link{}}
-		ps.all = append(ps.all, p)
-		s.routines.Go(p.run)
+		ps.all = append(ps.all, &poller{server: s, epoll: epoll, links: map[int32]*link{}})
 	}
 	return nil
 }
@@ -69,6 +73,8 @@ type poller struct {
 
 	// owed counts the work that the backend has yet to reply to.
 	owed atomic.Int64
+	// stuckLap is the lap of the link that found the gate full in the last pass, or 0.
+	stuckLap atomic.Int64
 
 	links map[int32]*link
 	queue []*link // with input, in the order of their turns
@@ -107,13 +113,13 @@ func (p *poller) run() {
 		started := time.Now()
 		events := p.epoll.poll()
 		p.note(events)
-		p.giveTurns(started)
+		waiting := p.giveTurns(started)
 		// This comes first: a reply wakes its link before it ceases to be owed.
 		owed := p.owed.Load()
 		p.sendReplies()
 
 		switch {
-		case len(events) == maxEvents, len(p.queue) > 0 && !p.server.gate.full():
+		case len(events) == maxEvents, len(p.queue) > 0 && !waiting:
 			runtime.Gosched()
 		case owed > 0 || len(p.queue) > 0:
 			time.Sleep(pollInterval - time.Since(started))
@@ -148,32 +154,6 @@ func (p *poller) welcome() {
 		p.links[int32(l.socket.fd)] = l
 	}
 	p.joined = nil
-}
-
-func (p *poller) enqueue(l *link) {
-	if !l.queued && l.wantsTurn() {
-		l.queued = true
-		p.queue = append(p.queue, l)
-	}
-}
-
-// giveTurns gives each link in the queue one turn, for as long as the gate has room.
-func (p *poller) giveTurns(now time.Time) {
-	done := 0
-	for end := len(p.queue); done < end && !p.server.gate.full(); done++ {
-		l := p.queue[done]
-		l.queued = false
-		l.hold(false)
-		l.receive(now)
-		p.enqueue(l)
-	}
-	p.queue = slices.Delete(p.queue, 0, done)
-	if p.server.gate.full() {
-		// Those that are held already are at the front.
-		for i := len(p.queue) - 1; i >= 0 && !p.queue[i].held.Load(); i-- {
-			p.queue[i].hold(!p.queue[i].closed)
-		}
-	}
 }
 
 func (p *poller) sendReplies() {

@@ -7,17 +7,18 @@ import (
 )
 
 const (
-	// A stream that is held back hears from the node within two of these. The
-	// library takes a longer silence for the death of the node.
 	watchInterval = 100 * time.Millisecond
+	// noticeInterval is how long a stream is held back before it is told, and told
+	// again. The library takes 0.8 s of silence for the death of the node.
+	noticeInterval = 250 * time.Millisecond
 	// lingerTime lets a client read why its stream ends.
 	lingerTime = 500 * time.Millisecond
 )
 
 // sighting is what watch last saw of a stream, and when it last saw all well.
 type sighting struct {
-	sent, turns               int64
-	reading, writing, healthy time.Time
+	sent, turns                         int64
+	reading, writing, healthy, informed time.Time
 }
 
 // watch stands in for every timer that a stream would need. It runs every
@@ -27,8 +28,7 @@ func (st *stream) watch(now time.Time) {
 	seen := &st.seen
 	first := seen.healthy.IsZero()
 	sent, turns := st.out.sent.Load(), st.turns.Load()
-	silent := sent == seen.sent
-	if first || !silent || st.out.unsent.Load() == 0 {
+	if first || sent != seen.sent || st.out.unsent.Load() == 0 {
 		seen.reading = now
 	}
 	if first || turns != seen.turns || st.in.counted.Load() == 0 || st.held.Load() || st.out.backlogged() {
@@ -36,6 +36,9 @@ func (st *stream) watch(now time.Time) {
 	}
 	if first || !st.failed.Load() {
 		seen.healthy = now
+	}
+	if first || !st.held.Load() {
+		seen.informed = now
 	}
 	seen.sent, seen.turns = sent, turns
 
@@ -48,8 +51,9 @@ func (st *stream) watch(now time.Time) {
 	case now.Sub(seen.writing) > clientTimeout:
 		st.server.metrics.dropped(droppedUnfinished)
 		st.hangUp()
-	case silent && st.held.Load():
-		// The client's pings lie unread behind its requests.
+	case now.Sub(seen.informed) > noticeInterval:
+		// The client's pings lie unread behind its requests, and resends would too.
+		seen.informed = now
 		st.notify(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn"))
 	}
 }
