@@ -18,17 +18,18 @@ func mark(name string) Mark {
 
 // What the simulator did.
 var (
-	AllCrashed     = mark("all nodes lost power")
-	Zombie         = mark("a node was paused for 20 s")
-	DiskEmptied    = mark("a disk was emptied")
-	CopyRestored   = mark("an old copy was restored")
-	BlocksRestored = mark("a disk was rolled back without trace")
-	FileSpoilt     = mark("a file was cut short or had a bit flipped")
-	SnapshotFailed = mark("a snapshot was lost")
-	MoveUndone     = mark("a move was called back")
-	Joined         = mark("a node joined")
-	Drained        = mark("a node was drained")
-	Destroyed      = mark("a node was destroyed")
+	AllCrashed        = mark("all nodes lost power")
+	Zombie            = mark("a node was paused for 20 s")
+	DiskEmptied       = mark("a disk was emptied")
+	CopyRestored      = mark("an old copy was restored")
+	BlocksRestored    = mark("a disk was rolled back without trace")
+	FileSpoilt        = mark("a file was cut short or had a bit flipped")
+	SnapshotFailed    = mark("a snapshot was lost")
+	MoveUndone        = mark("a move was called back")
+	Joined            = mark("a node joined")
+	Drained           = mark("a node was drained")
+	MinorityOutlasted = mark("writes went on while a minority stayed broken")
+	Destroyed         = mark("a node was destroyed")
 )
 
 // What the nodes did.

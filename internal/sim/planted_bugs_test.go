@@ -161,7 +161,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "time-stays-behind-the-log", breaks: Liveness, script: "TestColdStartBehindTheLog",
 		file: "clock/clock.go",
-		old:  "c.logged = max(c.logged, time)", new: "",
+		old:  "c.logged = max(c.logged, time)", new: "c.logged = 0",
 	},
 	{
 		name: "witness-taken-at-its-word", breaks: SameEntries, script: "TestForgetfulWitness",

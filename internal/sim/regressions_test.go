@@ -27,19 +27,19 @@ func TestReadAtDeposedOwner(t *testing.T) {
 	})
 }
 
-// All nodes start cold. The first two have logged nothing, and one has a clock that is an hour slow.
+// All nodes start cold. The first two know nothing of the latest entries, and one has a clock that is an hour slow.
 func TestColdStartBehindTheLog(t *testing.T) {
-	tell(t, 5, func(s script) {
-		owner, _, _ := s.cast()
+	tell(t, 3, func(s script) {
+		owner, slow, empty := s.cast()
+		slow.stop(killed)
+		s.runFor(4 * s.shape.window)
 		s.apply(owner)
 		s.cutPower()
-		early := s.others()
-		early[0].setClock(-time.Hour)
-		for _, m := range early {
-			m.start()
-		}
+		s.wipe(empty)
+		slow.setClock(-time.Hour)
+		slow.start()
+		empty.start()
 		s.runFor(3 * time.Second)
-		s.startAll()
 	})
 }
 
@@ -165,5 +165,17 @@ func TestSlowRoundsDoNotStretchTicks(t *testing.T) {
 			s.runFor(s.dice.between(2*time.Second, 3*time.Second))
 		}
 		owner.workDelay = 0
+	})
+}
+
+// Of five replicas, the owner reaches two, and one of those has a stalled disk. The three healthy ones must take over.
+func TestOwnerLeansOnAStalledDisk(t *testing.T) {
+	tell(t, 5, func(s script) {
+		s.place(0, 1, 2, 3, 4, 5)
+		s.rest()
+		s.machine(2).stall(forGood)
+		s.cut(s.machine(1), s.machine(4), forGood)
+		s.cut(s.machine(1), s.machine(5), forGood)
+		s.insist(s.keys[0])
 	})
 }

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/wire"
+)
 
 // shape is all that a seed decides before its run starts. Each kind of trouble
 // is left out of many runs, as a run with everything in it gets nowhere.
@@ -39,6 +43,8 @@ type shape struct {
 	faults   []string
 	// ambush is the chance of a fault on a node that has just taken a delicate step.
 	ambush float64
+	// lameMinority adds a last part, in which a minority stays broken.
+	lameMinority bool
 }
 
 func drawShape(d dice) shape {
@@ -71,6 +77,11 @@ func drawShape(d dice) shape {
 		faultGap:  pick(d, 500*ms, 2*time.Second, 2*time.Second, 5*time.Second),
 		ambush:    pick(d, 0, 0.05, 0.3),
 	}
+	if d.chance(0.03) {
+		// Only so many shards make some share a lane.
+		s.shards = wire.Lanes + 3
+	}
+	s.lameMinority = s.nodes > 1 && d.chance(0.25)
 	s.keepOutcomes = s.window * pick[time.Duration](d, 1, 2, 100)
 	s.think = time.Duration(s.clients) * pick(d, 100*ms, 200*ms, 500*ms)
 	s.replicas = min(s.nodes, pick(d, 3, 3, 5))

@@ -42,6 +42,10 @@ func Run(seed uint64, log io.Writer) Result {
 		w.runFor(w.shape.faultTime)
 		w.runUntil(func() bool { return w.now >= w.zombieUntil })
 		w.settle()
+		if w.shape.lameMinority {
+			w.outlastMinority()
+			w.settle()
+		}
 	})
 }
 
