@@ -193,4 +193,9 @@ var plantedBugs = []plantedBug{
 		file: "core/round.go",
 		old:  "in.Mono.Truncate(beat)", new: "in.Mono",
 	},
+	{
+		name: "stalled-disk-props-up-an-owner", breaks: Liveness, script: "TestOwnerLeansOnAStalledDisk",
+		file: "shard/flush.go",
+		old:  "if r.env.Peers.Live(r.state.Replica.Node()) {", new: "if true {",
+	},
 }
