@@ -119,6 +119,8 @@ func (s *strike) damage(verb string, harm func(file *os.File, offset int64, old 
 		if offset, old, found := s.liveByte(file); found {
 			s.note("%s %s at %d", verb, path, offset)
 			err = harm(file, offset, old)
+		} else {
+			s.note("found only zeros in %s", path)
 		}
 		if err = errors.Join(err, file.Close()); err != nil {
 			return err
