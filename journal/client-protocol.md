@@ -66,7 +66,7 @@ second, two runs each (change `pollInterval` to repeat this):
 | 2 ms | 13.1, 12.1 | 5.1, 5.4 |
 | 5 ms | 14.8, 14.0 | 8.9, 10.1 |
 
-We expected longer intervals to go on paying. They do not: even a hub server sends a node only
+Longer intervals gain little or nothing, because even a hub server sends a node only
 one request in 10 to 20 ms, so its frames seldom share a system call. The event-loop libraries
 for Go (gnet, netpoll) were not measured. They are built to react at once, and we wanted to wait.
 
