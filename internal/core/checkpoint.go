@@ -84,7 +84,7 @@ func (c *Core) truncateLog() {
 		}
 	}
 	for _, l := range c.lanes {
-		l.shards.Archive.First = max(l.shards.Archive.First, first)
+		l.shards.LogStart = max(l.shards.LogStart, first)
 		for _, s := range l.slots {
 			if s.replica != nil {
 				s.replica.Log().Trim(first)

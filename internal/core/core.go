@@ -88,6 +88,7 @@ type Core struct {
 	standing  standing
 	syncs     syncs
 	storeJobs storeJobs
+	fetches   fetches
 	snapshots snapshots
 }
 

@@ -10,18 +10,10 @@ import (
 	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/once"
 	"github.com/parcelwise/waybill/internal/owner"
-	"github.com/parcelwise/waybill/internal/raftlog"
 	"github.com/parcelwise/waybill/internal/route"
 	"github.com/parcelwise/waybill/internal/shard"
 	"github.com/parcelwise/waybill/internal/state"
 	"github.com/parcelwise/waybill/internal/wire"
-)
-
-// A lane may read back one old entry for lagging followers in each archivePeriod,
-// and archiveBurst at once. Over all lanes that is 400,000 a second.
-const (
-	archivePeriod = 40 * time.Microsecond
-	archiveBurst  = 128
 )
 
 // lane is a share of the node's shards that one goroutine works on at a time.
@@ -47,8 +39,6 @@ type lane struct {
 	// loads and removals are left for the core.
 	loads    []load
 	removals []shard.Summary
-
-	archiveFilled time.Duration
 }
 
 // section is the part of a packet that is about this lane's shards.
@@ -95,7 +85,6 @@ func (c *Core) makeLanes() {
 			Peers:   c.peers,
 			Map:     c.layout,
 			Store:   c.config.Store,
-			Archive: raftlog.Archive{Log: c.log},
 			Doubted: c.config.Identity.InDoubt,
 			Nonce:   c.config.Nonce,
 			Outbox:  &c.outboxes[i],
@@ -119,7 +108,7 @@ func (c *Core) makeLanes() {
 }
 
 func (l *lane) hasWork() bool {
-	return len(l.sections)+len(l.calls)+len(l.loaded)+len(l.dirty)+len(l.shards.Starved) > 0 || l.hasSynced() ||
+	return len(l.sections)+len(l.calls)+len(l.loaded)+len(l.dirty) > 0 || l.hasSynced() ||
 		l.ripeAt() <= l.core.now.Mono
 }
 
@@ -162,7 +151,6 @@ func (l *lane) run() {
 		l.poll()
 	}
 	l.deliverSynced()
-	l.resumeCatchUps()
 	for _, s := range l.sections {
 		l.receive(s)
 	}
@@ -226,22 +214,6 @@ func (l *lane) deliverSynced() {
 	}
 }
 
-// resumeCatchUps refills the archive's budget, and spends it on the replicas that waited longest.
-func (l *lane) resumeCatchUps() {
-	archive, now := &l.shards.Archive, l.core.now.Mono
-	earned := int((now - l.archiveFilled) / archivePeriod)
-	l.archiveFilled += time.Duration(earned) * archivePeriod
-	archive.Budget = min(archive.Budget+earned, archiveBurst)
-
-	for archive.Budget > 0 && len(l.shards.Starved) > 0 {
-		replica := l.shards.Starved[0]
-		l.shards.Starved = l.shards.Starved[1:]
-		archive.Budget--
-		replica.ResumeCatchUp()
-		l.core.slots[replica.Summary().Shard].touch()
-	}
-}
-
 func (l *lane) receive(s section) {
 	c := l.core
 	var m wire.Message
@@ -283,11 +255,9 @@ func (l *lane) collect() error {
 	c.snapshots.wishes = append(c.snapshots.wishes, l.shards.Wishes...)
 	c.standing.rewatch = c.standing.rewatch || l.shards.Regrouped
 	l.removals, l.shards.Wishes, l.shards.Regrouped = nil, nil, false
-
-	if l.shards.Err != nil {
-		return l.shards.Err
-	}
-	return l.shards.Archive.Err
+	c.fetches.waiting = append(c.fetches.waiting, l.shards.Fetchers...)
+	l.shards.Fetchers = emptied(l.shards.Fetchers)
+	return l.shards.Err
 }
 
 // emptied returns s with no elements, and nothing kept alive by its array.

@@ -81,6 +81,7 @@ func (c *Core) Round(in *Input) error {
 		return err
 	}
 
+	c.startFetches()
 	c.sendSnapshots()
 	c.startStoreJob()
 	c.requestSync()

@@ -7,7 +7,7 @@ import (
 )
 
 // maxSending bounds the snapshots that a node streams at once.
-const maxSending = 16
+const maxSending = 8
 
 // snapshots are those that this node's leaders want to send.
 type snapshots struct {

@@ -20,7 +20,7 @@ const (
 	// Duration is how long contact lasts, from when we sent the heartbeat that was
 	// echoed. Packets that sat in a queue therefore prove nothing.
 	Duration = time.Second
-	// promptEcho is the longest round trip after which a peer's clock reading is used.
+	// promptEcho is the oldest echo that shows a peer to be keeping up, and its clock reading to be fresh.
 	promptEcho = 300 * time.Millisecond
 )
 

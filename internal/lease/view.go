@@ -30,6 +30,9 @@ func (t *Table) LiveFor(id cluster.NodeID, d time.Duration) bool {
 	return p.live && t.now-p.liveSince >= d
 }
 
+// Prompt reports whether a peer has echoed something that we sent only a moment ago.
+func (t *Table) Prompt(id cluster.NodeID) bool { return t.now-t.lookUp(id).echo < promptEcho }
+
 // Down reports whether a node is known not to be live. Of a node that we do not
 // watch, silence tells nothing.
 func (t *Table) Down(id cluster.NodeID) bool {

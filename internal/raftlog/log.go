@@ -5,14 +5,11 @@
 package raftlog
 
 import (
-	"fmt"
 	"hash/crc32"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/parcelwise/waybill/internal/wal"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -51,6 +48,13 @@ type Log struct {
 	// places has every entry after the base, and tail those not yet applied.
 	places []place
 	tail   []*pb.Entry
+
+	// fetched has applied entries that were read back, for the moment that they are needed.
+	fetched []*pb.Entry
+	// passed has the entries applied during a fetch, without which a follower
+	// of a busy shard would stay one fetch behind for ever.
+	passed   []*pb.Entry
+	fetching bool
 }
 
 // New returns an empty log that follows base.
@@ -62,7 +66,7 @@ func New(shard uint32, replica uint64, base EntryID) *Log {
 
 // Restart drops all entries, because the store holds the state up to base.
 func (l *Log) Restart(base EntryID) {
-	l.terms, l.places, l.tail = []EntryID{base}, nil, nil
+	*l = Log{Shard: l.Shard, Replica: l.Replica, Hard: l.Hard, terms: []EntryID{base}}
 	if l.Hard.Term < base.Term {
 		l.Hard.Term, l.Hard.Vote = base.Term, raft.None
 	}
@@ -125,7 +129,11 @@ func (l *Log) add(e *pb.Entry, at place) {
 
 // Release lets go of the entries up to index, which are applied.
 func (l *Log) Release(index uint64) {
-	l.tail = slices.Delete(l.tail, 0, int(index-l.applied()))
+	count := int(index - l.applied())
+	if l.fetching && len(l.passed) < maxFetchEntries {
+		l.passed = append(l.passed, l.tail[:count]...)
+	}
+	l.tail = slices.Delete(l.tail, 0, count)
 }
 
 // Trim forgets the applied entries that lie before a position in the shared log.
@@ -147,55 +155,17 @@ func (l *Log) Trim(position uint64) {
 	}
 }
 
-// Archive is the part of the shared log that applied entries are read back from.
-type Archive struct {
-	Log interface {
-		ReadAt(p []byte, position uint64) error
-	}
-	// First is the lowest position that may be read.
-	First uint64
-	// Budget is how many reads are allowed for now. It keeps a node that
-	// catches up on a thousand shards from taking over this one.
-	Budget int
-	// Err is the first failure.
-	Err error
-}
-
-// budgetBytes of an entry cost as much of the budget as one read.
-const budgetBytes = 2 << 10
-
-// Has reports whether the log can still supply the entries from index on.
-func (l *Log) Has(index uint64, archive *Archive) bool {
-	if index > l.applied() {
-		return true
-	}
-	return index > l.base() && l.places[index-l.base()-1].position >= archive.First
-}
-
-// Entries returns as many of the entries in [lo, hi) as fit maxSize and the
-// archive's budget. That is at least one if lo is not yet applied.
-func (l *Log) Entries(lo, hi, maxSize uint64, archive *Archive) []*pb.Entry {
-	if !l.Has(lo, archive) {
-		return nil
-	}
-	entries := make([]*pb.Entry, 0, min(hi-lo, 64))
+// Entries returns as many of the entries in [lo, hi) as fit maxSize, and at least
+// one, or none if entry lo is not in memory.
+func (l *Log) Entries(lo, hi, maxSize uint64) []*pb.Entry {
+	var entries []*pb.Entry
 	size := uint64(0)
 	for index := lo; index < hi; index++ {
-		at := l.places[index-l.base()-1]
-		if size += uint64(at.size); size > maxSize && index > lo {
+		e := l.inMemory(index)
+		if e == nil {
 			break
 		}
-		if applied := l.applied(); index > applied {
-			entries = append(entries, l.tail[index-applied-1])
-			continue
-		}
-		if archive.Budget <= 0 || archive.Err != nil {
-			break
-		}
-		archive.Budget -= 1 + int(at.size)/budgetBytes
-		e, err := l.read(index, at, archive)
-		if err != nil {
-			archive.Err = fmt.Errorf("read entry %d of shard %d: %w", index, l.Shard, err)
+		if size += uint64(len(e.Data)); size > maxSize && index > lo {
 			break
 		}
 		entries = append(entries, e)
@@ -203,16 +173,16 @@ func (l *Log) Entries(lo, hi, maxSize uint64, archive *Archive) []*pb.Entry {
 	return entries
 }
 
-func (l *Log) read(index uint64, at place, archive *Archive) (*pb.Entry, error) {
-	stored := make([]byte, at.size)
-	if err := archive.Log.ReadAt(stored, at.position); err != nil {
-		return nil, err
+func (l *Log) inMemory(index uint64) *pb.Entry {
+	if applied := l.applied(); index > applied {
+		return l.tail[index-applied-1]
 	}
-	if crc32.Checksum(stored, castagnoli) != at.checksum {
-		return nil, wal.ErrDamaged
+	if len(l.fetched) > 0 {
+		if i := index - l.fetched[0].GetIndex(); i < uint64(len(l.fetched)) {
+			return l.fetched[i]
+		}
 	}
-	term, _ := l.Term(index)
-	return NewEntry(EntryID{Index: index, Term: term}, pb.EntryType(stored[0]), stored[1:]), nil
+	return nil
 }
 
 // NewEntry returns an entry in one allocation, where its pointer fields would take four.

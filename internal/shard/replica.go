@@ -45,8 +45,9 @@ type Env struct {
 	Store  interface {
 		Apply(shard uint32, data []byte)
 	}
-	Archive raftlog.Archive
-	Caution Caution
+	// LogStart is the lowest position of the shared log that may be read.
+	LogStart uint64
+	Caution  Caution
 	// Doubted is set while the disk may be an old copy. Nonce tells this run of the node from any other.
 	Doubted bool
 	Nonce   uint64
@@ -60,9 +61,9 @@ type Env struct {
 	Outbox *wire.Outbox
 	// Unsynced must be handed back once everything in Batch so far is synced.
 	Unsynced []Unsynced
-	// Starved replicas ran out of Archive budget, and wait for ResumeCatchUp.
-	Starved []*Replica
-	Wishes  []SnapshotWish
+	// Fetchers need old entries for a lagging member, and wait for PlanFetch.
+	Fetchers []*Replica
+	Wishes   []SnapshotWish
 	// Regrouped is set when a shard's members change.
 	Regrouped bool
 	// Time is the latest that any replica has applied.
@@ -119,7 +120,8 @@ type Replica struct {
 	reign    reign
 	// probing is set when Raft's next empty appends are more than news of a commit.
 	probing bool
-	starved bool
+	// wantsFetch is set from when the replica joins Env.Fetchers until its fetch is over.
+	wantsFetch bool
 	// goal is the leader's commit index when we first heard from it.
 	goal   uint64
 	closed bool

@@ -28,7 +28,7 @@ type SnapshotWish struct {
 func (r *Replica) wishForSnapshots() {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		absent := progress.IsLearner && progress.Match == 0 && r.reign.ticks >= learnerTicks
-		if absent || !r.log.Has(progress.Next, &r.env.Archive) {
+		if absent || !r.log.Has(progress.Next, r.env.LogStart) {
 			m, _ := r.state.Group.Member(membership.ReplicaID(id))
 			r.wishForSnapshot(m)
 		}
@@ -49,7 +49,7 @@ func (w SnapshotWish) Summary() (Summary, bool) {
 	m, member := r.state.Group.Member(w.To)
 	summary := r.state
 	summary.Replica = w.To
-	return summary, r.Leads() && slices.Contains(r.reign.sending, w.To) && member && r.isLive(m)
+	return summary, r.Leads() && slices.Contains(r.reign.sending, w.To) && member && r.keepsUp(m)
 }
 
 // Done reports how far the member's disk is now known to reach, or 0 after a
@@ -63,24 +63,6 @@ func (w SnapshotWish) Done(index uint64) {
 	if index != 0 {
 		r.stepFrom(w.To, pb.MsgAppResp, index)
 		r.reign.move.briskUntil = r.now() + briskTime
-	}
-}
-
-// ResumeCatchUp sends more of the log to lagging members, now that the archive has budget.
-func (r *Replica) ResumeCatchUp() {
-	r.starved = false
-	if !r.Leads() {
-		return
-	}
-	var lagging []membership.ReplicaID
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.Next <= r.state.Applied.Index && progress.RecentActive {
-			lagging = append(lagging, membership.ReplicaID(id))
-		}
-	})
-	for _, id := range lagging {
-		// Without a context this confirms no read. It only prompts Raft to send.
-		r.stepFrom(id, pb.MsgHeartbeatResp, 0)
 	}
 }
 

@@ -21,16 +21,16 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 // Entries fails only for applied entries, which Raft wants only for a lagging
-// follower. It then asks for a snapshot, is refused, and tries again later.
+// follower. It then asks for a snapshot and is refused, while they are fetched.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	r := s.replica
-	entries := s.Log.Entries(lo, hi, maxSize, &r.env.Archive)
+	entries := s.Log.Entries(lo, hi, maxSize)
 	if len(entries) > 0 {
 		return entries, nil
 	}
-	if !r.starved && s.Has(lo, &r.env.Archive) {
-		r.starved = true
-		r.env.Starved = append(r.env.Starved, r)
+	if !r.wantsFetch {
+		r.wantsFetch = true
+		r.env.Fetchers = append(r.env.Fetchers, r)
 	}
 	return nil, raft.ErrCompacted
 }

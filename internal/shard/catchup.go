@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/raftlog"
+)
+
+// CatchUp brings old entries to a member that lags. They are read off the
+// node's rounds, and the node paces the reads of all its shards together.
+type CatchUp struct {
+	*raftlog.Fetch
+	replica *Replica
+	to      membership.ReplicaID
+}
+
+// PlanFetch returns the fetch for the lagging member that is nearest to the end
+// of the log. If there is none now, Raft's next attempt to send asks again.
+func (r *Replica) PlanFetch() (CatchUp, bool) {
+	c, from := CatchUp{replica: r}, uint64(0)
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		m, _ := r.state.Group.Member(membership.ReplicaID(id))
+		lags := progress.Next <= r.state.Applied.Index && !progress.MsgAppFlowPaused
+		if r.Leads() && lags && progress.Next > from && r.keepsUp(m) && r.log.Has(progress.Next, r.env.LogStart) {
+			c.to, from = m.ID, progress.Next
+		}
+	})
+	if r.wantsFetch = from != 0; r.wantsFetch {
+		c.Fetch = r.log.Fetch(from, maxMessageSize)
+	}
+	return c, r.wantsFetch
+}
+
+// keepsUp reports whether a member's node has time for more than its usual work.
+// One that answers late is behind already, and more would cost it its leases.
+func (r *Replica) keepsUp(m membership.Member) bool {
+	return r.isLive(m) && r.env.Peers.Prompt(m.ID.Node())
+}
+
+// Send sends what was read. The replica must be flushed afterwards.
+func (c CatchUp) Send() error {
+	r := c.replica
+	r.wantsFetch = false
+	return c.Finish(r.env.LogStart, func() {
+		if r.Leads() {
+			// Without a context this confirms no read. It only prompts Raft to send.
+			r.stepFrom(c.to, pb.MsgHeartbeatResp, 0)
+		}
+	})
+}
