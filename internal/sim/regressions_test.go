@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/shard"
 )
@@ -177,5 +178,39 @@ func TestOwnerLeansOnAStalledDisk(t *testing.T) {
 		s.cut(s.machine(1), s.machine(4), forGood)
 		s.cut(s.machine(1), s.machine(5), forGood)
 		s.insist(s.keys[0])
+	})
+}
+
+// A follower gives up on its leader and hears from it again in the same round, as it wakes from a pause.
+// It must still know whom Raft follows: a learner that does not can never be freed to vote.
+func TestLeaderForgottenAndHeardInOneRound(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, follower, _ := s.cast()
+		for range 4 {
+			follower.process.pause(1500 * time.Millisecond)
+			s.until("the follower has woken", func() bool { return follower.process.earliest > follower.process.pausedUntil })
+			packets := len(follower.process.input.Packets)
+			if leader, _ := follower.process.core.Replica(0).Leader(); packets == 0 && leader != owner.id {
+				s.violate(Liveness, "%v has heard its leader, and knows of none", follower)
+			}
+			s.rest()
+		}
+	})
+}
+
+// Two candidates each take themselves to be first in line, as their catalogs differ, and split every vote.
+func TestCandidatesInStep(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		s.shape.pace, s.shape.latency = 25*time.Millisecond, 30*time.Millisecond
+		for _, pair := range [][2]*machine{{first, second}, {second, first}} {
+			layout := *s.layout()
+			layout.Placements = []cluster.Placement{{Nodes: []cluster.NodeID{pair[0].id, pair[1].id, owner.id}, Revision: 1}}
+			pair[0].process.input.Map = &layout
+		}
+		owner.stop(killed)
+		s.insist(s.keys[0])
+		s.place(0, owner.id, first.id, second.id)
+		s.place(0, owner.id, first.id, second.id)
 	})
 }
