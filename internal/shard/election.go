@@ -110,7 +110,9 @@ func (r *Replica) pollElection() {
 
 func (r *Replica) forgetLeader() {
 	_ = r.driven().ForgetLeader() // It fails only with lease-based reads, which are off.
-	r.leader, r.election.settled = 0, false
+	// Raft reports only changes. If it heard the same leader again before the
+	// next flush, it would report nothing, and follow a leader that we know nothing of.
+	r.Flush()
 }
 
 func (r *Replica) mayStand() bool {
