@@ -4,10 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/raftlog"
 	"github.com/parcelwise/waybill/internal/wire"
@@ -102,8 +104,7 @@ func (r *Replica) pollElection() {
 	if r.now() < e.standAt {
 		return
 	}
-	// The rank keeps two candidates from trying again in step for ever.
-	e.standAt = r.now() + e.backoff + time.Duration(r.rank())*stagger/2
+	e.standAt = r.nextTry()
 	e.backoff = min(2*e.backoff, maxBackoff)
 	_ = r.driven().Campaign() // It fails only for a replica that has no vote.
 }
@@ -207,5 +208,14 @@ func (r *Replica) stepElection(m *pb.Message) {
 func (r *Replica) giveElectionTime() {
 	e := &r.election
 	e.backoff = max(e.backoff, firstBackoff)
-	e.standAt = r.now() + e.backoff + time.Duration(r.rank())*stagger/2
+	e.standAt = r.nextTry()
+}
+
+// nextTry keeps two candidates from trying again in step for ever. Rank alone
+// cannot: those that see different members or placements may have the same.
+func (r *Replica) nextTry() time.Duration {
+	backoff := r.election.backoff
+	mixed := xxhash.Sum64(codec.AppendUint(codec.AppendUint(nil, r.state.Replica), r.log.Hard.Term))
+	jitter := time.Duration(mixed % uint64(backoff/2+1))
+	return r.now() + backoff + jitter + time.Duration(r.rank())*stagger/2
 }
