@@ -198,4 +198,14 @@ var plantedBugs = []plantedBug{
 		file: "shard/flush.go",
 		old:  "if r.env.Peers.Live(r.state.Replica.Node()) {", new: "if true {",
 	},
+	{
+		name: "leader-forgotten-on-one-side", breaks: Liveness, script: "TestLeaderForgottenAndHeardInOneRound",
+		file: "shard/election.go",
+		old:  "r.Flush()", new: "r.leader = 0",
+	},
+	{
+		name: "candidates-in-step", breaks: Liveness, script: "TestCandidatesInStep",
+		file: "shard/election.go",
+		old:  "backoff + jitter", new: "backoff + 0*jitter",
+	},
 }
