@@ -120,6 +120,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, drain func()) error 
 	loops.Go(n.runRounds)
 	loops.Go(func() { n.pacer.Run(n.failed) })
 	loops.Go(n.host.runSyncs)
+	loops.Go(n.followRoots)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	loops.Go(func() { n.followCatalog(stop) })

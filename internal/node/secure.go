@@ -96,3 +96,20 @@ func (n *Node) vouch(id cluster.NodeID, state tls.ConnectionState) error {
 	}
 	return nil
 }
+
+// followRoots makes other nodes show their certificates again whenever ca.pem
+// changes, or a link would outlast the trust that it was opened on.
+func (n *Node) followRoots() {
+	if n.config.Credentials == nil {
+		return
+	}
+	for changed := n.config.Credentials.RootsChanged(); ; {
+		select {
+		case <-changed:
+			changed = n.config.Credentials.RootsChanged()
+			n.links.HangUp()
+		case <-n.failed.Done():
+			return
+		}
+	}
+}

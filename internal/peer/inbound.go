@@ -90,3 +90,12 @@ func (l *Links) deliver(from cluster.NodeID, conn net.Conn) error {
 		l.config.Handler.Received(from, packet)
 	}
 }
+
+// HangUp ends the links that bring packets, so that every sender must shake hands again.
+func (l *Links) HangUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, in := range l.mu.inbound {
+		abort(in.newest)
+	}
+}

@@ -1,0 +1,94 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/devcluster"
+)
+
+// standIns make each "machine" a loopback address, with a home under $MACHINES.
+const standIns = `
+ssh() { mkdir -p $MACHINES/$1; (cd $MACHINES/$1; shift; sh -c "$*"); }
+scp() {
+  local to=${!#}
+  mkdir -p $MACHINES/${to%%:*}
+  cp "${@:1:$#-1}" $MACHINES/${to%%:*}/${to#*:}
+}
+`
+
+var codeBlock = regexp.MustCompile("(?s)```(sh|text)\n(.*?)```")
+
+// TestOperatorsPage runs the commands of the page as they stand, but for the
+// addresses in its first block. The output must have the lines that it shows, in order.
+func TestOperatorsPage(t *testing.T) {
+	t.Parallel()
+	probe, err := net.Listen("tcp", "127.0.0.4:0")
+	if err != nil {
+		t.Skip("this machine has only one loopback address")
+	}
+	probe.Close()
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip("the page needs curl")
+	}
+	ports, err := devcluster.ReservePorts(1)
+	require.NoError(t, err)
+	defer ports.Release()
+
+	page, err := os.ReadFile("../docs/secure-cluster.md")
+	require.NoError(t, err)
+	blocks := codeBlock.FindAllStringSubmatch(string(page), -1)
+	script := standIns + strings.NewReplacer("10.0.0.", "127.0.0.", "7400", fmt.Sprint(ports.First)).Replace(blocks[0][2])
+	var shown []string
+	for _, block := range blocks[1:] {
+		if block[1] == "sh" {
+			script += block[2]
+		} else {
+			shown = append(shown, strings.Split(strings.TrimSpace(block[2]), "\n")...)
+		}
+	}
+
+	output := runShell(t, script)
+	require.NotEmpty(t, shown)
+	for rest := output; len(shown) > 0; shown = shown[1:] {
+		var found bool
+		_, rest, found = strings.Cut(rest, strings.TrimSuffix(shown[0], "..."))
+		require.True(t, found, "the page shows %s, and the output was:\n%s", shown[0], output)
+	}
+}
+
+// runShell runs a script that must not fail, and ends whatever it leaves running.
+func runShell(t *testing.T, script string) string {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	machines := t.TempDir()
+	shell := exec.CommandContext(ctx, "bash", "-e", "-c", script)
+	var output bytes.Buffer
+	shell.Dir, shell.Stdout, shell.Stderr = t.TempDir(), &output, &output
+	shell.Env = append(os.Environ(), "MACHINES="+machines, "NO_PROXY=*", "no_proxy=*", "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"))
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(t, shell.Start())
+	t.Cleanup(func() {
+		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // The nodes are in the shell's group.
+		logs, _ := filepath.Glob(filepath.Join(machines, "*", "log"))
+		for _, path := range logs {
+			if log, err := os.ReadFile(path); err == nil && t.Failed() {
+				t.Logf("%s:\n%s", path, log)
+			}
+		}
+	})
+	err := shell.Wait()
+	require.NoError(t, err, output.String())
+	return output.String()
+}
