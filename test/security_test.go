@@ -26,17 +26,14 @@ import (
 // Each refusal is shown beside the request that is let in, which differs from it in nothing else.
 func TestRefusals(t *testing.T) {
 	c := startSecured(t)
-	for name, test := range map[string]func(secured){
-		"only a node's certificate opens the nodes' ports": secured.refusesStrangeCertificates,
-		"a node can't pose as another":                     secured.refusesAnotherNodesName,
-		"missing, forged and expired tokens":               secured.refusesBadTokens,
-		"another client's name":                            secured.refusesAnotherClientsName,
-		"too small a role":                                 secured.refusesSmallRoles,
-		"a retry whose token was revoked":                  secured.refusesRevokedRetry,
-		"a stream whose token lapses":                      secured.endsLapsedStreams,
-	} {
-		t.Run(name, func(t *testing.T) { test(c.in(t)) })
-	}
+	run := func(name string, test func(secured)) { t.Run(name, func(t *testing.T) { test(c.in(t)) }) }
+	run("only a node's certificate opens the nodes' ports", secured.refusesStrangeCertificates)
+	run("a node can't pose as another", secured.refusesAnotherNodesName)
+	run("missing, forged and expired tokens", secured.refusesBadTokens)
+	run("another client's name", secured.refusesAnotherClientsName)
+	run("too small a role", secured.refusesSmallRoles)
+	run("a retry whose token was revoked", secured.refusesRevokedRetry)
+	run("a stream whose token lapses", secured.endsLapsedStreams)
 }
 
 func (c secured) refusesStrangeCertificates() {

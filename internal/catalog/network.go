@@ -67,17 +67,16 @@ type network struct {
 }
 
 func newNetwork(credentials *pki.Credentials) *network {
-	n := &network{credentials: credentials}
-	if credentials != nil {
-		n.tls = credentials.ForNodes()
-	}
-	n.client = &http.Client{Transport: &http.Transport{
-		TLSClientConfig:     n.tls,
-		TLSHandshakeTimeout: callTimeout,
+	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		TLSHandshakeTimeout: callTimeout,
 		MaxIdleConnsPerHost: 2,
 		IdleConnTimeout:     30 * time.Second,
-	}}
+	}
+	n := &network{client: &http.Client{Transport: transport}, credentials: credentials}
+	if credentials != nil {
+		n.tls, n.client.Transport = credentials.ForNodes(), credentials.Transport(transport)
+	}
 	return n
 }
 

@@ -29,11 +29,10 @@ func (n *Node) openRevocations() *revocation.Spreader {
 			isSelf := func(node cluster.Node) bool { return node.Name == n.config.Catalog.Name }
 			return slices.DeleteFunc(slices.Clone(n.catalog.Map().Nodes), isSelf)
 		},
-		Client: &http.Client{Transport: &http.Transport{
-			TLSClientConfig:     n.config.Credentials.ForNodes(),
+		Client: &http.Client{Transport: n.config.Credentials.Transport(&http.Transport{
 			TLSHandshakeTimeout: 2 * time.Second,
 			IdleConnTimeout:     30 * time.Second,
-		}},
+		})},
 	}
 }
 
@@ -53,14 +52,10 @@ func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Serve
 		listener = lobby.New(listener, lobby.Config{
 			TLS: credentials.ForNodes(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond,
 		})
-		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			// The handshake checked this too, but the connection may be older than ca.pem.
-			if err := credentials.VerifyNode(*r.TLS); err != nil {
-				http.Error(w, err.Error(), http.StatusForbidden)
-				return
-			}
-			mux.ServeHTTP(w, r)
-		})
+		server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, staleKey{}, credentials.RootsChanged())
+		}
+		server.Handler = hangUpIfStale(mux)
 		server.ConnState = func(conn net.Conn, state http.ConnState) {
 			if state == http.StateActive { // It has got past the handshake.
 				lobby.Admit(conn)
@@ -70,6 +65,21 @@ func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Serve
 	}
 	go func() { n.fail(server.Serve(listener)) }()
 	return server
+}
+
+// staleKey leads to a channel that is closed once a connection is older than ca.pem.
+type staleKey struct{}
+
+// hangUpIfStale gives no refusal, after which a caller would keep the connection. It dials again.
+func hangUpIfStale(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-r.Context().Value(staleKey{}).(<-chan struct{}):
+			panic(http.ErrAbortHandler)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
 }
 
 // followRevocations returns once the node may judge tokens.

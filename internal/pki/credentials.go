@@ -168,15 +168,12 @@ func (c *Credentials) ForNodes() *tls.Config {
 		return &c.current.Load().certificate, nil
 	}
 	config.ServerName, config.SessionTicketsDisabled = NodeMark, true
-	// The checks of crypto/tls can't follow a changing ca.pem, so VerifyNode stands in for them.
+	// The checks of crypto/tls can't follow a changing ca.pem, so verifyNode stands in for them.
 	config.InsecureSkipVerify, config.ClientAuth = true, tls.RequireAnyClientCert
-	config.VerifyConnection = c.VerifyNode
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return c.current.Load().verifyNode(state.PeerCertificates)
+	}
 	return config
-}
-
-// VerifyNode checks that the other end is a node, by the authorities trusted now.
-func (c *Credentials) VerifyNode(state tls.ConnectionState) error {
-	return c.current.Load().verifyNode(state.PeerCertificates)
 }
 
 // NodeName returns the name of the node at the other end of a connection made with ForNodes.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/token"
 )
 
 func TestMain(m *testing.M) {
@@ -88,6 +90,7 @@ type transport struct {
 	name   string
 	secure bool
 	pumped bool // and not polled, even on Linux
+	tokens *token.Checker
 }
 
 var transports = []transport{
@@ -121,6 +124,7 @@ type rig struct {
 	backend *fakeBackend
 	address string
 	tls     *tls.Config // the client's
+	header  string      // a line to add to each upgrade
 }
 
 func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
@@ -128,7 +132,7 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	require.NoError(t, err)
 	r := &rig{t: t, backend: &fakeBackend{submit: submit}, address: listener.Addr().String()}
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
-	config := Config{Backend: r.backend, Extra: extra}
+	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens}
 	if via.secure {
 		config.TLS, r.tls = testCertificate()
 	}
@@ -187,7 +191,7 @@ func (r *rig) dial(early ...*api.Request) *peer {
 		p.conn = tls.Client(conn, config)
 	}
 	p.reader = bufio.NewReaderSize(p.conn, 256)
-	p.sendBytes(append([]byte(upgradeRequest), frames(early...)...))
+	p.sendBytes(append([]byte(strings.TrimSuffix(upgradeRequest, "\r\n")+r.header+"\r\n"), frames(early...)...))
 	response, err := http.ReadResponse(p.reader, nil)
 	require.NoError(r.t, err)
 	require.Equal(r.t, http.StatusSwitchingProtocols, response.StatusCode)

@@ -1,0 +1,155 @@
+package token
+
+import (
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+var (
+	now            = time.Unix(1_800_000_000, 0)
+	public, key, _ = ed25519.GenerateKey(nil)
+)
+
+// node stands for what a node knows.
+type node struct {
+	keys     []ed25519.PublicKey
+	starting bool
+	revoked  string
+}
+
+func (n *node) Known() bool                           { return !n.starting }
+func (n *node) Revoked(name string, _ time.Time) bool { return name == n.revoked }
+
+func newChecker() (*Checker, *node) {
+	retiring, _, _ := ed25519.GenerateKey(nil)
+	n := &node{keys: []ed25519.PublicKey{public, retiring}}
+	return &Checker{Keys: func() []ed25519.PublicKey { return n.keys }, Revocations: n}, n
+}
+
+func goodClaims() jwt.MapClaims {
+	return jwt.MapClaims{"sub": "scanner-17", "aud": "waybill", "role": "write", "iat": now.Unix(), "exp": now.Unix() + 60}
+}
+
+func signed(t testing.TB, method jwt.SigningMethod, key any, claims jwt.MapClaims) string {
+	text, err := jwt.NewWithClaims(method, claims).SignedString(key)
+	require.NoError(t, err)
+	return text
+}
+
+func TestOnlyOneAlgorithm(t *testing.T) {
+	checker, _ := newChecker()
+	for _, text := range []string{
+		signed(t, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, goodClaims()),
+		signed(t, jwt.SigningMethodHS256, []byte(public), goodClaims()), // the public key, used as a secret
+		"a.b.c", "..", strings.Repeat("x", 10_000),
+	} {
+		_, refusal := checker.Check(text, now)
+		require.Equal(t, api.Cause_UNAUTHENTICATED, refusal.GetCause(), text)
+	}
+}
+
+func TestSignedButUnsound(t *testing.T) {
+	checker, _ := newChecker()
+	_, refusal := checker.Check(signed(t, jwt.SigningMethodEdDSA, key, goodClaims()), now)
+	require.Nil(t, refusal)
+	for _, change := range []jwt.MapClaims{
+		{"exp": nil}, {"iat": nil}, {"aud": nil}, {"aud": "payroll"}, {"sub": nil}, {"sub": "scanner-17/a"},
+		{"role": nil}, {"role": "root"}, {"clients": -1}, {"nbf": now.Unix() + 30},
+		{"exp": now.Unix()},
+		{"exp": now.Add(MaxLifetime).Unix() + 1}, // It would outlive its revocation.
+		{"iat": now.Unix() + 3600, "exp": now.Unix() + 7200},
+	} {
+		claims := goodClaims()
+		for name, value := range change {
+			if claims[name] = value; value == nil {
+				delete(claims, name)
+			}
+		}
+		_, refusal := checker.Check(signed(t, jwt.SigningMethodEdDSA, key, claims), now)
+		require.Equal(t, api.Cause_UNAUTHENTICATED, refusal.GetCause(), change)
+	}
+}
+
+func TestAGrantLapses(t *testing.T) {
+	checker, n := newChecker()
+	text, err := Issue(key, Claims{Name: "scanner-17", Role: Write, Issued: now, Expires: now.Add(time.Minute)})
+	require.NoError(t, err)
+	grant, refusal := checker.Check(text, now)
+	require.Nil(t, refusal)
+
+	require.Nil(t, checker.Lapsed(grant, now.Add(59*time.Second)))
+	require.Contains(t, checker.Lapsed(grant, now.Add(time.Minute)).GetReason(), "expired")
+	n.keys = n.keys[1:]
+	require.Contains(t, checker.Lapsed(grant, now).GetReason(), "retired")
+	n.revoked = "scanner-17"
+	require.Contains(t, checker.Lapsed(grant, now).GetReason(), "revoked")
+
+	n.starting = true
+	_, refusal = checker.Check(text, now)
+	require.Equal(t, api.Outcome_UNKNOWN, refusal.GetOutcome())
+}
+
+func requestsOf(client string) []*api.Request {
+	id := &api.WriteID{Client: client}
+	return []*api.Request{
+		{Request: &api.Request_Write{Write: &api.WriteRequest{Client: client}}},
+		{Request: &api.Request_Cancel{Cancel: id}},
+		{Request: &api.Request_Outcome{Outcome: id}},
+	}
+}
+
+func TestANameCoversItsOwnIDs(t *testing.T) {
+	for client, own := range map[string]bool{
+		"scanner-1": true, "scanner-1/ABC": true, "scanner-1/scanner-2/ABC": true,
+		"scanner-17": false, "scanner-17/ABC": false, "scanner-": false, "Scanner-1": false, "x/scanner-1": false, "/": false, "": false,
+	} {
+		for _, role := range []Role{Read, Write, Admin} {
+			grant := Grant{Claims: Claims{Name: "scanner-1", Role: role}}
+			for _, request := range requestsOf(client) {
+				require.Equal(t, own && role != Read, grant.Forbids(request) == nil, "%v as %v", request, role)
+			}
+		}
+	}
+}
+
+// BenchmarkForbids is what a token costs each write on a stream.
+func BenchmarkForbids(b *testing.B) {
+	grant, write := Grant{Claims: Claims{Name: "scanner-17", Role: Write}}, requestsOf("scanner-17/2U55RO2SHRYW")[0]
+	for b.Loop() {
+		grant.Forbids(write)
+	}
+}
+
+// BenchmarkVerify is what a token costs each connection, and would with other algorithms.
+func BenchmarkVerify(b *testing.B) {
+	p256, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	rsa2048, _ := rsa.GenerateKey(rand.Reader, 2048)
+	for _, kind := range []struct {
+		method          jwt.SigningMethod
+		private, public any
+	}{
+		{jwt.SigningMethodEdDSA, key, public},
+		{jwt.SigningMethodES256, p256, p256.Public()},
+		{jwt.SigningMethodRS256, rsa2048, rsa2048.Public()},
+	} {
+		b.Run(kind.method.Alg(), func(b *testing.B) {
+			text, parser := signed(b, kind.method, kind.private, goodClaims()), jwt.NewParser(jwt.WithoutClaimsValidation())
+			for b.Loop() {
+				_, err := parser.ParseWithClaims(text, new(payload), func(*jwt.Token) (any, error) { return kind.public, nil })
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(len(text)), "bytes")
+		})
+	}
+}
