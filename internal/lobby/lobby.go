@@ -2,8 +2,8 @@
 // that strangers can take only so much of a node's memory and CPU.
 //
 // All that is known of a stranger is its address, so both are shared out by
-// address. A full lobby drops the stalest connection of the address that has
-// the most. Handshakes start at a bounded rate, with addresses taking turns.
+// address. In a full lobby, the address that has the most connections loses
+// one. Handshakes start at a bounded rate, with addresses taking turns.
 // Within an address the newest goes first: the oldest is the next to be dropped,
 // and its client the most likely to have given up.
 package lobby
@@ -17,6 +17,18 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// grace is how long a connection is safe from newcomers of its own address.
+	grace = 2 * time.Second
+	// Closing a newcomer unread costs a small part of a handshake, and replacing
+	// a connection that is being served costs a few times that.
+	refusalsPerHandshake = 5
+	evictionCost         = 3
 )
 
 // Config sets a lobby's bounds.
@@ -35,14 +47,14 @@ type Lobby struct {
 	config Config
 	stop   context.CancelFunc
 	// wake holds a token while a handshake may be waiting.
-	wake chan struct{}
+	wake  chan struct{}
+	drops *rate.Limiter
 
 	mu      sync.Mutex
 	size    int
 	sources map[netip.Prefix]*source
 	crowded byCrowd
 	turns   list.List // of the sources that have a handshake waiting
-	clock   uint64    // orders the connections' progress
 }
 
 // New puts a lobby in front of a listener.
@@ -54,6 +66,8 @@ func New(listener net.Listener, config Config) *Lobby {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Lobby{Listener: listener, config: config, stop: stop, wake: make(chan struct{}, 1), sources: map[netip.Prefix]*source{}}
+	refusals := refusalsPerHandshake * config.HandshakesPerSecond
+	l.drops = rate.NewLimiter(rate.Limit(refusals), max(evictionCost, refusals/burstsPerSecond))
 	go l.giveTurns(ctx)
 	return l
 }
@@ -66,15 +80,28 @@ func (l *Lobby) Close() error {
 
 // Accept returns a connection, which stays in the lobby until Admit or Close.
 func (l *Lobby) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		c := &conn{Conn: socket, lobby: l, turn: make(chan bool, 1)}
+		loser := l.enter(c, time.Now())
+		if loser == c {
+			l.dropSlowly(c, 1)
+			continue
+		} else if loser != nil {
+			l.dropSlowly(loser, evictionCost)
+		}
+		return tls.Server(c, l.config.TLS), nil
 	}
-	c := &conn{Conn: socket, lobby: l, turn: make(chan bool, 1)}
-	if stalest := l.enter(c); stalest != nil {
-		l.drop(stalest)
-	}
-	return tls.Server(c, l.config.TLS), nil
+}
+
+// dropSlowly keeps a flood that redials at once from taking the CPU. What it
+// sends meanwhile waits in the kernel.
+func (l *Lobby) dropSlowly(c *conn, cost int) {
+	l.drop(c)
+	time.Sleep(l.drops.ReserveN(time.Now(), cost).Delay())
 }
 
 // Admit takes a connection out of its lobby for good, if it is in one.
@@ -86,29 +113,32 @@ func Admit(connection net.Conn) {
 	}
 }
 
-// enter adds c, and returns the connection that must make room for it, if any.
-func (l *Lobby) enter(c *conn) (stalest *conn) {
+// enter tries to add c. If the lobby is full, it returns the connection to drop, which may be c.
+func (l *Lobby) enter(c *conn, now time.Time) (loser *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.size >= l.config.Size {
-		stalest = l.crowded[0].stalest()
-		l.remove(stalest)
-	}
 	prefix := prefixOf(c.RemoteAddr())
+	if l.size >= l.config.Size {
+		loser = l.crowded[0].stalest()
+		if loser.source.prefix == prefix && now.Sub(loser.progress) < grace {
+			c.left.Store(true)
+			return c
+		}
+		l.remove(loser)
+	}
 	s, known := l.sources[prefix]
 	if !known {
 		s = &source{prefix: prefix}
 		l.sources[prefix] = s
 	}
 	l.size++
-	l.clock++
-	c.source, c.progress, c.place = s, l.clock, s.conns.PushBack(c)
+	c.source, c.progress, c.place = s, now, s.conns.PushBack(c)
 	if known {
 		heap.Fix(&l.crowded, s.rank)
 	} else {
 		heap.Push(&l.crowded, s)
 	}
-	return stalest
+	return loser
 }
 
 // remove needs the lock.
@@ -146,7 +176,7 @@ type conn struct {
 
 	// Under the lobby's lock.
 	source         *source
-	progress       uint64
+	progress       time.Time // of its arrival, or of its turn
 	place, waiting *list.Element
 }
 

@@ -5,17 +5,10 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
-
-// door is a listener on which the test makes every connection.
-type door struct {
-	net.Listener
-	next *socket
-}
-
-func (d *door) Accept() (net.Conn, error) { return d.next, nil }
 
 type socket struct {
 	net.Conn
@@ -37,19 +30,22 @@ type visitor struct {
 }
 
 // newLobby returns a lobby whose turns the test gives, and the way into it.
-func newLobby(t *testing.T, size int) (*Lobby, func(address string) visitor) {
-	d := new(door)
-	l := &Lobby{Listener: d, config: Config{Size: size}, sources: map[netip.Prefix]*source{}}
+// Visitors come a tenth of the grace apart, and all in the past.
+func newLobby(size int) (*Lobby, func(address string) visitor) {
+	l, now := &Lobby{config: Config{Size: size}, sources: map[netip.Prefix]*source{}}, time.Now().Add(-time.Hour)
 	return l, func(address string) visitor {
-		d.next = &socket{address: address}
-		secure, err := l.Accept()
-		require.NoError(t, err)
-		return visitor{d.next, secure, secure.(*tls.Conn).NetConn().(*conn)}
+		s := &socket{address: address}
+		c := &conn{Conn: s, lobby: l, turn: make(chan bool, 1)}
+		now = now.Add(grace / 10)
+		if loser := l.enter(c, now); loser != nil {
+			l.drop(loser)
+		}
+		return visitor{s, tls.Server(c, nil), c}
 	}
 }
 
 func TestAFloodDropsOnlyItsOwn(t *testing.T) {
-	l, come := newLobby(t, 4)
+	l, come := newLobby(4)
 	slow, admitted := come("10.0.0.1"), come("2001:db8::1")
 	Admit(admitted.secure)
 	var flood []visitor
@@ -59,7 +55,8 @@ func TestAFloodDropsOnlyItsOwn(t *testing.T) {
 	late := come("10.0.0.2")
 	require.False(t, slow.closed || admitted.closed || late.closed)
 	for i, v := range flood {
-		require.Equal(t, i < 48, v.closed, i)
+		// Three fit. Each gave way after its grace, and the stalest at last to the latecomer.
+		require.Equal(t, i != 41 && i != 42, v.closed, i)
 	}
 
 	for _, v := range append(flood, slow, late, admitted) {
@@ -69,7 +66,7 @@ func TestAFloodDropsOnlyItsOwn(t *testing.T) {
 }
 
 func TestAmongEqualsTheStalestGoes(t *testing.T) {
-	l, come := newLobby(t, 2)
+	l, come := newLobby(2)
 	a, b := come("10.0.0.1"), come("10.0.0.2")
 	l.queue(a.inside)
 	l.giveTurn()
@@ -79,7 +76,7 @@ func TestAmongEqualsTheStalestGoes(t *testing.T) {
 }
 
 func TestAddressesTakeTurns(t *testing.T) {
-	l, come := newLobby(t, 100)
+	l, come := newLobby(100)
 	var flood []visitor
 	for i := range 10 {
 		flood = append(flood, come("10.0.0.9"))

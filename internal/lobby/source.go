@@ -34,7 +34,7 @@ func (h byCrowd) Less(i, j int) bool {
 	if a, b := h[i].conns.Len(), h[j].conns.Len(); a != b {
 		return a > b
 	}
-	return h[i].stalest().progress < h[j].stalest().progress
+	return h[i].stalest().progress.Before(h[j].stalest().progress)
 }
 
 func (h byCrowd) Swap(i, j int) {

@@ -90,8 +90,7 @@ func (l *Lobby) giveTurn() bool {
 	l.endWait(c, true)
 
 	// Work is about to be spent on it, so it is now the last to be dropped.
-	l.clock++
-	c.progress = l.clock
+	c.progress = time.Now()
 	s.conns.MoveToBack(c.place)
 	heap.Fix(&l.crowded, s.rank)
 	return true

@@ -7,12 +7,13 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
@@ -153,19 +154,20 @@ func TestSilentStrangersCannotKeepClientsOut(t *testing.T) {
 	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
 		r := start(apply).as(i, "a")
 		before := r.dial()
-		var first net.Conn
-		for n := range min(maxStrangers, r.maxConnections/4) + 1 {
-			conn, err := net.Dial("tcp", r.address)
+		elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
+		size := min(maxStrangers, r.maxConnections/4)
+		for range size + 50 {
+			conn, err := elsewhere.Dial("tcp", r.address)
+			if errors.Is(err, syscall.EADDRNOTAVAIL) {
+				t.Skip("this machine has only one loopback address")
+			}
 			require.NoError(t, err)
 			defer conn.Close()
-			if n == 0 {
-				first = conn
-			}
 		}
-		// It would otherwise be there for 10 s.
-		require.NoError(t, first.SetReadDeadline(time.Now().Add(5*time.Second)))
-		_, err := first.Read(make([]byte, 1))
-		require.False(t, err == nil || errors.Is(err, os.ErrDeadlineExceeded), err)
+		r.await("the lobby drops some", func() bool {
+			var drops dto.Metric
+			return r.metrics.drops.WithLabelValues(droppedStranger).Write(&drops) == nil && drops.GetCounter().GetValue() >= 50
+		})
 		for _, p := range []*peer{before, r.dial()} {
 			p.send(writeAs("a", 1, "k"))
 			require.Equal(t, api.Outcome_APPLIED, p.receiveAnswer().GetAnswer().GetOutcome())
