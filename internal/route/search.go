@@ -13,14 +13,16 @@ import (
 const (
 	searchInterval = 75 * time.Millisecond
 	// detourTime is how long we wait for an owner that others can reach and we
-	// cannot, before we send clients to those others.
+	// cannot, before we send clients to those others. It is longer than two
+	// nodes' leases on a dead owner can differ.
 	detourTime = 500 * time.Millisecond
 )
 
 // search is the one search for a shard's owner, however many calls wait for it.
 type search struct {
-	// began is 0 while there is no search.
-	began, asked time.Duration
+	asked time.Duration
+	// downSince is when the search found the hinted owner down, or 0.
+	downSince time.Duration
 }
 
 func (r *Router) pollSearch(needed bool) {
@@ -30,9 +32,12 @@ func (r *Router) pollSearch(needed bool) {
 		return
 	}
 	// Poll is only called while the router is busy, so a search may have been left standing.
-	if s.began == 0 || r.now()-s.asked > 2*searchInterval {
-		s.began = r.now()
-	} else if r.now()-s.asked < searchInterval {
+	if !r.env.Peers.Down(r.hint.Node) {
+		s.downSince = 0
+	} else if s.downSince == 0 || r.now()-s.asked > 2*searchInterval {
+		s.downSince = r.now()
+	}
+	if r.now()-s.asked < searchInterval {
 		return
 	}
 	s.asked = r.now()
@@ -69,7 +74,7 @@ func (r *Router) Told(from cluster.NodeID, hint Hint) {
 	case from == hint.Node:
 		// It is the owner after all, or again.
 		r.denied = false
-	case r.search.began != 0 && r.now()-r.search.began >= detourTime && r.env.Peers.Down(hint.Node):
+	case r.search.downSince != 0 && r.now()-r.search.downSince >= detourTime:
 		r.unpark(func(c *call.Call) bool {
 			r.refuse(c, api.Cause_NO_OWNER, "this node cannot reach the shard's owner: try another")
 			return true
