@@ -11,7 +11,6 @@ package core
 
 import (
 	"log/slog"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/clock"
 	"github.com/parcelwise/waybill/internal/cluster"
@@ -19,7 +18,6 @@ import (
 	"github.com/parcelwise/waybill/internal/lease"
 	"github.com/parcelwise/waybill/internal/owner"
 	"github.com/parcelwise/waybill/internal/raftlog"
-	"github.com/parcelwise/waybill/internal/shard"
 	"github.com/parcelwise/waybill/internal/state"
 	"github.com/parcelwise/waybill/internal/wal"
 	"github.com/parcelwise/waybill/internal/wire"
@@ -100,9 +98,3 @@ func (c *Core) Log() *wal.Log { return c.log }
 
 // Now returns the time of the last round.
 func (c *Core) Now() clock.Now { return c.now }
-
-// beat is how often timers are polled.
-const beat = 25 * time.Millisecond
-
-// beatsPerTick spreads the shards' ticks evenly over time.
-const beatsPerTick = int(shard.TickInterval / beat)

@@ -198,8 +198,10 @@ func (l *lane) poll() {
 		s.restless = s.hasTimers()
 		return !s.restless
 	})
-	for i := r.beats % beatsPerTick; r.beat && i < len(l.slots); i += beatsPerTick {
-		l.slots[i].tick()
+	for n := r.beats.count - r.beats.due; n < r.beats.count; n++ {
+		for i := n % beatsPerTick; i < len(l.slots); i += beatsPerTick {
+			l.slots[i].tick()
+		}
 	}
 }
 

@@ -39,9 +39,8 @@ type Packet struct {
 
 // round is what one round's steps pass to each other.
 type round struct {
-	nextBeat time.Duration
-	beats    int
-	linger   time.Duration
+	beats  beats
+	linger time.Duration
 	// beat is set if timers are due, and changed if some node's standing is new.
 	beat, changed bool
 
@@ -52,11 +51,7 @@ type round struct {
 // Round runs one round. After an error the node must stop.
 func (c *Core) Round(in *Input) error {
 	c.now, c.round.linger = c.clock.At(in.Mono), in.Linger
-	if c.round.beat = in.Mono >= c.round.nextBeat; c.round.beat {
-		// Beats keep to a grid, or slow rounds would stretch every timer that counts them.
-		c.round.nextBeat = in.Mono.Truncate(beat) + beat
-		c.round.beats++
-	}
+	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {
 		c.layout, c.standing.rewatch = in.Map, true
 	}
@@ -86,12 +81,13 @@ func (c *Core) Round(in *Input) error {
 	c.startStoreJob()
 	c.requestSync()
 	c.sendPackets(in.Wall)
+	c.round.beats.schedule(c.resting())
 	return nil
 }
 
 // NextRound returns when a round is due even if nothing arrives.
 func (c *Core) NextRound() time.Duration {
-	next := c.round.nextBeat
+	next := c.round.beats.next
 	for _, l := range c.lanes {
 		if l.hasWork() {
 			return c.now.Mono

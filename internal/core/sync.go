@@ -50,7 +50,7 @@ func (c *Core) noteSynced(position uint64) {
 // requestSync asks for the one sync that covers this round's writes to all shards.
 func (c *Core) requestSync() {
 	s := &c.syncs
-	probe := len(s.outstanding) == 0 && c.now.Mono-s.lastRequest >= probeInterval
+	probe := c.round.beat && len(s.outstanding) == 0 && c.now.Mono-s.lastRequest >= probeInterval
 	if c.log.End() == s.requested && len(s.waiting) == 0 && !probe {
 		return
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// Interval is the longest that a node stays silent toward a peer that watches it.
+	// Interval is how often a node sends something to each peer that watches it.
 	Interval = 100 * time.Millisecond
 	// Duration is how long contact lasts, from when we sent the heartbeat that was
 	// echoed. Packets that sat in a queue therefore prove nothing.
@@ -178,7 +178,7 @@ func (p *peer) setLive(live bool, now time.Duration) {
 func (t *Table) Due(nodes []cluster.NodeID) []cluster.NodeID {
 	for _, p := range t.peers {
 		regular := p.watched || t.now < p.watchesUntil
-		if p.owed || regular && (p.lastSent == 0 || t.now-p.lastSent >= Interval) {
+		if p.owed || regular && (p.lastSent == 0 || t.now.Truncate(Interval) > p.lastSent) {
 			nodes = append(nodes, p.id)
 		}
 	}

@@ -147,6 +147,9 @@ func (g *gate) review() {
 	shards := *g.shards.Load()
 	for i := range shards {
 		shard := &shards[i]
+		if shard.open.Load() == 0 && shard.served.Load() == 0 && shard.quiet == 0 {
+			continue // Plain loads keep an idle node cheap.
+		}
 		open, progress := shard.open.Load(), shard.served.Swap(0)
 		served += progress
 		if shard.quiet++; open == 0 || progress > 0 {

@@ -190,8 +190,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "beats-drift", breaks: OneReply, script: "TestSlowRoundsDoNotStretchTicks",
-		file: "core/round.go",
-		old:  "in.Mono.Truncate(beat)", new: "in.Mono",
+		file: "core/beat.go",
+		old:  "int(min(max(grid-b.last, beat), restingBeat) / beat)", new: "1",
 	},
 	{
 		name: "stalled-disk-props-up-an-owner", breaks: Liveness, script: "TestOwnerLeansOnAStalledDisk",
