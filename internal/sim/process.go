@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"math"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/core"
 )
-
-const never = time.Duration(math.MaxInt64)
 
 // process is one run of a node. It drives the core's rounds, and is its Host.
 type process struct {
@@ -97,6 +94,7 @@ func (p *process) round() {
 		p.input.Packets, in.Packets = in.Packets, nil
 	}
 	in.Mono, in.Wall = p.mono(), p.machine.wall()
+	in.Linger = w.dice.between(w.shape.linger/2, w.shape.linger)
 	in.Linger = w.linger
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
