@@ -73,6 +73,7 @@ func TestVacatedSlotsLeaveTheDisk(t *testing.T) {
 	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
 	const inHeads = "\x05field"
 	require.True(t, onDisk(t, disk, inHeads))
+	require.True(t, onDisk(t, disk, "left behind"))
 	for _, discard := range []bool{true, false} {
 		staged, err := s.Stage(1, bytes.NewReader(stream))
 		require.NoError(t, err)
