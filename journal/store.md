@@ -1,0 +1,109 @@
+# The store: buffered, sorted and packed
+
+## The problem
+
+Every write changes three things on three replicas: a head, usually an event,
+and a completion record. The measurements made before the design put one Pebble
+key for each at 22 µs a replica. That is 65 µs a write, and the budget for
+everything is 48.
+
+## The engine
+
+We kept Pebble and did not measure another engine. It is pure Go, ingests sorted
+tables atomically, checksums its blocks, and comes with a fake disk that can
+crash. The cost looked to be in how many keys we gave it and how often it
+rewrote them, which no other LSM tree would change.
+
+## What was measured
+
+    go test ./internal/store -run '^$' -bench StandardLoad -benchtime 30000000x -timeout 1h
+
+This is the standard load's shape on 2,000 shards at 250,000 writes a second,
+with a checkpoint every 96 MiB. CPU and bytes are for the second half of the run.
+Reads are medians afterwards, with a 256 MiB cache and the files in the page
+cache. The machine was busy with other work, and each figure is one run unless
+it shows two. CPU moved by up to a third between runs; bytes hardly at all.
+
+| | CPU µs a write | bytes written | absent head µs | head | whole history | old retry | Find, nothing there |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| One key a thing (96ea799) | 23.6 | 1,420 | 15 | 37 | 103 | 80 | 55 |
+| A buffer for each shard (b9d60dd) | 3.0, 4.0 | 274 | 10, 7 | 22, 25 | 145, 157 | 13, 17 | 98, 115 |
+| One tape for all (99a3370) | 2.8, 2.7 | 256 | 19, 20 | 34, 49 | 137, 186 | 14, 20 | 70, 109 |
+| The same, `compactAtSublevels` 2 instead of 8 | 3.9 | 417 | 7 | 26 | 182 | 11 | 91 |
+| The same, 90 million writes | 3.7 | 437 | 21 | 46 | 304 | 27 | 669 |
+| **The tape, with the fastest compression** | **2.7, 2.7** | **176** | 14, 17 | 40, 37 | 156, 143 | 16, 15 | 71, 72 |
+
+One key a thing could not keep up: it managed 158,000 writes a second and ended
+3.7 GiB behind with its compactions, so its true cost is higher. The time of a
+head depends on how many sublevels the run happens to end with.
+
+The cost still grows with the number of heads, as the longer run shows. We have
+not measured a store larger than memory, nor what checkpoints do to the log's p99.
+
+`BenchmarkOneHistory` puts every write in one history. From 100,000 events to 10
+million, a checkpoint stays at 1.8 to 1.9 µs a write, a page of 100 goes from 39
+to 92 µs, and moving the shard from 2.5 to 3.3 µs a write.
+
+## The decisions
+
+**No memtable.** The log is durable already, so Apply only copies, and a
+checkpoint sorts and ingests. The data then matches the summaries exactly, and
+nothing is applied twice after a crash.
+
+**One key a write, or fewer.** Texts are written once, packed, under keys that
+start with the checkpoint's epoch. Something must say where each event is, and a
+key for each would double the keys that compactions carry. So the first 32
+positions of a history ride in the head's value, added by a merge operator. The
+price is on reads: a head is gathered from every level that has it, and a
+history takes a seek for each checkpoint that it spans. Owners cache heads, and
+all three replicas write, so we chose cheap writes. Eight sublevels before a
+compaction is the same choice. To delete a record later takes one range of keys,
+though reclaiming its texts would need a rewrite that checks the heads.
+
+**Completion records in merged segments.** We weighed three layouts on paper:
+
+- Spans of seq. A client whose clock lags writes into old spans, which Pebble
+  must then rewrite, and proving that a client has nothing later takes a seek
+  in every span since.
+- One segment for each checkpoint, never touched again. At peak that is about
+  450 seeks across a window, and 40,000 across a day.
+- The same, but merging 16 neighbours at a time, up to 8 GiB. It costs 0.3 µs a
+  write, and leaves a few dozen segments in a window and roughly 150 in a day at peak.
+
+We built the third. A client's records rise from segment to segment, so Find
+starts at the oldest segment that reaches the seq and stops at the first record.
+A retry takes a seek or two. Finding nothing takes one for each later segment.
+
+**Expiry by rewriting.** We meant to drop whole files, but an idle shard's
+`KeptFrom` stands still, and one such shard would pin every file that it is in.
+Each segment keeps 32 to 64 samples, and is rewritten once half are garbage. So
+garbage stays below about half of the disk, and some can linger while it does.
+
+**Slots.** Keys name a slot, not a shard. Otherwise removing a shard would need a
+tombstone in every segment. With slots, a snapshot is staged straight into the
+database, Replace writes two small keys, and the rewrite above collects the rest.
+
+**Pebble's value separation** would have done much of this for us. It is marked
+experimental in this version, so we did not try it.
+
+## Wrong guesses, and what failed
+
+- We thought a copy into the shard's own buffer would be nearly free. It took
+  0.85 µs in the profile, because with 2,000 buffers every step misses the
+  cache. On one tape Apply takes 0.03 µs, but the checkpoint pays 0.24 to gather
+  each shard's entries. The gain in the table is smaller than the profile promised.
+- Sorting integers in place of names took the sort from 0.36 to 0.26 µs. We had
+  expected 0.1.
+- We turned compression off, since the events are incompressible. But heads and
+  records are not, and the fastest setting saved a third of the bytes for no CPU
+  that we could measure.
+- A first draft of the tape let each index catch up alone. Reasoning about two
+  readers showed that one could then see a client's later record and miss an
+  earlier one, and call an applied write superseded. All indexes of a buffer now
+  cover the same entries (`TestOvertakenReaderSeesNoGap`).
+- Pebble takes a flipped bit in its manifest for a torn write, and opens an older
+  state without a word. A file whose name has the last epoch catches that. Pebble
+  also does not call a missing or short table corruption, and panics when a
+  directory's sync fails; `options.go` and `disk.go` deal with these.
+- A long run of the model test hung. The cause was in Pebble's fake disk, whose
+  `Link` takes a read lock twice and deadlocks with `CrashClone`.
