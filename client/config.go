@@ -65,6 +65,12 @@ type Config struct {
 // maxNameSize leaves room in an identity for the slash and the suffix.
 const maxNameSize = api.MaxClientSize - 1 - suffixSize
 
+// Check returns the error that Dial would give for c, without touching the network.
+func (c Config) Check() error {
+	_, err := c.complete()
+	return err
+}
+
 // complete checks c and fills in the defaults.
 func (c Config) complete() (Config, error) {
 	switch {

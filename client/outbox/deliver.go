@@ -1,0 +1,94 @@
+package outbox
+
+import (
+	"context"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+)
+
+// delivery takes one write from the disk to its result.
+type delivery struct {
+	file   *file
+	client *client.Client
+	life   context.Context
+	number uint64
+	entry  entry
+}
+
+// deliver returns true once the write's result is on disk, or false if the outbox is closed.
+func (o *Outbox) deliver(c *client.Client, number uint64) bool {
+	d := &delivery{file: o.file, client: c, life: o.life, number: number}
+	if !o.persist(d.load) || !o.persist(d.obtainAnswer) || !o.persist(d.saveAnswer) {
+		return false
+	}
+	o.announceResult()
+	return true
+}
+
+func (d *delivery) load() (err error) {
+	d.entry, err = d.file.unsettled(d.number)
+	return err
+}
+
+func (d *delivery) saveAnswer() error { return d.file.settle(d.number, d.entry) }
+
+func (d *delivery) obtainAnswer() error {
+	for {
+		if d.entry.Write.ID.Seq == 0 {
+			if err := d.takeID(); err != nil {
+				return err
+			}
+		}
+		answer, err := d.ask()
+		if err != nil {
+			return err
+		}
+		// Any other NOT_APPLIED is a decision, by a condition or by a person, and stands.
+		if answer.Cause != api.Cause_NEVER_ARRIVED {
+			d.entry.Answer, err = answer.MarshalVT()
+			return err
+		}
+		// The dead id may stay on disk until the next replaces it.
+		d.entry.Write.ID.Seq = 0
+	}
+}
+
+// takeID gives the entry an id only once that is on disk.
+func (d *delivery) takeID() (err error) {
+	numbered := d.entry
+	if numbered.Write.ID, err = d.client.NewID(d.life, d.entry.Write.ID.Key); err != nil {
+		return err
+	}
+	if err := d.file.saveID(d.number, numbered); err != nil {
+		return err
+	}
+	d.entry = numbered
+	return nil
+}
+
+// ask returns the last word on the entry's id, after which no copy can apply.
+func (d *delivery) ask() (*api.Answer, error) {
+	answer, err := d.lookUpIfExpired(answerOf(d.client.Retry(d.life, d.entry.Write)))
+	if err != nil || answer.Outcome != api.Outcome_INVALID || answer.Cause == api.Cause_ID_REUSED {
+		return answer, err
+	}
+	// INVALID speaks of one copy. A node of another version may have taken an earlier one.
+	cancelled, err := d.lookUpIfExpired(answerOf(d.client.Cancel(d.life, d.entry.Write.ID)))
+	switch {
+	case err != nil:
+		return nil, err
+	case cancelled.Outcome == api.Outcome_INVALID:
+		return nil, errorOf(cancelled)
+	case cancelled.Cause == api.Cause_CANCELLED || cancelled.Cause == api.Cause_NEVER_ARRIVED:
+		return answer, nil
+	}
+	return cancelled, nil
+}
+
+func (d *delivery) lookUpIfExpired(answer *api.Answer, err error) (*api.Answer, error) {
+	if answer.GetOutcome() != api.Outcome_EXPIRED {
+		return answer, err
+	}
+	return answerOf(d.client.Outcome(d.life, d.entry.Write.ID))
+}

@@ -1,0 +1,214 @@
+package outbox_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/client/outbox"
+	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/token"
+)
+
+// collect queues a write of $40. Its results tell how many went before it.
+func collect(t *testing.T, box *outbox.Outbox, key string) uint64 {
+	number, err := box.Put(outbox.Write{Key: key, Ops: []client.Op{client.Add("cod_cents", 4000)}, Note: []byte("stop 12")})
+	require.NoError(t, err)
+	return number
+}
+
+func await(t *testing.T, box *outbox.Outbox, number uint64) outbox.Result {
+	result, err := box.Wait(patient(t), number)
+	require.NoError(t, err)
+	return result
+}
+
+func requireTotal(t *testing.T, box *outbox.Outbox, number uint64, total int64) outbox.Result {
+	t.Helper()
+	result := await(t, box, number)
+	require.NoError(t, result.Err)
+	require.Equal(t, total, result.Results[0].GetTotal())
+	return result
+}
+
+// strand leaves two writes to key in a closed outbox. The first has an id, which
+// it returns, and has either applied unheard or never arrived.
+func strand(t *testing.T, config outbox.Config, key string, arrives bool) client.ID {
+	var id atomic.Pointer[client.ID]
+	var lost atomic.Bool
+	config.Client.Tap = tap{
+		request: func(r *api.Request) bool {
+			w := r.GetWrite()
+			if w != nil {
+				id.Store(&client.ID{Client: w.Client, Seq: w.Seq, Key: w.Key})
+			}
+			if w != nil && !arrives {
+				lost.Store(true)
+			}
+			return w == nil || arrives
+		},
+		response: func(r *api.Response) bool {
+			applied := r.GetAnswer().GetOutcome() == api.Outcome_APPLIED
+			if applied {
+				lost.Store(true)
+			}
+			return !applied
+		},
+	}
+	box := open(t, config)
+	collect(t, box, key)
+	collect(t, box, key)
+	require.Eventually(t, lost.Load, patience, time.Millisecond)
+	require.NoError(t, box.Close())
+	return *id.Load()
+}
+
+func TestWritesLeftInFlight(t *testing.T) {
+	t.Parallel()
+	addrs := startCluster(t, devcluster.Config{Nodes: 1}).Addresses()
+	unheard, lost, cancelled := configFor(t, addrs...), configFor(t, addrs...), configFor(t, addrs...)
+	unheardID, lostID := strand(t, unheard, "unheard", true), strand(t, lost, "lost", false)
+	operator := dial(t, cancelled.Client)
+	_, err := operator.Cancel(patient(t), strand(t, cancelled, "cancelled", false))
+	require.ErrorIs(t, err, client.ErrNotApplied)
+	time.Sleep(pastWindow)
+
+	t.Run("one that applied keeps its result", func(t *testing.T) {
+		box := open(t, unheard)
+		require.Equal(t, unheardID, requireTotal(t, box, 1, 4000).ID)
+		requireTotal(t, box, 2, 8000)
+	})
+	t.Run("one that never arrived is issued again, ahead of its successor", func(t *testing.T) {
+		box := open(t, lost)
+		require.Greater(t, requireTotal(t, box, 1, 4000).ID.Seq, lostID.Seq)
+		requireTotal(t, box, 2, 8000)
+	})
+	t.Run("one that was cancelled is not", func(t *testing.T) {
+		box := open(t, cancelled)
+		require.ErrorIs(t, await(t, box, 1).Err, client.ErrNotApplied)
+		requireTotal(t, box, 2, 4000)
+	})
+}
+
+func TestOutcomeThatIsNoLongerKeptIsReportedAndNotIssuedAgain(t *testing.T) {
+	t.Parallel()
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1, KeepOutcomes: window}).Addresses()...)
+	id := strand(t, config, "parcel", true)
+	time.Sleep(pastWindow)
+
+	box := open(t, config)
+	result := await(t, box, 1)
+	require.ErrorIs(t, result.Err, client.ErrExpired)
+	require.Equal(t, id, result.ID)
+	requireTotal(t, box, 2, 8000)
+}
+
+func TestRefusedTokenSettlesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, devcluster.Config{Nodes: 1, Secure: true})
+	issue := func(name string) string {
+		text, err := cluster.Token(name, token.Write, 1)
+		require.NoError(t, err)
+		return text
+	}
+	config := configFor(t, cluster.Addresses()...)
+	config.Client.TLS, config.Client.Token = cluster.TLS(), issue("scanner-17")
+	strand(t, config, "parcel", true)
+
+	for _, bad := range []string{"no token at all", issue("scanner-18")} {
+		refused := config
+		refused.Client.Token = bad
+		box := open(t, refused)
+		var status outbox.Status
+		require.Eventually(t, func() bool {
+			status, _ = box.Status()
+			return status.Trouble != nil
+		}, patience, time.Millisecond)
+		require.ErrorContains(t, status.Trouble, "token")
+		require.Equal(t, 2, status.Unsettled)
+		require.NoError(t, box.Close())
+	}
+
+	box := open(t, config)
+	requireTotal(t, box, 1, 4000)
+	requireTotal(t, box, 2, 8000)
+}
+
+func TestInvalidCopyDoesNotHideTheOriginal(t *testing.T) {
+	t.Parallel()
+	addrs := startCluster(t, devcluster.Config{Nodes: 1}).Addresses()
+	for key, arrived := range map[string]bool{"applied": true, "lost": false} {
+		config := configFor(t, addrs...)
+		strand(t, config, key, arrived)
+		config.Client.Tap = stricterNode{}
+		box := open(t, config)
+		if arrived {
+			requireTotal(t, box, 1, 4000)
+		} else {
+			require.ErrorIs(t, await(t, box, 1).Err, client.ErrInvalid)
+		}
+	}
+}
+
+// stricterNode makes every write malformed on its way.
+type stricterNode struct{ tap }
+
+func (stricterNode) Request(link client.Link, r *api.Request) bool {
+	if r.GetWrite() == nil {
+		return true
+	}
+	spoiled := r.CloneVT()
+	spoiled.GetWrite().Ops = nil
+	link.Send(spoiled)
+	return false
+}
+
+func TestQueueIsBoundedAndResultsOutliveRestarts(t *testing.T) {
+	t.Parallel()
+	online := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	online.MaxWrites, online.MaxBytes = 2, 1000
+	offline := online
+	offline.Client.Dialer = noNetwork
+	put := func(box *outbox.Outbox, ops ...client.Op) error {
+		_, err := box.Put(outbox.Write{Key: "parcel", Ops: ops})
+		return err
+	}
+
+	box := open(t, offline)
+	_, err := outbox.Open(offline)
+	require.ErrorContains(t, err, "already open")
+	require.ErrorIs(t, put(box), client.ErrInvalid)
+	require.ErrorIs(t, put(box, client.Append("history", strings.Repeat("x", 1000))), outbox.ErrFull)
+	require.NoError(t, put(box, client.Move("state", "lost", "found")))
+	collect(t, box, "parcel")
+	require.NoError(t, box.Forget(1, 2), "they have no results, and so stay")
+	require.ErrorIs(t, put(box, client.Add("bags", 1)), outbox.ErrFull)
+	require.NoError(t, box.Close())
+
+	box = open(t, online)
+	requireTotal(t, box, 2, 4000)
+	require.NoError(t, box.Close())
+	_, err = box.Results(patient(t), 10)
+	require.ErrorIs(t, err, outbox.ErrClosed)
+
+	box = open(t, offline)
+	results, err := box.Results(patient(t), 10)
+	require.NoError(t, err)
+	require.Len(t, results, 2)
+	require.ErrorIs(t, results[0].Err, client.ErrNotApplied)
+	require.Equal(t, "stop 12", string(results[1].Write.Note))
+	require.ErrorIs(t, put(box, client.Add("bags", 1)), outbox.ErrFull, "results count")
+
+	require.NoError(t, box.Forget(1))
+	_, err = box.Wait(patient(t), 1)
+	require.ErrorIs(t, err, outbox.ErrNoResult)
+	require.EqualValues(t, 3, collect(t, box, "parcel"))
+	status, err := box.Status()
+	require.NoError(t, err)
+	require.Equal(t, outbox.Status{Last: 3, Unsettled: 1, Settled: 1}, status)
+}

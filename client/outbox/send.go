@@ -1,0 +1,102 @@
+package outbox
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+)
+
+// The library waits out the network by itself. These pauses are for what it
+// gives up on, such as a refused token, and for the disk.
+const (
+	firstPause = 100 * time.Millisecond
+	maxPause   = 30 * time.Second
+)
+
+// send delivers the first write of each shard, and so on, until the outbox is closed.
+func (o *Outbox) send() {
+	var c *client.Client
+	if !o.persist(func() (err error) {
+		c, err = client.Dial(o.life, o.config.Client)
+		return err
+	}) {
+		return
+	}
+	defer c.Close()
+
+	lanes := lanes{byShard: map[uint32][]uint64{}}
+	readQueue := func() error {
+		return o.file.eachUnsettled(lanes.last, func(number uint64, e entry) {
+			lanes.add(api.ShardOf(e.Write.ID.Key, c.Shards()), number)
+		})
+	}
+	delivered := make(chan uint32, o.config.MaxInFlight)
+	for inFlight := 0; o.persist(readQueue); {
+		for ; inFlight < o.config.MaxInFlight && len(lanes.ready) > 0; inFlight++ {
+			shard, number := lanes.take()
+			o.sending.Go(func() {
+				if o.deliver(c, number) {
+					delivered <- shard
+				}
+			})
+		}
+		select {
+		case shard := <-delivered:
+			lanes.advance(shard)
+			inFlight--
+		case <-o.queued:
+		case <-o.life.Done():
+		}
+	}
+}
+
+// persist tries until it succeeds, and returns false only if the outbox is closed.
+func (o *Outbox) persist(try func() error) bool {
+	for pause := firstPause; o.life.Err() == nil; pause = min(2*pause, maxPause) {
+		err := try()
+		if err == nil {
+			return true
+		}
+		o.mu.Lock()
+		o.trouble = err
+		o.mu.Unlock()
+		select {
+		case <-time.After(pause/2 + rand.N(pause/2)):
+		case <-o.life.Done():
+		}
+	}
+	return false
+}
+
+// lanes holds the numbers of the unsettled writes, in order, for each shard.
+type lanes struct {
+	byShard map[uint32][]uint64
+	// ready has the shards whose first write is not in flight. They take turns.
+	ready []uint32
+	last  uint64
+}
+
+func (l *lanes) add(shard uint32, number uint64) {
+	if len(l.byShard[shard]) == 0 {
+		l.ready = append(l.ready, shard)
+	}
+	l.byShard[shard] = append(l.byShard[shard], number)
+	l.last = number
+}
+
+func (l *lanes) take() (shard uint32, number uint64) {
+	shard, l.ready = l.ready[0], l.ready[1:]
+	return shard, l.byShard[shard][0]
+}
+
+// advance drops a shard's first write, which is settled.
+func (l *lanes) advance(shard uint32) {
+	if rest := l.byShard[shard][1:]; len(rest) > 0 {
+		l.byShard[shard] = rest
+		l.ready = append(l.ready, shard)
+	} else {
+		delete(l.byShard, shard)
+	}
+}
