@@ -86,6 +86,9 @@ func (c *natsClient) addStream(ctx context.Context, control *nats.Conn) error {
 	if err != nil {
 		return err
 	}
+	// A request gets no answer while the cluster has no leader, and asking again is safe.
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
 	name := fmt.Sprint("s", len(c.streams))
 	stream, err := js.CreateStream(ctx, jetstream.StreamConfig{
 		Name: name, Subjects: []string{name + ".>"},

@@ -31,11 +31,11 @@ func All() []*System {
 	return []*System{
 		{Name: "waybill", Rate: 120_000, Run: runWaybill, Settings: Settings{}},
 		{Name: "nats", Rate: 60_000, Run: peer(startNATS),
-			Settings: Settings{"streams": "1", "conns": "2", "window": "4096", "subjects": "stream", "gogc": "400"}},
+			Settings: Settings{"streams": "3", "conns": "1", "window": "512", "subjects": "stream", "gogc": "400"}},
 		{Name: "etcd", Rate: 50_000, Run: peer(startEtcd),
-			Settings: Settings{"conns": "4", "window": "8", "batch": "128", "gogc": "400"}},
+			Settings: Settings{"conns": "4", "window": "8", "batch": "128", "gogc": "400", "--backend-batch-limit": "1000"}},
 		{Name: "postgres", Rate: 80_000, Run: peer(startPostgres), Install: installPostgres,
-			Settings: Settings{"conns": "12", "batch": "500", "mode": "set"}},
+			Settings: Settings{"conns": "12", "batch": "500", "mode": "set", "--wal_init_zero": "off"}},
 	}
 }
 
