@@ -165,7 +165,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 		}
 	}()
 
-	return n.Run(ctx, peers, func() {
+	return n.Run(ctx, peers, front, func() {
 		ctx, cancel := context.WithTimeout(context.Background(), call.Patience/4)
 		defer cancel()
 		_ = front.Shutdown(ctx) // Clients retry whatever is cut off.

@@ -50,6 +50,7 @@ func Handler(c *catalog.Catalog) http.Handler {
 		})
 	}
 	route("GET", "status", h.status)
+	route("GET", "overview", h.overview)
 	route("GET", "nodes", h.nodes)
 	route("GET", "shards", h.shards)
 	route("GET", "shards/{shard}", h.shard)

@@ -8,6 +8,7 @@ type Report struct {
 	// Replicas counts the replicas on the node's disk.
 	Replicas int          `json:"replicas"`
 	Owned    []OwnedShard `json:"owned"`
+	Traffic  Traffic      `json:"traffic"`
 }
 
 // OwnedShard is a shard as its owner sees it.

@@ -53,6 +53,7 @@ type Node struct {
 	revocations *revocation.Spreader
 
 	// These are set before running is.
+	front Front
 	store *store.Store
 	core  *core.Core
 	links *peer.Links
@@ -95,12 +96,18 @@ func New(config Config) (*Node, error) {
 // Catalog returns the node's part of the catalog.
 func (n *Node) Catalog() *catalog.Catalog { return n.catalog }
 
+// Front is the client port, as far as the node needs it.
+type Front interface {
+	Traffic() cluster.Traffic
+}
+
 // Run serves other nodes on peers, and runs rounds until ctx ends or the node
 // fails. It then hands its shards over, and calls drain while it still forwards.
 //
 // After a failure nothing is closed, as a bad disk could make that hang. The
 // caller must end or replace the process: see Failure.
-func (n *Node) Run(ctx context.Context, peers net.Listener, drain func()) error {
+func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain func()) error {
+	n.front = front
 	mux := http.NewServeMux()
 	n.catalog.Register(mux)
 	mux.HandleFunc("GET /report", n.serveReport)

@@ -41,6 +41,9 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	report.Ready = report.Ready && !n.catalog.Mending()
+	duplicates := report.Traffic.Duplicates
+	report.Traffic = n.front.Traffic()
+	report.Traffic.Uptime, report.Traffic.Duplicates = n.mono().Seconds(), duplicates
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(report) // The caller has gone.
 }

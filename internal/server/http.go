@@ -16,6 +16,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/console"
 )
 
 // endpoint is one path of the HTTP/JSON API that leads to the backend.
@@ -51,7 +52,7 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	mux.HandleFunc("GET /v1/time", s.serveTime)
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	mux.HandleFunc("GET /{$}", servePage)
+	mux.Handle("GET /{$}", console.Handler())
 	if extra != nil {
 		mux.Handle("/v1/admin/", s.forAdmins(extra))
 		mux.Handle("/debug/", s.forAdmins(extra))

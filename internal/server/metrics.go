@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/cluster"
 )
 
 // kind sorts requests for the metrics.
@@ -83,7 +84,7 @@ func newMetrics(registry *prometheus.Registry, s *Server) *metrics {
 	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "answer_seconds",
 		Help:    "Time from taking in a request to having its answer.",
-		Buckets: []float64{.001, .002, .005, .01, .02, .035, .05, .1, .2, .5, 1, 2, 5},
+		Buckets: cluster.LatencyBounds,
 	}, []string{"kind"})
 	for k, name := range kindNames {
 		m.latency[k] = latency.WithLabelValues(name)
