@@ -50,6 +50,16 @@ func (s *strike) amnesiaEmpty() error { return s.amnesia(func(*node) error { ret
 
 func (s *strike) amnesiaOld() error { return s.amnesia(s.backUp, s.restore) }
 
+// amnesiaImage rolls back the device, which leaves no sign on the node itself.
+// Only its peers can tell, so the laggard gets to see it run after the copy.
+func (s *strike) amnesiaImage() error {
+	save := func(n *node) error {
+		n.Kill()
+		return errors.Join(s.machine(n).volume.Save(), n.Restart(), n.WaitReady(s.ctx), sleep(s.ctx, time.Second))
+	}
+	return s.amnesia(save, func(n *node) error { return s.machine(n).volume.RollBack() })
+}
+
 // amnesia sets up the one case in which a single bad disk can lose a write:
 //
 //  1. The laggard is down, so only the victim and the witness hold new writes.

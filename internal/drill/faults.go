@@ -50,6 +50,7 @@ var kinds = []*kind{
 	{"old-disk", "restart a node on an earlier copy of its directory", 15 * second, 0, (*strike).oldDisk},
 	{"amnesia-empty", "empty a node while the only other holder of its last writes is down", 18 * second, 0, (*strike).amnesiaEmpty},
 	{"amnesia-old", "the same, but with an earlier copy of its directory", 18 * second, 0, (*strike).amnesiaOld},
+	{"amnesia-image", "the same, but with an earlier image of its whole disk", 22 * second, needsVolume, (*strike).amnesiaImage},
 	{"truncated-disk", "restart a node with some files cut short", 12 * second, 0, (*strike).truncatedDisk},
 	{"flipped-disk", "restart a node with bits flipped in some files", 12 * second, 0, (*strike).flippedDisk},
 

@@ -77,8 +77,10 @@ func (p *probe) revisit(w *api.WriteRequest) {
 	}
 }
 
+// retryLater first asks about an id that is yet to be sent, whose fate no node may foretell.
 func (p *probe) retryLater() {
 	w := p.payment(p.key("cash", 16))
+	p.try(lookingUp(w))
 	p.try(writing(w))
 	p.revisit(w)
 }

@@ -67,7 +67,7 @@ var scenarios = []scenario{
 	},
 	{
 		name: "disks", about: "each harm to a disk, and the time to repair it",
-		script:  strings.Fields("empty-disk old-disk amnesia-empty amnesia-old truncated-disk flipped-disk full-disk failed-sync power-loss power-loss-all failed-sync-all"),
+		script:  strings.Fields("empty-disk old-disk amnesia-empty amnesia-old amnesia-image truncated-disk flipped-disk full-disk failed-sync power-loss power-loss-all failed-sync-all"),
 		figures: (*outcome).diskFigures,
 	},
 	{

@@ -31,6 +31,8 @@ func (*Gate) Close() error             { return nil }
 func NewVolume(string, int64) (*Volume, error) { return nil, errNotLinux }
 func (*Volume) PowerOff() error                { return errNotLinux }
 func (*Volume) PowerOn() error                 { return errNotLinux }
+func (*Volume) Save() error                    { return errNotLinux }
+func (*Volume) RollBack() error                { return errNotLinux }
 func (*Volume) Fill() error                    { return errNotLinux }
 func (*Volume) Free() error                    { return errNotLinux }
 func (*Volume) Close() error                   { return nil }

@@ -57,11 +57,23 @@ func NewVolume(dir string, size int64) (*Volume, error) {
 func (v *Volume) PowerOff() error { return errors.Join(v.disk.shutDown(), v.files.shutDown()) }
 
 // PowerOn mounts what is left, once every user has ended.
-func (v *Volume) PowerOn() error {
+func (v *Volume) PowerOn() error { return v.unmounted(func() error { return nil }) }
+
+// Save copies the whole disk, which must have no users.
+func (v *Volume) Save() error {
+	return v.unmounted(func() error { return run("cp", "--sparse=always", v.disk.image, v.disk.image+".saved") })
+}
+
+// RollBack puts back the disk that Save copied. Its files can't be told from the originals.
+func (v *Volume) RollBack() error {
+	return v.unmounted(func() error { return os.Rename(v.disk.image+".saved", v.disk.image) })
+}
+
+func (v *Volume) unmounted(do func() error) error {
 	if err := v.Close(); err != nil {
 		return err
 	}
-	return errors.Join(v.disk.mount(), v.files.mount())
+	return errors.Join(do(), v.disk.mount(), v.files.mount())
 }
 
 // Close unmounts the volume, and leaves its image.
