@@ -6,7 +6,7 @@ const (
 	// A search has found its rate when one this much higher has failed.
 	precision = 1.05
 	// Two bisections bring the first step down to the precision.
-	firstStep, longestStep = 1.2, 3
+	firstStep, longestStep = 1.2, 2
 )
 
 // search looks for the best passing rate in few trials. It moves from a good
