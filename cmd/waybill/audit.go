@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,7 +18,7 @@ import (
 
 func newAuditCommand() *cobra.Command {
 	var options audit.Options
-	var chart, key string
+	var chart, key, self string
 	var asJSON, dump bool
 	cmd := &cobra.Command{
 		Use:   "audit DIR...",
@@ -25,15 +27,30 @@ func newAuditCommand() *cobra.Command {
 			"a verdict for each promise. It exits non-zero if one was broken.\n" +
 			"docs/traces.md says how to record a run.",
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) error {
+		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			if dump || key != "" {
 				return dumpTraces(cmd.OutOrStdout(), paths, key)
+			}
+			if len(options.Hosts) > 0 {
+				if options.Host = slices.Index(options.Hosts, self); options.Host < 0 {
+					return usageError(cmd, errors.New("--self must be one of --hosts"))
+				}
+				_, port, _ := net.SplitHostPort(self)
+				if options.Listener, err = net.Listen("tcp", ":"+port); err != nil {
+					return err
+				}
+				defer options.Listener.Close()
 			}
 			report, err := audit.Run(cmd.Context(), paths, options)
 			if err != nil {
 				return err
 			}
+			if report == nil {
+				fmt.Fprintln(cmd.ErrOrStderr(), "the findings went to", options.Hosts[0], "which prints the report")
+				return nil
+			}
 			if asJSON {
+				report.Print(cmd.ErrOrStderr())
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 			} else {
 				report.Print(cmd.OutOrStdout())
@@ -49,12 +66,14 @@ func newAuditCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&chart, "chart", "", "draw waits over time, with the faults marked, in this SVG file")
-	flags.BoolVar(&asJSON, "json", false, "print the report as JSON")
+	flags.BoolVar(&asJSON, "json", false, "print the report as JSON, and the one for people on stderr")
 	flags.BoolVar(&dump, "dump", false, "print the trace as JSON lines, and do not audit it")
 	flags.StringVar(&key, "dump-key", "", "the same, for one key")
 	flags.IntVar(&options.Workers, "workers", 0, "cores to use (default all, up to 8)")
 	flags.StringVar(&options.TempDir, "temp-dir", "", "where to put scratch files, about twice the trace's size")
 	flags.Int64Var(&options.SampleSize, "sample", 2_000_000, "about how many exchanges Porcupine checks")
+	flags.StringSliceVar(&options.Hosts, "hosts", nil, "share the audit among these HOST:PORTs, each with its own trace files; the first reports")
+	flags.StringVar(&self, "self", "", "which of --hosts this is")
 	return cmd
 }
 

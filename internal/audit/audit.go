@@ -10,17 +10,18 @@
 //  3. Each client's writes to each shard, for their order across keys.
 //
 // Apart from sorting within a partition, the time is linear in the trace.
+// Several hosts can share the work (panel.go).
 package audit
 
 import (
 	"cmp"
 	"context"
+	"net"
 	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/trace"
@@ -37,6 +38,12 @@ type Options struct {
 	// SampleSize is about how many exchanges Porcupine gets. It also gets
 	// every key that the ledger could not check in full.
 	SampleSize int64
+
+	// Hosts, if set, lists the addresses of all the hosts that share the audit.
+	// This is the one at index Host, and takes the others' calls on Listener.
+	Hosts    []string
+	Host     int
+	Listener net.Listener
 }
 
 func (o *Options) fill() {
@@ -53,13 +60,13 @@ type auditor struct {
 	sampleEvery uint64
 
 	timeline *Timeline
-	byKey    *spillWriter
+	byKey    *dealer
 	byClient *spillWriter
 	scratch  []byte
 }
 
 // Run audits the trace in paths. An error means that the audit could not be
-// made. Broken promises are in the report.
+// made. Broken promises are in the report, which only the first of several hosts gets.
 func Run(ctx context.Context, paths []string, options Options) (*Report, error) {
 	options.fill()
 	source, err := openSource(paths)
@@ -78,23 +85,24 @@ func Run(ctx context.Context, paths []string, options Options) (*Report, error) 
 	}
 	defer byClient.file.Close()
 
-	team := make([]*auditor, options.Workers)
-	for i := range team {
-		team[i] = &auditor{header: source.header, timeline: newTimeline(), byKey: byKey.writer(), byClient: byClient.writer()}
-	}
-	faults, err := source.scan(ctx, len(team), func(worker int, x *exchange, clockError time.Duration) {
-		team[worker].take(x, clockError)
-	})
+	panel, err := convene(ctx, options, source.header)
 	if err != nil {
 		return nil, err
 	}
-	var exchanges int64
-	for _, a := range team {
-		a.byKey.flush()
-		exchanges += a.counts.Exchanges
+	defer panel.close()
+	defer context.AfterFunc(ctx, panel.close)()
+
+	team := make([]*auditor, options.Workers)
+	for i := range team {
+		team[i] = &auditor{header: source.header, timeline: newTimeline(), byClient: byClient.writer()}
 	}
+	all, err := panel.deal(ctx, source, team, byKey)
+	if err != nil {
+		return nil, err
+	}
+	faults := all.Faults
 	for _, a := range team {
-		a.faults, a.sampleEvery = spansOf(faults), uint64(1+exchanges/options.SampleSize)
+		a.faults, a.sampleEvery = spansOf(faults), uint64(1+all.Exchanges/options.SampleSize)
 	}
 	if err := eachGroup(ctx, team, byKey, (*auditor).checkKeys); err != nil {
 		return nil, err
@@ -110,6 +118,9 @@ func Run(ctx context.Context, paths []string, options Options) (*Report, error) 
 		first.merge(&a.tally)
 		first.timeline.merge(a.timeline)
 	}
+	if err := panel.gather(first); err != nil || panel.self != 0 {
+		return nil, err
+	}
 	first.checkWaits(first.timeline, faults)
 	return newReport(&first.tally, first.timeline, faults), nil
 }
@@ -121,7 +132,7 @@ func (a *auditor) take(x *exchange, clockError time.Duration) {
 	a.timeline.add(x)
 	x.Sent, x.Received = x.Sent.Add(-clockError), x.Received.Add(clockError)
 	a.scratch = trace.AppendExchange(a.scratch[:0], x)
-	a.byKey.add(xxhash.Sum64String(x.Request.Key()), a.scratch)
+	a.byKey.add(x.Request.Key(), a.scratch)
 }
 
 // checkKeys checks the keys that share a hash, which is nearly always one.

@@ -49,13 +49,25 @@ func (s *spill) writer() *spillWriter {
 }
 
 func (w *spillWriter) add(group uint64, record []byte) {
-	partition := int(group % uint64(len(w.buffers)))
-	buf := binary.LittleEndian.AppendUint64(w.buffers[partition], group)
-	buf = binary.LittleEndian.AppendUint32(buf, uint32(len(record)))
-	w.buffers[partition] = append(buf, record...)
+	// A host's keys have hashes with the same remainder, so the bits are mixed first.
+	partition := int((group * 0x9e3779b97f4a7c15 >> 32) % uint64(len(w.buffers)))
+	w.buffers[partition] = appendGrouped(w.buffers[partition], group, record)
 	if len(w.buffers[partition]) >= spillChunkSize {
 		w.write(partition)
 	}
+}
+
+const groupedHeadSize = 8 + 4
+
+func appendGrouped(buf []byte, group uint64, record []byte) []byte {
+	buf = binary.LittleEndian.AppendUint64(buf, group)
+	buf = binary.LittleEndian.AppendUint32(buf, uint32(len(record)))
+	return append(buf, record...)
+}
+
+func cutGrouped(buf []byte) (group uint64, record, rest []byte) {
+	end := groupedHeadSize + binary.LittleEndian.Uint32(buf[8:])
+	return binary.LittleEndian.Uint64(buf), buf[groupedHeadSize:end], buf[end:]
 }
 
 func (w *spillWriter) flush() {
@@ -100,9 +112,9 @@ func (s *spill) groups(partition int, visit func(records [][]byte) error) error 
 			return err
 		}
 		for len(buf) > 0 {
-			end := 12 + binary.LittleEndian.Uint32(buf[8:])
-			entries = append(entries, entry{binary.LittleEndian.Uint64(buf), buf[12:end]})
-			buf = buf[end:]
+			var e entry
+			e.group, e.record, buf = cutGrouped(buf)
+			entries = append(entries, e)
 		}
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.group, b.group) })
