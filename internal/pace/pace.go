@@ -22,13 +22,22 @@ type Pacing struct {
 var (
 	relaxed = Pacing{Round: time.Millisecond}
 	pressed = Pacing{Round: 2 * time.Millisecond, Linger: 20 * time.Millisecond}
+	// Where packets and syncs cost more than the node's own work, lingering
+	// saves nothing: only fewer rounds make fewer of those.
+	pressedInKernel = Pacing{Round: 4 * time.Millisecond}
 )
 
 const (
 	// Pressure goes from 0 to 1 as the processors' use goes from easy to tight.
 	easy, tight = 0.45, 0.80
+	// Packets come in bursts that a busy kernel queues, so it needs more slack.
+	easyInKernel, tightInKernel = 0.25, 0.70
+	// A machine counts as bound by its kernel as that takes from little to most of the busy time.
+	little, most = 0.50, 0.65
 	// idleCores is the use below which rounds are not paced at all.
 	idleCores = 0.25
+	// minCores is that on a busy machine that is bound by its kernel.
+	minCores = 0.12
 
 	period = 100 * time.Millisecond
 	// Pressure rises faster than it falls, as too little waiting builds queues.
@@ -39,6 +48,8 @@ const (
 type Pacer struct {
 	pacing   atomic.Pointer[Pacing]
 	pressure float64
+	// kernel is the kernel's recent part of the busy time.
+	kernel float64
 }
 
 // Pacing returns the present pacing.
@@ -65,18 +76,32 @@ func (p *Pacer) Run(ctx context.Context) {
 }
 
 func (p *Pacer) observe(use use) {
-	target := min(max((use.share-easy)/(tight-easy), 0), 1)
+	if use.kernel > 0 {
+		p.kernel += fall * (use.kernel - p.kernel)
+	}
+	inKernel := position(p.kernel, little, most)
+	target := position(use.share, between(easy, easyInKernel, inKernel), between(tight, tightInKernel, inKernel))
 	if target > p.pressure {
 		p.pressure += rise * (target - p.pressure)
 	} else {
 		p.pressure += fall * (target - p.pressure)
 	}
-	between := func(low, high time.Duration) time.Duration {
-		return low + time.Duration(p.pressure*float64(high-low))
-	}
-	pacing := Pacing{Round: between(relaxed.Round, pressed.Round), Linger: between(relaxed.Linger, pressed.Linger)}
-	if use.cores < idleCores {
+	pacing := relaxed.toward(pressed.toward(pressedInKernel, inKernel), p.pressure)
+	// The kernel works for the node outside its process too, so then less of its own shows that it is busy.
+	if use.cores < between(idleCores, minCores, inKernel*min(1, 4*p.pressure)) {
 		pacing = Pacing{}
 	}
 	p.pacing.Store(&pacing)
 }
+
+func (p Pacing) toward(other Pacing, part float64) Pacing {
+	return Pacing{Round: between(p.Round, other.Round, part), Linger: between(p.Linger, other.Linger, part)}
+}
+
+// between returns the value that is a part of the way from low to high.
+func between[T ~int64 | float64](low, high T, part float64) T {
+	return low + T(part*float64(high-low))
+}
+
+// position undoes between, within 0 and 1.
+func position(value, low, high float64) float64 { return min(max((value-low)/(high-low), 0), 1) }
