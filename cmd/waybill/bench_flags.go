@@ -92,6 +92,7 @@ func (b *bench) addShapeFlags(flags *pflag.FlagSet) func() error {
 	flags.Float64Var(&s.BadLinks, "bad-links", s.BadLinks, "share of clients with bad links")
 	flags.Float64Var(&s.Crude, "crude", 0, "share of clients that resend every 50 ms, without backoff")
 	flags.Float64Var(&s.Churn, "churn", 0, "clients a second that vanish, as others appear under new names")
+	flags.DurationVar(&s.ReconnectAt, "reconnect-at", 0, "break the connections of all scanners at once, this long into the run")
 	mix := flags.IntSlice("mix", []int{int(s.Mix.Scans), int(s.Mix.Counts), int(s.Mix.Cash)}, "weights of scans, counter adds and cash on delivery")
 	flags.Float64Var(&s.Reads, "reads", s.Reads, "strong reads for each standard write")
 	flags.IntVar(&s.Counters, "counters", s.Counters, "number of counters")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/load/meter"
+	"github.com/parcelwise/waybill/internal/trace"
 )
 
 // pacerRate is the most arrivals a second that one goroutine takes up. It
@@ -90,5 +91,25 @@ func (r *run) churn(ctx context.Context) {
 			})
 		default:
 		}
+	}
+}
+
+// reconnect breaks every scanner's connection at ReconnectAt.
+func (r *run) reconnect(ctx context.Context) {
+	if r.ReconnectAt == 0 || !r.sleepUntil(ctx, r.ReconnectAt) {
+		return
+	}
+	began := time.Now()
+	for s := range r.seats() {
+		if !s.crowd.direct {
+			s.mu.Lock()
+			tap := s.member.tap
+			s.mu.Unlock()
+			tap.Break()
+		}
+	}
+	// The parts act together, so one speaks for all.
+	if r.Part == 0 {
+		r.trace.Fault(trace.Fault{Kind: "reconnect", Detail: "every scanner's connection is broken", Start: began, End: time.Now()})
 	}
 }

@@ -76,6 +76,8 @@ type Shape struct {
 	Crude float64 `json:"crude"`
 	// Churn is how many clients a second vanish and are replaced under new names.
 	Churn float64 `json:"churn"`
+	// ReconnectAt, if set, is when the connections of all scanners break at once.
+	ReconnectAt time.Duration `json:"reconnect_at_ns,omitempty"`
 
 	Mix Mix `json:"mix"`
 	// Reads is the number of strong reads for each standard write.
@@ -163,7 +165,7 @@ func (c Config) Check() error {
 	amounts := []float64{
 		c.Rate, c.BadLinks, c.Crude, c.Churn, c.Reads, c.Skew, c.RetryRate, c.Hot.Rate, c.Mix.Scans, c.Mix.Counts, c.Mix.Cash,
 		float64(c.Scanners), float64(c.Hubs), float64(c.Hot.Writers), float64(c.Hot.Counters), float64(c.EventSize),
-		float64(c.Warmup), float64(c.Drain), float64(c.CheckTime),
+		float64(c.Warmup), float64(c.Drain), float64(c.CheckTime), float64(c.ReconnectAt),
 	}
 	switch {
 	case slices.ContainsFunc(amounts, func(x float64) bool { return !(x >= 0 && x < 1e18) }):

@@ -108,6 +108,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	var sides, pacers, retries sync.WaitGroup
 	r.startArrivals(pacing, &pacers)
 	sides.Go(func() { r.churn(measuring) })
+	sides.Go(func() { r.reconnect(measuring) })
 	sides.Go(func() { result.Generators, result.Nodes = r.sampleUsage(ctx, measuring) })
 	retries.Go(func() { r.retries.run(running, measuring) })
 

@@ -46,6 +46,8 @@ type Tap struct {
 	// Only a bad link has these.
 	links   map[string]client.Link
 	breaker *time.Timer
+	// latest is the connection that was used last.
+	latest client.Link
 }
 
 // New returns a tap for one client.
@@ -83,10 +85,21 @@ func (t *Tap) Stop() (resends int64) {
 	return t.resends
 }
 
+// Break breaks the connection that was used last, which is a scanner's only one.
+func (t *Tap) Break() {
+	t.mu.Lock()
+	link := t.latest
+	t.mu.Unlock()
+	if link != nil {
+		link.Break()
+	}
+}
+
 // Request implements [client.Tap].
 func (t *Tap) Request(link client.Link, r *api.Request) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.latest = link
 	w := t.sent(link, r)
 	if t.running && t.config.Crude && w != nil {
 		t.nag(w, link, r)
