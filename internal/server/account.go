@@ -41,9 +41,8 @@ type accounts struct {
 func (as *accounts) join(grant *token.Grant) *account {
 	as.mu.Lock()
 	defer as.mu.Unlock()
-	a := as.byName[grant.Name]
+	a, chores := as.byName[grant.Name], grant.Clients*choresPerClient
 	if a == nil {
-		chores := grant.Clients * choresPerClient
 		a = &account{chores: rate.NewLimiter(rate.Limit(chores), chores)}
 		as.byName[grant.Name] = a
 	}
@@ -51,6 +50,10 @@ func (as *accounts) join(grant *token.Grant) *account {
 		return nil
 	}
 	a.connections.Add(1)
+	if chores != a.chores.Burst() { // The name has a new token, for another number of clients.
+		a.chores.SetLimit(rate.Limit(chores))
+		a.chores.SetBurst(chores)
+	}
 	return a
 }
 
