@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -37,9 +38,12 @@ func (s *strike) oldDisk() error {
 
 func (s *strike) backupOf(n *node) string { return filepath.Join(s.Dir, n.Name+".backup") }
 
-// backUp pauses n, so that the copy is that of one moment, as a snapshot would be.
+// backUp pauses n and its child processes, so that the copy is that of one
+// moment, as a snapshot would be.
 func (s *strike) backUp(n *node) error {
-	return errors.Join(n.Pause(), sleep(s.ctx, 50*time.Millisecond), copyDir(n.Dir, s.backupOf(n)), n.Resume())
+	group := -n.PID()
+	return errors.Join(syscall.Kill(group, syscall.SIGSTOP), sleep(s.ctx, 50*time.Millisecond),
+		copyDir(n.Dir, s.backupOf(n)), syscall.Kill(group, syscall.SIGCONT))
 }
 
 func (s *strike) restore(n *node) error {

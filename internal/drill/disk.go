@@ -65,8 +65,6 @@ func (s *strike) powerLossAll() error {
 
 func (s *strike) cutPower(nodes ...*node) error {
 	for _, n := range nodes {
-		s.edit(n, func(m *machine) { m.mayExit = true }) // A call under way may yet see the disk go.
-		defer s.edit(n, func(m *machine) { m.mayExit = false })
 		_ = n.Pause() // It fails only for a node that is down already.
 	}
 	return together(nodes, func(n *node) error {

@@ -58,6 +58,7 @@ var kinds = []*kind{
 	{"move", "move shards, with a kill or a cut in the middle", 12 * second, 0, (*strike).move},
 	{"join", "add a node, with a kill or a cut in the middle", 12 * second, 0, (*strike).join},
 	{"drain", "drain and remove a node, with a kill or a cut in the middle", 25 * second, 0, (*strike).drain},
+	{"destroy", "kill a node for good, and remove it", 25 * second, 0, (*strike).destroy},
 }
 
 // Help lists the faults and the scenarios.

@@ -53,9 +53,7 @@ type fleet struct {
 type machine struct {
 	gate   *rig.Gate
 	volume *rig.Volume
-	// mayExit is set while its disk fails, since stopping is then a safe response.
-	mayExit bool
-	// retired is set once it has been drained, and takes no more part.
+	// retired is set once it has been drained or destroyed, and takes no more part.
 	retired bool
 }
 
@@ -146,19 +144,19 @@ func (f *fleet) machine(n *node) machine {
 	return *f.machines[n.Name]
 }
 
-func (f *fleet) edit(n *node, change func(*machine)) {
+func (f *fleet) retire(n *node) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	change(f.machines[n.Name])
+	f.machines[n.Name].retired = true
 }
 
 func (f *fleet) noteExit(n *node, err error) {
-	if !f.machine(n).mayExit {
+	if !f.machine(n).retired {
 		f.find("%s died by itself (%v)\n%v", n.Name, err, n.Crashed())
 	}
 }
 
-// members returns the nodes that have not been drained.
+// members returns the nodes that have not been retired.
 func (f *fleet) members() []*node {
 	return slices.DeleteFunc(f.cluster.Nodes(), func(n *node) bool { return f.machine(n).retired })
 }

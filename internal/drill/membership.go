@@ -66,8 +66,20 @@ func (s *strike) drain() error {
 		return err
 	}
 	s.note("drained in %.1fs", time.Since(s.fault.Start).Seconds())
-	s.edit(n, func(m *machine) { m.retired, m.mayExit = true, true })
+	s.retire(n)
 	return errors.Join(s.admin(staying, "node", "remove", n.Name), n.Stop())
+}
+
+// destroy loses a node for good, and has its replicas rebuilt from the rest.
+func (s *strike) destroy() error {
+	if err := s.ensureSpare(); err != nil {
+		return err
+	}
+	n := s.victim()
+	s.begin(n)
+	s.retire(n)
+	n.Kill()
+	return errors.Join(s.hold(), s.admin(s.members(), "node", "remove", n.Name))
 }
 
 // ensureSpare adds a node if replicas would have nowhere to go.

@@ -74,7 +74,7 @@ var scenarios = []scenario{
 		name: "catalog", about: "writes and a failover while the catalog is down",
 		script: []string{"catalog-down"}, figures: (*outcome).catalogFigures,
 	},
-	{name: "moves", about: "joins, moves and drains, with kills and cuts", script: strings.Fields("join move move drain join move drain")},
+	{name: "moves", about: "joins, moves and drains, with kills and cuts", script: strings.Fields("join move move drain join move destroy drain")},
 }
 
 // printFigures returns how many of the scenario's targets were missed or not measured.
