@@ -23,6 +23,7 @@ func Plot(trials []Trial, systems []string, path string) error {
 	p := plot.New()
 	p.Title.Text = "Deduplicated writes on three durable replicas"
 	p.X.Label.Text, p.Y.Label.Text = "thousands of acknowledged writes a second", "p99 wait, ms"
+	p.Legend.Padding = 3
 	p.Y.Scale = plot.LogScale{}
 	p.Y.Tick.Marker = plot.ConstantTicks{
 		{Value: floor, Label: "1"}, {Value: 5, Label: "5"}, {Value: 10, Label: "10"}, {Value: 20, Label: "20"},

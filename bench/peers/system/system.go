@@ -32,9 +32,9 @@ func All() []*System {
 		{Name: "waybill", Rate: 120_000, Run: runWaybill, Settings: Settings{}},
 		{Name: "nats", Rate: 60_000, Run: peer(startNATS),
 			Settings: Settings{"streams": "3", "conns": "1", "window": "512", "subjects": "stream", "gogc": "400"}},
-		{Name: "etcd", Rate: 50_000, Run: peer(startEtcd),
+		{Name: "etcd", Rate: 52_000, Run: peer(startEtcd),
 			Settings: Settings{"conns": "4", "window": "8", "batch": "128", "gogc": "400", "--backend-batch-limit": "1000"}},
-		{Name: "postgres", Rate: 80_000, Run: peer(startPostgres), Install: installPostgres,
+		{Name: "postgres", Rate: 150_000, Run: peer(startPostgres), Install: installPostgres,
 			Settings: Settings{"conns": "12", "batch": "500", "mode": "set", "--wal_init_zero": "off"}},
 	}
 }

@@ -1,0 +1,105 @@
+# Comparing with peers
+
+## The problem
+
+Waybill is meant to be 2.5 times as fast as the best durable peer. That means
+little unless each peer is at its best. The measurements made before the design
+were closed loop, with one write a request: NATS JetStream did 48,000 writes a
+second at p99 ≤ 50 ms, etcd 23,000 and PostgreSQL 13,000. So NATS looked like
+the one to beat. **That guess was wrong.** With batching, PostgreSQL is ten
+times as fast as we had measured, and is the best peer by far.
+
+[bench/README.md](../bench/README.md) says what `bench/compare` does. This is
+how its settings were chosen.
+
+## How these figures were made
+
+On an idle virtual machine with 32 AMD EPYC cores, 12 of them for storage. Each
+figure is one short trial on a fresh cluster, so a gap under about 15% means
+nothing. A cell is the offered rate in thousands, and p99 in milliseconds.
+Every trial's answers and totals were right. This repeats one:
+
+    bench/compare --systems nats --set nats.streams=4 --start nats=85000 \
+        --trials 1 --duration 4s --warmup 1s
+
+The first sweep was at 9b6ed1e, with trials of 4 s after 1 s of warm-up.
+
+## PostgreSQL
+
+The 13,000 came from a transaction for each write. A hot counter's row then
+stays locked through a flush and a round trip to a standby, for every add. So
+the client now gives each connection its own keys, and puts whatever is waiting
+into one transaction.
+
+| First sweep | Rate: p99 | CPU µs a write |
+|---|---|--:|
+| a transaction a write, pool of 32 | 14: 29, 16.8: 28 (limit not reached) | 346 |
+| the same, pool of 128 | 14: 23 | 404 |
+| the same, pool of 32, `commit_delay` 200 µs | 14: 28 | 330 |
+| a pipeline of up to 100 statements a transaction, 12 connections | 70: 45, 84: 46 | 85 |
+| one statement for up to 500 writes, 12 connections | 120: 47, 131: 57, 144: 57 | 53 |
+| the same, 6 connections | 100: 281 | 60 |
+| the same, 24 connections | 100: 49, 120: 51 | 67 |
+| the same, 12 connections, `commit_delay` 500 µs | 100: 43, 120: 56 | 53 |
+| the same, 12 connections, `wal_init_zero=off` | 120: 13, 144: 19 | 53 |
+
+A p99 near 50 ms at every rate, beside a median of 5 ms, was the fresh cluster
+filling each new WAL file with zeros. An old cluster reuses its files, so that
+was the benchmark's fault and not PostgreSQL's. Turning it off costs no
+durability.
+
+## etcd
+
+One put under `KEY/ID` serves as both the event and its completion record, where
+the earlier measurements used two. A batch is a transaction of nested
+transactions, and so one Raft entry.
+
+| First sweep: `GOGC` 400 unless stated | Rate: p99 | CPU µs a write |
+|---|---|--:|
+| a transaction a write, 512 in flight | 22: 27, 26.4: 36 (limit not reached) | 326 |
+| batches of up to 16, 64 in flight | 50: 31, 60: 77 | 128 |
+| 32, 16 in flight, `--snapshot-count` 1,000,000 | 50: 21, 60: 186 | 109 |
+| 512, 3 in flight | 50: 38, 60: 71 | 64 |
+| 128, 8 in flight | 55: 29, 60: 54 | 84 |
+| the same, `GOGC` 100 | 60: 50, 72: 510 | 96 |
+| the same, `GOGC` 1600 | 50: 34, 60: 955 | 89 |
+| the same, `--backend-batch-interval` 10 ms | 50: 34, 60: 119 | 79 |
+| the same, `--backend-batch-limit` 1000 | 60: 38, 72: 461 | 84 |
+
+Batching doubles etcd's rate, and then nothing else matters much: every setting
+stops at 60,000 to 65,000 with over half of the cores idle. The likely limit is
+that one goroutine applies all entries.
+
+## NATS JetStream
+
+| First sweep: 2 connections a stream, 4,096 in flight on each | Rate: p99 | Most applied |
+|---|---|--:|
+| 1 stream | 41: 280, 58: 1,231 | 47 |
+| 1 stream, `GOGC` 100 instead of 400 | 58: 936 | 51 |
+| 1 stream, a subject for each key | 58: 2,198 | 41 |
+| 1 stream, 1 connection, 32,768 in flight | 58: 1,282 | 48 |
+| 2 streams | 49: 382, 71: 439 | 74 |
+| 4 streams | 49: 125, 71: 513, 85: 659 | 84 |
+| 4 streams, `GOGC` 1600 | 71: 642, 85: 705 | 84 |
+| 3 streams, 1 connection each, 512 in flight | 71: 66, 85: 97 | 85 |
+
+We expected a wide window to be harmless, since waiting in the client counts
+the same as waiting in the server. It was not: the one narrow window had a far
+shorter tail. A subject for each key would make histories readable, but it is
+slower, so NATS is let off that.
+
+Not tried: NATS's batch publishing, which acknowledges a batch and not each id,
+and its counter streams, which can hold nothing but counters.
+
+## Choices in the harness
+
+- **Peers get the benefit of every doubt.** They have no reads, no bad links and
+  few connections, and their batching is done on the load's cores. Without that
+  batching Waybill's lead would look much larger, but anyone who needed this rate
+  from PostgreSQL would batch. The README has the command for the other view.
+- **A fresh cluster for each trial.** Reusing one would save seconds, but an
+  overloaded trial would leave its backlog and data to the next.
+- **Small first steps.** Doubling and bisecting to 5% takes six trials even from
+  a perfect guess. A first step of 20% takes four.
+- **The table is the saved form.** The plot can then be drawn again from
+  whatever a terminal or a CI log kept.
