@@ -25,9 +25,8 @@ type access struct {
 }
 
 func (a *access) register(flags *pflag.FlagSet) {
-	flags.StringVar(&a.caFile, "ca", os.Getenv("WAYBILL_CA"), "the cluster's ca.pem, as a `file` (also from WAYBILL_CA)")
-	flags.StringVar(&a.tokenFile, "token-file", os.Getenv("WAYBILL_TOKEN_FILE"),
-		"a `file` with a token (also from WAYBILL_TOKEN_FILE, or the token itself from WAYBILL_TOKEN)")
+	flags.StringVar(&a.caFile, "ca", "", "the cluster's ca.pem, as a `file`")
+	flags.StringVar(&a.tokenFile, "token-file", "", "a `file` with a token (or put the token itself in WAYBILL_TOKEN)")
 }
 
 // load reads the files, for use on addrs. A token turns TLS on, with the system's authorities if there is no --ca.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -23,7 +24,7 @@ func adminClient(cmd *cobra.Command) *admin.Client {
 			fmt.Fprintln(cmd.ErrOrStderr(), text)
 		}
 	}}
-	cmd.Flags().StringVar(&client.Addr, "addr", defaultAddr(), "any node, or several with commas between (also from WAYBILL_ADDR)")
+	cmd.Flags().StringVar(&client.Addr, "addr", defaultAddr, "any node, or several with commas between")
 	var access access
 	access.register(cmd.Flags())
 	cmd.PreRunE = func(*cobra.Command, []string) error {
@@ -63,8 +64,16 @@ func noun(name, short string, verbs ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   name,
 		Short: short,
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return cmd.Help()
+			}
+			var names []string
+			for _, verb := range verbs {
+				names = append(names, verb.Name())
+			}
+			return fmt.Errorf("%s has no verb %q. It has %s", name, args[0], strings.Join(names, ", "))
+		},
 	}
 	cmd.AddCommand(verbs...)
 	return cmd

@@ -26,7 +26,7 @@ func newAuditCommand() *cobra.Command {
 		Long: "Audit reads the *.trace and *.jsonl files of one run, from any cluster, and prints\n" +
 			"a verdict for each promise. It exits non-zero if one was broken.\n" +
 			"docs/traces.md says how to record a run.",
-		Args: cobra.MinimumNArgs(1),
+		Args: someArgs("directory of traces"),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			if dump || key != "" {
 				return dumpTraces(cmd.OutOrStdout(), paths, key)

@@ -48,7 +48,8 @@ func (b *bench) addFlags(flags *pflag.FlagSet) func() error {
 
 func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 	own := &b.cluster
-	flags.StringSliceVar(&b.load.Addrs, "addr", nil, "nodes of a running cluster (default: start one)")
+	flags.StringSliceVar(&b.load.Addrs, "addr", nil, "nodes of a running cluster (default: start one); never from the environment")
+	_ = flags.SetAnnotation("addr", onlyTyped, nil) // The flag exists.
 	var access access
 	access.register(flags)
 	flags.BoolVar(&own.Secure, "secure", false, "own cluster: use TLS on every connection, and tokens")

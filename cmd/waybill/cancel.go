@@ -19,6 +19,6 @@ func newCancelCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
-	cobra.CheckErr(cmd.MarkFlagRequired("seq"))
+	cmd.PreRunE = flags.requireID
 	return cmd
 }

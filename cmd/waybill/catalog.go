@@ -21,7 +21,7 @@ func newCatalogSuspendCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		d, err := time.ParseDuration(args[0])
 		if err != nil {
-			return usageError(cmd, err)
+			return usageError(cmd, fmt.Errorf("%q is not a duration, such as 90s or 5m", args[0]))
 		}
 		if err := client.SuspendCatalog(cmd.Context(), d); err != nil {
 			return err

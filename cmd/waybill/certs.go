@@ -24,7 +24,7 @@ func newCertsCommand() *cobra.Command {
 	}
 	dir := cmd.Flags().String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")
 	lifetime := cmd.Flags().Duration("for", pki.NodeLifetime, "how long the certificates last")
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 0 || *lifetime <= 0 {
 			return usageError(cmd, errors.New("name at least one node, and keep --for above 0"))
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 // dialTimeout is short because the library keeps trying, and the usual cause is a wrong address.
 const dialTimeout = 3 * time.Second
 
-func defaultAddr() string { return cmp.Or(os.Getenv("WAYBILL_ADDR"), "http://127.0.0.1:7400") }
+const defaultAddr = "http://127.0.0.1:7400"
 
 // clientFlags are common to the verbs that read and write records.
 type clientFlags struct {
@@ -29,9 +28,9 @@ type clientFlags struct {
 
 func (f *clientFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&f.addr, "addr", defaultAddr(),
-		"any node, or several with commas between (also from WAYBILL_ADDR)")
+	flags.StringVar(&f.addr, "addr", defaultAddr, "any node, or several with commas between")
 	f.access.register(flags)
+	cmd.ValidArgsFunction = cobra.NoFileCompletions
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 	flags.DurationVar(&f.timeout, "timeout", 15*time.Second, "how long to keep retrying a request")
 }
@@ -49,8 +48,7 @@ func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
 		return nil, fmt.Errorf("%s\nGive a token with --token-file, from `waybill token issue`", refusal.Reason)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("no node answers at %s: %s\n"+
-			"Start a cluster with `waybill dev`, or name a node with --addr", f.addr, plain(err))
+		return nil, fmt.Errorf("no node answers at %s: %s\n%s", f.addr, plain(err), cmp.Or(adviceOn(err), noNodeAdvice))
 	}
 	return c, nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -55,8 +56,16 @@ func printRecord(out io.Writer, record *api.Record) error {
 	return table.Flush()
 }
 
+// harmless quotes a name that could steer the terminal or break the table. Any client can choose one.
+func harmless(name string) string {
+	if quoted := strconv.Quote(name); quoted != `"`+name+`"` {
+		return quoted
+	}
+	return name
+}
+
 func printFields[V any](out io.Writer, format string, fields map[string]V) {
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		fmt.Fprintf(out, format, name, fields[name])
+		fmt.Fprintf(out, format, harmless(name), fields[name])
 	}
 }

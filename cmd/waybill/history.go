@@ -27,7 +27,7 @@ func newHistoryCommand() *cobra.Command {
 		Example: "  waybill history parcel/1Z9 history",
 		Args:    exactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return h.run(cmd.Context(), cmd.OutOrStdout(), args[0], args[1])
+			return h.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), args[0], args[1])
 		},
 	}
 	h.register(cmd)
@@ -36,7 +36,7 @@ func newHistoryCommand() *cobra.Command {
 	return cmd
 }
 
-func (h *historyCommand) run(ctx context.Context, out io.Writer, key, field string) error {
+func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, field string) error {
 	c, err := h.dial(ctx)
 	if err != nil {
 		return err
@@ -54,6 +54,9 @@ func (h *historyCommand) run(ctx context.Context, out io.Writer, key, field stri
 		if err != nil {
 			return readFailure(key, err)
 		}
+		if len(page.Events) == 0 && from == 1 {
+			fmt.Fprintf(hints, "%q has no events in %q. `waybill get` lists its fields.\n", key, field)
+		}
 		for _, event := range page.Events {
 			if err := h.print(out, event); err != nil {
 				return err
@@ -69,6 +72,6 @@ func (h *historyCommand) print(out io.Writer, event *api.Event) error {
 		return printMessageJSON(out, event)
 	}
 	sent := time.UnixMicro(int64(event.Seq)).UTC().Format("2006-01-02T15:04:05.000Z")
-	_, err := fmt.Fprintf(out, "%d  %s  %s  %q\n", event.Position, sent, event.Client, event.Event)
+	_, err := fmt.Fprintf(out, "%d  %s  %s  %q\n", event.Position, sent, harmless(event.Client), event.Event)
 	return err
 }

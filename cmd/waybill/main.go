@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -19,13 +20,18 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "waybill:", err)
+		if err != errReported {
+			fmt.Fprintln(os.Stderr, strings.TrimSpace(fmt.Sprintf("waybill: %v\n%s", err, adviceOn(err))))
+		}
 		if exit, ok := errors.AsType[*exitError](err); ok {
 			os.Exit(exit.status)
 		}
 		os.Exit(1)
 	}
 }
+
+// errReported fails a verb that has already said why.
+var errReported = errors.New("already reported")
 
 // exitError is an error with an exit status of its own, for scripts to tell apart.
 type exitError struct {
@@ -39,11 +45,14 @@ func newRootCommand() *cobra.Command {
 		Short: "A sharded, replicated store that applies every write exactly once",
 		Long: "Waybill is a sharded, replicated store that applies every write exactly once.\n" +
 			"To try it, run `waybill dev`.",
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		Version:           thisBuild().String(),
+		PersistentPreRunE: readEnvironment,
+		SilenceErrors:     true,
+		SilenceUsage:      true,
 	}
 	root.SetFlagErrorFunc(usageError)
-	root.CompletionOptions.HiddenDefaultCmd = true
+	root.SetUsageTemplate(root.UsageTemplate() + environmentHelp)
+	root.SetVersionTemplate("waybill {{.Version}}\n")
 	cobra.EnableCommandSorting = false
 
 	addGroup(root, "Run a cluster:",
@@ -72,7 +81,7 @@ func newRootCommand() *cobra.Command {
 		newDrillCommand(),
 		newAuditCommand(),
 	)
-	root.AddCommand(newGateCommand())
+	root.AddCommand(newVersionCommand(), newGateCommand())
 	return root
 }
 
@@ -88,6 +97,16 @@ func addGroup(root *cobra.Command, title string, verbs ...*cobra.Command) {
 // usageError adds to err how the verb is used.
 func usageError(cmd *cobra.Command, err error) error {
 	return fmt.Errorf("%w\nUsage: %s\nRun `%s --help` for more", err, cmd.UseLine(), cmd.CommandPath())
+}
+
+// someArgs is cobra.MinimumNArgs(1) with an error that says what is missing.
+func someArgs(what string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 {
+			return usageError(cmd, fmt.Errorf("name at least one %s", what))
+		}
+		return nil
+	}
 }
 
 // exactArgs is cobra.ExactArgs with an error that names the arguments.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -14,7 +13,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	return noun("node", "List, drain and remove nodes",
-		showAs(&cobra.Command{Use: "list", Short: "List the nodes"}, (*admin.Client).Nodes, printNodes),
+		showAs(&cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the nodes"}, (*admin.Client).Nodes, printNodes),
 		nodeVerb("drain", "Move everything off nodes, and wait until they hold nothing", "drained", (*admin.Client).Drain),
 		nodeVerb("undrain", "Let drained nodes take replicas again", "back in use", (*admin.Client).Undrain),
 		nodeVerb("remove", "Drain nodes, dead or alive, and take them out of the cluster", "removed", (*admin.Client).Remove),
@@ -22,12 +21,10 @@ func newNodeCommand() *cobra.Command {
 }
 
 func nodeVerb(verb, short, done string, do func(*admin.Client, context.Context, ...string) error) *cobra.Command {
-	cmd := &cobra.Command{Use: verb + " NAME...", Short: short}
+	cmd := &cobra.Command{Use: verb + " NAME...", Short: short, Args: someArgs("node")}
 	client := adminClient(cmd)
+	cmd.ValidArgsFunction = completeNodes(client)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		if len(names) == 0 {
-			return usageError(cmd, errors.New("name at least one node"))
-		}
 		if err := do(client, cmd.Context(), names...); err != nil {
 			return err
 		}

@@ -18,6 +18,6 @@ func newOutcomeCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
-	cobra.CheckErr(cmd.MarkFlagRequired("seq"))
+	cmd.PreRunE = flags.requireID
 	return cmd
 }

@@ -33,6 +33,13 @@ func (f *writeFlags) register(cmd *cobra.Command) {
 	cmd.Long += exitStatusHelp
 }
 
+func (f *writeFlags) requireID(cmd *cobra.Command, _ []string) error {
+	if f.id.Client == "" || f.id.Seq == 0 {
+		return usageError(cmd, errors.New("name the write with --client and --seq, as printed when it was sent, or by `waybill history --json`"))
+	}
+	return nil
+}
+
 // write applies op under a new id, or resends it under the id in the flags.
 func (f *writeFlags) write(cmd *cobra.Command, key string, op client.Op) error {
 	return f.settle(cmd, key, func(c *client.Client, ctx context.Context, id client.ID) (client.Receipt, error) {

@@ -31,6 +31,7 @@ type serveCommand struct {
 	node                                 node.Config
 	founders, memory, retainedLog, certs string
 	insecure                             bool
+	log                                  logFlags
 }
 
 func newServeCommand() *cobra.Command {
@@ -46,7 +47,7 @@ func newServeCommand() *cobra.Command {
 			if err := s.parse(); err != nil {
 				return usageError(cmd, err)
 			}
-			return s.runOrRestart(cmd.Context())
+			return s.log.lastWords(s.node.Logger, s.runOrRestart(cmd.Context()))
 		},
 	}
 	flags, who := cmd.Flags(), &s.node.Catalog
@@ -68,6 +69,7 @@ func newServeCommand() *cobra.Command {
 	flags.IntVar(&s.node.Balancer.MovesPerNode, "moves-per-node", balancer.DefaultMovesPerNode, "how many shards the balancer has one node send and receive at a time")
 	flags.StringVar(&s.certs, "certs", "", "this node's `directory` from \"waybill certs\", which turns on TLS and tokens")
 	flags.BoolVar(&s.insecure, "insecure", false, "allow addresses other than loopback without TLS")
+	s.log.register(cmd)
 	return cmd
 }
 
@@ -78,6 +80,9 @@ func (s *serveCommand) parse() (err error) {
 	}
 	if who.Founders, err = catalog.ParseFounders(s.founders); err != nil {
 		return fmt.Errorf("--founders: %w", err)
+	}
+	if (len(who.Founders) == 0) == (who.Join == "") {
+		return errors.New("give either --founders, to start a new cluster, or --join with any node of a running one")
 	}
 	if s.node.Balancer.ReplaceAfter <= 0 || s.node.Balancer.MovesPerNode <= 0 {
 		return errors.New("--replace-after and --moves-per-node must be more than 0")
@@ -102,7 +107,12 @@ func (s *serveCommand) parse() (err error) {
 		return fmt.Errorf("anyone who can reach %s could read and write everything: "+
 			"give --certs (see `waybill certs`), or --insecure to accept that", who.Listen)
 	}
-	s.node.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", who.Name)
+	logger, err := s.log.logger()
+	if err != nil {
+		return err
+	}
+	s.node.Logger = logger.With("node", who.Name)
+	slog.SetDefault(s.node.Logger) // for libraries that use package log
 	who.Logger, s.node.Balancer.Logger = s.node.Logger, s.node.Logger
 	return nil
 }
@@ -136,6 +146,7 @@ func (s *serveCommand) runOrRestart(ctx context.Context) error {
 }
 
 func (s *serveCommand) run(ctx context.Context) error {
+	s.node.Logger.Info("starting", "version", thisBuild().Version, "listen", s.node.Catalog.Listen, "dir", s.node.Dir)
 	n, err := node.New(s.node)
 	if err != nil {
 		return err
@@ -146,7 +157,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	}
 
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(n)
+	registry.MustRegister(n, thisBuild().metric())
 	extra := http.NewServeMux()
 	extra.Handle(admin.Prefix, admin.Handler(n.Catalog()))
 	extra.Handle(admin.RevocationsPath, admin.Revocations(n.Revocations()))

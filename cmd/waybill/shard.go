@@ -15,7 +15,7 @@ import (
 
 func newShardCommand() *cobra.Command {
 	return noun("shard", "List and move shards",
-		showAs(&cobra.Command{Use: "list", Short: "List the shards"}, (*admin.Client).Shards, printShards),
+		showAs(&cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the shards"}, (*admin.Client).Shards, printShards),
 		newShardMoveCommand(),
 	)
 }
@@ -30,6 +30,8 @@ func newShardMoveCommand() *cobra.Command {
 	}
 	client := adminClient(cmd)
 	to := cmd.Flags().StringSlice("to", nil, "the shard's new `nodes`")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("to", completeNodes(client)))
+	cmd.ValidArgsFunction = cobra.NoFileCompletions
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		shard, err := strconv.Atoi(args[0])
 		if err != nil {

@@ -22,9 +22,12 @@ func printStatus(w io.Writer, s admin.Status) {
 	fmt.Fprintf(w, "nodes\t%d: %d up, %d ready\n", s.Nodes, s.NodesUp, s.NodesReady)
 	fmt.Fprintf(w, "shards\t%d: %d owned, %d moving, %d short of a replica\n", s.Shards, s.ShardsOwned, s.ShardsMoving, s.ShardsDegraded)
 	fmt.Fprintf(w, "load\t%.0f requests/s\n", s.Load)
-	if c := s.Catalog; c.Up {
+	switch c := s.Catalog; {
+	case c.Up:
 		fmt.Fprintf(w, "catalog\tup on %s, balancer %s\n", strings.Join(c.Voters, ","), cmp.Or(c.Balancer, "being elected"))
-	} else {
+	case c.Starting:
+		fmt.Fprintf(w, "catalog\tstarting on %s\n", strings.Join(c.Seats, ","))
+	default:
 		fmt.Fprintf(w, "catalog\tDOWN (seats: %s). Writes and failover go on; joins and new moves wait.\n", strings.Join(c.Seats, ","))
 	}
 }

@@ -35,6 +35,7 @@ func newTokenIssueCommand() *cobra.Command {
 	lifetime := flags.Duration("for", 30*24*time.Hour, "how long the token lasts")
 	clients := flags.Int("clients", 1, "how many clients share the token, as behind a gateway; it multiplies a client's limits")
 	dir := flags.String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")
+	completeWords(cmd, "role", "read", "write", "admin")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		role, err := token.ParseRole(*roleName)
 		if err != nil {

@@ -39,7 +39,7 @@ func decode(r *http.Request, into any) error {
 func named(s *catalog.State, name string) (*cluster.Node, error) {
 	i := slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Name == name })
 	if i < 0 {
-		return nil, refuse(http.StatusNotFound, "there is no node named %q", name)
+		return nil, refuse(http.StatusNotFound, "there is no node named %q: see `waybill node list`", name)
 	}
 	return &s.Nodes[i], nil
 }

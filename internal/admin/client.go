@@ -94,7 +94,7 @@ func (c *Client) callNode(ctx context.Context, addr, method, path string, reques
 	}
 	resp, err := cmp.Or(c.HTTP, http.DefaultClient).Do(req)
 	if err != nil {
-		return err
+		return fmt.Errorf("no node answers at %s: %w", base, err)
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusOK {
@@ -105,6 +105,8 @@ func (c *Client) callNode(ctx context.Context, addr, method, path string, reques
 	// The client port refuses a token in its own form, with a reason.
 	var said struct{ Error, Reason string }
 	_ = json.Unmarshal(text, &said)
-	refusal.Message = cmp.Or(said.Error, said.Reason, fmt.Sprintf("%s: %s", resp.Status, bytes.TrimSpace(text)))
+	refusal.Message = cmp.Or(said.Error, said.Reason,
+		fmt.Sprintf("%s answered %s, with %.100q. Is that a node's client port, and the right one of http and https?",
+			base, resp.Status, bytes.TrimSpace(text)))
 	return refusal
 }

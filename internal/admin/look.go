@@ -38,6 +38,8 @@ type Status struct {
 // CatalogStatus says whether the map can be edited.
 type CatalogStatus struct {
 	Up bool `json:"up"`
+	// Starting is true of a catalog that is not up, and has not had the time.
+	Starting bool `json:"starting,omitempty"`
 	// Seats should each run a member, and Voters do.
 	Seats    []string `json:"seats"`
 	Voters   []string `json:"voters"`
@@ -89,7 +91,7 @@ func (h *handler) status(r *http.Request) (any, error) {
 		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(),
 		Nodes: len(state.Nodes), NodesUp: len(seen.Reports), Shards: state.Shards,
 		Catalog: CatalogStatus{
-			Up: down == nil, Balancer: health.Balancer,
+			Up: down == nil, Starting: down != nil && justStarted(state, seen), Balancer: health.Balancer,
 			Seats: names(state, state.Seats), Voters: names(state, health.Voters),
 		},
 	}
@@ -112,6 +114,18 @@ func (h *handler) status(r *http.Request) (any, error) {
 		}
 	}
 	return status, nil
+}
+
+// justStarted reports whether most of the catalog's nodes started moments ago.
+func justStarted(state *catalog.State, seen *survey.Survey) bool {
+	const electionSeconds = 10
+	young := 0
+	for _, id := range state.Seats {
+		if seen.Answered(id) && seen.Reports[id].Traffic.Uptime < electionSeconds {
+			young++
+		}
+	}
+	return young > len(state.Seats)/2
 }
 
 func votersUp(seen *survey.Survey, shard survey.Shard) (count int) {

@@ -54,7 +54,7 @@ type Stats struct {
 	SnapshotsSent, LogBytes                    uint64
 
 	// These are as of now.
-	Replicas, Led, Owned, Remembered, SnapshotsWaiting uint64
+	Replicas, Led, Owned, Remembered, Parked, SnapshotsWaiting uint64
 }
 
 // Stats returns the node's figures.
@@ -80,6 +80,7 @@ func (c *Core) Stats() Stats {
 		stats.Searches += routes.Searches
 	}
 	for _, s := range c.slots {
+		stats.Parked += uint64(s.router.Parked())
 		if s.replica == nil {
 			continue
 		}

@@ -101,6 +101,13 @@ func (b *inbox) swap(in *core.Input) {
 	}
 }
 
+// depth returns what waits for a round.
+func (b *inbox) depth() (calls, packetBytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.mu.next.Calls) + len(b.mu.later), b.mu.packetBytes
+}
+
 func (b *inbox) close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -24,17 +24,28 @@ func (n *Node) Describe(chan<- *prometheus.Desc) {}
 // Collect reports the node's figures.
 func (n *Node) Collect(out chan<- prometheus.Metric) {
 	n.host.syncTimes.Collect(out)
-	ctx, cancel := context.WithTimeout(context.Background(), askTime)
-	defer cancel()
-	stats, err := ask(ctx, n, (*core.Core).Stats)
-	if err != nil {
-		return
-	}
 	emit := func(kind prometheus.ValueType, name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("waybill_"+name, help, nil, nil), kind, float64(value))
 	}
 	counter := func(name, help string, value uint64) { emit(prometheus.CounterValue, name+"_total", help, value) }
 	gauge := func(name, help string, value uint64) { emit(prometheus.GaugeValue, name, help, value) }
+
+	// These need no round, so they are there when the rounds are stuck.
+	calls, packetBytes := n.inbox.depth()
+	gauge("queued_requests", "Requests that wait for a round.", uint64(calls))
+	gauge("queued_peer_bytes", "Bytes from other nodes that wait for a round.", uint64(packetBytes))
+
+	ctx, cancel := context.WithTimeout(context.Background(), askTime)
+	defer cancel()
+	stats, err := ask(ctx, n, (*core.Core).Stats)
+	var ready uint64
+	if err == nil && n.Ready() == nil {
+		ready = 1
+	}
+	gauge("ready", "1 if /readyz succeeds and the rounds are running.", ready)
+	if err != nil {
+		return
+	}
 
 	counter("writes_decided", "Writes and cancels that owners here evaluated and logged.", stats.Decided)
 	counter("duplicates", "Retries answered from their completion records.", stats.Duplicates)
@@ -50,6 +61,8 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	counter("searches", "Rounds of asking who owns a shard.", stats.Searches)
 	counter("snapshots_sent", "Snapshots that other nodes have installed.", stats.SnapshotsSent)
 	counter("log_bytes", "Bytes ever appended to the shared log.", stats.LogBytes)
+	gauge("parked_requests", "Requests that now wait for their shard to have an owner.", stats.Parked)
+	gauge("cluster_shards", "Shards in the whole cluster.", uint64(n.catalog.Map().Shards))
 	gauge("replicas", "Replicas on this node.", stats.Replicas)
 	gauge("shards_owned", "Shards that this node owns.", stats.Owned)
 	gauge("dedup_clients_in_memory", "Clients whose latest record an owner holds in memory.", stats.Remembered)

@@ -13,6 +13,8 @@ const (
 
 	// complaintGap is the least time between two warnings about one node.
 	complaintGap = time.Minute
+	// startGrace is how long a node that was never reached may be taken to be starting.
+	startGrace = 10 * time.Second
 )
 
 // outbound is the link to one node. It has a goroutine only while it is in use.
@@ -33,6 +35,8 @@ type outbound struct {
 	// These belong to the goroutine.
 	lastUsed   time.Time
 	complained time.Time
+	firstDial  time.Time
+	reached    bool
 }
 
 func (o *outbound) enqueue(packet []byte) {
@@ -77,6 +81,9 @@ func (o *outbound) setSuspect(suspect bool) (was bool) {
 func (o *outbound) run() {
 	l := o.links
 	o.lastUsed = time.Now()
+	if o.firstDial.IsZero() {
+		o.firstDial = o.lastUsed
+	}
 	for failures := 0; o.wanted(); failures++ {
 		began := time.Now()
 		conn, err := l.dial(l.ctx, o.node, packetsPath, writeIdle)
@@ -84,6 +91,7 @@ func (o *outbound) run() {
 		if err != nil {
 			o.failed(err)
 		} else {
+			o.reached = true
 			l.counters.connects.Add(1)
 			o.setSuspect(o.serve(conn) != errGoodbye)
 			if time.Since(began) > maxRedial {
@@ -124,7 +132,8 @@ func (o *outbound) failed(err error) {
 	if refused(err) && o.setSuspect(false) && l.ctx.Err() == nil {
 		l.config.Handler.Gone(o.node)
 	}
-	if time.Since(o.complained) > complaintGap {
+	starting := !o.reached && time.Since(o.firstDial) < startGrace
+	if !starting && time.Since(o.complained) > complaintGap {
 		o.complained = time.Now()
 		l.warn("can't reach a peer", "error", err)
 	}

@@ -38,6 +38,9 @@ func (cs *copies) Reply(response *api.Response) {
 	cs.first.Reply(response)
 }
 
+// Parked counts the calls that wait for an owner.
+func (r *Router) Parked() int { return len(r.parked.calls) }
+
 func (r *Router) park(c *call.Call) {
 	p := &r.parked
 	write := c.Request.GetWrite()

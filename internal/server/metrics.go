@@ -50,6 +50,10 @@ const (
 	droppedLapsed     = "token_lapsed"
 )
 
+var droppedReasons = []string{
+	droppedTooMany, droppedBadFrame, droppedNotReading, droppedUnfinished, droppedNoMemory, droppedStranger, droppedLapsed,
+}
+
 // metrics holds each series that the hot path needs, so that it never looks up labels.
 type metrics struct {
 	answers [kinds][api.Outcome_INVALID + 1]prometheus.Counter
@@ -79,6 +83,15 @@ func newMetrics(registry *prometheus.Registry, s *Server) *metrics {
 	m := &metrics{
 		causes: counters("refusals_total", "Answers other than APPLIED, by cause.", "cause"),
 		drops:  counters("client_dropped_total", "Connections that the node hung up on.", "reason"),
+	}
+	// A series that appears with its first event would hide that event from rate().
+	for number, cause := range api.Cause_name {
+		if number != 0 {
+			m.causes.WithLabelValues(cause)
+		}
+	}
+	for _, reason := range droppedReasons {
+		m.drops.WithLabelValues(reason)
 	}
 	answers := counters("answers_total", "Answers to clients. A read that was served has the outcome OK.", "kind", "outcome")
 	latency := factory.NewHistogramVec(prometheus.HistogramOpts{

@@ -47,12 +47,13 @@ function explain(answer) {
 async function refreshStatus() {
   const { status, body } = await get("/v1/admin/status");
   if (status !== 200) return;
+  const { up, starting, voters, balancer = "being elected" } = body.catalog;
   $("settings").textContent =
     `${counted(body.replicas, "replica")} · window ${goDuration(body.window)} · outcomes kept ${goDuration(body.keep_outcomes)}`;
-  $("catalog").classList.toggle("warn", !body.catalog.up);
-  $("catalog").textContent = body.catalog.up
-    ? `catalog on ${body.catalog.voters.join(", ")} · balancer ${body.catalog.balancer ?? "being elected"}`
-    : "The catalog is down. Writes and failover go on; joins and new moves wait.";
+  $("catalog").classList.toggle("warn", !up && !starting);
+  if (up) $("catalog").textContent = `catalog on ${voters.join(", ")} · balancer ${balancer}`;
+  else if (starting) $("catalog").textContent = "catalog starting";
+  else $("catalog").textContent = "The catalog is down. Writes and failover go on; joins and new moves wait.";
 }
 
 // judge names the worst thing that is so.

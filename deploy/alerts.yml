@@ -1,0 +1,73 @@
+# Example Prometheus alerts, for one cluster that is scraped as the job "waybill".
+# The thresholds are starting points. See docs/monitoring.md.
+groups:
+  - name: waybill
+    rules:
+      - alert: WaybillShardsWithoutOwner
+        expr: sum(waybill_shards_owned) < max(waybill_cluster_shards)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Some keys can't be read or written. `waybill shard list` says which nodes they need.
+
+      - alert: WaybillWritesUnanswered
+        expr: >
+          sum(rate(waybill_answers_total{kind="write", outcome="UNKNOWN"}[5m]))
+          > 0.05 * sum(rate(waybill_answers_total{kind="write"}[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 5% of writes are told to retry. waybill_refusals_total has the causes.
+
+      - alert: WaybillNodeDown
+        expr: up{job="waybill"} == 0 or waybill_ready == 0
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready, so its shards can stand one failure less."
+
+      - alert: WaybillWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(waybill_answer_seconds_bucket{kind="write"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The p99 of writes is over 100 ms.
+
+      - alert: WaybillDiskSlow
+        expr: histogram_quantile(0.99, rate(waybill_log_sync_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of fsync on {{ $labels.instance }} is over 50 ms."
+
+      - alert: WaybillOverloaded
+        expr: avg_over_time(waybill_client_streams_held[5m]) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps holding clients back. Look for a hot shard, or add nodes."
+
+      - alert: WaybillOwnersKeepChanging
+        expr: sum(increase(waybill_owner_changes_total[5m])) > 0.1 * max(waybill_cluster_shards)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Shards have kept changing owners for half an hour. Unless nodes are being added, suspect a link or a disk.
+
+      - alert: WaybillRetriesTooLate
+        expr: sum(increase(waybill_answers_total{kind="write", outcome="EXPIRED"}[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Clients retried after the window, and must settle those writes by look-up.
+
+      - alert: WaybillIDsReused
+        expr: sum(increase(waybill_refusals_total{cause="ID_REUSED"}[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: One id came with two different writes. Two devices may share a name.
+
+      - alert: WaybillCertificateEnds
+        expr: waybill_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within two weeks. `waybill certs` renews it."
