@@ -14,5 +14,6 @@
 // The library retries until the context ends. It never gives a write a new id.
 //
 // Every [Dial] takes a new identity, so a restarted program needs no saved
-// state to be safe. docs/retries.md has the rules that the library follows.
+// state to be safe. One that must also finish its writes after a crash wants package
+// outbox. docs/retries.md has the rules that the library follows.
 package client
