@@ -2001,7 +2001,17 @@ const file_waybill_proto_rawDesc = "" +
 	"\tTOO_LARGE\x10\x15\x12\r\n" +
 	"\tID_REUSED\x10\x16\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x17\x12\r\n" +
-	"\tFORBIDDEN\x10\x18B#Z!github.com/parcelwise/waybill/apib\x06proto3"
+	"\tFORBIDDEN\x10\x182\x8d\x03\n" +
+	"\aWaybill\x125\n" +
+	"\x05Write\x12\x18.waybill.v1.WriteRequest\x1a\x12.waybill.v1.Answer\x121\n" +
+	"\x06Cancel\x12\x13.waybill.v1.WriteID\x1a\x12.waybill.v1.Answer\x125\n" +
+	"\n" +
+	"GetOutcome\x12\x13.waybill.v1.WriteID\x1a\x12.waybill.v1.Answer\x127\n" +
+	"\tGetRecord\x12\x16.waybill.v1.KeyRequest\x1a\x12.waybill.v1.Record\x12A\n" +
+	"\n" +
+	"GetHistory\x12\x1a.waybill.v1.HistoryRequest\x1a\x17.waybill.v1.HistoryPage\x125\n" +
+	"\bGetRoute\x12\x16.waybill.v1.KeyRequest\x1a\x11.waybill.v1.Route\x12.\n" +
+	"\aGetTime\x12\x11.waybill.v1.Empty\x1a\x10.waybill.v1.TimeB#Z!github.com/parcelwise/waybill/apib\x06proto3"
 
 var (
 	file_waybill_proto_rawDescOnce sync.Once
@@ -2074,8 +2084,22 @@ var file_waybill_proto_depIdxs = []int32{
 	15, // 24: waybill.v1.Response.route:type_name -> waybill.v1.Route
 	21, // 25: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
 	16, // 26: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
+	2,  // 27: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	9,  // 28: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	9,  // 29: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	10, // 30: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	12, // 31: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	10, // 32: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	16, // 33: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	8,  // 34: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	8,  // 35: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	8,  // 36: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	11, // 37: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	14, // 38: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	15, // 39: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	17, // 40: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	34, // [34:41] is the sub-list for method output_type
+	27, // [27:34] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -2123,7 +2147,7 @@ func file_waybill_proto_init() {
 			NumEnums:      2,
 			NumMessages:   25,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_waybill_proto_goTypes,
 		DependencyIndexes: file_waybill_proto_depIdxs,

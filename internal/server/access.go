@@ -21,7 +21,7 @@ const (
 )
 
 // pass is what the server knows of the client on one connection. Only the
-// goroutine that reads the connection changes it.
+// goroutine that reads the connection changes it, except under HTTP/2: see http2.go.
 type pass struct {
 	conn net.Conn
 	// These are nil until a good token is shown, and always if tokens are off.
@@ -29,6 +29,7 @@ type pass struct {
 	account *account
 	// header is the one that gave grant, so that its signature is checked only once.
 	header string
+	shared *shared
 }
 
 type passKey struct{}
@@ -37,7 +38,7 @@ func passOf(r *http.Request) *pass { return r.Context().Value(passKey{}).(*pass)
 
 // welcome gives a new connection its pass.
 func (s *Server) welcome(ctx context.Context, conn net.Conn) context.Context {
-	p := &pass{conn: conn}
+	p := &pass{conn: conn, shared: &shared{}}
 	s.passes.Store(conn, p)
 	return context.WithValue(ctx, passKey{}, p)
 }
@@ -46,12 +47,14 @@ func (s *Server) welcome(ctx context.Context, conn net.Conn) context.Context {
 func (s *Server) farewell(conn net.Conn) {
 	s.connections.Add(-1)
 	if p, ok := s.passes.LoadAndDelete(conn); ok {
-		p.(*pass).account.leave()
+		p.(*pass).end()
 	}
 }
 
 // isPublic is true of what tells a stranger nothing about the data.
-func isPublic(r *http.Request) bool { return r.URL.Path == "/readyz" || r.URL.Path == "/" }
+func isPublic(r *http.Request) bool {
+	return r.URL.Path == "/readyz" || r.URL.Path == "/" || r.URL.Path == healthCheckPath
+}
 
 // guard lets only good tokens through to next. A stranger gets one answer for
 // each handshake, so the lobby's bound on handshakes is one on all its work.
@@ -60,7 +63,7 @@ func (s *Server) guard(next http.Handler) http.Handler {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		refusal := s.admit(passOf(r), r.Header.Get("Authorization"))
+		r, refusal := s.admitRequest(r)
 		switch {
 		case refusal != nil:
 			w.Header().Set("Connection", "close")
@@ -71,6 +74,10 @@ func (s *Server) guard(next http.Handler) http.Handler {
 		}
 		if refusal == nil || isPublic(r) {
 			next.ServeHTTP(w, r)
+			return
+		}
+		if isRPC(r) {
+			s.rpc.turnAway(w, r, refusal)
 			return
 		}
 		if refusal.Cause == api.Cause_UNAUTHENTICATED {

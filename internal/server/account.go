@@ -97,8 +97,19 @@ func (st *stream) turnSize() int {
 
 // mine returns the open work that the gate holds against the stream.
 func (st *stream) mine() int64 {
-	if a := st.pass.account; a != nil {
-		return max(st.open.Load(), a.open.Load()/int64(st.pass.grant.Clients))
+	return max(st.open.Load(), st.pass.openWork())
+}
+
+// openWork returns one client's part of the work that is open under the pass's name.
+func (p *pass) openWork() int64 {
+	if p.account == nil {
+		return 0
 	}
-	return st.open.Load()
+	return p.account.open.Load() / int64(p.grant.Clients)
+}
+
+func (a *account) countOpen(units int64) {
+	if a != nil {
+		a.open.Add(units)
+	}
 }

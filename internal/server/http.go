@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -41,15 +42,12 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	for _, e := range endpoints {
 		mux.HandleFunc(e.path, func(w http.ResponseWriter, r *http.Request) {
 			response := s.door.answer(w, r, e)
-			if response.Now == 0 {
-				response.Now = s.awaitTime()
-			}
-			s.metrics.answered(e.kind, response)
-			writeResponse(w, response)
+			writeResponse(w, s.conclude(e.kind, response))
 		})
 	}
 	mux.HandleFunc("GET "+api.StreamPath, s.serveUpgrade)
 	mux.HandleFunc("GET /v1/time", s.serveTime)
+	mux.HandleFunc("GET "+openAPIPath, serveOpenAPI)
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.Handle("GET /{$}", console.Handler())
@@ -60,7 +58,7 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	return mux
 }
 
-// door leads HTTP requests to the backend.
+// door leads HTTP and gRPC requests to the backend.
 type door struct {
 	*Server
 	inside atomic.Int64
@@ -71,6 +69,16 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 		w.Header().Set("Allow", e.method)
 		return d.refusal(api.Cause_MALFORMED, fmt.Sprintf("%s takes a %s", e.path, e.method))
 	}
+	p := &pass{}
+	if d.tokens != nil {
+		p = passOf(r)
+	}
+	return d.lead(p, e.kind, func() (*api.Request, int, *api.Answer) { return d.read(w, r, e) })
+}
+
+// lead takes a request through the gate to the backend, and waits for the
+// response. Read returns the checked request and its size, or the refusal.
+func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer)) *api.Response {
 	// The refusal comes before decoding, which is most of the cost. Streams can
 	// keep the gate busy for ever, so a quarter of the limit is HTTP's in any case.
 	inside := d.inside.Add(1)
@@ -79,20 +87,21 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 		return d.stamp(overloaded("this node is overloaded").Response())
 	}
 
-	request, size, refusal := d.read(w, r, e)
-	if refusal == nil && d.tokens != nil {
-		refusal = passOf(r).forbids(request)
+	request, size, refusal := read()
+	if refusal == nil {
+		refusal = p.forbids(request)
 	}
 	if refusal != nil {
 		return d.stamp(refusal.Response())
 	}
-	ticket, refusal := d.gate.enter(request, size, 0)
+	ticket, refusal := d.gate.enter(request, size, p.openWork())
 	if refusal != nil {
 		return d.stamp(refusal.Response())
 	}
-	c := &httpCall{gate: d.gate, ticket: ticket, reply: make(chan *api.Response, 1)}
+	p.account.countOpen(ticket.units)
+	c := &httpCall{gate: d.gate, account: p.account, ticket: ticket, reply: make(chan *api.Response, 1)}
 	c.call = call.Call{Request: request, Replier: c}
-	defer d.metrics.waited(e.kind, time.Now())
+	defer d.metrics.waited(k, time.Now())
 	d.backend.Submit(&c.call)
 
 	timeout := time.NewTimer(answerTimeout)
@@ -110,15 +119,26 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 // httpCall keeps its ticket until the backend replies, even if the client has
 // been answered: until then the backend holds the request.
 type httpCall struct {
-	call   call.Call
-	gate   *gate
-	ticket ticket
-	reply  chan *api.Response
+	call    call.Call
+	gate    *gate
+	account *account
+	ticket  ticket
+	reply   chan *api.Response
 }
 
 func (c *httpCall) Reply(response *api.Response) {
 	c.gate.leave(c.ticket, response)
+	c.account.countOpen(-c.ticket.units)
 	c.reply <- response
+}
+
+// conclude gives a response the time, if it lacks that, and counts it.
+func (s *Server) conclude(k kind, response *api.Response) *api.Response {
+	if response.Now == 0 {
+		response.Now = s.awaitTime()
+	}
+	s.metrics.answered(k, response)
+	return response
 }
 
 // awaitTime is for a node that has just started, as every answer must carry the
@@ -143,13 +163,18 @@ func (s *Server) serveTime(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if s.gate.closed.Load() {
-		http.Error(w, "stopping", http.StatusServiceUnavailable)
-	} else if err := s.backend.Ready(); err != nil {
+	if err := s.ready(); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	} else {
 		io.WriteString(w, "ready\n")
 	}
+}
+
+func (s *Server) ready() error {
+	if s.gate.closed.Load() {
+		return errors.New("stopping")
+	}
+	return s.backend.Ready()
 }
 
 func writeResponse(w http.ResponseWriter, response *api.Response) {

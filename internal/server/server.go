@@ -1,7 +1,7 @@
-// Package server is a node's client port. It turns HTTP/JSON requests and the
+// Package server is a node's client port. It turns HTTP/JSON, gRPC and the
 // library's stream into calls for a Backend, and carries the replies back.
 //
-// Both protocols check a request, take a ticket for it at the gate, and submit
+// All protocols check a request, take a ticket for it at the gate, and submit
 // it. The gate is what keeps an overloaded node useful: see gate.go.
 package server
 
@@ -72,6 +72,7 @@ type Server struct {
 	metrics *metrics
 	gate    *gate
 	door    *door
+	rpc     *rpcService
 	http    *http.Server
 	tls     *tls.Config
 	pollers pollers
@@ -97,7 +98,7 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:        config.Backend,
 		gate:           newGate(),
-		tls:            config.TLS,
+		tls:            withProtocols(config.TLS),
 		tokens:         config.Tokens,
 		accounts:       accounts{byName: map[string]*account{}},
 		maxConnections: connectionLimit(),
@@ -108,8 +109,9 @@ func New(config Config) *Server {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	registry := cmp.Or(config.Registry, prometheus.NewRegistry())
 	s.metrics = newMetrics(registry, s)
+	s.rpc = newRPCService(s)
 	s.http = &http.Server{
-		Handler:           s.guard(s.routes(registry, config.Extra)),
+		Handler:           s.guard(s.splitByProtocol(s.routes(registry, config.Extra))),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		IdleTimeout:       2 * time.Minute,
@@ -118,6 +120,7 @@ func New(config Config) *Server {
 		ConnState:         s.countConnection,
 		ErrorLog:          lobby.ErrorLog(logger),
 	}
+	allowHTTP2(s.http)
 	if err := s.pollers.start(s); err != nil {
 		logger.Warn("streams will cost more than they should", "err", err)
 	}

@@ -148,9 +148,7 @@ func (st *stream) countOpen(units int64) {
 	if st.owed != nil {
 		st.owed.Add(units)
 	}
-	if account := st.pass.account; account != nil {
-		account.open.Add(units)
-	}
+	st.pass.account.countOpen(units)
 }
 
 func (st *stream) refuse(request *api.Request, refusal *api.Answer) {

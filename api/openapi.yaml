@@ -1,0 +1,312 @@
+openapi: 3.0.3
+info:
+  title: Waybill
+  version: "1"
+  description: |
+    A store in which every retry of a write is applied exactly once. Any node answers for any key.
+
+    Read the `outcome` of a write, whatever the HTTP status. Silence, a broken connection and a
+    status that is not listed here all mean `UNKNOWN`: send the same `client` and `seq` again.
+
+    The JSON is that of protobuf. 64-bit integers come as strings, and may be sent as numbers
+    too. Zero values may be left out. Limits on text are in bytes of UTF-8.
+servers:
+  - url: /
+security:
+  - token: []
+  - {}
+paths:
+  /v1/write:
+    post:
+      operationId: write
+      summary: Apply operations to one record, all or none, at most once.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WriteRequest"}
+      responses:
+        "200": {$ref: "#/components/responses/Applied"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
+        "409": {$ref: "#/components/responses/NotApplied"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
+  /v1/cancel:
+    post:
+      operationId: cancel
+      summary: Get a write's result if it has applied, and otherwise make sure that it never will.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WriteID"}
+      responses:
+        "200": {$ref: "#/components/responses/Applied"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
+        "409": {$ref: "#/components/responses/NotApplied"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
+  /v1/outcome:
+    get:
+      operationId: getOutcome
+      summary: Look up what became of a write, also after the window.
+      parameters:
+        - {name: client, in: query, required: true, schema: {$ref: "#/components/schemas/Client"}}
+        - {name: seq, in: query, required: true, schema: {$ref: "#/components/schemas/Uint64"}}
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200": {$ref: "#/components/responses/Applied"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
+        "409": {$ref: "#/components/responses/NotApplied"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
+  /v1/record:
+    get:
+      operationId: getRecord
+      summary: Read a record. It reflects every acknowledged write.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200":
+          description: The record.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Record"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
+  /v1/history:
+    get:
+      operationId: getHistory
+      summary: Read one page of a history.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - {name: field, in: query, required: true, schema: {$ref: "#/components/schemas/Field"}}
+        - name: from
+          in: query
+          description: The first position wanted. Positions count from 1.
+          schema: {$ref: "#/components/schemas/Uint64"}
+        - name: limit
+          in: query
+          description: A page has 1,000 events at most, and ends early once it has 512 KiB.
+          schema: {type: integer, minimum: 0, default: 100}
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/HistoryPage"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
+  /v1/route:
+    get:
+      operationId: getRoute
+      summary: Ask the owner of a key where it lives.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200":
+          description: The key's shard and its nodes.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Route"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
+  /v1/time:
+    get:
+      operationId: getTime
+      summary: Get the cluster's time, from which a client makes `seq`.
+      responses:
+        "200":
+          description: The time.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Time"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
+  /readyz:
+    get:
+      operationId: getReady
+      summary: Ask whether this node serves, and its replicas have caught up.
+      security: []
+      responses:
+        "200":
+          description: It is ready.
+          content: {text/plain: {schema: {type: string}}}
+        "503":
+          description: Why it is not.
+          content: {text/plain: {schema: {type: string}}}
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: Needed unless the cluster runs without TLS.
+  parameters:
+    Key: {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+  responses:
+    Applied:
+      description: "`APPLIED`: once, and synced on a majority. Every retry gets the same `results`."
+      content: &answer
+        application/json:
+          schema: {$ref: "#/components/schemas/Answer"}
+    NotApplied:
+      description: "`NOT_APPLIED`: no copy of this id has applied, and none ever will."
+      content: *answer
+    Expired:
+      description: "`EXPIRED`: the id is older than the window or, for a look-up, than the outcomes kept. It may have applied."
+      content: *answer
+    Invalid:
+      description: "`INVALID`: this message did nothing. That says nothing about other copies of the id."
+      content: *answer
+    Unknown:
+      description: "`UNKNOWN`: send the same request again."
+      headers:
+        Retry-After: {required: true, schema: {type: integer}}
+      content: *answer
+    NotFound:
+      description: The key was never written.
+      content: *answer
+  schemas:
+    Uint64: {type: string, pattern: "^[0-9]+$"}
+    Int64: {type: string, pattern: "^-?[0-9]+$"}
+    Client: {type: string, minLength: 1, maxLength: 128}
+    Key: {type: string, minLength: 1, maxLength: 512}
+    Field: {type: string, minLength: 1, maxLength: 64}
+    State: {type: string, maxLength: 128}
+    WriteRequest:
+      description: |
+        `client` and `seq` are the request id. `seq` is cluster time at the first send, in
+        microseconds since 1970, and no retry changes it. `after` is the `seq` of this client's
+        previous write to the same shard, if that has no final answer yet.
+      type: object
+      additionalProperties: false
+      required: [client, seq, key, ops]
+      properties:
+        client: {$ref: "#/components/schemas/Client"}
+        seq: {$ref: "#/components/schemas/Uint64"}
+        after: {$ref: "#/components/schemas/Uint64"}
+        key: {$ref: "#/components/schemas/Key"}
+        ops: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Op"}}
+    Op:
+      type: object
+      additionalProperties: false
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        add: {$ref: "#/components/schemas/Add"}
+        append: {$ref: "#/components/schemas/Append"}
+        move: {$ref: "#/components/schemas/Move"}
+    Add:
+      description: Changes a counter. It fails if the total would pass `min` or `max`.
+      type: object
+      additionalProperties: false
+      required: [field]
+      properties:
+        field: {$ref: "#/components/schemas/Field"}
+        amount: {$ref: "#/components/schemas/Int64"}
+        min: {$ref: "#/components/schemas/Int64"}
+        max: {$ref: "#/components/schemas/Int64"}
+    Append:
+      description: Adds an event to the end of a history.
+      type: object
+      additionalProperties: false
+      required: [field]
+      properties:
+        field: {$ref: "#/components/schemas/Field"}
+        event: {type: string, maxLength: 65536}
+    Move:
+      description: Changes a state. It fails unless the state is `from`. A state that was never set is empty.
+      type: object
+      additionalProperties: false
+      required: [field]
+      properties:
+        field: {$ref: "#/components/schemas/Field"}
+        from: {$ref: "#/components/schemas/State"}
+        to: {$ref: "#/components/schemas/State"}
+    WriteID:
+      type: object
+      additionalProperties: false
+      required: [client, seq, key]
+      properties:
+        client: {$ref: "#/components/schemas/Client"}
+        seq: {$ref: "#/components/schemas/Uint64"}
+        key: {$ref: "#/components/schemas/Key"}
+    Answer:
+      type: object
+      properties:
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        cause: {$ref: "#/components/schemas/Cause"}
+        reason: {type: string}
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+        now: {$ref: "#/components/schemas/Uint64"}
+    Outcome:
+      type: string
+      enum: [APPLIED, NOT_APPLIED, UNKNOWN, EXPIRED, INVALID]
+    Cause:
+      type: string
+      enum: [CONDITION_FAILED, CANCELLED, SUPERSEDED, NEVER_ARRIVED,
+        CLOCK_AHEAD, WAITING, NO_OWNER, OVERLOADED, TIMED_OUT, NOT_SERVING, STILL_OPEN,
+        MALFORMED, TOO_LARGE, ID_REUSED, UNAUTHENTICATED, FORBIDDEN]
+    Result:
+      description: What one operation left behind.
+      type: object
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        total: {$ref: "#/components/schemas/Int64"}
+        position: {$ref: "#/components/schemas/Uint64"}
+        state: {$ref: "#/components/schemas/State"}
+    Record:
+      description: A record's fields. A history appears as its length.
+      type: object
+      properties:
+        counters: {type: object, additionalProperties: {$ref: "#/components/schemas/Int64"}}
+        states: {type: object, additionalProperties: {$ref: "#/components/schemas/State"}}
+        histories: {type: object, additionalProperties: {$ref: "#/components/schemas/Uint64"}}
+    HistoryPage:
+      description: "`next` is where the next page starts. The last page has none."
+      type: object
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next: {$ref: "#/components/schemas/Uint64"}
+    Event:
+      description: An event, with the id of the write that appended it.
+      type: object
+      required: [position, client, seq]
+      properties:
+        position: {$ref: "#/components/schemas/Uint64"}
+        event: {type: string}
+        client: {$ref: "#/components/schemas/Client"}
+        seq: {$ref: "#/components/schemas/Uint64"}
+    Route:
+      type: object
+      required: [shard, owner, term, replicas]
+      properties:
+        shard: {type: integer, minimum: 0}
+        owner: {type: string}
+        term: {$ref: "#/components/schemas/Uint64"}
+        replicas: {type: array, items: {type: string}}
+    Time:
+      type: object
+      required: [now]
+      properties:
+        now: {$ref: "#/components/schemas/Uint64"}
