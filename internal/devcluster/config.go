@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -29,7 +30,8 @@ type Config struct {
 
 	// Binary is the waybill program: by default, the one that is running. Tests use Build.
 	Binary string
-	// CPUs, Flags and Env are the start of each node's Spec.
+	// CPUs, Flags and Env are the start of each node's Spec. CPUs may give the
+	// nodes different ones in turn, as in "0-3/4-7/8-11".
 	CPUs  string
 	Flags []string
 	Env   []string
@@ -99,13 +101,14 @@ func (c *Config) fillDefaults() (err error) {
 
 func (c *Config) spec(index, port int) Spec {
 	name := "n" + strconv.Itoa(index+1)
+	cpus := strings.Split(c.CPUs, "/")
 	spec := Spec{
 		Name:   name,
 		Zone:   "zone-" + string(rune('a'+index%3)),
 		Dir:    filepath.Join(c.Dir, name),
 		Log:    filepath.Join(c.Dir, name+".log"),
 		Listen: loopback(port),
-		CPUs:   c.CPUs,
+		CPUs:   cpus[index%len(cpus)],
 		secure: c.Secure,
 		Flags:  append([]string(nil), c.Flags...),
 		Env:    append([]string(nil), c.Env...),

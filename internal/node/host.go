@@ -20,7 +20,6 @@ const diskWorkers = 32
 type host struct {
 	node       *Node
 	syncWanted chan struct{}
-	syncTimes  histogram
 
 	jobs    chan func()
 	working sync.WaitGroup
@@ -32,7 +31,6 @@ type host struct {
 func (h *host) init(n *Node) {
 	h.node = n
 	h.syncWanted = make(chan struct{}, 1)
-	h.syncTimes = newSyncHistogram()
 	h.snapshots = newSnapshotLimits()
 	h.jobs, h.helpers = make(chan func()), make(chan func(), wire.Lanes)
 	for range diskWorkers {
@@ -81,7 +79,7 @@ func (h *host) runSyncs() {
 			return
 		}
 		n.inbox.add(func(in *core.Input) { in.Synced = synced })
-		h.syncTimes.Observe(time.Since(began).Seconds())
+		n.timings.syncs.Observe(time.Since(began).Seconds())
 	}
 }
 

@@ -8,14 +8,20 @@ import (
 	"github.com/parcelwise/waybill/internal/core"
 )
 
-type histogram = prometheus.Histogram
+// timings are how long the two steps of a node's pipeline take.
+type timings struct {
+	rounds, syncs prometheus.Histogram
+}
 
-func newSyncHistogram() histogram {
-	return prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name:    "waybill_log_sync_seconds",
-		Help:    "How long each sync of the shared log took.",
-		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
-	})
+func newTimings() timings {
+	histogram := func(name, help string) prometheus.Histogram {
+		buckets := prometheus.ExponentialBuckets(0.00025, 2, 14)
+		return prometheus.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
+	}
+	return timings{
+		rounds: histogram("waybill_round_seconds", "How long each round over the node's shards took."),
+		syncs:  histogram("waybill_log_sync_seconds", "How long each sync of the shared log took."),
+	}
 }
 
 // Describe makes a Node an unchecked prometheus.Collector.
@@ -23,7 +29,8 @@ func (n *Node) Describe(chan<- *prometheus.Desc) {}
 
 // Collect reports the node's figures.
 func (n *Node) Collect(out chan<- prometheus.Metric) {
-	n.host.syncTimes.Collect(out)
+	n.timings.rounds.Collect(out)
+	n.timings.syncs.Collect(out)
 	emit := func(kind prometheus.ValueType, name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("waybill_"+name, help, nil, nil), kind, float64(value))
 	}

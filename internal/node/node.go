@@ -63,6 +63,7 @@ type Node struct {
 	inbox   inbox
 	host    host
 	pacer   pace.Pacer
+	timings timings
 	status  atomic.Pointer[status]
 
 	// failed ends with the first failure as its cause.
@@ -78,6 +79,7 @@ func New(config Config) (*Node, error) {
 	}
 	n := &Node{config: config, directory: directory, trusted: make(chan struct{}), started: time.Now()}
 	n.failed, n.fail = context.WithCancelCause(context.Background())
+	n.timings = newTimings()
 	n.inbox.init()
 	n.host.init(n)
 	n.status.Store(&status{ready: errNoCluster})

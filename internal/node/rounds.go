@@ -42,6 +42,7 @@ func (n *Node) runRounds() {
 			return
 		}
 		n.publishStatus()
+		n.timings.rounds.Observe((n.mono() - in.Mono).Seconds())
 
 		time.Sleep(in.Mono + pacing.Round - n.mono())
 		timer.Reset(n.core.NextRound() - n.mono())
