@@ -41,9 +41,14 @@ func (s *Store) checkpoint(frozen *tape, replayFrom uint64, summaries map[uint32
 
 	b := s.newBatch()
 	var writes []byte
+	rested, done := time.Now(), 0
 	for _, shard := range shards {
 		writes = frozen.backlog(shard).gather(writes[:0])
 		b.add(next.shards[shard].slot, []chunk{{writes: writes}})
+		if done += len(writes); time.Since(rested) > stint && s.hasTimeToRest(done) {
+			time.Sleep(rest)
+			rested = time.Now()
+		}
 	}
 	paths, err := closeTables(append(b.end(next), s.writeNotes(next, summaries))...)
 	if err != nil {
@@ -53,6 +58,16 @@ func (s *Store) checkpoint(frozen *tape, replayFrom uint64, summaries map[uint32
 		return err
 	}
 	return s.mark.advance(s.epoch)
+}
+
+// A checkpoint that ran flat out would take a whole core from the writes for
+// half a second. It rests between stints instead, as far as it has time to.
+const stint, rest = 300 * time.Microsecond, time.Millisecond
+
+// hasTimeToRest reports whether a checkpoint that has written so many bytes is
+// well ahead of the next, and no snapshot waits for it to end.
+func (s *Store) hasTimeToRest(done int) bool {
+	return s.Buffered() < int64(done)*2/3 && !s.slots.anyStaged()
 }
 
 // Replace implements state.Store. The slots that it leaves are tidied away later.

@@ -38,6 +38,12 @@ func (s *slots) stage() slot {
 	return slot
 }
 
+func (s *slots) anyStaged() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.staged) > 0
+}
+
 // claim takes a slot from its staged snapshot, for a shard or to be vacated.
 func (s *slots) claim(slot slot) error {
 	s.mu.Lock()
