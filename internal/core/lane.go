@@ -208,8 +208,9 @@ func (l *lane) poll() {
 func (l *lane) deliverSynced() {
 	for l.hasSynced() {
 		for _, u := range l.unsynced[0].responses {
-			u.Synced()
-			l.core.slots[u.Replica.Summary().Shard].touch()
+			if u.Synced() {
+				l.core.slots[u.Replica.Summary().Shard].touch()
+			}
 		}
 		l.unsynced[0] = unsynced{}
 		l.unsynced = l.unsynced[1:]

@@ -20,19 +20,24 @@ type Unsynced struct {
 	responses []*pb.Message
 }
 
-// Synced delivers the responses. The replica must be flushed afterwards.
-func (u Unsynced) Synced() {
+// Synced delivers the responses, and reports whether the replica must be flushed.
+func (u Unsynced) Synced() (flush bool) {
 	r := u.Replica
 	if r.closed {
-		return
+		return false
 	}
 	for _, m := range u.responses {
-		if m.GetTo() == uint64(r.state.Replica) {
-			r.step(m)
-		} else {
+		switch {
+		case m.GetTo() != uint64(r.state.Replica):
 			r.send(m)
+		case r.role == raft.StateFollower && m.GetType() == pb.MsgStorageAppendResp && r.log.Hard.Commit == r.state.Applied.Index:
+			// With nothing to apply, Raft can hear of this when it is next in the cache anyway.
+			r.stable = m
+		default:
+			r.step(m)
 		}
 	}
+	return r.stirred
 }
 
 // Flush proposes what the owner has decided, and carries out all that Raft asks for.

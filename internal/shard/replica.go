@@ -101,6 +101,8 @@ type Replica struct {
 	raft *raft.RawNode
 	// stirred is set when Raft may have work. Asking it costs several cache misses.
 	stirred bool
+	// stable tells Raft how far the log is synced, and has not been delivered yet.
+	stable *pb.Message
 	log     *raftlog.Log
 	// state is the summary of all that has been applied.
 	state Summary
@@ -219,6 +221,10 @@ func (r *Replica) Step(m *pb.Message) {
 // driven returns Raft, for any call that may change it.
 func (r *Replica) driven() *raft.RawNode {
 	r.stirred = true
+	if r.stable != nil {
+		_ = r.raft.Step(r.stable)
+		r.stable = nil
+	}
 	return r.raft
 }
 
