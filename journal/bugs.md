@@ -1,0 +1,139 @@
+# Bugs found
+
+Each real bug, as it showed, and what mended it.
+
+## By the simulator
+
+All of these were in the first version of the core, which had not been tested when the simulator met it.
+A seed tells another story after any change, so each has a script in `internal/sim/regressions_test.go`,
+and a planted bug that undoes its fix and must make that script fail. Rates are from the run that found each.
+
+### An old copy of a disk lost an acknowledged write
+
+**Symptom.** Two replicas applied different entries at one index: 23 seeds in 6,000, once a fault built the
+worst case on purpose. 10,000 seeds of independent faults had shown nothing.
+
+**Cause.** A disk in doubt was trusted once every peer had shown the mark that it remembered. But a peer
+logs marks only with its next sync, up to 250 ms later. Copy X's disk; commit a write on X and L; kill L;
+restore X. L comes back with the write and without the mark, and vouches for X. X and the third replica
+elect one of themselves, and the write is gone.
+
+**Fix.** Marks are no longer the only evidence. A replica in doubt asks all its peers for their term and
+last entry, moves to a later term, and until its own log is as recent, neither stands nor votes for an older
+log. Logging marks before using an acknowledgement would also do, at the price of a second sync on every
+write. This way costs one election a shard, only after a directory was copied. `8c5d4ca`, `TestForgetfulWitness`.
+
+### A replica could lead one term twice
+
+**Symptom.** Seen in passing, in the story of another failure: a node with a stalled disk became leader. The
+check had allowed the same replica to lead a term again. Made strict, it failed 2 seeds in 8,000.
+
+**Cause.** With asynchronous storage, Raft sends requests for votes before the candidate's own term is on
+disk, and the others' votes are enough to win. After a crash the winner has forgotten the term, and the same
+voters elect it again, perhaps with a shorter log. Two different entries can then have one term and index.
+No seed went as far as a wrong answer.
+
+**Fix.** Requests for votes wait for the sync. `19c2acd`, `TestCandidateForgetsItsTerm`.
+
+### One slow clock at a cold start stopped writes for an hour
+
+**Symptom.** After the faults, every new write to a shard was `EXPIRED`: 45 seeds in 6,000.
+
+**Cause.** A cold start never went below the time in the node's *own* log. The first nodes up might have
+logged little, and one wall clock that was an hour slow decided a tie. Later nodes adopted that time.
+A shard's horizon never goes back, so ids stamped with cluster time were under it from the start.
+
+**Fix.** Heartbeats carry the latest time known to be in any log, and cluster time never stays behind it.
+The price: if a cold start does log a time that is an hour fast, all shards follow it, and their windows end
+early once. `15e8642`, `TestColdStartBehindTheLog`.
+
+### Two candidates split the vote for ever
+
+**Symptom.** A shard had no owner 45 s after the last fault, with a new term every 2.2 s: 1 seed in 12,000.
+
+**Cause.** Elections have no randomness, and rank keeps candidates apart. Two replicas that see different
+members or placements can have the same rank. With the third replica dead, they stay in step.
+
+**Fix.** Each retry adds a delay hashed from the replica and the term. `7094530`, `TestCandidatesInStep`.
+
+### A learner followed a dead leader for ever
+
+**Symptom.** The same, in a joint group whose new member never answered a request for its vote: 1 in 12,000.
+
+**Cause.** The replica told Raft to forget its leader, and set its own copy of the leader to none. A
+heartbeat in the same round made Raft follow that leader again. Raft reports only changes, and saw none. So
+the replica never told it to forget again, and Raft, which is never ticked, ignored all candidates. A voter
+gets out by standing for election. A replica that still takes itself for a learner cannot.
+
+**Fix.** Flush after forgetting, so that only Raft's reports set the copy. `89cc419`, `TestLeaderForgottenAndHeardInOneRound`.
+
+### A stalled disk kept a useless owner in office
+
+**Symptom.** With five replicas and a minority that stayed broken, a write had no outcome after 10 s.
+
+**Cause.** The owner reached two followers, and one of them had a stalled disk. That one answered
+heartbeats, so the owner kept its majority and its lease, and committed nothing. The other follower saw a
+live leader and refused its vote to the two healthy nodes that did not.
+
+**Fix.** A replica whose disk has stalled answers no heartbeats, so Raft's own check deposes the owner.
+That takes seconds, and not the lease's one. `5bdffde`, `TestOwnerLeansOnAStalledDisk`.
+
+### A repair was called settled before it would survive a restart
+
+**Symptom.** A disk was lost and replaced, a second one was lost, and the shard never had an owner again: 3 in 6,000.
+
+**Cause.** A replica logs that an entry has committed only along with a later entry. After a restart, the
+survivors were back in the joint group, which needs a majority of the old voters, and two of those were gone.
+In those seeds the simulator was at fault too: it struck before the owner had called the shard settled. But
+an owner that applied the last step before its reign began did call it settled, without that later entry.
+
+**Fix.** Every change of members is followed by an entry, and the shard is settled only when that is applied.
+A second loss before then is a loss of two in three. `220581f`, `TestSettledSurvivesAnotherLoss`.
+
+### Deleting a shard under a read stopped the node
+
+**Symptom.** A healthy node stopped with "history has no event 4": 6 seeds in 60,000.
+
+**Cause.** An owner's read of a history was still waiting for the disk when the shard had moved away and its
+data was deleted. The result would have been dropped, but the error was not.
+
+**Fix.** A shard's data is replaced only when no read of it is under way. `e199805`, `TestSlowReadOfDeletedShard`.
+
+### Dying before the first sync put a healthy disk in doubt
+
+**Symptom.** A shard had no owner after one disk was lost: 2 seeds in 60,000.
+
+**Cause.** A disk that had run and had no log might have lost it, so it was in doubt. But so was any node
+that died in its first moments. Being in doubt is safe, but with one real loss it makes two of three.
+
+**Fix.** The first start syncs a record before it saves its identity. No log then always means a lost one.
+`b85c3a4`, `TestDeathBeforeTheFirstSyncCastsNoDoubt`.
+
+### Slow rounds stretched every timer
+
+**Symptom.** A call was answered after 5.02 s: 2 seeds in 60,000.
+
+**Cause.** The next beat was set 25 ms after the round that ran the last one. With rounds of nearly 25 ms,
+beats came at half the rate, and so did ticks and all that counts them.
+
+**Fix.** Beats keep to a grid. `be12d89`, `TestSlowRoundsDoNotStretchTicks`.
+
+### A deposed owner sent a message that no node could read
+
+**Symptom.** A malformed packet: 7 seeds in 6,000. The receiver would have dropped the rest of that lane's messages.
+
+**Cause.** An owner got a read in the same round in which Raft stepped down. It asked Raft to confirm the
+read, and Raft, now a follower, passed the question on to the new leader.
+
+**Fix.** Drop it: the read has gone back to the router. `90add3f`, `TestReadAtDeposedOwner`.
+
+### A founder that had left counted as in contact
+
+**Symptom.** Replicas disagreed about a founding member's disk: 13 seeds in 6,000.
+
+**Cause.** A founder that first started after another had been removed gave that one disk 0. That is also
+what the leases return for a node out of contact, so it counted toward leases and planned majorities.
+Raft does not go by disks, so no answer depended on it.
+
+**Fix.** It gets a disk that no node has. `d6435e1`, `TestFounderThatLeftIsOnNoDisk` in package `membership`,
+with no planted bug.
