@@ -30,6 +30,8 @@ type write struct {
 	stamp   stamp
 	// cancelled is set once a cancel has been sent, and toldExpired once its client has heard EXPIRED.
 	cancelled, toldExpired bool
+	// orphaned is set if its client gave up on its predecessor, and so must cancel it.
+	orphaned bool
 
 	// final is the first APPLIED or NOT_APPLIED that any node gave, and expired is set by the first EXPIRED.
 	final   *api.Answer

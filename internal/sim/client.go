@@ -143,7 +143,7 @@ func (c *client) pursue(wr *write) {
 	switch roll := w.dice.IntN(30); {
 	case wr.toldExpired || roll == 0:
 		request = wr.lookUp()
-	case roll == 1:
+	case wr.orphaned || roll == 1:
 		request = wr.cancel()
 	}
 	w.transmit(request, wr, func(response *api.Response) {
@@ -160,6 +160,9 @@ func (c *client) hear(wr *write, request *api.Request, response *api.Response) {
 	case answer.Cause == api.Cause_CLOCK_AHEAD && wr.request.Seq > response.Now+uint64(farAhead.Microseconds()):
 		// Neither a retry nor a cancel can settle it for a long while.
 		c.close(wr)
+		for _, later := range c.open {
+			later.orphaned = later.orphaned || later.request.After == wr.request.Seq
+		}
 	case answer.Outcome != api.Outcome_UNKNOWN:
 		c.close(wr)
 		c.world.haunt(wr)

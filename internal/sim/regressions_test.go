@@ -214,3 +214,58 @@ func TestCandidatesInStep(t *testing.T) {
 		s.place(0, owner.id, first.id, second.id)
 	})
 }
+
+// Only the replica that is being removed hears that its removal has committed,
+// and it has the longest log. Then the owner's disk is lost.
+func TestOnlyTheRemovedReplicaKnows(t *testing.T) {
+	tell(t, 4, func(s script) {
+		owner, staying, leaving := s.cast()
+		coming := s.others()[0]
+		last := func(m *machine) uint64 { return m.process.core.Replica(0).Log().Last().Index }
+		s.place(0, owner.id, staying.id, coming.id)
+		s.until("the group is joint", func() bool { return s.ledgers[0].group().Joint() })
+		joint := last(owner)
+		s.until("the last step is sent", func() bool { return last(owner) > joint })
+		s.cut(owner, staying, forGood)
+		s.cut(owner, coming, forGood)
+		s.submitWrite(owner, s.stamped(leaving))
+		s.runFor(100 * time.Millisecond)
+		s.wipe(owner)
+	})
+}
+
+// Of five replicas one is dead, and the owner of an idle shard reaches only one other.
+func TestLeaderWithoutLeaseLetsGo(t *testing.T) {
+	tell(t, 5, func(s script) {
+		s.place(0, 1, 2, 3, 4, 5)
+		s.rest()
+		s.runFor(s.dice.between(5*time.Second, 10*time.Second))
+		s.machine(3).stop(powerCut)
+		s.cut(s.machine(1), s.machine(4), forGood)
+		s.cut(s.machine(1), s.machine(5), forGood)
+		s.runFor(6 * time.Second)
+		if s.owner(0) == nil {
+			s.violate(Liveness, "three healthy replicas have no owner after 6 s")
+		}
+	})
+}
+
+// Nodes that hold no shard start cold, on wall clocks that are an hour fast, while the others are out of reach.
+func TestIdleNodesTakeTheOwnersTime(t *testing.T) {
+	tell(t, 7, func(s script) {
+		s.place(0, 1, 2, 3)
+		s.rest()
+		idle := s.others()
+		for _, m := range idle {
+			m.setClock(time.Hour)
+			m.restart(killed, 0)
+			for _, holder := range s.machines[:3] {
+				s.cut(holder, m, 3*time.Second)
+			}
+		}
+		s.runFor(6 * time.Second)
+		if slowest, fastest := s.clusterTimes(); fastest-slowest > uint64(time.Second.Microseconds()) {
+			s.violate(Liveness, "the nodes' times stay %d µs apart", fastest-slowest)
+		}
+	})
+}
