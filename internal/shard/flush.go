@@ -93,7 +93,10 @@ func (r *Replica) handle(ready raft.Ready) {
 		case pb.MsgHeartbeat:
 			// Raft leaves this field unused. It tells a follower how far it has to go.
 			m.Index = new(r.log.Hard.Commit)
-			r.send(m)
+			// A leader without a lease must not keep the few that it reaches from voting for another.
+			if r.owner != nil || r.holdsLease() {
+				r.send(m)
+			}
 		default:
 			r.send(m)
 		}
