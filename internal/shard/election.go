@@ -204,6 +204,23 @@ func (r *Replica) stepElection(m *pb.Message) {
 	r.step(m)
 }
 
+// learnCommit takes from a refusal the news that a change of members has
+// committed. A removed replica may be the only one left that knows. It cannot
+// stand, and with the longest log it would refuse for ever the vote that the
+// others still believe they need.
+func (r *Replica) learnCommit(refusal *pb.Message) {
+	applied := raftlog.EntryID{Index: refusal.GetIndex(), Term: refusal.GetLogTerm()}
+	isNews := func(e *pb.Entry) bool {
+		return e.GetType() != pb.EntryNormal && e.GetIndex() > r.log.Hard.Commit && e.GetIndex() <= applied.Index
+	}
+	if !refusal.GetReject() || r.role != raft.StatePreCandidate || !r.log.Contains(applied) || !slices.ContainsFunc(r.log.Unapplied(), isNews) {
+		return
+	}
+	// Raft takes a commit index only from a leader, so the sender stands in for one for a moment.
+	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: refusal.From, To: refusal.To, Term: new(r.log.Hard.Term), Commit: &applied.Index})
+	r.forgetLeader()
+}
+
 // giveElectionTime keeps this replica from disturbing an election that is under way.
 func (r *Replica) giveElectionTime() {
 	e := &r.election

@@ -107,6 +107,10 @@ func (r *Replica) handle(ready raft.Ready) {
 }
 
 func (r *Replica) send(m *pb.Message) {
+	if m.GetType() == pb.MsgPreVoteResp {
+		// Raft leaves these fields unused. See learnCommit.
+		m.Index, m.LogTerm = new(r.state.Applied.Index), new(r.state.Applied.Term)
+	}
 	to := membership.ReplicaID(m.GetTo()).Node()
 	// A node that we have not heard from has not yet had its say about our disk.
 	if r.env.Peers.Answered(to) && to != r.state.Replica.Node() {

@@ -211,6 +211,8 @@ func (r *Replica) Step(m *pb.Message) {
 		r.probing = r.probing || m.GetReject()
 	case pb.MsgHeartbeatResp:
 		r.probing = true
+	case pb.MsgPreVoteResp:
+		r.learnCommit(m)
 	case pb.MsgPreVote, pb.MsgVote, pb.MsgTimeoutNow:
 		r.stepElection(m)
 		return
