@@ -126,21 +126,18 @@ func (c *Core) watch() {
 		}
 	}
 
-	var watched, others []cluster.NodeID
-	for _, node := range c.layout.Nodes {
-		switch {
-		case node.ID == self:
-		case peers[node.ID]:
-			watched = append(watched, node.ID)
-		default:
-			others = append(others, node.ID)
+	if len(peers) == 0 {
+		// A node that holds nothing takes the time from some that do. Idle nodes
+		// that followed each other could keep a time of their own.
+		for _, node := range c.layout.Placements[int(self)%len(c.slots)].Nodes {
+			peers[node] = true
 		}
 	}
-	// A node that shares no shard still needs a few peers to take the time from.
-	const timeKeepers = 3
-	if len(watched) == 0 {
-		for i := range min(timeKeepers, len(others)) {
-			watched = append(watched, others[(int(self)+i)%len(others)])
+
+	var watched []cluster.NodeID
+	for _, node := range c.layout.Nodes {
+		if node.ID != self && peers[node.ID] {
+			watched = append(watched, node.ID)
 		}
 	}
 	c.standing.watched, c.standing.rewatch = watched, false
