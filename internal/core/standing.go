@@ -126,17 +126,19 @@ func (c *Core) watch() {
 		}
 	}
 
-	if len(peers) == 0 {
-		// A node that holds nothing takes the time from some that do. Idle nodes
-		// that followed each other could keep a time of their own.
-		for _, node := range c.layout.Placements[int(self)%len(c.slots)].Nodes {
+	// A node that shares no shard takes the time from some that hold one. Idle
+	// nodes that followed each other could keep a time of their own.
+	delete(peers, self)
+	for i := 0; i < len(c.slots) && len(peers) == 0; i++ {
+		for _, node := range c.layout.Placements[(int(self)+i)%len(c.slots)].Nodes {
 			peers[node] = true
 		}
+		delete(peers, self)
 	}
 
 	var watched []cluster.NodeID
 	for _, node := range c.layout.Nodes {
-		if node.ID != self && peers[node.ID] {
+		if peers[node.ID] {
 			watched = append(watched, node.ID)
 		}
 	}

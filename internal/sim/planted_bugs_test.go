@@ -208,4 +208,19 @@ var plantedBugs = []plantedBug{
 		file: "shard/election.go",
 		old:  "backoff + jitter", new: "backoff + 0*jitter",
 	},
+	{
+		name: "commit-not-learnt-from-a-refusal", breaks: Liveness, script: "TestOnlyTheRemovedReplicaKnows",
+		file: "shard/replica.go",
+		old:  "r.learnCommit(m)", new: "",
+	},
+	{
+		name: "heartbeats-without-a-lease", breaks: Liveness, script: "TestLeaderWithoutLeaseLetsGo",
+		file: "shard/flush.go",
+		old:  "r.owner != nil || r.holdsLease()", new: "true",
+	},
+	{
+		name: "idle-nodes-follow-each-other", breaks: Liveness, script: "TestIdleNodesTakeTheOwnersTime",
+		file: "core/standing.go",
+		old:  "c.layout.Placements[(int(self)+i)%len(c.slots)].Nodes", new: "[]cluster.NodeID{5, 6, 7}",
+	},
 }
