@@ -174,7 +174,8 @@ func (r *Replica) isLive(m membership.Member) bool {
 func (r *Replica) stepElection(m *pb.Message) {
 	e := &r.election
 	if m.GetType() == pb.MsgTimeoutNow {
-		if !r.env.Leaving && !r.doubts(r.log.Last()) {
+		// Standing without a majority in reach would only depose an owner that has one.
+		if !r.env.Leaving && !r.doubts(r.log.Last()) && r.holdsLease() {
 			r.giveElectionTime()
 			r.step(m)
 		}

@@ -11,6 +11,8 @@ const (
 	handOverTime = 300 * time.Millisecond
 	// handOverPause follows one that failed.
 	handOverPause = time.Second
+	// A preferred node that fails to take over is asked ever more seldom, down to this.
+	maxYieldPause = 30 * time.Second
 	// probation is how long the preferred node must be live before it gets its shards back.
 	probation = 2 * time.Second
 )
@@ -32,7 +34,7 @@ func (r *Replica) yieldToPreferred() {
 		return
 	}
 	// Two nodes that see the catalog at different moments may prefer each other.
-	if r.reign.ticks < int(probation/TickInterval) {
+	if r.reign.ticks < int(probation/TickInterval) || r.now() < r.reign.nextHandOver+r.reign.yieldPause {
 		return
 	}
 	if m, ok := r.state.Group.On(preferred, peers.Disk(preferred)); ok && r.canTakeOver(m) {
@@ -60,4 +62,5 @@ func (r *Replica) abandonHandOver() {
 	// A transfer to the leader itself ends the one in progress.
 	r.driven().TransferLeader(uint64(r.state.Replica))
 	r.reign.handOverUntil, r.reign.nextHandOver = 0, r.now()+handOverPause
+	r.reign.yieldPause = min(2*r.reign.yieldPause+handOverPause, maxYieldPause)
 }

@@ -27,6 +27,8 @@ type reign struct {
 	// handOverUntil is set while Raft tries to pass leadership on.
 	handOverUntil time.Duration
 	nextHandOver  time.Duration
+	// yieldPause is how much longer a hand-over waits that is only for the sake of preference.
+	yieldPause time.Duration
 
 	move move
 	// sending has the members that a snapshot is wished for or on its way to.
