@@ -34,3 +34,23 @@ Dropping packets one way is not a one-way cut for long, since TCP's acknowledgem
 - A truncated table file stopped its node for good, where other damage was repaired.
 - A full disk or a failing sync ended the process, on the second error if not the first.
 - With 2,000 shards and too little CPU, one node's catching up made healthy nodes lose their leases.
+
+## Does a drill catch bugs?
+
+Twelve of the simulator's planted bugs were compiled into the real program with `go build -overlay`, and each got a drill of 30 to 50 s (seed 1, 16 shards, 1,000 writes/s, an 8 s window) with faults picked to suit it.
+
+| Planted bug | Faults | Result |
+|---|---|---|
+| `acknowledged-before-sync` | `power-loss-all`, `failed-sync-all` | broke `saved` |
+| `answer-before-commit` | `kill`, `cut` | broke `saved`, `same-answer` |
+| `new-owner-has-no-floor`, `record-dropped-early` | `kill`, `stop` | broke `once` |
+| `superseded-write-applied` | `kill` | broke `key-order`, `shard-order` |
+| `fingerprint-ignored` | `kill` | broke `id-bound` |
+| `retries-never-expire` | `kill` | broke `window-closed` |
+| `no-fsync` | `power-loss-all` | the cluster never recovered |
+| `doubt-ignored` | `amnesia-old` | the cluster never recovered |
+| `open-id-called-not-applied` | `kill` | **missed**, then broke `same-answer` |
+| `marks-ignored` | `amnesia-old`, then `amnesia-image` | **missed**, then broke `saved` |
+| `read-without-majority` | cuts, `pause`, `zombie-cut` | **missed** in both of two runs |
+
+Two misses were holes in the drill. The prober looked up unsent ids only to cancel them next, which made a premature "not applied" come true, so now it also sends them. And a copied directory is noticed as a copy, which hid the second defence, so `amnesia-image` now rolls back the device. The third stands. Most likely the lease alone stops an old owner in every fault that a drill can time, but that was not confirmed. The simulator does catch it.
