@@ -68,9 +68,10 @@ idle link takes 21 kB for both ends together (`-bench IdleLink -benchtime 500x`)
 
 ## Limits
 
-- If the network is cut while the receiver's window is shut, the link recovers
-  only at TCP's next probes, or at the write deadline of 30 s.
-- A receiver that takes nothing for 30 s loses its link. After a shorter pause it
-  gets all that was queued, up to 32 MiB in the queue and as much being written.
+- A receiver that takes nothing for about 5 s loses its link. After a shorter pause it
+  gets all that was queued, up to 32 MiB in the queue and as much being written. At first
+  the link was kept for 30 s. But TCP probes a shut window ever more rarely, and an audit
+  found a node cut off for 12 s after a 20 s pause and a cut of a tenth of a second, in
+  which its window update was lost. It is now back in 0.2 s (`waybill drill --scenario zombie --shards 2000 --rate 20000`).
 - Outside Linux there is no watchdog.
 - The watchdog has not been tried under packet loss or long round trips.

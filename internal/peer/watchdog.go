@@ -12,6 +12,9 @@ const (
 	// maxSilence, plus a few round trips, is how long the other machine may
 	// owe an acknowledgement. It leaves TCP time for one retransmission.
 	maxSilence = 500 * time.Millisecond
+	// maxProbeGap is as rarely as TCP may ask a full receiver for room. If its
+	// word that it has room is lost, the link is dead until the next probe.
+	maxProbeGap = 2 * time.Second
 )
 
 // tcpState is what the kernel knows about a connection's sending side.
@@ -34,12 +37,13 @@ type watchdog struct {
 	mu        sync.Mutex
 	timer     *time.Timer
 	armed     bool
+	armedAt   time.Time
 	writing   bool
 	owedSince time.Time // zero if no answer is owed
 }
 
 func watch(conn *idleConn, giveUp func()) *watchdog {
-	w := &watchdog{conn: conn, socket: socket(conn.Conn), giveUp: giveUp, armed: true}
+	w := &watchdog{conn: conn, socket: socket(conn.Conn), giveUp: giveUp, armed: true, armedAt: time.Now()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.timer = time.AfterFunc(watchInterval, w.check)
@@ -57,7 +61,7 @@ func (w *watchdog) setWriting(writing bool) {
 	defer w.mu.Unlock()
 	w.writing = writing
 	if !w.armed {
-		w.armed, w.owedSince = true, time.Now()
+		w.armed, w.armedAt, w.owedSince = true, time.Now(), time.Now()
 		w.timer.Reset(watchInterval)
 	}
 }
@@ -71,6 +75,9 @@ func (w *watchdog) check() {
 		return
 	}
 	switch {
+	case min(time.Since(w.armedAt), state.sinceAck) >= maxProbeGap+4*state.roundTrip:
+		w.giveUp()
+		return
 	case !state.owed:
 		w.owedSince = time.Time{}
 	case w.owedSince.IsZero():
