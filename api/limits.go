@@ -78,7 +78,7 @@ func (c *checker) write(w *WriteRequest) {
 	}
 	switch count := len(w.GetOps()); {
 	case count == 0:
-		c.refuse(Cause_MALFORMED, "ops is empty: give at least one add, append or move")
+		c.refuse(Cause_MALFORMED, "ops is empty: give at least one add, append, move or expire")
 	case count > MaxOps:
 		c.refuse(Cause_TOO_LARGE, "ops has %d operations, and the limit is %d", count, MaxOps)
 	}
@@ -107,8 +107,9 @@ func (c *checker) op(op *Op) {
 		c.name("field", body.Move.GetField(), MaxFieldSize)
 		c.text("from", body.Move.GetFrom(), MaxStateSize)
 		c.text("to", body.Move.GetTo(), MaxStateSize)
+	case *Op_Expire:
 	default:
-		c.refuse(Cause_MALFORMED, "each operation must be one of add, append and move")
+		c.refuse(Cause_MALFORMED, "each operation must be one of add, append, move and expire")
 	}
 }
 

@@ -277,6 +277,7 @@ type Op struct {
 	//	*Op_Add
 	//	*Op_Append
 	//	*Op_Move
+	//	*Op_Expire
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -346,6 +347,15 @@ func (x *Op) GetMove() *Move {
 	return nil
 }
 
+func (x *Op) GetExpire() *Expire {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Expire); ok {
+			return x.Expire
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -362,11 +372,17 @@ type Op_Move struct {
 	Move *Move `protobuf:"bytes,3,opt,name=move,proto3,oneof"`
 }
 
+type Op_Expire struct {
+	Expire *Expire `protobuf:"bytes,4,opt,name=expire,proto3,oneof"`
+}
+
 func (*Op_Add) isOp_Op() {}
 
 func (*Op_Append) isOp_Op() {}
 
 func (*Op_Move) isOp_Op() {}
+
+func (*Op_Expire) isOp_Op() {}
 
 // Add changes a counter. It fails if the total would pass min or max.
 type Add struct {
@@ -551,6 +567,54 @@ func (x *Move) GetTo() string {
 	return ""
 }
 
+// Expire sets the record's time to live, counted from when the write applies.
+// After it the record reads as never written. Writes without an Expire leave
+// the deadline as it is. It fails if the write would leave a record with no field.
+type Expire struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 clears the deadline, so the record is kept for good.
+	TtlSeconds    uint32 `protobuf:"varint,1,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expire) Reset() {
+	*x = Expire{}
+	mi := &file_waybill_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expire) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expire) ProtoMessage() {}
+
+func (x *Expire) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expire.ProtoReflect.Descriptor instead.
+func (*Expire) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Expire) GetTtlSeconds() uint32 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
 // Result is what one operation left behind.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -559,6 +623,7 @@ type Result struct {
 	//	*Result_Total
 	//	*Result_Position
 	//	*Result_State
+	//	*Result_ExpiresAt
 	Result        isResult_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -566,7 +631,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +643,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +656,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{5}
+	return file_waybill_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -628,6 +693,15 @@ func (x *Result) GetState() string {
 	return ""
 }
 
+func (x *Result) GetExpiresAt() uint64 {
+	if x != nil {
+		if x, ok := x.Result.(*Result_ExpiresAt); ok {
+			return x.ExpiresAt
+		}
+	}
+	return 0
+}
+
 type isResult_Result interface {
 	isResult_Result()
 }
@@ -644,11 +718,18 @@ type Result_State struct {
 	State string `protobuf:"bytes,3,opt,name=state,proto3,oneof"`
 }
 
+type Result_ExpiresAt struct {
+	// Cluster time, in microseconds since 1970, or 0 for never.
+	ExpiresAt uint64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3,oneof"`
+}
+
 func (*Result_Total) isResult_Result() {}
 
 func (*Result_Position) isResult_Result() {}
 
 func (*Result_State) isResult_Result() {}
+
+func (*Result_ExpiresAt) isResult_Result() {}
 
 // Answer answers a write, a cancel or a look-up. It also refuses a read.
 type Answer struct {
@@ -665,7 +746,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +758,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +771,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{6}
+	return file_waybill_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -740,7 +821,7 @@ type WriteID struct {
 
 func (x *WriteID) Reset() {
 	*x = WriteID{}
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +833,7 @@ func (x *WriteID) String() string {
 func (*WriteID) ProtoMessage() {}
 
 func (x *WriteID) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +846,7 @@ func (x *WriteID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteID.ProtoReflect.Descriptor instead.
 func (*WriteID) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{7}
+	return file_waybill_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteID) GetClient() string {
@@ -798,7 +879,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +891,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +904,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{8}
+	return file_waybill_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -835,17 +916,19 @@ func (x *KeyRequest) GetKey() string {
 
 // Record is a record's fields. A history appears as its length.
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counters      map[string]int64       `protobuf:"bytes,1,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	States        map[string]string      `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Histories     map[string]uint64      `protobuf:"bytes,3,rep,name=histories,proto3" json:"histories,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Counters  map[string]int64       `protobuf:"bytes,1,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	States    map[string]string      `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Histories map[string]uint64      `protobuf:"bytes,3,rep,name=histories,proto3" json:"histories,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// When the record expires: cluster time, in microseconds since 1970, or 0 for never.
+	ExpiresAt     uint64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +940,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +953,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{9}
+	return file_waybill_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetCounters() map[string]int64 {
@@ -894,6 +977,13 @@ func (x *Record) GetHistories() map[string]uint64 {
 	return nil
 }
 
+func (x *Record) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -907,7 +997,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1009,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1022,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{10}
+	return file_waybill_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryRequest) GetKey() string {
@@ -976,7 +1066,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1078,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1091,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{11}
+	return file_waybill_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -1043,7 +1133,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1145,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1158,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{12}
+	return file_waybill_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryPage) GetEvents() []*Event {
@@ -1098,7 +1188,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1200,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1213,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{13}
+	return file_waybill_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1162,7 +1252,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1264,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1277,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{14}
+	return file_waybill_proto_rawDescGZIP(), []int{15}
 }
 
 type Time struct {
@@ -1199,7 +1289,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1301,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1314,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{15}
+	return file_waybill_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Time) GetNow() uint64 {
@@ -1246,7 +1336,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1348,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1361,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{16}
+	return file_waybill_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -1308,7 +1398,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1410,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1423,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{17}
+	return file_waybill_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1374,7 +1464,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1476,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1489,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{18}
+	return file_waybill_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -1424,7 +1514,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1526,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1539,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{19}
+	return file_waybill_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -1509,7 +1599,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1611,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1624,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{20}
+	return file_waybill_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1698,7 +1788,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1800,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1813,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{21}
+	return file_waybill_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1833,7 +1923,7 @@ type Response_Map struct {
 }
 
 type Response_NotFound struct {
-	// The key of a read was never written.
+	// The key of a read was never written, or has expired.
 	NotFound *Empty `protobuf:"bytes,9,opt,name=not_found,json=notFound,proto3,oneof"`
 }
 
@@ -1860,11 +1950,12 @@ const file_waybill_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12 \n" +
-	"\x03ops\x18\x05 \x03(\v2\x0e.waybill.v1.OpR\x03ops\"\x85\x01\n" +
+	"\x03ops\x18\x05 \x03(\v2\x0e.waybill.v1.OpR\x03ops\"\xb3\x01\n" +
 	"\x02Op\x12#\n" +
 	"\x03add\x18\x01 \x01(\v2\x0f.waybill.v1.AddH\x00R\x03add\x12,\n" +
 	"\x06append\x18\x02 \x01(\v2\x12.waybill.v1.AppendH\x00R\x06append\x12&\n" +
-	"\x04move\x18\x03 \x01(\v2\x10.waybill.v1.MoveH\x00R\x04moveB\x04\n" +
+	"\x04move\x18\x03 \x01(\v2\x10.waybill.v1.MoveH\x00R\x04move\x12,\n" +
+	"\x06expire\x18\x04 \x01(\v2\x12.waybill.v1.ExpireH\x00R\x06expireB\x04\n" +
 	"\x02op\"q\n" +
 	"\x03Add\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x16\n" +
@@ -1879,11 +1970,16 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04Move\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"`\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\")\n" +
+	"\x06Expire\x12\x1f\n" +
+	"\vttl_seconds\x18\x01 \x01(\rR\n" +
+	"ttlSeconds\"\x81\x01\n" +
 	"\x06Result\x12\x16\n" +
 	"\x05total\x18\x01 \x01(\x03H\x00R\x05total\x12\x1c\n" +
 	"\bposition\x18\x02 \x01(\x04H\x00R\bposition\x12\x16\n" +
-	"\x05state\x18\x03 \x01(\tH\x00R\x05stateB\b\n" +
+	"\x05state\x18\x03 \x01(\tH\x00R\x05state\x12\x1f\n" +
+	"\n" +
+	"expires_at\x18\x04 \x01(\x04H\x00R\texpiresAtB\b\n" +
 	"\x06result\"\xb8\x01\n" +
 	"\x06Answer\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.waybill.v1.OutcomeR\aoutcome\x12\x16\n" +
@@ -1897,11 +1993,13 @@ const file_waybill_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"\x1e\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\xf5\x02\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x94\x03\n" +
 	"\x06Record\x12<\n" +
 	"\bcounters\x18\x01 \x03(\v2 .waybill.v1.Record.CountersEntryR\bcounters\x126\n" +
 	"\x06states\x18\x02 \x03(\v2\x1e.waybill.v1.Record.StatesEntryR\x06states\x12?\n" +
-	"\thistories\x18\x03 \x03(\v2!.waybill.v1.Record.HistoriesEntryR\thistories\x1a;\n" +
+	"\thistories\x18\x03 \x03(\v2!.waybill.v1.Record.HistoriesEntryR\thistories\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x04 \x01(\x04R\texpiresAt\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a9\n" +
@@ -2026,7 +2124,7 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),           // 0: waybill.v1.Outcome
 	(Cause)(0),             // 1: waybill.v1.Cause
@@ -2035,74 +2133,76 @@ var file_waybill_proto_goTypes = []any{
 	(*Add)(nil),            // 4: waybill.v1.Add
 	(*Append)(nil),         // 5: waybill.v1.Append
 	(*Move)(nil),           // 6: waybill.v1.Move
-	(*Result)(nil),         // 7: waybill.v1.Result
-	(*Answer)(nil),         // 8: waybill.v1.Answer
-	(*WriteID)(nil),        // 9: waybill.v1.WriteID
-	(*KeyRequest)(nil),     // 10: waybill.v1.KeyRequest
-	(*Record)(nil),         // 11: waybill.v1.Record
-	(*HistoryRequest)(nil), // 12: waybill.v1.HistoryRequest
-	(*Event)(nil),          // 13: waybill.v1.Event
-	(*HistoryPage)(nil),    // 14: waybill.v1.HistoryPage
-	(*Route)(nil),          // 15: waybill.v1.Route
-	(*Empty)(nil),          // 16: waybill.v1.Empty
-	(*Time)(nil),           // 17: waybill.v1.Time
-	(*Hint)(nil),           // 18: waybill.v1.Hint
-	(*NodeAddress)(nil),    // 19: waybill.v1.NodeAddress
-	(*MapRequest)(nil),     // 20: waybill.v1.MapRequest
-	(*ShardMap)(nil),       // 21: waybill.v1.ShardMap
-	(*Request)(nil),        // 22: waybill.v1.Request
-	(*Response)(nil),       // 23: waybill.v1.Response
-	nil,                    // 24: waybill.v1.Record.CountersEntry
-	nil,                    // 25: waybill.v1.Record.StatesEntry
-	nil,                    // 26: waybill.v1.Record.HistoriesEntry
+	(*Expire)(nil),         // 7: waybill.v1.Expire
+	(*Result)(nil),         // 8: waybill.v1.Result
+	(*Answer)(nil),         // 9: waybill.v1.Answer
+	(*WriteID)(nil),        // 10: waybill.v1.WriteID
+	(*KeyRequest)(nil),     // 11: waybill.v1.KeyRequest
+	(*Record)(nil),         // 12: waybill.v1.Record
+	(*HistoryRequest)(nil), // 13: waybill.v1.HistoryRequest
+	(*Event)(nil),          // 14: waybill.v1.Event
+	(*HistoryPage)(nil),    // 15: waybill.v1.HistoryPage
+	(*Route)(nil),          // 16: waybill.v1.Route
+	(*Empty)(nil),          // 17: waybill.v1.Empty
+	(*Time)(nil),           // 18: waybill.v1.Time
+	(*Hint)(nil),           // 19: waybill.v1.Hint
+	(*NodeAddress)(nil),    // 20: waybill.v1.NodeAddress
+	(*MapRequest)(nil),     // 21: waybill.v1.MapRequest
+	(*ShardMap)(nil),       // 22: waybill.v1.ShardMap
+	(*Request)(nil),        // 23: waybill.v1.Request
+	(*Response)(nil),       // 24: waybill.v1.Response
+	nil,                    // 25: waybill.v1.Record.CountersEntry
+	nil,                    // 26: waybill.v1.Record.StatesEntry
+	nil,                    // 27: waybill.v1.Record.HistoriesEntry
 }
 var file_waybill_proto_depIdxs = []int32{
 	3,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
 	4,  // 1: waybill.v1.Op.add:type_name -> waybill.v1.Add
 	5,  // 2: waybill.v1.Op.append:type_name -> waybill.v1.Append
 	6,  // 3: waybill.v1.Op.move:type_name -> waybill.v1.Move
-	0,  // 4: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
-	7,  // 5: waybill.v1.Answer.results:type_name -> waybill.v1.Result
-	1,  // 6: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	24, // 7: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	25, // 8: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	26, // 9: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	13, // 10: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	19, // 11: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	2,  // 12: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	9,  // 13: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	9,  // 14: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	10, // 15: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	12, // 16: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	10, // 17: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	20, // 18: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	16, // 19: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	18, // 20: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	8,  // 21: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	11, // 22: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	14, // 23: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	15, // 24: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	21, // 25: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	16, // 26: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	2,  // 27: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	9,  // 28: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	9,  // 29: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	10, // 30: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	12, // 31: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	10, // 32: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	16, // 33: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	8,  // 34: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	8,  // 35: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	8,  // 36: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	11, // 37: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	14, // 38: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	15, // 39: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	17, // 40: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	34, // [34:41] is the sub-list for method output_type
-	27, // [27:34] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	7,  // 4: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
+	0,  // 5: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
+	8,  // 6: waybill.v1.Answer.results:type_name -> waybill.v1.Result
+	1,  // 7: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
+	25, // 8: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	26, // 9: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	27, // 10: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	14, // 11: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	20, // 12: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	2,  // 13: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	10, // 14: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	10, // 15: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	11, // 16: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	13, // 17: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	11, // 18: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	21, // 19: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	17, // 20: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	19, // 21: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	9,  // 22: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	12, // 23: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	15, // 24: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	16, // 25: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	22, // 26: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	17, // 27: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	2,  // 28: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	10, // 29: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	10, // 30: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	11, // 31: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	13, // 32: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	11, // 33: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	17, // 34: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	9,  // 35: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	9,  // 36: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	9,  // 37: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	12, // 38: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	15, // 39: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	16, // 40: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	18, // 41: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	35, // [35:42] is the sub-list for method output_type
+	28, // [28:35] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -2114,14 +2214,16 @@ func file_waybill_proto_init() {
 		(*Op_Add)(nil),
 		(*Op_Append)(nil),
 		(*Op_Move)(nil),
+		(*Op_Expire)(nil),
 	}
 	file_waybill_proto_msgTypes[2].OneofWrappers = []any{}
-	file_waybill_proto_msgTypes[5].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[6].OneofWrappers = []any{
 		(*Result_Total)(nil),
 		(*Result_Position)(nil),
 		(*Result_State)(nil),
+		(*Result_ExpiresAt)(nil),
 	}
-	file_waybill_proto_msgTypes[20].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[21].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -2131,7 +2233,7 @@ func file_waybill_proto_init() {
 		(*Request_Map)(nil),
 		(*Request_Ping)(nil),
 	}
-	file_waybill_proto_msgTypes[21].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[22].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -2145,7 +2247,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

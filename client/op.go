@@ -1,6 +1,11 @@
 package client
 
-import "github.com/parcelwise/waybill/api"
+import (
+	"math"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
 
 // Op is one operation of a write. The library never changes one, so it may be shared.
 type Op = *api.Op
@@ -46,4 +51,18 @@ func Move(field, from, to string) Op {
 	}{body: api.Move{Field: field, From: from, To: to}}
 	o.op.Op, o.kind.Move = &o.kind, &o.body
 	return &o.op
+}
+
+// ExpireAfter gives the record a time to live, counted from when the write
+// applies and rounded up to whole seconds, at least one. After it the record
+// reads as never written. Later writes leave the deadline as it is, unless they
+// have this operation or KeepForever. Its result is the deadline, in cluster time.
+func ExpireAfter(ttl time.Duration) Op {
+	seconds := min(max(math.Ceil(ttl.Seconds()), 1), math.MaxUint32)
+	return &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: uint32(seconds)}}}
+}
+
+// KeepForever clears the record's time to live.
+func KeepForever() Op {
+	return &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{}}}
 }

@@ -43,6 +43,10 @@ type Write struct {
 	Events []Event
 }
 
+// Erases reports whether w has a key and nothing else. Such a write is the
+// owner's own: it removes an expired record with its histories, and has no completion record.
+func (w *Write) Erases() bool { return len(w.Client) == 0 && len(w.Head) == 0 && len(w.Key) > 0 }
+
 // Event is one addition to a history of the written record.
 type Event struct {
 	Field    []byte

@@ -42,6 +42,8 @@ func (f *Fingerprinter) Of(request *api.Request) uint64 {
 			buf = codec.AppendBytes(append(buf, 'm'), op.Move.Field)
 			buf = codec.AppendBytes(buf, op.Move.From)
 			buf = codec.AppendBytes(buf, op.Move.To)
+		case *api.Op_Expire:
+			buf = codec.AppendUint(append(buf, 'e'), op.Expire.GetTtlSeconds())
 		}
 	}
 	f.buf = buf

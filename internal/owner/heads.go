@@ -97,6 +97,7 @@ func (o *Owner) headLoaded(key string, loaded []byte) {
 
 	// The pin keeps even the smallest cache from losing the head before it is used.
 	o.heads.change(key, head{applied: loaded}, loaded)
+	o.eraseIfExpired(key, o.heads.pinned[key])
 	for _, t := range waiting {
 		if t.answered() {
 			continue

@@ -60,6 +60,8 @@ type Applied struct {
 	Times entry.Times
 	// Highest is the highest seq that the shard has ever recorded.
 	Highest uint64
+	// Expiring is set once any record has had a time to live.
+	Expiring bool
 }
 
 // Owner is one reign over one shard.
@@ -77,6 +79,9 @@ type Owner struct {
 	// unconfirmed has the reads that wait for a majority's word, in order of arrival.
 	unconfirmed []*task
 
+	patrol patrol
+	paging map[string]*paging
+
 	swept    time.Duration
 	resigned bool
 }
@@ -92,6 +97,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		recent:  once.NewRecent(applied.Highest),
 		heads:   newHeads(env.Cache, shard, env.reigns),
 		held:    make(map[once.ClientKey][]*task),
+		paging:  make(map[string]*paging),
 		swept:   env.Now.Mono,
 	}
 }
@@ -130,6 +136,9 @@ func (o *Owner) Tick() {
 	}
 	if o.holdsStaleRecords() {
 		o.LogTime()
+	}
+	if o.applied.Expiring {
+		o.patrolDeadlines()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/entry"
+	"github.com/parcelwise/waybill/internal/record"
 )
 
 const (
@@ -28,7 +29,7 @@ type pendingEntry struct {
 	reads []*task
 }
 
-// change is a record's new head.
+// change is a record's new head, which is empty after an erasure.
 type change struct {
 	key  string
 	head []byte
@@ -137,10 +138,14 @@ func (o *Owner) Applied() {
 	p.applied++
 	p.proposed--
 	p.size -= len(e.data)
-	o.applied = Applied{Times: e.times, Highest: max(o.applied.Highest, e.highest)}
+	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
 	for _, c := range e.changes {
 		o.heads.release(c.key, c.head)
+		o.applied.Expiring = o.applied.Expiring || record.Marked(c.head)
+		if len(c.head) == 0 && o.paging[c.key] != nil {
+			o.paging[c.key].erasures++
+		}
 	}
 	for _, t := range e.answers {
 		if !t.answered() {

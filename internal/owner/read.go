@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
@@ -71,6 +72,11 @@ func (o *Owner) readRecord(t *task) {
 	switch {
 	case !ok:
 		o.loadHead(request.Key(), t)
+	case record.Expired(head.applied, o.times().Time):
+		// Only this owner's clock says so, until the erasure has committed.
+		o.eraseIfExpired(request.Key(), head)
+		open := o.open()
+		open.reads = append(open.reads, t)
 	case len(head.applied) == 0:
 		o.reply(t, &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
 	case request.GetHistory() != nil:
@@ -91,15 +97,28 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, head []byte) {
 	}
 	limit := min(cmp.Or(request.Limit, api.DefaultPageEvents), api.MaxPageEvents)
 	last := min(length, first+uint64(limit)-1)
+	var missing error
 	read := func(store state.Reader) (err error) {
 		page.Events, err = store.Events(o.shard, request.Key, request.Field, first, last)
+		if errors.Is(err, state.ErrNoEvent) {
+			missing, err = err, nil
+		}
 		return err
 	}
+	erased := o.watchErasures(request.Key)
 	o.load(read, func() {
-		if next := first + uint64(len(page.Events)); next <= length {
-			page.Next = next
+		switch {
+		case erased():
+			o.read(t)
+		case missing != nil:
+			// Nothing excuses it, so it stops the node as any failed read does.
+			o.load(func(state.Reader) error { return missing }, func() {})
+		default:
+			if next := first + uint64(len(page.Events)); next <= length {
+				page.Next = next
+			}
+			o.reply(t, response)
 		}
-		o.reply(t, response)
 	})
 }
 

@@ -105,17 +105,11 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 	var answer *api.Answer
 	if write := request.GetWrite(); write == nil {
 		answer = once.Cancelled()
-	} else if head, ok := o.heads.get(write.Key); !ok {
+	} else if head, ok := o.heads.get(write.Key); ok {
+		answer = o.takeEffect(write, o.eraseIfExpired(write.Key, head), &decided)
+	} else {
 		o.loadHead(write.Key, t)
 		return
-	} else if effect, err := o.env.evaluator.Evaluate(head.latest, write.Ops); err != nil {
-		answer = api.Refusal(api.Cause_CONDITION_FAILED, err.Error())
-	} else {
-		answer = &api.Answer{Outcome: api.Outcome_APPLIED, Results: effect.Results}
-		decided.Key, decided.Head, decided.Events = codec.View(write.Key), effect.Head, effect.Events
-		o.heads.change(write.Key, head, effect.Head)
-		open := o.open()
-		open.changes = append(open.changes, change{key: write.Key, head: effect.Head})
 	}
 
 	o.env.scratch = once.AppendAnswer(o.env.scratch[:0], answer)
@@ -125,6 +119,19 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 	o.recent.Add(client, once.Latest{Seq: attempt.Seq, Entry: number})
 	o.env.Stats.Decided++
 	o.releaseHeld(client)
+}
+
+// takeEffect evaluates a write on a head, and gives decided its effect unless a condition fails.
+func (o *Owner) takeEffect(write *api.WriteRequest, head head, decided *entry.Write) *api.Answer {
+	open := o.open()
+	effect, err := o.env.evaluator.Evaluate(head.latest, write.Ops, open.times.Time)
+	if err != nil {
+		return api.Refusal(api.Cause_CONDITION_FAILED, err.Error())
+	}
+	decided.Key, decided.Head, decided.Events = codec.View(write.Key), effect.Head, effect.Events
+	o.heads.change(write.Key, head, effect.Head)
+	open.changes = append(open.changes, change{key: write.Key, head: effect.Head})
+	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: effect.Results}
 }
 
 // answerOnCommit gives the answer when the open entry has been applied.

@@ -24,10 +24,12 @@ type Evaluator struct {
 }
 
 // Evaluate returns the effect of checked operations on a record, or the
-// condition that one of them failed. It does not change head.
-func (e *Evaluator) Evaluate(head []byte, ops []*api.Op) (Effect, error) {
+// condition that one of them failed. It does not change head. Now is the
+// shard's time, at which the record must not have expired.
+func (e *Evaluator) Evaluate(head []byte, ops []*api.Op, now uint64) (Effect, error) {
 	e.fields = decodeHead(e.fields[:0], head)
 	e.events = e.events[:0]
+	expiresAt := ExpiresAt(head)
 	results := make([]*api.Result, len(ops))
 	for i, op := range ops {
 		var err error
@@ -38,12 +40,18 @@ func (e *Evaluator) Evaluate(head []byte, ops []*api.Op) (Effect, error) {
 			results[i], err = e.append(op.Append)
 		case *api.Op_Move:
 			results[i], err = e.move(op.Move)
+		case *api.Op_Expire:
+			expiresAt = deadline(op.Expire, now)
+			results[i] = &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: expiresAt}}
 		}
 		if err != nil {
 			return Effect{}, err
 		}
 	}
-	e.head = encodeHead(e.head[:0], e.fields)
+	if len(e.fields) == 0 {
+		return Effect{}, errNoRecord
+	}
+	e.head = encodeHead(AppendExpiry(e.head[:0], ExpiresAt(head), expiresAt), e.fields)
 	return Effect{Head: append([]byte(nil), e.head...), Events: e.events, Results: results}, nil
 }
 

@@ -33,6 +33,9 @@ type field struct {
 
 // decodeHead appends the fields of head, which is empty for a key never written.
 func decodeHead(fields []field, head []byte) []field {
+	if Marked(head) {
+		head = head[expirySize:]
+	}
 	r := codec.NewReader(head)
 	for r.More() {
 		f := field{kind: kind(r.Uint()), name: r.Bytes()}
@@ -65,7 +68,7 @@ func encodeHead(buf []byte, fields []field) []byte {
 
 // Read returns the record that head describes.
 func Read(head []byte) *api.Record {
-	record := &api.Record{}
+	record := &api.Record{ExpiresAt: ExpiresAt(head)}
 	for _, f := range decodeHead(make([]field, 0, 8), head) {
 		switch f.kind {
 		case counter:

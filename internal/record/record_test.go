@@ -13,7 +13,7 @@ import (
 )
 
 func evaluate(t *testing.T, head []byte, ops ...*api.Op) record.Effect {
-	effect, err := new(record.Evaluator).Evaluate(head, ops)
+	effect, err := new(record.Evaluator).Evaluate(head, ops, 0)
 	require.NoError(t, err)
 	return effect
 }
@@ -47,7 +47,7 @@ func TestFailedConditions(t *testing.T) {
 		"a counter, not a state": client.Move("up", "", "x"),
 		"a state, not a history": client.Append("state", "x"),
 	} {
-		_, err := new(record.Evaluator).Evaluate(head, []*api.Op{op})
+		_, err := new(record.Evaluator).Evaluate(head, []*api.Op{op}, 0)
 		require.ErrorContains(t, err, reason)
 	}
 }
@@ -58,6 +58,6 @@ func TestRecordHasBoundedFields(t *testing.T) {
 		head = evaluate(t, head, client.Add(fmt.Sprint(i), 1)).Head
 	}
 	evaluate(t, head, client.Add("0", 1))
-	_, err := new(record.Evaluator).Evaluate(head, []*api.Op{client.Add("one more", 1)})
+	_, err := new(record.Evaluator).Evaluate(head, []*api.Op{client.Add("one more", 1)}, 0)
 	require.ErrorContains(t, err, "limit")
 }

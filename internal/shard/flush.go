@@ -10,6 +10,7 @@ import (
 	"github.com/parcelwise/waybill/internal/entry"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/raftlog"
+	"github.com/parcelwise/waybill/internal/record"
 	"github.com/parcelwise/waybill/internal/wire"
 )
 
@@ -163,6 +164,7 @@ func (r *Replica) applyWrites(data []byte) error {
 	reader := entry.Read(data)
 	for w := &r.env.write; reader.Next(w); {
 		r.state.Highest = max(r.state.Highest, w.Seq)
+		r.state.Expiring = r.state.Expiring || record.Marked(w.Head)
 	}
 	if err := reader.Err(); err != nil {
 		return err

@@ -59,7 +59,8 @@ func (r *Replica) maybeReign() {
 	if applied != r.log.Last() || applied.Term != r.log.Hard.Term || r.reign.handOverUntil != 0 || !r.holdsLease() {
 		return
 	}
-	r.owner = owner.New(&r.env.Owners, r.state.Shard, owner.Applied{Times: r.state.Times, Highest: r.state.Highest})
+	start := owner.Applied{Times: r.state.Times, Highest: r.state.Highest, Expiring: r.state.Expiring}
+	r.owner = owner.New(&r.env.Owners, r.state.Shard, start)
 	r.reign.move = move{unannounced: r.reign.move.unannounced, settledAt: applied.Index + 1}
 	r.env.Stats.Reigns++
 }

@@ -22,6 +22,8 @@ type Summary struct {
 	// Highest is the highest seq ever recorded.
 	Highest uint64
 	Group   membership.Group
+	// Expiring is set once any record has had a time to live.
+	Expiring bool
 }
 
 // Founding returns the state that a founding member of a shard starts from.
@@ -47,7 +49,10 @@ func (s *Summary) Encode() state.Summary {
 	} {
 		buf = codec.AppendUint(buf, n)
 	}
-	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: s.Group.Append(buf)}
+	if buf = s.Group.Append(buf); s.Expiring {
+		buf = codec.AppendBool(buf, true)
+	}
+	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}
 }
 
 // DecodeSummary reads the Data of what Encode returned.
@@ -64,5 +69,6 @@ func DecodeSummary(data []byte) (Summary, error) {
 		Highest: r.Uint(),
 		Group:   membership.ReadGroup(&r),
 	}
+	s.Expiring = r.More() && r.Uint() != 0
 	return s, r.Err()
 }

@@ -90,6 +90,17 @@ func (m *Memory) Find(shard uint32, query Query) (Found, error) {
 	return m.shard(shard).find(query), nil
 }
 
+// Due implements Reader.
+func (m *Memory) Due(shard uint32, after Deadline, now uint64, limit int) ([]Deadline, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.durable[shard] == nil {
+		return nil, nil
+	}
+	due := m.durable[shard].due(after, now)
+	return due[:min(limit, len(due))], nil
+}
+
 // Apply implements Store. It panics on an entry that breaks the store's contract.
 func (m *Memory) Apply(shard uint32, data []byte) {
 	m.mu.Lock()

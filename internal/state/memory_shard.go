@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/entry"
+	"github.com/parcelwise/waybill/internal/record"
 )
 
 // memoryShard is one shard of a Memory. Its slices only grow at the end and
@@ -58,6 +59,11 @@ func (s *memoryShard) apply(data []byte) error {
 	r := entry.Read(data)
 	for r.Next(&w) {
 		client, key := string(w.Client), string(w.Key)
+		if w.Erases() {
+			delete(s.heads, key)
+			maps.DeleteFunc(s.histories, func(id historyID, _ []memoryEvent) bool { return id.key == key })
+			continue
+		}
 		records := s.records[client]
 		if n := len(records); n > 0 && records[n-1].seq >= w.Seq {
 			return fmt.Errorf("client %q: seq %d is applied after %d", client, w.Seq, records[n-1].seq)
@@ -83,7 +89,7 @@ func (s *memoryShard) page(id historyID, first, last uint64) ([]*api.Event, erro
 	var page []*api.Event
 	for position, size := first, 0; position <= last && size < api.MaxPageSize; position++ {
 		if position == 0 || position > uint64(len(history)) {
-			return nil, fmt.Errorf("history %q has no event %d", id, position)
+			return nil, fmt.Errorf("history %q has %w %d", id, ErrNoEvent, position)
 		}
 		event := history[position-1]
 		page = append(page, &api.Event{Position: position, Event: event.text, Client: event.client, Seq: event.seq})
@@ -103,6 +109,16 @@ func (s *memoryShard) find(query Query) Found {
 		return Found{Latest: records[n-1].seq}
 	}
 	return Found{}
+}
+
+func (s *memoryShard) due(after Deadline, now uint64) (due []Deadline) {
+	for key, head := range s.heads {
+		if d := (Deadline{record.ExpiresAt(head), key}); record.Expired(head, now) && d.Compare(after) > 0 {
+			due = append(due, d)
+		}
+	}
+	slices.SortFunc(due, Deadline.Compare)
+	return due
 }
 
 func (s *memoryShard) expire(keptFrom uint64) {

@@ -3,6 +3,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"io"
 
@@ -13,18 +14,37 @@ import (
 // ErrDamaged is wrapped by errors that mean the stored bytes cannot be trusted.
 var ErrDamaged = errors.New("the store is damaged")
 
+// ErrNoEvent is wrapped by the error for an event that does not exist.
+var ErrNoEvent = errors.New("no event")
+
 // Reader reads applied state. Its methods may wait for the disk, and may run on
 // any goroutine at any time. Each sees at least the entries applied before it was called.
 type Reader interface {
-	// Head returns the head of a record, or nil if the key was never written.
+	// Head returns the head of a record, or nil if the key was never written or was erased.
 	Head(shard uint32, key string) ([]byte, error)
 
 	// Events returns the events of a history from position first to last, which
 	// all exist. It stops early once their texts come to api.MaxPageSize.
+	// If the record is erased meanwhile, it may return any events, or ErrNoEvent.
 	Events(shard uint32, key, field string, first, last uint64) ([]*api.Event, error)
 
 	// Find looks for a client's completion records, in one consistent view.
 	Find(shard uint32, query Query) (Found, error)
+
+	// Due returns, in order, up to limit deadlines that come after the given one
+	// and have passed by now. Unlike the others, it sees only durable state.
+	Due(shard uint32, after Deadline, now uint64, limit int) ([]Deadline, error)
+}
+
+// Deadline is when a record expires.
+type Deadline struct {
+	At  uint64
+	Key string
+}
+
+// Compare orders deadlines by time, and then by key.
+func (d Deadline) Compare(other Deadline) int {
+	return cmp.Or(cmp.Compare(d.At, other.At), cmp.Compare(d.Key, other.Key))
 }
 
 // Query asks what a shard has recorded of one client.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/entry"
+	fields "github.com/parcelwise/waybill/internal/record"
 )
 
 // A batch turns buffered writes into the tables of one epoch.
@@ -14,6 +15,7 @@ type batch struct {
 	heads   *tableWriter
 	texts   *segmentWriter
 	records recordWriter
+	expiry  expiry
 
 	// The slot being written, and its open pack of texts.
 	slot       slot
@@ -33,6 +35,7 @@ func (s *Store) newBatch() *batch {
 	s.epoch++
 	return &batch{
 		epoch:   s.epoch,
+		expiry:  expiry{disk: s.view.pin, garbage: s.newTableWriter(kindHole)},
 		heads:   s.newTableWriter(kindHead),
 		texts:   s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
 		records: recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
@@ -50,7 +53,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 			if len(w.Key) > 0 {
 				b.byKey.add(w.Key, at)
 			}
-			if !chunk.effectsOnly {
+			if !chunk.effectsOnly && !w.Erases() {
 				b.byClient.add(w.Client, at)
 			}
 		}
@@ -64,16 +67,26 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		read(at)
 		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
 	})
+	var marked, erased bool
 	b.byKey.each(func(at place, last bool) {
 		read(at)
+		if marked = marked || fields.Marked(w.Head); w.Erases() {
+			erased, b.events = true, b.events[:0]
+		}
 		for _, e := range w.Events {
 			b.events = append(b.events, event{e.Field, e.Position, w.Client, w.Seq, e.Text})
 		}
 		if last {
-			b.addHead(w.Key, w.Head, b.packEvents())
+			var before past
+			if marked || erased {
+				before = b.notePast(w.Key, w.Head, erased)
+			}
+			b.addHead(w.Key, w.Head, b.packEvents(), before)
+			marked, erased = false, false
 		}
 	})
 	b.endPack()
+	b.expiry.deadlines.flush(b.heads)
 }
 
 // packEvents packs the events gathered for one key, and returns where they went.
@@ -112,14 +125,27 @@ func (b *batch) endPack() {
 	}
 }
 
-func (b *batch) addHead(key, head []byte, stretches []stretch) {
+func (b *batch) addHead(key, head []byte, stretches []stretch, before past) {
 	b.key, b.value = headKey(b.key[:0], b.slot, key), codec.AppendBytes(b.value[:0], head)
 	for i := range stretches {
 		if s := &stretches[i]; s.first <= earlyEvents {
 			b.value = s.appendTo(b.value)
 		}
 	}
-	b.heads.merge(b.key, b.value)
+	switch {
+	case len(head) == 0 && len(stretches) == 0:
+		if before.erased {
+			b.heads.delete(b.key)
+		}
+	case before.erased:
+		b.heads.set(b.key, b.value)
+	default:
+		b.heads.merge(b.key, b.value)
+	}
+	if before.lateEvents {
+		// The range spares the keys that are ingested with it.
+		b.heads.deleteRange(append(slices.Clone(b.key), 0), append(slices.Clone(b.key), 0xff))
+	}
 	for i := range stretches {
 		if s := &stretches[i]; s.first > earlyEvents {
 			b.key, b.value = stretchKey(b.key[:0], b.slot, key, s.field, s.last()), s.appendTo(b.value[:0])
@@ -133,5 +159,6 @@ func (b *batch) end(next *view) []*tableWriter {
 	b.records.flush()
 	next.records = append(next.records, b.records.end()...)
 	next.texts = append(next.texts, b.texts.end()...)
-	return []*tableWriter{b.heads, b.records.tableWriter, b.texts.tableWriter}
+	b.expiry.litter.flush(b.expiry.garbage)
+	return []*tableWriter{b.expiry.garbage, b.heads, b.records.tableWriter, b.texts.tableWriter}
 }

@@ -41,7 +41,24 @@ func (w *writer) compare(s, model state.Reader, shard uint32, keptFrom uint64) e
 			return err
 		}
 	}
+	if w.expiring {
+		return compareDeadlines(s, model, shard, w.random.Uint64N(2*w.now))
+	}
 	return nil
+}
+
+func compareDeadlines(s, model state.Reader, shard uint32, now uint64) error {
+	for after := (state.Deadline{}); ; {
+		want, _ := model.Due(shard, after, now, 2)
+		got, err := s.Due(shard, after, now, 2)
+		if err == nil && !slices.Equal(want, got) {
+			err = fmt.Errorf("%w: shard %d, due after %v: %v, not %v", errDiffers, shard, after, got, want)
+		}
+		if err != nil || len(got) == 0 {
+			return err
+		}
+		after = got[len(got)-1]
+	}
 }
 
 func comparePage(s, model state.Reader, shard uint32, key, field string, first, last uint64) error {

@@ -19,5 +19,8 @@
 // and Replace only points the shard at it. In the background, tidy.go merges
 // small segments, and removes expired records and the slots that nothing points at.
 //
+// A record with a time to live has a deadline listed after its slot's heads
+// (expiry.go). Once the log has erased it, purge.go rewrites the tables that it was in.
+//
 // Readers see the disk through a view, which changes in one step with the tapes.
 package store

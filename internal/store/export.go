@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -72,10 +71,12 @@ func (s *snapshot) writeEffects(out *frameWriter) (err error) {
 			out.add(&head, true)
 		}
 	}
-	prefix := headPrefix(nil, s.slot)
-	for s.iter.SeekGE(prefix); out.err == nil && s.iter.Valid() && bytes.HasPrefix(s.iter.Key(), prefix); s.iter.Next() {
+	for range span(s.iter, headPrefix(nil, s.slot), deadlinePrefix(s.slot)) {
+		if out.err != nil {
+			break
+		}
 		stretches := s.iter.Value()
-		if _, key, isHead := splitHeadKey(s.iter.Key()); isHead {
+		if key, isHead := splitHeadKey(s.iter.Key()); isHead {
 			sendHead()
 			var value []byte
 			if value, stretches, err = splitHead(stretches); err != nil {

@@ -17,8 +17,10 @@ func (s *Store) Head(shard uint32, key string) (head []byte, err error) {
 	}
 	defer finish(r.iter, &err)
 	for _, b := range r.backlogs {
-		if head := b.head(key); head != nil {
+		if head := b.head(key); len(head) > 0 {
 			return head, nil
+		} else if erased := head != nil; erased {
+			return nil, nil
 		}
 	}
 	if !r.iter.SeekPrefixGE(headKey(nil, r.slot, key)) {

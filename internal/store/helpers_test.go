@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/entry"
+	fields "github.com/parcelwise/waybill/internal/record"
 	"github.com/parcelwise/waybill/internal/state"
 )
 
@@ -119,9 +120,11 @@ type writer struct {
 	random *rand.Rand
 	// now is above every seq so far.
 	now uint64
+	// expiring adds deadlines and erasures.
+	expiring bool
 }
 
-func newWriter(seed uint64) *writer { return &writer{rand.New(rand.NewPCG(seed, 0)), 100} }
+func newWriter(seed uint64) *writer { return &writer{random: rand.New(rand.NewPCG(seed, 0)), now: 100} }
 
 func pick[T any](w *writer, list []T) T { return list[w.random.IntN(len(list))] }
 
@@ -129,6 +132,9 @@ func pick[T any](w *writer, list []T) T { return list[w.random.IntN(len(list))] 
 func lengths(model state.Reader, shard uint32, key string) []uint64 {
 	lengths := make([]uint64, len(testFields))
 	head, _ := model.Head(shard, key)
+	if fields.Marked(head) {
+		head = head[len(fields.AppendExpiry(nil, 0, 1)):]
+	}
 	_, _ = fmt.Sscan(string(head), &lengths[0], &lengths[1], &lengths[2])
 	return lengths
 }
@@ -146,6 +152,9 @@ func (w *writer) write(s, model state.Store, shard uint32, count int) {
 }
 
 func (w *writer) next(model state.Reader, shard uint32) *entry.Write {
+	if w.expiring && w.random.IntN(6) == 0 {
+		return &entry.Write{Key: []byte(pick(w, testKeys))}
+	}
 	w.now += 1 + w.random.Uint64N(3)
 	write := &entry.Write{Client: []byte(pick(w, testClients)), Seq: w.now}
 	if client := string(write.Client); client == "d" || client == "scanner-17" {
@@ -167,5 +176,10 @@ func (w *writer) next(model state.Reader, shard uint32) *entry.Write {
 		write.Events = append(write.Events, entry.Event{Field: []byte(testFields[field]), Position: lengths[field], Text: text})
 	}
 	write.Key, write.Head = []byte(key), fmt.Appendln(nil, lengths[0], lengths[1], lengths[2], w.now)
+	if w.expiring {
+		head, _ := model.Head(shard, key)
+		was := fields.ExpiresAt(head)
+		write.Head = append(fields.AppendExpiry(nil, was, pick(w, []uint64{was, was, 0, 50, w.now})), write.Head...)
+	}
 	return write
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/internal/state"
 )
 
 // earlyEvents is how many events of each history are listed with the head. It
@@ -125,20 +126,22 @@ func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ [
 		r.fillFromBuffers(p)
 	}
 	if !p.full() {
-		return nil, fmt.Errorf("history %q of %q has no event %d", field, key, p.next)
+		return nil, fmt.Errorf("history %q of %q has %w %d", field, key, state.ErrNoEvent, p.next)
 	}
 	return p.events, nil
 }
 
+// fillFromBuffers takes the newest event at each position. An older one is of a record since erased.
 func (r *reading) fillFromBuffers(p *page) {
-	for _, b := range slices.Backward(r.backlogs) {
-		for !p.full() {
-			event := b.event(p.key, p.field, p.next)
-			if event == nil {
-				break
-			}
-			p.add(event)
+	for !p.full() {
+		var event *api.Event
+		for i := 0; event == nil && i < len(r.backlogs); i++ {
+			event = r.backlogs[i].event(p.key, p.field, p.next)
 		}
+		if event == nil {
+			return
+		}
+		p.add(event)
 	}
 }
 

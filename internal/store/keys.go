@@ -9,8 +9,11 @@ import (
 // The first byte of a key is its kind. The kinds that Pebble compacts sort
 // before the segments, so that no compaction's range reaches a segment.
 //
+//	f slot epoch                   that epoch erased heads, which compaction has yet to drop
+//	g epoch slot number offset     a hole: how many erased events start there, in that pack of texts
 //	h slot key                     a head, and stretches of early events
 //	h slot key field position      a stretch of later events, up to that position
+//	h slot 0xff time key           a deadline
 //	m                              the last epoch, the last slot and ReplayFrom
 //	n shard                        the shard's slot
 //	o shard                        the shard's summary
@@ -18,6 +21,8 @@ import (
 //	t epoch slot number            a pack of event texts
 //	r|t epoch noSlot               what is known of the segment that ends here
 const (
+	kindErased   = 'f'
+	kindHole     = 'g'
 	kindHead     = 'h'
 	kindProgress = 'm'
 	kindSlot     = 'n'
@@ -62,14 +67,33 @@ func headKey[T name](buf []byte, slot slot, key T) []byte {
 	return appendName(headPrefix(buf, slot), key)
 }
 
-// splitHeadKey takes apart a key of kindHead. It is a stretch's unless isHead.
-func splitHeadKey(key []byte) (_ slot, recordKey []byte, isHead bool) {
+// splitHeadKey takes apart the key of a head, or else of a stretch.
+func splitHeadKey(key []byte) (recordKey []byte, isHead bool) {
 	size, rest := int(binary.BigEndian.Uint16(key[headPrefixSize:])), key[headPrefixSize+2:]
-	return slot(binary.BigEndian.Uint32(key[1:])), rest[:size], len(rest) == size
+	return rest[:size], len(rest) == size
 }
 
 func stretchKey[T name](buf []byte, slot slot, key, field T, last uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendName(headKey(buf, slot, key), field), last)
+}
+
+// deadlinePrefix sorts after a slot's heads, as no key is that long.
+func deadlinePrefix(slot slot) []byte { return append(headPrefix(nil, slot), 0xff) }
+
+func deadlineKey[T name](slot slot, at uint64, key T) []byte {
+	return append(binary.BigEndian.AppendUint64(deadlinePrefix(slot), at), key...)
+}
+
+// keySlot returns the slot in a key of kindHead or kindErased.
+func keySlot(key []byte) slot { return slot(binary.BigEndian.Uint32(key[1:])) }
+
+func erasedKey(slot slot, epoch uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{kindErased}, uint32(slot)), epoch)
+}
+
+func holeKey(slot slot, s stretch) []byte {
+	key := binary.BigEndian.AppendUint64(packPrefix(nil, kindHole, s.epoch, slot), s.pack)
+	return binary.BigEndian.AppendUint64(key, s.offset)
 }
 
 func packPrefix(buf []byte, kind byte, epoch uint64, slot slot) []byte {

@@ -18,10 +18,15 @@ import (
 
 // TestAgreesWithMemory runs random calls on a store and on the model, with
 // crashes between any two operations on the disk, also during tidying.
-func TestAgreesWithMemory(t *testing.T) {
+func TestAgreesWithMemory(t *testing.T) { agreeWithMemory(t, false) }
+
+func TestAgreesWithMemoryWhileRecordsExpire(t *testing.T) { agreeWithMemory(t, true) }
+
+func agreeWithMemory(t *testing.T, expiring bool) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{writer: newWriter(rapid.Uint64().Draw(t, "seed")), model: state.NewMemory()}
+		m.expiring = expiring
 		m.start(t, newMemDisk())
 		defer func() { m.close(t) }()
 		t.Repeat(map[string]func(*rapid.T){

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -30,12 +29,22 @@ func (s *Store) rewrite(ctx context.Context, inputs []*segment, live liveSlots, 
 	return s.swap(inputs, output, paths)
 }
 
-func copyTexts(out *segmentWriter, live liveSlots, iter *pebble.Iterator, pace *pacer) error {
-	start, end := packPrefix(nil, kindTexts, out.segment.first, 0), out.segment.key()
-	for iter.SeekGE(start); iter.Valid() && bytes.Compare(iter.Key(), end) < 0; iter.Next() {
-		if slot := packSlot(iter.Key()); live.keeps(slot, neverExpires) {
-			out.set(iter.Key(), iter.Value())
-			out.count(sample{slot, neverExpires}, len(iter.Value()))
+func copyTexts(out *segmentWriter, live liveSlots, iter *pebble.Iterator, pace *pacer) (err error) {
+	holes, err := iter.Clone(pebble.CloneOptions{})
+	if err != nil {
+		return err
+	}
+	defer finish(holes, &err)
+	holes.SetBounds(packPrefix(nil, kindHole, out.segment.first, 0), packPrefix(nil, kindHole, out.segment.last+1, 0))
+	holes.First()
+	for key := range span(iter, packPrefix(nil, kindTexts, out.segment.first, 0), out.segment.key()) {
+		if slot := packSlot(key); live.keeps(slot, neverExpires) {
+			if pack, err := blankHoles(holes, key, iter.Value()); err != nil {
+				return err
+			} else if pack != nil {
+				out.set(key, pack)
+				out.count(sample{slot, neverExpires}, len(pack))
+			}
 		}
 		if err := cmp.Or(out.err, pace.did(len(iter.Value()))); err != nil {
 			return err

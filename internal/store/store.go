@@ -56,6 +56,7 @@ type Store struct {
 
 	slots     slots
 	lastTable atomic.Uint64
+	purging   purging
 
 	wake       chan struct{}
 	stop       context.CancelFunc

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -19,6 +20,9 @@ type tableWriter struct {
 	// A table ends once it has taken limit bytes.
 	taken, limit int
 
+	// reach is where the last deleted range ends. Tables must not overlap, so none ends before it.
+	reach []byte
+
 	table *sstable.Writer
 	paths []string
 	err   error
@@ -34,17 +38,19 @@ func (s *Store) newTableWriter(kind byte) *tableWriter {
 	return w
 }
 
-// ready reports whether there is a table to take size more bytes.
-func (w *tableWriter) ready(size int) bool {
-	if w.taken >= w.limit {
+// ready reports whether there is a table to take a key and its value.
+func (w *tableWriter) ready(key, value []byte) bool {
+	if w.taken >= w.limit && bytes.Compare(key, w.reach) >= 0 {
 		w.endTable()
 	}
 	if w.table == nil && w.err == nil {
 		w.startTable()
 	}
-	w.taken += size
+	w.taken += len(key) + len(value)
 	return w.err == nil
 }
+
+func (w *tableWriter) fail(err error) { w.err = cmp.Or(w.err, err) }
 
 func (w *tableWriter) startTable() {
 	s := w.store
@@ -67,20 +73,26 @@ func (w *tableWriter) endTable() {
 }
 
 func (w *tableWriter) set(key, value []byte) {
-	if w.ready(len(key) + len(value)) {
+	if w.ready(key, value) {
 		w.err = w.table.Set(key, value)
 	}
 }
 
 func (w *tableWriter) merge(key, value []byte) {
-	if w.ready(len(key) + len(value)) {
+	if w.ready(key, value) {
 		w.err = w.table.Merge(key, value)
 	}
 }
 
+func (w *tableWriter) delete(key []byte) {
+	if w.ready(key, nil) {
+		w.err = w.table.Delete(key)
+	}
+}
+
 func (w *tableWriter) deleteRange(start, end []byte) {
-	if w.ready(len(start) + len(end)) {
-		w.err = w.table.DeleteRange(start, end)
+	if w.ready(start, end) {
+		w.err, w.reach = w.table.DeleteRange(start, end), end
 	}
 }
 

@@ -59,7 +59,7 @@ func (s *Store) tidy(ctx context.Context) (more bool, err error) {
 		inputs = s.choose(v.texts, live, s.sizes.maxTextSegment)
 	}
 	if inputs == nil {
-		return false, nil
+		return s.purge(ctx, v, live, iter)
 	}
 	return true, s.rewrite(ctx, inputs, live, iter)
 }
@@ -111,7 +111,7 @@ func (s *Store) choose(segments []*segment, live liveSlots, maxSize int) []*segm
 func (s *Store) deleteVacatedHeads(iter *pebble.Iterator, live liveSlots) error {
 	w := s.newTableWriter(kindHead)
 	for next := headPrefix(nil, 0); iter.SeekGE(next) && iter.Key()[0] == kindHead; {
-		slot, _, _ := splitHeadKey(iter.Key())
+		slot := keySlot(iter.Key())
 		next = headPrefix(nil, slot+1)
 		if _, ok := live[slot]; !ok {
 			w.deleteRange(headPrefix(nil, slot), next)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 
@@ -91,6 +92,15 @@ func (s *Store) read(shard uint32) (r reading, err error) {
 	r.view, r.tenancy = s.view, s.view.shards[shard]
 	r.iter, err = s.view.pin.Clone(pebble.CloneOptions{})
 	return r, err
+}
+
+// span moves cursor to each key from start up to end, and yields it.
+func span(cursor *pebble.Iterator, start, end []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for cursor.SeekGE(start); cursor.Valid() && bytes.Compare(cursor.Key(), end) < 0 && yield(cursor.Key()); {
+			cursor.Next()
+		}
+	}
 }
 
 // finish closes an iterator, and adds its error to the one that its user returns.

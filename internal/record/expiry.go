@@ -1,0 +1,51 @@
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// The head of a record with a time to live starts with expiryMark and the
+// deadline. The write that clears a deadline leaves the mark with a deadline of
+// 0, which tells the store to forget the old one. Other heads pay nothing.
+const (
+	expiryMark = byte(history) + 1
+	expirySize = 1 + 8
+)
+
+var errNoRecord = errors.New("there is no record to give a time to live")
+
+// Marked reports whether the write that made head may have set or cleared a deadline.
+func Marked(head []byte) bool { return len(head) >= expirySize && head[0] == expiryMark }
+
+// ExpiresAt returns the shard time at which a record expires, or 0 for never.
+func ExpiresAt(head []byte) uint64 {
+	if !Marked(head) {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(head[1:])
+}
+
+// Expired reports whether a record's time is up when its shard's time is now.
+func Expired(head []byte, now uint64) bool {
+	at := ExpiresAt(head)
+	return at != 0 && at <= now
+}
+
+// AppendExpiry starts a head that replaces one with the deadline was.
+func AppendExpiry(buf []byte, was, is uint64) []byte {
+	if was == 0 && is == 0 {
+		return buf
+	}
+	return binary.LittleEndian.AppendUint64(append(buf, expiryMark), is)
+}
+
+func deadline(op *api.Expire, now uint64) uint64 {
+	if op.GetTtlSeconds() == 0 {
+		return 0
+	}
+	return now + uint64(op.TtlSeconds)*uint64(time.Second.Microseconds())
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/parcelwise/waybill/internal/codec"
+	fields "github.com/parcelwise/waybill/internal/record"
+	"github.com/parcelwise/waybill/internal/state"
+)
+
+// Due implements state.Reader.
+func (s *Store) Due(shard uint32, after state.Deadline, now uint64, limit int) (due []state.Deadline, err error) {
+	r, err := s.read(shard)
+	if err != nil {
+		return nil, err
+	}
+	defer finish(r.iter, &err)
+	start, end := append(deadlineKey(r.slot, after.At, after.Key), 0), deadlineKey(r.slot, now+1, "")
+	r.iter.SetBounds(headPrefix(nil, r.slot), end)
+	for key := range span(r.iter, start, end) {
+		if len(due) == limit {
+			break
+		}
+		key = key[headPrefixSize+1:]
+		due = append(due, state.Deadline{At: binary.BigEndian.Uint64(key), Key: string(key[8:])})
+	}
+	return due, nil
+}
+
+// expiry is a batch's part in retention. Only for a record that has a time to
+// live does a batch read what came before.
+type expiry struct {
+	disk *pebble.Iterator
+	// deadlines are the present slot's. Litter is what purge.go will clear up.
+	deadlines, litter edits
+	garbage           *tableWriter
+	// littered is the last slot in which a head was erased.
+	littered slot
+}
+
+// past says what a batch must remove from the disk of an erased record.
+type past struct{ erased, lateEvents bool }
+
+// notePast moves a record's deadline to that of its new head. If the record was
+// erased on the way there, it notes where the old events are.
+func (b *batch) notePast(key, head []byte, erased bool) (before past) {
+	x := &b.expiry
+	iter, err := x.disk.Clone(pebble.CloneOptions{})
+	if err != nil {
+		x.garbage.fail(err)
+		return before
+	}
+	defer func() {
+		finish(iter, &err)
+		x.garbage.fail(err)
+	}()
+
+	var old, early []byte
+	start := headKey(nil, b.slot, key)
+	if iter.SeekPrefixGE(start) {
+		old, early, err = splitHead(iter.Value())
+		before.erased = erased
+	}
+	if err = cmp.Or(err, iter.Error()); err != nil {
+		return before
+	}
+	if was, is := fields.ExpiresAt(old), fields.ExpiresAt(head); was != is {
+		if was != 0 {
+			x.deadlines.add(deadlineKey(b.slot, was, key), nil)
+		}
+		if is != 0 {
+			x.deadlines.add(deadlineKey(b.slot, is, key), []byte{})
+		}
+	}
+	if !before.erased {
+		return before
+	}
+	if x.littered != b.slot {
+		x.littered = b.slot
+		x.litter.add(erasedKey(b.slot, b.epoch), []byte{})
+	}
+	err = b.noteHoles(early)
+	iter.SetBounds(append(slices.Clone(start), 0), append(start, 0xff))
+	for iter.First(); iter.Valid() && err == nil; iter.Next() {
+		before.lateEvents, err = true, b.noteHoles(iter.Value())
+	}
+	return before
+}
+
+func (b *batch) noteHoles(stretches []byte) error {
+	list, err := parseStretches(nil, stretches)
+	for _, s := range list {
+		b.expiry.litter.add(holeKey(b.slot, s), codec.AppendUint(nil, s.count))
+	}
+	return err
+}
+
+// edits are keys that come out of order. One with a nil value is deleted.
+type edits []edit
+
+type edit struct{ key, value []byte }
+
+func (e *edits) add(key, value []byte) { *e = append(*e, edit{key, value}) }
+
+func (e *edits) flush(w *tableWriter) {
+	slices.SortFunc(*e, func(a, b edit) int { return bytes.Compare(a.key, b.key) })
+	for _, edit := range *e {
+		if edit.value == nil {
+			w.delete(edit.key)
+		} else {
+			w.set(edit.key, edit.value)
+		}
+	}
+	*e = nil
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/parcelwise/waybill/internal/codec"
+)
+
+// An erased record's bytes stay in old tables, which on a quiet node nothing
+// else would ever rewrite. So an erasure leaves litter that says where they are,
+// and the purge goes round and round the litter, a step at a time.
+
+const (
+	// purgeRest is how many times longer than a step took the purge then rests.
+	// The more there is to rewrite, the more erasures share each rewrite.
+	purgeRest = 20
+	// slotsPerPurge bounds the heads that one step compacts.
+	slotsPerPurge = 64
+)
+
+// purging belongs to the tidier.
+type purging struct {
+	from      []byte
+	restUntil time.Time
+}
+
+// purge takes the next step, if there is litter and the rest is over.
+func (s *Store) purge(ctx context.Context, v *view, live liveSlots, iter *pebble.Iterator) (more bool, err error) {
+	began, p := time.Now(), &s.purging
+	if began.Before(p.restUntil) {
+		return false, nil
+	}
+	if !iter.SeekGE(p.from) || iter.Key()[0] > kindHole {
+		more, p.from = p.from != nil, nil
+		return more, nil
+	}
+	start := slices.Clone(iter.Key())
+	if start[0] == kindErased {
+		first := keySlot(start)
+		p.from = erasedKey(first+slotsPerPurge, 0)
+		err = s.db.Compact(ctx, headPrefix(nil, first), headPrefix(nil, first+slotsPerPurge), false)
+	} else {
+		p.from, err = s.purgeTexts(ctx, binary.BigEndian.Uint64(start[1:]), v, live, iter)
+	}
+	if err != nil {
+		return false, err
+	}
+	rest := purgeRest * time.Since(began)
+	p.restUntil = time.Now().Add(rest)
+	time.AfterFunc(rest, s.wakeTidier)
+	return false, s.deleteLitter(iter, start, p.from)
+}
+
+// purgeTexts rewrites the segment with an epoch's texts, and returns where the next segment's holes start.
+func (s *Store) purgeTexts(ctx context.Context, epoch uint64, v *view, live liveSlots, iter *pebble.Iterator) (next []byte, err error) {
+	i := slices.IndexFunc(v.texts, func(t *segment) bool { return t.first <= epoch && epoch <= t.last })
+	if i >= 0 {
+		epoch, err = v.texts[i].last, s.rewrite(ctx, v.texts[i:i+1], live, iter)
+	}
+	return packPrefix(nil, kindHole, epoch+1, 0), err
+}
+
+// deleteLitter deletes the very keys that iter sees, since checkpoints may have added others among them.
+func (s *Store) deleteLitter(iter *pebble.Iterator, start, end []byte) error {
+	w := s.newTableWriter(kindHole)
+	for key := range span(iter, start, end) {
+		w.delete(key)
+	}
+	w.fail(iter.Error())
+	paths, err := closeTables(w)
+	if err != nil {
+		return err
+	}
+	return s.exclusively(func() error { return s.commit(paths, s.view.next(), nil) })
+}
+
+// blankHoles returns a pack of texts with zeros for its erased events, or nil if
+// it has no others. The others keep their offsets, and the zeros compress away.
+// Holes must be at the pack's first hole or before, and is left after its last.
+//
+// Zeros read as the shortest of events, so blanking a hole again harms nothing.
+func blankHoles(holes *pebble.Iterator, key, pack []byte) ([]byte, error) {
+	blanked := false
+	for ; holes.Valid(); holes.Next() {
+		hole := holes.Key()
+		if order := bytes.Compare(hole[1:len(key)], key[1:]); order > 0 {
+			break
+		} else if order < 0 {
+			continue
+		}
+		if !blanked {
+			pack, blanked = slices.Clone(pack), true
+		}
+		rest := pack[min(binary.BigEndian.Uint64(hole[len(key):]), uint64(len(pack))):]
+		count, events := codec.NewReader(holes.Value()), codec.NewReader(rest)
+		for range count.Uint() {
+			_, _, _ = events.Bytes(), events.Fixed(), events.Bytes()
+		}
+		if err := cmp.Or(count.Err(), events.Err()); err != nil {
+			return nil, damaged("the hole at %q: %v", hole, err)
+		}
+		clear(rest[:len(rest)-events.Len()])
+	}
+	if blanked && bytes.Count(pack, []byte{0}) == len(pack) {
+		pack = nil
+	}
+	return pack, holes.Error()
+}
