@@ -87,9 +87,8 @@ func TestVacatedSlotsLeaveTheDisk(t *testing.T) {
 	s, _ = mustOpen(t, testConfig(disk))
 	defer s.Close()
 	requireGone(t, disk, "left behind")
-	tidyFully(t, s)
-	require.NoError(t, s.db.Compact(context.Background(), []byte{kindHead}, []byte{kindHead + 1}, false))
 	requireGone(t, disk, inHeads)
+	tidyFully(t, s)
 	stats := s.Stats()
 	require.Zero(t, stats.EventBytes+stats.RecordBytes)
 }
