@@ -19,5 +19,6 @@ func newAppendCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
+	flags.registerExpiry(cmd)
 	return cmd
 }

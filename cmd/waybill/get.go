@@ -43,7 +43,7 @@ func newGetCommand() *cobra.Command {
 
 func readFailure(key string, err error) error {
 	if errors.Is(err, client.ErrNotFound) {
-		return fmt.Errorf("the key %q was never written", key)
+		return fmt.Errorf("the key %q was never written, or has expired", key)
 	}
 	return fmt.Errorf("reading %q: %s", key, plain(err))
 }
@@ -53,6 +53,9 @@ func printRecord(out io.Writer, record *api.Record) error {
 	printFields(table, "%s\tcounter\t%d\n", record.Counters)
 	printFields(table, "%s\tstate\t%q\n", record.States)
 	printFields(table, "%s\thistory\tlength %d\n", record.Histories)
+	if record.ExpiresAt != 0 {
+		fmt.Fprintln(table, describeExpiry(record.ExpiresAt))
+	}
 	return table.Flush()
 }
 

@@ -65,6 +65,7 @@ func newRootCommand() *cobra.Command {
 		newAddCommand(),
 		newAppendCommand(),
 		newMoveCommand(),
+		newExpireCommand(),
 		newGetCommand(),
 		newHistoryCommand(),
 		newOutcomeCommand(),

@@ -19,5 +19,6 @@ func newMoveCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
+	flags.registerExpiry(cmd)
 	return cmd
 }

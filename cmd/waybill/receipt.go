@@ -22,7 +22,8 @@ const exitStatusHelp = "\n\nThe exit status is 0 for APPLIED, 3 for NOT_APPLIED,
 // writeFlags are common to the verbs that write, or that name a write.
 type writeFlags struct {
 	clientFlags
-	id client.ID
+	id          client.ID
+	expireAfter string
 }
 
 func (f *writeFlags) register(cmd *cobra.Command) {
@@ -42,11 +43,19 @@ func (f *writeFlags) requireID(cmd *cobra.Command, _ []string) error {
 
 // write applies op under a new id, or resends it under the id in the flags.
 func (f *writeFlags) write(cmd *cobra.Command, key string, op client.Op) error {
+	ops := []client.Op{op}
+	if f.expireAfter != "" {
+		expire, err := parseTTL(f.expireAfter)
+		if err != nil {
+			return err
+		}
+		ops = append(ops, expire)
+	}
 	return f.settle(cmd, key, func(c *client.Client, ctx context.Context, id client.ID) (client.Receipt, error) {
 		if cmd.Flags().Changed("seq") {
-			return c.Retry(ctx, client.SavedWrite{ID: id, Ops: []client.Op{op}})
+			return c.Retry(ctx, client.SavedWrite{ID: id, Ops: ops})
 		}
-		return c.Write(ctx, key, op)
+		return c.Write(ctx, key, ops...)
 	})
 }
 
@@ -123,6 +132,8 @@ func describeResults(results []*api.Result) string {
 			parts = append(parts, fmt.Sprint("position ", r.Position))
 		case *api.Result_State:
 			parts = append(parts, fmt.Sprintf("state %q", r.State))
+		case *api.Result_ExpiresAt:
+			parts = append(parts, describeExpiry(r.ExpiresAt))
 		}
 	}
 	return strings.Join(parts, ", ")

@@ -16,6 +16,8 @@ type replacement struct {
 	reply func(installed bool)
 	// log is the replica's own, if it is being replaced by a later state of itself.
 	log *raftlog.Log
+	// purge is set if the state that is replaced may hold records that expire.
+	purge bool
 }
 
 // ReceiveSnapshot takes a snapshot that has been staged. Reply gets true once
@@ -51,7 +53,7 @@ func (c *Core) replace() {
 		case c.accept(&r):
 			taken[r.summary.Shard] = true
 			batch = append(batch, r)
-			swaps = append(swaps, state.Replacement{Summary: r.summary.Encode(), Data: r.data})
+			swaps = append(swaps, state.Replacement{Summary: r.summary.Encode(), Data: r.data, Purge: r.purge})
 		}
 	}
 	jobs.queued = later
@@ -92,6 +94,7 @@ func (c *Core) accept(r *replacement) bool {
 		return false
 	}
 	if s.replica != nil {
+		r.purge = r.summary.Expiring || s.replica.Summary().Expiring
 		s.stop()
 	}
 	return true

@@ -84,6 +84,8 @@ type attempt struct {
 	arrived time.Duration
 	// floor is how many of the shard's writes had been shown to clients by then.
 	floor int
+	// shardTime is how far the shard's time had come by then.
+	shardTime uint64
 	// tooOld is set if the id was plainly past its window by then.
 	tooOld bool
 
@@ -108,6 +110,7 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 		return nil
 	}
 	a := &attempt{request: request, write: wr, process: p, arrived: w.now, floor: w.ledgerOf(request.Key()).shown, then: then}
+	a.shardTime = w.ledgerOf(request.Key()).last.times.Time
 	if wr != nil {
 		wr.cancelled = wr.cancelled || request.GetCancel() != nil
 		a.tooOld = w.tooOld(wr)

@@ -6,18 +6,10 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// checkRead demands a state that the record has had since the read arrived,
-// or just before: one with every write that any client had been shown by then.
+// checkRead demands a state that the record has had since the read arrived, or
+// just before: one with every write and erasure that any client had been shown by then.
 func (w *world) checkRead(a *attempt, response *api.Response) {
 	l := w.ledgerOf(a.request.Key())
-	model := l.record(a.request.Key())
-	least := len(model.events)
-	for least > 0 && model.events[least-1].write.recorded.position > a.floor {
-		least--
-	}
-
-	// count is how many of the record's writes the response shows.
-	var count int
 	switch body := response.Response.(type) {
 	case *api.Response_Answer:
 		if body.Answer.Outcome != api.Outcome_UNKNOWN {
@@ -29,39 +21,49 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 			w.violate(OneOwner, "the route %v names a node that did not lead that term", body.Route)
 		}
 		return
-	case *api.Response_History:
-		count = w.checkPage(a, model, least, body.History)
-	case *api.Response_Record:
-		count = int(body.Record.Counters[counterField])
-		if count < 1 || count > len(model.events) || !body.Record.EqualVT(model.after(count)) {
-			w.violate(StrongReads, "the %v gets %v, which the record never was", a, body.Record)
+	}
+	if at := response.GetRecord().GetExpiresAt(); at != 0 && at <= a.shardTime {
+		w.violate(OnTime, "the %v gets a record that had expired before it", a)
+	}
+	for _, model := range l.record(a.request.Key()).lives(a.floor) {
+		least := len(model.events)
+		for least > 0 && model.events[least-1].write.recorded.position > a.floor {
+			least--
+		}
+		for count := least; count <= len(model.events); count++ {
+			if !model.shows(count, a.request, response) {
+				continue
+			}
+			w.reach(ReadServed)
+			if l.shown = max(l.shown, model.began); count > least {
+				l.shown = max(l.shown, model.events[count-1].write.recorded.position)
+			}
+			return
 		}
 	}
-	if count < least {
-		w.violate(StrongReads, "the %v shows %d writes, and clients knew of %d before it", a, count, least)
-	}
-	w.reach(ReadServed)
-	if count > least {
-		l.shown = max(l.shown, model.events[count-1].write.recorded.position)
+	w.violate(StrongReads, "the %v gets %v, which the record has not been since the %d changes that clients knew of", a, response.Response, a.floor)
+}
+
+// shows reports whether the response fits the record as it was after count writes.
+func (m *model) shows(count int, request *api.Request, response *api.Response) bool {
+	switch body := response.Response.(type) {
+	case *api.Response_History:
+		return body.History.EqualVT(m.page(uint64(count), request.GetHistory()))
+	case *api.Response_Record:
+		return count > 0 && body.Record.EqualVT(m.after(count))
+	default:
+		return count == 0
 	}
 }
 
-// checkPage returns the shortest length of the history, from least on, that fits the page.
-func (w *world) checkPage(a *attempt, model *model, least int, page *api.HistoryPage) int {
-	request := a.request.GetHistory()
+func (m *model) page(length uint64, request *api.HistoryRequest) *api.HistoryPage {
 	first, limit := max(request.From, 1), uint64(cmp.Or(request.Limit, api.DefaultPageEvents))
-	for length := uint64(least); length <= uint64(len(model.events)); length++ {
-		expected := &api.HistoryPage{}
-		for position := first; position <= length && position < first+limit; position++ {
-			expected.Events = append(expected.Events, model.event(position))
-		}
-		if first+limit <= length {
-			expected.Next = first + limit
-		}
-		if page.EqualVT(expected) {
-			return int(length)
-		}
+	page := &api.HistoryPage{}
+	for position := first; position <= length && position < first+limit; position++ {
+		page.Events = append(page.Events, m.event(position))
 	}
-	w.violate(StrongReads, "the %v gets the page %v, which fits no history of %d events or more", a, page, least)
-	return 0
+	if first+limit <= length {
+		page.Next = first + limit
+	}
+	return page
 }

@@ -121,6 +121,9 @@ func (c *client) draft(key string) *write {
 		move := &api.Move{Field: stateField, From: pick(w.dice, "", "out", "in"), To: pick(w.dice, "", "out", "in")}
 		request.Ops = append(request.Ops, &api.Op{Op: &api.Op_Move{Move: move}})
 	}
+	if w.dice.chance(w.shape.expiry) {
+		request.Ops = append(request.Ops, expireOp(pick[uint32](w.dice, 0, 1, 1, 1, 2, 5)))
+	}
 	return w.newWrite(request)
 }
 

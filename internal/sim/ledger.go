@@ -28,7 +28,7 @@ type ledger struct {
 	// leaders has who led each term.
 	leaders map[uint64]leader
 
-	// written counts the completion records. The first shown of them are known to clients.
+	// written counts the completion records and erasures. The first shown of them are known to clients.
 	written, shown int
 	records        map[string]*model
 	// latest is the highest recorded seq of each client.
@@ -66,13 +66,18 @@ type recorded struct {
 // model is a record, with one event for each write that it has had.
 type model struct {
 	events []change
+	// began and ended are the positions of the erasures before and after it, or 0.
+	began, ended int
+	// earlier is the record that the key had before.
+	earlier *model
 }
 
 type change struct {
 	write *write
 	// state is the record's after the write, if moved says that it has one.
-	state string
-	moved bool
+	state     string
+	moved     bool
+	expiresAt uint64
 }
 
 func newLedger(shard uint32, founders membership.Group) *ledger {
@@ -137,7 +142,11 @@ func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 
 	var logged entry.Write
 	for reader.Next(&logged) {
-		w.recordWrite(l, e, &logged)
+		if len(logged.Client) == 0 {
+			w.recordErasure(l, e, string(logged.Key))
+		} else {
+			w.recordWrite(l, e, &logged)
+		}
 	}
 }
 
@@ -157,7 +166,10 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	if answer.Cause == api.Cause_CANCELLED && wr.cancelled && len(logged.Key) == 0 {
 		return
 	}
-	expected := l.record(wr.request.Key).evaluate(wr)
+	if l.record(wr.request.Key).expired(e.times.Time) {
+		w.violate(OnTime, "%v is decided on a record that has expired", wr)
+	}
+	expected := l.record(wr.request.Key).evaluate(wr, e.times.Time)
 	if !agree(answer, expected) || answer.Cause != expected.Cause || (len(logged.Key) > 0) != (answer.Outcome == api.Outcome_APPLIED) {
 		w.violate(RightResults, "%v is recorded as %v, and should be %v", wr, answer, expected)
 	}
@@ -186,8 +198,8 @@ func (w *world) checkOrder(l *ledger, e *loggedEntry, wr *write, answer *api.Ans
 }
 
 // evaluate applies a write that draft made, unless its condition fails.
-func (m *model) evaluate(wr *write) *api.Answer {
-	next := change{write: wr}
+func (m *model) evaluate(wr *write, now uint64) *api.Answer {
+	next := change{write: wr, expiresAt: m.expiresAt()}
 	if n := len(m.events); n > 0 {
 		next.state, next.moved = m.events[n-1].state, m.events[n-1].moved
 	}
@@ -205,6 +217,12 @@ func (m *model) evaluate(wr *write) *api.Answer {
 			next.state, next.moved = move.To, true
 			results = append(results, &api.Result{Result: &api.Result_State{State: move.To}})
 		}
+		if expire := op.GetExpire(); expire != nil {
+			if next.expiresAt = 0; expire.TtlSeconds > 0 {
+				next.expiresAt = now + uint64(expire.TtlSeconds)*1e6
+			}
+			results = append(results, &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: next.expiresAt}})
+		}
 	}
 	m.events = append(m.events, next)
 	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: results}
@@ -215,6 +233,7 @@ func (m *model) after(count int) *api.Record {
 	record := &api.Record{
 		Counters:  map[string]int64{counterField: int64(count)},
 		Histories: map[string]uint64{historyField: uint64(count)},
+		ExpiresAt: m.events[count-1].expiresAt,
 	}
 	if last := m.events[count-1]; last.moved {
 		record.States = map[string]string{stateField: last.state}

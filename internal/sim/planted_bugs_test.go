@@ -8,9 +8,36 @@ type plantedBug struct {
 	breaks         Property
 	// script names the test that must catch it. Without one, the seeds must.
 	script string
+	// expiring bugs are hunted with the seeds whose records expire.
+	expiring bool
 }
 
 var plantedBugs = []plantedBug{
+	{
+		name: "expiry-shown-before-commit", breaks: StrongReads, expiring: true,
+		file: "owner/read.go",
+		old:  "o.eraseIfExpired(request.Key(), head)", new: "o.reply(t, &api.Response{Response: &api.Response_NotFound{}})",
+	},
+	{
+		name: "expiry-by-the-owners-clock", breaks: OnTime, expiring: true,
+		file: "owner/expiry.go",
+		old:  "record.Expired(was.latest, o.times().Time)", new: "record.Expired(was.latest, o.env.Now.Cluster)",
+	},
+	{
+		name: "expiry-skipped-by-a-write", breaks: OnTime, expiring: true,
+		file: "owner/write.go",
+		old:  "o.eraseIfExpired(write.Key, head)", new: "head",
+	},
+	{
+		name: "expiry-races-a-page", breaks: StrongReads, expiring: true,
+		file: "owner/expiry.go",
+		old:  "return p.erasures != before", new: "return p.erasures < before",
+	},
+	{
+		name: "expiry-forgotten-by-a-new-owner", breaks: Liveness, expiring: true,
+		file: "shard/reign.go",
+		old:  "Expiring: r.state.Expiring", new: "Expiring: false",
+	},
 	{
 		name: "no-record-written", breaks: AtMostOnce,
 		file: "state/memory_shard.go",

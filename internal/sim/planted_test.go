@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -54,6 +55,9 @@ func catch(t *testing.T, bug plantedBug, overlay string) {
 	test := cmp.Or(bug.script, "TestHunt")
 	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-timeout=0",
 		"-run", "^"+test+"$", ".", "-hunt", string(bug.breaks))
+	if bug.expiring {
+		command.Args = append(command.Args, "-first", strconv.Itoa(ExpiringSeeds))
+	}
 	output, _ := command.CombinedOutput() // It should fail, but only its words show why.
 	caught := regexp.MustCompile(`(seed|timing) \d+: at \S+ broken: ` + regexp.QuoteMeta(string(bug.breaks)) + `.*`).Find(output)
 	require.NotNil(t, caught, "the bug was not caught:\n%s", output)
@@ -69,7 +73,7 @@ func TestHunt(t *testing.T) {
 	var first uint64
 	var failure *Failure
 	others := make(map[Property]int)
-	runSeeds(1, huntSeeds, func(seed uint64, result Result) bool {
+	runSeeds(*firstSeed, huntSeeds, func(seed uint64, result Result) bool {
 		mu.Lock()
 		defer mu.Unlock()
 		switch f := result.Failure; {

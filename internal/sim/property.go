@@ -19,6 +19,7 @@ const (
 	IssueOrder       Property = "a client's writes apply in issue order"
 	StrongReads      Property = "a strong read reflects every acknowledged write"
 	SyncedOnMajority Property = "an acknowledged write is synced on a majority"
+	OnTime           Property = "a record lasts until its deadline, and is then erased"
 	OneReply         Property = "every call gets one reply, within 5 s"
 )
 

@@ -34,6 +34,7 @@ func (w *world) settle() {
 	for _, l := range w.ledgers {
 		w.probe(w.keys[l.shard])
 	}
+	w.await(mendTime, w.unerased)
 	w.await(mendTime, w.unrest)
 	for _, m := range w.machines {
 		if m.member {
@@ -145,7 +146,16 @@ func (w *world) checkStore(m *machine) {
 	for _, key := range w.keys {
 		l := w.ledgerOf(key)
 		model := l.record(key)
-		if m.process.core.Replica(l.shard) == nil || len(model.events) == 0 {
+		if m.process.core.Replica(l.shard) == nil {
+			continue
+		}
+		for _, life := range model.lives(0) {
+			for _, change := range life.events {
+				w.checkKept(m, l, change.write)
+			}
+		}
+		if len(model.events) == 0 {
+			w.checkErased(m, l, key)
 			continue
 		}
 		head, err := store.Head(l.shard, key)
@@ -156,9 +166,6 @@ func (w *world) checkStore(m *machine) {
 		events, err := store.Events(l.shard, key, historyField, 1, uint64(len(model.events)))
 		if err != nil || slices.ContainsFunc(events, func(e *api.Event) bool { return !e.EqualVT(model.event(e.Position)) }) {
 			w.violate(NothingLost, "%v holds another history of %s", m, key)
-		}
-		for _, change := range model.events {
-			w.checkKept(m, l, change.write)
 		}
 	}
 }

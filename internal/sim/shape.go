@@ -47,6 +47,8 @@ type shape struct {
 	ambush float64
 	// lameMinority adds a last part, in which a minority stays broken.
 	lameMinority bool
+	// expiry is the chance that a write sets or clears a time to live.
+	expiry float64
 }
 
 func drawShape(d dice) shape {

@@ -32,10 +32,17 @@ type Result struct {
 	Elapsed time.Duration
 }
 
+// ExpiringSeeds is the first of the seeds whose clients give records a time to live.
+const ExpiringSeeds = 1_000_000_000_000_000_000
+
 // Run runs one seed. If log is not nil, it tells the story there.
 func Run(seed uint64, log io.Writer) Result {
 	dice := newDice(seed)
-	return newWorld(drawShape(dice), dice, log).play(func(w *world) {
+	shape := drawShape(dice)
+	if seed >= ExpiringSeeds {
+		shape.expiry = pick(dice, 0.05, 0.2, 0.6)
+	}
+	return newWorld(shape, dice, log).play(func(w *world) {
 		w.linger = time.Duration(seed%3) * 20 * time.Millisecond
 		w.startClients()
 		w.startFaults()

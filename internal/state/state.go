@@ -132,4 +132,7 @@ type Staged interface {
 type Replacement struct {
 	Summary Summary
 	Data    Staged
+	// Purge asks that the old state leaves the disk soon, even where it is a small
+	// part of a file, because it may hold records that expire.
+	Purge bool
 }

@@ -75,9 +75,13 @@ func (s *Store) Replace(replacements []state.Replacement) error {
 	return s.exclusively(func() error {
 		s.epoch++
 		next, summaries := s.view.next(), map[uint32]state.Summary{}
+		var litter edits
 		for _, replacement := range replacements {
 			shard := replacement.Summary.Shard
 			summaries[shard] = replacement.Summary
+			if old, ok := s.view.shards[shard]; ok && replacement.Purge {
+				s.litterSlot(&litter, old.slot)
+			}
 			if replacement.Data == nil {
 				next.shards[shard] = tenancy{slot: s.slots.allocate()}
 				continue
@@ -88,7 +92,9 @@ func (s *Store) Replace(replacements []state.Replacement) error {
 			}
 			next.shards[shard] = tenancy{slot: data.slot}
 		}
-		paths, err := closeTables(s.writeNotes(next, summaries))
+		garbage := s.newTableWriter(kindHole)
+		litter.flush(garbage)
+		paths, err := closeTables(garbage, s.writeNotes(next, summaries))
 		if err != nil {
 			return err
 		}

@@ -77,3 +77,29 @@ func TestPurgeSparesWhatLives(t *testing.T) {
 		}
 	}
 }
+
+// A replica that missed an erasure gets a snapshot instead. Its old state is too small a part of any table to be tidied.
+func TestReplacedStateIsPurged(t *testing.T) {
+	t.Parallel()
+	disk := newMemDisk()
+	config := testConfig(disk)
+	config.sizes = &defaultSizes
+	s, _ := mustOpen(t, config)
+	defer s.Close()
+	s.Apply(1, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{
+		Client: []byte("other"), Seq: 1, Key: []byte("doomed"), Head: []byte("Zq8vXw2J"),
+		Events: []entry.Event{{Field: []byte("field"), Position: 1, Text: []byte("Rk5mPb7Y")}},
+	}))
+	for n := range uint64(100) {
+		s.Apply(0, numbered(n+1, "kept"))
+		s.Apply(2, numbered(n+1, "kept"))
+	}
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	require.True(t, onDisk(t, disk, "Zq8vXw2J") && onDisk(t, disk, "Rk5mPb7Y"))
+
+	require.NoError(t, s.Replace([]state.Replacement{{Summary: state.Summary{Shard: 1}, Purge: true}}))
+	requireGone(t, disk, "Zq8vXw2J")
+	requireGone(t, disk, "Rk5mPb7Y")
+	_, err := s.Events(2, "key", "field", 1, 100)
+	require.NoError(t, err)
+}

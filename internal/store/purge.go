@@ -20,7 +20,8 @@ import (
 const (
 	// purgeRest is how many times longer than a step took the purge then rests.
 	// The more there is to rewrite, the more erasures share each rewrite.
-	purgeRest = 20
+	purgeRest    = 20
+	maxPurgeRest = time.Hour
 	// slotsPerPurge bounds the heads that one step compacts.
 	slotsPerPurge = 64
 )
@@ -37,6 +38,10 @@ func (s *Store) purge(ctx context.Context, v *view, live liveSlots, iter *pebble
 	if began.Before(p.restUntil) {
 		return false, nil
 	}
+	if s.slots.vacated.Load() {
+		// A compaction drops a slot's heads only once they are deleted.
+		return true, nil
+	}
 	if !iter.SeekGE(p.from) || iter.Key()[0] > kindHole {
 		more, p.from = p.from != nil, nil
 		return more, nil
@@ -52,7 +57,7 @@ func (s *Store) purge(ctx context.Context, v *view, live liveSlots, iter *pebble
 	if err != nil {
 		return false, err
 	}
-	rest := purgeRest * time.Since(began)
+	rest := min(purgeRest*time.Since(began), maxPurgeRest)
 	p.restUntil = time.Now().Add(rest)
 	time.AfterFunc(rest, s.wakeTidier)
 	return false, s.deleteLitter(iter, start, p.from)
@@ -65,6 +70,14 @@ func (s *Store) purgeTexts(ctx context.Context, epoch uint64, v *view, live live
 		epoch, err = v.texts[i].last, s.rewrite(ctx, v.texts[i:i+1], live, iter)
 	}
 	return packPrefix(nil, kindHole, epoch+1, 0), err
+}
+
+// litterSlot has every table purged that a slot may be in. A hole of no events is enough for that.
+func (s *Store) litterSlot(litter *edits, slot slot) {
+	litter.add(erasedKey(slot, s.epoch), []byte{})
+	for _, segment := range s.view.texts {
+		litter.add(holeKey(slot, stretch{epoch: segment.first}), codec.AppendUint(nil, 0))
+	}
 }
 
 // deleteLitter deletes the very keys that iter sees, since checkpoints may have added others among them.

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+func expireOp(seconds uint32) *api.Op {
+	return &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: seconds}}}
+}
+
+func (m *model) expiresAt() uint64 {
+	if len(m.events) == 0 {
+		return 0
+	}
+	return m.events[len(m.events)-1].expiresAt
+}
+
+func (m *model) expired(now uint64) bool { return m.expiresAt() != 0 && m.expiresAt() <= now }
+
+// lives returns the records that the key has had, oldest first, less those erased by a position.
+func (m *model) lives(position int) (lives []*model) {
+	for ; m != nil && (m.ended == 0 || m.ended > position); m = m.earlier {
+		lives = append(lives, m)
+	}
+	slices.Reverse(lives)
+	return lives
+}
+
+func (w *world) recordErasure(l *ledger, e *loggedEntry, key string) {
+	w.logf("shard %d entry %d erases %s", l.shard, e.index, key)
+	old := l.record(key)
+	if !old.expired(e.times.Time) {
+		w.violate(OnTime, "%s is erased at %d, and its deadline is %d", key, e.times.Time, old.expiresAt())
+	}
+	l.written++
+	old.ended = l.written
+	l.records[key] = &model{began: l.written, earlier: old}
+}
+
+// unerased demands that the records with a deadline go, though nobody asks for them.
+func (w *world) unerased() error {
+	for _, key := range w.keys {
+		if w.ledgerOf(key).record(key).expiresAt() != 0 {
+			return fmt.Errorf("%s has not been erased", key)
+		}
+	}
+	return nil
+}
+
+func (w *world) checkErased(m *machine, l *ledger, key string) {
+	head, err := m.disk.store.Head(l.shard, key)
+	must(err)
+	if _, err := m.disk.store.Events(l.shard, key, historyField, 1, 1); head != nil || err == nil {
+		w.violate(OnTime, "%v holds %s, which should not exist", m, key)
+	}
+}
