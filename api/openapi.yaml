@@ -183,7 +183,7 @@ components:
         Retry-After: {required: true, schema: {type: integer}}
       content: *answer
     NotFound:
-      description: The key was never written.
+      description: The key was never written, or has expired.
       content: *answer
   schemas:
     Uint64: {type: string, pattern: "^[0-9]+$"}
@@ -215,6 +215,7 @@ components:
         add: {$ref: "#/components/schemas/Add"}
         append: {$ref: "#/components/schemas/Append"}
         move: {$ref: "#/components/schemas/Move"}
+        expire: {$ref: "#/components/schemas/Expire"}
     Add:
       description: Changes a counter. It fails if the total would pass `min` or `max`.
       type: object
@@ -242,6 +243,14 @@ components:
         field: {$ref: "#/components/schemas/Field"}
         from: {$ref: "#/components/schemas/State"}
         to: {$ref: "#/components/schemas/State"}
+    Expire:
+      description: |
+        Sets the record's time to live, after which it reads as never written. 0 clears it, and
+        writes without this operation leave it as it is. It fails if the record would have no field.
+      type: object
+      additionalProperties: false
+      properties:
+        ttlSeconds: {type: integer, minimum: 0, maximum: 4294967295}
     WriteID:
       type: object
       additionalProperties: false
@@ -275,6 +284,7 @@ components:
         total: {$ref: "#/components/schemas/Int64"}
         position: {$ref: "#/components/schemas/Uint64"}
         state: {$ref: "#/components/schemas/State"}
+        expiresAt: {$ref: "#/components/schemas/Uint64"}
     Record:
       description: A record's fields. A history appears as its length.
       type: object
@@ -282,6 +292,7 @@ components:
         counters: {type: object, additionalProperties: {$ref: "#/components/schemas/Int64"}}
         states: {type: object, additionalProperties: {$ref: "#/components/schemas/State"}}
         histories: {type: object, additionalProperties: {$ref: "#/components/schemas/Uint64"}}
+        expiresAt: {$ref: "#/components/schemas/Uint64"}
     HistoryPage:
       description: "`next` is where the next page starts. The last page has none."
       type: object

@@ -15,7 +15,7 @@ import (
 	"github.com/parcelwise/waybill/internal/devcluster"
 )
 
-func expire(seconds int) op { return op{"expire": {"ttl_seconds": seconds}} }
+func expire(seconds int) op { return op{"expire": {"ttlSeconds": seconds}} }
 
 // inStore reports whether any of a node's tables has some bytes, and the tables' size.
 func inStore(t *testing.T, node *devcluster.Node, text string) (found bool, size int) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/entry"
+	fields "github.com/parcelwise/waybill/internal/record"
 	"github.com/parcelwise/waybill/internal/state"
 )
 
@@ -102,4 +103,25 @@ func TestReplacedStateIsPurged(t *testing.T) {
 	requireGone(t, disk, "Rk5mPb7Y")
 	_, err := s.Events(2, "key", "field", 1, 100)
 	require.NoError(t, err)
+}
+
+// BenchmarkExpiry times the checkpoints of a record's life, one step for all records at a time.
+func BenchmarkExpiry(b *testing.B) {
+	s, _ := mustOpen(b, Config{Dir: b.TempDir(), CacheSize: 256 << 20})
+	defer s.Close()
+	seq := uint64(0)
+	step := func(unit string, write entry.Write) {
+		for i := range b.N {
+			seq++
+			write.Key, write.Seq = fmt.Appendf(nil, "parcel/%d", i), seq
+			s.Apply(uint32(i%64), entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &write))
+		}
+		began := time.Now()
+		require.NoError(b, s.BeginCheckpoint(state.Checkpoint{})())
+		b.ReportMetric(time.Since(began).Seconds()*1e6/float64(b.N), unit)
+	}
+	client, events := []byte("client"), []entry.Event{{Field: []byte("history"), Position: 1, Text: make([]byte, 100)}}
+	step("create-µs", entry.Write{Client: client, Head: []byte("head"), Events: events})
+	step("set-ttl-µs", entry.Write{Client: client, Head: fields.AppendExpiry(nil, 0, 1)})
+	step("erase-µs", entry.Write{})
 }
