@@ -46,7 +46,7 @@ func TestMain(m *testing.M) {
 	os.Exit(code)
 }
 
-func startCluster(t *testing.T, config devcluster.Config) *devcluster.Cluster {
+func startCluster(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	config.Dir, config.Binary, config.Shards, config.Window = t.TempDir(), binary, 8, window
 	config.Env = []string{"GOMAXPROCS=2"}
 	config.OnExit = func(node *devcluster.Node, err error) { t.Errorf("%s ended by itself: %v", node.Name, err) }
@@ -62,14 +62,14 @@ func patient(t *testing.T) context.Context {
 	return ctx
 }
 
-func configFor(t *testing.T, addrs ...string) outbox.Config {
+func configFor(t testing.TB, addrs ...string) outbox.Config {
 	return outbox.Config{
 		Path:   filepath.Join(t.TempDir(), "outbox.db"),
 		Client: client.Config{Name: "scanner-17", Addrs: addrs},
 	}
 }
 
-func open(t *testing.T, config outbox.Config) *outbox.Outbox {
+func open(t testing.TB, config outbox.Config) *outbox.Outbox {
 	box, err := outbox.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, box.Close()) })
