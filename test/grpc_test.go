@@ -2,10 +2,13 @@ package test
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -102,6 +105,58 @@ func TestGRPCThroughAFailover(t *testing.T) {
 			require.Len(t, page.Events, 1)
 		})
 	}
+}
+
+// Callers share three connections, and take any status for UNKNOWN, while each node is killed in turn.
+func TestGRPCCountsEachWriteOnceWhileNodesDie(t *testing.T) {
+	const callers, writesBetweenKills = 48, 1000
+	c := start(t, devcluster.Config{Secure: true})
+	var nodes []rpcClient
+	for _, node := range c.Nodes() {
+		nodes = append(nodes, c.dialRPC(node))
+	}
+	now := &api.Time{}
+	require.NoError(t, nodes[0].read("GetTime", &api.Empty{}, now))
+
+	var applied, retried atomic.Int64
+	var stopping atomic.Bool
+	var calling errgroup.Group
+	for i := range callers {
+		calling.Go(func() error {
+			w := &api.WriteRequest{Client: fmt.Sprint("scanner-17/", i), Seq: now.Now, Key: fmt.Sprint("bag/", i)}
+			w.Ops = []*api.Op{{Op: &api.Op_Add{Add: &api.Add{Field: "parcels", Amount: 1}}}}
+			for attempt, total := i, int64(1); !stopping.Load(); attempt++ {
+				node, answer := nodes[attempt%len(nodes)], &api.Answer{}
+				err := node.Invoke(node.ctx, "/"+service+"/Write", w, answer)
+				if err != nil || answer.Outcome == api.Outcome_UNKNOWN {
+					retried.Add(1)
+					time.Sleep(5 * time.Millisecond)
+					continue
+				}
+				if answer.Outcome != api.Outcome_APPLIED || answer.Results[0].GetTotal() != total {
+					return fmt.Errorf("write %d to %s got %v", total, w.Key, answer)
+				}
+				applied.Add(1)
+				w.Seq, total = w.Seq+1, total+1
+			}
+			return nil
+		})
+	}
+	defer func() {
+		stopping.Store(true)
+		require.NoError(t, calling.Wait())
+		require.Positive(t, retried.Load())
+		t.Logf("%d writes, %d retries", applied.Load(), retried.Load())
+	}()
+	awaitWrites := func() {
+		goal := applied.Load() + writesBetweenKills
+		require.Eventually(t, func() bool { return applied.Load() >= goal }, patience, time.Millisecond)
+	}
+	for _, node := range c.Nodes() {
+		awaitWrites()
+		c.restart(node)
+	}
+	awaitWrites()
 }
 
 func (r rpcClient) requireHealthAndReflection() {
