@@ -13,11 +13,15 @@ const (
 	fullEntrySize = 128 << 10
 	// enoughWrites make an entry cheap enough that it need not linger for more.
 	enoughWrites = 16
+	// maxOpenTime is far longer than an entry lingers. Only a pause of the process makes one older.
+	maxOpenTime = 500 * time.Millisecond
 )
 
 // pendingEntry is a log entry that is not yet applied, with all that waits for it.
 type pendingEntry struct {
-	opened  time.Duration
+	opened time.Duration
+	// stale is set when its times are too old to decide any more writes by.
+	stale   bool
 	times   entry.Times
 	highest uint64
 	data    []byte
@@ -56,7 +60,7 @@ func (p *pending) open() *pendingEntry {
 	if len(p.entries) == p.proposed {
 		return nil
 	}
-	if last := p.entries[len(p.entries)-1]; len(last.data) < fullEntrySize {
+	if last := p.entries[len(p.entries)-1]; len(last.data) < fullEntrySize && !last.stale {
 		return last
 	}
 	return nil
@@ -75,7 +79,9 @@ func (p *pending) add(w *entry.Write) uint64 {
 // times returns the times that a write decided now is logged with.
 func (o *Owner) times() entry.Times {
 	if open := o.pending.open(); open != nil {
-		return open.times
+		if open.stale = o.env.Now.Mono-open.opened > maxOpenTime; !open.stale {
+			return open.times
+		}
 	}
 	latest := o.applied.Times
 	if n := len(o.pending.entries); n > 0 {

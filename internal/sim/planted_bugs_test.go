@@ -250,4 +250,9 @@ var plantedBugs = []plantedBug{
 		file: "core/standing.go",
 		old:  "c.layout.Placements[(int(self)+i)%len(c.slots)].Nodes", new: "[]cluster.NodeID{5, 6, 7}",
 	},
+	{
+		name: "entry-open-through-a-pause", breaks: FullWindow, script: "TestEntryLingersThroughAPause",
+		file: "owner/pending.go",
+		old:  "open.opened > maxOpenTime", new: "open.opened < 0",
+	},
 }

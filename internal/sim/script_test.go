@@ -22,7 +22,7 @@ type script struct {
 func tell(t *testing.T, nodes int, story func(script)) {
 	t.Parallel()
 	calm := shape{
-		nodes: nodes, founders: nodes, replicas: 3, shards: 1,
+		nodes: nodes, founders: nodes, replicas: min(nodes, 3), shards: 1,
 		window: 30 * time.Second, keepOutcomes: time.Hour,
 		segmentSize: 4096, checkpointSize: 4096, retainedLog: 4096,
 		pace: time.Millisecond, latency: time.Millisecond, diskLatency: 4 * time.Millisecond,
