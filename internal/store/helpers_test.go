@@ -169,7 +169,12 @@ func (w *writer) next(model state.Reader, shard uint32) *entry.Write {
 	}
 	key := pick(w, testKeys)
 	lengths := lengths(model, shard, key)
-	for range pick(w, []int{0, 1, 1, 1, 3, 40}) {
+	counts := []int{0, 1, 1, 1, 3, 40}
+	if w.expiring {
+		// Histories must get past their early events within a short life.
+		counts = append(counts, 4*earlyEvents)
+	}
+	for range pick(w, counts) {
 		field := w.random.IntN(len(testFields))
 		lengths[field]++
 		text := bytes.Repeat(fmt.Appendf(nil, "%d.", w.random.Uint32()), pick(w, []int{0, 1, 1, 5}))
