@@ -6,7 +6,7 @@ Waybill is meant to be 2.5 times as fast as the best durable peer. That means
 little unless each peer is at its best. The measurements made before the design
 were closed loop, with one write a request: NATS JetStream did 48,000 writes a
 second at p99 ≤ 50 ms, etcd 23,000 and PostgreSQL 13,000. So NATS looked like
-the one to beat. **That guess was wrong.** With batching, PostgreSQL is ten
+the one to beat. **That guess was wrong.** With batching, PostgreSQL is over ten
 times as fast as we had measured, and is the best peer by far.
 
 [bench/README.md](../bench/README.md) says what `bench/compare` does. This is
@@ -22,7 +22,9 @@ Every trial's answers and totals were right. This repeats one:
     bench/compare --systems nats --set nats.streams=4 --start nats=85000 \
         --trials 1 --duration 4s --warmup 1s
 
-The first sweep was at 9b6ed1e, with trials of 4 s after 1 s of warm-up.
+The first sweep was at 9b6ed1e, with trials of 4 s after 1 s of warm-up. The
+second was at 2bda3a2, with longer trials after 2 s. Both ran on such a machine,
+but not the same one. The settings in bold are the defaults.
 
 ## PostgreSQL
 
@@ -48,6 +50,22 @@ filling each new WAL file with zeros. An old cluster reuses its files, so that
 was the benchmark's fault and not PostgreSQL's. Turning it off costs no
 durability.
 
+| Second sweep: 10 s, one statement, `wal_init_zero=off` | Rate: p99 |
+|---|---|
+| 12 connections | 142: 17, 170: 1,502 |
+| 24 connections | 142: 26, 170: 405 |
+| **24 connections, `commit_delay` 1 ms** | 170: 27, 204: 2,875 |
+| 16 connections, no autovacuum (which nobody could run for long) | 170: 22, 204: 3,150 |
+| 16 connections, batches of up to 2,000 | 170: never, with only 78 applied |
+| 24 connections, a pipeline instead | 100: 31 |
+
+Larger batches should not halve the rate, and that was our fault too. The
+statement is planned once, for a small batch, and a nested loop is quadratic in
+a large one. On a busy machine with 4 cores and 2 connections,
+`enable_nestloop=off` took batches of 2,000 from 15,000 writes a second to all
+of the 60,000 offered, and from 135 µs a write to 33. It is now the default. The
+sweeps came before it, so **PostgreSQL's best is probably above 170,000**.
+
 ## etcd
 
 One put under `KEY/ID` serves as both the event and its completion record, where
@@ -64,11 +82,15 @@ transactions, and so one Raft entry.
 | the same, `GOGC` 100 | 60: 50, 72: 510 | 96 |
 | the same, `GOGC` 1600 | 50: 34, 60: 955 | 89 |
 | the same, `--backend-batch-interval` 10 ms | 50: 34, 60: 119 | 79 |
-| the same, `--backend-batch-limit` 1000 | 60: 38, 72: 461 | 84 |
+| **the same, `--backend-batch-limit` 1000** | 60: 38, 72: 461 | 84 |
 
 Batching doubles etcd's rate, and then nothing else matters much: every setting
 stops at 60,000 to 65,000 with over half of the cores idle. The likely limit is
 that one goroutine applies all entries.
+
+Short trials flatter it. Over 15 s the default had a p99 of 54 ms at 46,000 and
+97 ms at 55,000. At 55,000, `GOGC` 100 had 112 ms, and batches of 256 with 4 in
+flight had 542 ms.
 
 ## NATS JetStream
 
@@ -87,6 +109,22 @@ We expected a wide window to be harmless, since waiting in the client counts
 the same as waiting in the server. It was not: the one narrow window had a far
 shorter tail. A subject for each key would make histories readable, but it is
 slower, so NATS is let off that.
+
+| Second sweep: streams × in flight on each | 5 s trials | 15 s trials |
+|---|---|---|
+| 1 × 512 | 38: 85, 45: 123 | 40: 111 |
+| 2 × 512 | 60: 45, 72: 178 | |
+| 3 × 256 | 50: 47, 60: 51 | |
+| 3 × 512 | 50: 54, 60: 56 | 40: 42, 60: 57 |
+| 3 × 512, `GOGC` 100 | 50: 66, 60: 62 | |
+| 3 × 1,024 | 50: 69, 60: 89 | |
+| **4 × 256** | 50: 43, 60: 568 | 60: 37 |
+| 8 × 128 | 50: 121, 60: 1,029 | |
+
+About 1,000 in flight in all is best, over 2 to 4 streams, and these trials
+cannot tell those apart. We took the one that passed a long trial at 60,000.
+NATS's p99 stays near the limit over a wide range of rates, so expect its best
+rate to vary the most from run to run.
 
 Not tried: NATS's batch publishing, which acknowledges a batch and not each id,
 and its counter streams, which can hold nothing but counters.

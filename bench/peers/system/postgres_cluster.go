@@ -24,8 +24,8 @@ var postgresFlags = []string{
 	"--synchronous_standby_names=ANY 1 (n1,n2)", "--synchronous_commit=on", "--fsync=on",
 	"--listen_addresses=127.0.0.1", "--unix_socket_directories=", "--dynamic_shared_memory_type=mmap",
 	"--shared_buffers=2GB", "--wal_buffers=64MB", "--max_wal_size=8GB", "--wal_keep_size=2GB", "--max_connections=600",
-	// Plans are made once, while the tables are still empty.
-	"--plan_cache_mode=force_generic_plan", "--enable_seqscan=off", "--jit=off",
+	// Plans are made once, while the tables are still empty and batches seem small.
+	"--plan_cache_mode=force_generic_plan", "--enable_seqscan=off", "--enable_nestloop=off", "--jit=off",
 }
 
 // postgresBin finds the server's programs, which Debian and Red Hat keep off the PATH.

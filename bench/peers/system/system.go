@@ -30,12 +30,12 @@ type System struct {
 func All() []*System {
 	return []*System{
 		{Name: "waybill", Rate: 120_000, Run: runWaybill, Settings: Settings{}},
-		{Name: "nats", Rate: 60_000, Run: peer(startNATS),
-			Settings: Settings{"streams": "3", "conns": "1", "window": "512", "subjects": "stream", "gogc": "400"}},
-		{Name: "etcd", Rate: 52_000, Run: peer(startEtcd),
+		{Name: "nats", Rate: 55_000, Run: peer(startNATS),
+			Settings: Settings{"streams": "4", "conns": "1", "window": "256", "subjects": "stream", "gogc": "400"}},
+		{Name: "etcd", Rate: 42_000, Run: peer(startEtcd),
 			Settings: Settings{"conns": "4", "window": "8", "batch": "128", "gogc": "400", "--backend-batch-limit": "1000"}},
-		{Name: "postgres", Rate: 150_000, Run: peer(startPostgres), Install: installPostgres,
-			Settings: Settings{"conns": "12", "batch": "500", "mode": "set", "--wal_init_zero": "off"}},
+		{Name: "postgres", Rate: 170_000, Run: peer(startPostgres), Install: installPostgres,
+			Settings: Settings{"conns": "24", "batch": "500", "mode": "set", "--wal_init_zero": "off", "--commit_delay": "1000"}},
 	}
 }
 
