@@ -8,7 +8,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 export type Op =
   | { add: { field: string; amount: string; min?: string; max?: string } }
   | { append: { field: string; event: string } }
-  | { move: { field: string; from: string; to: string } };
+  | { move: { field: string; from: string; to: string } }
+  | { expire: { ttlSeconds: number } };
 
 export interface Write {
   client: string;
