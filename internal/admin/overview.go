@@ -9,7 +9,7 @@ import (
 )
 
 // maxMovesListed keeps an Overview small when a whole zone is drained.
-const maxMovesListed = 24
+const maxMovesListed = 12
 
 // Overview is all that the console draws, from one survey. It is asked for every
 // second, so it spends a few bytes on a shard and leaves the catalog alone.

@@ -21,7 +21,10 @@ async function refresh() {
   $("cluster").classList.toggle("stale", answer.status !== 200);
   if (answer.status !== 200) return explain(answer);
 
+  const before = latest?.health ?? "";
   latest = answer.body;
+  // Every hand-over leaves a shard without an owner for a moment. Twice in a row is an outage.
+  latest.outage = [...latest.health].some((letter, shard) => letter === "x" && before[shard] === "x");
   latest.zones = arrange(latest.nodes);
   latest.byID = new Map(latest.nodes.map((node) => [node.id, node]));
   addSample(latest);
@@ -61,7 +64,8 @@ function judge(overview) {
   const [ownerless, degraded] = [countHealth(overview, "x"), countHealth(overview, "d")];
   const down = overview.nodes.filter((node) => !node.up).length;
   const behind = overview.nodes.filter((node) => !node.ready).length;
-  if (ownerless > 0) return [`${counted(ownerless, "shard")} without an owner`, "bad"];
+  if (overview.outage) return [`${counted(ownerless, "shard")} without an owner`, "bad"];
+  if (ownerless > 0) return [`${counted(ownerless, "shard")} between owners`, "warn"];
   if (down > 0) return [`${counted(down, "node")} down · every shard has an owner`, "warn"];
   if (degraded > 0) return [`${counted(degraded, "shard")} short of a replica`, "warn"];
   if (behind > 0) return [`${counted(behind, "node")} catching up`, "warn"];

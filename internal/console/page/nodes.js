@@ -37,13 +37,19 @@ function factsOf(node) {
 function drawNodes({ nodes, zones }) {
   const busiest = most([1, ...nodes.map((n) => n.load)]);
   const up = (some) => `${some.filter((n) => n.up).length} of ${some.length} up`;
-  $("node-count").textContent = up(nodes);
+  $("node-count").textContent = [up(nodes), ...countTroubles(nodes)].join(" · ");
   $("zones").classList.toggle("crowded", nodes.length > roomyNodes);
   $("zones").style.setProperty("--chip", `${Math.min(most(nodes.map((n) => n.name.length)), 16) + 2}ch`);
   $("zones").replaceChildren(...zones.map((zone) =>
     html("div", {},
       html("h3", {}, zone.nodes.length > 1 ? `${zone.name} · ${up(zone.nodes)}` : zone.name),
       html("div", { class: "members" }, ...zone.nodes.map((node) => nodeCard(node, busiest))))));
+}
+
+// A chip has room for a colour only, so the heading says what the colours mean.
+function countTroubles(nodes) {
+  const states = nodes.map((node) => stateOf(node)[0]).filter((state) => state !== "ready");
+  return [...new Set(states)].map((state) => `${states.filter((other) => other === state).length} ${state}`);
 }
 
 function nodeCard(node, busiest) {

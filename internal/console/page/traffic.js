@@ -40,6 +40,7 @@ function drawTraffic() {
   const rates = { writes: "first", reads: "second", duplicates: "third", unknown: "fourth" };
   const waits = { p99: "third", p50: "first" };
   for (const name in rates) $(name).textContent = whole(latest[name]);
+  $("unknown").classList.toggle("none", latest.unknown === 0);
   for (const name in waits) $(name).textContent = duration(latest[name]);
   drawChart($("rate-chart"), rates, 10, brief);
   drawChart($("latency-chart"), waits, 0.002, duration);
