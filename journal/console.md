@@ -35,6 +35,7 @@ moves pushed everything else off the screen.
 
 The first `waybill status` after `waybill dev` said that the catalog was DOWN. Nodes are ready
 before etcd has elected a leader, which is as designed but no welcome. It now says "starting".
+The first rule for that looked only at uptime, and a test caught it calling a suspended catalog starting.
 
 ## Without cgo
 

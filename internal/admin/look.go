@@ -116,12 +116,12 @@ func (h *handler) status(r *http.Request) (any, error) {
 	return status, nil
 }
 
-// justStarted reports whether most of the catalog's nodes started moments ago.
+// justStarted reports whether most of the catalog's members started moments ago.
 func justStarted(state *catalog.State, seen *survey.Survey) bool {
 	const electionSeconds = 10
 	young := 0
 	for _, id := range state.Seats {
-		if seen.Answered(id) && seen.Reports[id].Traffic.Uptime < electionSeconds {
+		if report, ok := seen.Reports[id]; ok && !report.Suspended && report.Traffic.Uptime < electionSeconds {
 			young++
 		}
 	}

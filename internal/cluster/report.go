@@ -5,6 +5,8 @@ type Report struct {
 	Node NodeID `json:"node"`
 	// Ready is true once the node serves and its replicas have caught up and vote.
 	Ready bool `json:"ready"`
+	// Suspended is true while a drill keeps its catalog member down.
+	Suspended bool `json:"suspended,omitempty"`
 	// Replicas counts the replicas on the node's disk.
 	Replicas int          `json:"replicas"`
 	Owned    []OwnedShard `json:"owned"`

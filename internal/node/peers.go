@@ -41,6 +41,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	report.Ready = report.Ready && !n.catalog.Mending()
+	report.Suspended = n.catalog.Suspended()
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()
 	report.Traffic.Uptime, report.Traffic.Duplicates = n.mono().Seconds(), duplicates
