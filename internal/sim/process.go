@@ -95,7 +95,6 @@ func (p *process) round() {
 	}
 	in.Mono, in.Wall = p.mono(), p.machine.wall()
 	in.Linger = w.dice.between(w.shape.linger/2, w.shape.linger)
-	in.Linger = w.linger
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
 		return

@@ -64,7 +64,7 @@ func drawShape(d dice) shape {
 		forgetting:     pick(d, 0, 0.1, 0.9),
 
 		pace:        pick(d, ms, 5*ms, 10*ms, 25*ms),
-		linger:      pick(d, 0, 0, 60*ms, 400*ms),
+		linger:      pick(d, 0, 20*ms, 60*ms, 400*ms),
 		latency:     pick(d, ms, 5*ms, 30*ms),
 		diskLatency: pick(d, ms, 5*ms, 30*ms),
 		drift:       pick(d, 0, 0.0001, 0.005),

@@ -43,7 +43,6 @@ func Run(seed uint64, log io.Writer) Result {
 		shape.expiry = pick(dice, 0.05, 0.2, 0.6)
 	}
 	return newWorld(shape, dice, log).play(func(w *world) {
-		w.linger = time.Duration(seed%3) * 20 * time.Millisecond
 		w.startClients()
 		w.startFaults()
 		w.runFor(w.shape.faultTime)
@@ -61,8 +60,6 @@ type world struct {
 	shape shape
 	dice  dice
 	log   io.Writer
-	// linger is how long entries of busy shards wait for more writes.
-	linger time.Duration
 
 	now    time.Duration
 	agenda agenda
