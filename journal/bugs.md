@@ -4,9 +4,10 @@ Each real bug, as it showed, and what mended it.
 
 ## By the simulator
 
-All of these were in the first version of the core, which had not been tested when the simulator met it.
+Nearly all of these were in the first version of the core, which had hardly been tested when the simulator met it.
 A seed tells another story after any change, so each has a script in `internal/sim/regressions_test.go`,
-and a planted bug that undoes its fix and must make that script fail. Rates are from the run that found each.
+and, unless it says otherwise, a planted bug that undoes its fix and must make that script fail.
+Rates are from the run that found each.
 
 ### An old copy of a disk lost an acknowledged write
 
@@ -47,6 +48,17 @@ A shard's horizon never goes back, so ids stamped with cluster time were under i
 The price: if a cold start does log a time that is an hour fast, all shards follow it, and their windows end
 early once. `15e8642`, `TestColdStartBehindTheLog`.
 
+### One lost disk at the end of a move stopped the shard for good
+
+**Symptom.** A shard never had an owner again: 1 seed in 100,000.
+
+**Cause.** The owner told only the leaving replica that the last step had committed, and then lost its disk.
+The other two still took the group to be joint, so they needed the leaver's vote. It had the longest log and
+refused, and being removed it could not stand itself.
+
+**Fix.** A refusal says what its sender has applied, and a candidate takes the commit of a change of members
+from it. `3d4b3c9`, `TestOnlyTheRemovedReplicaKnows`.
+
 ### Two candidates split the vote for ever
 
 **Symptom.** A shard had no owner 45 s after the last fault, with a new term every 2.2 s: 1 seed in 12,000.
@@ -78,6 +90,37 @@ live leader and refused its vote to the two healthy nodes that did not.
 **Fix.** A replica whose disk has stalled answers no heartbeats, so Raft's own check deposes the owner.
 That takes seconds, and not the lease's one. `5bdffde`, `TestOwnerLeansOnAStalledDisk`.
 
+### A leader without a lease held a follower back for 10 s
+
+**Symptom.** The same, with one replica dead and an owner that reached only one other: 2 seeds in 100,000.
+
+**Cause.** The owner resigned, but stayed Raft's leader, and its heartbeats kept that one follower from voting.
+Raft's own check would have ended that within 5 s, until quiet shards were made to tick at half speed.
+
+**Fix.** A leader without a lease sends no heartbeats. `db99389`, `TestLeaderWithoutLeaseLetsGo`.
+
+That script then still failed, for a second reason. The new owner handed the shard back to its preferred node,
+which could not win and deposed it by trying. Now a node takes an offer only if it reaches a majority, and
+an owner repeats a failed offer ever more seldom, down to twice a minute. Each still costs 0.3 s. `e76fa01`, with no planted bug.
+
+### Idle nodes kept a time of their own
+
+**Symptom.** Writes stamped with one node's time were `CLOCK_AHEAD` at the owner, with no end: 1 seed in 100,000.
+
+**Cause.** A node with no shard took the time from any three others. Several such nodes started cold on fast
+wall clocks, and each then saw a majority for the wrong time.
+
+**Fix.** They follow nodes that hold a shard. `f4c4260`, `TestIdleNodesTakeTheOwnersTime`.
+
+### A write was accepted long past its window
+
+**Symptom.** On a cluster of one node, an id five windows old was decided, and not rejected: 1 seed in 100,000. It was decided only once.
+
+**Cause.** An entry was lingering for more writes when the process was paused. On waking, the queued writes joined it
+and were judged by its times. With more nodes the owner would have lost its lease first.
+
+**Fix.** An entry older than 0.5 s takes no more writes. `7a1e15a`, `TestEntryLingersThroughAPause`.
+
 ### A repair was called settled before it would survive a restart
 
 **Symptom.** A disk was lost and replaced, a second one was lost, and the shard never had an owner again: 3 in 6,000.
@@ -92,12 +135,13 @@ A second loss before then is a loss of two in three. `220581f`, `TestSettledSurv
 
 ### Deleting a shard under a read stopped the node
 
-**Symptom.** A healthy node stopped with "history has no event 4": 6 seeds in 60,000.
+**Symptom.** A healthy node stopped with "history has no event 4": 5 seeds in 60,000.
 
 **Cause.** An owner's read of a history was still waiting for the disk when the shard had moved away and its
 data was deleted. The result would have been dropped, but the error was not.
 
 **Fix.** A shard's data is replaced only when no read of it is under way. `e199805`, `TestSlowReadOfDeletedShard`.
+Since records can expire, the owner also drops that error by itself, so undoing this fix is harmless and it has no planted bug.
 
 ### Dying before the first sync put a healthy disk in doubt
 

@@ -26,7 +26,9 @@ tests cover lost blocks in the middle of a write.
 
 ## Cost
 
-FIGURES
+100,000 seeds took 6 min 12 s on 8 cores of a shared machine at `e76fa01`: 29 ms of CPU a seed, for 19 s of simulated time.
+
+    time GOMAXPROCS=8 go test ./internal/sim -run 'Seeds$' -v -timeout 0 -first 0 -seeds 100000
 
 Most of a run is idle beats and heartbeats, and not writes, so runs are short and windows are seconds. The seed
 leaves most kinds of fault out of most runs. A run with all of them spends its time with no owner, and tests little.
@@ -34,7 +36,7 @@ leaves most kinds of fault out of most runs. A run with all of them spends its t
 ## What made it find things
 
 The first version found four bugs in 6,000 seeds. With those mended it reached 94% of the core's statements, and
-10,000 seeds showed no more. It was tempting to stop there. The other eight came from the following.
+10,000 seeds showed no more. It was tempting to stop there. The other thirteen came from the following.
 
 **Planted bugs that got away.** Of the first 30, two survived 3,000 seeds.
 
@@ -43,7 +45,7 @@ The first version found four bugs in 6,000 seeds. With those mended it reached 9
   random timing. It caught the planted bug, and then the real code lost a write in 23 seeds of 6,000.
 - *An old read of the store is trusted.* That needs a read that takes seconds. But slow work came only with slow
   syncs, which cost the owner its lease first. Reads can now be slow alone. The deletion under a read went from
-  6 seeds in 60,000 to 5 in 8,000.
+  5 seeds in 60,000 to 5 in 8,000.
 
 **Faults that never mend.** A run that ends in calm cannot show a majority that is stuck until the minority returns.
 A last part that leaves a minority broken found the owner propped up by a stalled disk.
@@ -51,7 +53,8 @@ A last part that leaves a minority broken found the owner propped up by a stalle
 **Reading a story.** The replica that led a term twice was in plain sight in the story of another failure. My check
 had asked only that no *other* replica led it.
 
-**More seeds.** Five bugs showed in fewer than one seed in 5,000. The 300 seeds of an ordinary test run guard against
+**More seeds.** Nine bugs showed in fewer than one seed in 5,000, and three of them in one seed of 100,000.
+The 300 seeds of an ordinary test run guard against
 gross mistakes, and no more.
 
 ## Where the simulator was wrong
@@ -69,9 +72,14 @@ These checks and faults were changed after they failed. Each time the failure wa
   They are now compared by id and role, and the ledger keeps each replica's true disk.
 - **The client of the last part** stamped its writes with that latest time, which may be ahead of the cluster's. It
   now asks the nodes.
+- **A client gave up on a write** that was far ahead of cluster time, and left the next one waiting for it. The
+  contract says to cancel that one, and it now does.
 
 ## Regressions are scripts
 
 I began by noting seeds. But any change to a timer or a message gives every seed a new story, and the core was being
 tuned all along. So each bug has a script, and a planted bug that undoes the fix. That was worth it at once: my first
 script for the cold start passed with the fix undone.
+
+Scripts age too. Within minutes two no longer caught their bugs. One hung on a timing, so each script now runs under
+24 timings, up from 8. The other's bug had been made harmless by a second guard. Only `-planted` shows this, so run it often.

@@ -206,11 +206,6 @@ var plantedBugs = []plantedBug{
 		old:  "case pb.MsgVote:", new: "case pb.MsgSnap:",
 	},
 	{
-		name: "shard-deleted-under-a-read", breaks: NoPanic, script: "TestSlowReadOfDeletedShard",
-		file: "core/replace.go",
-		old:  ".loading > 0", new: ".loading < 0",
-	},
-	{
 		name: "early-death-casts-doubt", breaks: HealthyDisks, script: "TestDeathBeforeTheFirstSyncCastsNoDoubt",
 		file: "core/open.go",
 		old:  "_, err := c.log.Sync()", new: "var err error",

@@ -12,7 +12,7 @@ import (
 )
 
 // These are the bugs of journal/bugs.md. They are scripts because a seed tells
-// another story after any change to the code. Each has a planted bug that undoes its fix.
+// another story after any change to the code. Nearly all have a planted bug that undoes the fix.
 
 // An owner hears of a new term in the same round as it gets a read, while its lease still holds.
 func TestReadAtDeposedOwner(t *testing.T) {
