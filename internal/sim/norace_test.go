@@ -2,4 +2,8 @@
 
 package sim
 
-const defaultSeeds = 300
+const (
+	defaultSeeds = 300
+	// timings is how many times each script is played.
+	timings = 24
+)

@@ -2,4 +2,7 @@
 
 package sim
 
-const defaultSeeds = 30
+const (
+	defaultSeeds = 30
+	timings      = 2
+)

@@ -27,7 +27,7 @@ func tell(t *testing.T, nodes int, story func(script)) {
 		segmentSize: 4096, checkpointSize: 4096, retainedLog: 4096,
 		pace: time.Millisecond, latency: time.Millisecond, diskLatency: 4 * time.Millisecond,
 	}
-	for seed := range uint64(24) {
+	for seed := range uint64(timings) {
 		result := newWorld(calm, newDice(seed), nil).play(func(w *world) {
 			s := script{world: w, Assertions: require.New(t)}
 			s.runFor(2 * time.Second)
