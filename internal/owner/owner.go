@@ -41,7 +41,9 @@ type Env struct {
 	Congested bool
 	Stats     Stats
 
-	reigns        uint64
+	machines      uint64
+	outcome       Outcome
+	decoder       once.OpDecoder
 	evaluator     record.Evaluator
 	fingerprinter once.Fingerprinter
 	scratch       []byte
@@ -71,7 +73,7 @@ type Owner struct {
 
 	applied Applied
 	recent  once.Recent
-	heads   heads
+	machine *Machine
 	pending pending
 	tasks   tasks
 	// held has the writes that wait for their predecessors, in order of seq.
@@ -88,14 +90,13 @@ type Owner struct {
 
 // New starts a reign. Every entry in the shard's log must be applied, and one
 // of them must be of the present term.
-func New(env *Env, shard uint32, applied Applied) *Owner {
-	env.reigns++
+func New(env *Env, shard uint32, machine *Machine, applied Applied) *Owner {
 	return &Owner{
 		env:     env,
 		shard:   shard,
 		applied: applied,
 		recent:  once.NewRecent(applied.Highest),
-		heads:   newHeads(env.Cache, shard, env.reigns),
+		machine: machine,
 		held:    make(map[once.ClientKey][]*task),
 		paging:  make(map[string]*paging),
 		swept:   env.Now.Mono,

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/entry"
-	"github.com/parcelwise/waybill/internal/record"
 )
 
 const (
@@ -25,18 +25,13 @@ type pendingEntry struct {
 	times   entry.Times
 	highest uint64
 	data    []byte
-	changes []change
-	answers []*task
+	// commands get their answers from the machine.
+	commands []*task
+	answers  []*task
 	// retries are other copies of ids that this entry settles.
 	retries []*task
 	// reads arrived before the entry was proposed, so its commit confirms them.
 	reads []*task
-}
-
-// change is a record's new head, which is empty after an erasure.
-type change struct {
-	key  string
-	head []byte
 }
 
 // pending holds the owner's entries in log order. It numbers them from 1.
@@ -66,12 +61,12 @@ func (p *pending) open() *pendingEntry {
 	return nil
 }
 
-// add puts w into the last entry, and returns that entry's number.
-func (p *pending) add(w *entry.Write) uint64 {
+// add puts a command into the last entry, and returns that entry's number.
+func (p *pending) add(client string, seq uint64, command []byte) uint64 {
 	last := p.entries[len(p.entries)-1]
 	before := len(last.data)
-	last.data = entry.AppendWrite(last.data, w)
-	last.highest = max(last.highest, w.Seq)
+	last.data = codec.AppendBytes(codec.AppendFixed(codec.AppendBytes(last.data, client), seq), command)
+	last.highest = max(last.highest, seq)
 	p.size += len(last.data) - before
 	return p.applied + uint64(len(p.entries))
 }
@@ -124,7 +119,7 @@ func (o *Owner) Lingering() (opened time.Duration, ok bool) {
 func (o *Owner) Propose(linger time.Duration, propose func(data []byte) error) error {
 	p := &o.pending
 	ripe := len(p.entries)
-	if open := p.open(); open != nil && o.env.Now.Mono < open.opened+linger && len(open.answers) < enoughWrites {
+	if open := p.open(); open != nil && o.env.Now.Mono < open.opened+linger && len(open.commands) < enoughWrites {
 		ripe--
 	}
 	for ; p.proposed < ripe; p.proposed++ {
@@ -137,7 +132,7 @@ func (o *Owner) Propose(linger time.Duration, propose func(data []byte) error) e
 
 // Applied tells the owner that the oldest entry it proposed is committed and
 // in the store. This is the only place where a write is first acknowledged.
-func (o *Owner) Applied() {
+func (o *Owner) Applied(outcome *Outcome) {
 	p := &o.pending
 	e := p.entries[0]
 	p.entries = slices.Delete(p.entries, 0, 1)
@@ -146,11 +141,15 @@ func (o *Owner) Applied() {
 	p.size -= len(e.data)
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
-	for _, c := range e.changes {
-		o.heads.release(c.key, c.head)
-		o.applied.Expiring = o.applied.Expiring || record.Marked(c.head)
-		if len(c.head) == 0 && o.paging[c.key] != nil {
-			o.paging[c.key].erasures++
+	o.applied.Expiring = o.applied.Expiring || outcome.Expiring
+	for _, key := range outcome.erased {
+		if paging := o.paging[key]; paging != nil {
+			paging.erasures++
+		}
+	}
+	for i, t := range e.commands {
+		if !t.answered() {
+			o.answer(t, outcome.answers[i])
 		}
 	}
 	for _, t := range e.answers {
@@ -167,9 +166,9 @@ func (o *Owner) Applied() {
 
 	const maxSpareSize = 4 << 10
 	if cap(e.data) <= maxSpareSize {
-		clear(e.changes)
+		clear(e.commands)
 		clear(e.answers)
-		*e = pendingEntry{data: e.data[:0], changes: e.changes[:0], answers: e.answers[:0]}
+		*e = pendingEntry{data: e.data[:0], commands: e.commands[:0], answers: e.answers[:0]}
 		p.spare = e
 	}
 }
