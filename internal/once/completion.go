@@ -3,6 +3,8 @@ package once
 import (
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/entry"
@@ -21,14 +23,9 @@ type Fingerprinter struct {
 // cancel. `after` is left out because a retry may change it. Fingerprints are
 // stored, so this encoding must never change, which protobuf's does not promise.
 func (f *Fingerprinter) Of(request *api.Request) uint64 {
-	return CommandFingerprint(f.Command(request))
-}
-
-// Command returns a request's command, which is valid until the next call.
-func (f *Fingerprinter) Command(request *api.Request) []byte {
 	write := request.GetWrite()
 	if write == nil {
-		return nil
+		return anyFingerprint
 	}
 	buf := codec.AppendBytes(f.buf[:0], write.Key)
 	for _, op := range write.Ops {
@@ -50,7 +47,7 @@ func (f *Fingerprinter) Command(request *api.Request) []byte {
 		}
 	}
 	f.buf = buf
-	return buf
+	return max(xxhash.Sum64(buf), anyFingerprint+1)
 }
 
 func appendBound(buf []byte, bound *int64) []byte {

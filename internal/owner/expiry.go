@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/internal/entry"
+	"github.com/parcelwise/waybill/internal/record"
 	"github.com/parcelwise/waybill/internal/state"
 )
 
@@ -24,16 +26,23 @@ type patrol struct {
 	reading bool
 }
 
-// eraseIfExpired logs a command with no operations, which erases the record if it has expired.
-func (o *Owner) eraseIfExpired(key string) {
-	o.open()
-	o.pending.add("", 0, codec.AppendBytes(nil, key))
+// eraseIfExpired returns the key's head, which get returned as was, for a write to build on.
+func (o *Owner) eraseIfExpired(key string, was head) head {
+	if !record.Marked(was.latest) || !record.Expired(was.latest, o.times().Time) {
+		return was
+	}
+	open := o.open()
+	open.changes = append(open.changes, change{key: key})
+	o.pending.add(&entry.Write{Key: codec.View(key)})
+	o.heads.change(key, was, nil)
+	erased, _ := o.heads.get(key)
+	return erased
 }
 
 // patrolDeadlines erases the expired records that nobody asks for.
 func (o *Owner) patrolDeadlines() {
 	p := &o.patrol
-	busy := o.env.Congested || o.pending.size > maxPendingSize/2
+	busy := o.env.Congested || o.pending.size > maxPendingSize/2 || len(o.heads.loading) >= patrolPage
 	if p.reading || o.env.Now.Mono < p.next || busy {
 		return
 	}
@@ -51,7 +60,11 @@ func (o *Owner) patrolDeadlines() {
 		}
 		// The store's list is as old as its last checkpoint, so only the head can tell.
 		for _, d := range due {
-			o.eraseIfExpired(d.Key)
+			if head, ok := o.heads.get(d.Key); ok {
+				o.eraseIfExpired(d.Key, head)
+			} else {
+				o.loadHead(d.Key, &task{})
+			}
 		}
 	})
 }

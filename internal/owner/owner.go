@@ -41,9 +41,7 @@ type Env struct {
 	Congested bool
 	Stats     Stats
 
-	machines      uint64
-	outcome       Outcome
-	decoder       once.OpDecoder
+	reigns        uint64
 	evaluator     record.Evaluator
 	fingerprinter once.Fingerprinter
 	scratch       []byte
@@ -73,7 +71,7 @@ type Owner struct {
 
 	applied Applied
 	recent  once.Recent
-	machine *Machine
+	heads   heads
 	pending pending
 	tasks   tasks
 	// held has the writes that wait for their predecessors, in order of seq.
@@ -90,13 +88,14 @@ type Owner struct {
 
 // New starts a reign. Every entry in the shard's log must be applied, and one
 // of them must be of the present term.
-func New(env *Env, shard uint32, machine *Machine, applied Applied) *Owner {
+func New(env *Env, shard uint32, applied Applied) *Owner {
+	env.reigns++
 	return &Owner{
 		env:     env,
 		shard:   shard,
 		applied: applied,
 		recent:  once.NewRecent(applied.Highest),
-		machine: machine,
+		heads:   newHeads(env.Cache, shard, env.reigns),
 		held:    make(map[once.ClientKey][]*task),
 		paging:  make(map[string]*paging),
 		swept:   env.Now.Mono,

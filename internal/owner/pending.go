@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/entry"
+	"github.com/parcelwise/waybill/internal/record"
 )
 
 const (
@@ -25,13 +25,18 @@ type pendingEntry struct {
 	times   entry.Times
 	highest uint64
 	data    []byte
-	// commands get their answers from the machine.
-	commands []*task
-	answers  []*task
+	changes []change
+	answers []*task
 	// retries are other copies of ids that this entry settles.
 	retries []*task
 	// reads arrived before the entry was proposed, so its commit confirms them.
 	reads []*task
+}
+
+// change is a record's new head, which is empty after an erasure.
+type change struct {
+	key  string
+	head []byte
 }
 
 // pending holds the owner's entries in log order. It numbers them from 1.
@@ -61,12 +66,12 @@ func (p *pending) open() *pendingEntry {
 	return nil
 }
 
-// add puts a command into the last entry, and returns that entry's number.
-func (p *pending) add(client string, seq uint64, command []byte) uint64 {
+// add puts w into the last entry, and returns that entry's number.
+func (p *pending) add(w *entry.Write) uint64 {
 	last := p.entries[len(p.entries)-1]
 	before := len(last.data)
-	last.data = codec.AppendBytes(codec.AppendFixed(codec.AppendBytes(last.data, client), seq), command)
-	last.highest = max(last.highest, seq)
+	last.data = entry.AppendWrite(last.data, w)
+	last.highest = max(last.highest, w.Seq)
 	p.size += len(last.data) - before
 	return p.applied + uint64(len(p.entries))
 }
@@ -119,7 +124,7 @@ func (o *Owner) Lingering() (opened time.Duration, ok bool) {
 func (o *Owner) Propose(linger time.Duration, propose func(data []byte) error) error {
 	p := &o.pending
 	ripe := len(p.entries)
-	if open := p.open(); open != nil && o.env.Now.Mono < open.opened+linger && len(open.commands) < enoughWrites {
+	if open := p.open(); open != nil && o.env.Now.Mono < open.opened+linger && len(open.answers) < enoughWrites {
 		ripe--
 	}
 	for ; p.proposed < ripe; p.proposed++ {
@@ -132,7 +137,7 @@ func (o *Owner) Propose(linger time.Duration, propose func(data []byte) error) e
 
 // Applied tells the owner that the oldest entry it proposed is committed and
 // in the store. This is the only place where a write is first acknowledged.
-func (o *Owner) Applied(outcome *Outcome) {
+func (o *Owner) Applied() {
 	p := &o.pending
 	e := p.entries[0]
 	p.entries = slices.Delete(p.entries, 0, 1)
@@ -141,15 +146,11 @@ func (o *Owner) Applied(outcome *Outcome) {
 	p.size -= len(e.data)
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
-	o.applied.Expiring = o.applied.Expiring || outcome.Expiring
-	for _, key := range outcome.erased {
-		if paging := o.paging[key]; paging != nil {
-			paging.erasures++
-		}
-	}
-	for i, t := range e.commands {
-		if !t.answered() {
-			o.answer(t, outcome.answers[i])
+	for _, c := range e.changes {
+		o.heads.release(c.key, c.head)
+		o.applied.Expiring = o.applied.Expiring || record.Marked(c.head)
+		if len(c.head) == 0 && o.paging[c.key] != nil {
+			o.paging[c.key].erasures++
 		}
 	}
 	for _, t := range e.answers {
@@ -166,9 +167,9 @@ func (o *Owner) Applied(outcome *Outcome) {
 
 	const maxSpareSize = 4 << 10
 	if cap(e.data) <= maxSpareSize {
-		clear(e.commands)
+		clear(e.changes)
 		clear(e.answers)
-		*e = pendingEntry{data: e.data[:0], commands: e.commands[:0], answers: e.answers[:0]}
+		*e = pendingEntry{data: e.data[:0], changes: e.changes[:0], answers: e.answers[:0]}
 		p.spare = e
 	}
 }

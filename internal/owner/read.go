@@ -67,40 +67,22 @@ func (o *Owner) read(t *task) {
 
 // readRecord serves a record or a page of one of its histories.
 func (o *Owner) readRecord(t *task) {
-	key, m := t.call.Request.Key(), o.machine
-	if head, ok := m.cached(key); ok {
-		o.serve(t, head)
-		return
-	}
-	evaluated := m.evaluated
-	erased := o.watchErasures(key)
-	m.load(key, func(head []byte) {
-		if m.evaluated == evaluated {
-			o.env.Cache.Set(m.keyInCache(key), head)
-		}
-		switch {
-		case o.resigned:
-		case erased():
-			o.read(t)
-		case !t.answered():
-			o.serve(t, head)
-		}
-	})
-}
-
-func (o *Owner) serve(t *task, head []byte) {
-	switch request := t.call.Request; {
-	case record.Expired(head, o.times().Time):
+	request := t.call.Request
+	head, ok := o.heads.get(request.Key())
+	switch {
+	case !ok:
+		o.loadHead(request.Key(), t)
+	case record.Expired(head.applied, o.times().Time):
 		// Only this owner's clock says so, until the erasure has committed.
-		o.eraseIfExpired(request.Key())
+		o.eraseIfExpired(request.Key(), head)
 		open := o.open()
 		open.reads = append(open.reads, t)
-	case len(head) == 0:
+	case len(head.applied) == 0:
 		o.reply(t, &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
 	case request.GetHistory() != nil:
-		o.readHistory(t, request.GetHistory(), head)
+		o.readHistory(t, request.GetHistory(), head.applied)
 	default:
-		o.reply(t, &api.Response{Response: &api.Response_Record{Record: record.Read(head)}})
+		o.reply(t, &api.Response{Response: &api.Response_Record{Record: record.Read(head.applied)}})
 	}
 }
 

@@ -2,6 +2,8 @@ package owner
 
 import (
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/internal/entry"
 	"github.com/parcelwise/waybill/internal/once"
 	"github.com/parcelwise/waybill/internal/state"
 )
@@ -39,7 +41,7 @@ func (o *Owner) decide(t *task) {
 	case once.Waiting:
 		o.hold(t, client)
 	case once.Fresh:
-		o.log(t, attempt, client)
+		o.evaluate(t, attempt, client)
 	}
 }
 
@@ -95,14 +97,41 @@ func (o *Owner) query(query state.Query, done func(state.Found)) {
 	o.load(read, func() { done(found) })
 }
 
-// log puts a fresh write's id and command into the open entry.
-func (o *Owner) log(t *task, attempt once.Attempt, client once.ClientKey) {
-	open := o.open()
-	open.commands = append(open.commands, t)
-	number := o.pending.add(attempt.Client, attempt.Seq, o.env.fingerprinter.Command(t.call.Request))
+// evaluate puts a fresh write's effect and its completion record into the open entry.
+func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
+	request := t.call.Request
+	decided := entry.Write{Client: codec.View(attempt.Client), Seq: attempt.Seq}
+
+	var answer *api.Answer
+	if write := request.GetWrite(); write == nil {
+		answer = once.Cancelled()
+	} else if head, ok := o.heads.get(write.Key); ok {
+		answer = o.takeEffect(write, o.eraseIfExpired(write.Key, head), &decided)
+	} else {
+		o.loadHead(write.Key, t)
+		return
+	}
+
+	o.env.scratch = once.AppendAnswer(o.env.scratch[:0], answer)
+	decided.Completion = entry.Completion{Fingerprint: o.env.fingerprinter.Of(request), Answer: o.env.scratch}
+	o.answerOnCommit(t, answer)
+	number := o.pending.add(&decided)
 	o.recent.Add(client, once.Latest{Seq: attempt.Seq, Entry: number})
 	o.env.Stats.Decided++
 	o.releaseHeld(client)
+}
+
+// takeEffect evaluates a write on a head, and gives decided its effect unless a condition fails.
+func (o *Owner) takeEffect(write *api.WriteRequest, head head, decided *entry.Write) *api.Answer {
+	open := o.open()
+	effect, err := o.env.evaluator.Evaluate(head.latest, write.Ops, open.times.Time)
+	if err != nil {
+		return api.Refusal(api.Cause_CONDITION_FAILED, err.Error())
+	}
+	decided.Key, decided.Head, decided.Events = codec.View(write.Key), effect.Head, effect.Events
+	o.heads.change(write.Key, head, effect.Head)
+	open.changes = append(open.changes, change{key: write.Key, head: effect.Head})
+	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: effect.Results}
 }
 
 // answerOnCommit gives the answer when the open entry has been applied.

@@ -2,14 +2,15 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelwise/waybill/internal/entry"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/raftlog"
+	"github.com/parcelwise/waybill/internal/record"
 	"github.com/parcelwise/waybill/internal/wire"
 )
 
@@ -72,8 +73,7 @@ func (r *Replica) handle(ready raft.Ready) {
 		case pb.MsgStorageAppend:
 			r.append(m)
 		case pb.MsgStorageApply:
-			r.applying = append(r.applying, m)
-			r.apply()
+			r.apply(m)
 		case pb.MsgApp:
 			// News of a commit would double a shard's messages. It can wait for
 			// the next entry or heartbeat, as followers answer nobody.
@@ -135,65 +135,45 @@ func (r *Replica) append(m *pb.Message) {
 	}
 }
 
-// apply takes entries that are committed, and synced on this node too. It stops
-// at one whose heads must be read from the store, and is called again when they are.
-func (r *Replica) apply() {
-	for len(r.applying) > 0 && !r.closed {
-		m := r.applying[0]
-		for _, e := range m.Entries {
-			if e.GetIndex() <= r.state.Applied.Index {
-				continue
-			}
-			applied, err := r.applyEntry(e)
-			if err != nil {
-				// Checksums passed, so the entry is from a newer version or a bug.
-				// Skipping it would make this replica differ from the others.
-				panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", r.state.Shard, e.GetIndex(), err))
-			}
-			if !applied {
-				return
-			}
-			r.env.Stats.EntriesApplied++
+// apply takes entries that are committed, and synced on this node too.
+func (r *Replica) apply(m *pb.Message) {
+	for _, e := range m.Entries {
+		r.state.Applied = raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
+		var err error
+		switch {
+		case e.GetType() != pb.EntryNormal:
+			err = r.applyChange(e.Data)
+		case len(e.Data) > 0:
+			err = r.applyWrites(e.Data)
 		}
-		r.log.Release(r.state.Applied.Index)
-		r.applying = slices.Delete(r.applying, 0, 1)
-		for _, response := range m.Responses {
-			r.step(response)
+		if err != nil {
+			// Checksums passed, so the entry is from a newer version or a bug.
+			// Skipping it would make this replica differ from the others.
+			panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", r.state.Shard, e.GetIndex(), err))
 		}
+	}
+	r.env.Stats.EntriesApplied += uint64(len(m.Entries))
+	r.log.Release(r.state.Applied.Index)
+	for _, response := range m.Responses {
+		r.step(response)
 	}
 }
 
-func (r *Replica) applyEntry(e *pb.Entry) (bool, error) {
-	hasCommands := e.GetType() == pb.EntryNormal && len(e.Data) > 0
-	if hasCommands {
-		if ready, err := r.machine.Gather(e.Data, r.resume); !ready {
-			return false, err
-		}
+// applyWrites stores the effects that the owner decided. A follower decides nothing.
+func (r *Replica) applyWrites(data []byte) error {
+	reader := entry.Read(data)
+	for w := &r.env.write; reader.Next(w); {
+		r.state.Highest = max(r.state.Highest, w.Seq)
+		r.state.Expiring = r.state.Expiring || record.Marked(w.Head)
 	}
-	r.state.Applied = raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
-	switch {
-	case hasCommands:
-		return true, r.applyCommands()
-	case e.GetType() != pb.EntryNormal:
-		r.probing = true
-		return true, r.applyChange(e.Data)
-	}
-	return true, nil
-}
-
-// applyCommands evaluates the entry that the machine has gathered, as every replica does.
-func (r *Replica) applyCommands() error {
-	outcome, err := r.machine.Evaluate()
-	if err != nil {
+	if err := reader.Err(); err != nil {
 		return err
 	}
-	r.state.Highest = max(r.state.Highest, outcome.Highest)
-	r.state.Expiring = r.state.Expiring || outcome.Expiring
-	r.state.Times = outcome.Times
-	r.env.Time = max(r.env.Time, outcome.Times.Time)
-	r.env.Store.Apply(r.state.Shard, outcome.Effects)
+	r.state.Times = reader.Times
+	r.env.Time = max(r.env.Time, reader.Times.Time)
+	r.env.Store.Apply(r.state.Shard, data)
 	if r.owner != nil {
-		r.owner.Applied(outcome)
+		r.owner.Applied()
 	}
 	return nil
 }

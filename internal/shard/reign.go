@@ -60,7 +60,7 @@ func (r *Replica) maybeReign() {
 		return
 	}
 	start := owner.Applied{Times: r.state.Times, Highest: r.state.Highest, Expiring: r.state.Expiring}
-	r.owner = owner.New(&r.env.Owners, r.state.Shard, r.machine, start)
+	r.owner = owner.New(&r.env.Owners, r.state.Shard, start)
 	r.reign.move = move{unannounced: r.reign.move.unannounced, settledAt: applied.Index + 1}
 	r.env.Stats.Reigns++
 }

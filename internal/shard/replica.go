@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/call"
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/entry"
 	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/lease"
 	"github.com/parcelwise/waybill/internal/membership"
@@ -70,6 +71,9 @@ type Env struct {
 	// Err is the first failure that the node cannot carry on after.
 	Err   error
 	Stats Stats
+
+	// write is scratch space for reading entries.
+	write entry.Write
 }
 
 // Stats count what replicas have done.
@@ -99,18 +103,13 @@ type Replica struct {
 	stirred bool
 	// stable tells Raft how far the log is synced, and has not been delivered yet.
 	stable *pb.Message
-	log    *raftlog.Log
+	log     *raftlog.Log
 	// state is the summary of all that has been applied.
 	state Summary
 
 	// role and leader are as of the last Flush.
 	role   raft.StateType
 	leader membership.ReplicaID
-
-	// applying has committed entries that wait for the machine, and resume goes on with them.
-	machine  *owner.Machine
-	applying []*pb.Message
-	resume   func()
 
 	owner *owner.Owner
 	// returned has the calls that an owner gave back when it resigned.
@@ -153,7 +152,7 @@ func New(env *Env, state Summary, log *raftlog.Log) *Replica {
 	if err != nil {
 		panic(err) // Only a wrong constant above can cause this.
 	}
-	r.raft, r.machine, r.resume = node, owner.NewMachine(&env.Owners, state.Shard), r.apply
+	r.raft = node
 	if env.Doubted {
 		r.doubt = &doubt{asking: true}
 	}
