@@ -31,7 +31,7 @@ scp() {
 var codeBlock = regexp.MustCompile("(?s)```(sh|text)\n(.*?)```")
 
 // TestOperatorsPage runs the commands of the page as they stand, but for the
-// addresses in its first block. The output must have the lines that it shows, in order.
+// addresses in its first block.
 func TestOperatorsPage(t *testing.T) {
 	t.Parallel()
 	probe, err := net.Listen("tcp", "127.0.0.4:0")
@@ -50,8 +50,13 @@ func TestOperatorsPage(t *testing.T) {
 	require.NoError(t, err)
 	blocks := codeBlock.FindAllStringSubmatch(string(page), -1)
 	script := standIns + strings.NewReplacer("10.0.0.", "127.0.0.", "7400", fmt.Sprint(ports.First)).Replace(blocks[0][2])
+	runPage(t, script, blocks[1:])
+}
+
+// runPage runs script and then a page's commands. The output must have the lines that the page shows, in order.
+func runPage(t *testing.T, script string, blocks [][]string) {
 	var shown []string
-	for _, block := range blocks[1:] {
+	for _, block := range blocks {
 		if block[1] == "sh" {
 			script += block[2]
 		} else {

@@ -41,6 +41,11 @@ func (c *Cluster) writeManifest() error {
 	for _, n := range c.nodes {
 		manifest.Nodes = append(manifest.Nodes,
 			ManifestNode{Name: n.Name, HTTP: n.URL(), PID: n.PID(), Dir: n.Dir, Argv: n.Argv, Log: n.Log})
+		// This one is for a shell, which has no JSON parser at hand.
+		pidFile := filepath.Join(c.config.Dir, n.Name+".pid")
+		if err := os.WriteFile(pidFile, fmt.Appendln(nil, n.PID()), 0o644); err != nil {
+			return err
+		}
 	}
 	return writeJSON(filepath.Join(c.config.Dir, ManifestName), manifest)
 }
