@@ -120,6 +120,16 @@ func TestOldIDsExpire(t *testing.T) {
 	assert.Zero(t, result.Retried.Original)
 }
 
+func TestRetriesFallOnBothSidesOfTheWindow(t *testing.T) {
+	t.Parallel()
+	_, config := small(t, "", 2*time.Second)
+	config.Duration = 6 * time.Second
+	result := run(t, config)
+	require.NoError(t, result.Err())
+	assert.Positive(t, result.Retried.Expired)
+	assert.Positive(t, result.Retried.Original)
+}
+
 // A store that stops answering must not slow the arrivals, and what it
 // applied in silence must still be accounted for.
 func TestWritesWithNoAnswerAreInfinitelySlow(t *testing.T) {

@@ -60,6 +60,9 @@ func TestGrowingAndShrinkingMovesLittle(t *testing.T) {
 			require.Equal(t, held[i], w.moved-before)
 		}
 		t.Logf("%d zones: drained one by one, moved %d", zones, w.moved)
+		held, owned := w.counts()
+		w.requireEven(held, 0.1)
+		w.requireEven(owned, 0.1)
 		if zones > 1 {
 			check(3000)
 		}

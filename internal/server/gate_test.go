@@ -116,10 +116,6 @@ func TestHeldStreamsAreReassuredAndTakeTurns(t *testing.T) {
 		order := make(chan string, flood+1)
 		r := startRig(t, via, func(c *call.Call) { order <- c.Request.Key(); apply(c) })
 		hub, scanner := r.dial(), r.dial()
-		for _, p := range []*peer{hub, scanner} {
-			p.send(ping(1))
-			p.receive()
-		}
 		clear := r.jam()
 		var requests []*api.Request
 		for tag := range uint64(flood) {

@@ -130,6 +130,20 @@ func TestClientThatDoesNotReadIsDropped(t *testing.T) {
 			r.passTime(2 * clientTimeout)
 			return r.connections.Load() == 1
 		})
+		// The other is idle, and no amount of time may end it.
+		drops := func() uint64 {
+			return countOf(r.metrics.drops.WithLabelValues(droppedNotReading)) + countOf(r.metrics.drops.WithLabelValues(droppedUnfinished))
+		}
+		before := drops()
+		r.await("the other has been sent all", func() (sent bool) {
+			r.eachStream(func(st *stream) { sent = st.out.unsent.Load() == 0 })
+			return sent
+		})
+		r.eachStream(func(st *stream) {
+			st.watch(time.Now())
+			st.watch(time.Now().Add(2 * clientTimeout))
+		})
+		require.Equal(t, before, drops())
 		other.send(ping(2))
 		other.receive()
 	})

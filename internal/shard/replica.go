@@ -103,7 +103,7 @@ type Replica struct {
 	stirred bool
 	// stable tells Raft how far the log is synced, and has not been delivered yet.
 	stable *pb.Message
-	log     *raftlog.Log
+	log    *raftlog.Log
 	// state is the summary of all that has been applied.
 	state Summary
 
