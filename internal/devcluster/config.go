@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -113,10 +115,29 @@ func (c *Config) spec(index, port int) Spec {
 		Flags:  append([]string(nil), c.Flags...),
 		Env:    append([]string(nil), c.Env...),
 	}
+	if len(cpus) == 1 && os.Getenv("GOMAXPROCS") == "" {
+		spec.Env = append(spec.Env, "GOMAXPROCS="+strconv.Itoa(c.threadsPerNode()))
+	}
 	if c.Customize != nil {
 		c.Customize(index, &spec)
 	}
 	return spec
+}
+
+// threadsPerNode shares out the processors, with enough to spare for one node's
+// death. Nodes that each take all of them for their own keep preempting each
+// other in the middle of rounds, which quadruples p99 near full load.
+func (c *Config) threadsPerNode() int {
+	processors := runtime.NumCPU()
+	if c.CPUs != "" {
+		processors = 0
+		for span := range strings.SplitSeq(c.CPUs, ",") {
+			var first, last int
+			_, _ = fmt.Sscanf(span, "%d-%d", &first, &last) // A lone number leaves last at 0.
+			processors += max(last-first, 0) + 1
+		}
+	}
+	return max(2, processors/max(1, c.Nodes-1))
 }
 
 // argv returns a node's command. Membership is its --founders or its --join.
