@@ -18,17 +18,20 @@ type script struct {
 	*require.Assertions
 }
 
-// tell plays a story on a cluster at rest, under several timings, and settles the cluster afterwards.
-func tell(t *testing.T, nodes int, story func(script)) {
-	t.Parallel()
-	calm := shape{
+func calmShape(nodes int) shape {
+	return shape{
 		nodes: nodes, founders: nodes, replicas: min(nodes, 3), shards: 1,
 		window: 30 * time.Second, keepOutcomes: time.Hour,
 		segmentSize: 4096, checkpointSize: 4096, retainedLog: 4096,
 		pace: time.Millisecond, latency: time.Millisecond, diskLatency: 4 * time.Millisecond,
 	}
+}
+
+// tell plays a story on a cluster at rest, under several timings, and settles the cluster afterwards.
+func tell(t *testing.T, nodes int, story func(script)) {
+	t.Parallel()
 	for seed := range uint64(timings) {
-		result := newWorld(calm, newDice(seed), nil).play(func(w *world) {
+		result := newWorld(calmShape(nodes), newDice(seed), nil).play(func(w *world) {
 			s := script{world: w, Assertions: require.New(t)}
 			s.runFor(2 * time.Second)
 			s.rest()
