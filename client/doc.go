@@ -15,5 +15,5 @@
 //
 // Every [Dial] takes a new identity, so a restarted program needs no saved
 // state to be safe. One that must also finish its writes after a crash wants package
-// outbox. docs/retries.md has the rules that the library follows.
+// outbox. docs/clients/retries.md has the rules that the library follows.
 package client

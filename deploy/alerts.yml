@@ -1,5 +1,5 @@
 # Example Prometheus alerts, for one cluster that is scraped as the job "waybill".
-# The thresholds are starting points. See docs/monitoring.md.
+# The thresholds are starting points. See docs/operators/monitoring.md.
 groups:
   - name: waybill
     rules:

@@ -86,7 +86,7 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	c := startSecured(t)
 	series, _ := scrape(t, c.web, c.Node("n1"), c.issue("prometheus", token.Read))
 	selector, label := regexp.MustCompile(`(waybill_\w+)(\{[^}]*\})?`), regexp.MustCompile(`\w+="[^"]*"`)
-	for _, file := range []string{"../deploy/alerts.yml", "../docs/monitoring.md"} {
+	for _, file := range []string{"../deploy/alerts.yml", "../docs/operators/monitoring.md"} {
 		text, err := os.ReadFile(file)
 		require.NoError(t, err)
 		uses := selector.FindAllStringSubmatch(string(text), -1)

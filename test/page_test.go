@@ -46,7 +46,7 @@ func TestOperatorsPage(t *testing.T) {
 	require.NoError(t, err)
 	defer ports.Release()
 
-	page, err := os.ReadFile("../docs/secure-cluster.md")
+	page, err := os.ReadFile("../docs/operators/secure-cluster.md")
 	require.NoError(t, err)
 	blocks := codeBlock.FindAllStringSubmatch(string(page), -1)
 	script := standIns + strings.NewReplacer("10.0.0.", "127.0.0.", "7400", fmt.Sprint(ports.First)).Replace(blocks[0][2])

@@ -19,7 +19,7 @@ func newCertsCommand() *cobra.Command {
 		Short: "Make certificates for nodes, and the cluster's keys if it has none",
 		Long: "Certs writes a directory for each node, to copy to its machine and give to `serve --certs`.\n" +
 			"The hosts are the names and addresses that clients dial. Run it again to add a node, or to\n" +
-			"renew one: a running node takes up new files by itself. docs/secure-cluster.md has the whole way.",
+			"renew one: a running node takes up new files by itself. docs/operators/secure-cluster.md has the whole way.",
 		Example: "  waybill certs n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,n3.example.com",
 	}
 	dir := cmd.Flags().String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")

@@ -1,4 +1,4 @@
-// A Waybill client with one write in flight, by the rules of docs/retries.md.
+// A Waybill client with one write in flight, by the rules of docs/clients/retries.md.
 
 import { randomBytes } from "node:crypto";
 import { uptime } from "node:os";
