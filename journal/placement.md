@@ -26,6 +26,10 @@ copysets as nodes, and each node is in three.
 The first greedy version left the same few nodes over on every pass, and they
 ended with 3 peers. Starting each pass at a different node cured it.
 
+At 999 nodes and 2,000 shards the founding left 29 nodes owning 1 shard and 31 owning 3, and a test that
+rounded the mean hid it. A hand-over within one shard cannot mend that, as each neighbour is only one apart.
+The founding now ends by passing ownership along chains of shards, and the test wants all nodes within one.
+
 ## After the founding
 
 Keeping to a table of copysets would mean reshuffling whenever the nodes change.

@@ -47,6 +47,8 @@ func Found(nodes []cluster.Node, shards, replicas int) [][]cluster.NodeID {
 		}
 	}
 	polish(nodes, placed, replicas)
+	for levelOwners(nodes, placed) {
+	}
 	return placed
 }
 
@@ -99,4 +101,56 @@ func nextCopyset(nodes []cluster.Node, size, perZone int, held map[cluster.NodeI
 		inZone[best.Zone]++
 	}
 	return set
+}
+
+// levelOwners passes ownership from nodes to others that own at least two
+// shards fewer, and reports whether it did. The balancer hands over only within
+// one shard, which is stuck where every neighbour is just one apart. Before
+// anything runs, a whole chain of hand-overs costs nothing.
+func levelOwners(nodes []cluster.Node, placed [][]cluster.NodeID) (changed bool) {
+	owns := map[cluster.NodeID][]int{}
+	for shard, set := range placed {
+		owns[set[0]] = append(owns[set[0]], shard)
+	}
+	fewest := len(placed)
+	for _, n := range nodes {
+		fewest = min(fewest, len(owns[n.ID]))
+	}
+	for _, n := range nodes {
+		if len(owns[n.ID]) < fewest+2 {
+			continue
+		}
+		to, reachedBy := nearestPoorer(n.ID, owns, placed)
+		for to != 0 && to != n.ID {
+			shard := reachedBy[to]
+			from := placed[shard][0]
+			placed[shard] = withFirst(placed[shard], slices.Index(placed[shard], to))
+			owns[from] = slices.DeleteFunc(owns[from], func(s int) bool { return s == shard })
+			owns[to] = append(owns[to], shard)
+			to, changed = from, true
+		}
+	}
+	return changed
+}
+
+// nearestPoorer searches from owners to their followers, for a node that owns
+// at least two shards fewer than start. It returns 0 if there is none.
+// reachedBy has the shard by which each node was found.
+func nearestPoorer(start cluster.NodeID, owns map[cluster.NodeID][]int, placed [][]cluster.NodeID) (poorer cluster.NodeID, reachedBy map[cluster.NodeID]int) {
+	reachedBy = map[cluster.NodeID]int{start: -1}
+	for queue := []cluster.NodeID{start}; len(queue) > 0; queue = queue[1:] {
+		for _, shard := range owns[queue[0]] {
+			for _, id := range placed[shard] {
+				if _, seen := reachedBy[id]; seen {
+					continue
+				}
+				reachedBy[id] = shard
+				if len(owns[id]) <= len(owns[start])-2 {
+					return id, reachedBy
+				}
+				queue = append(queue, id)
+			}
+		}
+	}
+	return 0, nil
 }

@@ -17,6 +17,7 @@ func TestFoundingIsEvenAndHasFewPeers(t *testing.T) {
 			w := newWorld(t, inTurn(size, zones), 2000, 3)
 			held, owned := w.counts()
 			w.requireEven(held, 0.1)
+			require.LessOrEqual(t, slices.Max(owned)-slices.Min(owned), 1, "%d nodes, %d zones: %v", size, zones, owned)
 			w.requireEven(owned, 0.1)
 			peers := w.peers()
 			require.GreaterOrEqual(t, peers[0], min(size-1, 4), "%d nodes, %d zones: %v", size, zones, peers)

@@ -3,7 +3,6 @@ package placement
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/stretchr/testify/require"
@@ -139,6 +138,6 @@ func (w *world) requireEven(counts []int, tolerance float64) {
 	}
 	mean := float64(total) / float64(len(up))
 	for _, count := range up {
-		require.InDelta(w.t, math.Round(mean), count, max(1, tolerance*mean), "%v", up)
+		require.InDelta(w.t, mean, count, max(1, tolerance*mean), "%v", up)
 	}
 }
