@@ -32,8 +32,10 @@ TLS prefers HTTP/1.1, against custom. Whatever worked before offers that, and so
 gRPC library offers only HTTP/2. The other order would have needed the same bounds for the console, the
 metrics and the admin pages, and would have cut the stream off from any client that offers both.
 
-Still open: over HTTP/2 a stranger can send pings, which nothing rations, until the lobby or the idle
-time-out drops it.
+At first a stranger could send HTTP/2 pings without limit, as `net/http` answers them before any handler
+runs. The lobby now reads only 48 KiB from a connection that has shown no good token, or about 2,900 pings.
+It cannot be much less, since headers may be 16 KiB and TLS opens whole records. Still open: the pings of a
+client that has shown a token.
 
 ## The cost to the stream
 

@@ -16,7 +16,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +36,8 @@ type Config struct {
 	// Size bounds the connections that have not been admitted.
 	Size                int
 	HandshakesPerSecond int
+	// MaxBytes, if set, bounds what is read from a connection before it is admitted.
+	MaxBytes int
 	// OnDrop, if set, is told of each connection that the lobby gives up.
 	OnDrop func()
 }
@@ -85,7 +86,7 @@ func (l *Lobby) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &conn{Conn: socket, lobby: l, turn: make(chan bool, 1)}
+		c := l.newConn(socket)
 		loser := l.enter(c, time.Now())
 		if loser == c {
 			l.dropSlowly(c, 1)
@@ -146,6 +147,7 @@ func (l *Lobby) remove(c *conn) {
 	if c.left.Swap(true) {
 		return
 	}
+	close(c.gone)
 	s := c.source
 	l.size--
 	s.conns.Remove(c.place)
@@ -164,34 +166,5 @@ func (l *Lobby) drop(c *conn) {
 	c.Close()
 	if l.config.OnDrop != nil {
 		l.config.OnDrop()
-	}
-}
-
-// conn is a socket, and its places in the lobby.
-type conn struct {
-	net.Conn
-	lobby *Lobby
-	turn  chan bool // whether the handshake may go on
-	left  atomic.Bool
-
-	// Under the lobby's lock.
-	source         *source
-	progress       time.Time // of its arrival, or of its turn
-	place, waiting *list.Element
-}
-
-func (c *conn) Close() error {
-	c.leave()
-	return c.Conn.Close()
-}
-
-// NetConn returns the socket, as that of tls.Conn does.
-func (c *conn) NetConn() net.Conn { return c.Conn }
-
-func (c *conn) leave() {
-	if !c.left.Load() {
-		c.lobby.mu.Lock()
-		defer c.lobby.mu.Unlock()
-		c.lobby.remove(c)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,13 @@ type socket struct {
 }
 
 func (s *socket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(s.address)} }
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.closed {
+		return 0, net.ErrClosed
+	}
+	return len(p), nil
+}
 
 func (s *socket) Close() error {
 	s.closed = true
@@ -35,7 +43,7 @@ func newLobby(size int) (*Lobby, func(address string) visitor) {
 	l, now := &Lobby{config: Config{Size: size}, sources: map[netip.Prefix]*source{}}, time.Now().Add(-time.Hour)
 	return l, func(address string) visitor {
 		s := &socket{address: address}
-		c := &conn{Conn: s, lobby: l, turn: make(chan bool, 1)}
+		c := l.newConn(s)
 		now = now.Add(grace / 10)
 		if loser := l.enter(c, now); loser != nil {
 			l.drop(loser)
@@ -95,4 +103,31 @@ func TestAddressesTakeTurns(t *testing.T) {
 		require.False(t, <-v.inside.turn)
 	}
 	require.False(t, l.giveTurn())
+}
+
+func TestOnlyTheAdmittedAreReadBeyondMaxBytes(t *testing.T) {
+	for _, admit := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			l, come := newLobby(1)
+			l.config.MaxBytes = 10
+			v := come("10.0.0.1")
+			read := 0
+			go func() {
+				for read < 100 && !v.closed {
+					n, _ := v.inside.Read(make([]byte, 4))
+					read += n
+				}
+			}()
+			synctest.Wait()
+			require.Equal(t, 10, read)
+			if admit {
+				Admit(v.secure)
+			} else {
+				time.Sleep(maxWait)
+			}
+			synctest.Wait()
+			require.Equal(t, admit, read > 10)
+			require.Equal(t, admit, !v.closed)
+		})
+	}
 }

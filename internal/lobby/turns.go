@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxWait bounds a handshake's wait for its turn.
+	// maxWait bounds a handshake's wait for its turn, and a connection's to be admitted once it has sent MaxBytes.
 	maxWait = 5 * time.Second
 	// burstsPerSecond makes a burst small enough not to hold up the node's other work.
 	burstsPerSecond = 100

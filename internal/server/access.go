@@ -16,6 +16,8 @@ import (
 const (
 	// maxStrangers bounds the connections that have shown no good token yet.
 	maxStrangers = 4096
+	// maxStrangerBytes holds a handshake and the largest headers, with the rest of their last TLS record.
+	maxStrangerBytes = 48 << 10
 	// handshakesPerCore, in a second, take about a third of it.
 	handshakesPerCore = 1000
 )

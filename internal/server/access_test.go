@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
@@ -172,5 +174,35 @@ func TestSilentStrangersCannotKeepClientsOut(t *testing.T) {
 			p.send(writeAs("a", 1, "k"))
 			require.Equal(t, api.Outcome_APPLIED, p.receiveAnswer().GetAnswer().GetOutcome())
 		}
+	})
+}
+
+func TestAStrangersPingsComeToAnEnd(t *testing.T) {
+	t.Parallel()
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, _ *issuer) {
+		t.Parallel()
+		r := start(apply)
+		config := r.tls.Clone()
+		config.NextProtos = []string{"h2"}
+		conn, err := tls.Dial("tcp", r.address, config)
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+		_, err = io.WriteString(conn, http2.ClientPreface)
+		require.NoError(t, err)
+		frames := http2.NewFramer(conn, conn)
+		require.NoError(t, frames.WriteSettings())
+
+		const pingSize = 17
+		answered := 0
+		for frames.WritePing(false, [8]byte{}) == nil {
+			if _, err = frames.ReadFrame(); err != nil {
+				break
+			}
+			answered++
+			require.Less(t, answered, maxStrangerBytes/pingSize)
+		}
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Greater(t, answered, 10)
 	})
 }

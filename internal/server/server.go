@@ -132,12 +132,16 @@ func New(config Config) *Server {
 func (s *Server) Serve(listener net.Listener) error {
 	listener = pollable(listener)
 	if s.tls != nil {
-		listener = lobby.New(listener, lobby.Config{
+		config := lobby.Config{
 			TLS:                 s.tls,
 			Size:                int(min(maxStrangers, s.maxConnections/4)),
 			HandshakesPerSecond: handshakesPerCore * runtime.GOMAXPROCS(0),
 			OnDrop:              func() { s.metrics.dropped(droppedStranger) },
-		})
+		}
+		if s.tokens != nil {
+			config.MaxBytes = maxStrangerBytes
+		}
+		listener = lobby.New(listener, config)
 	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
