@@ -72,7 +72,7 @@ func newAuditCommand() *cobra.Command {
 	flags.IntVar(&options.Workers, "workers", 0, "cores to use (default all, up to 8)")
 	flags.StringVar(&options.TempDir, "temp-dir", "", "where to put scratch files, about twice the trace's size")
 	flags.Int64Var(&options.SampleSize, "sample", 2_000_000, "about how many exchanges Porcupine checks")
-	flags.StringSliceVar(&options.Hosts, "hosts", nil, "share the audit among these HOST:PORTs, each with its own trace files; the first reports")
+	flags.StringSliceVar(&options.Hosts, "hosts", nil, "share the audit among these HOST:PORTs, each with its own trace files; the first reports (listens on all interfaces, without authentication)")
 	flags.StringVar(&self, "self", "", "which of --hosts this is")
 	return cmd
 }
