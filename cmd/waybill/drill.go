@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +15,7 @@ import (
 
 func newDrillCommand() *cobra.Command {
 	config := drill.Defaults()
-	var nodeCPUs, loadCPUs string
+	var loadCPUs string
 	var isolate bool
 	cmd := &cobra.Command{
 		Use:   "drill [flags] [-- flags for serve]",
@@ -38,9 +37,6 @@ func newDrillCommand() *cobra.Command {
 			if config.Scenario == "storm" {
 				keep(cmd, "storm-clients", &config.StormClients, 5000)
 				keep(cmd, "storm-rate", &config.StormRate, 10_000)
-			}
-			if nodeCPUs != "" {
-				config.NodeCPUs = strings.Split(nodeCPUs, "/")
 			}
 			if loadCPUs != "" {
 				if output, err := exec.Command("taskset", "-a", "-p", "-c", loadCPUs, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
@@ -65,7 +61,7 @@ func newDrillCommand() *cobra.Command {
 	flags.DurationVar(&config.Window, "window", config.Window, "how long a retry gets its original result")
 	flags.IntVar(&config.Port, "port", 0, "first port: each node takes ten (default free ones)")
 	flags.Int64Var(&config.DiskSize, "disk-size", config.DiskSize, "bytes in each node's sparse file system, if a fault needs one")
-	flags.StringVar(&nodeCPUs, "node-cpus", "", "pin the nodes: 0-11 for all, or 0-3/4-7/8-11 for each")
+	flags.StringVar(&config.NodeCPUs, "node-cpus", "", "pin the nodes: 0-11 for all, or 0-3/4-7/8-11 for each")
 	flags.StringVar(&loadCPUs, "load-cpus", "", "pin the load and the audit, and any node that --node-cpus does not")
 	flags.StringVar(&config.Dir, "dir", "", "a new directory, which is kept (default a temporary one, kept on failure)")
 	flags.BoolVar(&isolate, "isolate", true, "run in namespaces of its own, which cuts and power loss need")

@@ -22,8 +22,8 @@ type Config struct {
 	Window        time.Duration
 	// Port is n1's client port. 0 picks free ports.
 	Port int
-	// NodeCPUs pins the nodes, in the list form of taskset. Node i takes entry i, going round.
-	NodeCPUs []string
+	// NodeCPUs pins the nodes, in the form of devcluster.Config.CPUs.
+	NodeCPUs string
 	// ServeFlags go to every `waybill serve`.
 	ServeFlags []string
 	// DiskSize is the size of each node's own file system, for the faults that need one.

@@ -103,7 +103,7 @@ func (f *fleet) tryVolume() error {
 func (f *fleet) start(ctx context.Context) (err error) {
 	c := f.config
 	f.cluster, err = devcluster.Start(ctx, devcluster.Config{
-		Dir: c.Dir, Binary: c.Binary, Flags: c.ServeFlags,
+		Dir: c.Dir, Binary: c.Binary, Flags: c.ServeFlags, CPUs: c.NodeCPUs,
 		Nodes: c.Nodes, Shards: c.Shards, Replicas: replicas, Port: c.Port, Window: c.Window, KeepOutcomes: keepOutcomes,
 		ReadyTimeout: readyLimit, Customize: f.equip, OnExit: f.noteExit,
 	})
@@ -114,9 +114,6 @@ func (f *fleet) start(ctx context.Context) (err error) {
 func (f *fleet) equip(index int, spec *devcluster.Spec) {
 	m := new(machine)
 	var err error
-	if cpus := f.config.NodeCPUs; len(cpus) > 0 {
-		spec.CPUs = cpus[index%len(cpus)]
-	}
 	if f.using&needsFirewall != 0 {
 		ip := netip.AddrFrom4([4]byte{127, 0, 1, byte(index + 1)})
 		spec.Listen = netip.AddrPortFrom(ip, netip.MustParseAddrPort(spec.Listen).Port()).String()
