@@ -23,6 +23,8 @@ type Input struct {
 	Packets []Packet
 	// Gone lists nodes whose processes have ended.
 	Gone []cluster.NodeID
+	// Relinked lists nodes with a new connection, to or from this one.
+	Relinked []cluster.NodeID
 	// Synced is how far the log is known to be synced.
 	Synced uint64
 	// Done has the done functions of finished work, and anything else that must run between rounds.
@@ -66,6 +68,9 @@ func (c *Core) Round(in *Input) error {
 	}
 	for _, node := range in.Gone {
 		c.peers.Gone(node, in.Mono)
+	}
+	for _, node := range in.Relinked {
+		c.peers.Relinked(node, in.Mono)
 	}
 	c.updateStanding(in.Wall)
 	for _, call := range in.Calls {

@@ -39,6 +39,7 @@ type peer struct {
 	theirSent, echo time.Duration
 	condition       Condition
 	goneAt          time.Duration
+	relinkedAt      time.Duration
 
 	watched      bool
 	watchesUntil time.Duration
@@ -139,6 +140,11 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 // echo of something sent after now brings it back.
 func (t *Table) Gone(id cluster.NodeID, now time.Duration) {
 	t.peer(id).goneAt = now
+}
+
+// Relinked notes that earlier packets, to or from a node, may have been lost with their connection.
+func (t *Table) Relinked(id cluster.NodeID, now time.Duration) {
+	t.peer(id).relinkedAt = now
 }
 
 // Advance moves to a new moment, with our own condition. It reports whether any

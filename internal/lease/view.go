@@ -40,6 +40,12 @@ func (t *Table) Down(id cluster.NodeID) bool {
 	return p.watched && !p.live
 }
 
+// RelinkedSince reports whether something sent to a node at that time, or its
+// answer, may have been lost with a connection that has since been replaced.
+func (t *Table) RelinkedSince(id cluster.NodeID, sent time.Duration) bool {
+	return t.lookUp(id).relinkedAt > sent
+}
+
 // Condition returns what a node last said of itself.
 func (t *Table) Condition(id cluster.NodeID) Condition { return t.lookUp(id).condition }
 

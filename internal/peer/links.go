@@ -31,6 +31,9 @@ type Handler interface {
 	// the time of the call, so it is a hint for acting early, not a proof.
 	// It may come once for each direction.
 	Gone(node cluster.NodeID)
+	// Relinked says that a link with a node, in either direction, has a new
+	// connection. What was sent that way before it may have been lost.
+	Relinked(node cluster.NodeID)
 	// Stream runs on its own goroutine. conn is closed when it returns.
 	Stream(from cluster.NodeID, conn net.Conn)
 }

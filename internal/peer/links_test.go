@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,7 @@ type node struct {
 	server   *httptest.Server
 	packets  chan []byte
 	gone     chan cluster.NodeID
+	relinks  atomic.Int64
 	stopping chan struct{}
 	stop     func()
 }
@@ -58,6 +60,8 @@ func (n *node) Received(_ cluster.NodeID, packet []byte) {
 }
 
 func (n *node) Gone(id cluster.NodeID) { n.gone <- id }
+
+func (n *node) Relinked(cluster.NodeID) { n.relinks.Add(1) }
 
 func (n *node) Stream(from cluster.NodeID, conn net.Conn) {
 	conn.Write([]byte{byte(from)})
@@ -151,6 +155,15 @@ func TestStoppedNodeIsGone(t *testing.T) {
 	middle.stop()
 	require.EqualValues(t, 2, await(t, sender.gone))
 	require.EqualValues(t, 2, await(t, receiver.gone))
+}
+
+func TestBothEndsHearOfANewConnection(t *testing.T) {
+	var w network
+	a, b := w.start(t, 1), w.start(t, 2)
+	link(t, a, b)
+	sender, receiver := a.relinks.Load(), b.relinks.Load()
+	b.breakLink(1)
+	eventually(t, func() bool { return a.relinks.Load() > sender && b.relinks.Load() > receiver })
 }
 
 func TestStreamCarriesBytesBothWays(t *testing.T) {

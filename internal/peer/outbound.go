@@ -93,6 +93,7 @@ func (o *outbound) run() {
 		} else {
 			o.reached = true
 			l.counters.connects.Add(1)
+			l.config.Handler.Relinked(o.node)
 			o.setSuspect(o.serve(conn) != errGoodbye)
 			if time.Since(began) > maxRedial {
 				failures = 0

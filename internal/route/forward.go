@@ -14,7 +14,8 @@ const (
 	// overdueTime without a reply starts a search for a newer owner. Most nodes
 	// that we forward to are not watched, so this is how their deaths show.
 	overdueTime = 200 * time.Millisecond
-	// resendTime without a reply suggests that a packet was lost.
+	// resendTime without a reply suggests that a packet was lost. A broken
+	// link is a surer sign, and then an overdue call waits only for the new one.
 	resendTime = 1500 * time.Millisecond
 	// maxCalls bounds each of a shard's parked and forwarded calls.
 	maxCalls = 32 << 10
@@ -113,11 +114,11 @@ func (r *Router) pollFlights() (overdue bool) {
 		case f.call == nil:
 		case r.now() >= f.call.Deadline:
 			r.refuse(f.land(), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
-		case r.now()-f.sent >= resendTime:
-			r.sendFlight(i)
-			overdue = true
 		case r.now()-f.sent >= overdueTime:
 			overdue = true
+			if r.now()-f.sent >= resendTime || r.env.Peers.RelinkedSince(f.to, f.sent) {
+				r.sendFlight(i)
+			}
 		}
 	}
 	r.flights.trim()

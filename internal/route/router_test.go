@@ -129,6 +129,37 @@ func TestOneSearchServesAllParkedCalls(t *testing.T) {
 	}
 }
 
+func TestCallsLostWithALinkGoAgainOnTheNext(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 5)
+	r.submit(write(1, 1))
+	r.submit(write(2, 1))
+	r.wait(600 * time.Millisecond)
+	r.Equal([]uint64{1, 2}, r.forwarded(2), "a slow owner gets no copies")
+
+	r.env.Peers.Relinked(2, r.env.Now.Mono)
+	r.submit(write(3, 1))
+	r.wait(600 * time.Millisecond)
+	r.Equal([]uint64{3, 1, 2}, r.forwarded(2))
+}
+
+func TestSearchesShareTheirPackets(t *testing.T) {
+	var times [3][]time.Duration
+	for i := range times {
+		r := newRig(t)
+		r.follow(2, 5)
+		r.wait(time.Duration(i) * 25 * time.Millisecond)
+		r.submit(write(1, 1))
+		for r.env.Now.Mono < time.Minute+time.Second {
+			if r.wait(25 * time.Millisecond); len(r.sent(3, wire.WhoOwns)) > 0 {
+				times[i] = append(times[i], r.env.Now.Mono)
+			}
+		}
+		r.NotEmpty(times[i])
+		r.Subset(times[0], times[i])
+	}
+}
+
 func TestEveryCallIsAnsweredByItsDeadline(t *testing.T) {
 	for name, owner := range map[string]cluster.NodeID{"parked": 0, "forwarded": 2} {
 		t.Run(name, func(t *testing.T) {

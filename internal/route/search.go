@@ -37,7 +37,12 @@ func (r *Router) pollSearch(needed bool) {
 	} else if s.downSince == 0 || r.now()-s.asked > 2*searchInterval {
 		s.downSince = r.now()
 	}
-	if r.now()-s.asked < searchInterval {
+	// Searches keep to a grid, so that those of all shards share their packets.
+	// Only the first one for parked calls is worth a packet of its own.
+	if s.asked == 0 && len(r.parked.calls) == 0 {
+		s.asked = r.now()
+	}
+	if s.asked != 0 && r.now()/searchInterval == s.asked/searchInterval {
 		return
 	}
 	s.asked = r.now()

@@ -30,7 +30,19 @@ func (w *world) cut(from, to *machine, d time.Duration) {
 	w.logf("%v to %v is cut for %v", from, to, d)
 	l := &w.network[from.id][to.id]
 	l.cuts++
-	w.after(d, func() { l.cuts = max(l.cuts-1, 0) })
+	w.after(d, func() {
+		if l.cuts = max(l.cuts-1, 0); l.cuts == 0 {
+			from.relinked(to)
+			to.relinked(from)
+		}
+	})
+}
+
+func (m *machine) relinked(other *machine) {
+	if p := m.process; p != nil {
+		p.input.Relinked = append(p.input.Relinked, other.id)
+		p.wake()
+	}
 }
 
 // isolate cuts a machine off from all the others, both ways.
