@@ -18,7 +18,12 @@ func (m *model) expiresAt() uint64 {
 	return m.events[len(m.events)-1].expiresAt
 }
 
-func (m *model) expired(now uint64) bool { return m.expiresAt() != 0 && m.expiresAt() <= now }
+func (m *model) expired(now uint64) bool { return m.lapsed(len(m.events), now) }
+
+// lapsed reports whether the record, as it was after count writes, is past its deadline.
+func (m *model) lapsed(count int, now uint64) bool {
+	return count > 0 && m.events[count-1].expiresAt != 0 && m.events[count-1].expiresAt <= now
+}
 
 // lives returns the records that the key has had, oldest first, less those erased by a position.
 func (m *model) lives(position int) (lives []*model) {

@@ -73,6 +73,7 @@ func (w *world) checkApplied(m *machine, l *ledger, replica *shard.Summary) {
 
 func (w *world) noteGroup(m *machine, replica *shard.Summary) {
 	l := w.ledgers[replica.Shard]
+	w.checkDisks(m, l, &replica.Group)
 	if replica.Applied.Index < l.groups[len(l.groups)-1].from || sameMembers(&replica.Group, l.group()) {
 		return
 	}
@@ -85,6 +86,20 @@ func (w *world) noteGroup(m *machine, replica *shard.Summary) {
 		w.reach(JointGroup)
 	}
 	w.ambush(m)
+}
+
+// checkDisks demands that all replicas bind a member to the same disk. The one
+// exception is a founder that has left, whose disk a late founder takes for lost.
+func (w *world) checkDisks(m *machine, l *ledger, group *membership.Group) {
+	for _, member := range group.Members {
+		if disk := l.disks[member.ID]; disk == 0 || disk == member.Disk {
+			continue
+		}
+		_, founder := l.groups[0].group.Member(member.ID)
+		if !founder || w.disks[member.Disk] != nil || w.machine(member.ID.Node()).member {
+			w.violate(SameEntries, "%v has another disk for %v of shard %d", m, member.ID, l.shard)
+		}
+	}
 }
 
 // inspectPacket checks that only the node that a client chose forwards its call.

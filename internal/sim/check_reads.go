@@ -31,7 +31,7 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 			least--
 		}
 		for count := least; count <= len(model.events); count++ {
-			if !model.shows(count, a.request, response) {
+			if model.lapsed(count, a.shardTime) || !model.shows(count, a.request, response) {
 				continue
 			}
 			w.reach(ReadServed)

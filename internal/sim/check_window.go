@@ -86,6 +86,10 @@ func (w *world) checkExpired(a *attempt) {
 	if age := w.now - s.sent + w.time.jumped - s.jumped; s.fresh && age < lasts {
 		w.violate(FullWindow, "the %v is called expired %v after its first send", a, age)
 	}
+	// However it was stamped, some node must have had a time that much later.
+	if age := time.Duration(int64(w.frontier())-int64(a.write.request.Seq)) * time.Microsecond; age < lasts {
+		w.violate(FullWindow, "the %v is called expired, and no node has had a time more than %v after it", a, age)
+	}
 }
 
 // tooOld reports whether an id is 1.2 windows old on every node's clock, with a second to spare for nodes yet to start.

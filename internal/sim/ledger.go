@@ -103,7 +103,7 @@ func (l *ledger) regroup(from uint64, group membership.Group) {
 	}
 }
 
-// sameMembers ignores disks, as a founder that starts late cannot know the disk of one that has left.
+// sameMembers leaves disks to checkDisks.
 func sameMembers(a, b *membership.Group) bool {
 	return slices.EqualFunc(a.Members, b.Members, func(a, b membership.Member) bool { return a.ID == b.ID && a.Role == b.Role })
 }
