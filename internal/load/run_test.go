@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/load"
 	"github.com/parcelwise/waybill/internal/load/ledger"
+	"github.com/parcelwise/waybill/internal/load/meter"
 	"github.com/parcelwise/waybill/internal/trace"
 )
 
@@ -96,11 +97,19 @@ func TestEveryBugIsCaught(t *testing.T) {
 				if c.window == 0 {
 					c.window = time.Minute
 				}
-				_, config := small(t, c.bug, c.window)
-				if c.adjust != nil {
-					c.adjust(&config)
+				play := func(duration time.Duration) *load.Result {
+					_, config := small(t, c.bug, c.window)
+					if config.Duration = duration; c.adjust != nil {
+						c.adjust(&config)
+					}
+					return run(t, config)
 				}
-				result := run(t, config)
+				// Only an id that is acknowledged before the run ends is retried, so a starved run may
+				// never meet a bug in retries. Once one retry has been answered, it must be caught.
+				result := play(time.Second)
+				for d := 2 * time.Second; c.want == ledger.WrongRetry && answered(result.Figures.Retries) == 0 && d < time.Minute; d *= 2 {
+					result = play(d)
+				}
 				assert.Positive(t, result.Wrong.ByCheck[c.want], "%+v", result.Wrong)
 				assert.Error(t, result.Err())
 				assert.False(t, result.Passes(time.Hour))
@@ -109,6 +118,8 @@ func TestEveryBugIsCaught(t *testing.T) {
 	}
 	wg.Wait()
 }
+
+func answered(w meter.Waits) int64 { return w.Count - w.Unanswered }
 
 func TestOldIDsExpire(t *testing.T) {
 	t.Parallel()
