@@ -213,6 +213,11 @@ var plantedBugs = []plantedBug{
 	{
 		name: "beats-drift", breaks: OneReply, script: "TestSlowRoundsDoNotStretchTicks",
 		file: "core/beat.go",
+		old:  "now >= b.next {\n\t\tgrid := now.Truncate(beat)", new: "now >= max(b.next, b.last+beat) {\n\t\tgrid := now",
+	},
+	{
+		name: "rest-stretches-beats", breaks: OneReply, script: "TestSlowRoundsDoNotStretchTicks",
+		file: "core/beat.go",
 		old:  "int(min(max(grid-b.last, beat), restingBeat) / beat)", new: "1",
 	},
 	{
