@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/devcluster/devtest"
 )
 
 // TestMain needs no check for leaks: a test on virtual time fails if it leaves a goroutine behind.
@@ -25,7 +26,7 @@ var devCluster = sync.OnceValue(func() []string {
 	defer cancel()
 	dir, err := os.MkdirTemp("", "waybill-example")
 	check(err)
-	binary, err := devcluster.Build(ctx, dir)
+	binary, err := devtest.Build(ctx, dir)
 	check(err)
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
 		Dir: filepath.Join(dir, "cluster"), Binary: binary, Nodes: 1, Shards: 4,

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/devcluster/devtest"
 )
 
 // patience is far longer than anything should take. These tests check answers, not speed.
@@ -23,19 +24,7 @@ const patience = 90 * time.Second
 
 var binary string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "waybill-test")
-	if err == nil {
-		binary, err = devcluster.Build(context.Background(), dir)
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-	code := m.Run()
-	os.RemoveAll(dir)
-	os.Exit(code)
-}
+func TestMain(m *testing.M) { devtest.Main(m, &binary) }
 
 type cluster struct {
 	*devcluster.Cluster

@@ -3,7 +3,6 @@ package outbox_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
 	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/devcluster/devtest"
 )
 
 const (
@@ -33,17 +33,7 @@ func TestMain(m *testing.M) {
 		runScanner(plan)
 		return
 	}
-	dir, err := os.MkdirTemp("", "waybill-outbox")
-	if err == nil {
-		binary, err = devcluster.Build(context.Background(), dir)
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-	code := m.Run()
-	os.RemoveAll(dir)
-	os.Exit(code)
+	devtest.Main(m, &binary)
 }
 
 func startCluster(t testing.TB, config devcluster.Config) *devcluster.Cluster {

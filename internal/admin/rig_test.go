@@ -19,23 +19,14 @@ import (
 
 	"github.com/parcelwise/waybill/internal/admin"
 	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/devcluster/devtest"
 )
 
 const patience = 2 * time.Minute
 
 var binary string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "waybill-admin-test")
-	if err == nil {
-		defer os.RemoveAll(dir)
-		binary, err = devcluster.Build(context.Background(), dir)
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { devtest.Main(m, &binary) }
 
 // rig is a cluster of real processes that is written to all the time. At the
 // end, every write must have applied once and must still give its first answer.

@@ -17,9 +17,15 @@ import (
 
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/devcluster/devtest"
 )
 
 const patience = 90 * time.Second
+
+func TestMain(m *testing.M) {
+	devtest.Overlap()
+	m.Run()
+}
 
 // testNode is a catalog with a peer port, and a real etcd member if it has a seat.
 type testNode struct {

@@ -30,7 +30,7 @@ type Config struct {
 	// Secure turns on TLS and tokens, with keys that are made in Dir.
 	Secure bool
 
-	// Binary is the waybill program: by default, the one that is running. Tests use Build.
+	// Binary is the waybill program: by default, the one that is running. Tests use devtest.Build.
 	Binary string
 	// CPUs, Flags and Env are the start of each node's Spec. CPUs may give the
 	// nodes different ones in turn, as in "0-3/4-7/8-11".

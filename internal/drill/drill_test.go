@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/audit"
-	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/devcluster/devtest"
 )
 
 // TestShortDrill runs the real program, since a drill starts itself again in
@@ -18,7 +18,7 @@ func TestShortDrill(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a drill takes half a minute")
 	}
-	program, err := devcluster.Build(t.Context(), t.TempDir())
+	program, err := devtest.Build(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	dir := filepath.Join(t.TempDir(), "drill")
 	output, err := exec.CommandContext(t.Context(), program, "drill", "--dir", dir, "--seed", "1", "--duration", "24s",
