@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,55 +24,60 @@ const (
 
 // flight is a forwarded call. Its call is nil once it has landed.
 type flight struct {
-	call *call.Call
-	to   cluster.NodeID
-	sent time.Duration
+	number uint64
+	call   *call.Call
+	to     cluster.NodeID
+	sent   time.Duration
 }
 
-// flights are numbered in order, from firstID.
+// flights are listed by number, which is the order of forwarding.
 type flights struct {
-	list    []flight
-	firstID uint64
+	list []flight
+	// open counts those that have not landed, and started all there ever were.
+	open    int
+	started uint64
 }
 
-// land ends the flight and returns its call.
-func (f *flight) land() *call.Call {
+// land ends a flight and returns its call.
+func (fs *flights) land(f *flight) *call.Call {
 	c := f.call
 	f.call = nil
+	fs.open--
 	return c
 }
 
-// trim drops the landed flights at the front.
+// trim drops the landed flights once they are most of the list. It cannot wait
+// for the oldest, which the owner may hold for a second while thousands pass it.
 func (fs *flights) trim() {
-	landed := slices.IndexFunc(fs.list, func(f flight) bool { return f.call != nil })
-	if landed < 0 {
-		fs.list, fs.firstID = fs.list[:0], fs.firstID+uint64(len(fs.list))
-		return
+	if len(fs.list) > 2*fs.open {
+		fs.list = slices.DeleteFunc(fs.list, func(f flight) bool { return f.call == nil })
 	}
-	fs.list, fs.firstID = fs.list[landed:], fs.firstID+uint64(landed)
 }
 
 func (r *Router) forward(c *call.Call, to cluster.NodeID) {
 	fs := &r.flights
-	if len(fs.list) >= maxCalls {
+	if fs.open >= maxCalls {
 		r.refuse(c, api.Cause_OVERLOADED, "too many requests are on their way to the shard's owner")
 		return
 	}
 	r.env.Stats.Forwards++
-	fs.list = append(fs.list, flight{call: c, to: to})
-	r.sendFlight(len(fs.list) - 1)
+	fs.list = append(fs.list, flight{number: fs.started, call: c, to: to})
+	fs.open++
+	fs.started++
+	r.sendFlight(&fs.list[len(fs.list)-1])
 }
 
-func (r *Router) sendFlight(i int) {
-	f := &r.flights.list[i]
+func (r *Router) sendFlight(f *flight) {
 	f.sent = r.now()
-	r.send(f.to, wire.Message{Kind: wire.Forward, ID: r.flights.firstID + uint64(i), Request: f.call.Request})
+	r.send(f.to, wire.Message{Kind: wire.Forward, ID: r.env.FirstID + f.number, Request: f.call.Request})
 }
 
 // Replied takes the reply to a forwarded call.
 func (r *Router) Replied(from cluster.NodeID, id uint64, response *api.Response) {
-	i := id - r.flights.firstID
-	if i >= uint64(len(r.flights.list)) || r.flights.list[i].call == nil {
+	i, listed := slices.BinarySearchFunc(r.flights.list, id-r.env.FirstID, func(f flight, number uint64) int {
+		return cmp.Compare(f.number, number)
+	})
+	if !listed || r.flights.list[i].call == nil {
 		return
 	}
 	learnt := r.learn(Hint{Node: cluster.NodeID(response.Hint.GetNode()), Term: response.Hint.GetTerm()})
@@ -80,7 +86,7 @@ func (r *Router) Replied(from cluster.NodeID, id uint64, response *api.Response)
 		r.recall(func(f *flight) bool { return f.to == from })
 		return
 	}
-	r.reply(r.flights.list[i].land(), response)
+	r.reply(r.flights.land(&r.flights.list[i]), response)
 	r.flights.trim()
 	if learnt {
 		r.recallFlights()
@@ -98,7 +104,7 @@ func (r *Router) recall(lost func(*flight) bool) {
 	var calls []*call.Call
 	for i := range r.flights.list {
 		if f := &r.flights.list[i]; f.call != nil && lost(f) {
-			calls = append(calls, f.land())
+			calls = append(calls, r.flights.land(f))
 		}
 	}
 	r.flights.trim()
@@ -113,11 +119,11 @@ func (r *Router) pollFlights() (overdue bool) {
 		switch {
 		case f.call == nil:
 		case r.now() >= f.call.Deadline:
-			r.refuse(f.land(), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
+			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
 		case r.now()-f.sent >= overdueTime:
 			overdue = true
 			if r.now()-f.sent >= resendTime || r.env.Peers.RelinkedSince(f.to, f.sent) {
-				r.sendFlight(i)
+				r.sendFlight(f)
 			}
 		}
 	}

@@ -71,7 +71,7 @@ type Router struct {
 
 // New returns a router that knows of no owner.
 func New(env *Env, shard uint32) *Router {
-	return &Router{env: env, shard: shard, flights: flights{firstID: env.FirstID}}
+	return &Router{env: env, shard: shard}
 }
 
 // Hint returns the latest owner heard of, or the zero Hint. Any goroutine may call it.
