@@ -73,7 +73,12 @@ These checks and faults were changed after they failed. Each time the failure wa
 - **The client of the last part** stamped its writes with that latest time, which may be ahead of the cluster's. It
   now asks the nodes.
 - **A client gave up on a write** that was far ahead of cluster time, and left the next one waiting for it. The
-  contract says to cancel that one, and it now does.
+  rules for retries say to cancel that one, and it now does.
+
+An independent review agreed that each old check was wrong, and found two of the new ones looser than they had to be.
+An id that was not properly stamped could be called expired at any age: now some node must have had a time a
+window after its `seq`. And disks were not compared at all: now only a founder that has left may have another.
+It also had pages of history checked against a record's deadline, as reads of the record were.
 
 ## Regressions are scripts
 

@@ -1,5 +1,5 @@
 // Package audit checks a trace against Waybill's promises. It was written from
-// the brief, the contract and the schema, and imports nothing of the store.
+// the promises, the public API and the schema, and imports nothing of the store.
 //
 // An audit makes three passes:
 //

@@ -28,7 +28,7 @@ type cell struct {
 	value value
 }
 
-// model is one copy of a record, straight from the contract.
+// model is one copy of a record, straight from the public API.
 type model struct {
 	fields []*field
 	index  map[string]int

@@ -2,7 +2,7 @@ package audit
 
 import "fmt"
 
-// Promise is one thing that the brief or the contract lets a client rely on.
+// Promise is one thing that a client may rely on.
 type Promise int
 
 // The promises. Each is checked by the file named beside it.
@@ -39,7 +39,7 @@ var promises = [promiseCount]struct{ name, text, cases string }{
 	WindowKept:   {"window-kept", "No id is EXPIRED inside the window", "answered retries inside the window"},
 	WindowClosed: {"window-closed", "From 1.2 windows on, a retry gets only EXPIRED", "answered retries that old"},
 	LookUp:       {"look-up", "A settled outcome can be looked up while it is kept", "answered look-ups of settled ids"},
-	WellFormed:   {"well-formed", "Every answer has the form that the contract gives", "answers"},
+	WellFormed:   {"well-formed", "Every answer has the documented form", "answers"},
 	BoundedWait:  {"bounded-wait", "A write on a clean link gets a final answer within 10 s", "such writes"},
 }
 

@@ -9,7 +9,7 @@ import (
 
 const (
 	waitLimit micros = 10_000_000
-	// Latency is normal while p99 is within the workload's limit, or twice what it is in calm.
+	// Latency is normal while p99 is within the standard load's limit, or twice what it is in calm.
 	normalFloor = 50 * time.Millisecond
 )
 

@@ -13,7 +13,7 @@ import (
 )
 
 // TestShortDrill runs the real program, since a drill starts itself again in
-// namespaces. It asserts nothing about speed but the brief's own 10 s.
+// namespaces. It asserts nothing about speed but the promised 10 s.
 func TestShortDrill(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a drill takes half a minute")

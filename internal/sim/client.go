@@ -15,7 +15,7 @@ const (
 	farAhead = 10 * time.Second
 )
 
-// client follows the contract, and tries all that it allows.
+// client follows the rules for retries, and tries all that they allow.
 type client struct {
 	world *world
 	name  string

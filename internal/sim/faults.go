@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// zombieTime is how long the brief's zombie owner sleeps.
+// zombieTime is how long a zombie owner sleeps.
 const zombieTime = 20 * time.Second
 
 // fault is one kind of trouble. It strikes a machine, and most kinds mend by themselves.

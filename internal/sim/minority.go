@@ -5,7 +5,7 @@ import (
 )
 
 const (
-	// failoverTime is the longest that the brief lets a write wait while a minority is at fault.
+	// failoverTime is the longest that a write may wait while a minority is at fault.
 	failoverTime = 10 * time.Second
 	// lameTime is how long writes must go on for.
 	lameTime = 5 * time.Second

@@ -140,7 +140,7 @@ func (l line) exchange() (*Exchange, error) {
 		Kind: Kind(kind), Due: time.UnixMicro(l.Due), Sent: time.UnixMicro(l.Sent), Received: time.UnixMicro(l.Received),
 		Node: l.Node, BadLink: l.BadLink, Attempts: l.Attempts, Status: l.Status, Request: new(api.Request),
 	}
-	lenient := protojson.UnmarshalOptions{DiscardUnknown: true} // The contract may grow.
+	lenient := protojson.UnmarshalOptions{DiscardUnknown: true} // The API may grow.
 	if err := lenient.Unmarshal(l.Request, x.Request); err != nil {
 		return nil, fmt.Errorf("request: %w", err)
 	}

@@ -1,0 +1,39 @@
+# The journal
+
+One page for each design decision: the problem, the options with their figures, the choice, and what failed.
+A page tells how things stood when it was written. The [docs](../docs) say what is true today.
+
+| Exactly once | |
+|---|---|
+| [The request id](request-id.md) | Why `seq` is a time |
+| [Completion records](completion-records.md) | Keeping them for the whole window, and what that costs |
+| [Retention](retention.md) | The log erases, and the store purges |
+
+| A node | |
+|---|---|
+| [The shared log](shared-log.md) | One sync for all shards |
+| [The store](store.md) | Buffered, sorted and packed |
+| [Links between nodes](peer-links.md) | Telling a death from a cut |
+
+| The cluster | |
+|---|---|
+| [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
+| [Placement](placement.md) | Where replicas go |
+| [Security](security.md) | TLS, tokens and strangers |
+| [The console](console.md) | Its figures, and the static program |
+
+| Clients | |
+|---|---|
+| [The client protocol](client-protocol.md) | What a message costs |
+| [The library's retries](client-retries.md) | When to resend |
+| [gRPC](grpc.md) | A second protocol on the same port |
+| [The outbox](outbox.md) | When a queued write gets its id |
+
+| Proof and measurement | |
+|---|---|
+| [The simulator](simulator.md) | What it takes as the truth |
+| [Bugs found](bugs.md) | Each as it showed, and what mended it |
+| [The auditor](auditor.md) | Judging a run from outside |
+| [Faults in drills](drill-faults.md) | Making them with no hook in the program |
+| [The load generator](load-generator.md) | Checking every answer without keeping it |
+| [Comparing with peers](comparing-with-peers.md) | Each at its best |
