@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 	"time"
@@ -122,52 +121,6 @@ func newBenchDir(parent string) (string, error) {
 	return os.MkdirTemp(parent, "waybill-bench-")
 }
 
-func (b *bench) runSearch(ctx context.Context, out io.Writer) error {
-	config := b.load
-	config.GiveUpOver = b.limit
-	varied := &config.Rate
-	if config.Rate == 0 {
-		varied = &config.Hot.Rate
-	}
-	found, err := load.Search(*varied, b.limit, func(rate float64) (*load.Result, error) {
-		fmt.Fprintf(config.Progress, "\ntrying %.0f writes/s\n", rate)
-		*varied = rate
-		result, err := b.run(ctx, config)
-		if result != nil {
-			result.WriteSummary(config.Progress)
-		}
-		config.Seed++
-		return result, err
-	})
-	if err != nil {
-		return err
-	}
-	if b.json {
-		err = json.NewEncoder(out).Encode(found)
-	} else {
-		printSearch(out, found, b.limit)
-	}
-	if found.Best == nil {
-		return fmt.Errorf("no rate had a p99 of %v or less", b.limit)
-	}
-	return err
-}
-
-func printSearch(out io.Writer, found *load.Found, limit time.Duration) {
-	fmt.Fprintln(out)
-	for _, trial := range found.Trials {
-		verdict := "failed"
-		if trial.Passed {
-			verdict = "passed"
-		}
-		fmt.Fprintf(out, "%8.0f offered, %8.0f applied, p99 %10v: %s\n", trial.Rate, trial.WritesPerSecond, trial.P99, verdict)
-	}
-	if found.Best != nil {
-		fmt.Fprintf(out, "\nThe best run with a p99 of %v or less:\n", limit)
-		found.Best.WriteSummary(out)
-	}
-}
-
 // printBench prints a result, and returns an error if it holds a wrong answer.
 func printBench(cmd *cobra.Command, result *load.Result, asJSON bool) error {
 	fmt.Fprintln(cmd.ErrOrStderr())
@@ -177,33 +130,4 @@ func printBench(cmd *cobra.Command, result *load.Result, asJSON bool) error {
 	}
 	result.WriteSummary(cmd.ErrOrStderr())
 	return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(result), result.Err())
-}
-
-func newBenchMergeCommand() *cobra.Command {
-	var asJSON bool
-	cmd := &cobra.Command{
-		Use:   "merge FILE...",
-		Short: "Join the results of `bench --part i/n --json`, and check the shared counters",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) error {
-			parts := make([]*load.Result, len(paths))
-			for i, path := range paths {
-				text, err := os.ReadFile(path)
-				if err != nil {
-					return err
-				}
-				parts[i] = new(load.Result)
-				if err := json.Unmarshal(text, parts[i]); err != nil {
-					return fmt.Errorf("%s: %w", path, err)
-				}
-			}
-			whole, err := load.Merge(parts)
-			if err != nil {
-				return err
-			}
-			return printBench(cmd, whole, asJSON)
-		},
-	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as JSON")
-	return cmd
 }

@@ -3,14 +3,13 @@ package main
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/parcelwise/waybill/internal/drill"
 	"github.com/parcelwise/waybill/internal/drill/rig"
+	"github.com/parcelwise/waybill/internal/load/tune"
 )
 
 func newDrillCommand() *cobra.Command {
@@ -38,10 +37,8 @@ func newDrillCommand() *cobra.Command {
 				keep(cmd, "storm-clients", &config.StormClients, 5000)
 				keep(cmd, "storm-rate", &config.StormRate, 10_000)
 			}
-			if loadCPUs != "" {
-				if output, err := exec.Command("taskset", "-a", "-p", "-c", loadCPUs, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
-					return fmt.Errorf("--load-cpus: %w: %s", err, output)
-				}
+			if err := tune.Pin(loadCPUs); err != nil {
+				return err
 			}
 			config.ServeFlags, config.Out = args, cmd.OutOrStdout()
 			return runDrill(cmd, config)

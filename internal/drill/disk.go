@@ -7,23 +7,16 @@ import (
 	"github.com/parcelwise/waybill/internal/drill/rig"
 )
 
-func (s *strike) stalledDisk() error {
-	n := s.victim()
-	gate := s.machine(n).gate
-	s.begin(n)
-	gate.Set(rig.Stall)
-	err := s.hold()
-	s.note("%d syncs stalled", gate.Set(rig.Pass))
-	return err
-}
+func (s *strike) stalledDisk() error { return s.spoilSyncs(rig.Stall, "stalled") }
+func (s *strike) failedSync() error  { return s.spoilSyncs(rig.Fail, "failed") }
 
-func (s *strike) failedSync() error {
+func (s *strike) spoilSyncs(how rig.SyncMode, fate string) error {
 	n := s.victim()
 	gate := s.machine(n).gate
 	s.begin(n)
-	gate.Set(rig.Fail)
+	gate.Set(how)
 	err := s.hold()
-	s.note("%d syncs failed", gate.Set(rig.Pass))
+	s.note("%d syncs %s", gate.Set(rig.Pass), fate)
 	return err
 }
 

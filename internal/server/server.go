@@ -16,7 +16,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -175,44 +174,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (s *Server) owesAnswers() (owes bool) {
-	s.eachStream(func(st *stream) { owes = owes || st.owesAnswers() })
-	return owes
-}
-
-// startStream takes over conn, unless it fails or the server has stopped.
-func (s *Server) startStream(pass *pass, early []byte) error {
-	st, start := s.pollers.adopt(pass, early)
-	if st == nil {
-		st, start = newPump(s, pass, early)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.streams == nil {
-		return http.ErrServerClosed
-	}
-	if err := start(); err != nil {
-		return err
-	}
-	s.streams[st] = struct{}{}
-	return nil
-}
-
-func (s *Server) forget(st *stream) {
-	s.farewell(st.pass.conn)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.streams, st)
-}
-
-func (s *Server) eachStream(visit func(*stream)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for st := range s.streams {
-		visit(st)
-	}
-}
-
 // keepHouse does the periodic work, so that no request or connection needs a timer for it.
 func (s *Server) keepHouse() {
 	review, watch := time.NewTicker(reviewInterval), time.NewTicker(watchInterval)
@@ -235,30 +196,6 @@ func (s *Server) keepHouse() {
 			return
 		}
 	}
-}
-
-// countConnection hangs up on a client that is one too many. A hijacked
-// connection stays in the count until its stream ends.
-func (s *Server) countConnection(conn net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		if s.connections.Add(1) > s.maxConnections {
-			s.metrics.dropped(droppedTooMany)
-			conn.Close()
-		}
-	case http.StateClosed:
-		s.farewell(conn)
-	}
-}
-
-// connectionLimit keeps clients from taking the file descriptors that the log and the store need.
-func connectionLimit() int64 {
-	const most, spare = 100_000, 2048
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil || files.Cur > most+spare {
-		return most
-	}
-	return max(int64(files.Cur)-spare, int64(files.Cur)/2)
 }
 
 // refusal returns an answer that the server gives without asking the backend.
