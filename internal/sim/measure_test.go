@@ -31,8 +31,11 @@ func TestMeasure(t *testing.T) {
 
 // trials plays a story on three nodes at rest, each time from another moment in their timers' cycles.
 func trials(t *testing.T, count uint64, story func(script)) {
+	// With the scripts' tiny checkpoints, a storm would be refused as overload.
+	shape := calmShape(3)
+	shape.segmentSize, shape.checkpointSize, shape.retainedLog = 1<<20, 64<<20, 64<<20
 	for seed := range count {
-		result := newWorld(calmShape(3), newDice(seed), nil).play(func(w *world) {
+		result := newWorld(shape, newDice(seed), nil).play(func(w *world) {
 			s := script{world: w, Assertions: require.New(t)}
 			s.runFor(2 * time.Second)
 			s.rest()
