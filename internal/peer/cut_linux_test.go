@@ -2,8 +2,10 @@ package peer
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"testing"
@@ -50,8 +52,12 @@ func (c *cuttable) setCut(t testing.TB, cut bool) {
 		require.NoError(t, err)
 		raw.Control(func(fd uintptr) {
 			program := &unix.SockFprog{Len: 1, Filter: &keep}
-			require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program))
+			err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
 		})
+		if errors.Is(err, unix.EPERM) && os.Getenv("CI") != "true" {
+			t.Skip("this kernel lets only root filter a TCP socket")
+		}
+		require.NoError(t, err)
 	}
 }
 
