@@ -181,3 +181,74 @@ Raft does not go by disks, so no answer depended on it.
 
 **Fix.** It gets a disk that no node has. `d6435e1`, `TestFounderThatLeftIsOnNoDisk` in package `membership`,
 with no planted bug.
+
+## On real processes
+
+These lie in what the simulator leaves out: Pebble, TCP, the client's protocols and library, load, and what `/readyz` means.
+Those with a `waybill drill` command were found by an independent audit. None lost or doubled a write.
+
+### A node was ready before its shards could spare another
+
+**Symptom.** A wiped node came back and said that it was ready. One more node was then lost, and shards stopped.
+
+**Cause.** A replica counted as ready once it had a vote, which it has in a joint group. But the lost voter that it
+replaces still counts there, so one more loss made two of the old three.
+
+**Fix.** A replica in a joint group is not ready. `54110cd`, `TestEmptyDiskCatchesUp`.
+
+### A slow response made new writes expire
+
+**Symptom.** `EXPIRED` inside a window of 4 s.
+
+**Cause.** The library stamps ids from the cluster time in the latest response. A slow one set that estimate back by
+its delay, so ids were old when they were made.
+
+**Fix.** A response sets the estimate back only if it shows it to be ahead. `2eb4c14`, `TestSlowResponseDoesNotSetTheTimeBack`.
+
+### A node that caught up brought the healthy ones down
+
+**Symptom.** At 2,000 shards, on oversubscribed cores, a node woke from a long pause. The other two logged that they were cut off,
+10,000 writes a second fell to 84, and the backlog took 50 s to clear. The run's longest wait was 43 s.
+`waybill drill --seed 3 --duration 5m --shards 2000 --rate 10000 --clients 1000`.
+
+**Cause.** Old entries for a lagging follower were read inside the rounds. The budget of 400,000 a second assumed the page
+cache, which the log's direct I/O bypasses. Rounds waited for the disk, leases lapsed, and the elections added to the load.
+
+**Fix.** The reads run off the rounds, four at a time and at a bounded rate, and only for a node that echoes promptly. `6f751f2`.
+No healthy node loses contact now. On oversubscribed cores the median wait was still about 2 s for 15 s.
+
+### A full or failing disk ended the node for good
+
+**Symptom.** The node exited, and so did not recover once there was room. `waybill drill --scenario disks`.
+
+**Cause.** The first error made it start again, as it should. The same error, met while starting, was fatal.
+
+**Fix.** It keeps starting again. The drill had restarted such a node as a supervisor would, and no longer does. `b414081`.
+
+### A table that was cut short ended the node for good
+
+**Symptom.** It exited with Pebble's "object size mismatch", and did not repair itself.
+`waybill drill --seed 4 --duration 4m --faults empty-disk,old-disk,truncated-disk,flipped-disk,kill,kill-all --rate 4000`.
+
+**Cause.** We knew damage by Pebble's mark for corruption, and this error does not carry it.
+
+**Fix.** A short or missing file is damage too. `8786825`, `TestLostOrShortFileIsHarmlessOrDamage`.
+
+### A cut of 0.1 s kept a node away for 12 s
+
+**Symptom.** After a pause of 20 s a node was ready in 0.3 s. With a short cut as it woke, it took 12 s.
+`waybill drill --scenario zombie --shards 2000 --rate 20000 --clients 6000 --window 1m`.
+
+**Cause.** It looked like a time-out of ours, and was TCP's. The sleeper's window had been shut, its word that it had room
+again was lost in the cut, and by then its peers probed only rarely.
+
+**Fix.** A link whose window has been shut for long is given up and dialled again. `40b9f7c`, and [peer-links.md](peer-links.md).
+
+### A starting node's answers had no time
+
+**Symptom.** 50 HTTP answers of `NOT_SERVING` lacked the `now` that every answer must have.
+`waybill drill --seed 1 --duration 30s --faults kill,pause,cut,stop`.
+
+**Cause.** A node has no cluster time until it has heard from the others.
+
+**Fix.** Such an answer waits up to 2 s for it, and takes the wall clock as a last resort. `22103b7`.
