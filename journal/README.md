@@ -13,10 +13,14 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 |---|---|
 | [The shared log](shared-log.md) | One sync for all shards |
 | [The store](store.md) | Buffered, sorted and packed |
+| [Effects or commands](effects-or-commands.md) | What an entry holds |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
 
 | The cluster | |
 |---|---|
+| [Leases](leases.md) | How long, and what deposes a live owner |
+| [Retry storms](storms.md) | Parking, merging and one forward |
+| [Old and empty disks](old-disks.md) | Four layers, and the case that is left |
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
 | [Placement](placement.md) | Where replicas go |
 | [Security](security.md) | TLS, tokens and strangers |
