@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -111,22 +112,22 @@ func TestOnlyTheAdmittedAreReadBeyondMaxBytes(t *testing.T) {
 			l, come := newLobby(1)
 			l.config.MaxBytes = 10
 			v := come("10.0.0.1")
-			read := 0
+			var read atomic.Int64
 			go func() {
-				for read < 100 && !v.closed {
+				for read.Load() < 100 && !v.closed {
 					n, _ := v.inside.Read(make([]byte, 4))
-					read += n
+					read.Add(int64(n))
 				}
 			}()
 			synctest.Wait()
-			require.Equal(t, 10, read)
+			require.EqualValues(t, 10, read.Load())
 			if admit {
 				Admit(v.secure)
 			} else {
 				time.Sleep(maxWait)
 			}
 			synctest.Wait()
-			require.Equal(t, admit, read > 10)
+			require.Equal(t, admit, read.Load() > 10)
 			require.Equal(t, admit, !v.closed)
 		})
 	}
