@@ -26,6 +26,8 @@ func TestReadme(t *testing.T) {
 	require.NoError(t, err)
 	tryIt, _, _ := strings.Cut(string(page), "To run the tests:")
 	dev := fmt.Sprintf("waybill dev --port %d >dev.log 2>&1 &\n", ports.First) +
+		// As after Ctrl-C, the nodes must have ended before their directory is removed.
+		"trap \"kill $! && wait $! || true\" EXIT\n" +
 		"until grep -q Ready dev.log; do kill -0 $!; sleep 0.1; done"
 	tryIt = strings.NewReplacer(
 		"go run ./cmd/waybill dev", dev,
