@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -170,4 +171,23 @@ func (c cluster) restart(nodes ...*devcluster.Node) {
 		require.NoError(c.t, node.Restart())
 	}
 	require.NoError(c.t, c.WaitReady(c.t.Context()))
+}
+
+// freeze pauses a node, and returns once all its threads have stopped. The signal alone
+// wakes one thread to stop the rest, and on busy cores they may answer a peer meanwhile.
+func (c cluster) freeze(node *devcluster.Node) {
+	c.t.Helper()
+	require.NoError(c.t, node.Pause())
+	require.Eventually(c.t, func() bool { return allStopped(node.PID()) }, patience, time.Millisecond)
+}
+
+// allStopped can tell only on Linux, and elsewhere takes it on trust.
+func allStopped(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+	for _, thread := range threads {
+		if status, _ := os.ReadFile(thread); !bytes.Contains(status, []byte("State:\tT")) {
+			return false
+		}
+	}
+	return true
 }

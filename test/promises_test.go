@@ -21,7 +21,7 @@ func TestWriteIsAcknowledgedOnlyByAMajority(t *testing.T) {
 	owner, others := c.roles(parcel)
 	w := write{Client: "scanner-17", Seq: c.now(owner), Key: parcel, Ops: []op{add(4000)}}
 	for _, node := range others {
-		require.NoError(t, node.Pause())
+		c.freeze(node)
 	}
 
 	alone := try(owner, "/v1/write", w)
@@ -122,7 +122,7 @@ func TestZombieOwnerAnswersNothingFromOldState(t *testing.T) {
 	zombie, others := c.roles(parcel)
 	c.collect(zombie, parcel)
 	queued := write{Client: "scanner-18", Seq: c.now(zombie), Key: parcel, Ops: []op{add(1)}}
-	require.NoError(t, zombie.Pause())
+	c.freeze(zombie)
 	c.collect(others[0], parcel)
 	original := c.write(others[0], queued)
 
