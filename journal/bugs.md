@@ -252,3 +252,10 @@ again was lost in the cut, and by then its peers probed only rarely.
 **Cause.** A node has no cluster time until it has heard from the others.
 
 **Fix.** Such an answer waits up to 2 s for it, and takes the wall clock as a last resort. `22103b7`.
+
+## A false alarm: a write acknowledged with both followers paused
+
+`TestWriteIsAcknowledgedOnlyByAMajority` once got `APPLIED` on two busy cores. The followers had been sent SIGSTOP, but
+that only wakes one thread to stop the rest, and the others had time to sync and answer. In a loop of pause and write
+on crowded cores, some thread was still running after the signal in 1,255 of 1,443 tries, and 424 writes applied.
+With a wait until every thread had stopped, none of 921 did. The test now waits so, and demands the same as before.
