@@ -80,6 +80,9 @@ type Server struct {
 	passes   sync.Map // by net.Conn
 	accounts accounts
 
+	// window is the cluster's, as a time.Duration, or 0 until it is known.
+	window atomic.Int64
+
 	connections    atomic.Int64
 	maxConnections int64
 	buffered       atomic.Int64
@@ -181,8 +184,9 @@ func (s *Server) keepHouse() {
 	defer watch.Stop()
 	for knowsShards := false; ; {
 		if !knowsShards {
-			if shards := s.backend.Map(false).GetShards(); shards > 0 {
-				s.gate.setShards(int(shards))
+			if m := s.backend.Map(false); m.GetShards() > 0 {
+				s.gate.setShards(int(m.Shards))
+				s.window.Store(int64(time.Duration(m.WindowMicros) * time.Microsecond))
 				knowsShards = true
 			}
 		}

@@ -30,6 +30,7 @@ type stream struct {
 	turns  atomic.Int64
 	chores int // not yet paid for
 	seen   sighting
+	copies copies
 }
 
 func newStream(server *Server, pass *pass, early []byte, wake, hangUp func()) *stream {
@@ -56,10 +57,10 @@ func (st *stream) room() []byte {
 	return room
 }
 
-// takeTurn handles up to turnFrames requests from the inbox.
+// takeTurn handles up to turnFrames requests from the inbox, and any copies among them.
 func (st *stream) takeTurn(now time.Time) {
 	st.turns.Add(1)
-	for range st.turnSize() {
+	for left := st.turnSize(); left > 0; {
 		message, size, err := api.CutFrame(st.in.pending)
 		if err != nil {
 			st.fail(droppedBadFrame, malformed(fmt.Errorf("the stream ends here, because %w", err)))
@@ -68,7 +69,10 @@ func (st *stream) takeTurn(now time.Time) {
 		if size > len(st.in.pending) {
 			return
 		}
-		st.handle(message, now)
+		if !st.answerCopy(message, now) {
+			st.handle(message, now)
+			left--
+		}
 		st.in.pending = st.in.pending[size:]
 	}
 }
@@ -80,6 +84,24 @@ func (st *stream) fail(reason string, notice *api.Answer) {
 	st.notify(notice)
 	st.in.close()
 	st.failed.Store(true)
+}
+
+// answerCopy reports whether message repeats a recent write, and has been seen to.
+func (st *stream) answerCopy(message []byte, now time.Time) bool {
+	if st.lapsed.Load() != nil {
+		return false
+	}
+	tag, answer, isCopy := st.copies.recognize(message, now, st.server.backend.Now)
+	if answer != nil {
+		st.sendCopy(st.server.stamp(answer.Response()), tag)
+	}
+	return isCopy
+}
+
+func (st *stream) sendCopy(response *api.Response, tag uint64) {
+	response.Tag = tag
+	st.server.metrics.answered(kindWrite, response)
+	st.send(response)
 }
 
 func (st *stream) handle(message []byte, now time.Time) {
@@ -109,6 +131,9 @@ func (st *stream) handle(message []byte, now time.Time) {
 		}
 		st.countOpen(ticket.units)
 		c.ticket, c.kind = ticket, kindOf(request)
+		if write := request.GetWrite(); write != nil {
+			c.original = st.copies.note(message, write.Seq, time.Duration(server.window.Load()), now)
+		}
 		c.call = call.Call{Request: request, Replier: c}
 		server.backend.Submit(&c.call)
 	}
@@ -131,6 +156,8 @@ type streamCall struct {
 	ticket  ticket
 	started time.Time
 	kind    kind
+	// original is set if copies of the request may be waiting for its response.
+	original *original
 }
 
 // Reply runs in the node's round, so it only encodes the response and counts it.
@@ -140,6 +167,11 @@ func (c *streamCall) Reply(response *api.Response) {
 	server.metrics.answered(c.kind, response)
 	server.metrics.waited(c.kind, c.started)
 	st.send(response)
+	if c.original != nil {
+		for _, tag := range st.copies.settle(c.original, response) {
+			st.sendCopy(response, tag)
+		}
+	}
 	st.countOpen(-c.ticket.units)
 }
 

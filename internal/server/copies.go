@@ -1,0 +1,154 @@
+package server
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// A client that resends without pause can send ten copies for each write, and
+// the owner would search its store for every one. So once a stream has repeated
+// itself, the node remembers its writes for a moment, and answers their copies
+// at the door without even decoding them.
+const (
+	// copyMemory is how long an answer is kept, and calmTime how long a stream
+	// must go without a repeat before nothing is.
+	copyMemory = 2 * time.Second
+	calmTime   = 5 * time.Second
+	// maxOriginals bounds the writes remembered, and maxCopies those that wait for one of them.
+	maxOriginals = 2048
+	maxCopies    = 128
+)
+
+// content stands for a request's bytes, less its tag. Its 128 bits are keyed by
+// this process, so requests collide neither by chance nor by design.
+type content [2]uint64
+
+var contentSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+// cutTag splits an encoded Request that is a tag and then a write, and nothing else.
+func cutTag(message []byte) (tag uint64, c content, ok bool) {
+	const tagField, writeField = 1<<3 | 0, 2<<3 | 2
+	if len(message) == 0 || message[0] != tagField {
+		return 0, c, false
+	}
+	tag, size := binary.Uvarint(message[1:])
+	if size <= 0 || len(message) < size+2 || message[1+size] != writeField {
+		return 0, c, false
+	}
+	write := message[2+size:]
+	if length, size := binary.Uvarint(write); size <= 0 || length != uint64(len(write)-size) {
+		return 0, c, false
+	}
+	return tag, content{maphash.Bytes(contentSeeds[0], write), maphash.Bytes(contentSeeds[1], write)}, true
+}
+
+// original is a write that went to the backend.
+type original struct {
+	content content
+	arrived time.Time
+	// goodUntil is the cluster time at which its id leaves the window.
+	goodUntil uint64
+
+	// waiting has the tags of the copies that came before the answer.
+	waiting  []uint64
+	answered bool
+	// answer is set only if it holds for every retry in the window.
+	answer *api.Answer
+}
+
+// copies has one stream's recent writes.
+type copies struct {
+	// highest is the highest seq so far. Only the stream's reader uses it.
+	highest uint64
+
+	mu         sync.Mutex
+	lastRepeat time.Time
+	// byContent is nil while the stream is calm.
+	byContent map[content]*original
+	oldest    []*original
+}
+
+// recognize reports whether message is a copy that needs no call of its own. If
+// the answer is nil, settle will return the copy's tag.
+func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() uint64) (tag uint64, answer *api.Answer, isCopy bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.byContent == nil {
+		return 0, nil, false
+	}
+	tag, c, ok := cutTag(message)
+	switch o := cs.byContent[c]; {
+	case !ok || o == nil:
+	case !o.answered && len(o.waiting) < maxCopies:
+		o.waiting, cs.lastRepeat = append(o.waiting, tag), now
+		return tag, nil, true
+	case o.answer != nil && clusterTime() < o.goodUntil:
+		cs.lastRepeat = now
+		return tag, o.answer, true
+	}
+	return 0, nil, false
+}
+
+// note takes a write on its way to the backend. It returns what to settle with the response, or nil.
+func (cs *copies) note(message []byte, seq uint64, window time.Duration, now time.Time) *original {
+	repeat := seq <= cs.highest
+	cs.highest = max(cs.highest, seq)
+
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if repeat {
+		cs.lastRepeat = now
+		if cs.byContent == nil {
+			cs.byContent = make(map[content]*original)
+		}
+	}
+	if cs.byContent == nil {
+		return nil
+	}
+	_, c, ok := cutTag(message)
+	if !ok {
+		return nil
+	}
+	if len(cs.oldest) == maxOriginals {
+		cs.forgetOldest()
+	}
+	o := &original{content: c, arrived: now, goodUntil: seq + uint64(window.Microseconds())}
+	cs.byContent[c], cs.oldest = o, append(cs.oldest, o)
+	return o
+}
+
+// settle takes the response to an original, and returns the tags of the copies that are owed it too.
+func (cs *copies) settle(o *original, response *api.Response) []uint64 {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if answer := response.GetAnswer(); answer.GetOutcome() == api.Outcome_APPLIED || answer.GetOutcome() == api.Outcome_NOT_APPLIED {
+		o.answer = answer
+	}
+	waiting := o.waiting
+	o.waiting, o.answered = nil, true
+	return waiting
+}
+
+// expire lets go of old answers, and of everything once the stream is calm.
+func (cs *copies) expire(now time.Time) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.byContent != nil && now.Sub(cs.lastRepeat) > calmTime {
+		cs.byContent, cs.oldest = nil, nil
+	}
+	for len(cs.oldest) > 0 && cs.oldest[0].answered && now.Sub(cs.oldest[0].arrived) > copyMemory {
+		cs.forgetOldest()
+	}
+}
+
+func (cs *copies) forgetOldest() {
+	o := cs.oldest[0]
+	if cs.byContent[o.content] == o {
+		delete(cs.byContent, o.content)
+	}
+	cs.oldest[0], cs.oldest = nil, cs.oldest[1:]
+}
