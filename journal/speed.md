@@ -1,0 +1,123 @@
+# Speed: each bottleneck in turn
+
+The number is acknowledged writes a second on 12 cores, with p99 at or under 50 ms. The
+final figures, with their commands, are in [bench/results](../bench/results/README.md).
+The figures here are the working ones that decided things: single runs of 15 to 24 s of
+`waybill bench --rate R --server-cpus 0-11`, with profiles from `/debug/pprof/profile`.
+"Busy" means a shared 32-core Xeon, where only CPU a write means anything. "Idle" means a
+32-core AMD EPYC virtual machine with nothing else on it.
+
+## Rounds, before any measurement
+
+A shard sees about 100 writes a second, so nothing batches within one. The node therefore
+works in rounds over all its shards: one log record a lane, one sync and one packet a peer.
+The alternative was a goroutine and a mailbox for each group of shards. It was not built.
+Rounds make the whole node one deterministic function, which the simulator needs, and they
+need no locks around leases or routes. Their price showed later (step 4).
+
+Three savings were built in from the start, on the measurements made before the design:
+our own encoding of Raft's messages, no messages that only announce a commit, and leases
+between nodes in place of quick heartbeats between replicas.
+
+## 1. The store: 158 µs a write
+
+At `baseline` (e4eaa77), 60,000 a second, busy: Pebble's memtable took 24% of a node's CPU
+and its flushes and compactions 15%, with three keys a write on three replicas. Buffering,
+sorting and packing took the store from 23.6 to 2.7 µs a replica: see [store.md](store.md).
+
+## 2. A goroutine for each connection
+
+Waking a goroutine for each lone frame cost 20 to 29 µs a request. Paced pollers cost 11
+to 19: see [client-protocol.md](client-protocol.md). With steps 1 and 2, a write cost 63 µs at 120,000 a second (busy).
+
+## 3. Raft's cost for each entry
+
+Raft and the code around it were then the largest item, at about 37 µs an entry over three
+replicas, where a loop with warm caches had measured 17. The profile's hottest lines were
+plain loads, such as a log's first index: 2,000 groups do not fit in any cache. The cost
+is for each entry and not each write, so the way out is fewer entries.
+
+An entry may now **linger** for more writes, and a read rides on a lingering entry instead
+of asking for its own confirmation.
+
+| Idle, each node on 4 cores unless stated | Writes/s | µs a write | p50 ms | p99 ms |
+|---|--:|--:|--:|--:|
+| No lingering, 1 ms rounds, all nodes on all 12 cores | 150,000 | 75 | 51 | 128 |
+| 25 ms, 1 ms rounds | 150,000 | 64 | 31 | 63 |
+| 20 ms, 2 ms rounds | 150,000 | 65 | 34 | 72 |
+| 15 ms, 4 ms rounds | 150,000 | 60 | 35 | 67 |
+| 16 ms, 2 ms rounds | 125,000 | 74 | 28 | 53 |
+| 22 ms, 1.5 ms rounds | 125,000 | 72 | 31 | 54 |
+
+The first row differs in two ways, so it overstates the gain in latency. The others are
+within noise of each other. We kept 22 ms and 1.5 ms.
+
+**Flushing at once against pacing.** Lingering buys throughput with latency, so it must not
+happen when there is CPU to spare. A fixed linger was never shipped. Package `pace` follows
+the use of the processors that the node may run on: no wait at all when nearly idle, 1 ms
+rounds up to 60% busy, and the full linger from 75%. It first began at 45%, which gave a
+p99 of 31 ms at 75,000 a second. From 60%, 62,000 a second has 19 ms. At 10,000 a second
+(busy), 1 ms rounds cost 243 µs a write at a p50 of 7.8 ms, and 3 ms rounds 224 µs at 13.8 ms:
+on one machine, slower rounds buy little. Between machines they buy much: see [fleet.md](fleet.md).
+
+## 4. Nodes that preempt each other
+
+At 150,000 a second p99 was 276 ms with cores to spare. Three processes each ran 12
+threads on the same 12 cores. A round waits for its slowest lane, and the kernel kept
+taking the processor from one.
+
+| Idle, 150,000 a second | p99 ms | Rounds over 16 ms, of about 5,000 |
+|---|--:|--:|
+| 12 threads a node on 12 shared cores | 276 | 74 |
+| 6 threads | 67 | 2 |
+| 4 threads | 69 | 2 |
+| 4 cores of its own for each node | 72 | 4 |
+
+`dev` and `bench` now give each node its share of threads, with enough for one node's death.
+At 125,000, sharing (43 ms) beat separate cores (54 ms), as a node can borrow during a
+collection. **Anyone who starts several nodes on one machine by hand should set `GOMAXPROCS`.**
+
+## 5. A hot counter stopped at 86,000 a second
+
+The processors were half idle. A router counted a forwarded call against its bound until
+all earlier ones had been answered. One write that the owner held for a second, waiting for
+its predecessor, made 32,000 answered ones look open, and the rest were refused as overload.
+Counting only open calls (e6e892c) let 120,000 through.
+
+## 6. Crude clients under overload
+
+At three times the best rate the library's clients got 259,000 writes a second through.
+Clients that resend every 50 ms got 37,000: eight in nine requests were copies, and each
+took a place at the gate and a search of the store. A stream that has repeated itself now
+has its copies answered at the door, by a hash of their bytes (`internal/server/copies.go`).
+That raised 28,000 to 61,000 (`--rate 372000 --crude 1`), which is still a miss. By then the
+generator, on 16 cores, runs 13 s late making the copies, so the test can show no more.
+Crude clients at a rate that the cluster can take lose nothing, as few writes wait 50 ms.
+
+## What did not pay
+
+- **Huge pages** for the heap and the caches: 55.3 µs against 56.2 at 200,000 a second. We had blamed the TLB.
+- **Rarer collections** (`GOGC=1000`): no better p99. A collection slows about a tenth of a
+  second of writes, so even one every few seconds decides the 99th percentile.
+- **Logging commands instead of effects**: see [effects-or-commands.md](effects-or-commands.md).
+- Spreading a checkpoint over its interval, and telling Raft of a follower's syncs late,
+  went in together with other changes, and their own gains were not measured.
+
+## What limits it now
+
+One node's profile at 150,000 a second, idle, as shares of its 3.2 cores:
+
+| | |
+|---|--:|
+| Clients' sockets: one `write` and one `read` a request, and parsing | 33% |
+| Raft, its messages and the log | 26% |
+| The owner: judging, the head cache, evaluating, answering | 17% |
+| Checkpoints, compactions and reading heads | 13% |
+| Collection, scheduling and the rest | 11% |
+
+A connection carries a write every 15 ms or so, which leaves the sockets nothing to batch.
+The cluster takes 250,000 a second when asked (46 µs a write), but at a p99 of half a second.
+Between 130,000 and there, the limit is the tail: a collection takes one of a node's four
+cores for 30 to 60 ms every two seconds or so, and most of the garbage is Raft's messages.
+The next steps would be one Raft group for the shards that share their three nodes, and a
+head cache that takes one cache miss instead of five.
