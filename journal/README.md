@@ -15,6 +15,7 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 | [The store](store.md) | Buffered, sorted and packed |
 | [Effects or commands](effects-or-commands.md) | What an entry holds |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
+| [Speed](speed.md) | Each bottleneck in turn |
 
 | The cluster | |
 |---|---|
