@@ -31,7 +31,7 @@ var contentSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
 // cutTag splits an encoded Request that is a tag and then a write, and nothing else.
 func cutTag(message []byte) (tag uint64, c content, ok bool) {
-	const tagField, writeField = 1<<3 | 0, 2<<3 | 2
+	const tagField, writeField = 1 << 3, 2<<3 | 2
 	if len(message) == 0 || message[0] != tagField {
 		return 0, c, false
 	}
