@@ -127,9 +127,7 @@ func (s *Server) forAdmins(next http.Handler) http.Handler {
 }
 
 func (s *Server) turnAway(w http.ResponseWriter, refusal *api.Answer) {
-	response := s.stamp(refusal.Response())
-	s.metrics.answered(kindOther, response)
-	writeResponse(w, response)
+	writeResponse(w, s.conclude(kindOther, s.stamp(refusal.Response())))
 }
 
 // forbids returns the refusal if the client may not make a request.

@@ -82,6 +82,14 @@ func TestAStrangerGetsOneAnswerForEachHandshake(t *testing.T) {
 	})
 }
 
+func TestAStartingNodeTurnsAwayWithTheTime(t *testing.T) {
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, _ *issuer) {
+		r := start(apply)
+		r.backend.starting.Store(true)
+		require.Contains(t, r.once("/v1/outcome"), `"now":"`)
+	})
+}
+
 func TestARevokedStreamIsAnsweredAndEnded(t *testing.T) {
 	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
 		calls := make(chan *call.Call, 2)

@@ -82,11 +82,11 @@ func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() ui
 	}
 	tag, c, ok := cutTag(message)
 	switch o := cs.byContent[c]; {
-	case !ok || o == nil:
+	case !ok || o == nil || clusterTime() >= o.goodUntil:
 	case !o.answered && len(o.waiting) < maxCopies:
 		o.waiting, cs.lastRepeat = append(o.waiting, tag), now
 		return tag, nil, true
-	case o.answer != nil && clusterTime() < o.goodUntil:
+	case o.answer != nil:
 		cs.lastRepeat = now
 		return tag, o.answer, true
 	}

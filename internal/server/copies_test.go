@@ -52,6 +52,14 @@ func TestCopiesShareTheOriginalsAnswerInsideTheWindow(t *testing.T) {
 	require.False(t, isCopy, "only the owner can say whether it has expired")
 }
 
+func TestCopyPastTheWindowDoesNotJoinAnOpenOriginal(t *testing.T) {
+	var r copiesRig
+	r.repeat(t, "k")
+	r.clusterTime += uint64(time.Minute.Microseconds())
+	_, isCopy := r.recognize(3, "k")
+	require.False(t, isCopy)
+}
+
 func TestUnknownIsNotRemembered(t *testing.T) {
 	var r copiesRig
 	r.settle(r.repeat(t, "k"), overloaded("busy").Response())

@@ -92,6 +92,9 @@ func (st *stream) answerCopy(message []byte, now time.Time) bool {
 		return false
 	}
 	tag, answer, isCopy := st.copies.recognize(message, now, st.server.backend.Now)
+	if isCopy {
+		st.chores++
+	}
 	if answer != nil {
 		st.sendCopy(st.server.stamp(answer.Response()), tag)
 	}
