@@ -83,6 +83,17 @@ func TestAScannerKeepsOneConnection(t *testing.T) {
 	})
 }
 
+func TestAScannerLeavesANodeThatReachesOnlySomeOwners(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{})
+		f.with(func() { f.nodes[0].cutFrom = f.nodes[1] })
+		stuck := issue(within(t, time.Minute), c, keyOn(1), "a")
+		time.Sleep(100 * time.Millisecond)
+		issue(t.Context(), c, keyOn(2), "b").applied(t)
+		require.Less(t, stuck.applied(t).took, 2*time.Second)
+	})
+}
+
 func TestAPausedNodeDoesNotHoldUpADial(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		f.fail(0, paused, 0)

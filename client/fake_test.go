@@ -65,7 +65,9 @@ type fakeNode struct {
 	id     int
 	addr   string
 	health health
-	conns  map[net.Conn]bool
+	// cutFrom is the one peer that it cannot reach, if any.
+	cutFrom *fakeNode
+	conns   map[net.Conn]bool
 
 	dials, pings, maps, writes, forwards int
 }

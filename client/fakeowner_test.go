@@ -80,7 +80,7 @@ func (f *fakeCluster) serve(c *fakeCall) bool {
 	switch owner := f.nodes[f.owners[api.ShardOf(r.Key(), fakeShards)]]; {
 	case c.node.health == killed || c.node.health == paused:
 		return true
-	case c.node.health == isolated || owner.health != healthy:
+	case c.node.health == isolated || c.node.cutFrom == owner || owner.health != healthy:
 		if waited < fakePark {
 			return false
 		}

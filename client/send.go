@@ -116,9 +116,10 @@ func (c *Client) timeOut(w *call) {
 	w.timedOutOn, w.slow = link, true
 	c.setBack(w, 0)
 	if overdue {
-		// The node answers pings, but it may be cut off from its peers.
+		// The node answers pings, but it may be cut off from its peers, or from
+		// this one owner. A scanner has no other way round than to leave it.
 		w.avoid = link.node
-		if link.servedAt <= w.nodeSince {
+		if !c.config.Direct || link.servedAt <= w.nodeSince {
 			c.shun(link.node)
 		}
 	}
