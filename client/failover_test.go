@@ -94,6 +94,34 @@ func TestAScannerLeavesANodeThatReachesOnlySomeOwners(t *testing.T) {
 	})
 }
 
+func TestManyLinksThatGoSilentTogetherDoNotSlowTheNextVerdict(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		f.with(func() {
+			for shard := range fakeShards {
+				f.addNode()
+				f.owners[shard] = len(f.nodes) - 1
+			}
+		})
+		c := f.dial(Config{Direct: true})
+		for shard := range uint32(fakeShards) {
+			issue(t.Context(), c, keyOn(shard), "connects").applied(t)
+		}
+		time.Sleep(time.Second)
+		f.with(func() {
+			for _, n := range f.nodes[3:] {
+				n.health = paused
+			}
+		})
+		for shard := range uint32(fakeShards - 1) {
+			issue(t.Context(), c, keyOn(shard), "a")
+		}
+		time.Sleep(maxProbes * probeEvery)
+		issue(t.Context(), c, keyOn(fakeShards-1), "a")
+		time.Sleep((maxProbes+1)*probeEvery + 10*time.Millisecond)
+		f.with(func() { require.Empty(t, f.nodes[len(f.nodes)-1].conns) })
+	})
+}
+
 func TestAPausedNodeDoesNotHoldUpADial(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		f.fail(0, paused, 0)

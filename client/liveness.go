@@ -18,8 +18,11 @@ const (
 	maxSilences = 5
 )
 
+// probeInterval counts only the silences from before link was opened. When a
+// zone is cut off, dozens of a hub server's links go silent together, and the
+// last of them must be given up as quickly as the first.
 func (c *Client) probeInterval(link *link) time.Duration {
-	return max(probeEvery, link.roundTrip) << c.links.silences
+	return max(probeEvery, link.roundTrip) << min(link.silences, c.links.silences)
 }
 
 // expectAnswer starts the watch on link, if it is not on, and returns the time of the next probe.

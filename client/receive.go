@@ -77,7 +77,7 @@ func (c *Client) noteService(w *call, link *link, tag uint64) {
 	if w.kind == kindMap {
 		return // A node needs no peer and no disk for that.
 	}
-	link.servedAt, c.links.silences = c.now, 0
+	link.servedAt, link.silences, c.links.silences = c.now, 0, 0
 	c.budget.earn()
 	if latest {
 		c.pace.measure(c.now - w.sentAt)

@@ -178,6 +178,7 @@ func (c *Client) dialled(n *node, link *link, err error) bool {
 	if !c.config.Direct && ls.home != nil {
 		c.closeLink(ls.home)
 	}
+	link.silences = ls.silences
 	n.link, ls.open = link, append(ls.open, link)
 	if ls.home == nil {
 		ls.home = link
