@@ -119,5 +119,8 @@ A connection carries a write every 15 ms or so, which leaves the sockets nothing
 The cluster takes 250,000 a second when asked (46 µs a write), but at a p99 of half a second.
 Between 130,000 and there, the limit is the tail: a collection takes one of a node's four
 cores for 30 to 60 ms every two seconds or so, and most of the garbage is Raft's messages.
-The next steps would be one Raft group for the shards that share their three nodes, and a
+Over minutes, Pebble's compactions of heads add bursts of 0.6 cores a node, and a rate that
+passes for 15 s does not pass for ten minutes ([faults.md](../bench/results/faults.md)).
+The next steps would be compactions that rest as checkpoints do,
+one Raft group for the shards that share their three nodes, and a
 head cache that takes one cache miss instead of five.
