@@ -41,4 +41,5 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 | [The auditor](auditor.md) | Judging a run from outside |
 | [Faults in drills](drill-faults.md) | Making them with no hook in the program |
 | [The load generator](load-generator.md) | Checking every answer without keeping it |
+| [The fleet](fleet.md) | What only scale showed |
 | [Comparing with peers](comparing-with-peers.md) | Each at its best |

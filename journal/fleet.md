@@ -1,0 +1,91 @@
+# What only scale showed
+
+The figures are from two-core virtual machines whose traffic goes through tunnels on their own cores.
+[The fleet's page](../docs/operators/fleet.md) has the results and the commands.
+
+## Most of the CPU was not ours
+
+At 25,000 writes a second on 12 machines, each node used 0.4 of a core, and its machine was 55 to 87% busy.
+In a profile of a whole machine at 100,000, Waybill's own code had a third of the busy time. The rest was the
+kernel and the tunnel. The pacer saw busy processors and let entries linger for up to 20 ms, which is what helps
+on one machine. Here it saved nothing, since an entry is cheap and a packet is not. One run, with the pacing
+forced in turn (CPU is that of three machines, in percent of one core):
+
+| Round | Linger | CPU at 25,000 | p99 at 25,000 | p99 at 60,000 |
+|--:|--:|--:|--:|--:|
+| 1 ms | 0 | 102 to 139 | 15 to 37 ms | 36 to 46 ms |
+| 2 ms | 0 | 82 to 120 | 20 to 24 ms | 33 to 56 ms |
+| 3 ms | 0 | 73 to 101 | 22 to 27 ms | 31 to 51 ms |
+| 4 ms | 0 | 62 to 86 | 30 to 32 ms | 32 to 64 ms |
+| 6 ms | 0 | 62 to 71 | 32 to 42 ms | |
+| 4 ms | 10 ms | 70 to 80 | 36 ms | |
+| 3 ms | 10 ms | | | 51 to 116 ms |
+
+So the pacer now also measures the kernel's part of the busy time. Above about 60% it stops lingering, stretches
+rounds up to 4 ms, and starts earlier (`edb441a`). The median second's p99 went from about 35 to 24 ms at 25,000.
+
+**A wrong guess.** Links between nodes carry data one way, so we expected a bare acknowledgement for every packet,
+and turned `TCP_QUICKACK` off before each read. Switched on and off within one run, it saved 0 to 3% of the packets
+and no CPU that we could see. It was never committed.
+
+**What is left** is the clients' packets. A hub server sends a given node two requests a second, so nothing
+batches: each write is a packet in, a packet out and an acknowledgement. A larger cluster only makes that worse: the same load
+cost the nodes 192 µs a write on 120 small machines, and 63 on 9 large ones.
+
+## Some machine is always stalling
+
+Waits of 1.5 s came every half minute or so, with no fault on. As far as the logs show, some machine had gone silent for half
+a second or more. Its peers then give up their links to it, with what was in them. A forwarded call that was lost in that way waited for a timer of 1.5 s.
+A scanner that was connected to the stalled machine left it after 0.8 s, was forwarded back to it, and could wait 2.3 s.
+It looked like noise until the same second showed in the logs of 18 of the 20 load machines.
+
+A shorter timer would send copies to every owner that is merely overloaded. Numbering the packets would show any
+loss, at the price of a new format. But a link loses packets only by losing its connection, or when its queue is full.
+So links now report a new connection in either direction, and overdue calls go again at once (`ed2fac6`). In the
+first 500 s of the same load and faults, the seconds with a wait over 1.4 s went from 31 to 5.
+
+## A scanner stayed with a node that could not reach one owner
+
+After a cut had healed, the path from one node to one owner stayed dead for some seconds, and a single write
+in 190 million waited 6.3 s. The trace showed five attempts, all to the same node. The library left a node only if
+that had served nothing meanwhile, which is right for a hub server, as it can send one call another way. A scanner can't,
+and a node that reaches 118 of 119 peers serves plenty. With three nodes every owner is a watched peer, and the
+node itself sends such a client away, so no drill had shown it. In a test the write waited 15.8 s, which breaks the
+promise of 10. A scanner now leaves after 1.4 s whatever else was served (`9f3fdec`). The price is a few more
+reconnections on bad links. On the fleet, a cut between one node and four others then cost at most 3.1 s. That is two of
+those time-outs, and we did not find out why one was not enough.
+
+## Forty silent links made a hub server patient
+
+With a zone cut off, some writes waited 8.4 s, with no attempt for nearly all that time. Each connection in a row that goes
+silent doubles the time between pings, so that a large write gets through a slow link in the end. Forty went silent
+together, and the next was given 32 times as long. Now only silences from before a connection opened count
+against it (`1315021`). The next zone cut cost 3.2 s.
+
+We had blamed the first run's 7.2 s on the CPU. The one trace that we read did show that: waits of up to 4.7 s, nearly all on
+shards that share one saturated machine. We took that for the whole story.
+
+## Searches took a packet each
+
+Each shard's search for its owner had its own 75 ms timer. With a third of all owners gone, that lets every node send to
+every other on each 25 ms beat, just when the machines are short of CPU. Searches now keep to a common grid
+(`ed2fac6`). This came from reading the code, and its effect was not measured alone.
+
+## The record was too large to move
+
+Half an hour is 452 million writes and 36 GiB of traces, on 20 machines. Every check after the auditor's first
+pass stays within one shard, so the machines now deal exchanges to each other by shard, and the first adds up the
+findings (`08ba8eb`). No check changed, and a test holds the shared audit to the verdicts of a lone one. It took 144 s.
+Four machines that we timed were done in 63 to 74 s, and the rest was probably the hottest counter, which one core checks.
+
+## Seen, and left
+
+- **Checkpoints come in step.** Nodes that start together checkpoint together, every 20 s, and p99 rises from about 33 to 45 ms
+  in that second. So does the first merge of 16 segments, to about 55 ms for 20 s. Spreading them would move the slow writes
+  and not remove them.
+- **Ownership comes back all at once.** A node that returns gets its shards within a second or two, with 900 hub servers'
+  handshakes. With a hot shard among them, writes waited 1.6 to 3.0 s, in two runs of three longer than for the failure itself. This misses the aim of 2 s.
+  Handing shards back one at a time is the next thing to try.
+- **The slowest machine sets the rate.** Equal work took 46 to 76% of a machine. The balancer evens out requests, and does not
+  know that machines differ.
+- **The balancer holds two sockets for each node**, about 980 at 480 nodes. Nothing else grew with the cluster.
