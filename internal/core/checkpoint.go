@@ -19,8 +19,13 @@ type storeJobs struct {
 	running bool
 	queued  []replacement
 
+	// replayFrom is where recovery starts: at the checkpoint before the last. A
+	// restarted node can then still bring a follower that was only a moment behind
+	// up to date from its log, where it would otherwise send snapshots of everything.
+	replayFrom uint64
+
 	// These describe the last checkpoint.
-	replayFrom     uint64
+	restatedAt     uint64
 	at             time.Duration
 	entriesApplied uint64
 	restatedSize   uint64
@@ -38,7 +43,7 @@ func (c *Core) startStoreJob() {
 
 func (c *Core) checkpointDue() bool {
 	jobs, size := &c.storeJobs, c.config.CheckpointSize
-	if c.config.Store.Buffered() >= size || c.log.End()-jobs.replayFrom >= jobs.restatedSize+uint64(size) {
+	if c.config.Store.Buffered() >= size || c.log.End()-jobs.restatedAt >= jobs.restatedSize+uint64(size) {
 		return true
 	}
 	return c.now.Mono-jobs.at >= checkpointInterval && c.entriesApplied() != jobs.entriesApplied
@@ -56,7 +61,8 @@ func (c *Core) entriesApplied() (sum uint64) {
 // that has been stuck for days pins no old part of the log.
 func (c *Core) checkpoint() {
 	jobs := &c.storeJobs
-	checkpoint := state.Checkpoint{ReplayFrom: c.log.End()}
+	jobs.replayFrom, jobs.restatedAt = jobs.restatedAt, c.log.End()
+	checkpoint := state.Checkpoint{ReplayFrom: jobs.replayFrom}
 	c.batch.Note(c.peers.AppendMarks(nil, true))
 	for _, l := range c.lanes {
 		for _, s := range l.slots {
@@ -70,7 +76,7 @@ func (c *Core) checkpoint() {
 	finish := c.config.Store.BeginCheckpoint(checkpoint)
 
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
-	jobs.replayFrom, jobs.restatedSize = checkpoint.ReplayFrom, c.log.End()-checkpoint.ReplayFrom
+	jobs.restatedSize = c.log.End() - jobs.restatedAt
 	c.afterSync(func() { c.host.Go(finish, c.truncateLog) })
 }
 

@@ -45,7 +45,7 @@ func (c *Core) recover(recovery *raftlog.Recovery, marks lease.Marks) error {
 	}
 
 	c.syncs = syncs{synced: end, requested: end}
-	c.storeJobs.replayFrom = config.Checkpoint.ReplayFrom
+	c.storeJobs.restatedAt = config.Checkpoint.ReplayFrom
 	c.peers = lease.New(config.Self, config.Identity)
 	c.peers.Restore(marks)
 	c.makeLanes()
