@@ -259,3 +259,19 @@ again was lost in the cut, and by then its peers probed only rarely.
 that only wakes one thread to stop the rest, and the others had time to sync and answer. In a loop of pause and write
 on crowded cores, some thread was still running after the signal in 1,255 of 1,443 tries, and 424 writes applied.
 With a wait until every thread had stopped, none of 921 did. The test now waits so, and demands the same as before.
+
+### A restarted node sent snapshots to a follower that was two seconds behind
+
+**Symptom.** In an independent audit, one disk was rolled back while its witness was down and the third replica lagged.
+Once the witness was back, its 128 shards took 13 s to have owners, eight at a time.
+
+**Cause.** Recovery began at the last checkpoint, so a restarted node no longer knew where earlier entries lay in
+its log. The design had taken that for rare, since it is usually the restarted node that lags.
+
+**Fix.** Recovery begins one checkpoint earlier, and so reads up to twice as much. A follower that is further
+behind than that still needs snapshots. `TestRestartedOwnerCatchesAFollowerUpFromItsLog`.
+
+### A starting node's refusal of a token had no time, and a late copy skipped the window
+
+Both were found by the same audit, and fixed in `8a1a280`. The first was the twin of a bug already fixed on the
+path without tokens. In the second, a copy that joined a write still open could get its result past the window.

@@ -21,7 +21,10 @@ between nodes in place of quick heartbeats between replicas.
 
 ## 1. The store: 158 µs a write
 
-At `baseline` (e4eaa77), 60,000 a second, busy: Pebble's memtable took 24% of a node's CPU
+The commit tagged `baseline` is e4eaa77. On the idle machine it passes at 37,500 writes a second, with 240 to 249 µs
+a write and 470 MiB a node; a03dec3 passes at 120,000, with 77 µs and about 1,000 MiB.
+
+At the baseline, 60,000 a second, busy: Pebble's memtable took 24% of a node's CPU
 and its flushes and compactions 15%, with three keys a write on three replicas. Buffering,
 sorting and packing took the store from 23.6 to 2.7 µs a replica: see [store.md](store.md).
 
@@ -56,7 +59,8 @@ within noise of each other. We kept 22 ms and 1.5 ms.
 happen when there is CPU to spare. A fixed linger was never shipped. Package `pace` follows
 the use of the processors that the node may run on: no wait at all when nearly idle, 1 ms
 rounds up to 60% busy, and the full linger from 75%. It first began at 45%, which gave a
-p99 of 31 ms at 75,000 a second. From 60%, 62,000 a second has 19 ms. At 10,000 a second
+p99 of 31 ms at 75,000 a second. From 60%, 62,000 a second had 19 ms in one run, but the final runs at 60,000 had 25 to 29: that load
+sits just at the threshold, so the goal of 20 ms is missed. At 10,000 a second
 (busy), 1 ms rounds cost 243 µs a write at a p50 of 7.8 ms, and 3 ms rounds 224 µs at 13.8 ms:
 on one machine, slower rounds buy little. Between machines they buy much: see [fleet.md](fleet.md).
 

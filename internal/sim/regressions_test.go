@@ -287,3 +287,25 @@ func TestEntryLingersThroughAPause(t *testing.T) {
 		s.Equal(api.Outcome_EXPIRED, s.ask(m, late.copy(), late).Outcome)
 	})
 }
+
+// A follower misses one write. The owner then checkpoints and restarts, and must still have that entry to send.
+func TestRestartedOwnerCatchesAFollowerUpFromItsLog(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, laggard, absent := s.cast()
+		laggard.stop(killed)
+		wr := s.apply(owner)
+		s.until("the owner has checkpointed", func() bool {
+			_, checkpoint := owner.disk.store.Crash()
+			summary, err := shard.DecodeSummary(checkpoint.Summaries[0].Data)
+			return err == nil && summary.Highest == wr.request.Seq
+		})
+		owner.stop(killed)
+		absent.stop(killed)
+		owner.start()
+		laggard.start()
+		s.awaitOwner()
+		s.replays(laggard, wr)
+		s.Zero(owner.process.core.Stats().SnapshotsSent)
+		absent.start()
+	})
+}
