@@ -97,8 +97,13 @@ func (n *testNode) launch() {
 	require.NoError(n.t, err)
 	mux := http.NewServeMux()
 	c.Register(mux)
-	l, err := net.Listen("tcp", withPort(n.cfg.Listen, peerPort))
-	require.NoError(n.t, err)
+	// The last run's listener may linger: in a Serve that had not begun when it was
+	// closed, or in a child that another test has forked and not yet replaced.
+	var l net.Listener
+	eventually(n.t, func(t *assert.CollectT) {
+		l, err = net.Listen("tcp", withPort(n.cfg.Listen, peerPort))
+		require.NoError(t, err)
+	})
 	server, started := &http.Server{Handler: mux}, make(chan error, 1)
 	n.Catalog, n.server, n.started = c, server, started
 	go server.Serve(l)
