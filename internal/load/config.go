@@ -22,7 +22,10 @@ type Config struct {
 
 	// Addrs lists some of the nodes.
 	Addrs []string
-	TLS   *tls.Config
+	// Members, if set, lists the nodes of the moment for each client that dials.
+	// Without it, one of the nodes that the run began with must stay to its end.
+	Members func() []string
+	TLS     *tls.Config
 	// Token is shared by all the clients, so it must be issued for that many.
 	Token string
 

@@ -167,6 +167,9 @@ func (r *run) dial(ctx context.Context, config client.Config) (*client.Client, e
 
 // addresses lists every node, so that the scanners spread evenly even if only one was named.
 func (r *run) addresses() []string {
+	if r.Members != nil {
+		return r.Members()
+	}
 	if len(r.Addrs) >= len(r.cluster.nodes) {
 		return r.Addrs
 	}
