@@ -30,7 +30,7 @@ func (n *Node) Now() uint64 {
 
 var errMending = errors.New("this node's catalog member is rejoining")
 
-// Ready returns nil once the node serves, and its replicas have caught up and vote.
+// Ready returns nil once the node serves, its replicas have caught up and vote, and its store is checked.
 func (n *Node) Ready() error {
 	err := n.status.Load().ready
 	if err == nil && n.catalog.Mending() {

@@ -86,6 +86,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	gauge("store_completion_record_bytes", "Disk space of completion records.", stored.RecordBytes)
 	gauge("store_buffered_bytes", "Applied entries that await a checkpoint.", stored.BufferedBytes)
 	gauge("store_compaction_debt_bytes", "What compactions have yet to rewrite.", stored.CompactionDebt)
+	gauge("store_unchecked_bytes", "What the search for damage, at each start and daily, has yet to read.", stored.UncheckedBytes)
 
 	links := n.links.Stats()
 	counter("peer_packets_sent", "Packets sent to other nodes.", links.PacketsSent)

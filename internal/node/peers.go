@@ -44,7 +44,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	report.Ready = report.Ready && !n.catalog.Mending()
+	report.Ready = report.Ready && n.Ready() == nil
 	report.Suspended = n.catalog.Suspended()
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()

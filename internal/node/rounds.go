@@ -10,6 +10,7 @@ import (
 
 var (
 	errNoCluster = errors.New("looking for the cluster")
+	errChecking  = errors.New("checking the store for damage")
 	errStopped   = errors.New("the node has stopped")
 )
 
@@ -51,6 +52,10 @@ func (n *Node) runRounds() {
 
 func (n *Node) publishStatus() {
 	was, is := *n.status.Load(), status{ready: n.core.Ready()}
+	if is.ready == nil && !n.store.Checked() {
+		// Whoever waits for this node may take another away next.
+		is.ready = errChecking
+	}
 	if now := n.core.Now(); now.Cluster != 0 {
 		is.offset = now.Cluster - uint64(now.Mono.Microseconds())
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -143,6 +145,60 @@ func TestDamageIsFoundWithoutReads(t *testing.T) {
 		}
 		require.ErrorIs(t, err, state.ErrDamaged, name)
 	}
+}
+
+// A node says that it is ready once its store is checked, so by then no damage may lie in wait.
+func TestCheckedStoreHidesNoDamage(t *testing.T) {
+	t.Parallel()
+	w := newWriter(6)
+	original, model := filledDisk(t, w, 3)
+	passes := func(disk vfs.FS, what string) bool {
+		s, checkpoint, err := Open(testConfig(disk))
+		if err != nil {
+			return false
+		}
+		defer s.Close()
+		ended := func() bool { return s.Checked() || s.failure.check() != nil }
+		require.Eventually(t, ended, time.Minute, time.Millisecond, what)
+		if !s.Checked() {
+			return false
+		}
+		require.NoError(t, w.compareAll(s, checkpoint, model), what)
+		return true
+	}
+	require.True(t, passes(original.CrashClone(vfs.CrashCloneCfg{}), "no damage"))
+	for _, name := range files(t, original) {
+		for i := 0; i < 10 && strings.HasSuffix(name, ".sst"); i += thinning {
+			disk, bit := original.CrashClone(vfs.CrashCloneCfg{}), w.random.IntN(8*len(readFile(t, original, name)))
+			flipBit(t, disk, name, bit)
+			passes(disk, fmt.Sprintf("%s, bit %d", name, bit))
+		}
+	}
+}
+
+func TestStoreIsNotCheckedBeforeItsTablesAreRead(t *testing.T) {
+	t.Parallel()
+	disk, _ := filledDisk(t, newWriter(7), 2)
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(testConfig(disk))
+		_, err := s.open()
+		require.NoError(t, err)
+		slow := make(chan struct{})
+		s.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error { <-slow; return nil }))
+		ctx, stop := context.WithCancel(t.Context())
+		s.stop = stop
+		s.background.Go(func() { s.keepScrubbing(ctx) })
+
+		time.Sleep(hurryTime - time.Millisecond)
+		require.False(t, s.Checked())
+		time.Sleep(time.Second)
+		require.True(t, s.Checked(), "a large store must not keep its node unready for hours")
+		require.Positive(t, s.Stats().UncheckedBytes)
+		close(slow)
+		time.Sleep(time.Minute)
+		require.Zero(t, s.Stats().UncheckedBytes)
+		require.NoError(t, s.Close())
+	})
 }
 
 func await(t *testing.T, failed <-chan error) error {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -17,16 +18,41 @@ const (
 	scrubBytesPerSecond = 8 << 20
 	scrubBurst          = 256 << 10
 	scrubPause          = 24 * time.Hour
+
+	// The first scrub hurries, since the node is not ready meanwhile. A large
+	// store would take hours even so, and so the hurry has an end.
+	hurriedBytesPerSecond = 256 << 20
+	hurryTime             = 10 * time.Second
 )
 
-// keepScrubbing checks every table now and then, until ctx ends. Most tables
-// are never compacted and followers never read, so damage could otherwise lie
-// unseen until the other replicas were gone too.
+// scrubbing is how far the scrub has got.
+type scrubbing struct {
+	// calm is set once the first scrub has ended, or has stopped hurrying.
+	calm atomic.Bool
+	// unchecked is the size of the tables that the present scrub has yet to read.
+	unchecked atomic.Uint64
+}
+
+// Checked reports whether the store has found no damage in the tables that it
+// opened with. Of a large store that covers what could be read in hurryTime,
+// and Stats tells how much is left.
+func (s *Store) Checked() bool { return s.scrubbing.calm.Load() && s.failure.check() == nil }
+
+// keepScrubbing checks every table at once and then now and again, until ctx
+// ends. Most tables are never compacted and followers never read, so damage
+// could otherwise lie unseen until the other replicas were gone too.
 func (s *Store) keepScrubbing(ctx context.Context) {
+	limiter := rate.NewLimiter(hurriedBytesPerSecond, scrubBurst)
+	calmDown := func() {
+		limiter.SetLimit(scrubBytesPerSecond)
+		s.scrubbing.calm.Store(true)
+	}
+	defer time.AfterFunc(hurryTime, calmDown).Stop()
 	for {
-		if err := s.scrub(ctx); ctx.Err() == nil {
+		if err := s.scrub(ctx, limiter); ctx.Err() == nil {
 			s.failure.report(err)
 		}
+		calmDown()
 		select {
 		case <-ctx.Done():
 			return
@@ -35,7 +61,7 @@ func (s *Store) keepScrubbing(ctx context.Context) {
 	}
 }
 
-func (s *Store) scrub(ctx context.Context) error {
+func (s *Store) scrub(ctx context.Context, limiter *rate.Limiter) error {
 	levels, err := s.db.SSTables()
 	if err != nil {
 		return err
@@ -43,8 +69,13 @@ func (s *Store) scrub(ctx context.Context) error {
 	// A node that restarts often must not always check the same tables.
 	tables := slices.Concat(levels...)
 	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
-	limiter := rate.NewLimiter(scrubBytesPerSecond, scrubBurst)
+	var unchecked uint64
 	for _, table := range tables {
+		unchecked += table.Size
+	}
+	for _, table := range tables {
+		s.scrubbing.unchecked.Store(unchecked)
+		unchecked -= table.Size
 		file, err := s.fs.Open(s.fs.PathJoin(s.dir, table.BackingSSTNum.String()+".sst"))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // It has been compacted since.
@@ -56,6 +87,7 @@ func (s *Store) scrub(ctx context.Context) error {
 			return err
 		}
 	}
+	s.scrubbing.unchecked.Store(0)
 	return nil
 }
 

@@ -10,15 +10,18 @@ type Stats struct {
 	BufferedBytes uint64
 	// CompactionDebt is what Pebble's compactions have yet to rewrite.
 	CompactionDebt uint64
+	// UncheckedBytes is what the present scrub has yet to read.
+	UncheckedBytes uint64
 }
 
 // Stats returns the store's present sizes, or zeros after a failure.
 func (s *Store) Stats() Stats {
 	s.mu.RLock()
 	stats := Stats{
-		EventBytes:    totalSize(s.view.texts),
-		RecordBytes:   totalSize(s.view.records),
-		BufferedBytes: uint64(s.Buffered() + s.frozen.size.Load()),
+		EventBytes:     totalSize(s.view.texts),
+		RecordBytes:    totalSize(s.view.records),
+		BufferedBytes:  uint64(s.Buffered() + s.frozen.size.Load()),
+		UncheckedBytes: s.scrubbing.unchecked.Load(),
 	}
 	s.mu.RUnlock()
 	if s.failure.check() != nil {

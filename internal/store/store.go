@@ -57,6 +57,7 @@ type Store struct {
 	slots     slots
 	lastTable atomic.Uint64
 	purging   purging
+	scrubbing scrubbing
 
 	wake       chan struct{}
 	stop       context.CancelFunc
