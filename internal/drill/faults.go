@@ -30,6 +30,7 @@ var kinds = []*kind{
 	{"pause", "freeze a node for 0.3 to 5 s", 6 * second, 0, (*strike).pause},
 	{"zombie", "freeze an owner for 20 s, with requests queued in its sockets", 28 * second, 0, (*strike).zombie},
 	{"zombie-cut", "the same, and it wakes cut off from its peers", 30 * second, needsFirewall, (*strike).zombieCut},
+	{"false-death", "reject an owner's peers, so that they replace it while its lease still runs", 8 * second, needsFirewall, (*strike).falseDeath},
 
 	{"silent-death", "kill a node, and drop all packets to and from it", 8 * second, needsFirewall, (*strike).silentDeath},
 	{"cut", "cut a node off from its peers, but not from clients", 8 * second, needsFirewall, (*strike).cut},

@@ -52,7 +52,7 @@ var scenarios = []scenario{
 		name: "calm", about: "twice --rate and no faults: no owner may change",
 		shape: func(c *load.Config) { c.Rate *= 2 }, watch: watchOwners, figures: (*outcome).calmFigures,
 	},
-	{name: "zombie", about: "what an owner does on waking from 20 s of pause", script: strings.Fields("zombie zombie-cut")},
+	{name: "zombie", about: "what an owner does once it is replaced, asleep or awake", script: strings.Fields("zombie zombie-cut false-death")},
 	{
 		name: "storm", about: "5,000 clients on one shard, whose owner dies",
 		script: []string{"storm"}, figures: (*outcome).stormFigures,

@@ -18,7 +18,7 @@ const (
 	zombieGrace = 6 * time.Second
 )
 
-// bait is a request left in a paused owner's socket, after its successor has
+// bait is a request sent to an old owner, after its successor has
 // made the answer from the old state a wrong one.
 type bait struct {
 	request *api.Request

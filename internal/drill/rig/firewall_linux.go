@@ -43,27 +43,52 @@ func NewFirewall() (*Firewall, error) {
 
 // Drop adds flows to those that are dropped.
 func (f *Firewall) Drop(flows ...Flow) error {
-	const sourceOffset, destinationOffset, portOffset = 12, 16, 2
 	for _, flow := range flows {
-		var rule []expr.Any
-		if flow.From.IsValid() {
-			rule = match(rule, expr.PayloadBaseNetworkHeader, sourceOffset, flow.From.AsSlice())
-		}
-		if flow.To.IsValid() {
-			rule = match(rule, expr.PayloadBaseNetworkHeader, destinationOffset, flow.To.AsSlice())
-		}
-		if flow.ToPort != 0 {
-			rule = match(rule, expr.PayloadBaseTransportHeader, portOffset, binary.BigEndian.AppendUint16(nil, flow.ToPort))
-		}
-		f.conn.AddRule(&nftables.Rule{Table: f.chain.Table, Chain: f.chain, Exprs: append(rule, &expr.Verdict{Kind: expr.VerdictDrop})})
+		f.add(matchFlow(flow), &expr.Verdict{Kind: expr.VerdictDrop})
 	}
 	return f.conn.Flush()
+}
+
+// Reject answers the flows' packets with resets, as a machine does on which
+// nothing listens. It drops all else that would come back, so that only the
+// senders can tell.
+func (f *Firewall) Reject(flows ...Flow) error {
+	const flagsOffset, resetFlag = 13, 0x04
+	for _, flow := range flows {
+		back := Flow{From: flow.To, To: flow.From}
+		resets := append(matchFlow(back),
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: flagsOffset, Len: 1},
+			&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{resetFlag}, Xor: []byte{0}},
+			&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{resetFlag}})
+		f.add(matchFlow(flow), &expr.Reject{Type: unix.NFT_REJECT_TCP_RST})
+		f.add(resets, &expr.Verdict{Kind: expr.VerdictAccept})
+		f.add(matchFlow(back), &expr.Verdict{Kind: expr.VerdictDrop})
+	}
+	return f.conn.Flush()
+}
+
+func (f *Firewall) add(matches []expr.Any, action expr.Any) {
+	f.conn.AddRule(&nftables.Rule{Table: f.chain.Table, Chain: f.chain, Exprs: append(matches, action)})
 }
 
 // Heal lets everything through again.
 func (f *Firewall) Heal() error {
 	f.conn.FlushChain(f.chain)
 	return f.conn.Flush()
+}
+
+func matchFlow(flow Flow) (rule []expr.Any) {
+	const sourceOffset, destinationOffset, portOffset = 12, 16, 2
+	if flow.From.IsValid() {
+		rule = match(rule, expr.PayloadBaseNetworkHeader, sourceOffset, flow.From.AsSlice())
+	}
+	if flow.To.IsValid() {
+		rule = match(rule, expr.PayloadBaseNetworkHeader, destinationOffset, flow.To.AsSlice())
+	}
+	if flow.ToPort != 0 {
+		rule = match(rule, expr.PayloadBaseTransportHeader, portOffset, binary.BigEndian.AppendUint16(nil, flow.ToPort))
+	}
+	return rule
 }
 
 func match(rule []expr.Any, header expr.PayloadBase, offset uint32, want []byte) []expr.Any {

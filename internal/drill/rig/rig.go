@@ -1,7 +1,7 @@
 // Package rig harms a process from outside, with the kernel's own means, so
 // that the node under test is the very program that ships.
 //
-//	Firewall  drops packets             needs a network namespace (see Isolate)
+//	Firewall  drops or rejects packets  needs a network namespace (see Isolate)
 //	Gate      stalls or fails syncs     needs seccomp, and no privilege
 //	Volume    loses power, or fills up  needs root, for a loop device
 //

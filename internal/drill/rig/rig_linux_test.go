@@ -68,6 +68,30 @@ func TestFirewallDropsInSilence(t *testing.T) {
 	require.NoError(t, dial("127.0.1.2", time.Minute))
 }
 
+func TestFirewallRejectsOneSideAndSilencesTheOther(t *testing.T) {
+	firewall, err := rig.NewFirewall()
+	if err != nil {
+		t.Skip(err)
+	}
+	dial := func(from, to netip.Addr, patience time.Duration) error {
+		listener, err := net.Listen("tcp", to.String()+":0")
+		require.NoError(t, err)
+		defer listener.Close()
+		dialer := net.Dialer{Timeout: patience, LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}
+		conn, err := dialer.Dial("tcp", listener.Addr().String())
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	peer, victim := netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("127.0.1.2")
+	require.NoError(t, firewall.Reject(rig.Flow{From: peer, To: victim}))
+	require.ErrorIs(t, dial(peer, victim, time.Minute), syscall.ECONNREFUSED)
+	require.ErrorContains(t, dial(victim, peer, 200*time.Millisecond), "timeout")
+	require.NoError(t, firewall.Heal())
+	require.NoError(t, dial(peer, victim, time.Minute))
+}
+
 func TestGateStallsAndFailsSyncs(t *testing.T) {
 	gate, err := rig.NewGate()
 	require.NoError(t, err)

@@ -18,9 +18,10 @@ type (
 func Isolate(context.Context) (int, error) { return 0, errNotLinux }
 func Isolated() bool                       { return false }
 
-func NewFirewall() (*Firewall, error) { return nil, errNotLinux }
-func (*Firewall) Drop(...Flow) error  { return errNotLinux }
-func (*Firewall) Heal() error         { return errNotLinux }
+func NewFirewall() (*Firewall, error)  { return nil, errNotLinux }
+func (*Firewall) Drop(...Flow) error   { return errNotLinux }
+func (*Firewall) Reject(...Flow) error { return errNotLinux }
+func (*Firewall) Heal() error          { return errNotLinux }
 
 func NewGate() (*Gate, error)          { return nil, errNotLinux }
 func ExecGated(string, []string) error { return errNotLinux }
