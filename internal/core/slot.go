@@ -1,7 +1,13 @@
 package core
 
 import (
+	"cmp"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/raftlog"
 	"github.com/parcelwise/waybill/internal/route"
@@ -118,10 +124,26 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 		if trusted {
 			s.tellHowFar(from, m.ID)
 		}
+	case wire.Raft:
+		if trusted && membership.ReplicaID(m.Raft.GetFrom()).Node() == from {
+			s.step(m.Raft)
+		}
 	default:
 		if trusted && s.replica != nil {
 			s.receiveFromReplica(from, m)
 		}
+	}
+}
+
+// step passes on a message from another replica. One for a replica that this
+// disk has held and knows nothing of proves that the disk went back in time.
+// That replica may have voted, so it can only be replaced, as on a lost disk.
+func (s *slot) step(m *pb.Message) {
+	env, to := &s.lane.shards, membership.ReplicaID(m.GetTo())
+	if to > s.lastReplica && shard.HeldBy(m, s.lane.core.config.Identity.Disk) {
+		env.Err = cmp.Or(env.Err, fmt.Errorf("%w: it lacks replica %v of shard %d", identity.ErrStale, to, s.shard))
+	} else if s.replica != nil {
+		s.replica.Step(m)
 	}
 }
 
@@ -138,10 +160,6 @@ func (s *slot) tellHowFar(to cluster.NodeID, id uint64) {
 
 func (s *slot) receiveFromReplica(from cluster.NodeID, m *wire.Message) {
 	switch id := membership.ReplicaID(m.ID); m.Kind {
-	case wire.Raft:
-		if membership.ReplicaID(m.Raft.GetFrom()).Node() == from {
-			s.replica.Step(m.Raft)
-		}
 	case wire.ThisFar:
 		if m.ID == s.lane.shards.Nonce {
 			s.replica.ToldHowFar(from, m.Term, m.Last)

@@ -92,12 +92,7 @@ func (r *Replica) handle(ready raft.Ready) {
 		case pb.MsgReadIndex:
 			// The owner asked just after Raft had stepped down. Its reads went back to the router.
 		case pb.MsgHeartbeat:
-			// Raft leaves this field unused. It tells a follower how far it has to go.
-			m.Index = new(r.log.Hard.Commit)
-			// A leader without a lease must not keep the few that it reaches from voting for another.
-			if r.owner != nil || r.holdsLease() {
-				r.send(m)
-			}
+			r.sendHeartbeat(m)
 		default:
 			r.send(m)
 		}

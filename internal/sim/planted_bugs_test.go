@@ -242,8 +242,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "heartbeats-without-a-lease", breaks: Liveness, script: "TestLeaderWithoutLeaseLetsGo",
-		file: "shard/flush.go",
-		old:  "r.owner != nil || r.holdsLease()", new: "true",
+		file: "shard/heartbeat.go",
+		old:  "r.owner == nil && !r.holdsLease()", new: "false",
 	},
 	{
 		name: "idle-nodes-follow-each-other", breaks: Liveness, script: "TestIdleNodesTakeTheOwnersTime",
@@ -254,5 +254,10 @@ var plantedBugs = []plantedBug{
 		name: "entry-open-through-a-pause", breaks: FullWindow, script: "TestEntryLingersThroughAPause",
 		file: "owner/pending.go",
 		old:  "open.opened > maxOpenTime", new: "open.opened < 0",
+	},
+	{
+		name: "forgotten-replica-keeps-its-seat", breaks: Liveness, script: "TestDiskForgetsAWholeReplica",
+		file: "core/slot.go",
+		old:  "to > s.lastReplica &&", new: "false &&",
 	},
 }

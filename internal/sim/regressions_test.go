@@ -309,3 +309,23 @@ func TestRestartedOwnerCatchesAFollowerUpFromItsLog(t *testing.T) {
 		absent.start()
 	})
 }
+
+// A learner installs its snapshot, and no peer hears its mark after that. Then its disk goes back to before the snapshot.
+func TestDiskForgetsAWholeReplica(t *testing.T) {
+	tell(t, 4, func(s script) {
+		owner, staying, leaving := s.cast()
+		coming := s.others()[0]
+		s.place(0, owner.id, staying.id, coming.id)
+		s.until("the learner is a member", func() bool { return len(s.ledgers[0].group().Members) == 4 })
+		coming.backUp()
+		s.until("the snapshot is installed", func() bool { return coming.process.core.Replica(0) != nil })
+		s.cut(coming, staying, time.Second)
+		s.cut(coming, leaving, time.Second)
+		// The answer to a snapshot has a stream of its own, so it gets through while packets are lost.
+		s.shape.loss = 1
+		s.until("the owner has that answer", func() bool { return owner.process.core.Stats().SnapshotsSent > 0 })
+		s.restoreCopy(coming)
+		s.shape.loss = 0
+		coming.start()
+	})
+}
