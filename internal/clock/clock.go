@@ -17,6 +17,9 @@ const (
 	// steering is the most that cluster time runs fast or slow: one part in a
 	// hundred, well inside the window's grace of one in fifteen.
 	steering = 100
+	// maxSteered is the most time that one step steers for. A node that made up
+	// for a long pause would jump, by more than the grace of a short window.
+	maxSteered = time.Second
 	// tolerance is how far, in µs, a node may stray from most of its peers
 	// before it drops its own time for theirs.
 	tolerance = 500_000
@@ -110,7 +113,7 @@ func (c *Clock) Adjust(mono time.Duration, wall uint64, coldStart bool) {
 			peers = append(peers, s.cluster)
 		}
 	}
-	elapsed := mono - c.steered
+	elapsed := min(mono-c.steered, maxSteered)
 	c.steered = mono
 
 	switch {

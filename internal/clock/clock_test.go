@@ -36,8 +36,17 @@ func TestRestartAdoptsThePeersTime(t *testing.T) {
 func TestSteppedWallClocksMoveTimeByOnePercentAtMost(t *testing.T) {
 	c := clock.New(0)
 	c.Adjust(0, noon, true)
-	c.Adjust(100*time.Second, noon+hour, true)
+	for mono := time.Second; mono <= 100*time.Second; mono += time.Second {
+		c.Adjust(mono, noon+hour, true)
+	}
 	require.Equal(t, noon+101_000_000, c.At(100*time.Second).Cluster)
+}
+
+func TestTimeDoesNotJumpAfterAPause(t *testing.T) {
+	c := clock.New(0)
+	c.Adjust(0, noon, true)
+	c.Adjust(100*time.Second, noon+hour, true)
+	require.Equal(t, noon+100_010_000, c.At(100*time.Second).Cluster)
 }
 
 func TestOneSteppedWallClockOfTwoMovesNothing(t *testing.T) {
