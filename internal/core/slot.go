@@ -124,6 +124,10 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 		if trusted {
 			s.tellHowFar(from, m.ID)
 		}
+	case wire.StillLeads:
+		if replica := s.settledReplica(); replica == nil || !replica.Reassure(membership.ReplicaID(m.ID)) {
+			s.lane.shards.Outbox.Send(from, &wire.Message{Kind: wire.LeadsNot, Shard: s.shard, ID: m.ID, Term: m.Term})
+		}
 	case wire.Raft:
 		if trusted && membership.ReplicaID(m.Raft.GetFrom()).Node() == from {
 			s.step(m.Raft)
@@ -164,6 +168,8 @@ func (s *slot) receiveFromReplica(from cluster.NodeID, m *wire.Message) {
 		if m.ID == s.lane.shards.Nonce {
 			s.replica.ToldHowFar(from, m.Term, m.Last)
 		}
+	case wire.LeadsNot:
+		s.settledReplica().ToldLeadsNot(from, m.Term)
 	case wire.IsMember:
 		s.replica.AskedIfMember(id)
 	case wire.Removed:

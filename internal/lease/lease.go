@@ -1,7 +1,7 @@
 // Package lease tracks which nodes are live, from heartbeats between pairs of nodes.
 //
-// An owner holds its lease while it is in contact with a majority of its
-// shard. The lease says who may accept work and when a successor may stand. It
+// An owner holds its lease while it and a majority of its shard are
+// live. The lease says who may accept work and when a successor may stand. It
 // decides no answer: the Raft term is the fence, so a wrong guess here only costs time.
 package lease
 

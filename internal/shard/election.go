@@ -30,7 +30,9 @@ const (
 	// stands. A node that has just woken hears its peers come back one by one.
 	steadyTime = 250 * time.Millisecond
 
-	// After this many silent ticks a follower gives up on its leader.
+	// After this many silent ticks even a quiet shard's heartbeat is late, and a follower asks for one.
+	askTicks = 5
+	// After this many it gives up on its leader.
 	forgetTicks = 7
 	// After this many it stands whatever the leases say.
 	fallbackTicks = 9
@@ -58,6 +60,9 @@ func (r *Replica) tickElection() {
 	r.election.silentTicks++
 	if ticks := r.election.silentTicks; ticks >= forgetTicks && ticks%heartbeatTicks == 0 {
 		r.askIfMember()
+	}
+	if r.election.silentTicks >= askTicks && r.leaderIsLive() {
+		r.askLeader()
 	}
 	r.pollElection()
 }
@@ -188,6 +193,7 @@ func (r *Replica) stepElection(m *pb.Message) {
 			r.forgetLeader()
 		} else if m.GetType() == pb.MsgPreVote {
 			e.early, e.earlyAt = m, r.now()
+			r.askLeader()
 			return
 		}
 	}

@@ -80,11 +80,6 @@ func (r *Replica) handle(ready raft.Ready) {
 			if len(m.Entries) > 0 || probing {
 				r.send(m)
 			}
-		case pb.MsgHeartbeatResp:
-			// A leader whose majority rests on a stalled disk commits nothing, and must find that it has none.
-			if r.env.Peers.Live(r.state.Replica.Node()) {
-				r.send(m)
-			}
 		case pb.MsgVote:
 			// The others' votes are enough to win. A winner that had not synced the
 			// term could lead it again after a crash, with another log.

@@ -65,10 +65,9 @@ func (r *Replica) maybeReign() {
 	r.env.Stats.Reigns++
 }
 
+// holdsLease counts no member whose disk has stalled: a majority that rests on one commits nothing.
 func (r *Replica) holdsLease() bool {
-	peers := r.env.Peers
-	inContact := func(m membership.Member) bool { return peers.Disk(m.ID.Node()) == m.Disk }
-	return peers.Live(r.state.Replica.Node()) && r.state.Group.HasMajority(inContact)
+	return r.env.Peers.Live(r.state.Replica.Node()) && r.state.Group.HasMajority(r.isLive)
 }
 
 func (r *Replica) resign() {

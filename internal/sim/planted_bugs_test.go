@@ -222,8 +222,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "stalled-disk-props-up-an-owner", breaks: Liveness, script: "TestOwnerLeansOnAStalledDisk",
-		file: "shard/flush.go",
-		old:  "if r.env.Peers.Live(r.state.Replica.Node()) {", new: "if true {",
+		file: "shard/reign.go",
+		old:  "HasMajority(r.isLive)", new: "HasMajority(func(m membership.Member) bool { return r.env.Peers.InContact(m.ID.Node()) })",
 	},
 	{
 		name: "leader-forgotten-on-one-side", breaks: Liveness, script: "TestLeaderForgottenAndHeardInOneRound",
@@ -241,11 +241,6 @@ var plantedBugs = []plantedBug{
 		old:  "r.learnCommit(m)", new: "",
 	},
 	{
-		name: "heartbeats-without-a-lease", breaks: Liveness, script: "TestLeaderWithoutLeaseLetsGo",
-		file: "shard/heartbeat.go",
-		old:  "r.owner == nil && !r.holdsLease()", new: "false",
-	},
-	{
 		name: "idle-nodes-follow-each-other", breaks: Liveness, script: "TestIdleNodesTakeTheOwnersTime",
 		file: "core/standing.go",
 		old:  "c.layout.Placements[(int(self)+i)%len(c.slots)].Nodes", new: "[]cluster.NodeID{5, 6, 7}",
@@ -259,5 +254,15 @@ var plantedBugs = []plantedBug{
 		name: "forgotten-replica-keeps-its-seat", breaks: Liveness, script: "TestDiskForgetsAWholeReplica",
 		file: "core/slot.go",
 		old:  "to > s.lastReplica &&", new: "false &&",
+	},
+	{
+		name: "leader-without-a-lease-is-believed", breaks: Liveness, script: "TestFollowerLetsGoOfALeaderWithoutLease",
+		file: "shard/election.go",
+		old:  "r.now()\n\t\t\tr.askLeader()", new: "r.now()",
+	},
+	{
+		name: "lost-heartbeat-deposes", breaks: Liveness, script: "TestQuietShardOutlastsALostHeartbeat",
+		file: "shard/election.go",
+		old:  "silentTicks >= askTicks", new: "silentTicks < 0",
 	},
 }

@@ -329,3 +329,42 @@ func TestDiskForgetsAWholeReplica(t *testing.T) {
 		coming.start()
 	})
 }
+
+// A busy owner of five replicas is in contact with two followers, and one of those has
+// a stalled disk. The other sees nothing wrong, and has the vote that the rest need.
+func TestFollowerLetsGoOfALeaderWithoutLease(t *testing.T) {
+	tell(t, 5, func(s script) {
+		s.place(0, 1, 2, 3, 4, 5)
+		s.rest()
+		owner := s.machine(1)
+		s.every(200*time.Millisecond, func() {
+			if s.machine(2).stalledUntil > s.now {
+				s.submitWrite(owner, s.stamped(owner))
+			}
+		})
+		s.machine(2).stall(forGood)
+		s.cut(s.machine(4), owner, forGood)
+		s.cut(owner, s.machine(5), forGood)
+		s.runFor(2500 * time.Millisecond)
+		if next := s.owner(0); next == nil || next == owner {
+			s.violate(Liveness, "three healthy replicas have no owner after 2.5 s")
+		}
+	})
+}
+
+// All that a quiet shard's owner sends is lost for a moment, several times over. No lease lapses.
+func TestQuietShardOutlastsALostHeartbeat(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		_, term := owner.process.core.Replica(0).Leader()
+		for range 8 {
+			s.runFor(6 * time.Second)
+			s.cut(owner, first, 300*time.Millisecond)
+			s.cut(owner, second, 300*time.Millisecond)
+			s.runFor(250 * time.Millisecond)
+		}
+		if _, now := owner.process.core.Replica(0).Leader(); now != term {
+			s.violate(Liveness, "a live owner was deposed")
+		}
+	})
+}

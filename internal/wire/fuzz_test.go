@@ -49,6 +49,8 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.Removed, ID: 6},
 		{Kind: wire.HowFar, ID: 7},
 		{Kind: wire.ThisFar, ID: 7, Term: 3, Last: raftlog.EntryID{Index: 9, Term: 2}},
+		{Kind: wire.StillLeads, ID: 6, Term: 3},
+		{Kind: wire.LeadsNot, ID: 6, Term: 3},
 	} {
 		m.Shard = uint32(shard)
 		packet := pack(&lease.Heartbeat{Sent: 1, Watching: true}, []wire.Message{m, m})

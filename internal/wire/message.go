@@ -35,6 +35,10 @@ const (
 	HowFar
 	// ThisFar answers the HowFar with that ID, with a Term and a Last entry.
 	ThisFar
+	// StillLeads is the question of the follower with this ID to its leader of Term. Yes is a heartbeat.
+	StillLeads
+	// LeadsNot is the other answer, with the same ID and Term.
+	LeadsNot
 )
 
 // Message is one message about one shard. Its kind says which fields are set.
@@ -69,6 +73,8 @@ func appendMessage(buf []byte, m *Message) []byte {
 		for _, n := range [...]uint64{m.ID, m.Term, m.Last.Index, m.Last.Term} {
 			buf = codec.AppendUint(buf, n)
 		}
+	case StillLeads, LeadsNot:
+		buf = codec.AppendUint(codec.AppendUint(buf, m.ID), m.Term)
 	}
 	return buf
 }
@@ -101,6 +107,8 @@ func ReadMessage(r *codec.Reader, m *Message) error {
 		m.ID = r.Uint()
 	case ThisFar:
 		m.ID, m.Term, m.Last = r.Uint(), r.Uint(), raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}
+	case StillLeads, LeadsNot:
+		m.ID, m.Term = r.Uint(), r.Uint()
 	default:
 		r.Fail()
 	}
