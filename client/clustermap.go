@@ -21,6 +21,7 @@ const (
 // node is an address that the client may dial.
 type node struct {
 	addr   string
+	zone   string
 	seed   bool // from Config.Addrs, and so kept even if no map lists it
 	listed bool // in the latest map
 
@@ -146,7 +147,7 @@ func (c *Client) takeNodes(addresses []*api.NodeAddress) {
 	}
 	for _, address := range addresses {
 		n := m.nodeAt(address.Address)
-		n.listed = true
+		n.listed, n.zone = true, address.Zone
 		if c.config.Direct {
 			m.byID[address.Id] = n
 		}

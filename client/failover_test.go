@@ -122,6 +122,57 @@ func TestManyLinksThatGoSilentTogetherDoNotSlowTheNextVerdict(t *testing.T) {
 	})
 }
 
+// A third of the nodes fail at once, and no client may try one of them after another.
+func TestALostZoneCostsOneTimeOut(t *testing.T) {
+	for _, fault := range faults[1:] {
+		t.Run(fault.name, func(t *testing.T) {
+			inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+				f.with(func() {
+					for range 27 {
+						f.addNode()
+					}
+					f.owners = [fakeShards]int{0, 3, 6, 9, 1, 2}
+				})
+				clients := make([]*Client, *stormClients)
+				for i := range clients {
+					clients[i] = f.dial(config)
+					for shard := range uint32(fakeShards) {
+						issue(t.Context(), clients[i], keyOn(shard), "connects").applied(t)
+					}
+				}
+				time.Sleep(time.Second)
+				for id := 0; id < len(f.nodes); id += 3 {
+					f.fail(id, fault.how, fault.failover)
+				}
+				var writes []*future
+				for _, c := range clients {
+					writes = append(writes, issue(t.Context(), c, key, "a"))
+				}
+				var longest time.Duration
+				for _, w := range writes {
+					longest = max(longest, w.applied(t).took)
+				}
+				require.LessOrEqual(t, longest, fault.limit)
+			})
+		})
+	}
+}
+
+// Each node refuses for a second before it stops, and the next stops as soon as it is back.
+func TestARollingRestartLeavesAClientSomewhereToGo(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		c := f.dial(config)
+		for turn := range 9 {
+			f.refuse(api.Cause_NOT_SERVING, func(n *fakeNode, _ *api.WriteRequest) bool { return n.id == turn%3 })
+			for began := time.Now(); time.Since(began) < time.Second; {
+				for shard := range uint32(fakeShards) {
+					require.Less(t, issue(t.Context(), c, keyOn(shard), "a").applied(t).took, 500*time.Millisecond)
+				}
+			}
+		}
+	})
+}
+
 func TestAPausedNodeDoesNotHoldUpADial(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		f.fail(0, paused, 0)

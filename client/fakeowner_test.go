@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -65,7 +66,7 @@ func (f *fakeCluster) reply(c *fakeCall, response *api.Response) {
 func (f *fakeCluster) shardMap(owners bool) *api.ShardMap {
 	m := &api.ShardMap{Shards: fakeShards, WindowMicros: uint64(fakeWindow.Microseconds())}
 	for _, n := range f.nodes {
-		m.Nodes = append(m.Nodes, &api.NodeAddress{Id: uint32(n.id), Address: n.addr})
+		m.Nodes = append(m.Nodes, &api.NodeAddress{Id: uint32(n.id), Address: n.addr, Zone: fmt.Sprint("zone-", n.id%3)})
 	}
 	for shard := 0; owners && shard < fakeShards; shard++ {
 		m.Owners, m.Terms = append(m.Owners, uint32(f.owners[shard])), append(m.Terms, f.terms[shard])

@@ -52,7 +52,7 @@ func (c *Client) probeLinks() {
 		if c.now >= link.probeAt {
 			if link.probes == maxProbes {
 				c.links.silences = min(c.links.silences+1, maxSilences)
-				c.shun(link.node)
+				c.shun(link.node, shunTime)
 				c.linkFailed(link, fmt.Errorf("%s went silent", link.node.addr))
 				continue
 			}

@@ -132,12 +132,12 @@ func (c *Client) retryLater(w *call, answer *api.Answer) {
 	first := firstBackoff
 	switch answer.GetCause() {
 	case api.Cause_NOT_SERVING:
-		c.shun(link.node)
+		c.shun(link.node, briefShunTime)
 	case api.Cause_NO_OWNER:
 		// A hub server does not leave a working owner for the sake of one shard.
 		w.avoid = link.node
 		if !c.config.Direct || link.servedAt <= w.nodeSince {
-			c.shun(link.node)
+			c.shun(link.node, shunTime)
 		}
 	case api.Cause_WAITING:
 		w.slow = true

@@ -10,6 +10,9 @@ import (
 const (
 	// shunTime is how long a node that failed this client is its last choice.
 	shunTime = 3 * time.Second
+	// briefShunTime is for a node that says it is starting or stopping. In a
+	// rolling restart it may be the best choice again a moment later.
+	briefShunTime = 200 * time.Millisecond
 
 	// dialStagger is how long one dial gets before another node is dialled as well.
 	dialStagger = 250 * time.Millisecond
@@ -58,14 +61,9 @@ func (c *Client) anyLink(avoid *node) *link {
 	if ls.home != nil && c.suits(ls.home.node, avoid) {
 		return ls.home
 	}
-	if count := len(ls.open); count > 0 {
-		start := rand.N(count) // The clients of a failed node must not all choose the same.
-		for i := range count {
-			if link := ls.open[(start+i)%count]; c.suits(link.node, avoid) {
-				ls.home = link
-				return link
-			}
-		}
+	if link := c.bestOpen(avoid); link != nil {
+		ls.home = link
+		return link
 	}
 	c.search(avoid)
 	if c.now < ls.holdTo {
@@ -111,36 +109,13 @@ func (c *Client) awaitRedial() {
 		if n.dialAt > c.now {
 			c.wakeAt(n.dialAt)
 		}
+		if n.shunnedTo > c.now {
+			c.wakeAt(n.shunnedTo)
+		}
 	}
 	if !dialling {
 		c.links.holdTo = 0
 	}
-}
-
-// bestToDial draws one of the nodes that have failed least.
-func (c *Client) bestToDial(avoid *node) (best *node) {
-	var bestRank, ties int
-	for _, n := range c.cluster.nodes {
-		rank := int(n.failures)
-		if !c.suits(n, avoid) {
-			if len(c.links.open) > 0 {
-				continue // It is no better than what the client has.
-			}
-			rank += maxDoublings
-		}
-		if !c.mayDial(n) {
-			continue
-		}
-		if best == nil || rank < bestRank {
-			bestRank, ties = rank, 0
-		}
-		if rank == bestRank {
-			if ties++; rand.N(ties) == 0 {
-				best = n
-			}
-		}
-	}
-	return best
 }
 
 func (c *Client) dial(n *node) {
@@ -192,9 +167,12 @@ func (c *Client) nodeFailed(n *node, err error) {
 	n.failures = min(n.failures+1, maxDoublings)
 }
 
-func (c *Client) shun(n *node) {
-	n.shunnedTo = c.now + shunTime
+func (c *Client) shun(n *node, d time.Duration) {
+	n.shunnedTo = max(n.shunnedTo, c.now+d)
 	c.refreshWithin(refreshAfterTrouble)
+	if c.config.Direct {
+		c.links.home = nil // It may have failed too, and be idle.
+	}
 }
 
 // linkFailed closes a connection that broke or went silent.

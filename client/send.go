@@ -120,7 +120,7 @@ func (c *Client) timeOut(w *call) {
 		// this one owner. A scanner has no other way round than to leave it.
 		w.avoid = link.node
 		if !c.config.Direct || link.servedAt <= w.nodeSince {
-			c.shun(link.node)
+			c.shun(link.node, shunTime)
 		}
 	}
 }
