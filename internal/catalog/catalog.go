@@ -26,6 +26,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/catalog/sealed"
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/durable"
 )
 
 // callTimeout bounds one request to another node or to etcd.
@@ -203,7 +204,7 @@ func makeDir(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return sealed.Sync(filepath.Dir(dir))
+	return durable.Sync(filepath.Dir(dir))
 }
 
 // sleep waits for d, and reports whether ctx is still live.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/durable"
 )
 
 // claim is an etcd directory's right to act as one member. It lies inside that
@@ -65,7 +66,7 @@ func (s *seat) startOver(cl claim) error {
 // can't leave it over half a directory.
 func (s *seat) discard() error {
 	if os.Remove(s.claimPath()) == nil {
-		if err := sealed.Sync(s.etcdDir()); err != nil {
+		if err := durable.Sync(s.etcdDir()); err != nil {
 			return err
 		}
 	}

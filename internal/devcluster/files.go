@@ -106,7 +106,8 @@ func writeJSON(path string, value any) error {
 	return replaceFile(path, append(content, '\n'), 0o644)
 }
 
-// replaceFile never lets a reader see half a file.
+// replaceFile never lets a reader see half a file. It does not sync, as package
+// durable would: that would hold up each restart in the middle of a drill's fault.
 func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err := os.WriteFile(path+".tmp", content, mode); err != nil {
 		return err

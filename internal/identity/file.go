@@ -4,18 +4,19 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
-	"path/filepath"
 
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/durable"
 )
 
 const fileVersion = 1
 
-// envelope is the identity's file.
+// envelope is the identity's file. Unlike in the catalog's sealed files, the
+// checksum covers the version. Damage here sets all data aside, so it must be
+// told from the file of a newer program, which is only refused.
 type envelope struct {
 	Version  int             `json:"version"`
 	Checksum uint32          `json:"checksum"`
@@ -70,21 +71,7 @@ func checksum(version int, content []byte) uint32 {
 
 // Save durably replaces the identity at path.
 func Save(path string, id Identity) error {
-	file, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(write(file, id), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.Replace(path, 0o600, func(file *os.File) error { return write(file, id) })
 }
 
 func write(file *os.File, id Identity) error {
@@ -97,8 +84,5 @@ func write(file *os.File, id Identity) error {
 		return err
 	}
 	sealed := envelope{Version: fileVersion, Checksum: checksum(fileVersion, encoded), Content: encoded}
-	if err := json.NewEncoder(file).Encode(sealed); err != nil {
-		return err
-	}
-	return file.Sync()
+	return json.NewEncoder(file).Encode(sealed)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/parcelwise/waybill/internal/durable"
 	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/state"
 	"github.com/parcelwise/waybill/internal/wal"
@@ -72,7 +73,7 @@ func (d *directory) open() (err error) {
 		return err
 	}
 	d.identity = identity.New()
-	return errors.Join(d.saveIdentity(*d.identity), syncDir(d.root), syncDir(filepath.Dir(d.root)))
+	return errors.Join(d.saveIdentity(*d.identity), durable.Sync(d.root), durable.Sync(filepath.Dir(d.root)))
 }
 
 func (d *directory) saveIdentity(id identity.Identity) error {
@@ -118,7 +119,7 @@ func (d *directory) dropSetAside() {
 func (d *directory) judge(err error) Failure {
 	if isAny(err, identity.ErrStale, wal.ErrDamaged, state.ErrDamaged) {
 		disowned := os.Rename(d.path("identity"), d.path("identity.stale"))
-		err = errors.Join(err, disowned, syncDir(d.path("")))
+		err = errors.Join(err, disowned, durable.Sync(d.path("")))
 	}
 	return Failure{err}
 }
@@ -133,12 +134,4 @@ func failureIfDisk(err error) error {
 
 func isAny(err error, targets ...error) bool {
 	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

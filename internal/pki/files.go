@@ -6,12 +6,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/parcelwise/waybill/internal/durable"
 )
 
 // The files that a node has. NodeFile holds both the certificate and its key,
@@ -36,16 +37,8 @@ type file struct {
 // writeFiles replaces each file in one step, in the order given.
 func writeFiles(dir string, files ...file) error {
 	for _, f := range files {
-		temp, err := os.CreateTemp(dir, f.name+".*")
-		if err != nil {
+		if err := durable.WriteFile(filepath.Join(dir, f.name), f.content, f.mode); err != nil {
 			return err
-		}
-		_, err = temp.Write(f.content)
-		if err = errors.Join(err, temp.Chmod(f.mode), temp.Sync(), temp.Close()); err == nil {
-			err = os.Rename(temp.Name(), filepath.Join(dir, f.name))
-		}
-		if err != nil {
-			return errors.Join(err, os.Remove(temp.Name()))
 		}
 	}
 	return nil

@@ -61,14 +61,6 @@ func (d directory) Sync() error {
 	return nil
 }
 
-func syncDir(fs vfs.FS, name string) error {
-	dir, err := fs.OpenDir(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
 // tableFile gathers Pebble's writes, which would be a system call for each block.
 type tableFile struct {
 	vfs.File

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/durable"
 )
 
 const (
@@ -54,7 +56,7 @@ func openMark(fs vfs.FS, dir string) (*mark, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m, errors.Join(file.Sync(), file.Close(), syncDir(fs, dir))
+	return m, errors.Join(file.Sync(), file.Close(), durable.SyncOn(fs, dir))
 }
 
 func (m *mark) path(epoch uint64) string {
@@ -67,5 +69,5 @@ func (m *mark) advance(epoch uint64) error {
 		return err
 	}
 	m.epoch = epoch
-	return syncDir(m.fs, m.dir)
+	return durable.SyncOn(m.fs, m.dir)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/parcelwise/waybill/internal/durable"
 	"github.com/parcelwise/waybill/internal/state"
 )
 
@@ -107,7 +108,7 @@ func (s *Store) open() (c state.Checkpoint, err error) {
 	if err := s.fs.MkdirAll(s.dir, 0o755); err != nil {
 		return c, err
 	}
-	if err := syncDir(s.fs, s.fs.PathDir(s.dir)); err != nil {
+	if err := durable.SyncOn(s.fs, s.fs.PathDir(s.dir)); err != nil {
 		return c, err
 	}
 	if s.mark, err = openMark(s.fs, s.dir); err != nil {

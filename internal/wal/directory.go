@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/durable"
 )
 
 const (
@@ -55,11 +57,7 @@ func makeDurable(files vfs.FS, path string) error {
 	if err := files.MkdirAll(path, 0o755); err != nil {
 		return err
 	}
-	handle, err := files.OpenDir(parent)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
+	return durable.SyncOn(files, parent)
 }
 
 func (d *directory) name(number uint64, suffix string) string {

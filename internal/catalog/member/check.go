@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/parcelwise/waybill/internal/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/durable"
 )
 
 const markEvery = time.Second
@@ -130,7 +131,7 @@ func keepMark(spec Spec, applied func() uint64) error {
 func syncFiles(dir string) error {
 	paths, err := fs.Glob(os.DirFS(dir), "*.wal")
 	for _, path := range paths {
-		err = errors.Join(err, sealed.Sync(filepath.Join(dir, path)))
+		err = errors.Join(err, durable.Sync(filepath.Join(dir, path)))
 	}
 	return err
 }

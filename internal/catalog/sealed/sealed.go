@@ -10,7 +10,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+
+	"github.com/parcelwise/waybill/internal/durable"
 )
 
 const version = 1
@@ -59,26 +60,5 @@ func ReadJSON(path string, v any) error {
 // WriteJSON seals v into the file at path.
 func WriteJSON(path string, v any) error { return Write(path, Encode(v)) }
 
-// Write replaces the file at path, atomically and durably.
-func Write(path string, data []byte) error {
-	temp := path + ".new"
-	if err := os.WriteFile(temp, data, 0o600); err != nil {
-		return err
-	}
-	if err := Sync(temp); err != nil {
-		return err
-	}
-	if err := os.Rename(temp, path); err != nil {
-		return err
-	}
-	return Sync(filepath.Dir(path))
-}
-
-// Sync makes a file or a directory durable.
-func Sync(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
+// Write replaces the file at path with data that is sealed already.
+func Write(path string, data []byte) error { return durable.WriteFile(path, data, 0o600) }
