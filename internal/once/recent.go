@@ -1,6 +1,6 @@
 package once
 
-import "hash/maphash"
+import "github.com/parcelwise/waybill/internal/digest"
 
 // Recent lets an owner judge a first attempt without reading the disk.
 //
@@ -21,17 +21,11 @@ type Latest struct {
 	Entry uint64
 }
 
-// ClientKey stands for a client's name and holds no pointer for the garbage
-// collector to follow. Its 128 bits are keyed by this process, so names collide
-// neither by chance nor by design.
-type ClientKey [2]uint64
-
-var clientSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+// ClientKey stands for a client's name.
+type ClientKey digest.Sum
 
 // KeyOf returns the key of a client.
-func KeyOf(client string) ClientKey {
-	return ClientKey{maphash.String(clientSeeds[0], client), maphash.String(clientSeeds[1], client)}
-}
+func KeyOf(client string) ClientKey { return ClientKey(digest.String(client)) }
 
 // NewRecent starts a new owner's memory. No record of the shard is above
 // highest, so there is nothing to load.

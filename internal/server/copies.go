@@ -2,11 +2,11 @@ package server
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/digest"
 )
 
 // A client that resends without pause can send ten copies for each write, and
@@ -23,11 +23,8 @@ const (
 	maxCopies    = 128
 )
 
-// content stands for a request's bytes, less its tag. Its 128 bits are keyed by
-// this process, so requests collide neither by chance nor by design.
-type content [2]uint64
-
-var contentSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+// content stands for a request's bytes, less its tag.
+type content digest.Sum
 
 // cutTag splits an encoded Request that is a tag and then a write, and nothing else.
 func cutTag(message []byte) (tag uint64, c content, ok bool) {
@@ -43,7 +40,7 @@ func cutTag(message []byte) (tag uint64, c content, ok bool) {
 	if length, size := binary.Uvarint(write); size <= 0 || length != uint64(len(write)-size) {
 		return 0, c, false
 	}
-	return tag, content{maphash.Bytes(contentSeeds[0], write), maphash.Bytes(contentSeeds[1], write)}, true
+	return tag, content(digest.Bytes(write)), true
 }
 
 // original is a write that went to the backend.
