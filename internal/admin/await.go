@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 const (
@@ -154,10 +156,8 @@ func (c *Client) await(ctx context.Context, step func() (progress string, done b
 		if done {
 			return nil
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
-			return fmt.Errorf("stopped waiting, but the cluster carries on with what it has accepted: %w", ctx.Err())
+		if err := sleep.For(ctx, pollEvery); err != nil {
+			return fmt.Errorf("stopped waiting, but the cluster carries on with what it has accepted: %w", err)
 		}
 	}
 }

@@ -206,12 +206,3 @@ func makeDir(dir string) error {
 	}
 	return durable.Sync(filepath.Dir(dir))
 }
-
-// sleep waits for d, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
-}

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 const (
@@ -67,7 +68,7 @@ func (c *Catalog) edit(ctx context.Context, known *State, fence []clientv3.Cmp, 
 		if errors.Is(err, ErrDeposed) {
 			return nil, err
 		}
-		if !sleep(ctx, rand.N(pause)) {
+		if sleep.For(ctx, rand.N(pause)) != nil {
 			if !errors.Is(err, ErrDown) {
 				err = fmt.Errorf("%w: %v", ErrDown, err)
 			}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/placement"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 // foundingPause lies between the two roll calls. It gives nodes that joined
@@ -88,7 +89,7 @@ func (c *Catalog) checkFounder(f Founder, h hello) error {
 func (c *Catalog) tryFounding(ctx context.Context) (*State, error) {
 	var rolls [2][]hello
 	for i := range rolls {
-		if i > 0 && !sleep(ctx, foundingPause) {
+		if i > 0 && sleep.For(ctx, foundingPause) != nil {
 			return nil, ctx.Err()
 		}
 		var err error
@@ -172,7 +173,7 @@ func (c *Catalog) remindFirstFounder() {
 		first, ok := s.Node(1)
 		if ok && slices.ContainsFunc(joined, func(n cluster.Node) bool { return n.Name == c.cfg.Name }) {
 			_ = c.pull(first.ClientAddr)
-			sleep(c.ctx, reminderEvery)
+			_ = sleep.For(c.ctx, reminderEvery)
 			continue
 		}
 		select {

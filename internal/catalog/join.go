@@ -12,6 +12,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/catalog/sealed"
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 // refusal is an error that waiting can't cure.
@@ -30,7 +31,7 @@ func (c *Catalog) findCluster(ctx context.Context) error {
 			complained = time.Now()
 		}
 		pause := min(20*time.Millisecond+time.Since(began)/10, time.Second)
-		if !sleep(ctx, pause) {
+		if sleep.For(ctx, pause) != nil {
 			return fmt.Errorf("%w while looking for the cluster: %v", ctx.Err(), err)
 		}
 	}
@@ -172,7 +173,7 @@ func (c *Catalog) keepAddress() {
 		if _, err := c.enrol(c.ctx, s); err != nil && c.ctx.Err() == nil {
 			c.log.Warn("can't record this node's new address or zone yet", "error", err)
 		}
-		if !sleep(c.ctx, time.Second) {
+		if sleep.For(c.ctx, time.Second) != nil {
 			return
 		}
 	}

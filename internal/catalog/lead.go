@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 const (
@@ -50,7 +51,7 @@ func (c *Catalog) Lead(ctx context.Context, work func(context.Context, *Office))
 		if err := c.stand(ctx, work); err != nil {
 			c.log.Debug("not standing for balancer", "reason", err)
 		}
-		sleep(ctx, 250*time.Millisecond)
+		_ = sleep.For(ctx, 250*time.Millisecond)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/parcelwise/waybill/internal/catalog/member"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 const (
@@ -95,7 +96,7 @@ func (s *seat) run() {
 		var err error
 		switch {
 		case s.suspended():
-			sleep(ctx, 100*time.Millisecond)
+			_ = sleep.For(ctx, 100*time.Millisecond)
 		case isMember:
 			err = s.serveOrRetire(ctx, cl)
 		case s.isRebuilding(state.Charter):
@@ -119,7 +120,7 @@ func (s *seat) run() {
 			complained = time.Now()
 		}
 		failures++
-		sleep(ctx, min(time.Duration(failures)*200*time.Millisecond, 5*time.Second))
+		_ = sleep.For(ctx, min(time.Duration(failures)*200*time.Millisecond, 5*time.Second))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 const (
@@ -99,7 +100,7 @@ func (c *Catalog) follow() {
 		s := c.State()
 		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Name == c.cfg.Name })
 		if len(others) == 0 {
-			sleep(c.ctx, time.Second)
+			_ = sleep.For(c.ctx, time.Second)
 			continue
 		}
 		me, _ := c.self(s)
@@ -112,7 +113,7 @@ func (c *Catalog) follow() {
 			anyone = c.cfg.Join // in case all the nodes that this one knew are gone
 		}
 		if c.pull(anyone) != nil {
-			sleep(c.ctx, 250*time.Millisecond)
+			_ = sleep.For(c.ctx, 250*time.Millisecond)
 		}
 	}
 }

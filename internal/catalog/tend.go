@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/catalog/member"
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 const (
@@ -95,7 +96,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 			if err := s.secondOpinion(ctx, err, &strikes); err != nil {
 				return err
 			}
-			sleep(ctx, recheckEvery)
+			_ = sleep.For(ctx, recheckEvery)
 			continue
 		}
 		strikes = 0
@@ -112,7 +113,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 		case _, open := <-edits:
 			if !open {
 				edits = nil
-				sleep(ctx, recheckEvery)
+				_ = sleep.For(ctx, recheckEvery)
 			}
 		case <-chores.C:
 			s.keepHouse(ctx, own)

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 // stopTimeout is how long a node gets to stop by itself before it is killed.
@@ -148,10 +150,8 @@ func (n *Node) WaitReady(ctx context.Context) error {
 		if err := n.Crashed(); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%s is not ready (%v): %w%s", n.Name, why, ctx.Err(), n.logTail())
-		case <-time.After(25 * time.Millisecond):
+		if err := sleep.For(ctx, 25*time.Millisecond); err != nil {
+			return fmt.Errorf("%s is not ready (%v): %w%s", n.Name, why, err, n.logTail())
 		}
 	}
 }

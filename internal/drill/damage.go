@@ -10,6 +10,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 // These faults rob one node of what it had synced. The schedule waits for
@@ -28,7 +30,7 @@ func wipe(n *node) error { return errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Di
 func (s *strike) oldDisk() error {
 	n := s.victim()
 	s.begin(n)
-	if err := errors.Join(s.backUp(n), sleep(s.ctx, s.between(2*time.Second, 5*time.Second))); err != nil {
+	if err := errors.Join(s.backUp(n), sleep.For(s.ctx, s.between(2*time.Second, 5*time.Second))); err != nil {
 		return err
 	}
 	n.Kill()
@@ -42,7 +44,7 @@ func (s *strike) backupOf(n *node) string { return filepath.Join(s.Dir, n.Name+"
 // moment, as a snapshot would be.
 func (s *strike) backUp(n *node) error {
 	group := -n.PID()
-	return errors.Join(syscall.Kill(group, syscall.SIGSTOP), sleep(s.ctx, 50*time.Millisecond),
+	return errors.Join(syscall.Kill(group, syscall.SIGSTOP), sleep.For(s.ctx, 50*time.Millisecond),
 		copyDir(n.Dir, s.backupOf(n)), syscall.Kill(group, syscall.SIGCONT))
 }
 
@@ -59,7 +61,7 @@ func (s *strike) amnesiaOld() error { return s.amnesia(s.backUp, s.restore) }
 func (s *strike) amnesiaImage() error {
 	save := func(n *node) error {
 		n.Kill()
-		return errors.Join(s.machine(n).volume.Save(), n.Restart(), n.WaitReady(s.ctx), sleep(s.ctx, time.Second))
+		return errors.Join(s.machine(n).volume.Save(), n.Restart(), n.WaitReady(s.ctx), sleep.For(s.ctx, time.Second))
 	}
 	return s.amnesia(save, func(n *node) error { return s.machine(n).volume.RollBack() })
 }
@@ -78,12 +80,12 @@ func (s *strike) amnesia(prepare, forget func(*node) error) error {
 	s.note("%s lagged, %s was the witness", laggard.Name, witness.Name)
 	err := prepare(victim)
 	laggard.Kill()
-	if err = errors.Join(err, sleep(s.ctx, 2*time.Second)); err != nil {
+	if err = errors.Join(err, sleep.For(s.ctx, 2*time.Second)); err != nil {
 		return err
 	}
 	witness.Kill()
 	victim.Kill()
-	return errors.Join(forget(victim), victim.Restart(), laggard.Restart(), sleep(s.ctx, 7*time.Second))
+	return errors.Join(forget(victim), victim.Restart(), laggard.Restart(), sleep.For(s.ctx, 7*time.Second))
 }
 
 func copyDir(from, to string) error {

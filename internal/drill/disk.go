@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/drill/rig"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 func (s *strike) stalledDisk() error { return s.spoilSyncs(rig.Stall, "stalled") }
@@ -28,7 +29,7 @@ func (s *strike) failedSyncAll() error {
 	for _, n := range s.members() {
 		s.machine(n).gate.Set(rig.Fail)
 	}
-	return errors.Join(sleep(s.ctx, time.Second), s.cutPower(s.members()...))
+	return errors.Join(sleep.For(s.ctx, time.Second), s.cutPower(s.members()...))
 }
 
 func (s *strike) fullDisk() error {
@@ -37,7 +38,7 @@ func (s *strike) fullDisk() error {
 	s.begin(n)
 	// A node may write for a while to space that it holds already.
 	for range 80 {
-		if err := errors.Join(volume.Fill(), sleep(s.ctx, 100*time.Millisecond)); err != nil {
+		if err := errors.Join(volume.Fill(), sleep.For(s.ctx, 100*time.Millisecond)); err != nil {
 			return errors.Join(err, volume.Free())
 		}
 	}

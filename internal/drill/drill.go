@@ -186,13 +186,3 @@ func (d *drill) reviewLoad(out io.Writer, result *load.Result, report *audit.Rep
 		d.findings = append(d.findings, "no write was acknowledged and read back")
 	}
 }
-
-// sleep reports ctx's error if that ends the wait.
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 // adminLimit is how long a move or a drain may take, harm included.
@@ -97,7 +99,7 @@ func (s *strike) ensureSpare() error {
 // interfere kills or cuts off any one node soon, and undoes that.
 func (s *strike) interfere(within time.Duration) error {
 	n, cut := s.anyOf(s.members()), s.random.IntN(2) == 0
-	err := sleep(s.ctx, s.between(0, within))
+	err := sleep.For(s.ctx, s.between(0, within))
 	if cut && s.firewall != nil {
 		s.note("cut %s meanwhile", n.Name)
 		err = errors.Join(err, s.firewall.Drop(s.around(n)...))
@@ -105,7 +107,7 @@ func (s *strike) interfere(within time.Duration) error {
 		s.note("killed %s meanwhile", n.Name)
 		n.Kill()
 	}
-	return errors.Join(err, sleep(s.ctx, s.between(500*time.Millisecond, 3*time.Second)), s.mend())
+	return errors.Join(err, sleep.For(s.ctx, s.between(500*time.Millisecond, 3*time.Second)), s.mend())
 }
 
 // admin runs a waybill command until it succeeds, as an operator would if the
@@ -124,7 +126,7 @@ func (s *strike) admin(through []*node, args ...string) error {
 		if output = bytes.TrimSpace(output); len(output) > 0 {
 			said = output[max(0, len(output)-500):]
 		}
-		if sleep(ctx, 500*time.Millisecond) != nil {
+		if sleep.For(ctx, 500*time.Millisecond) != nil {
 			return fmt.Errorf("`waybill %s` did not succeed within %v: %s", strings.Join(args, " "), adminLimit, said)
 		}
 	}

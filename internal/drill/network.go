@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/drill/rig"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 // A node's other ports, counted from its client port.
@@ -86,7 +87,7 @@ func (s *strike) cutRound() error {
 	for range 8 {
 		n := s.anyOf(s.members())
 		flows := [][]rig.Flow{s.around(n), s.outOf(n), s.into(n)}[s.random.IntN(3)]
-		err := errors.Join(s.firewall.Heal(), s.firewall.Drop(flows...), sleep(s.ctx, s.between(500*time.Millisecond, 1800*time.Millisecond)))
+		err := errors.Join(s.firewall.Heal(), s.firewall.Drop(flows...), sleep.For(s.ctx, s.between(500*time.Millisecond, 1800*time.Millisecond)))
 		if err != nil {
 			return err
 		}
@@ -112,7 +113,7 @@ func (s *strike) catalogDown() error {
 		flows = append(flows, catalogOf(member)...)
 	}
 	s.begin(n)
-	if err := errors.Join(s.firewall.Drop(flows...), sleep(s.ctx, settle)); err != nil {
+	if err := errors.Join(s.firewall.Drop(flows...), sleep.For(s.ctx, settle)); err != nil {
 		return err
 	}
 	s.turn = time.Now()

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/sleep"
 	"github.com/parcelwise/waybill/internal/trace"
 )
 
@@ -51,7 +52,7 @@ func (p *prober) complain(format string, args ...any) {
 func (p *prober) run(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(maxProbes)
-	for number := 0; sleep(ctx, probeGap) == nil; number++ {
+	for number := 0; sleep.For(ctx, probeGap) == nil; number++ {
 		random := rand.New(rand.NewPCG(p.Seed, 1<<32+uint64(number)))
 		pr := &probe{prober: p, ctx: ctx, random: random, client: fmt.Sprint("probe-", number), era: number / 200}
 		group.TryGo(func() error {
@@ -92,7 +93,7 @@ func (p *prober) insist(ctx context.Context, kind trace.Kind, nodes []*node, req
 		if response := p.once(ctx, kind, nodes, request); response != nil && response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
 			return response
 		}
-		if sleep(ctx, 250*time.Millisecond) != nil {
+		if sleep.For(ctx, 250*time.Millisecond) != nil {
 			break
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/sleep"
 	"github.com/parcelwise/waybill/internal/trace"
 )
 
@@ -65,7 +66,7 @@ func (p *probe) settle(request *api.Request) *api.Response {
 func (p *probe) revisit(w *api.WriteRequest) {
 	born := time.UnixMicro(int64(w.Seq))
 	for _, age := range []float64{0.9 * p.random.Float64(), 0.98, 1.201, 1.3 + p.random.Float64()} {
-		if sleep(p.ctx, time.Until(born.Add(time.Duration(age*float64(p.Window))))) != nil {
+		if sleep.For(p.ctx, time.Until(born.Add(time.Duration(age*float64(p.Window))))) != nil {
 			return
 		}
 		if p.random.IntN(4) == 0 {
@@ -120,7 +121,7 @@ func (p *probe) sendBackwards() {
 	}
 	var group sync.WaitGroup
 	group.Go(func() { p.settle(writing(second)) })
-	_ = sleep(p.ctx, time.Duration(p.random.IntN(100))*time.Millisecond)
+	_ = sleep.For(p.ctx, time.Duration(p.random.IntN(100))*time.Millisecond)
 	p.settle(writing(first))
 	group.Wait()
 	p.revisit(first)
@@ -133,7 +134,7 @@ func (p *probe) reuseID() {
 	}
 	other := w.CloneVT()
 	other.Ops[0].GetAdd().Amount++
-	_ = sleep(p.ctx, time.Duration(p.random.Float64()*float64(p.Window)))
+	_ = sleep.For(p.ctx, time.Duration(p.random.Float64()*float64(p.Window)))
 	p.try(writing(other))
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 func (s *strike) kill() error {
@@ -24,7 +26,7 @@ func (s *strike) crashLoop() error {
 	n := s.victim()
 	s.begin(n)
 	for range 4 {
-		if err := errors.Join(n.Restart(), sleep(s.ctx, s.between(20*time.Millisecond, time.Second))); err != nil {
+		if err := errors.Join(n.Restart(), sleep.For(s.ctx, s.between(20*time.Millisecond, time.Second))); err != nil {
 			return err
 		}
 	}
@@ -37,7 +39,7 @@ func (s *strike) killRound() error {
 	s.fault.Outage = true // A majority is often still starting.
 	s.begin(s.members()...)
 	for range 8 {
-		if err := errors.Join(s.anyOf(s.members()).Restart(), sleep(s.ctx, s.between(50*time.Millisecond, time.Second))); err != nil {
+		if err := errors.Join(s.anyOf(s.members()).Restart(), sleep.For(s.ctx, s.between(50*time.Millisecond, time.Second))); err != nil {
 			return err
 		}
 	}
@@ -66,7 +68,7 @@ func (s *strike) stopAll() error { return s.outage((*node).Stop) }
 func (s *strike) outage(harm func(*node) error) error {
 	s.fault.Outage = true
 	s.begin(s.members()...)
-	return errors.Join(together(s.members(), harm), sleep(s.ctx, s.between(0, time.Second)))
+	return errors.Join(together(s.members(), harm), sleep.For(s.ctx, s.between(0, time.Second)))
 }
 
 func (s *strike) pause() error {
@@ -77,7 +79,7 @@ func (s *strike) pause() error {
 	}
 	// Half of the pauses end at about the time when a lease lapses.
 	if s.Scenario == "" && s.random.IntN(2) == 0 {
-		return sleep(s.ctx, s.between(300*time.Millisecond, 1800*time.Millisecond))
+		return sleep.For(s.ctx, s.between(300*time.Millisecond, 1800*time.Millisecond))
 	}
 	return s.hold()
 }

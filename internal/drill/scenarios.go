@@ -13,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/audit"
 	"github.com/parcelwise/waybill/internal/load"
 	"github.com/parcelwise/waybill/internal/load/usage"
+	"github.com/parcelwise/waybill/internal/sleep"
 	"github.com/parcelwise/waybill/internal/trace"
 )
 
@@ -223,7 +224,7 @@ func memoryFigure(n usage.Report) figure {
 // watchOwners counts the shards whose term rose. Any change of owner raises it.
 func watchOwners(ctx context.Context, d *drill, end time.Time) {
 	before, errBefore := d.terms(ctx)
-	_ = sleep(ctx, time.Until(end))
+	_ = sleep.For(ctx, time.Until(end))
 	after, errAfter := d.terms(ctx)
 	f := figure{what: "shards that changed owner or term", target: "0"}
 	if errBefore != nil || errAfter != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/audit"
+	"github.com/parcelwise/waybill/internal/sleep"
 	"github.com/parcelwise/waybill/internal/trace"
 )
 
@@ -39,13 +40,13 @@ func (d *drill) schedule(ctx context.Context, kinds []*kind, end time.Time) {
 		return
 	}
 	random := rand.New(rand.NewPCG(d.Seed, 0))
-	calm := func() error { return sleep(ctx, time.Second+time.Duration(random.Int64N(int64(2*time.Second)))) }
+	calm := func() error { return sleep.For(ctx, time.Second+time.Duration(random.Int64N(int64(2*time.Second)))) }
 	if d.scenario.watch != nil {
-		_ = sleep(ctx, time.Until(d.zero))
+		_ = sleep.For(ctx, time.Until(d.zero))
 		d.scenario.watch(ctx, d, end)
 	}
 	// Every kind comes up once before any comes up twice.
-	for made := sleep(ctx, time.Until(d.zero)) == nil; made; {
+	for made := sleep.For(ctx, time.Until(d.zero)) == nil; made; {
 		made = false
 		for _, i := range random.Perm(len(kinds)) {
 			if time.Until(end) < kinds[i].takes {
@@ -57,7 +58,7 @@ func (d *drill) schedule(ctx context.Context, kinds []*kind, end time.Time) {
 			made = true
 		}
 	}
-	_ = sleep(ctx, time.Until(end))
+	_ = sleep.For(ctx, time.Until(end))
 }
 
 // scriptLimit bounds the load under a script, which stops it sooner if all goes well.
@@ -70,17 +71,17 @@ func scriptLimit(kinds []*kind) time.Duration {
 }
 
 func (d *drill) playScript(ctx context.Context, kinds []*kind, end time.Time) {
-	_ = sleep(ctx, time.Until(d.zero))
+	_ = sleep.For(ctx, time.Until(d.zero))
 	for _, k := range kinds {
 		if time.Until(end) < k.takes+2*scriptCalm {
 			d.find("recoveries took so long that the load ended before %s", k.name)
 			return
 		}
-		if sleep(ctx, scriptCalm) != nil || !d.strike(ctx, k) {
+		if sleep.For(ctx, scriptCalm) != nil || !d.strike(ctx, k) {
 			return
 		}
 	}
-	_ = sleep(ctx, scriptCalm)
+	_ = sleep.For(ctx, scriptCalm)
 }
 
 // strike makes one fault, and reports whether every node was ready again after it.
@@ -140,9 +141,9 @@ func (s *strike) between(least, most time.Duration) time.Duration {
 // hold lets a fault last. Under a script it outlasts any failover that meets the target.
 func (s *strike) hold() error {
 	if s.Scenario != "" {
-		return sleep(s.ctx, 6*time.Second)
+		return sleep.For(s.ctx, 6*time.Second)
 	}
-	return sleep(s.ctx, s.between(500*time.Millisecond, 5*time.Second))
+	return sleep.For(s.ctx, s.between(500*time.Millisecond, 5*time.Second))
 }
 
 func (s *strike) anyOf(nodes []*node) *node { return nodes[s.random.IntN(len(nodes))] }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/load"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 const (
@@ -42,8 +43,8 @@ func (s *strike) storm() error {
 	case err := <-ended:
 		return err
 	case zero := <-started:
-		err := errors.Join(sleep(s.ctx, time.Until(zero.Add(stormKillAt))), s.killOwner(config.HotKey()))
-		_ = sleep(s.ctx, time.Until(zero.Add(stormLength)))
+		err := errors.Join(sleep.For(s.ctx, time.Until(zero.Add(stormKillAt))), s.killOwner(config.HotKey()))
+		_ = sleep.For(s.ctx, time.Until(zero.Add(stormLength)))
 		s.end()
 		return errors.Join(err, s.mend(), <-ended)
 	}
@@ -67,7 +68,7 @@ func (s *strike) killOwner(key string) error {
 			s.note("%d clients on shard %d; %s owned it after %.2fs", s.StormClients, s.hot.shard, route.Owner, time.Since(s.fault.Start).Seconds())
 			return nil
 		}
-		if err := sleep(s.ctx, 10*time.Millisecond); err != nil {
+		if err := sleep.For(s.ctx, 10*time.Millisecond); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/sleep"
 	"github.com/parcelwise/waybill/internal/trace"
 )
 
@@ -55,7 +56,7 @@ func (s *strike) haunt(wakeCutOff bool) error {
 	var baits []*bait
 	var overHTTP sync.WaitGroup
 	for _, when := range []time.Time{s.fault.Start, wake.Add(-3 * time.Second)} {
-		_ = sleep(ctx, time.Until(when))
+		_ = sleep.For(ctx, time.Until(when))
 		for _, b := range s.layBaits(wake, n, keys) {
 			twin := *b
 			b.request = b.request.CloneVT()
@@ -65,7 +66,7 @@ func (s *strike) haunt(wakeCutOff bool) error {
 			overHTTP.Go(func() { twin.response = s.prober.ask(ctx, trace.Probe, n, twin.request) })
 		}
 	}
-	_ = sleep(ctx, time.Until(wake))
+	_ = sleep.For(ctx, time.Until(wake))
 	if wakeCutOff {
 		err = errors.Join(err, s.firewall.Drop(s.around(n)...))
 	} else {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/load/ledger"
 	"github.com/parcelwise/waybill/internal/load/meter"
+	"github.com/parcelwise/waybill/internal/sleep"
 	"github.com/parcelwise/waybill/internal/trace"
 )
 
@@ -154,10 +155,7 @@ func (r *run) now() time.Duration { return time.Since(r.zero) }
 // sleepUntil reports whether ctx is still alive.
 func (r *run) sleepUntil(ctx context.Context, t time.Duration) bool {
 	if wait := t - r.now(); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+		return sleep.For(ctx, wait) == nil
 	}
 	return ctx.Err() == nil
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 const (
@@ -99,10 +100,7 @@ func (o *outbound) run() {
 				failures = 0
 			}
 		}
-		select {
-		case <-time.After(redialGap(failures) - time.Since(began)):
-		case <-l.ctx.Done():
-		}
+		_ = sleep.For(l.ctx, redialGap(failures)-time.Since(began))
 	}
 }
 

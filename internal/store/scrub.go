@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/parcelwise/waybill/internal/sleep"
 )
 
 const (
@@ -53,10 +55,8 @@ func (s *Store) keepScrubbing(ctx context.Context) {
 			s.failure.report(err)
 		}
 		calmDown()
-		select {
-		case <-ctx.Done():
+		if sleep.For(ctx, scrubPause) != nil {
 			return
-		case <-time.After(scrubPause):
 		}
 	}
 }
