@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/VictoriaMetrics/fastcache"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/parcelwise/waybill/internal/balancer"
+	"github.com/parcelwise/waybill/internal/cache"
 	"github.com/parcelwise/waybill/internal/catalog"
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/core"
@@ -162,6 +162,10 @@ func (n *Node) open() error {
 	self, _ := layout.NodeNamed(n.config.Catalog.Name)
 	budget := splitMemory(n.config.Memory)
 	budget.limitHeap()
+	heads, err := cache.New(int(budget.heads))
+	if err != nil {
+		return err
+	}
 
 	stored, checkpoint, err := store.Open(store.Config{
 		Dir:       n.directory.path("store"),
@@ -183,7 +187,7 @@ func (n *Node) open() error {
 		Log:            wal.Config{FS: vfs.Default, Dir: n.directory.path("log")},
 		Store:          stored,
 		Checkpoint:     checkpoint,
-		Cache:          fastcache.New(int(budget.heads)),
+		Cache:          heads,
 		CheckpointSize: budget.checkpoint,
 		RetainedLog:    n.config.RetainedLog,
 		Logger:         logger,

@@ -9,7 +9,7 @@ import "github.com/parcelwise/waybill/internal/digest"
 // size follows the last few seconds, however long the window is.
 type Recent struct {
 	floor   uint64
-	clients map[ClientKey]Latest
+	clients clientTable
 	// sweeps counts the times that clients were forgotten.
 	sweeps uint64
 }
@@ -17,7 +17,7 @@ type Recent struct {
 // Latest is a client's latest record in a shard.
 type Latest struct {
 	Seq uint64
-	// Entry is the number of the owner's entry that holds the record.
+	// Entry is the number of the owner's entry that holds the record, from 1.
 	Entry uint64
 }
 
@@ -30,23 +30,22 @@ func KeyOf(client string) ClientKey { return ClientKey(digest.String(client)) }
 // NewRecent starts a new owner's memory. No record of the shard is above
 // highest, so there is nothing to load.
 func NewRecent(highest uint64) Recent {
-	return Recent{floor: highest, clients: make(map[ClientKey]Latest)}
+	return Recent{floor: highest}
 }
 
 // Latest returns a client's latest record, if it is in memory.
 func (r *Recent) Latest(client ClientKey) (Latest, bool) {
-	latest, ok := r.clients[client]
-	return latest, ok
+	return r.clients.get(client)
 }
 
 // Covers reports whether every client with a record from seq on is in memory.
 func (r *Recent) Covers(seq uint64) bool { return seq > r.floor }
 
 // Add notes a client's new latest record.
-func (r *Recent) Add(client ClientKey, latest Latest) { r.clients[client] = latest }
+func (r *Recent) Add(client ClientKey, latest Latest) { r.clients.put(client, latest) }
 
 // Len returns the number of clients in memory.
-func (r *Recent) Len() int { return len(r.clients) }
+func (r *Recent) Len() int { return r.clients.count }
 
 // Sweeps changes whenever clients are forgotten. A read of the disk that began
 // before such a change may have missed a record that memory no longer has.
@@ -54,19 +53,15 @@ func (r *Recent) Sweeps() uint64 { return r.sweeps }
 
 // Sweep forgets the clients whose latest record is below seq and in an applied entry.
 func (r *Recent) Sweep(seq, appliedEntry uint64) {
-	before := len(r.clients)
-	for client, latest := range r.clients {
-		if latest.Seq < seq && latest.Entry <= appliedEntry {
+	before := r.clients.count
+	r.clients.deleteIf(func(latest Latest) bool {
+		forget := latest.Seq < seq && latest.Entry <= appliedEntry
+		if forget {
 			r.floor = max(r.floor, latest.Seq)
-			delete(r.clients, client)
 		}
-	}
-	if len(r.clients) == before {
-		return
-	}
-	r.sweeps++
-	if len(r.clients) == 0 {
-		// A map keeps the size of its busiest moment.
-		r.clients = make(map[ClientKey]Latest)
+		return forget
+	})
+	if r.clients.count < before {
+		r.sweeps++
 	}
 }
