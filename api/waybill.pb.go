@@ -1781,7 +1781,10 @@ type Response struct {
 	//	*Response_Route
 	//	*Response_Map
 	//	*Response_NotFound
-	Response      isResponse_Response `protobuf_oneof:"response"`
+	Response isResponse_Response `protobuf_oneof:"response"`
+	// Set while the node is short of CPU. It asks a busy connection to gather its
+	// requests for up to this long, and to send them together.
+	GatherMicros  uint32 `protobuf:"varint,10,opt,name=gather_micros,json=gatherMicros,proto3" json:"gather_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1896,6 +1899,13 @@ func (x *Response) GetNotFound() *Empty {
 		}
 	}
 	return nil
+}
+
+func (x *Response) GetGatherMicros() uint32 {
+	if x != nil {
+		return x.GatherMicros
+	}
+	return 0
 }
 
 type isResponse_Response interface {
@@ -2058,7 +2068,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05route\x18\a \x01(\v2\x16.waybill.v1.KeyRequestH\x00R\x05route\x12*\n" +
 	"\x03map\x18\b \x01(\v2\x16.waybill.v1.MapRequestH\x00R\x03map\x12'\n" +
 	"\x04ping\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\x04pingB\t\n" +
-	"\arequest\"\xf8\x02\n" +
+	"\arequest\"\x9d\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12$\n" +
@@ -2068,7 +2078,9 @@ const file_waybill_proto_rawDesc = "" +
 	"\ahistory\x18\x06 \x01(\v2\x17.waybill.v1.HistoryPageH\x00R\ahistory\x12)\n" +
 	"\x05route\x18\a \x01(\v2\x11.waybill.v1.RouteH\x00R\x05route\x12(\n" +
 	"\x03map\x18\b \x01(\v2\x14.waybill.v1.ShardMapH\x00R\x03map\x120\n" +
-	"\tnot_found\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\bnotFoundB\n" +
+	"\tnot_found\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\bnotFound\x12#\n" +
+	"\rgather_micros\x18\n" +
+	" \x01(\rR\fgatherMicrosB\n" +
 	"\n" +
 	"\bresponse*g\n" +
 	"\aOutcome\x12\x17\n" +

@@ -649,6 +649,7 @@ func (m *Response) CloneVT() *Response {
 	r.Tag = m.Tag
 	r.Now = m.Now
 	r.Hint = m.Hint.CloneVT()
+	r.GatherMicros = m.GatherMicros
 	if m.Response != nil {
 		r.Response = m.Response.(interface{ CloneVT() isResponse_Response }).CloneVT()
 	}
@@ -1764,6 +1765,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if !this.Hint.EqualVT(that.Hint) {
+		return false
+	}
+	if this.GatherMicros != that.GatherMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3426,6 +3430,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.GatherMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatherMicros))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Hint != nil {
 		size, err := m.Hint.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4220,6 +4229,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Response.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.GatherMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatherMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8181,6 +8193,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Response = &Response_NotFound{NotFound: v}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatherMicros", wireType)
+			}
+			m.GatherMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatherMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

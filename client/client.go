@@ -46,6 +46,7 @@ type Client struct {
 	stamper stamper
 	pace    pace
 	budget  budget
+	peak    peak
 	cluster clusterMap
 	links   links
 

@@ -42,11 +42,15 @@ type link struct {
 	probeAt   time.Duration
 	probes    int
 	silences  uint8 // the client's, when this link opened
+	flow      flow
 
 	mu struct {
 		sync.Mutex
 		unsent   *[]byte // from sendBuffers, or nil
 		flushing bool
+		// gathered counts the frames in unsent that wait for the timer.
+		gathered int
+		timer    *time.Timer
 		broken   bool
 	}
 }
@@ -56,6 +60,7 @@ func (l *link) Addr() string { return l.node.addr }
 func (l *link) Break() {
 	l.mu.Lock()
 	l.mu.broken, l.mu.unsent = true, nil
+	l.stopGathering()
 	l.mu.Unlock()
 	l.socket.Close()
 }
@@ -66,15 +71,17 @@ func (l *link) full() bool {
 	return l.mu.unsent != nil && len(*l.mu.unsent) >= maxUnsent
 }
 
-// offer sends r, unless the tap drops it.
-func (l *link) offer(r *api.Request) {
+// offer sends r within wait, unless the tap drops it.
+func (l *link) offer(r *api.Request, wait time.Duration) {
 	if tap := l.client.config.Tap; tap == nil || tap.Request(l, r) {
-		l.Send(r)
+		l.sendWithin(r, wait)
 	}
 }
 
-// Send never blocks. With the buffer full it drops r, which a time-out mends.
-func (l *link) Send(r *api.Request) {
+func (l *link) Send(r *api.Request) { l.sendWithin(r, 0) }
+
+// sendWithin never blocks. With the buffer full it drops r, which a time-out mends.
+func (l *link) sendWithin(r *api.Request, wait time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.mu.broken {
@@ -86,10 +93,16 @@ func (l *link) Send(r *api.Request) {
 	if len(*l.mu.unsent) < maxUnsent {
 		*l.mu.unsent = api.AppendFrame(*l.mu.unsent, r)
 	}
-	if !l.mu.flushing {
-		l.mu.flushing = true
-		l.client.goroutines.Go(l.flush)
+	if !l.mu.flushing && !l.gather(wait) {
+		l.startFlush()
 	}
+}
+
+// startFlush needs the link's lock.
+func (l *link) startFlush() {
+	l.stopGathering()
+	l.mu.flushing = true
+	l.client.goroutines.Go(l.flush)
 }
 
 // flush writes all the frames that are ready at once, until there are none. An

@@ -58,7 +58,7 @@ func (c *Client) probeLinks() {
 			}
 			link.probes++
 			link.probeAt = c.now + c.probeInterval(link)
-			link.offer(c.ping())
+			link.offer(c.ping(), 0)
 		}
 		next = min(next, link.probeAt)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 )
@@ -13,6 +14,7 @@ const maxWaits = 3
 // receive handles a response. It does not keep r itself.
 func (c *Client) receive(link *link, r *api.Response) {
 	c.takeHint(r.Hint)
+	link.flow.asked = min(time.Duration(r.GatherMicros)*time.Microsecond, maxGather)
 	if answer := r.GetAnswer(); c.renewsAfter(answer.GetCause()) {
 		// The next dial gets a new token, and what was out on this link is sent again.
 		c.linkFailed(link, refused(answer).text())

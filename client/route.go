@@ -26,6 +26,8 @@ type links struct {
 	open []*link
 	// home takes whatever does not go straight to an owner. A scanner has no other.
 	home *link
+	// gathering is set if any connection may have requests that wait for company.
+	gathering bool
 
 	dials    uint8         // made by the search since a connection last opened
 	searchAt time.Duration // the earliest next one

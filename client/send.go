@@ -84,7 +84,7 @@ func (c *Client) transmit(w *call, link *link) {
 	if !c.isAbandoned(w) {
 		link.owed++
 	}
-	link.offer(&w.request)
+	c.dispatch(w, link)
 }
 
 // withdraw stops waiting for w's latest attempt. A late answer is still welcome.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
@@ -27,6 +28,9 @@ func (n *Node) Now() uint64 {
 	}
 	return offset + uint64(n.mono().Microseconds())
 }
+
+// Gather returns how long clients' messages should wait to share packets.
+func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Gather }
 
 var errMending = errors.New("this node's catalog member is rejoining")
 

@@ -17,14 +17,17 @@ type Pacing struct {
 	Round time.Duration
 	// Linger is how long a busy shard's entry waits for more writes.
 	Linger time.Duration
+	// Gather is how long a busy client's request, and then its reply, wait in
+	// all for others to share their packets.
+	Gather time.Duration
 }
 
 var (
 	relaxed = Pacing{Round: time.Millisecond}
-	pressed = Pacing{Round: 1500 * time.Microsecond, Linger: 22 * time.Millisecond}
+	pressed = Pacing{Round: 1500 * time.Microsecond, Linger: 22 * time.Millisecond, Gather: 12 * time.Millisecond}
 	// Where packets and syncs cost more than the node's own work, lingering
 	// saves nothing: only fewer rounds make fewer of those.
-	pressedInKernel = Pacing{Round: 4 * time.Millisecond}
+	pressedInKernel = Pacing{Round: 4 * time.Millisecond, Gather: 12 * time.Millisecond}
 )
 
 const (
@@ -95,7 +98,11 @@ func (p *Pacer) observe(use use) {
 }
 
 func (p Pacing) toward(other Pacing, part float64) Pacing {
-	return Pacing{Round: between(p.Round, other.Round, part), Linger: between(p.Linger, other.Linger, part)}
+	return Pacing{
+		Round:  between(p.Round, other.Round, part),
+		Linger: between(p.Linger, other.Linger, part),
+		Gather: between(p.Gather, other.Gather, part),
+	}
 }
 
 // between returns the value that is a part of the way from low to high.

@@ -14,7 +14,8 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 			p.observe(u)
 		}
 		pacing := p.Pacing()
-		return Pacing{Round: pacing.Round.Round(10 * time.Microsecond), Linger: pacing.Linger.Round(10 * time.Microsecond)}
+		const unit = 10 * time.Microsecond
+		return Pacing{Round: pacing.Round.Round(unit), Linger: pacing.Linger.Round(unit), Gather: pacing.Gather.Round(unit)}
 	}
 	require.Equal(t, pressed, settle(use{cores: 4, share: 0.95}))
 	require.Equal(t, relaxed, settle(use{cores: 1, share: 0.2}))

@@ -15,6 +15,8 @@ type link struct {
 	conn   net.Conn // the socket, or TLS on top of it
 	socket *socket
 
+	gatheringSince time.Time // zero unless it is in the poller's gathering
+
 	unread  bool // conn may have input, which TLS can hold when the socket has none
 	queued  bool
 	lap     int64 // of its next turn

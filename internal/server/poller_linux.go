@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,9 +77,10 @@ type poller struct {
 	// stuckLap is the lap of the link that found the gate full in the last pass, or 0.
 	stuckLap atomic.Int64
 
-	links map[int32]*link
-	queue []*link // with input, in the order of their turns
-	spare []*link
+	links     map[int32]*link
+	queue     []*link // with input, in the order of their turns
+	gathering []*link // with replies that wait for more
+	spare     []*link
 }
 
 func (p *poller) add(l *link) error {
@@ -116,12 +118,12 @@ func (p *poller) run() {
 		waiting := p.giveTurns(started)
 		// This comes first: a reply wakes its link before it ceases to be owed.
 		owed := p.owed.Load()
-		p.sendReplies()
+		p.sendReplies(started)
 
 		switch {
 		case len(events) == maxEvents, len(p.queue) > 0 && !waiting:
 			runtime.Gosched()
-		case owed > 0 || len(p.queue) > 0:
+		case owed > 0 || len(p.queue) > 0 || len(p.gathering) > 0:
 			time.Sleep(pollInterval - time.Since(started))
 		default:
 			p.epoll.wait(idleWait)
@@ -156,17 +158,30 @@ func (p *poller) welcome() {
 	p.joined = nil
 }
 
-func (p *poller) sendReplies() {
+func (p *poller) sendReplies(now time.Time) {
 	p.mu.Lock()
 	woken := p.woken
 	p.woken = p.spare
 	p.mu.Unlock()
 	for _, l := range woken {
-		l.send()
-		p.enqueue(l) // It may have been waiting for its client to catch up.
+		if l.gatheringSince.IsZero() {
+			l.gatheringSince = now
+			p.gathering = append(p.gathering, l)
+		}
 	}
 	clear(woken)
 	p.spare = woken[:0]
+
+	patience := p.server.gather.replies()
+	p.gathering = slices.DeleteFunc(p.gathering, func(l *link) bool {
+		if now.Sub(l.gatheringSince) < patience && l.expectsCompany() {
+			return false
+		}
+		l.gatheringSince = time.Time{}
+		l.send()
+		p.enqueue(l) // It may have been waiting for its client to catch up.
+		return true
+	})
 }
 
 // stop runs once the server takes no more streams.

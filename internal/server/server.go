@@ -43,7 +43,9 @@ type Backend interface {
 // Config is what a Server needs. Only Backend is required.
 type Config struct {
 	Backend Backend
-	Logger  *slog.Logger
+	// Gather says how long a request and its reply may wait in all to share packets: see gather.go.
+	Gather func() time.Duration
+	Logger *slog.Logger
 	// Registry is shown at /metrics. The server adds its own figures and those of the process.
 	Registry *prometheus.Registry
 	// Extra serves /v1/admin/ and /debug/.
@@ -68,6 +70,7 @@ const (
 // Server serves clients on any number of listeners.
 type Server struct {
 	backend Backend
+	gather  gather
 	metrics *metrics
 	gate    *gate
 	door    *door
@@ -99,6 +102,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		backend:        config.Backend,
+		gather:         config.Gather,
 		gate:           newGate(),
 		tls:            withProtocols(config.TLS),
 		tokens:         config.Tokens,

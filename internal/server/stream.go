@@ -198,6 +198,7 @@ func (st *stream) refuse(request *api.Request, refusal *api.Answer) {
 func (st *stream) notify(notice *api.Answer) { st.send(st.server.stamp(notice.Response())) }
 
 func (st *stream) send(response *api.Response) {
+	response.GatherMicros = uint32(st.server.gather.requests().Microseconds())
 	if !st.out.add(response) {
 		// UNKNOWN is true of any request, and far smaller than the answer.
 		instead := overloaded("too many answers are waiting to be sent").Response()

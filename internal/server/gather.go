@@ -1,0 +1,29 @@
+package server
+
+import "time"
+
+// enoughBytes of replies make a packet cheap enough to go at once.
+const enoughBytes = 512
+
+// gather is the time that a request and its reply may spend, together, waiting
+// for others to share their packets. A nil gather allows none.
+//
+// Most of it goes to the client, as requests that come together are mostly
+// answered together. The rest lets a reply wait for those that are a round late.
+type gather func() time.Duration
+
+func (g gather) requests() time.Duration { return g.total() - g.replies() }
+
+func (g gather) replies() time.Duration { return g.total() / 4 }
+
+func (g gather) total() time.Duration {
+	if g == nil {
+		return 0
+	}
+	return g()
+}
+
+// expectsCompany reports whether more replies are coming that are worth waiting for.
+func (st *stream) expectsCompany() bool {
+	return st.open.Load() > 0 && st.out.unsent.Load() < enoughBytes
+}
