@@ -17,6 +17,9 @@ type Replier interface {
 }
 
 // Call is a checked request about one key. It gets exactly one reply.
+//
+// With the reply, the Call and its Request go back to their maker, who may use
+// their memory for another. Only the request's strings may be kept beyond that.
 type Call struct {
 	Request *api.Request
 	Replier Replier

@@ -23,7 +23,7 @@ type writeID struct {
 	seq    uint64
 }
 
-func idOf(w *api.WriteRequest) writeID { return writeID{client: w.Client, seq: w.Seq} }
+func idOf(w *api.WriteRequest) writeID { return writeID{client: w.GetClient(), seq: w.GetSeq()} }
 
 // copies gives one response to a call and to its identical copies.
 type copies struct {
@@ -113,12 +113,12 @@ func (r *Router) expireParked() {
 func (r *Router) unpark(take func(*call.Call) bool) {
 	p := &r.parked
 	p.calls = slices.DeleteFunc(p.calls, func(c *call.Call) bool {
-		write := c.Request.GetWrite()
+		id := idOf(c.Request.GetWrite()) // The request is gone once take has answered it.
 		if !take(c) {
 			return false
 		}
-		if write != nil && p.writes[idOf(write)] == c {
-			delete(p.writes, idOf(write))
+		if p.writes[id] == c {
+			delete(p.writes, id)
 		}
 		return true
 	})

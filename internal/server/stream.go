@@ -108,16 +108,25 @@ func (st *stream) sendCopy(response *api.Response, tag uint64) {
 }
 
 func (st *stream) handle(message []byte, now time.Time) {
-	server := st.server
-	c := &streamCall{stream: st, started: now}
-	request := &c.request
-	if err := request.UnmarshalVT(message); err != nil {
-		st.refuse(request, malformed(fmt.Errorf("the frame does not hold a Request: %w", err)))
+	c := spareCalls.Get().(*streamCall)
+	if !st.admit(c, message, now) {
+		c.recycle()
 		return
+	}
+	st.server.backend.Submit(&c.call)
+}
+
+// admit makes c the call for message, or else answers it and returns false.
+func (st *stream) admit(c *streamCall, message []byte, now time.Time) bool {
+	server := st.server
+	request, err := c.decoder.Decode(message)
+	if err != nil {
+		st.refuse(request, malformed(fmt.Errorf("the frame does not hold a Request: %w", err)))
+		return false
 	}
 	if refusal := cmp.Or(st.lapsed.Load(), request.Check(), st.pass.forbids(request)); refusal != nil {
 		st.refuse(request, refusal)
-		return
+		return false
 	}
 	switch body := request.Request.(type) {
 	case *api.Request_Ping:
@@ -130,16 +139,17 @@ func (st *stream) handle(message []byte, now time.Time) {
 		ticket, refusal := server.gate.enter(request, len(message), st.mine())
 		if refusal != nil {
 			st.refuse(request, refusal)
-			return
+			return false
 		}
 		st.countOpen(ticket.units)
-		c.ticket, c.kind = ticket, kindOf(request)
+		c.stream, c.started, c.ticket, c.kind = st, now, ticket, kindOf(request)
 		if write := request.GetWrite(); write != nil {
 			c.original = st.copies.note(message, write.Seq, time.Duration(server.window.Load()), now)
 		}
 		c.call = call.Call{Request: request, Replier: c}
-		server.backend.Submit(&c.call)
+		return true
 	}
+	return false
 }
 
 func (st *stream) sendMap(request *api.Request, owners bool) {
@@ -149,33 +159,6 @@ func (st *stream) sendMap(request *api.Request, owners bool) {
 		return
 	}
 	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))
-}
-
-// streamCall is all that the server keeps for a request, in one allocation.
-type streamCall struct {
-	call    call.Call
-	request api.Request
-	stream  *stream
-	ticket  ticket
-	started time.Time
-	kind    kind
-	// original is set if copies of the request may be waiting for its response.
-	original *original
-}
-
-// Reply runs in the node's round, so it only encodes the response and counts it.
-func (c *streamCall) Reply(response *api.Response) {
-	st, server := c.stream, c.stream.server
-	server.gate.leave(c.ticket, response)
-	server.metrics.answered(c.kind, response)
-	server.metrics.waited(c.kind, c.started)
-	st.send(response)
-	if c.original != nil {
-		for _, tag := range st.copies.settle(c.original, response) {
-			st.sendCopy(response, tag)
-		}
-	}
-	st.countOpen(-c.ticket.units)
 }
 
 func (st *stream) countOpen(units int64) {

@@ -78,6 +78,8 @@ func recordRequest(key string) *api.Request {
 // attempt is one copy of a request that has reached a node. Its tag is its place in world.attempts.
 type attempt struct {
 	request *api.Request
+	// call is the node's until it replies.
+	call *call.Call
 	// write is nil for a read.
 	write   *write
 	process *process
@@ -124,7 +126,8 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 	if w.log != nil {
 		w.logf("%v gets #%d: %v", m, sent.Tag, a)
 	}
-	p.input.Calls = append(p.input.Calls, &call.Call{Request: sent, Replier: a})
+	a.call = &call.Call{Request: sent, Replier: a}
+	p.input.Calls = append(p.input.Calls, a.call)
 	p.wake()
 	return a
 }
@@ -148,6 +151,19 @@ func (a *attempt) Reply(response *api.Response) {
 	if a.then != nil {
 		a.then(response)
 	}
+	spoil(a.call)
+}
+
+// spoil wipes an answered call, as the server would by using it again, so that any later use shows.
+func spoil(c *call.Call) {
+	if write := c.Request.GetWrite(); write != nil {
+		for _, op := range write.Ops {
+			*op = api.Op{}
+		}
+		*write = api.WriteRequest{}
+	}
+	*c.Request = api.Request{}
+	*c = call.Call{}
 }
 
 // reuses reports whether the attempt has other content than its id's write.
