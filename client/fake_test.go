@@ -50,6 +50,7 @@ type fakeCluster struct {
 	mu      sync.Mutex
 	slept   time.Duration // passed for the cluster and the device's clock, but not for timers
 	token   string
+	gather  time.Duration // that the nodes ask for
 	nodes   []*fakeNode
 	owners  [fakeShards]int
 	terms   [fakeShards]uint64

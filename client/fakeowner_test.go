@@ -50,6 +50,7 @@ func (f *fakeCluster) take(c *fakeCall) {
 
 func (f *fakeCluster) reply(c *fakeCall, response *api.Response) {
 	response.Tag, response.Now = c.request.Tag, f.now()
+	response.GatherMicros = uint32(f.gather.Microseconds())
 	at := time.Now()
 	if key := c.request.Key(); key != "" {
 		at = at.Add(fakeCommit)

@@ -43,6 +43,7 @@ const (
 type fakeBackend struct {
 	submit   func(*call.Call)
 	starting atomic.Bool
+	gather   atomic.Int64
 }
 
 func (b *fakeBackend) Submit(c *call.Call) { b.submit(c) }
@@ -133,6 +134,7 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	r := &rig{t: t, backend: &fakeBackend{submit: submit}, address: listener.Addr().String()}
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
 	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens}
+	config.Gather = func() time.Duration { return time.Duration(r.backend.gather.Load()) }
 	if via.secure {
 		config.TLS, r.tls = testCertificate()
 	}

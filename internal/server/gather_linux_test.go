@@ -1,0 +1,33 @@
+package server
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/call"
+)
+
+func TestAReplyWaitsOnlyForCompanyAndOnlyAsAllowed(t *testing.T) {
+	calls := make(chan *call.Call, 2)
+	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })
+	r.backend.gather.Store(int64(time.Hour))
+	p := r.dial(write(1, "k"))
+	apply(<-calls)
+	require.EqualValues(t, (45 * time.Minute).Microseconds(), p.receive().GatherMicros)
+
+	p.send(write(2, "k"), write(3, "k"))
+	second, third := <-calls, <-calls
+	apply(second)
+	require.NoError(t, p.conn.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	_, err := p.read()
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	require.NoError(t, p.conn.SetReadDeadline(time.Now().Add(eventually)))
+	r.backend.gather.Store(0)
+	require.EqualValues(t, 2, p.receive().Tag)
+	apply(third)
+	require.Zero(t, p.receive().GatherMicros)
+}
