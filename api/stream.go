@@ -13,6 +13,9 @@ package api
 // then sends an OVERLOADED notice at least twice a second: it is alive and has
 // lost nothing, so sending again would not help. After a frame that is too long
 // or fails its checksum, it sends an INVALID notice and hangs up.
+//
+// A node that is short of CPU sets GatherMicros in its responses. A client may
+// ignore it, and should if it is only waiting for its answers.
 const (
 	StreamPath     = "/v1/stream"
 	StreamProtocol = "waybill/1"
