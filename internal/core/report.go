@@ -49,7 +49,7 @@ func (c *Core) Report() cluster.Report {
 type Stats struct {
 	// These count from the node's start.
 	Decided, Duplicates, HeadLoads, Finds      uint64
-	EntriesApplied, Elections, Reigns          uint64
+	EntriesApplied, Elections, Reigns, Wakes   uint64
 	Forwards, Bounces, Parks, Merges, Searches uint64
 	SnapshotsSent, LogBytes                    uint64
 
@@ -72,6 +72,7 @@ func (c *Core) Stats() Stats {
 		stats.Finds += owners.Finds
 		stats.EntriesApplied += shards.EntriesApplied
 		stats.Elections += shards.Elections
+		stats.Wakes += shards.Wakes
 		stats.Reigns += shards.Reigns
 		stats.Forwards += routes.Forwards
 		stats.Bounces += routes.Bounces

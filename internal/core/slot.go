@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/membership"
@@ -129,8 +127,8 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 			s.lane.shards.Outbox.Send(from, &wire.Message{Kind: wire.LeadsNot, Shard: s.shard, ID: m.ID, Term: m.Term})
 		}
 	case wire.Raft:
-		if trusted && membership.ReplicaID(m.Raft.GetFrom()).Node() == from {
-			s.step(m.Raft)
+		if trusted && membership.ReplicaID(m.Raft.From).Node() == from {
+			s.step(&m.Raft)
 		}
 	default:
 		if trusted && s.replica != nil {
@@ -142,8 +140,8 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 // step passes on a message from another replica. One for a replica that this
 // disk has held and knows nothing of proves that the disk went back in time.
 // That replica may have voted, so it can only be replaced, as on a lost disk.
-func (s *slot) step(m *pb.Message) {
-	env, to := &s.lane.shards, membership.ReplicaID(m.GetTo())
+func (s *slot) step(m *wire.RaftMessage) {
+	env, to := &s.lane.shards, membership.ReplicaID(m.To)
 	if to > s.lastReplica && shard.HeldBy(m, s.lane.core.config.Identity.Disk) {
 		env.Err = cmp.Or(env.Err, fmt.Errorf("%w: it lacks replica %v of shard %d", identity.ErrStale, to, s.shard))
 	} else if s.replica != nil {

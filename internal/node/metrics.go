@@ -60,6 +60,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	counter("record_look_ups", "Searches of the store for completion records.", stats.Finds)
 	counter("entries_applied", "Log entries applied by all replicas here.", stats.EntriesApplied)
 	counter("owner_changes", "Terms won by replicas here.", stats.Elections)
+	counter("raft_wakes", "Times that a replica met anything but the next append, and left its quick path.", stats.Wakes)
 	counter("reigns", "Times that a replica here began to own its shard, also after a lapse of its lease.", stats.Reigns)
 	counter("forwards", "Requests forwarded to an owner.", stats.Forwards)
 	counter("bounces", "Forwarded requests sent back because the owner is elsewhere.", stats.Bounces)

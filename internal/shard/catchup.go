@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -21,8 +20,8 @@ type CatchUp struct {
 // of the log. If there is none now, Raft's next attempt to send asks again.
 func (r *Replica) PlanFetch() (CatchUp, bool) {
 	c, from := CatchUp{replica: r}, uint64(0)
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		m, _ := r.state.Group.Member(membership.ReplicaID(id))
+	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		m, _ := r.state.Group.Member(id)
 		lags := progress.Next <= r.state.Applied.Index && !progress.MsgAppFlowPaused
 		if r.Leads() && lags && progress.Next > from && r.keepsUp(m) && r.log.Has(progress.Next, r.env.LogStart) {
 			c.to, from = m.ID, progress.Next
@@ -46,7 +45,7 @@ func (c CatchUp) Send() error {
 	r.wantsFetch = false
 	return c.Finish(r.env.LogStart, func() {
 		if r.Leads() {
-			// Without a context this confirms no read. It only prompts Raft to send.
+			// This only prompts Raft to send.
 			r.stepFrom(c.to, pb.MsgHeartbeatResp, 0)
 		}
 	})

@@ -19,6 +19,8 @@ import (
 type Unsynced struct {
 	Replica   *Replica
 	responses []*pb.Message
+	// mark takes their place if the replica was steady.
+	mark steadyMark
 }
 
 // Synced delivers the responses, and reports whether the replica must be flushed.
@@ -27,34 +29,37 @@ func (u Unsynced) Synced() (flush bool) {
 	if r.closed {
 		return false
 	}
+	if u.mark.spell != 0 {
+		return r.markSynced(u.mark)
+	}
 	for _, m := range u.responses {
 		switch {
 		case m.GetTo() != uint64(r.state.Replica):
-			r.send(m)
-		case r.role == raft.StateFollower && m.GetType() == pb.MsgStorageAppendResp && r.log.Hard.Commit == r.state.Applied.Index:
-			// With nothing to apply, Raft can hear of this when it is next in the cache anyway.
-			r.stable = m
-		default:
+			r.sendForLibrary(m)
+		case !r.isSteady():
 			r.step(m)
+			flush = true
 		}
 	}
-	return r.stirred
+	return flush
 }
 
 // Flush proposes what the owner has decided, and carries out all that Raft asks for.
 func (r *Replica) Flush() {
 	r.newCalls = false
-	for {
-		r.propose()
-		if !r.stirred || !r.raft.HasReady() {
-			break
-		}
+	if r.isSteady() {
+		r.applySteady()
+	}
+	for r.propose(); !r.isSteady() && r.raft.HasReady(); r.propose() {
 		r.handle(r.raft.Ready())
 	}
-	r.stirred = false
 	if r.role == raft.StateLeader && r.owner == nil {
 		r.maybeReign()
 	}
+	if r.steady.due && !r.isSteady() {
+		r.maybeSettle()
+	}
+	r.steady.due = false
 }
 
 func (r *Replica) handle(ready raft.Ready) {
@@ -73,39 +78,46 @@ func (r *Replica) handle(ready raft.Ready) {
 		case pb.MsgStorageAppend:
 			r.append(m)
 		case pb.MsgStorageApply:
-			r.apply(m)
+			r.apply(m.Entries)
+			for _, response := range m.Responses {
+				r.step(response)
+			}
 		case pb.MsgApp:
 			// News of a commit would double a shard's messages. It can wait for
 			// the next entry or heartbeat, as followers answer nobody.
 			if len(m.Entries) > 0 || probing {
-				r.send(m)
+				r.sendForLibrary(m)
 			}
 		case pb.MsgVote:
 			// The others' votes are enough to win. A winner that had not synced the
 			// term could lead it again after a crash, with another log.
 			r.env.Unsynced = append(r.env.Unsynced, Unsynced{Replica: r, responses: []*pb.Message{m}})
-		case pb.MsgReadIndex:
-			// The owner asked just after Raft had stepped down. Its reads went back to the router.
 		case pb.MsgHeartbeat:
-			r.sendHeartbeat(m)
+			// One from before the library stepped down would go out under the wrong term.
+			if r.role == raft.StateLeader {
+				r.sendHeartbeat(membership.ReplicaID(m.GetTo()), m.GetCommit())
+			}
 		default:
-			r.send(m)
+			r.sendForLibrary(m)
 		}
-	}
-	for _, read := range ready.ReadStates {
-		r.confirmReads(read.RequestCtx)
 	}
 }
 
-func (r *Replica) send(m *pb.Message) {
-	if m.GetType() == pb.MsgPreVoteResp {
+func (r *Replica) sendForLibrary(m *pb.Message) {
+	r.send(new(wire.FromLibrary(m)))
+}
+
+func (r *Replica) send(m *wire.RaftMessage) {
+	self := r.state.Replica
+	m.From = uint64(self)
+	if m.Type == pb.MsgPreVoteResp {
 		// Raft leaves these fields unused. See learnCommit.
-		m.Index, m.LogTerm = new(r.state.Applied.Index), new(r.state.Applied.Term)
+		m.Index, m.LogTerm = r.state.Applied.Index, r.state.Applied.Term
 	}
-	to := membership.ReplicaID(m.GetTo()).Node()
+	to := membership.ReplicaID(m.To).Node()
 	// A node that we have not heard from has not yet had its say about our disk.
-	if r.env.Peers.Answered(to) && to != r.state.Replica.Node() {
-		r.env.Outbox.Send(to, &wire.Message{Kind: wire.Raft, Shard: r.state.Shard, Raft: m})
+	if r.env.Peers.Answered(to) && to != self.Node() {
+		r.env.Outbox.Send(to, &wire.Message{Kind: wire.Raft, Shard: r.state.Shard, Raft: *m})
 	}
 }
 
@@ -126,8 +138,8 @@ func (r *Replica) append(m *pb.Message) {
 }
 
 // apply takes entries that are committed, and synced on this node too.
-func (r *Replica) apply(m *pb.Message) {
-	for _, e := range m.Entries {
+func (r *Replica) apply(entries []*pb.Entry) {
+	for _, e := range entries {
 		r.state.Applied = raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
 		var err error
 		switch {
@@ -142,11 +154,8 @@ func (r *Replica) apply(m *pb.Message) {
 			panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", r.state.Shard, e.GetIndex(), err))
 		}
 	}
-	r.env.Stats.EntriesApplied += uint64(len(m.Entries))
+	r.env.Stats.EntriesApplied += uint64(len(entries))
 	r.log.Release(r.state.Applied.Index)
-	for _, response := range m.Responses {
-		r.step(response)
-	}
 }
 
 // applyWrites stores the effects that the owner decided. A follower decides nothing.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"encoding/binary"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/cluster"
@@ -9,23 +11,26 @@ import (
 )
 
 // sendHeartbeat sends one of Raft's heartbeats, with news in the fields that Raft leaves unused.
-func (r *Replica) sendHeartbeat(m *pb.Message) {
+func (r *Replica) sendHeartbeat(to membership.ReplicaID, commit uint64) {
 	// A leader without a lease must not keep the few that it reaches from voting for another.
 	if r.owner == nil && !r.holdsLease() {
 		return
 	}
+	var number [numberSize]byte
+	binary.LittleEndian.PutUint64(number[:], r.reign.confirmations.asked)
+	m := wire.RaftMessage{Type: pb.MsgHeartbeat, To: uint64(to), Term: r.log.Hard.Term, Commit: commit, Context: number[:]}
 	// This tells a follower how far it has to go.
-	m.Index = new(r.log.Hard.Commit)
+	m.Index = r.log.Hard.Commit
 	// A member gets a vote, or a commit index, only after it has acknowledged something.
-	if to, _ := r.state.Group.Member(membership.ReplicaID(m.GetTo())); to.Votes() || m.GetCommit() > 0 {
-		m.LogTerm = new(uint64(to.Disk))
+	if member, _ := r.state.Group.Member(to); member.Votes() || commit > 0 {
+		m.LogTerm = uint64(member.Disk)
 	}
-	r.send(m)
+	r.send(&m)
 }
 
 // HeldBy reports whether a message shows that its addressee was once durable on the disk.
-func HeldBy(m *pb.Message, disk cluster.DiskID) bool {
-	return m.GetType() == pb.MsgHeartbeat && cluster.DiskID(m.GetLogTerm()) == disk
+func HeldBy(m *wire.RaftMessage, disk cluster.DiskID) bool {
+	return m.Type == pb.MsgHeartbeat && cluster.DiskID(m.LogTerm) == disk
 }
 
 // askLeader is for when the leader's node is live, and yet the leader is silent or
@@ -43,8 +48,7 @@ func (r *Replica) Reassure(follower membership.ReplicaID) bool {
 	}
 	// One that was removed must go on to ask whether it is a member.
 	if _, member := r.state.Group.Member(follower); member {
-		to, from := uint64(follower), uint64(r.state.Replica)
-		r.sendHeartbeat(&pb.Message{Type: pb.MsgHeartbeat.Enum(), To: &to, From: &from, Term: new(r.log.Hard.Term)})
+		r.sendHeartbeat(follower, 0)
 	}
 	return true
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/parcelwise/waybill/internal/cluster"
@@ -55,8 +54,8 @@ func (r *Replica) situation() *membership.Situation {
 
 func (r *Replica) caughtUp(m membership.Member) bool {
 	caughtUp := m.ID == r.state.Replica
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == uint64(m.ID) && progress.State == tracker.StateReplicate && progress.Match+maxLag >= r.log.Hard.Commit {
+	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		if id == m.ID && progress.State == tracker.StateReplicate && progress.Match+maxLag >= r.log.Hard.Commit {
 			caughtUp = true
 		}
 	})
@@ -70,6 +69,8 @@ func (r *Replica) advanceMove() {
 		return
 	}
 	switch step := r.situation().Plan(); {
+	case step.Change != nil && !r.mayChangeMembers():
+		r.reign.move.briskUntil = r.now() + briskTime
 	case step.Change != nil:
 		r.reign.move.proposed = r.driven().ProposeConfChange(r.state.Group.ChangeTo(step.Change)) == nil
 	case step.StepAside:

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"encoding/binary"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,9 +15,8 @@ import (
 type reign struct {
 	ticks int
 	// quietTicks have passed with no request, no lagging member and no change of leases.
-	quietTicks int
-	// confirmations numbers the rounds that confirm reads.
-	confirmations uint64
+	quietTicks    int
+	confirmations confirmations
 
 	// requests counts calls since the last tick, and load is their smoothed rate.
 	requests int
@@ -86,13 +84,15 @@ func (r *Replica) propose() {
 		r.resign()
 		return
 	}
-	if number := r.reign.confirmations + 1; r.owner.AskToConfirm(number) {
-		r.reign.confirmations = number
-		r.driven().ReadIndex(binary.LittleEndian.AppendUint64(nil, number))
-	}
+	r.askToConfirm()
 }
 
-func (r *Replica) proposeEntry(data []byte) error { return r.driven().Propose(data) }
+func (r *Replica) proposeEntry(data []byte) error {
+	if r.isSteady() && r.replicate(data) {
+		return nil
+	}
+	return r.driven().Propose(data)
+}
 
 // linger is how long an entry may wait for more writes: not at all on a shard
 // so quiet that none is likely to come.
@@ -113,12 +113,6 @@ func (r *Replica) Lingering() (opened time.Duration, ok bool) {
 	return r.owner.Lingering()
 }
 
-func (r *Replica) confirmReads(context []byte) {
-	if r.owner != nil {
-		r.owner.Confirmed(binary.LittleEndian.Uint64(context))
-	}
-}
-
 func (r *Replica) pollReign(changed bool) {
 	reign := &r.reign
 	if changed {
@@ -133,6 +127,7 @@ func (r *Replica) pollReign(changed bool) {
 		// Flush starts the reign, if the lease is back.
 	case changed && !r.holdsLease():
 		r.resign()
+		r.driven() // Only the library can make a leader step down.
 	case r.env.Leaving:
 		r.stepAside()
 	case r.now() < reign.move.briskUntil:
@@ -148,7 +143,9 @@ func (r *Replica) tickReign() {
 	}
 	// Heartbeats are most of an idle node's work, so a quiet shard's clock runs at half speed.
 	if reign.quietTicks < quorumTicks || reign.quietTicks%2 == 0 {
-		r.driven().Tick()
+		if !r.isSteady() || !r.tickSteadyLead() {
+			r.driven().Tick()
+		}
 	}
 
 	const smoothing = 0.25
@@ -167,7 +164,7 @@ func (r *Replica) tickReign() {
 // allInStep reports whether every member has the whole log.
 func (r *Replica) allInStep() bool {
 	inStep, last := true, r.log.Last().Index
-	r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+	r.eachProgress(func(_ membership.ReplicaID, progress tracker.Progress) {
 		inStep = inStep && progress.Match == last
 	})
 	return inStep

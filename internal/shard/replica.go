@@ -27,16 +27,6 @@ import (
 // TickInterval is how often Tick must be called. Leases do the quick work, so ticks can be rare.
 const TickInterval = 500 * time.Millisecond
 
-const (
-	heartbeatTicks = 2
-	// quorumTicks is how long a leader goes on without hearing from a majority.
-	quorumTicks = 5
-
-	maxMessageSize      = 256 << 10
-	maxInflightMessages = 128
-	maxInflightSize     = 8 << 20
-)
-
 // Env is what the replicas on one goroutine share.
 type Env struct {
 	Owners owner.Env
@@ -81,6 +71,8 @@ type Stats struct {
 	EntriesApplied uint64
 	// Elections counts the terms won, and Reigns the times that ownership began.
 	Elections, Reigns uint64
+	// Wakes counts the times that a steady replica needed the Raft library.
+	Wakes uint64
 }
 
 // Caution is how far a node that has just started trusts its own disk.
@@ -97,12 +89,11 @@ const (
 
 // Replica is one member of a shard.
 type Replica struct {
-	env  *Env
-	raft *raft.RawNode
-	// stirred is set when Raft may have work. Asking it costs several cache misses.
-	stirred bool
-	// stable tells Raft how far the log is synced, and has not been delivered yet.
-	stable *pb.Message
+	env *Env
+	// raft is nil while the replica is steady.
+	raft   *raft.RawNode
+	steady steady
+	waking waking
 	log    *raftlog.Log
 	// state is the summary of all that has been applied.
 	state Summary
@@ -131,28 +122,9 @@ type Replica struct {
 
 // New starts a replica from its applied state and its log.
 func New(env *Env, state Summary, log *raftlog.Log) *Replica {
-	r := &Replica{env: env, log: log, state: state, stirred: true}
+	r := &Replica{env: env, log: log, state: state}
 	env.Time = max(env.Time, state.Times.Time)
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        uint64(state.Replica),
-		Applied:                   state.Applied.Index,
-		Storage:                   storage{Log: log, replica: r},
-		Logger:                    panicsOnly{},
-		HeartbeatTick:             heartbeatTicks,
-		ElectionTick:              quorumTicks,
-		MaxSizePerMsg:             maxMessageSize,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightSize,
-		AsyncStorageWrites:        true,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-	})
-	if err != nil {
-		panic(err) // Only a wrong constant above can cause this.
-	}
-	r.raft = node
+	r.startLibrary(log.Hard)
 	if env.Doubted {
 		r.doubt = &doubt{asking: true}
 	}
@@ -190,23 +162,33 @@ func (r *Replica) TakeReturned() []*call.Call {
 }
 
 // Step takes a message from another replica.
-func (r *Replica) Step(m *pb.Message) {
-	if m.GetTo() != uint64(r.state.Replica) || r.silenced() {
+func (r *Replica) Step(m *wire.RaftMessage) {
+	if m.To != uint64(r.state.Replica) || r.silenced() {
 		return
 	}
-	switch m.GetType() {
+	switch m.Type {
 	case pb.MsgApp:
 		if r.env.Owners.Congested && len(m.Entries) > 0 {
 			return
 		}
-		r.heardLeader(m, m.GetCommit())
+		r.heardLeader(m.Term, m.Commit)
 	case pb.MsgHeartbeat:
 		// A heartbeat's commit index is one that this replica has acknowledged.
-		if m.GetCommit() > r.log.Last().Index {
+		if m.Commit > r.log.Last().Index {
 			r.fail(fmt.Errorf("%w: shard %d lacks entries that it acknowledged", identity.ErrStale, r.state.Shard))
 			return
 		}
-		r.heardLeader(m, m.GetIndex())
+		r.heardLeader(m.Term, m.Index)
+	case pb.MsgHeartbeatResp:
+		r.takeConfirmation(m)
+	}
+	if !r.isSteady() || !r.stepSteady(m) {
+		r.stepOrHold(m.ToLibrary())
+	}
+}
+
+func (r *Replica) stepLibrary(m *pb.Message) {
+	switch m.GetType() {
 	case pb.MsgAppResp:
 		r.probing = r.probing || m.GetReject()
 	case pb.MsgHeartbeatResp:
@@ -220,23 +202,13 @@ func (r *Replica) Step(m *pb.Message) {
 	r.step(m)
 }
 
-// driven returns Raft, for any call that may change it.
-func (r *Replica) driven() *raft.RawNode {
-	r.stirred = true
-	if r.stable != nil {
-		_ = r.raft.Step(r.stable)
-		r.stable = nil
-	}
-	return r.raft
-}
-
 // step ignores Raft's errors, which all mean a message from a replica that has left.
 func (r *Replica) step(m *pb.Message) {
 	_ = r.driven().Step(m)
 }
 
-func (r *Replica) heardLeader(m *pb.Message, leaderCommit uint64) {
-	if m.GetTerm() < r.log.Hard.Term {
+func (r *Replica) heardLeader(term, leaderCommit uint64) {
+	if term < r.log.Hard.Term {
 		return
 	}
 	r.election.silentTicks = 0
@@ -288,6 +260,7 @@ func (r *Replica) HasTimers() bool {
 
 // Tick drives the slow timers.
 func (r *Replica) Tick() {
+	r.steady.due = true
 	if r.role == raft.StateLeader {
 		r.tickReign()
 	} else {

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -26,10 +25,10 @@ type SnapshotWish struct {
 }
 
 func (r *Replica) wishForSnapshots() {
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
 		absent := progress.IsLearner && progress.Match == 0 && r.reign.ticks >= learnerTicks
 		if absent || !r.log.Has(progress.Next, r.env.LogStart) {
-			m, _ := r.state.Group.Member(membership.ReplicaID(id))
+			m, _ := r.state.Group.Member(id)
 			r.wishForSnapshot(m)
 		}
 	})

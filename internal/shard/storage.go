@@ -13,10 +13,12 @@ import (
 type storage struct {
 	*raftlog.Log
 	replica *Replica
+	// hard is the state that the library starts from.
+	hard raftlog.HardState
 }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	hard := &pb.HardState{Term: new(s.Hard.Term), Vote: new(s.Hard.Vote), Commit: new(s.Hard.Commit)}
+	hard := &pb.HardState{Term: &s.hard.Term, Vote: &s.hard.Vote, Commit: &s.hard.Commit}
 	return hard, s.replica.state.Group.ConfState(), nil
 }
 

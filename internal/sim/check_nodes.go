@@ -129,7 +129,7 @@ func (w *world) logMessage(from, to *machine, m *wire.Message) {
 	switch r := m.Raft; m.Kind {
 	case wire.Raft:
 		w.logf("  %v>%v shard %d %v to %v term %d index %d commit %d entries %d reject %v", from, to, m.Shard,
-			r.GetType(), membership.ReplicaID(r.GetTo()), r.GetTerm(), r.GetIndex(), r.GetCommit(), len(r.Entries), r.GetReject())
+			r.Type, membership.ReplicaID(r.To), r.Term, r.Index, r.Commit, len(r.Entries), r.Reject)
 	case wire.Forward:
 		w.logf("  %v>%v forwards #%d", from, to, m.Request.Tag)
 	case wire.IsMember:

@@ -179,12 +179,39 @@ var plantedBugs = []plantedBug{
 		old:  "\t\tr.askIfMember()", new: "",
 	},
 
-	// These put back bugs that the simulator found. See journal/bugs.md.
+	// These are in the steady replica, and in its waking.
 	{
-		name: "deposed-owner-sends-its-read", breaks: NoPanic, script: "TestReadAtDeposedOwner",
-		file: "shard/flush.go",
-		old:  "case pb.MsgReadIndex:", new: "case pb.MsgSnap:",
+		name: "steady-commit-without-followers", breaks: SameEntries,
+		file: "shard/steady_lead.go",
+		old:  "if l.needed == 0 {", new: "if true {",
 	},
+	{
+		name: "steady-commit-before-own-sync", breaks: SameEntries,
+		file: "shard/steady.go",
+		old:  "return min(commit, r.steady.synced)", new: "return min(commit, r.log.Last().Index)",
+	},
+	{
+		name: "steady-follower-ignores-the-term", breaks: SameEntries,
+		file: "shard/steady.go",
+		old:  "case m.Term != r.log.Hard.Term:", new: "case false:",
+	},
+	{
+		name: "woken-before-the-sync", breaks: SameEntries,
+		file: "shard/wake.go",
+		old:  "case !r.awaitsSync():", new: "case true:",
+	},
+	{
+		name: "change-of-members-dropped-on-waking", breaks: Liveness,
+		file: "shard/wake.go",
+		old:  "return r.state.Applied.Index >= r.waking.last", new: "return true",
+	},
+	{
+		name: "read-confirmed-by-an-old-answer", breaks: StrongReads,
+		file: "shard/confirm.go",
+		old:  "c.of(m.ID).number >= number", new: "c.of(m.ID).number > 0",
+	},
+
+	// These put back bugs that the simulator found. See journal/bugs.md.
 	{
 		name: "time-stays-behind-the-log", breaks: Liveness, script: "TestColdStartBehindTheLog",
 		file: "clock/clock.go",

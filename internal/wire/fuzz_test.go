@@ -39,8 +39,8 @@ func unpack(data []byte) (heartbeat lease.Heartbeat, messages []wire.Message, er
 func FuzzPacket(f *testing.F) {
 	entry := raftlog.NewEntry(raftlog.EntryID{Index: 8, Term: 2}, pb.EntryNormal, []byte("data"))
 	for shard, m := range []wire.Message{
-		{Kind: wire.Raft, Raft: &pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(2)), Index: new(uint64(7)), Entries: []*pb.Entry{entry}}},
-		{Kind: wire.Raft, Raft: &pb.Message{Type: pb.MsgAppResp.Enum(), Term: new(uint64(2)), Reject: new(true)}},
+		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgApp, Term: 2, Index: 7, Entries: []*pb.Entry{entry}}},
+		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgAppResp, Term: 2, Reject: true}},
 		{Kind: wire.Forward, ID: 5, Request: &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: "k"}}}},
 		{Kind: wire.Reply, ID: 5, Response: api.Refusal(api.Cause_NO_OWNER, "none").Response()},
 		{Kind: wire.WhoOwns},

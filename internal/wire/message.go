@@ -5,8 +5,6 @@
 package wire
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/codec"
@@ -46,7 +44,7 @@ type Message struct {
 	Kind  Kind
 	Shard uint32
 
-	Raft     *pb.Message
+	Raft     RaftMessage
 	ID       uint64
 	Request  *api.Request
 	Response *api.Response
@@ -60,7 +58,7 @@ func appendMessage(buf []byte, m *Message) []byte {
 	buf = codec.AppendUint(buf, m.Shard)
 	switch m.Kind {
 	case Raft:
-		buf = appendRaft(buf, m.Raft)
+		buf = appendRaft(buf, &m.Raft)
 	case Forward:
 		buf = appendAPI(codec.AppendFixed(buf, m.ID), m.Request)
 	case Reply:
@@ -84,12 +82,12 @@ func appendAPI(buf []byte, m api.Message) []byte {
 }
 
 // ReadMessage reads the next message of a section into m. The data of Raft
-// entries shares the section's bytes.
+// entries shares the section's bytes, and their list is reused by the next read into m.
 func ReadMessage(r *codec.Reader, m *Message) error {
-	*m = Message{Kind: Kind(r.Uint()), Shard: uint32(r.Uint())}
+	*m = Message{Kind: Kind(r.Uint()), Shard: uint32(r.Uint()), Raft: RaftMessage{Entries: m.Raft.Entries[:0]}}
 	switch m.Kind {
 	case Raft:
-		m.Raft = readRaft(r)
+		readRaft(r, &m.Raft)
 	case Forward:
 		m.ID, m.Request = r.Fixed(), &api.Request{}
 		if m.Request.UnmarshalVT(r.Bytes()) != nil {

@@ -1,23 +1,56 @@
 package wire
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/raftlog"
 )
 
-// Raft's messages have an encoding of their own here: with protobuf's, a message
-// costs an allocation for each field, and nearly as much as Raft takes to handle it.
+// RaftMessage is a message between two replicas. It has the fields of the Raft
+// library's own, which would cost an allocation for each.
+type RaftMessage struct {
+	Type           pb.MessageType
+	To, From, Term uint64
 
-func appendRaft(buf []byte, m *pb.Message) []byte {
-	buf = codec.AppendUint(buf, m.GetType())
-	for _, n := range [...]uint64{m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit()} {
+	LogTerm, Index, Commit uint64
+	Reject                 bool
+	RejectHint             uint64
+	Context                []byte
+	Entries                []*pb.Entry
+}
+
+// FromLibrary converts a message of the Raft library.
+func FromLibrary(m *pb.Message) RaftMessage {
+	return RaftMessage{
+		Type: m.GetType(), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(),
+		LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
+		Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
+		Context: m.Context, Entries: m.Entries,
+	}
+}
+
+// ToLibrary returns a copy that the Raft library may keep.
+func (m *RaftMessage) ToLibrary() *pb.Message {
+	kept := *m
+	return &pb.Message{
+		Type: &kept.Type, To: &kept.To, From: &kept.From, Term: &kept.Term,
+		LogTerm: &kept.LogTerm, Index: &kept.Index, Commit: &kept.Commit,
+		Reject: &kept.Reject, RejectHint: &kept.RejectHint,
+		Context: m.Context, Entries: slices.Clone(m.Entries),
+	}
+}
+
+func appendRaft(buf []byte, m *RaftMessage) []byte {
+	buf = codec.AppendUint(buf, m.Type)
+	for _, n := range [...]uint64{m.To, m.From, m.Term, m.LogTerm, m.Index, m.Commit} {
 		buf = codec.AppendUint(buf, n)
 	}
-	buf = codec.AppendBool(buf, m.GetReject())
-	if m.GetReject() {
-		buf = codec.AppendUint(buf, m.GetRejectHint())
+	buf = codec.AppendBool(buf, m.Reject)
+	if m.Reject {
+		buf = codec.AppendUint(buf, m.RejectHint)
 	}
 	buf = codec.AppendBytes(buf, m.Context)
 	buf = codec.AppendUint(buf, len(m.Entries))
@@ -29,39 +62,23 @@ func appendRaft(buf []byte, m *pb.Message) []byte {
 	return buf
 }
 
-// raftMessage holds a message and the values that its fields point to.
-type raftMessage struct {
-	message pb.Message
-	kind    pb.MessageType
-
-	to, from, term, logTerm, index, commit uint64
-	entry                                  [1]*pb.Entry
-}
-
-func readRaft(r *codec.Reader) *pb.Message {
-	v := &raftMessage{
-		kind: pb.MessageType(r.Uint()),
-		to:   r.Uint(), from: r.Uint(), term: r.Uint(),
-		logTerm: r.Uint(), index: r.Uint(), commit: r.Uint(),
-	}
-	m := &v.message
-	m.Type, m.To, m.From, m.Term = &v.kind, &v.to, &v.from, &v.term
-	m.LogTerm, m.Index, m.Commit = &v.logTerm, &v.index, &v.commit
-	if r.Bool() {
-		m.Reject, m.RejectHint = new(true), new(r.Uint())
+// readRaft fills in m, which must be empty.
+func readRaft(r *codec.Reader, m *RaftMessage) {
+	m.Type, m.To, m.From, m.Term = pb.MessageType(r.Uint()), r.Uint(), r.Uint(), r.Uint()
+	m.LogTerm, m.Index, m.Commit = r.Uint(), r.Uint(), r.Uint()
+	if m.Reject = r.Bool(); m.Reject {
+		m.RejectHint = r.Uint()
 	}
 	if context := r.Bytes(); len(context) > 0 {
 		m.Context = context
 	}
-	m.Entries = v.entry[:0]
 	for i := range uint64(r.Count()) {
-		id := raftlog.EntryID{Index: v.index + 1 + i, Term: r.Uint()}
+		id := raftlog.EntryID{Index: m.Index + 1 + i, Term: r.Uint()}
 		m.Entries = append(m.Entries, raftlog.NewEntry(id, pb.EntryType(r.Uint()), r.Bytes()))
 	}
-	if !travels(v.kind) || v.term == 0 {
+	if !travels(m.Type) || m.Term == 0 {
 		r.Fail()
 	}
-	return m
 }
 
 // travels reports whether one replica may send another a message of this kind.
