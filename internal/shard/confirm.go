@@ -27,6 +27,8 @@ type confirmations struct {
 type confirmation struct {
 	from   membership.ReplicaID
 	number uint64
+	// unwilling is set if its last answer said that it would refuse a hand-over.
+	unwilling bool
 }
 
 func (c *confirmations) of(id membership.ReplicaID) *confirmation {
@@ -55,9 +57,10 @@ func (r *Replica) takeConfirmation(m *wire.RaftMessage) {
 	from := membership.ReplicaID(m.From)
 	_, member := r.state.Group.Member(from)
 	if member && r.role == raft.StateLeader && m.Term == r.log.Hard.Term && len(m.Context) == numberSize {
+		r.reign.confirmations.of(from).unwilling = m.Reject
 		r.confirm(from, binary.LittleEndian.Uint64(m.Context))
 	}
-	m.Context = nil
+	m.Context, m.Reject = nil, false
 }
 
 func (r *Replica) confirm(from membership.ReplicaID, number uint64) {

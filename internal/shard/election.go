@@ -179,8 +179,7 @@ func (r *Replica) isLive(m membership.Member) bool {
 func (r *Replica) stepElection(m *pb.Message) {
 	e := &r.election
 	if m.GetType() == pb.MsgTimeoutNow {
-		// Standing without a majority in reach would only depose an owner that has one.
-		if !r.env.Leaving && !r.doubts(r.log.Last()) && r.holdsLease() {
+		if r.mayTakeOver() {
 			r.giveElectionTime()
 			r.step(m)
 		}

@@ -110,9 +110,12 @@ func (r *Replica) sendForLibrary(m *pb.Message) {
 func (r *Replica) send(m *wire.RaftMessage) {
 	self := r.state.Replica
 	m.From = uint64(self)
-	if m.Type == pb.MsgPreVoteResp {
-		// Raft leaves these fields unused. See learnCommit.
+	// Raft leaves these fields unused. See learnCommit and yieldToPreferred.
+	switch m.Type {
+	case pb.MsgPreVoteResp:
 		m.Index, m.LogTerm = r.state.Applied.Index, r.state.Applied.Term
+	case pb.MsgHeartbeatResp:
+		m.Reject = !r.mayTakeOver()
 	}
 	to := membership.ReplicaID(m.To).Node()
 	// A node that we have not heard from has not yet had its say about our disk.

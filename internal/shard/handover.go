@@ -37,9 +37,15 @@ func (r *Replica) yieldToPreferred() {
 	if r.reign.ticks < int(probation/TickInterval) || r.now() < r.reign.nextHandOver+r.reign.yieldPause {
 		return
 	}
-	if m, ok := r.state.Group.On(preferred, peers.Disk(preferred)); ok && r.canTakeOver(m) {
+	if m, ok := r.state.Group.On(preferred, peers.Disk(preferred)); ok && r.canTakeOver(m) && !r.reign.confirmations.of(m.ID).unwilling {
 		r.handOver(m)
 	}
+}
+
+// mayTakeOver reports whether this replica would accept a hand-over. Standing
+// without a majority in reach would only depose an owner that has one.
+func (r *Replica) mayTakeOver() bool {
+	return !r.env.Leaving && !r.doubts(r.log.Last()) && r.holdsLease()
 }
 
 func (r *Replica) canTakeOver(m membership.Member) bool {
