@@ -54,6 +54,31 @@ The time from a follower's restart until it is ready, in simulated ms, as median
 With all peers up, doubt costs almost nothing. With one dead, a plain restart waits a second for its word and goes on. A
 copy waits for as long as it takes, as the dead node may be the only one that holds a write.
 
+## Ready, with a bad block unread
+
+A drill flipped a bit in a table, restarted the node, waited for `/readyz` and destroyed another node. The first then met
+its bad block and set all its data aside, which left some shards one disk of three. We first put that down to the drill, as
+two failures at once. But the drill had done what the operators' page says. The node was searching its tables at 8 MiB/s,
+and had called itself ready without waiting for the result.
+
+| Option | |
+|---|---|
+| The drill waits longer after a flipped bit | Passes the test, and leaves every operator with the trap. |
+| `/readyz` waits for the whole search | A terabyte would take over an hour at 256 MiB/s, at each step of a rolling restart. |
+| **It waits for a hurried search, of 10 s at most** | Proves up to 2.5 GiB. A gauge tells what is left of a larger store. |
+| Give up only the shards in the bad block | The real cure for the size of the loss, but the manifest and the log belong to all shards. Not built. |
+
+Only the third was built. A node with 113 to 129 MiB of tables was killed, had one bit flipped and was started, ten times,
+with the old and the new program in turn, on a busy machine:
+
+| | Ready before it noticed | Noticed after | Ready on a sound disk after |
+|---|--:|--:|--:|
+| Before | 3 of 5 | 0.3 to 9.0 s | 0.9 to 1.5 s |
+| After | 0 of 5 | 0.1 to 0.5 s | 1.1 to 1.4 s |
+
+That was done by hand. `go test ./internal/store -run Checked` holds the rule. What the hurry costs writes on a large,
+loaded node was not measured. A block that goes bad while a node runs can still lie unseen until the next daily search.
+
 ## The case that is left
 
 A roll-back below the file system leaves no trace. If no reachable node witnessed it, and the only other holder of a write is
