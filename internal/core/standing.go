@@ -99,7 +99,7 @@ func (c *Core) liftDoubt() {
 	if !id.InDoubt || !c.Trusted() || c.storeJobs.running || slices.ContainsFunc(c.slots, inDoubt) {
 		return
 	}
-	id.InDoubt = false
+	id.Clear()
 	for _, l := range c.lanes {
 		l.shards.Doubted = false
 	}

@@ -83,6 +83,12 @@ func (id *Identity) Begin(nonce, logEnd uint64) error {
 	return nil
 }
 
+// Clear ends the doubt, once the replicas have made up for all that the disk may
+// have lost. A mark of an earlier run that turns up later then proves nothing new.
+func (id *Identity) Clear() {
+	id.InDoubt, id.Runs = false, id.Runs[len(id.Runs)-1:]
+}
+
 // Mark returns the present run's mark for a synced position.
 func (id *Identity) Mark(position uint64) Mark {
 	return Mark{Disk: id.Disk, Boot: id.Runs[len(id.Runs)-1].Boot, Position: position}
