@@ -197,6 +197,10 @@ func (r *Replica) stepElection(m *pb.Message) {
 		}
 	}
 
+	if m.GetType() == pb.MsgPreVote {
+		r.learnCommit(m)
+	}
+
 	theirs := raftlog.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}
 	switch behindUs := theirs.Before(r.log.Last()); {
 	case !behindUs && r.doubts(theirs):
@@ -210,20 +214,21 @@ func (r *Replica) stepElection(m *pb.Message) {
 	r.step(m)
 }
 
-// learnCommit takes from a refusal the news that a change of members has
-// committed. A removed replica may be the only one left that knows. It cannot
-// stand, and with the longest log it would refuse for ever the vote that the
-// others still believe they need.
-func (r *Replica) learnCommit(refusal *pb.Message) {
-	applied := raftlog.EntryID{Index: refusal.GetIndex(), Term: refusal.GetLogTerm()}
+// learnCommit takes from a pre-vote, or a refusal of one, the news that a change of members has
+// committed. Without it the replica with the longest log may be unable to stand,
+// and refuse for ever a vote that the others need. It may have been removed,
+// which only it knows, or promoted, which only they know.
+func (r *Replica) learnCommit(m *pb.Message) {
+	context := codec.NewReader(m.Context)
+	applied := raftlog.EntryID{Index: context.Uint(), Term: context.Uint()}
 	isNews := func(e *pb.Entry) bool {
 		return e.GetType() != pb.EntryNormal && e.GetIndex() > r.log.Hard.Commit && e.GetIndex() <= applied.Index
 	}
-	if !refusal.GetReject() || r.role != raft.StatePreCandidate || !r.log.Contains(applied) || !slices.ContainsFunc(r.log.Unapplied(), isNews) {
+	if context.Err() != nil || r.leader != 0 || !r.log.Contains(applied) || !slices.ContainsFunc(r.log.Unapplied(), isNews) {
 		return
 	}
 	// Raft takes a commit index only from a leader, so the sender stands in for one for a moment.
-	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: refusal.From, To: refusal.To, Term: new(r.log.Hard.Term), Commit: &applied.Index})
+	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: new(r.log.Hard.Term), Commit: &applied.Index})
 	r.forgetLeader()
 }
 

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/entry"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/raftlog"
@@ -112,8 +113,8 @@ func (r *Replica) send(m *wire.RaftMessage) {
 	m.From = uint64(self)
 	// Raft leaves these fields unused. See learnCommit and yieldToPreferred.
 	switch m.Type {
-	case pb.MsgPreVoteResp:
-		m.Index, m.LogTerm = r.state.Applied.Index, r.state.Applied.Term
+	case pb.MsgPreVote, pb.MsgPreVoteResp:
+		m.Context = codec.AppendUint(codec.AppendUint(nil, r.state.Applied.Index), r.state.Applied.Term)
 	case pb.MsgHeartbeatResp:
 		m.Reject = !r.mayTakeOver()
 	}

@@ -194,7 +194,9 @@ func (r *Replica) stepLibrary(m *pb.Message) {
 	case pb.MsgHeartbeatResp:
 		r.probing = true
 	case pb.MsgPreVoteResp:
-		r.learnCommit(m)
+		if m.GetReject() {
+			r.learnCommit(m)
+		}
 	case pb.MsgPreVote, pb.MsgVote, pb.MsgTimeoutNow:
 		r.stepElection(m)
 		return

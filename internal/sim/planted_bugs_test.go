@@ -292,4 +292,14 @@ var plantedBugs = []plantedBug{
 		file: "shard/election.go",
 		old:  "silentTicks >= askTicks", new: "silentTicks < 0",
 	},
+	{
+		name: "promotion-not-learnt-from-a-candidate", breaks: Liveness, script: "TestOnlyTheOthersKnowOfAPromotion",
+		file: "shard/election.go",
+		old:  "r.learnCommit(m)", new: "",
+	},
+	{
+		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestLateWitnessOfAMendedDisk",
+		file: "identity/identity.go",
+		old:  "false, id.Runs[len(id.Runs)-1:]", new: "false, id.Runs",
+	},
 }

@@ -1,13 +1,19 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
 	"github.com/parcelwise/waybill/internal/cluster"
+	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/lease"
 	"github.com/parcelwise/waybill/internal/membership"
+	"github.com/parcelwise/waybill/internal/raftlog"
 	"github.com/parcelwise/waybill/internal/shard"
 )
 
@@ -366,5 +372,55 @@ func TestQuietShardOutlastsALostHeartbeat(t *testing.T) {
 		if _, now := owner.process.core.Replica(0).Leader(); now != term {
 			s.violate(Liveness, "a live owner was deposed")
 		}
+	})
+}
+
+// Only the owner knows that a learner's promotion has committed. The next leader's
+// first entry reaches only that learner, and then the next leader's disk is lost.
+func TestOnlyTheOthersKnowOfAPromotion(t *testing.T) {
+	tell(t, 4, func(s script) {
+		owner, staying, leaving := s.cast()
+		coming := s.others()[0]
+		last := func(m *machine) raftlog.EntryID { return m.process.core.Replica(0).Log().Last() }
+		s.place(0, owner.id, staying.id, coming.id)
+		s.until("the learner exists", func() bool { return coming.process.core.Replica(0) != nil })
+		s.until("the promotion is sent", func() bool {
+			isChange := func(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }
+			return slices.ContainsFunc(owner.process.core.Replica(0).Log().Unapplied(), isChange)
+		})
+		for _, m := range []*machine{staying, leaving, coming} {
+			s.cut(owner, m, forGood)
+		}
+		term := last(owner).Term
+		s.until("a vote is asked for", func() bool { return leaving.process.seen[0].term > term })
+		s.cut(staying, leaving, forGood)
+		s.cut(staying, owner, forGood)
+		s.until("the learner has the longest log", func() bool { return last(coming).Term > term })
+		s.wipe(staying)
+	})
+}
+
+// An old copy of a disk has made up for all that it lost. Then a packet arrives that shows it to have been old.
+func TestLateWitnessOfAMendedDisk(t *testing.T) {
+	tell(t, 3, func(s script) {
+		witness, victim, absent := s.cast()
+		absent.stop(killed)
+		s.runFor(time.Second)
+		victim.backUp()
+		s.apply(witness)
+		// The next packet shows the victim's latest mark, which the witness has not logged.
+		witness.stall(forGood)
+		s.runFor(2 * lease.Interval)
+		late := core.Packet{From: witness.id, Data: s.network[witness.id][victim.id].last}
+		witness.stop(powerCut)
+		witness.stalledUntil = 0
+		s.restoreCopy(victim)
+		s.startAll()
+		s.rest()
+		s.until("the doubt is lifted", func() bool { return !victim.disk.identity.InDoubt })
+
+		victim.disk.harmed = false
+		victim.process.input.Packets = append(victim.process.input.Packets, late)
+		s.runFor(time.Second)
 	})
 }
