@@ -3,9 +3,12 @@ package store
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/entry"
 	"github.com/parcelwise/waybill/internal/state"
@@ -83,4 +86,48 @@ func FuzzStage(f *testing.F) {
 			require.NoError(t, s.failure.check())
 		}
 	})
+}
+
+func TestSnapshotsThatWaitTogetherShareACommit(t *testing.T) {
+	t.Parallel()
+	const count = 16
+	stream, config := sampleSnapshot(t), testConfig(vfs.NewMem())
+	config.sizes = nil
+	s, _ := mustOpen(t, config)
+	defer s.Close()
+
+	s.writing.Lock()
+	before := s.epoch
+	replacements := make([]state.Replacement, count)
+	var staging errgroup.Group
+	for shard := range uint32(count) {
+		staging.Go(func() error {
+			data, err := s.Stage(shard, bytes.NewReader(stream))
+			replacements[shard] = state.Replacement{Summary: state.Summary{Shard: shard}, Data: data}
+			return err
+		})
+	}
+	assert.Eventually(t, func() bool {
+		s.pieces.mu.Lock()
+		defer s.pieces.mu.Unlock()
+		return len(s.pieces.waiting) == count
+	}, time.Minute, time.Millisecond)
+	s.writing.Unlock()
+	require.NoError(t, staging.Wait())
+	require.NoError(t, s.exclusively(func() error {
+		assert.Equal(t, before+1, s.epoch)
+		return nil
+	}))
+
+	require.NoError(t, s.Replace(replacements))
+	alone, err := s.Stage(count, bytes.NewReader(stream))
+	require.NoError(t, err)
+	require.NoError(t, s.Replace([]state.Replacement{{Summary: state.Summary{Shard: count}, Data: alone}}))
+	want, err := export(s, count)
+	require.NoError(t, err)
+	for shard := range uint32(count) {
+		got, err := export(s, shard)
+		require.NoError(t, err)
+		require.Equal(t, want, got, "shard %d is as if it had been staged alone", shard)
+	}
 }

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	"github.com/parcelwise/waybill/internal/state"
 )
@@ -46,20 +49,61 @@ func (s *Store) Stage(shard uint32, r io.Reader) (state.Staged, error) {
 	return result, nil
 }
 
-func (s *Store) stagePiece(slot slot, piece []chunk) error {
-	// Until its tables are whole, a snapshot can fail without harm to the store.
-	var tablesErr error
-	err := s.exclusively(func() error {
-		next, b := s.view.next(), s.newBatch()
-		b.add(slot, piece)
-		var paths []string
-		if paths, tablesErr = closeTables(append(b.end(next), s.writeNotes(next, nil))...); tablesErr != nil {
-			return nil
-		}
-		return s.commit(paths, next, nil)
-	})
-	if err != nil {
+// piece is part of a snapshot, on its way to the disk.
+type piece struct {
+	slot   slot
+	chunks []chunk
+	err    error
+}
+
+// pieces wait for the next commit. A commit costs several syncs, and a node that
+// starts empty takes thousands of small snapshots, so all that wait share one.
+type pieces struct {
+	mu      sync.Mutex
+	waiting []*piece
+}
+
+func (ps *pieces) add(p *piece) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.waiting = append(ps.waiting, p)
+}
+
+// take returns the pieces in order of slot. A snapshot has only one at a time.
+func (ps *pieces) take() []*piece {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	taken := ps.waiting
+	ps.waiting = nil
+	slices.SortFunc(taken, func(a, b *piece) int { return cmp.Compare(a.slot, b.slot) })
+	return taken
+}
+
+func (s *Store) stagePiece(slot slot, chunks []chunk) error {
+	p := &piece{slot: slot, chunks: chunks}
+	s.pieces.add(p)
+	if err := s.exclusively(s.commitPieces); err != nil {
 		return err
 	}
-	return tablesErr
+	return p.err
+}
+
+func (s *Store) commitPieces() error {
+	taken := s.pieces.take()
+	if len(taken) == 0 {
+		return nil
+	}
+	next, b := s.view.next(), s.newBatch()
+	for _, p := range taken {
+		b.add(p.slot, p.chunks)
+	}
+	paths, err := closeTables(append(b.end(next), s.writeNotes(next, nil))...)
+	if err == nil {
+		return s.commit(paths, next, nil)
+	}
+	// Until its tables are whole, a snapshot can fail without harm to the store.
+	for _, p := range taken {
+		p.err = err
+	}
+	return nil
 }

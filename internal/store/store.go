@@ -56,6 +56,7 @@ type Store struct {
 	active atomic.Pointer[tape]
 
 	slots     slots
+	pieces    pieces
 	lastTable atomic.Uint64
 	purging   purging
 	scrubbing scrubbing
