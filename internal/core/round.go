@@ -21,7 +21,7 @@ type Input struct {
 	// Calls must have passed Check, and have a key.
 	Calls   []*call.Call
 	Packets []Packet
-	// Gone lists nodes whose processes have ended.
+	// Gone lists nodes whose processes have ended, or whose machines have fallen silent.
 	Gone []cluster.NodeID
 	// Relinked lists nodes with a new connection, to or from this one.
 	Relinked []cluster.NodeID
@@ -55,7 +55,7 @@ func (c *Core) Round(in *Input) error {
 	c.now, c.round.linger = c.clock.At(in.Mono), in.Linger
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {
-		c.layout, c.standing.rewatch = in.Map, true
+		c.takeMap(in.Map)
 	}
 	c.noteSynced(in.Synced)
 	for _, done := range in.Done {
@@ -88,6 +88,17 @@ func (c *Core) Round(in *Input) error {
 	c.sendPackets(in.Wall)
 	c.round.beats.schedule(c.resting())
 	return nil
+}
+
+// takeMap has the owners act on their new placements at once.
+func (c *Core) takeMap(next *cluster.Map) {
+	for _, s := range c.slots {
+		if s.replica != nil && next.Placements[s.shard].Revision != c.layout.Placements[s.shard].Revision {
+			s.replica.PlacedAnew()
+			s.touch()
+		}
+	}
+	c.layout, c.standing.rewatch = next, true
 }
 
 // NextRound returns when a round is due even if nothing arrives.

@@ -62,6 +62,9 @@ func (r *Replica) caughtUp(m membership.Member) bool {
 	return caughtUp && r.isLive(m)
 }
 
+// PlacedAnew tells the replica that its shard's placement has changed.
+func (r *Replica) PlacedAnew() { r.reign.move.briskUntil = r.now() + briskTime }
+
 // advanceMove takes the owner's next step toward the shard's placement.
 func (r *Replica) advanceMove() {
 	r.tellDeparted()
