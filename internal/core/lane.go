@@ -254,6 +254,10 @@ func (l *lane) collect() error {
 	for _, tombstone := range l.removals {
 		c.queueReplacement(replacement{summary: tombstone})
 	}
+	for _, node := range l.routes.Suspects {
+		c.peers.Suspect(node)
+	}
+	l.routes.Suspects = l.routes.Suspects[:0]
 	c.clock.Logged(l.shards.Time)
 	c.snapshots.wishes = append(c.snapshots.wishes, l.shards.Wishes...)
 	c.standing.rewatch = c.standing.rewatch || l.shards.Regrouped

@@ -22,6 +22,10 @@ const (
 	Duration = time.Second
 	// promptEcho is the oldest echo that shows a peer to be keeping up, and its clock reading to be fresh.
 	promptEcho = 300 * time.Millisecond
+	// A suspect that echoes nothing for suspectTime is down. It is forgotten
+	// once nobody has had a use for it for suspectMemory.
+	suspectTime   = 500 * time.Millisecond
+	suspectMemory = 10 * time.Second
 )
 
 type peer struct {
@@ -44,6 +48,8 @@ type peer struct {
 	watched      bool
 	watchesUntil time.Duration
 	lastSent     time.Duration
+	// suspectedAt is set while we watch the peer only because an answer is overdue.
+	suspectedAt, suspectedUntil time.Duration
 	// owed is set when the peer needs to hear from us before the next heartbeat is due.
 	owed bool
 
@@ -86,6 +92,16 @@ func (t *Table) Watch(nodes []cluster.NodeID) {
 	for _, id := range nodes {
 		t.peer(id).watched = true
 	}
+}
+
+// Suspect watches a node until it echoes something sent from now on. Most nodes
+// that we forward to share no shard with us, and are not watched otherwise.
+func (t *Table) Suspect(id cluster.NodeID) {
+	p := t.peer(id)
+	if p.suspectedAt == 0 {
+		p.suspectedAt = t.now
+	}
+	p.suspectedUntil = t.now + suspectMemory
 }
 
 // Receipt says how far a packet may be believed.
@@ -136,8 +152,8 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 	return Receipt{Trusted: true, Prompt: now-h.Echo < promptEcho}, nil
 }
 
-// Gone ends contact with a node whose process is known to have ended. Only an
-// echo of something sent after now brings it back.
+// Gone ends contact with a node whose process has ended, or whose machine has
+// fallen silent. Only an echo of something sent after now brings it back.
 func (t *Table) Gone(id cluster.NodeID, now time.Duration) {
 	t.peer(id).goneAt = now
 }
@@ -161,6 +177,9 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 
 	watching, heard := false, false
 	for _, p := range t.peers {
+		if p.echo >= p.suspectedAt || now >= p.suspectedUntil {
+			p.suspectedAt = 0
+		}
 		inContact := p.echo > p.goneAt && now < p.echo+Duration
 		live := inContact && p.condition.Fit
 		changed = changed || inContact != p.inContact || live != p.live
@@ -183,7 +202,7 @@ func (p *peer) setLive(live bool, now time.Duration) {
 // Due appends the peers that must be sent a packet now, even an empty one.
 func (t *Table) Due(nodes []cluster.NodeID) []cluster.NodeID {
 	for _, p := range t.peers {
-		regular := p.watched || t.now < p.watchesUntil
+		regular := p.watched || p.suspectedAt != 0 || t.now < p.watchesUntil
 		if p.owed || regular && (p.lastSent == 0 || t.now.Truncate(Interval) > p.lastSent) {
 			nodes = append(nodes, p.id)
 		}
@@ -201,7 +220,7 @@ func (t *Table) Heartbeat(to cluster.NodeID, synced uint64) Heartbeat {
 		Cleared:   p.cleared,
 		Sent:      t.now,
 		Echo:      p.theirSent,
-		Watching:  p.watched,
+		Watching:  p.watched || p.suspectedAt != 0,
 		Condition: t.self.condition,
 	}
 }

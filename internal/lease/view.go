@@ -34,10 +34,10 @@ func (t *Table) LiveFor(id cluster.NodeID, d time.Duration) bool {
 func (t *Table) Prompt(id cluster.NodeID) bool { return t.now-t.lookUp(id).echo < promptEcho }
 
 // Down reports whether a node is known not to be live. Of a node that we do not
-// watch, silence tells nothing.
+// watch or suspect, silence tells nothing.
 func (t *Table) Down(id cluster.NodeID) bool {
 	p := t.lookUp(id)
-	return p.watched && !p.live
+	return !p.live && (p.watched || p.suspectedAt != 0 && t.now-p.suspectedAt >= suspectTime)
 }
 
 // RelinkedSince reports whether something sent to a node at that time, or its

@@ -28,7 +28,9 @@ type Env struct {
 	Outbox *wire.Outbox
 	// FirstID is random, so that a reply meant for an earlier run of this node matches nothing.
 	FirstID uint64
-	Stats   Stats
+	// Suspects are left for the caller: owners that an answer is overdue from.
+	Suspects []cluster.NodeID
+	Stats    Stats
 }
 
 // Stats count what routers have done.

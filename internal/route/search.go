@@ -13,9 +13,8 @@ import (
 const (
 	searchInterval = 75 * time.Millisecond
 	// detourTime is how long we wait for an owner that others can reach and we
-	// cannot, before we send clients to those others. It is longer than two
-	// nodes' leases on a dead owner can differ.
-	detourTime = 500 * time.Millisecond
+	// cannot, before we send clients to those others. A link may be about to open.
+	detourTime = 2 * searchInterval
 )
 
 // search is the one search for a shard's owner, however many calls wait for it.
@@ -47,6 +46,9 @@ func (r *Router) pollSearch(needed bool) {
 	}
 	s.asked = r.now()
 	r.env.Stats.Searches++
+	if owner := r.hint.Node; owner != 0 && owner != r.env.Self {
+		r.env.Suspects = append(r.env.Suspects, owner)
+	}
 	nodes := r.env.Map.Placements[r.shard].Nodes
 	if r.hint.Node != 0 && !slices.Contains(nodes, r.hint.Node) {
 		nodes = append(slices.Clip(nodes), r.hint.Node)
@@ -59,15 +61,20 @@ func (r *Router) pollSearch(needed bool) {
 }
 
 // Asked answers another node's search, if the local replica knows a live leader.
+// It must have been heard a moment ago, or one that had just died would pass for
+// one that only the asker cannot reach.
 func (r *Router) Asked(from cluster.NodeID) {
 	if r.Local == nil {
 		return
 	}
 	node, term := r.Local.Leader()
-	if node == r.env.Self && !r.Local.Owns() || !r.env.Peers.Live(node) {
-		return
+	heard := r.env.Peers.Prompt(node)
+	if node == r.env.Self {
+		heard = r.Local.Owns()
 	}
-	r.send(from, wire.Message{Kind: wire.Owner, Node: node, Term: term})
+	if heard && r.env.Peers.Live(node) {
+		r.send(from, wire.Message{Kind: wire.Owner, Node: node, Term: term})
+	}
 }
 
 // Told takes an answer to a search.
@@ -79,7 +86,7 @@ func (r *Router) Told(from cluster.NodeID, hint Hint) {
 	case from == hint.Node:
 		// It is the owner after all, or again.
 		r.denied = false
-	case r.search.downSince != 0 && r.now()-r.search.downSince >= detourTime:
+	case r.search.downSince != 0 && r.now()-r.search.downSince >= detourTime && r.env.Peers.Prompt(from):
 		r.unpark(func(c *call.Call) bool {
 			r.refuse(c, api.Cause_NO_OWNER, "this node cannot reach the shard's owner: try another")
 			return true

@@ -28,10 +28,12 @@ func calmShape(nodes int) shape {
 }
 
 // tell plays a story on a cluster at rest, under several timings, and settles the cluster afterwards.
-func tell(t *testing.T, nodes int, story func(script)) {
+func tell(t *testing.T, nodes int, story func(script)) { tellOn(t, calmShape(nodes), story) }
+
+func tellOn(t *testing.T, shape shape, story func(script)) {
 	t.Parallel()
 	for seed := range uint64(timings) {
-		result := newWorld(calmShape(nodes), newDice(seed), nil).play(func(w *world) {
+		result := newWorld(shape, newDice(seed), nil).play(func(w *world) {
 			s := script{world: w, Assertions: require.New(t)}
 			s.runFor(2 * time.Second)
 			s.rest()
