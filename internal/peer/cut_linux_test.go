@@ -92,6 +92,13 @@ func TestSilentCutHealsWithoutABacklog(t *testing.T) {
 	require.GreaterOrEqual(t, sent, -maxWait-watchInterval)
 }
 
+func TestSilentMachineIsReported(t *testing.T) {
+	t.Parallel()
+	cutAndHeal(t, func(sender *node) {
+		eventually(t, func() bool { return sender.silences.Load() > 0 })
+	})
+}
+
 // BenchmarkHeal times the first packet after cuts of 0.1 to 4 seconds.
 func BenchmarkHeal(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))

@@ -25,6 +25,7 @@ const victimVariable = "WAYBILL_PEER_VICTIM"
 type victim struct{ *Links }
 
 func (v *victim) Received(_ cluster.NodeID, packet []byte) { v.Send(1, packet) }
+func (v *victim) Silent(cluster.NodeID)                    {}
 func (v *victim) Relinked(cluster.NodeID)                  {}
 func (v *victim) Gone(cluster.NodeID)                      {}
 func (v *victim) Stream(cluster.NodeID, net.Conn)          {}

@@ -31,6 +31,10 @@ type Handler interface {
 	// the time of the call, so it is a hint for acting early, not a proof.
 	// It may come once for each direction.
 	Gone(node cluster.NodeID)
+	// Silent says that a node's machine acknowledged nothing for over half a
+	// second, and then did not answer a dial. A process that is only paused or
+	// overloaded never causes it, as its kernel answers for it. It too is a hint.
+	Silent(node cluster.NodeID)
 	// Relinked says that a link with a node, in either direction, has a new
 	// connection. What was sent that way before it may have been lost.
 	Relinked(node cluster.NodeID)

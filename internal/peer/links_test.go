@@ -48,6 +48,7 @@ type node struct {
 	packets  chan []byte
 	gone     chan cluster.NodeID
 	relinks  atomic.Int64
+	silences atomic.Int64
 	stopping chan struct{}
 	stop     func()
 }
@@ -60,6 +61,8 @@ func (n *node) Received(_ cluster.NodeID, packet []byte) {
 }
 
 func (n *node) Gone(id cluster.NodeID) { n.gone <- id }
+
+func (n *node) Silent(cluster.NodeID) { n.silences.Add(1) }
 
 func (n *node) Relinked(cluster.NodeID) { n.relinks.Add(1) }
 
@@ -295,6 +298,7 @@ func TestSlowReceiverKeepsItsLink(t *testing.T) {
 		require.Equal(t, number, binary.BigEndian.Uint64(await(t, b.packets)))
 	}
 	require.EqualValues(t, 1, a.Stats().Connects)
+	require.Zero(t, a.silences.Load())
 }
 
 func TestNothingStaleAfterAnOutage(t *testing.T) {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -135,6 +136,22 @@ func (o *outbound) failed(err error) {
 	if !starting && time.Since(o.complained) > complaintGap {
 		o.complained = time.Now()
 		l.warn("can't reach a peer", "error", err)
+	}
+}
+
+// confirm tells the Handler of a silence, if a new connection meets it too.
+func (o *outbound) confirm(s silence) {
+	l := o.links
+	address, known := l.config.Address(o.node)
+	if !known {
+		return
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, lastCall+2*s.roundTrip)
+	defer cancel()
+	if conn, err := l.connect(ctx, address); err == nil {
+		abort(conn)
+	} else if !refused(err) && l.ctx.Err() == nil {
+		l.config.Handler.Silent(o.node)
 	}
 }
 

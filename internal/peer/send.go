@@ -3,6 +3,7 @@ package peer
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"time"
@@ -11,11 +12,11 @@ import (
 // serve sends packets until the connection breaks or falls out of use.
 func (o *outbound) serve(conn *idleConn) error {
 	// The receiver never writes, so a read returns only when the link breaks.
-	ctx, broken := context.WithCancel(o.links.ctx)
+	ctx, broken := context.WithCancelCause(o.links.ctx)
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		conn.Conn.Read(make([]byte, 1))
-		broken()
+		broken(nil)
 	})
 	stop := context.AfterFunc(ctx, func() { abort(conn.Conn) })
 	watched := watch(conn, broken)
@@ -28,6 +29,9 @@ func (o *outbound) serve(conn *idleConn) error {
 		abort(conn.Conn)
 	}
 	reader.Wait()
+	if silent, ok := errors.AsType[silence](context.Cause(ctx)); ok {
+		o.confirm(silent)
+	}
 	return err
 }
 

@@ -15,7 +15,15 @@ const (
 	// maxProbeGap is as rarely as TCP may ask a full receiver for room. If its
 	// word that it has room is lost, the link is dead until the next probe.
 	maxProbeGap = 2 * time.Second
+	// lastCall, plus two round trips, is how long a machine that fell silent has to
+	// answer a dial. That tells it from one connection's run of bad luck.
+	lastCall = 100 * time.Millisecond
 )
+
+// silence is why the watchdog gave a connection up.
+type silence struct{ roundTrip time.Duration }
+
+func (silence) Error() string { return "the other machine has fallen silent" }
 
 // tcpState is what the kernel knows about a connection's sending side.
 type tcpState struct {
@@ -32,7 +40,7 @@ type tcpState struct {
 type watchdog struct {
 	conn   *idleConn
 	socket net.Conn
-	giveUp func()
+	giveUp func(error)
 
 	mu        sync.Mutex
 	timer     *time.Timer
@@ -42,7 +50,7 @@ type watchdog struct {
 	owedSince time.Time // zero if no answer is owed
 }
 
-func watch(conn *idleConn, giveUp func()) *watchdog {
+func watch(conn *idleConn, giveUp func(error)) *watchdog {
 	w := &watchdog{conn: conn, socket: socket(conn.Conn), giveUp: giveUp, armed: true, armedAt: time.Now()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -76,14 +84,14 @@ func (w *watchdog) check() {
 	}
 	switch {
 	case min(time.Since(w.armedAt), state.sinceAck) >= maxProbeGap+4*state.roundTrip:
-		w.giveUp()
+		w.giveUp(silence{state.roundTrip})
 		return
 	case !state.owed:
 		w.owedSince = time.Time{}
 	case w.owedSince.IsZero():
 		w.owedSince = time.Now()
 	case min(time.Since(w.owedSince), state.sinceAck) >= maxSilence+4*state.roundTrip:
-		w.giveUp()
+		w.giveUp(silence{state.roundTrip})
 		return
 	}
 	w.timer.Reset(watchInterval)
