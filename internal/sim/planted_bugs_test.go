@@ -191,9 +191,9 @@ var plantedBugs = []plantedBug{
 		old:  "return min(commit, r.steady.synced)", new: "return min(commit, r.log.Last().Index)",
 	},
 	{
-		name: "steady-follower-ignores-the-term", breaks: SameEntries,
+		name: "steady-follower-takes-any-append", breaks: NoPanic,
 		file: "shard/steady.go",
-		old:  "case m.Term != r.log.Hard.Term:", new: "case false:",
+		old:  " || m.Index != last.Index || m.LogTerm != last.Term", new: " || m.Index < last.Index",
 	},
 	{
 		name: "woken-before-the-sync", breaks: SameEntries,
@@ -206,7 +206,7 @@ var plantedBugs = []plantedBug{
 		old:  "return r.state.Applied.Index >= r.waking.last", new: "return true",
 	},
 	{
-		name: "read-confirmed-by-an-old-answer", breaks: StrongReads,
+		name: "read-confirmed-by-an-old-answer", breaks: StrongReads, script: "TestReadAtAnOwnerThatWasReplacedUnawares",
 		file: "shard/confirm.go",
 		old:  "c.of(m.ID).number >= number", new: "c.of(m.ID).number > 0",
 	},

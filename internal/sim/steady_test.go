@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// The followers confirm one read, are then cut off from the owner and told that it
+// is dead, and elect another. The old owner gets a read while its lease still runs.
+func TestReadAtAnOwnerThatWasReplacedUnawares(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		s.apply(owner)
+		s.Equal(1, s.count(owner))
+		for _, m := range []*machine{first, second} {
+			s.cut(owner, m, 2*time.Second)
+			s.cut(m, owner, 2*time.Second)
+		}
+		s.runFor(20 * time.Millisecond)
+		for _, m := range []*machine{first, second} {
+			m.process.input.Gone = append(m.process.input.Gone, owner.id)
+		}
+		s.runFor(300 * time.Millisecond)
+		s.apply(first)
+		s.count(owner) // The checkers judge the answer, if there is one.
+	})
+}
+
+// Without faults the library must stay asleep, or nothing is saved.
+func TestCalmShardStaysSteady(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, _ := s.cast()
+		wakes := func() (sum uint64) {
+			for _, m := range s.machines {
+				sum += m.process.core.Stats().Wakes
+			}
+			return sum
+		}
+		s.runFor(3 * time.Second)
+		before := wakes()
+		for i := range 10 {
+			s.apply(first)
+			s.Equal(i+1, s.count(owner))
+			s.runFor(s.dice.between(0, time.Second))
+		}
+		s.Equal(before, wakes())
+
+		owner.restart(killed, time.Second)
+		s.runFor(time.Second + 500*time.Millisecond)
+		s.apply(first)
+		s.NotZero(first.process.core.Stats().Wakes, "the follower was never steady")
+	})
+}
