@@ -101,7 +101,8 @@ func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer
 	p.account.countOpen(ticket.units)
 	c := &httpCall{gate: d.gate, account: p.account, ticket: ticket, reply: make(chan *api.Response, 1)}
 	c.call = call.Call{Request: request, Replier: c}
-	defer d.metrics.waited(k, time.Now())
+	started := time.Now()
+	defer func() { d.metrics.waited(k, time.Since(started)) }()
 	d.backend.Submit(&c.call)
 
 	timeout := time.NewTimer(answerTimeout)

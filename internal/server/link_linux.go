@@ -33,7 +33,7 @@ func newLink(p *poller, pass *pass, socket *socket, early []byte) *link {
 		l.doomed.Store(true)
 		wake()
 	})
-	l.owed = &p.owed
+	l.owed, l.replies = &p.owed, &p.replies
 	return l
 }
 

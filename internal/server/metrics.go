@@ -121,6 +121,6 @@ func (m *metrics) answered(k kind, response *api.Response) {
 	}
 }
 
-func (m *metrics) waited(k kind, since time.Time) { m.latency[k].Observe(time.Since(since).Seconds()) }
+func (m *metrics) waited(k kind, wait time.Duration) { m.latency[k].Observe(wait.Seconds()) }
 
 func (m *metrics) dropped(reason string) { m.drops.WithLabelValues(reason).Inc() }

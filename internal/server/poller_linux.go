@@ -72,6 +72,8 @@ type poller struct {
 	joined []*link
 	woken  []*link // with replies to send, or told to hang up
 
+	replies replies
+
 	// owed counts the work that the backend has yet to reply to.
 	owed atomic.Int64
 	// stuckLap is the lap of the link that found the gate full in the last pass, or 0.
@@ -113,9 +115,11 @@ func (p *poller) run() {
 		default:
 		}
 		started := time.Now()
+		p.replies.finish()
 		events := p.epoll.poll()
 		p.note(events)
 		waiting := p.giveTurns(started)
+		p.replies.finish()
 		// This comes first: a reply wakes its link before it ceases to be owed.
 		owed := p.owed.Load()
 		p.sendReplies(started)
@@ -190,5 +194,6 @@ func (p *poller) stop() {
 	for _, l := range p.links {
 		l.close()
 	}
+	p.replies.close()
 	p.epoll.close()
 }

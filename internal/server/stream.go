@@ -17,20 +17,21 @@ const turnFrames = 16
 // stream is the protocol of one upgraded connection, without the I/O. One
 // goroutine at a time gives it input. Replies come from any.
 type stream struct {
-	server *Server
-	pass   *pass
-	lapsed atomic.Pointer[api.Answer] // why its token no longer holds
-	hangUp func()                     // ends the connection, from any goroutine
-	in     inbox
-	out    outbox
-	open   atomic.Int64  // its work at the gate
-	owed   *atomic.Int64 // if set, the sum of open over all streams of a poller
-	held   atomic.Bool   // it has requests, and waits for a turn
-	failed atomic.Bool   // it takes no more input
-	turns  atomic.Int64
-	chores int // not yet paid for
-	seen   sighting
-	copies copies
+	server  *Server
+	pass    *pass
+	lapsed  atomic.Pointer[api.Answer] // why its token no longer holds
+	hangUp  func()                     // ends the connection, from any goroutine
+	in      inbox
+	out     outbox
+	open    atomic.Int64  // its work at the gate
+	owed    *atomic.Int64 // if set, the sum of open over all streams of a poller
+	replies *replies      // its poller's, if it has one
+	held    atomic.Bool   // it has requests, and waits for a turn
+	failed  atomic.Bool   // it takes no more input
+	turns   atomic.Int64
+	chores  int // not yet paid for
+	seen    sighting
+	copies  copies
 }
 
 func newStream(server *Server, pass *pass, early []byte, wake, hangUp func()) *stream {
@@ -142,7 +143,8 @@ func (st *stream) admit(c *streamCall, message []byte, now time.Time) bool {
 			return false
 		}
 		st.countOpen(ticket.units)
-		c.stream, c.started, c.ticket, c.kind = st, now, ticket, kindOf(request)
+		c.stream, c.replies = st, st.replies
+		c.started, c.ticket, c.kind = now, ticket, kindOf(request)
 		if write := request.GetWrite(); write != nil {
 			c.original = st.copies.note(message, write.Seq, time.Duration(server.window.Load()), now)
 		}
