@@ -15,8 +15,10 @@ import (
 // It covers a node that is paused with requests in its sockets.
 const patience = 30 * time.Second
 
-// maxSends bounds the attempts that a crude client piles up at a silent node.
-const maxSends = 4096
+// maxOwnSends bounds the copies that a crude client piles up at a slow node. The
+// library's attempts are never forgotten for their sake, or a write whose answer
+// went unnoticed would be resent for ever.
+const maxOwnSends = 4096
 
 // send is one attempt.
 type send struct {
@@ -41,27 +43,30 @@ type write struct {
 	digest  uint64
 
 	// A crude client resends latest on link.
-	link   client.Link
-	latest *api.WriteRequest
+	link     client.Link
+	latest   *api.Request
+	resendAt time.Time
 }
 
 // sent notes an attempt, and returns its id's entry if it is a write.
-func (t *Tap) sent(link client.Link, r *api.Request) *write {
+func (t *Tap) sent(link client.Link, r *api.Request, now time.Time) *write {
 	request := r.GetWrite()
 	if request == nil && (t.config.Trace == nil || r.GetRecord() == nil) {
 		return nil
 	}
-	now := time.Now()
 	if now.Sub(t.swept) > patience {
-		t.sweep(now, patience)
-	} else if len(t.sends) >= maxSends {
-		t.sweep(now, 0)
+		t.sweep(now, patience, patience)
+	} else if t.ownSends >= maxOwnSends {
+		t.sweep(now, patience, 0)
 	}
 	s := send{at: now, seq: request.GetSeq()}
 	if t.config.Trace != nil {
 		s.node, s.request = link.Addr(), withoutOps(r)
 	}
 	t.sends[r.Tag] = s
+	if r.Tag >= firstOwnTag {
+		t.ownSends++
+	}
 	if request == nil {
 		return nil
 	}
@@ -91,7 +96,6 @@ func (t *Tap) answered(r *api.Response, pass bool) {
 	if !found {
 		return
 	}
-	delete(t.sends, r.Tag)
 
 	final := r.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN
 	// The trace has the usual answer already, as that of the call.
@@ -101,10 +105,8 @@ func (t *Tap) answered(r *api.Response, pass bool) {
 		usual = usual && w.sends == 1
 		w.delivered = w.delivered || pass && final
 		w.ended = w.ended || pass && final && r.Tag < firstOwnTag
-		if w.open--; w.open == 0 && w.ended {
-			delete(t.writes, s.seq)
-		}
 	}
+	t.forget(r.Tag, s)
 	if !usual {
 		t.record(s, r)
 	}
@@ -124,12 +126,25 @@ func (t *Tap) compare(w *write, seq uint64, a *api.Answer) {
 	}
 }
 
-// sweep gives up on attempts and ids that have been silent for age.
-func (t *Tap) sweep(now time.Time, age time.Duration) {
+// forget drops an attempt, and its id once that can get no more answers.
+func (t *Tap) forget(tag uint64, s send) {
+	delete(t.sends, tag)
+	if tag >= firstOwnTag {
+		t.ownSends--
+	}
+	if w := t.writes[s.seq]; w != nil {
+		if w.open--; w.open == 0 && w.ended {
+			delete(t.writes, s.seq)
+		}
+	}
+}
+
+// sweep gives up on the library's attempts that have been silent for age, and on the tap's after ownAge.
+func (t *Tap) sweep(now time.Time, age, ownAge time.Duration) {
 	t.swept = now
 	for tag, s := range t.sends {
-		if now.Sub(s.at) >= age {
-			delete(t.sends, tag)
+		if silence := now.Sub(s.at); silence >= age || tag >= firstOwnTag && silence >= ownAge {
+			t.forget(tag, s)
 			t.record(s, nil)
 		}
 	}

@@ -20,7 +20,6 @@ const (
 	maxCopyDelay = 5 * time.Second
 
 	meanBreakGap = time.Minute
-	crudeGap     = 50 * time.Millisecond
 
 	// firstOwnTag is above the library's tags.
 	firstOwnTag = 1 << 63
@@ -38,7 +37,7 @@ func (t *Tap) ownTag() uint64 {
 func (t *Tap) copyLate(link client.Link, r *api.Request) {
 	late := proto.CloneOf(r)
 	late.Tag = t.ownTag()
-	t.sent(link, late)
+	t.sent(link, late, time.Now())
 	delay := float64(minCopyDelay) * math.Pow(float64(maxCopyDelay/minCopyDelay), t.random.Float64())
 	time.AfterFunc(time.Duration(delay), func() { link.Send(late) })
 }
@@ -58,27 +57,4 @@ func (t *Tap) breakLinks() {
 	for _, link := range links {
 		link.Break()
 	}
-}
-
-// nag starts the crude resends of w, or points them at the library's latest attempt.
-func (t *Tap) nag(w *write, link client.Link, r *api.Request) {
-	if w.latest == nil {
-		time.AfterFunc(crudeGap, func() { t.resend(w) })
-	}
-	w.link, w.latest = link, proto.CloneOf(r.GetWrite())
-}
-
-func (t *Tap) resend(w *write) {
-	t.mu.Lock()
-	if !t.running || w.delivered || t.writes[w.latest.Seq] != w {
-		t.mu.Unlock()
-		return
-	}
-	link, r := w.link, &api.Request{Tag: t.ownTag(), Request: &api.Request_Write{Write: w.latest}}
-	t.sent(link, r)
-	t.resends++
-	t.mu.Unlock()
-
-	link.Send(r)
-	time.AfterFunc(crudeGap, func() { t.resend(w) })
 }

@@ -41,7 +41,10 @@ type Tap struct {
 	writes  map[uint64]*write
 	swept   time.Time
 	ownTags uint64
-	resends int64
+	// ownSends counts those of sends that the tap itself made.
+	ownSends int
+	resends  int64
+	nagging  nagging
 
 	// Only a bad link has these.
 	links   map[string]client.Link
@@ -81,7 +84,7 @@ func (t *Tap) Stop() (resends int64) {
 	if t.breaker != nil {
 		t.breaker.Stop()
 	}
-	t.sweep(time.Now(), 0)
+	t.sweep(time.Now(), 0, 0)
 	return t.resends
 }
 
@@ -100,7 +103,7 @@ func (t *Tap) Request(link client.Link, r *api.Request) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.latest = link
-	w := t.sent(link, r)
+	w := t.sent(link, r, time.Now())
 	if t.running && t.config.Crude && w != nil {
 		t.nag(w, link, r)
 	}

@@ -65,3 +65,21 @@ func TestACrudeClientResendsUntilItIsAnswered(t *testing.T) {
 		assert.EqualValues(t, 20, tap.Stop())
 	})
 }
+
+func TestACrudeClientStopsOnAnAnswerThatWasLongInComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writes = 256
+		tap, link := New(Config{Crude: true}), &countingLink{}
+		tap.Start()
+		for tag := range uint64(writes) {
+			tap.Request(link, request(1+tag))
+		}
+		time.Sleep(2*time.Second + time.Millisecond)
+		for tag := range uint64(writes) {
+			tap.Response(link, applied(1+tag))
+		}
+		time.Sleep(time.Second)
+		assert.LessOrEqual(t, len(tap.sends), maxOwnSends)
+		assert.EqualValues(t, 40*writes, tap.Stop())
+	})
+}
