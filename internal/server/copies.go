@@ -14,7 +14,7 @@ import (
 // itself, the node remembers its writes for a moment, and answers their copies
 // at the door without even decoding them.
 const (
-	// copyMemory is how long an answer is kept, and calmTime how long a stream
+	// copyMemory is how long an answer is kept without a copy, and calmTime how long a stream
 	// must go without a repeat before nothing is.
 	copyMemory = 2 * time.Second
 	calmTime   = 5 * time.Second
@@ -26,9 +26,11 @@ const (
 // content stands for a request's bytes, less its tag.
 type content digest.Sum
 
+// These begin the tag, in a Request and in a Response, and a Request's write.
+const tagField, writeField = 1 << 3, 2<<3 | 2
+
 // cutTag splits an encoded Request that is a tag and then a write, and nothing else.
 func cutTag(message []byte) (tag uint64, c content, ok bool) {
-	const tagField, writeField = 1 << 3, 2<<3 | 2
 	if len(message) == 0 || message[0] != tagField {
 		return 0, c, false
 	}
@@ -46,7 +48,9 @@ func cutTag(message []byte) (tag uint64, c content, ok bool) {
 // original is a write that went to the backend.
 type original struct {
 	content content
-	arrived time.Time
+	// queued is when it joined oldest, and copied whether a copy has come since.
+	queued time.Time
+	copied bool
 	// goodUntil is the cluster time at which its id leaves the window.
 	goodUntil uint64
 
@@ -54,7 +58,14 @@ type original struct {
 	waiting  []uint64
 	answered bool
 	// answer is set only if it holds for every retry in the window.
-	answer *api.Answer
+	answer keptAnswer
+}
+
+// keptAnswer is a Response with nothing but an answer.
+type keptAnswer struct {
+	encoded []byte
+	// refusal is the same, for the metrics, unless the write was applied.
+	refusal *api.Response
 }
 
 // copies has one stream's recent writes.
@@ -71,7 +82,7 @@ type copies struct {
 
 // recognize reports whether message is a copy that needs no call of its own. If
 // the answer is nil, settle will return the copy's tag.
-func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() uint64) (tag uint64, answer *api.Answer, isCopy bool) {
+func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() uint64) (tag uint64, answer *keptAnswer, isCopy bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.byContent == nil {
@@ -83,9 +94,9 @@ func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() ui
 	case !o.answered && len(o.waiting) < maxCopies:
 		o.waiting, cs.lastRepeat = append(o.waiting, tag), now
 		return tag, nil, true
-	case o.answer != nil:
-		cs.lastRepeat = now
-		return tag, o.answer, true
+	case o.answer.encoded != nil:
+		o.copied, cs.lastRepeat = true, now
+		return tag, &o.answer, true
 	}
 	return 0, nil, false
 }
@@ -113,7 +124,7 @@ func (cs *copies) note(message []byte, seq uint64, window time.Duration, now tim
 	if len(cs.oldest) == maxOriginals {
 		cs.forgetOldest()
 	}
-	o := &original{content: c, arrived: now, goodUntil: seq + uint64(window.Microseconds())}
+	o := &original{content: c, queued: now, goodUntil: seq + uint64(window.Microseconds())}
 	cs.byContent[c], cs.oldest = o, append(cs.oldest, o)
 	return o
 }
@@ -122,12 +133,23 @@ func (cs *copies) note(message []byte, seq uint64, window time.Duration, now tim
 func (cs *copies) settle(o *original, response *api.Response) []uint64 {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if answer := response.GetAnswer(); answer.GetOutcome() == api.Outcome_APPLIED || answer.GetOutcome() == api.Outcome_NOT_APPLIED {
-		o.answer = answer
-	}
+	o.answer = keep(response)
 	waiting := o.waiting
 	o.waiting, o.answered = nil, true
 	return waiting
+}
+
+// keep returns the answer in response, if that is final and small.
+func keep(response *api.Response) (kept keptAnswer) {
+	bare := &api.Response{Response: response.Response}
+	switch outcome := response.GetAnswer().GetOutcome(); {
+	case bare.SizeVT() > smallResponseSize:
+	case outcome == api.Outcome_APPLIED:
+		kept.encoded = api.AppendMessage(nil, bare)
+	case outcome == api.Outcome_NOT_APPLIED:
+		kept.encoded, kept.refusal = api.AppendMessage(nil, bare), bare
+	}
+	return kept
 }
 
 // expire lets go of old answers, and of everything once the stream is calm.
@@ -137,8 +159,14 @@ func (cs *copies) expire(now time.Time) {
 	if cs.byContent != nil && now.Sub(cs.lastRepeat) > calmTime {
 		cs.byContent, cs.oldest = nil, nil
 	}
-	for len(cs.oldest) > 0 && cs.oldest[0].answered && now.Sub(cs.oldest[0].arrived) > copyMemory {
-		cs.forgetOldest()
+	for len(cs.oldest) > 0 && cs.oldest[0].answered && now.Sub(cs.oldest[0].queued) > copyMemory {
+		if o := cs.oldest[0]; o.copied {
+			// Copies lie in the socket for as long as their original did, so more may follow.
+			o.copied, o.queued = false, now
+			cs.oldest = append(cs.oldest[1:], o)
+		} else {
+			cs.forgetOldest()
+		}
 	}
 }
 

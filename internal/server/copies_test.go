@@ -1,12 +1,14 @@
 package server
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/call"
 )
 
 type copiesRig struct {
@@ -21,7 +23,7 @@ func frame(tag uint64, key string) []byte {
 	return api.AppendMessage(nil, request)
 }
 
-func (r *copiesRig) recognize(tag uint64, key string) (*api.Answer, bool) {
+func (r *copiesRig) recognize(tag uint64, key string) (*keptAnswer, bool) {
 	_, answer, isCopy := r.copies.recognize(frame(tag, key), r.now, func() uint64 { return r.clusterTime })
 	return answer, isCopy
 }
@@ -45,7 +47,7 @@ func TestCopiesShareTheOriginalsAnswerInsideTheWindow(t *testing.T) {
 	applied := &api.Answer{Outcome: api.Outcome_APPLIED}
 	require.Equal(t, []uint64{300}, r.settle(o, applied.Response()))
 	answer, _ = r.recognize(5, "k")
-	require.Same(t, applied, answer)
+	require.Equal(t, api.AppendMessage(nil, applied.Response()), answer.encoded)
 
 	r.clusterTime += uint64(time.Minute.Microseconds())
 	_, isCopy = r.recognize(6, "k")
@@ -65,6 +67,49 @@ func TestUnknownIsNotRemembered(t *testing.T) {
 	r.settle(r.repeat(t, "k"), overloaded("busy").Response())
 	_, isCopy := r.recognize(3, "k")
 	require.False(t, isCopy)
+}
+
+func TestAnAnswerIsKeptWhileItsCopiesKeepComing(t *testing.T) {
+	var r copiesRig
+	r.settle(r.repeat(t, "k"), (&api.Answer{Outcome: api.Outcome_APPLIED}).Response())
+	for range 10 {
+		_, isCopy := r.recognize(3, "k")
+		require.True(t, isCopy)
+		r.now = r.now.Add(copyMemory / 2)
+		r.expire(r.now)
+	}
+	r.expire(r.now.Add(copyMemory + 1))
+	r.expire(r.now.Add(2*copyMemory + 2))
+	require.Empty(t, r.byContent)
+}
+
+func TestEveryCopyGetsTheAnswerUnderItsOwnTag(t *testing.T) {
+	eachTransport(t, func(t *testing.T, via transport) {
+		applied := &api.Answer{Outcome: api.Outcome_APPLIED, Results: []*api.Result{{Result: &api.Result_Total{Total: 7}}}}
+		var submitted atomic.Int64
+		r := startRig(t, via, func(c *call.Call) {
+			submitted.Add(1)
+			reply(c, applied.Response())
+		})
+		r.window.Store(int64(time.Minute))
+		p, tag := r.dial(), uint64(0)
+		for _, count := range []int{1, 1, 2000} {
+			owed, requests := map[uint64]bool{}, make([]*api.Request, count)
+			for i := range requests {
+				tag++
+				requests[i], owed[tag] = write(0, "k"), true
+				requests[i].Tag = tag
+			}
+			p.send(requests...)
+			for range count {
+				response := p.receiveAnswer()
+				require.True(t, applied.EqualVT(response.GetAnswer()) && response.Now == testNow, response)
+				delete(owed, response.Tag)
+			}
+			require.Empty(t, owed)
+		}
+		require.EqualValues(t, 2, submitted.Load())
+	})
 }
 
 func TestCopiesAreBounded(t *testing.T) {

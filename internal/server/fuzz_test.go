@@ -72,7 +72,7 @@ func FuzzStream(f *testing.F) {
 				n := copy(st.room(), input[:min(len(input), int(cut)+1)])
 				st.in.filled(n)
 				for input = input[n:]; st.in.ready(); {
-					st.takeTurn(time.Now())
+					st.takeTurn(turnFrames, time.Now())
 				}
 			}
 			return drain(t, &st.out)

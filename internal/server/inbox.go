@@ -64,6 +64,15 @@ func (in *inbox) filled(n int) {
 	in.pending = in.buf
 }
 
+// handled drops a frame. A large buffer goes with its last one, as a client that
+// then says no more must neither hold memory nor seem to be in mid-frame.
+func (in *inbox) handled(size int) {
+	if in.pending = in.pending[size:]; len(in.pending) == 0 && cap(in.buf) > freeInboxSize {
+		in.buf, in.pending = make([]byte, 0, freeInboxSize), nil
+		in.count(0)
+	}
+}
+
 // count makes size this inbox's part of the node's count, and reports whether that fits.
 func (in *inbox) count(size int) bool {
 	if size <= freeInboxSize {

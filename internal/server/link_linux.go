@@ -8,6 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// turnReads lets a turn get through the copies that lie between a crude
+// client's writes, so that all their answers share one packet.
+const turnReads = 16
+
 // link is a stream in the care of a poller. Only the poller's goroutine calls its methods.
 type link struct {
 	*stream
@@ -42,25 +46,15 @@ func (l *link) wantsTurn() bool {
 	return !l.closed && !l.failed.Load() && !l.resting.Load() && (l.unread || l.in.ready()) && !l.out.backlogged()
 }
 
-// receive reads, unless there are requests in hand, and takes a turn.
+// receive takes a turn, and reads whenever it has no request in hand.
 func (l *link) receive(now time.Time) {
-	if !l.wantsTurn() {
-		return
-	}
-	if !l.in.ready() {
-		room := l.room()
-		if room == nil {
-			return
+	for left, reads := l.turnSize(), 0; left > 0 && reads < turnReads && l.wantsTurn(); reads++ {
+		if !l.in.ready() {
+			l.fill()
 		}
-		n, err := l.read(room)
-		l.in.filled(n)
-		if n == 0 && err != nil {
-			l.close()
-			return
+		if l.in.ready() {
+			left = l.takeTurn(left, now)
 		}
-	}
-	if l.in.ready() {
-		l.takeTurn(now)
 	}
 	if rest := l.payForChores(); rest > 0 {
 		l.resting.Store(true)
@@ -68,6 +62,18 @@ func (l *link) receive(now time.Time) {
 			l.resting.Store(false)
 			l.poller.wake(l)
 		})
+	}
+}
+
+func (l *link) fill() {
+	room := l.room()
+	if room == nil {
+		return
+	}
+	n, err := l.read(room)
+	l.in.filled(n)
+	if n == 0 && err != nil {
+		l.close()
 	}
 }
 

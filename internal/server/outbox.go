@@ -43,10 +43,20 @@ func (o *outbox) add(response *api.Response) (fits bool) {
 	if (o.unsent.Load() > maxUnsent || o.buffered.Load() > maxBuffered) && response.SizeVT() > smallResponseSize {
 		return false
 	}
+	o.extend(func(frames []byte) []byte { return api.AppendFrame(frames, response) })
+	return true
+}
+
+// addFrames queues small responses that are already encoded.
+func (o *outbox) addFrames(more []byte) {
+	o.extend(func(frames []byte) []byte { return append(frames, more...) })
+}
+
+func (o *outbox) extend(with func([]byte) []byte) {
 	o.mu.Lock()
 	before := len(o.frames)
 	if !o.closed {
-		o.frames = api.AppendFrame(o.frames, response)
+		o.frames = with(o.frames)
 		o.count(len(o.frames) - before)
 	}
 	asleep := !o.awake
@@ -55,7 +65,6 @@ func (o *outbox) add(response *api.Response) (fits bool) {
 	if asleep {
 		o.wake()
 	}
-	return true
 }
 
 // next returns bytes to send, or none if the outbox is empty. Only then will

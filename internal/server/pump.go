@@ -82,7 +82,7 @@ func (p *pump) step() bool {
 	case p.server.gate.busy():
 		p.queueForTurn()
 	default:
-		p.takeTurn(time.Now())
+		p.takeTurn(p.turnSize(), time.Now())
 	}
 	return true
 }
@@ -95,7 +95,7 @@ func (p *pump) queueForTurn() {
 	for p.server.gate.full() {
 		time.Sleep(time.Millisecond)
 	}
-	p.takeTurn(time.Now())
+	p.takeTurn(p.turnSize(), time.Now())
 	p.hold(false)
 	<-p.server.turn
 }

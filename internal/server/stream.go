@@ -58,24 +58,28 @@ func (st *stream) room() []byte {
 	return room
 }
 
-// takeTurn handles up to turnFrames requests from the inbox, and any copies among them.
-func (st *stream) takeTurn(now time.Time) {
+// takeTurn handles up to left requests from the inbox, and any copies among them.
+// It returns how many more it could have taken.
+func (st *stream) takeTurn(left int, now time.Time) int {
 	st.turns.Add(1)
-	for left := st.turnSize(); left > 0; {
+	echoes := echoes{stream: st}
+	defer echoes.flush()
+	for left > 0 {
 		message, size, err := api.CutFrame(st.in.pending)
 		if err != nil {
 			st.fail(droppedBadFrame, malformed(fmt.Errorf("the stream ends here, because %w", err)))
-			return
+			return 0
 		}
 		if size > len(st.in.pending) {
-			return
+			break
 		}
-		if !st.answerCopy(message, now) {
+		if !echoes.answer(message, now) {
 			st.handle(message, now)
 			left--
 		}
-		st.in.pending = st.in.pending[size:]
+		st.in.handled(size)
 	}
+	return left
 }
 
 // fail tells the client why its stream ends, and leaves hanging up to watch.
@@ -85,27 +89,6 @@ func (st *stream) fail(reason string, notice *api.Answer) {
 	st.notify(notice)
 	st.in.close()
 	st.failed.Store(true)
-}
-
-// answerCopy reports whether message repeats a recent write, and has been seen to.
-func (st *stream) answerCopy(message []byte, now time.Time) bool {
-	if st.lapsed.Load() != nil {
-		return false
-	}
-	tag, answer, isCopy := st.copies.recognize(message, now, st.server.backend.Now)
-	if isCopy {
-		st.chores++
-	}
-	if answer != nil {
-		st.sendCopy(st.server.stamp(answer.Response()), tag)
-	}
-	return isCopy
-}
-
-func (st *stream) sendCopy(response *api.Response, tag uint64) {
-	response.Tag = tag
-	st.server.metrics.answered(kindWrite, response)
-	st.send(response)
 }
 
 func (st *stream) handle(message []byte, now time.Time) {
@@ -183,7 +166,7 @@ func (st *stream) refuse(request *api.Request, refusal *api.Answer) {
 func (st *stream) notify(notice *api.Answer) { st.send(st.server.stamp(notice.Response())) }
 
 func (st *stream) send(response *api.Response) {
-	response.GatherMicros = uint32(st.server.gather.requests().Microseconds())
+	response.GatherMicros = st.server.gather.micros()
 	if !st.out.add(response) {
 		// UNKNOWN is true of any request, and far smaller than the answer.
 		instead := overloaded("too many answers are waiting to be sent").Response()

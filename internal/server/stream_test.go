@@ -237,7 +237,7 @@ func TestClientsThatLeaveAreForgotten(t *testing.T) {
 		}
 		next.send(ping(2))
 		require.EqualValues(t, 2, next.receive().Tag)
-		require.Zero(t, r.gate.open.Load())
+		r.await("their tickets are given back", func() bool { return r.gate.open.Load() == 0 })
 	})
 }
 
@@ -251,4 +251,16 @@ func TestConnectionsAreBounded(t *testing.T) {
 	require.Error(t, err)
 	first.send(ping(1))
 	first.receive()
+}
+
+// A stream that holds a large inbox is taken to be in mid-frame, and is dropped in time.
+func TestALargeRequestLeavesNoLargeInbox(t *testing.T) {
+	eachTransport(t, func(t *testing.T, via transport) {
+		r := startRig(t, via, apply)
+		p := r.dial()
+		p.send(bigWrite(1, 20_000))
+		p.receiveAnswer()
+		r.await("the inbox is given back", func() bool { return r.buffered.Load() == 0 })
+		require.Zero(t, countOf(r.metrics.drops.WithLabelValues(droppedUnfinished)))
+	})
 }

@@ -42,7 +42,9 @@ func (c *streamCall) finish(now time.Time) {
 	st.send(response)
 	if c.original != nil {
 		for _, tag := range st.copies.settle(c.original, response) {
-			st.sendCopy(response, tag)
+			response.Tag = tag
+			server.metrics.answered(kindWrite, response)
+			st.send(response)
 		}
 	}
 	st.countOpen(-c.ticket.units)
