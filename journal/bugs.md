@@ -271,6 +271,18 @@ its log. The design had taken that for rare, since it is usually the restarted n
 **Fix.** Recovery begins one checkpoint earlier, and so reads up to twice as much. A follower that is further
 behind than that still needs snapshots. `TestRestartedOwnerCatchesAFollowerUpFromItsLog`.
 
+### A follower caught up on four shards a round
+
+**Symptom.** A drill at 2,000 shards (seed 8202), on cores with about eight times more work than they could do. One node was
+emptied and another lagged by two seconds. Once the third was back, some shards took 9 s to commit anything.
+
+**Cause.** The lagging node was needed for every majority, and old entries were read for at most four shards at once. Each read
+takes a round, however small it is, so a thousand shards took hundreds of rounds. Starved cores made those slow: the same
+fault took 2.5 s on less crowded ones.
+
+**Fix.** Small reads go sixteen to a job, under the same limit on bytes. In `TestManyShardsCatchUpInFewRounds` the node is
+ready after 2.1 s where it took 4.1, of which one is its wait at the start. In two drills side by side it was 1.8 s against 2.5.
+
 ### A starting node's refusal of a token had no time, and a late copy skipped the window
 
 Both were found by the same audit, and fixed in `8a1a280`. The first was the twin of a bug already fixed on the

@@ -10,6 +10,10 @@ import (
 // its catching up from taking over the nodes that stayed.
 const (
 	maxFetches = 4
+	// A fetch takes a round, so small ones go together. Otherwise a thousand shards
+	// that each lack one entry would wait for hundreds of rounds, perhaps without a majority.
+	maxFetchShards = 16
+	smallFetch     = 64 << 10
 	// fetchRate is in bytes a second, and fetchBurst is how much unused time may be saved up.
 	fetchRate  = 64 << 20
 	fetchBurst = 30 * time.Millisecond
@@ -23,29 +27,49 @@ type fetches struct {
 	paidUntil time.Duration
 }
 
+// catchUp is one shard's part of a fetch.
+type catchUp struct {
+	shard.CatchUp
+	slot *slot
+}
+
 func (c *Core) startFetches() {
-	f, now := &c.fetches, c.now.Mono
-	for len(f.waiting) > 0 && f.running < maxFetches && f.paidUntil <= now {
-		replica := f.waiting[0]
-		f.waiting = f.waiting[1:]
-		if catchUp, needed := replica.PlanFetch(); needed {
-			f.paidUntil = max(f.paidUntil, now-fetchBurst) + time.Duration(catchUp.Size)*time.Second/fetchRate
-			c.fetch(c.slots[replica.Summary().Shard], catchUp)
+	f := &c.fetches
+	for len(f.waiting) > 0 && f.running < maxFetches && f.paidUntil <= c.now.Mono {
+		if parts, size := c.planFetch(); len(parts) > 0 {
+			f.paidUntil = max(f.paidUntil, c.now.Mono-fetchBurst) + time.Duration(size)*time.Second/fetchRate
+			c.fetch(parts)
 		}
 	}
 }
 
-func (c *Core) fetch(s *slot, catchUp shard.CatchUp) {
+func (c *Core) planFetch() (parts []catchUp, size int) {
+	f := &c.fetches
+	for len(f.waiting) > 0 && len(parts) < maxFetchShards && size < smallFetch {
+		replica := f.waiting[0]
+		f.waiting = f.waiting[1:]
+		if part, needed := replica.PlanFetch(); needed {
+			parts, size = append(parts, catchUp{part, c.slots[replica.Summary().Shard]}), size+part.Size
+		}
+	}
+	return parts, size
+}
+
+func (c *Core) fetch(parts []catchUp) {
 	c.fetches.running++
 	read := func() error {
-		catchUp.Read(c.log)
+		for _, part := range parts {
+			part.Read(c.log)
+		}
 		return nil
 	}
 	c.host.Go(read, func() {
 		c.fetches.running--
-		if err := catchUp.Send(); err != nil {
-			s.lane.shards.Err = err
+		for _, part := range parts {
+			if err := part.Send(); err != nil {
+				part.slot.lane.shards.Err = err
+			}
+			part.slot.touch()
 		}
-		s.touch()
 	})
 }
