@@ -158,19 +158,23 @@ func TestALostZoneCostsOneTimeOut(t *testing.T) {
 	}
 }
 
-// Each node refuses for a second before it stops, and the next stops as soon as it is back.
-func TestARollingRestartLeavesAClientSomewhereToGo(t *testing.T) {
-	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
-		c := f.dial(config)
-		for turn := range 9 {
-			f.refuse(api.Cause_NOT_SERVING, func(n *fakeNode, _ *api.WriteRequest) bool { return n.id == turn%3 })
-			for began := time.Now(); time.Since(began) < time.Second; {
-				for shard := range uint32(fakeShards) {
-					require.Less(t, issue(t.Context(), c, keyOn(shard), "a").applied(t).took, 500*time.Millisecond)
+// Each node refuses for a second, as in a rolling restart or when a cut moves on.
+func TestTroubleThatGoesRoundLeavesAClientSomewhereToGo(t *testing.T) {
+	for _, cause := range []api.Cause{api.Cause_NO_OWNER, api.Cause_NOT_SERVING} {
+		t.Run(cause.String(), func(t *testing.T) {
+			inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+				c := f.dial(config)
+				for turn := range 30 {
+					f.refuse(cause, func(n *fakeNode, _ *api.WriteRequest) bool { return n.id == turn%3 })
+					for began := time.Now(); time.Since(began) < time.Second; {
+						for shard := range uint32(fakeShards) {
+							require.Less(t, issue(t.Context(), c, keyOn(shard), "a").applied(t).took, 500*time.Millisecond)
+						}
+					}
 				}
-			}
-		}
-	})
+			})
+		})
+	}
 }
 
 func TestAPausedNodeDoesNotHoldUpADial(t *testing.T) {

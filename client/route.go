@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -172,6 +173,11 @@ func (c *Client) nodeFailed(n *node, err error) {
 func (c *Client) shun(n *node, d time.Duration) {
 	n.shunnedTo = max(n.shunnedTo, c.now+d)
 	c.refreshWithin(refreshAfterTrouble)
+	// If all are shunned, the client must not be left with the one that failed last.
+	longestAgo := slices.MinFunc(c.cluster.nodes, func(a, b *node) int { return cmp.Compare(a.shunnedTo, b.shunnedTo) })
+	if longestAgo != n {
+		longestAgo.shunnedTo = 0
+	}
 	if c.config.Direct {
 		c.links.home = nil // It may have failed too, and be idle.
 	}
