@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/entry"
 	fields "github.com/parcelwise/waybill/internal/record"
 )
@@ -12,7 +11,8 @@ import (
 // A batch turns buffered writes into the tables of one epoch.
 type batch struct {
 	epoch   uint64
-	heads   *tableWriter
+	lists   *tableWriter
+	heads   headWriter
 	texts   *segmentWriter
 	records recordWriter
 	expiry  expiry
@@ -35,8 +35,9 @@ func (s *Store) newBatch() *batch {
 	s.epoch++
 	return &batch{
 		epoch:   s.epoch,
-		expiry:  expiry{disk: s.view.pin, garbage: s.newTableWriter(kindHole)},
-		heads:   s.newTableWriter(kindHead),
+		expiry:  expiry{view: s.view, garbage: s.newTableWriter(kindHole)},
+		lists:   s.newTableWriter(kindList),
+		heads:   headWriter{segmentWriter: s.newSegmentWriter(kindHeads, s.epoch, s.epoch)},
 		texts:   s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
 		records: recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
 	}
@@ -86,7 +87,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		}
 	})
 	b.endPack()
-	b.expiry.deadlines.flush(b.heads)
+	b.expiry.deadlines.flush(b.lists)
 }
 
 // packEvents packs the events gathered for one key, and returns where they went.
@@ -125,40 +126,35 @@ func (b *batch) endPack() {
 	}
 }
 
-func (b *batch) addHead(key, head []byte, stretches []stretch, before past) {
-	b.key, b.value = headKey(b.key[:0], b.slot, key), codec.AppendBytes(b.value[:0], head)
+func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
+	b.value = b.value[:0]
 	for i := range stretches {
 		if s := &stretches[i]; s.first <= earlyEvents {
 			b.value = s.appendTo(b.value)
 		}
 	}
-	switch {
-	case len(head) == 0 && len(stretches) == 0:
-		if before.erased {
-			b.heads.delete(b.key)
-		}
-	case before.erased:
-		b.heads.set(b.key, b.value)
-	default:
-		b.heads.merge(b.key, b.value)
+	if h := (head{b.slot, key, value, b.value, before.erased}); h.whole || !h.empty() {
+		b.heads.add(&h)
 	}
 	if before.lateEvents {
 		// The range spares the keys that are ingested with it.
-		b.heads.deleteRange(append(slices.Clone(b.key), 0), append(slices.Clone(b.key), 0xff))
+		b.lists.deleteRange(stretchBounds(b.slot, key))
 	}
 	for i := range stretches {
 		if s := &stretches[i]; s.first > earlyEvents {
 			b.key, b.value = stretchKey(b.key[:0], b.slot, key, s.field, s.last()), s.appendTo(b.value[:0])
-			b.heads.set(b.key, b.value)
+			b.lists.set(b.key, b.value)
 		}
 	}
 }
 
 // end adds the batch's segments to the view that will follow it, and returns its tables.
 func (b *batch) end(next *view) []*tableWriter {
+	b.heads.close()
+	next.heads = append(next.heads, b.heads.end()...)
 	b.records.flush()
 	next.records = append(next.records, b.records.end()...)
 	next.texts = append(next.texts, b.texts.end()...)
 	b.expiry.litter.flush(b.expiry.garbage)
-	return []*tableWriter{b.expiry.garbage, b.heads, b.records.tableWriter, b.texts.tableWriter}
+	return []*tableWriter{b.expiry.garbage, b.lists, b.heads.tableWriter, b.records.tableWriter, b.texts.tableWriter}
 }

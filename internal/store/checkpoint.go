@@ -76,11 +76,13 @@ func (s *Store) Replace(replacements []state.Replacement) error {
 		s.epoch++
 		next, summaries := s.view.next(), map[uint32]state.Summary{}
 		var litter edits
+		purging := false
 		for _, replacement := range replacements {
 			shard := replacement.Summary.Shard
 			summaries[shard] = replacement.Summary
 			if old, ok := s.view.shards[shard]; ok && replacement.Purge {
 				s.litterSlot(&litter, old.slot)
+				purging = true
 			}
 			if replacement.Data == nil {
 				next.shards[shard] = tenancy{slot: s.slots.allocate()}
@@ -91,6 +93,9 @@ func (s *Store) Replace(replacements []state.Replacement) error {
 				return err
 			}
 			next.shards[shard] = tenancy{slot: data.slot}
+		}
+		if purging {
+			litter.add(erasedHeadsKey(s.epoch), []byte{})
 		}
 		garbage := s.newTableWriter(kindHole)
 		litter.flush(garbage)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -19,14 +18,14 @@ func (s *Store) Due(shard uint32, after state.Deadline, now uint64, limit int) (
 	if err != nil {
 		return nil, err
 	}
-	defer finish(r.iter, &err)
+	defer r.finish(&err)
 	start, end := append(deadlineKey(r.slot, after.At, after.Key), 0), deadlineKey(r.slot, now+1, "")
-	r.iter.SetBounds(headPrefix(nil, r.slot), end)
+	r.iter.SetBounds(listPrefix(nil, r.slot), end)
 	for key := range span(r.iter, start, end) {
 		if len(due) == limit {
 			break
 		}
-		key = key[headPrefixSize+1:]
+		key = key[listPrefixSize+1:]
 		due = append(due, state.Deadline{At: binary.BigEndian.Uint64(key), Key: string(key[8:])})
 	}
 	return due, nil
@@ -35,7 +34,7 @@ func (s *Store) Due(shard uint32, after state.Deadline, now uint64, limit int) (
 // expiry is a batch's part in retention. Only for a record that has a time to
 // live does a batch read what came before.
 type expiry struct {
-	disk *pebble.Iterator
+	view *view
 	// deadlines are the present slot's. Litter is what purge.go will clear up.
 	deadlines, litter edits
 	garbage           *tableWriter
@@ -50,7 +49,7 @@ type past struct{ erased, lateEvents bool }
 // erased on the way there, it notes where the old events are.
 func (b *batch) notePast(key, head []byte, erased bool) (before past) {
 	x := &b.expiry
-	iter, err := x.disk.Clone(pebble.CloneOptions{})
+	iter, err := x.view.pin.Clone(pebble.CloneOptions{})
 	if err != nil {
 		x.garbage.fail(err)
 		return before
@@ -60,16 +59,12 @@ func (b *batch) notePast(key, head []byte, erased bool) (before past) {
 		x.garbage.fail(err)
 	}()
 
-	var old, early []byte
-	start := headKey(nil, b.slot, key)
-	if iter.SeekPrefixGE(start) {
-		old, early, err = splitHead(iter.Value())
-		before.erased = erased
-	}
-	if err = cmp.Or(err, iter.Error()); err != nil {
+	old, err := x.view.gatherHead(iter, b.slot, key)
+	if err != nil {
 		return before
 	}
-	if was, is := fields.ExpiresAt(old), fields.ExpiresAt(head); was != is {
+	before.erased = erased && !old.empty()
+	if was, is := fields.ExpiresAt(old.value), fields.ExpiresAt(head); was != is {
 		if was != 0 {
 			x.deadlines.add(deadlineKey(b.slot, was, key), nil)
 		}
@@ -80,12 +75,15 @@ func (b *batch) notePast(key, head []byte, erased bool) (before past) {
 	if !before.erased {
 		return before
 	}
+	if x.littered == 0 {
+		x.litter.add(erasedHeadsKey(b.epoch), []byte{})
+	}
 	if x.littered != b.slot {
 		x.littered = b.slot
 		x.litter.add(erasedKey(b.slot, b.epoch), []byte{})
 	}
-	err = b.noteHoles(early)
-	iter.SetBounds(append(slices.Clone(start), 0), append(start, 0xff))
+	err = b.noteHoles(old.stretches)
+	iter.SetBounds(stretchBounds(b.slot, key))
 	for iter.First(); iter.Valid() && err == nil; iter.Next() {
 		before.lateEvents, err = true, b.noteHoles(iter.Value())
 	}

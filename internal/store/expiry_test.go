@@ -47,7 +47,7 @@ func TestErasedRecordsLeaveTheDisk(t *testing.T) {
 		r, err := s.read(0)
 		require.NoError(t, err)
 		defer r.iter.Close()
-		return r.iter.First() && r.iter.Key()[0] == kindHead
+		return r.iter.First() && r.iter.Key()[0] == kindList
 	}, time.Minute, time.Millisecond, "the litter stays")
 
 	page, err := s.Events(0, "key", "field", 1, events)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -59,42 +60,40 @@ func (s *snapshot) writeEffects(out *frameWriter) (err error) {
 	}
 	defer finish(texts.iter, &err)
 
-	var head entry.Write
 	var list []stretch
-	events := make([]entry.Event, 1)
+	write := entry.Write{Events: make([]entry.Event, 1)}
 	sendEvent := func(e event) {
-		events[0] = entry.Event{Field: e.field, Position: e.position, Text: e.text}
-		out.add(&entry.Write{Client: e.client, Seq: e.seq, Key: head.Key, Events: events}, true)
+		write.Client, write.Seq = e.client, e.seq
+		write.Events[0] = entry.Event{Field: e.field, Position: e.position, Text: e.text}
+		out.add(&write, true)
 	}
-	sendHead := func() {
-		if len(head.Key) > 0 {
-			out.add(&head, true)
+	sendEvents := func(stretches []byte) (err error) {
+		list, err = parseStretches(list, stretches)
+		for i := 0; i < len(list) && err == nil; i++ {
+			err = texts.fetch(list[i], sendEvent)
 		}
+		return cmp.Or(err, out.err)
 	}
-	for range span(s.iter, headPrefix(nil, s.slot), deadlinePrefix(s.slot)) {
-		if out.err != nil {
-			break
+	// Heads and later stretches are in the same order, and every stretch has a head.
+	var prefix []byte
+	later := s.iter
+	later.SeekGE(listPrefix(nil, s.slot))
+	err = eachHead(s.iter, s.view.heads, s.slot, s.slot, func(h *head) error {
+		if h.empty() {
+			return nil
 		}
-		stretches := s.iter.Value()
-		if key, isHead := splitHeadKey(s.iter.Key()); isHead {
-			sendHead()
-			var value []byte
-			if value, stretches, err = splitHead(stretches); err != nil {
-				return err
-			}
-			head.Key, head.Head = append(head.Key[:0], key...), append(head.Head[:0], value...)
+		write.Key, prefix = h.key, stretchPrefix(prefix[:0], s.slot, h.key)
+		err := sendEvents(h.stretches)
+		for ; err == nil && later.Valid() && bytes.HasPrefix(later.Key(), prefix); later.Next() {
+			err = sendEvents(later.Value())
 		}
-		if list, err = parseStretches(list, stretches); err != nil {
-			return err
-		}
-		for _, stretch := range list {
-			if err := texts.fetch(stretch, sendEvent); err != nil {
-				return err
-			}
-		}
+		out.add(&entry.Write{Key: h.key, Head: h.value}, true)
+		return cmp.Or(err, later.Error())
+	})
+	if err == nil && later.Valid() && bytes.Compare(later.Key(), deadlinePrefix(s.slot)) < 0 {
+		return damaged("the events at %q have no head", later.Key())
 	}
-	sendHead()
-	return cmp.Or(out.err, s.iter.Error())
+	return cmp.Or(err, later.Error())
 }
 
 // writeRecords goes from old segments to new, so each client's records rise.
@@ -115,9 +114,7 @@ func (s *snapshot) writeRecords(out *frameWriter) error {
 
 // Close implements state.Snapshot.
 func (s *snapshot) Close() (err error) {
-	if s.iter != nil {
-		finish(s.iter, &err)
-	}
+	s.finish(&err)
 	*s = snapshot{err: errors.New("the snapshot is closed")}
 	return err
 }

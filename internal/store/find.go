@@ -14,7 +14,7 @@ func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err er
 	if err != nil {
 		return found, err
 	}
-	defer finish(r.iter, &err)
+	defer r.finish(&err)
 
 	latest := r.latestInBuffers(query.Client)
 	if latest != 0 && latest < query.Seq {

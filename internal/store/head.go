@@ -1,80 +1,198 @@
 package store
 
 import (
-	"io"
-	"sync"
+	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parcelwise/waybill/internal/codec"
 )
 
+// A head is what one segment knows of a record. The newest has the record's
+// present value, and the stretches of all of them add up. So a write to a record
+// with short histories costs one head, and no checkpoint has to read what came before.
+type head struct {
+	slot slot
+	key  []byte
+	// value is empty once the record is erased.
+	value []byte
+	// stretches say where early events are.
+	stretches []byte
+	// whole means that the record's older heads no longer count.
+	whole bool
+}
+
+func (h *head) compare(other *head) int {
+	if h.slot != other.slot {
+		return cmp.Compare(h.slot, other.slot)
+	}
+	return compareNames(h.key, other.key)
+}
+
+func (h *head) empty() bool { return len(h.value) == 0 && len(h.stretches) == 0 }
+
+// copyFrom makes h a copy of other, in h's own buffers.
+func (h *head) copyFrom(other *head) {
+	h.slot, h.whole = other.slot, other.whole
+	h.key, h.value = append(h.key[:0], other.key...), append(h.value[:0], other.value...)
+	h.stretches = append(h.stretches[:0], other.stretches...)
+}
+
+func (h *head) addOlder(older *head) {
+	if !h.whole {
+		h.stretches, h.whole = append(h.stretches, older.stretches...), older.whole
+	}
+}
+
 // Head implements state.Reader.
-func (s *Store) Head(shard uint32, key string) (head []byte, err error) {
-	r, err := s.read(shard)
+func (s *Store) Head(shard uint32, key string) (value []byte, err error) {
+	var segments []*segment
+	r, err := s.readIf(shard, func(v *view, slot slot) bool {
+		segments = v.mayHave(slot, codec.View(key))
+		return len(segments) > 0
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer finish(r.iter, &err)
+	defer r.finish(&err)
 	for _, b := range r.backlogs {
-		if head := b.head(key); len(head) > 0 {
-			return head, nil
-		} else if erased := head != nil; erased {
+		if value := b.head(key); len(value) > 0 {
+			return value, nil
+		} else if erased := value != nil; erased {
 			return nil, nil
 		}
 	}
-	if !r.iter.SeekPrefixGE(headKey(nil, r.slot, key)) {
-		return nil, nil
+	c, target := headCursor{iter: r.iter}, &head{slot: r.slot, key: codec.View(key)}
+	for _, segment := range segments {
+		if c.find(segment, target) {
+			return append([]byte(nil), c.value...), nil
+		}
+		if err := c.err(); err != nil {
+			return nil, err
+		}
 	}
-	head, _, err = splitHead(r.iter.Value())
-	return append([]byte{}, head...), err
+	return nil, nil
 }
 
-// splitHead takes apart the value of a head's key.
-func splitHead(value []byte) (head, stretches []byte, err error) {
-	r := codec.NewReader(value)
-	head = r.Bytes()
-	if r.Err() != nil {
-		return nil, nil, damaged("a head: %v", r.Err())
+// mayHave returns the segments whose filters admit a key, newest first.
+func (v *view) mayHave(slot slot, key []byte) (segments []*segment) {
+	hash := filterHash(slot, key)
+	for _, segment := range slices.Backward(v.heads) {
+		if segment.filter.Load().admits(hash) {
+			segments = append(segments, segment)
+		}
 	}
-	return head, value[len(value)-r.Len():], nil
+	return segments
 }
 
-// headMerger joins the values that checkpoints wrote for one head: the newest
-// head wins, and the stretches add up. So a write to a record with short
-// histories costs one key, and no checkpoint has to read what came before.
-var headMerger = &pebble.Merger{
-	Name: "waybill.head",
-	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
-		m := headMerges.Get().(*headMerge)
-		m.value = append(m.value[:0], value...)
-		return m, nil
-	},
+// gatherHead adds up a record's heads. The result is empty if there is no such record.
+func (v *view) gatherHead(iter *pebble.Iterator, slot slot, key []byte) (sum head, err error) {
+	c, target := headCursor{iter: iter}, &head{slot: slot, key: key}
+	for _, segment := range v.mayHave(slot, key) {
+		switch {
+		case !c.find(segment, target):
+			err = c.err()
+		case sum.key == nil:
+			sum.copyFrom(&c.head)
+		default:
+			sum.addOlder(&c.head)
+		}
+		if err != nil || sum.whole {
+			break
+		}
+	}
+	return sum, err
 }
 
-var headMerges = sync.Pool{New: func() any { return new(headMerge) }}
-
-type headMerge struct{ value []byte }
-
-// MergeOlder implements pebble.ValueMerger.
-func (m *headMerge) MergeOlder(older []byte) error {
-	_, stretches, err := splitHead(older)
-	m.value = append(m.value, stretches...)
-	return err
+// headWriter packs heads that come in order of slot and key.
+type headWriter struct {
+	*segmentWriter
+	filter    filterBuilder
+	pack, key []byte
+	// last is the slot of the open pack, and its last key.
+	last head
 }
 
-// MergeNewer implements pebble.ValueMerger.
-func (m *headMerge) MergeNewer(newer []byte) error {
-	older := m.value
-	m.value = append([]byte{}, newer...)
-	return m.MergeOlder(older)
+func (w *headWriter) add(h *head) {
+	if h.slot != w.last.slot || len(w.pack) >= w.sizes.pack {
+		w.flush()
+	}
+	before := len(w.pack)
+	w.pack = codec.AppendBytes(w.pack, h.key)
+	w.last.slot, w.last.key = h.slot, w.pack[len(w.pack)-len(h.key):]
+	w.pack = codec.AppendBytes(codec.AppendBytes(w.pack, h.value), h.stretches)
+	w.pack = codec.AppendBool(w.pack, h.whole)
+	w.count(sample{h.slot, neverExpires}, len(w.pack)-before)
+	w.filter.add(filterHash(h.slot, h.key))
 }
 
-// Finish implements pebble.ValueMerger.
-func (m *headMerge) Finish(bool) ([]byte, io.Closer, error) { return m.value, m, nil }
+func (w *headWriter) flush() {
+	if len(w.pack) > 0 {
+		w.key = headsKey(w.key[:0], w.segment.last, w.last.slot, w.last.key)
+		w.set(w.key, w.pack)
+		w.pack = w.pack[:0]
+	}
+}
 
-// Close is called when Pebble is done with the merged value.
-func (m *headMerge) Close() error {
-	headMerges.Put(m)
-	return nil
+// close writes the last pack and the filter.
+func (w *headWriter) close() {
+	if w.flush(); w.segment.size > 0 {
+		w.setFilter(w.filter.finish(w.segment.items))
+	}
+}
+
+// headCursor walks the heads of a segment. The present head's bytes are good until the cursor moves.
+type headCursor struct {
+	head
+	iter *pebble.Iterator
+	pack codec.Reader
+	// epoch is the segment's last.
+	epoch uint64
+}
+
+// seek moves to the first head at or after target, and reports whether the segment has one.
+func (c *headCursor) seek(s *segment, target *head) bool {
+	c.pack, c.epoch = codec.Reader{}, s.last
+	if c.iter.SeekGE(headsKey(nil, s.last, target.slot, target.key)); !c.enterPack() {
+		return false
+	}
+	for c.next() {
+		if c.compare(target) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *headCursor) find(s *segment, target *head) bool {
+	return c.seek(s, target) && c.slot == target.slot && bytes.Equal(c.key, target.key)
+}
+
+// enterPack reports false at the segment's filter, which comes after its packs.
+func (c *headCursor) enterPack() bool {
+	if !c.iter.Valid() || packSlot(c.iter.Key()) >= filterSlot {
+		return false
+	}
+	c.slot, c.pack = packSlot(c.iter.Key()), codec.NewReader(c.iter.Value())
+	return true
+}
+
+func (c *headCursor) next() bool {
+	if !c.pack.More() {
+		if c.iter.Next(); !c.enterPack() {
+			return false
+		}
+	}
+	c.key, c.value, c.stretches, c.whole = c.pack.Bytes(), c.pack.Bytes(), c.pack.Bytes(), c.pack.Bool()
+	return c.pack.Err() == nil
+}
+
+// err tells a fault from the end of the segment, after seek or next returned false.
+func (c *headCursor) err() error {
+	if err := c.pack.Err(); err != nil {
+		return damaged("a pack of heads: %v", err)
+	}
+	return c.iter.Error()
 }

@@ -116,7 +116,7 @@ func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ [
 	if err != nil {
 		return nil, err
 	}
-	defer finish(r.iter, &err)
+	defer r.finish(&err)
 	p := &page{key: key, field: field, next: first, last: last}
 	// The disk has the older events, so a page that starts in the buffers ends there.
 	if r.fillFromBuffers(p); !p.full() {
@@ -152,14 +152,11 @@ func (r *reading) fillFromDisk(p *page) (err error) {
 	}
 	defer finish(texts.iter, &err)
 	if p.next <= earlyEvents {
-		if !r.iter.SeekPrefixGE(headKey(nil, r.slot, p.key)) {
-			return r.iter.Error()
-		}
-		_, stretches, err := splitHead(r.iter.Value())
+		head, err := r.view.gatherHead(r.iter, r.slot, codec.View(p.key))
 		if err != nil {
 			return err
 		}
-		if err := p.fill(texts, stretches); err != nil || p.full() || p.next <= earlyEvents {
+		if err := p.fill(texts, head.stretches); err != nil || p.full() || p.next <= earlyEvents {
 			return err
 		}
 	}

@@ -9,35 +9,42 @@ import (
 // The first byte of a key is its kind. The kinds that Pebble compacts sort
 // before the segments, so that no compaction's range reaches a segment.
 //
-//	f slot epoch                   that epoch erased heads, which compaction has yet to drop
+//	e epoch                        that epoch erased heads, which a merge has yet to drop
+//	f slot epoch                   likewise for the slot's lists, and a compaction
 //	g epoch slot number offset     a hole: how many erased events start there, in that pack of texts
-//	h slot key                     a head, and stretches of early events
 //	h slot key field position      a stretch of later events, up to that position
 //	h slot 0xff time key           a deadline
 //	m                              the last epoch, the last slot and ReplayFrom
 //	n shard                        the shard's slot
 //	o shard                        the shard's summary
+//	p epoch slot key               a pack of heads, up to that one
+//	p epoch filterSlot word        a piece of the segment's filter
 //	r epoch slot client seq        a pack of completion records, up to that one
 //	t epoch slot number            a pack of event texts
-//	r|t epoch noSlot               what is known of the segment that ends here
+//	p|r|t epoch noSlot             what is known of the segment that ends here
 const (
-	kindErased   = 'f'
-	kindHole     = 'g'
-	kindHead     = 'h'
-	kindProgress = 'm'
-	kindSlot     = 'n'
-	kindSummary  = 'o'
-	kindRecords  = 'r'
-	kindTexts    = 't'
+	kindErasedHeads = 'e'
+	kindErased      = 'f'
+	kindHole        = 'g'
+	kindList        = 'h'
+	kindProgress    = 'm'
+	kindSlot        = 'n'
+	kindSummary     = 'o'
+	kindHeads       = 'p'
+	kindRecords     = 'r'
+	kindTexts       = 't'
 )
 
 // A slot holds one shard's data from one Replace to the next. Slots count from 1.
 type slot uint32
 
-const noSlot slot = math.MaxUint32
+const (
+	noSlot     slot = math.MaxUint32
+	filterSlot      = noSlot - 1
+)
 
 const (
-	headPrefixSize = 1 + 4
+	listPrefixSize = 1 + 4
 	packPrefixSize = 1 + 8 + 4
 )
 
@@ -59,36 +66,39 @@ func shardKey(kind byte, shard uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{kind}, shard)
 }
 
-func headPrefix(buf []byte, slot slot) []byte {
-	return binary.BigEndian.AppendUint32(append(buf, kindHead), uint32(slot))
+func listPrefix(buf []byte, slot slot) []byte {
+	return binary.BigEndian.AppendUint32(append(buf, kindList), uint32(slot))
 }
 
-func headKey[T name](buf []byte, slot slot, key T) []byte {
-	return appendName(headPrefix(buf, slot), key)
+func stretchPrefix[T name](buf []byte, slot slot, key T) []byte {
+	return appendName(listPrefix(buf, slot), key)
 }
 
-// splitHeadKey takes apart the key of a head, or else of a stretch.
-func splitHeadKey(key []byte) (recordKey []byte, isHead bool) {
-	size, rest := int(binary.BigEndian.Uint16(key[headPrefixSize:])), key[headPrefixSize+2:]
-	return rest[:size], len(rest) == size
+// stretchBounds returns the range of a record's later stretches. No field's name is long enough to reach its end.
+func stretchBounds(slot slot, key []byte) (start, end []byte) {
+	return append(stretchPrefix(nil, slot, key), 0), append(stretchPrefix(nil, slot, key), 0xff)
 }
 
 func stretchKey[T name](buf []byte, slot slot, key, field T, last uint64) []byte {
-	return binary.BigEndian.AppendUint64(appendName(headKey(buf, slot, key), field), last)
+	return binary.BigEndian.AppendUint64(appendName(stretchPrefix(buf, slot, key), field), last)
 }
 
-// deadlinePrefix sorts after a slot's heads, as no key is that long.
-func deadlinePrefix(slot slot) []byte { return append(headPrefix(nil, slot), 0xff) }
+// deadlinePrefix sorts after a slot's stretches, as no key is that long.
+func deadlinePrefix(slot slot) []byte { return append(listPrefix(nil, slot), 0xff) }
 
 func deadlineKey[T name](slot slot, at uint64, key T) []byte {
 	return append(binary.BigEndian.AppendUint64(deadlinePrefix(slot), at), key...)
 }
 
-// keySlot returns the slot in a key of kindHead or kindErased.
+// keySlot returns the slot in a key of kindList or kindErased.
 func keySlot(key []byte) slot { return slot(binary.BigEndian.Uint32(key[1:])) }
 
 func erasedKey(slot slot, epoch uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{kindErased}, uint32(slot)), epoch)
+}
+
+func erasedHeadsKey(epoch uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kindErasedHeads}, epoch)
 }
 
 func holeKey(slot slot, s stretch) []byte {
@@ -103,6 +113,14 @@ func packPrefix(buf []byte, kind byte, epoch uint64, slot slot) []byte {
 
 func packSlot(key []byte) slot {
 	return slot(binary.BigEndian.Uint32(key[packPrefixSize-4:]))
+}
+
+func headsKey(buf []byte, epoch uint64, slot slot, key []byte) []byte {
+	return appendName(packPrefix(buf, kindHeads, epoch, slot), key)
+}
+
+func filterKey(epoch uint64, word int) []byte {
+	return binary.BigEndian.AppendUint64(packPrefix(nil, kindHeads, epoch, filterSlot), uint64(word))
 }
 
 func recordsKey[T name](buf []byte, epoch uint64, slot slot, client T, seq uint64) []byte {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 
 	markPrefix = "waybill-"
 	markFormat = markPrefix + "format-%d-epoch-%d"

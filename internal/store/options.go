@@ -6,14 +6,13 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
 // pebbleFormat is the first whose tables have a checksum on every byte that is read.
 const pebbleFormat = pebble.FormatTableFormatV6
 
 const (
-	// Each checkpoint adds a sublevel of heads. Compacting many at once costs
+	// Each checkpoint adds a sublevel of lists and notes. Compacting many at once costs
 	// less a write, but a read may have to look into each.
 	compactAtSublevels = 8
 	// At maxSublevels, commits wait for compactions.
@@ -22,10 +21,10 @@ const (
 
 // sizes are in bytes. None is part of the disk format, and tests shrink them.
 type sizes struct {
-	// pack is when a pack of records or texts ends.
+	// pack is when a pack of heads, records or texts ends.
 	pack int
-	// headTable and packTable are when tables end.
-	headTable, packTable int
+	// listTable and packTable are when tables end.
+	listTable, packTable int
 	// stagePiece bounds the memory of a Stage.
 	stagePiece int
 	// Segments smaller than minSegment count as equals when merges are chosen.
@@ -36,7 +35,7 @@ type sizes struct {
 
 var defaultSizes = sizes{
 	pack:             4 << 10,
-	headTable:        16 << 20,
+	listTable:        16 << 20,
 	packTable:        128 << 20,
 	stagePiece:       8 << 20,
 	minSegment:       64 << 10,
@@ -51,7 +50,6 @@ func (s *Store) pebbleOptions(cacheSize int64) *pebble.Options {
 		Logger:             s.failure,
 		EventListener:      s.listener(),
 		FormatMajorVersion: pebbleFormat,
-		Merger:             headMerger,
 		DisableWAL:         true,
 		MemTableSize:       256 << 10,
 		BytesPerSync:       bytesPerSync,
@@ -65,9 +63,8 @@ func (s *Store) pebbleOptions(cacheSize int64) *pebble.Options {
 	// Reads must not start compactions: those could move a segment's tables.
 	options.Experimental.ReadSamplingMultiplier = -1
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = int64(s.sizes.headTable)
+		options.TargetFileSizes[level] = int64(s.sizes.listTable)
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].IndexBlockSize = 32 << 10
 	// This gives up quickly on a block that will not shrink, and stores it as it is.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })

@@ -22,7 +22,7 @@ const (
 	// The more there is to rewrite, the more erasures share each rewrite.
 	purgeRest    = 20
 	maxPurgeRest = time.Hour
-	// slotsPerPurge bounds the heads that one step compacts.
+	// slotsPerPurge bounds the lists that one step compacts.
 	slotsPerPurge = 64
 )
 
@@ -33,13 +33,13 @@ type purging struct {
 }
 
 // purge takes the next step, if there is litter and the rest is over.
-func (s *Store) purge(ctx context.Context, v *view, live liveSlots, iter *pebble.Iterator) (more bool, err error) {
-	began, p := time.Now(), &s.purging
+func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
+	began, p, iter := time.Now(), &s.purging, v.iter
 	if began.Before(p.restUntil) {
 		return false, nil
 	}
 	if s.slots.vacated.Load() {
-		// A compaction drops a slot's heads only once they are deleted.
+		// A compaction drops a slot's lists only once they are deleted.
 		return true, nil
 	}
 	if !iter.SeekGE(p.from) || iter.Key()[0] > kindHole {
@@ -47,12 +47,17 @@ func (s *Store) purge(ctx context.Context, v *view, live liveSlots, iter *pebble
 		return more, nil
 	}
 	start := slices.Clone(iter.Key())
-	if start[0] == kindErased {
+	switch start[0] {
+	case kindErasedHeads:
+		if p.from = []byte{kindErasedHeads + 1}; len(v.heads) > 0 {
+			err = s.rewrite(ctx, v, v.heads)
+		}
+	case kindErased:
 		first := keySlot(start)
 		p.from = erasedKey(first+slotsPerPurge, 0)
-		err = s.db.Compact(ctx, headPrefix(nil, first), headPrefix(nil, first+slotsPerPurge), false)
-	} else {
-		p.from, err = s.purgeTexts(ctx, binary.BigEndian.Uint64(start[1:]), v, live, iter)
+		err = s.db.Compact(ctx, listPrefix(nil, first), listPrefix(nil, first+slotsPerPurge), false)
+	default:
+		p.from, err = s.purgeTexts(ctx, v, binary.BigEndian.Uint64(start[1:]))
 	}
 	if err != nil {
 		return false, err
@@ -64,10 +69,10 @@ func (s *Store) purge(ctx context.Context, v *view, live liveSlots, iter *pebble
 }
 
 // purgeTexts rewrites the segment with an epoch's texts, and returns where the next segment's holes start.
-func (s *Store) purgeTexts(ctx context.Context, epoch uint64, v *view, live liveSlots, iter *pebble.Iterator) (next []byte, err error) {
+func (s *Store) purgeTexts(ctx context.Context, v *survey, epoch uint64) (next []byte, err error) {
 	i := slices.IndexFunc(v.texts, func(t *segment) bool { return t.first <= epoch && epoch <= t.last })
 	if i >= 0 {
-		epoch, err = v.texts[i].last, s.rewrite(ctx, v.texts[i:i+1], live, iter)
+		epoch, err = v.texts[i].last, s.rewrite(ctx, v, v.texts[i:i+1])
 	}
 	return packPrefix(nil, kindHole, epoch+1, 0), err
 }

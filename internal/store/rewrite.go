@@ -3,125 +3,133 @@ package store
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// rewrite replaces neighbouring segments with one that has what is live in them.
-func (s *Store) rewrite(ctx context.Context, inputs []*segment, live liveSlots, iter *pebble.Iterator) error {
+const (
+	// itemEffort is how many bytes could be copied in the time of merging one head or record.
+	itemEffort = 100
+	// effortPerGlance is the work between two looks at the clock.
+	effortPerGlance = 32 << 10
+)
+
+// A rewrite replaces neighbouring segments with one that has what is live in them.
+type rewrite struct {
+	*survey
+	store *Store
+	ctx   context.Context
+	out   *segmentWriter
+
+	effort int
+	rested time.Time
+}
+
+func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error {
 	first, last := inputs[0], inputs[len(inputs)-1]
-	out := s.newSegmentWriter(first.kind, first.first, last.last)
-	pace := &pacer{ctx: ctx, since: time.Now()}
-	var err error
-	if first.kind == kindRecords {
-		err = mergeRecords(out, inputs, live, iter, pace)
-	} else {
-		err = copyTexts(out, live, iter, pace)
+	r := &rewrite{survey: v, store: s, ctx: ctx, out: s.newSegmentWriter(first.kind, first.first, last.last), rested: time.Now()}
+	switch first.kind {
+	case kindHeads:
+		r.out.fail(r.mergeHeads(inputs))
+	case kindRecords:
+		r.out.fail(r.mergeRecords(inputs))
+	default:
+		r.out.fail(r.copyTexts())
 	}
-	out.err = cmp.Or(out.err, err)
-	output := out.end()
-	paths, err := closeTables(out.tableWriter)
+	output := r.out.end()
+	paths, err := closeTables(r.out.tableWriter)
 	if err != nil {
 		return err
 	}
 	return s.swap(inputs, output, paths)
 }
 
-func copyTexts(out *segmentWriter, live liveSlots, iter *pebble.Iterator, pace *pacer) (err error) {
-	holes, err := iter.Clone(pebble.CloneOptions{})
+func (r *rewrite) mergeHeads(inputs []*segment) error {
+	items := 0
+	for _, input := range inputs {
+		items += input.items
+	}
+	w := headWriter{segmentWriter: r.out}
+	w.filter.words = make(filter, min(filterWords(items), r.store.maxFilterWords()))
+	// An erased record's head must stay while it has older ones to hide.
+	nothingOlder := inputs[0] == r.heads[0]
+	err := eachHead(r.iter, inputs, 0, noSlot, func(h *head) error {
+		if r.live.keeps(h.slot, neverExpires) && !(nothingOlder && h.empty()) {
+			w.add(h)
+		}
+		return r.did(len(h.value) + len(h.stretches) + itemEffort)
+	})
+	w.close()
+	return err
+}
+
+func (r *rewrite) mergeRecords(inputs []*segment) error {
+	w := recordWriter{segmentWriter: r.out}
+	defer w.flush()
+	return eachRecord(r.iter, inputs, func(record *record) error {
+		if r.live.keeps(record.slot, record.seq) {
+			w.add(record)
+		}
+		return r.did(len(record.Answer) + itemEffort)
+	})
+}
+
+func (r *rewrite) copyTexts() (err error) {
+	holes, err := r.iter.Clone(pebble.CloneOptions{})
 	if err != nil {
 		return err
 	}
 	defer finish(holes, &err)
+	out := r.out
 	holes.SetBounds(packPrefix(nil, kindHole, out.segment.first, 0), packPrefix(nil, kindHole, out.segment.last+1, 0))
 	holes.First()
-	for key := range span(iter, packPrefix(nil, kindTexts, out.segment.first, 0), out.segment.key()) {
-		if slot := packSlot(key); live.keeps(slot, neverExpires) {
-			if pack, err := blankHoles(holes, key, iter.Value()); err != nil {
+	for key := range span(r.iter, packPrefix(nil, kindTexts, out.segment.first, 0), out.segment.key()) {
+		if slot := packSlot(key); r.live.keeps(slot, neverExpires) {
+			if pack, err := blankHoles(holes, key, r.iter.Value()); err != nil {
 				return err
 			} else if pack != nil {
 				out.set(key, pack)
 				out.count(sample{slot, neverExpires}, len(pack))
 			}
 		}
-		if err := cmp.Or(out.err, pace.did(len(iter.Value()))); err != nil {
+		if err := r.did(len(r.iter.Value())); err != nil {
 			return err
 		}
 	}
-	return iter.Error()
+	return r.iter.Error()
 }
 
-func mergeRecords(out *segmentWriter, inputs []*segment, live liveSlots, iter *pebble.Iterator, pace *pacer) (err error) {
-	// The cursors that have records left, in the order of their present ones.
-	var cursors []*recordCursor
-	for _, input := range inputs {
-		c := &recordCursor{}
-		if c.iter, err = iter.Clone(pebble.CloneOptions{}); err != nil {
-			return err
-		}
-		defer finish(c.iter, &err)
-		if !c.seek(input, &record{}) {
-			return cmp.Or(c.err(), damaged("the segment that ends at %q is empty", input.key()))
-		}
-		cursors = append(cursors, c)
-	}
-	slices.SortFunc(cursors, func(a, b *recordCursor) int { return a.compare(&b.record) })
-
-	w := recordWriter{segmentWriter: out}
-	for len(cursors) > 0 {
-		c := cursors[0]
-		if live.keeps(c.slot, c.seq) {
-			w.add(&c.record)
-		}
-		if err := cmp.Or(out.err, pace.did(len(c.Answer)+recordEffort)); err != nil {
-			return err
-		}
-		if c.next() {
-			resettle(cursors)
-		} else if err := c.err(); err != nil {
-			return err
-		} else {
-			cursors = cursors[1:]
-		}
-	}
-	w.flush()
-	return nil
-}
-
-// resettle restores the order of cursors after the first has moved on.
-func resettle(cursors []*recordCursor) {
-	c, rest := cursors[0], cursors[1:]
-	if len(rest) == 0 || c.compare(&rest[0].record) < 0 {
-		return
-	}
-	at, _ := slices.BinarySearchFunc(rest, &c.record, (*recordCursor).compare)
-	copy(cursors, rest[:at])
-	cursors[at] = c
-}
-
-const (
-	// recordEffort is how many bytes could be copied in the time of merging one record.
-	recordEffort = 100
-	// paceStep is about a millisecond's work.
-	paceStep = 1 << 20
-	maxRest  = 10 * time.Millisecond
-)
-
-// pacer holds background work to about half of a core, in short bursts.
-type pacer struct {
-	ctx    context.Context
-	since  time.Time
-	effort int
-}
-
-// did counts work, in bytes. It returns an error if the work should stop.
-func (p *pacer) did(effort int) error {
-	if p.effort += effort; p.effort < paceStep {
+// did counts work, in bytes, and rests after each stint. It returns an error if the work should stop.
+func (r *rewrite) did(effort int) error {
+	if r.effort += effort; r.effort < effortPerGlance {
 		return nil
 	}
-	time.Sleep(min(time.Since(p.since), maxRest))
-	p.since, p.effort = time.Now(), 0
-	return p.ctx.Err()
+	if r.effort = 0; time.Since(r.rested) < stint {
+		return nil
+	}
+	if r.waiting < maxWaiting {
+		time.Sleep(rest)
+	}
+	err := cmp.Or(r.ctx.Err(), r.out.err, r.giveWay())
+	r.rested = time.Now()
+	return err
+}
+
+// giveWay tidies the segments that have come since the rewrite began. A large
+// one takes minutes, and reads would slow down if those piled up meanwhile.
+func (r *rewrite) giveWay() error {
+	select {
+	case <-r.store.wake:
+	default:
+		return nil
+	}
+	return r.store.withSurvey(func(now *survey) error {
+		r.waiting = len(r.store.chores(now, 0))
+		now.waiting = r.waiting
+		if chores := r.store.chores(now, r.epoch); len(chores) > 0 {
+			return r.store.rewrite(r.ctx, now, chores[0])
+		}
+		return nil
+	})
 }

@@ -12,7 +12,7 @@ type slots struct {
 	mu     sync.Mutex
 	last   slot
 	staged map[slot]bool
-	// vacated is set when a slot may have been left with heads in it.
+	// vacated is set when a slot may have been left with lists in it.
 	vacated atomic.Bool
 }
 

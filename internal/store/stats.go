@@ -4,7 +4,7 @@ package store
 type Stats struct {
 	// HeadBytes, EventBytes and RecordBytes estimate the disk space of heads,
 	// event texts and completion records, with what is not yet tidied away.
-	// The last two are before compression.
+	// They are mostly before compression.
 	HeadBytes, EventBytes, RecordBytes uint64
 	// BufferedBytes are in memory, waiting for a checkpoint to begin or end.
 	BufferedBytes uint64
@@ -18,6 +18,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	s.mu.RLock()
 	stats := Stats{
+		HeadBytes:      totalSize(s.view.heads),
 		EventBytes:     totalSize(s.view.texts),
 		RecordBytes:    totalSize(s.view.records),
 		BufferedBytes:  uint64(s.Buffered() + s.frozen.size.Load()),
@@ -27,9 +28,10 @@ func (s *Store) Stats() Stats {
 	if s.failure.check() != nil {
 		return Stats{}
 	}
-	err := s.failure.guard(func() (err error) {
+	err := s.failure.guard(func() error {
 		stats.CompactionDebt = s.db.Metrics().Compact.EstimatedDebt
-		stats.HeadBytes, err = s.db.EstimateDiskUsage([]byte{kindHead}, []byte{kindHead + 1})
+		lists, err := s.db.EstimateDiskUsage([]byte{kindList}, []byte{kindList + 1})
+		stats.HeadBytes += lists
 		return err
 	})
 	if err != nil {

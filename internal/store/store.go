@@ -19,6 +19,8 @@ import (
 // scratchDir holds tables until they are ingested.
 const scratchDir = "scratch"
 
+const defaultFilterMemory = 64 << 20
+
 var errClosed = errors.New("the store is closed")
 
 // Config says where a store is. Only Dir is required.
@@ -27,7 +29,9 @@ type Config struct {
 	Dir string
 	// CacheSize bounds the cache of disk blocks, in bytes.
 	CacheSize int64
-	Logger    *slog.Logger
+	// FilterMemory bounds the filters that spare reads of absent heads the disk, in bytes.
+	FilterMemory int64
+	Logger       *slog.Logger
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
@@ -43,6 +47,8 @@ type Store struct {
 	options *pebble.Options
 	db      *pebble.DB
 	failure *failure
+
+	filterMemory int
 
 	// writing is held by whoever changes the database, and so the view. It is taken before mu.
 	writing sync.Mutex
@@ -89,12 +95,13 @@ func Open(config Config) (*Store, state.Checkpoint, error) {
 func newStore(config Config) *Store {
 	failure := &failure{log: cmp.Or(config.Logger, slog.Default()), notify: config.OnFailure, halted: make(chan struct{})}
 	s := &Store{
-		fs:      disk{cmp.Or(config.FS, vfs.Default), failure},
-		dir:     config.Dir,
-		sizes:   cmp.Or(config.sizes, &defaultSizes),
-		failure: failure,
-		frozen:  newTape(),
-		wake:    make(chan struct{}, 1),
+		fs:           disk{cmp.Or(config.FS, vfs.Default), failure},
+		dir:          config.Dir,
+		sizes:        cmp.Or(config.sizes, &defaultSizes),
+		failure:      failure,
+		filterMemory: int(cmp.Or(config.FilterMemory, defaultFilterMemory)),
+		frozen:       newTape(),
+		wake:         make(chan struct{}, 1),
 	}
 	s.options = s.pebbleOptions(config.CacheSize)
 	s.active.Store(newTape())

@@ -107,12 +107,13 @@ func TestSegmentsStayFewAndOnTheBottomLevel(t *testing.T) {
 	}
 	tidyFully(t, s)
 	require.Less(t, len(s.view.records), 2*fanIn)
+	require.Less(t, len(s.view.heads), 2*minGrowth)
 	require.Less(t, len(s.view.texts), 2*fanIn)
 	levels, err := s.db.SSTables()
 	require.NoError(t, err)
 	for level, tables := range levels {
 		for _, table := range tables {
-			if kind := table.Largest.UserKey[0]; kind >= kindRecords {
+			if kind := table.Largest.UserKey[0]; kind >= kindHeads {
 				require.Equal(t, 6, level)
 				require.Equal(t, kind, table.Smallest.UserKey[0])
 			}

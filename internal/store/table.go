@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,11 +28,10 @@ type tableWriter struct {
 }
 
 func (s *Store) newTableWriter(kind byte) *tableWriter {
-	w := &tableWriter{store: s, sizes: s.sizes, limit: s.sizes.headTable}
+	w := &tableWriter{store: s, sizes: s.sizes, limit: s.sizes.listTable}
 	w.options = s.options.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
-	if kind == kindRecords || kind == kindTexts {
+	if kind >= kindHeads {
 		w.limit = s.sizes.packTable
-		w.options.FilterPolicy = pebble.NoFilterPolicy
 	}
 	return w
 }
@@ -75,12 +73,6 @@ func (w *tableWriter) endTable() {
 func (w *tableWriter) set(key, value []byte) {
 	if w.ready(key, value) {
 		w.err = w.table.Set(key, value)
-	}
-}
-
-func (w *tableWriter) merge(key, value []byte) {
-	if w.ready(key, value) {
-		w.err = w.table.Merge(key, value)
 	}
 }
 

@@ -8,14 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	// fanIn is how many segments are merged at once.
-	fanIn = 16
-	// A merge must make each of its segments part of one this many times
-	// larger, so a byte is merged only a few times in its life.
-	minGrowth = 8
-)
-
 func (s *Store) wakeTidier() {
 	select {
 	case s.wake <- struct{}{}:
@@ -46,75 +38,64 @@ func (s *Store) keepTidy(ctx context.Context) {
 // tidy does one piece of work, and reports whether there may be more. Only one may run at a time.
 func (s *Store) tidy(ctx context.Context) (more bool, err error) {
 	vacated := s.slots.vacated.Swap(false)
-	v, live, iter, err := s.survey()
-	if err != nil {
-		return false, err
-	}
-	defer finish(iter, &err)
-	if vacated {
-		return true, s.deleteVacatedHeads(iter, live)
-	}
-	inputs := s.choose(v.records, live, s.sizes.maxRecordSegment)
-	if inputs == nil {
-		inputs = s.choose(v.texts, live, s.sizes.maxTextSegment)
-	}
-	if inputs == nil {
-		return s.purge(ctx, v, live, iter)
-	}
-	return true, s.rewrite(ctx, inputs, live, iter)
+	err = s.withSurvey(func(v *survey) (err error) {
+		chores := s.chores(v, 0)
+		more, v.waiting = true, len(chores)
+		switch {
+		case vacated:
+			err = s.deleteVacatedLists(v.iter, v.live)
+		case len(chores) > 0:
+			err = s.rewrite(ctx, v, chores[0])
+		default:
+			more, err = s.purge(ctx, v)
+		}
+		return err
+	})
+	return more, err
 }
 
-// survey returns the present view, its live slots and an iterator on it. It
-// pins the view afresh, which frees the tables that compactions have replaced.
-func (s *Store) survey() (*view, liveSlots, *pebble.Iterator, error) {
+// A survey is the database as one piece of tidying sees it.
+type survey struct {
+	view
+	epoch uint64
+	live  liveSlots
+	iter  *pebble.Iterator
+	// waiting counts the chores that are due.
+	waiting int
+}
+
+func (s *Store) withSurvey(work func(*survey) error) (err error) {
+	v, err := s.survey()
+	if err != nil {
+		return err
+	}
+	defer finish(v.iter, &err)
+	return work(v)
+}
+
+// survey pins the view afresh, which frees the tables that compactions have replaced.
+func (s *Store) survey() (*survey, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if err := s.failure.check(); err != nil {
-		return nil, nil, nil, err
+		return nil, err
 	}
 	v := *s.view
 	if err := s.publish(&v, nil); err != nil {
-		return nil, nil, nil, err
+		return nil, err
 	}
 	iter, err := v.pin.Clone(pebble.CloneOptions{})
-	return &v, s.slots.live(&v), iter, err
+	return &survey{view: v, epoch: s.epoch, live: s.slots.live(&v), iter: iter}, err
 }
 
-// choose returns the segments to rewrite next: one that is half garbage, or
-// neighbours that are worth merging. It returns nil if there are none.
-func (s *Store) choose(segments []*segment, live liveSlots, maxSize int) []*segment {
-	for i, segment := range segments {
-		kept := 0
-		for _, sample := range segment.samples {
-			if live.keeps(sample.slot, sample.seq) {
-				kept++
-			}
-		}
-		if 2*kept <= len(segment.samples) {
-			return segments[i : i+1]
-		}
-	}
-	for i := 0; i+fanIn <= len(segments); i++ {
-		total, largest := 0, 0
-		for _, segment := range segments[i : i+fanIn] {
-			size := max(segment.size, s.sizes.minSegment)
-			total, largest = total+size, max(largest, size)
-		}
-		if total <= maxSize && total >= minGrowth*largest {
-			return segments[i : i+fanIn]
-		}
-	}
-	return nil
-}
-
-// deleteVacatedHeads hops from slot to slot, and covers the unused ones with tombstones.
-func (s *Store) deleteVacatedHeads(iter *pebble.Iterator, live liveSlots) error {
-	w := s.newTableWriter(kindHead)
-	for next := headPrefix(nil, 0); iter.SeekGE(next) && iter.Key()[0] == kindHead; {
+// deleteVacatedLists hops from slot to slot, and covers the unused ones with tombstones.
+func (s *Store) deleteVacatedLists(iter *pebble.Iterator, live liveSlots) error {
+	w := s.newTableWriter(kindList)
+	for next := listPrefix(nil, 0); iter.SeekGE(next) && iter.Key()[0] == kindList; {
 		slot := keySlot(iter.Key())
-		next = headPrefix(nil, slot+1)
+		next = listPrefix(nil, slot+1)
 		if _, ok := live[slot]; !ok {
-			w.deleteRange(headPrefix(nil, slot), next)
+			w.deleteRange(listPrefix(nil, slot), next)
 		}
 	}
 	paths, err := closeTables(w)

@@ -22,8 +22,8 @@ type view struct {
 
 	shards map[uint32]tenancy
 	// The segments, in order of epoch.
-	records, texts []*segment
-	replayFrom     uint64
+	heads, records, texts []*segment
+	replayFrom            uint64
 }
 
 // tenancy is a shard's slot, and the KeptFrom of its durable summary.
@@ -36,6 +36,7 @@ type tenancy struct {
 func (v *view) next() *view {
 	return &view{
 		shards:     maps.Clone(v.shards),
+		heads:      slices.Clone(v.heads),
 		records:    slices.Clone(v.records),
 		texts:      slices.Clone(v.texts),
 		replayFrom: v.replayFrom,
@@ -43,19 +44,24 @@ func (v *view) next() *view {
 }
 
 func (v *view) segments(kind byte) *[]*segment {
-	if kind == kindRecords {
+	switch kind {
+	case kindHeads:
+		return &v.heads
+	case kindRecords:
 		return &v.records
+	default:
+		return &v.texts
 	}
-	return &v.texts
 }
 
 // publish makes v the view of the database as it is now. The buffers that v has
 // made needless must go in the same step, which is what dropBuffers is for.
 // The caller holds s.writing.
 func (s *Store) publish(v *view, dropBuffers func()) (err error) {
-	if v.pin, err = s.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+	if v.pin, err = s.db.NewIter(nil); err != nil {
 		return err
 	}
+	s.fitFilters(v.heads)
 	s.mu.Lock()
 	old := s.view
 	s.view = v
@@ -78,7 +84,12 @@ type reading struct {
 	iter *pebble.Iterator
 }
 
-func (s *Store) read(shard uint32) (r reading, err error) {
+func (s *Store) read(shard uint32) (reading, error) {
+	return s.readIf(shard, func(*view, slot) bool { return true })
+}
+
+// readIf returns a reading that has an iterator only if it needs the disk.
+func (s *Store) readIf(shard uint32, needsDisk func(*view, slot) bool) (r reading, err error) {
 	if err := s.failure.check(); err != nil {
 		return r, err
 	}
@@ -90,8 +101,17 @@ func (s *Store) read(shard uint32) (r reading, err error) {
 		}
 	}
 	r.view, r.tenancy = s.view, s.view.shards[shard]
-	r.iter, err = s.view.pin.Clone(pebble.CloneOptions{})
+	if needsDisk(r.view, r.slot) {
+		r.iter, err = s.view.pin.Clone(pebble.CloneOptions{})
+	}
 	return r, err
+}
+
+// finish ends a reading, and adds its error to the one that its user returns.
+func (r *reading) finish(err *error) {
+	if r.iter != nil {
+		finish(r.iter, err)
+	}
 }
 
 // span moves cursor to each key from start up to end, and yields it.
@@ -139,9 +159,16 @@ func (s *Store) load() (v *view, c state.Checkpoint, err error) {
 		return nil, c, err
 	}
 	c.ReplayFrom = v.replayFrom
-	if v.records, err = loadSegments(iter, kindRecords); err != nil {
-		return nil, c, err
+	for _, kind := range []byte{kindHeads, kindRecords, kindTexts} {
+		if *v.segments(kind), err = loadSegments(iter, kind); err != nil {
+			return nil, c, err
+		}
 	}
-	v.texts, err = loadSegments(iter, kindTexts)
-	return v, c, err
+	for i, segment := range v.heads {
+		if err := loadFilter(iter, segment, s.maxFilterWords()); err != nil {
+			return nil, c, err
+		}
+		s.fitFilters(v.heads[:i+1])
+	}
+	return v, c, nil
 }

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// fanIn is how many segments of records or texts are merged at once.
+	fanIn = 16
+	// A merge must make each of its segments part of one this many times
+	// larger, so a byte is merged only a few times in its life.
+	minGrowth = 8
+	// The oldest heads are merged sooner, since all the others may be overwrites of them.
+	oldestHeadsGrowth = 3
+	// With maxWaiting chores, the tidier is behind and does not rest.
+	maxWaiting = 6
+)
+
+// chores returns the rewrites that are due among the segments after an epoch, smallest first.
+func (s *Store) chores(v *survey, after uint64) [][]*segment {
+	newer := func(segments []*segment) []*segment {
+		at, _ := slices.BinarySearchFunc(segments, after+1, func(s *segment, epoch uint64) int { return cmp.Compare(s.first, epoch) })
+		return segments[at:]
+	}
+	heads, records, texts := newer(v.heads), newer(v.records), newer(v.texts)
+	chores := slices.Concat(
+		wasteful(heads, v.live), s.headMerges(heads, len(heads) == len(v.heads)),
+		wasteful(records, v.live), s.merges(records, s.sizes.maxRecordSegment),
+		wasteful(texts, v.live), s.merges(texts, s.sizes.maxTextSegment))
+	slices.SortStableFunc(chores, func(a, b []*segment) int { return cmp.Compare(totalSize(a), totalSize(b)) })
+	return chores
+}
+
+// wasteful returns the segments to rewrite for their garbage. Half garbage is
+// enough once the disk is a third garbage. Until then it is cheaper to wait:
+// a segment of records will soon have expired altogether.
+func wasteful(segments []*segment, live liveSlots) (chores [][]*segment) {
+	shares, garbage := make([]float64, len(segments)), 0.0
+	for i, segment := range segments {
+		shares[i] = segment.garbageShare(live)
+		garbage += shares[i] * float64(segment.size)
+	}
+	enough := 0.9
+	if 3*garbage >= float64(totalSize(segments)) {
+		enough = 0.5
+	}
+	for i, share := range shares {
+		if share >= enough {
+			chores = append(chores, segments[i:i+1])
+		}
+	}
+	return chores
+}
+
+// merges returns runs of neighbours that are worth merging.
+func (s *Store) merges(segments []*segment, maxSize int) (chores [][]*segment) {
+	for len(segments) >= fanIn {
+		total, largest := 0, 0
+		for _, segment := range segments[:fanIn] {
+			size := max(segment.size, s.sizes.minSegment)
+			total, largest = total+size, max(largest, size)
+		}
+		if total <= maxSize && total >= minGrowth*largest {
+			chores, segments = append(chores, segments[:fanIn]), segments[fanIn:]
+		} else {
+			segments = segments[1:]
+		}
+	}
+	return chores
+}
+
+// headMerges merges the oldest segment that the newer ones have outgrown with all
+// of those. Heads never expire, and this keeps their segments few whatever their sizes.
+func (s *Store) headMerges(segments []*segment, hasOldest bool) (chores [][]*segment) {
+	total := 0
+	for i := len(segments) - 1; i >= 0; i-- {
+		size, growth := max(segments[i].size, s.sizes.minSegment), minGrowth
+		if i == 0 && hasOldest {
+			growth = oldestHeadsGrowth
+		}
+		if total += size; total >= growth*size {
+			chores = [][]*segment{segments[i:]}
+		}
+	}
+	return chores
+}
