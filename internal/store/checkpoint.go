@@ -57,6 +57,7 @@ func (s *Store) checkpoint(frozen *tape, replayFrom uint64, summaries map[uint32
 	if err := s.commit(paths, next, func() { s.frozen = newTape() }); err != nil {
 		return err
 	}
+	frozen.release()
 	return s.mark.advance(s.epoch)
 }
 

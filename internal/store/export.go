@@ -28,7 +28,7 @@ func (s *Store) Export(shard uint32) state.Snapshot {
 	for _, b := range slices.Backward(r.backlogs) {
 		pinned.buffered = b.gather(pinned.buffered)
 	}
-	pinned.backlogs = nil
+	pinned.releaseBacklogs()
 	return pinned
 }
 

@@ -206,3 +206,22 @@ func TestReadsSeeWhatWasApplied(t *testing.T) {
 		require.NoError(t, <-finished)
 	}
 }
+
+func TestReadingKeepsItsBlocksFromReuse(t *testing.T) {
+	s, _ := mustOpen(t, Config{FS: vfs.NewMem(), Dir: testDir})
+	defer s.Close()
+	fill := func(from uint64, letter string) {
+		for n := range uint64(100) {
+			s.Apply(0, numbered(from+n, strings.Repeat(letter, 10_000)))
+		}
+	}
+	fill(1, "a")
+	r, err := s.read(0)
+	require.NoError(t, err)
+	before := r.backlogs[0].gather(nil)
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	fill(101, "b")
+	require.True(t, bytes.Equal(before, r.backlogs[0].gather(nil)))
+	r.finish(&err)
+	require.NoError(t, err)
+}

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,10 +10,12 @@ import (
 
 const (
 	blockSize = 256 << 10
-	// On the tape, each entry is its shard, the size of its writes, and the writes.
-	entryHeaderSize = 4 + 4
-	placeSize       = 8
+	// extentSize is the memory of an extent in a buffer, with the slack of growing.
+	extentSize = 16
 )
+
+// spareBlocks saves the collector from a tape's worth of garbage at every checkpoint.
+var spareBlocks = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
 // Apply implements state.Store.
 func (s *Store) Apply(shard uint32, data []byte) {
@@ -37,19 +37,32 @@ func (s *Store) Buffered() int64 { return s.active.Load().size.Load() }
 type tape struct {
 	// size is the memory of the tape, its buffers and their indexes.
 	size atomic.Int64
+	// holders are the store and its readings. The last to let go frees the blocks for reuse.
+	holders atomic.Int32
 
 	mu     sync.Mutex
 	blocks blocks
-	// used has the bytes written to each block.
-	used []int
+	// used is the bytes written to the last block.
+	used    int
+	undealt []undealt
 
 	// dealing guards the rest, and each buffer's entries. It is taken before mu.
 	dealing sync.Mutex
-	dealt   place
-	buffers map[uint32]*buffer
+	// hand is swapped with undealt.
+	hand []undealt
+	// buffers are by shard, and nil for one without entries.
+	buffers []*buffer
 }
 
-// blocks are a tape's memory. What has been written to them never changes.
+// An extent is where an entry's writes are.
+type extent struct{ block, offset, size uint32 }
+
+type undealt struct {
+	shard uint32
+	extent
+}
+
+// blocks are a tape's memory. What has been written to them does not change while the tape is held.
 type blocks [][]byte
 
 func (b blocks) from(at place) []byte {
@@ -57,16 +70,42 @@ func (b blocks) from(at place) []byte {
 	return b[block][offset:]
 }
 
-func (b blocks) entry(at place) (shard uint32, writes []byte) {
-	data := b.from(at)
-	return binary.LittleEndian.Uint32(data), data[entryHeaderSize:][:binary.LittleEndian.Uint32(data[4:])]
+func (b blocks) writes(e extent) []byte { return b[e.block][e.offset:][:e.size] }
+
+// prefetch touches entries in a loop so short that its waits for memory overlap.
+//
+//go:noinline
+func (b blocks) prefetch(entries []extent) (sum byte) {
+	const line, lines = 64, 4
+	for _, e := range entries {
+		writes := b.writes(e)
+		for at := 0; at < lines*line; at += line {
+			sum += writes[min(at, len(writes)-1)]
+		}
+	}
+	return sum
 }
 
-func newTape() *tape { return &tape{buffers: map[uint32]*buffer{}} }
+func newTape() *tape {
+	t := &tape{}
+	t.holders.Store(1)
+	return t
+}
+
+func (t *tape) release() {
+	if t.holders.Add(-1) > 0 {
+		return
+	}
+	for _, block := range t.blocks {
+		if len(block) == blockSize {
+			spareBlocks.Put((*[blockSize]byte)(block))
+		}
+	}
+}
 
 func (t *tape) add(shard uint32, writes []byte) {
-	if newBlock := t.write(shard, writes); newBlock {
-		t.dealing.Lock()
+	// Whoever is dealing already may be a reader, for which a round must not wait.
+	if newBlock := t.write(shard, writes); newBlock && t.dealing.TryLock() {
 		defer t.dealing.Unlock()
 		t.deal()
 	}
@@ -75,52 +114,59 @@ func (t *tape) add(shard uint32, writes []byte) {
 func (t *tape) write(shard uint32, writes []byte) (newBlock bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	last, size := len(t.blocks)-1, entryHeaderSize+len(writes)
-	if newBlock = last < 0 || t.used[last]+size > len(t.blocks[last]); newBlock {
-		// The first blocks are small, for a store that is nearly idle.
-		block := make([]byte, max(size, min(blockSize, int(t.size.Load())+1<<10)))
-		t.blocks, t.used, last = append(t.blocks, block), append(t.used, 0), last+1
-		t.size.Add(int64(len(block)))
+	if newBlock = len(t.blocks) == 0 || t.used+len(writes) > len(t.blocks[len(t.blocks)-1]); newBlock {
+		t.addBlock(len(writes))
 	}
-	room := t.blocks[last][t.used[last]:]
-	binary.LittleEndian.PutUint32(room, shard)
-	binary.LittleEndian.PutUint32(room[4:], uint32(len(writes)))
-	copy(room[entryHeaderSize:], writes)
-	t.used[last] += size
+	last := len(t.blocks) - 1
+	t.undealt = append(t.undealt, undealt{shard, extent{uint32(last), uint32(t.used), uint32(len(writes))}})
+	t.used += copy(t.blocks[last][t.used:], writes)
 	return newBlock
+}
+
+func (t *tape) addBlock(room int) {
+	// The first blocks are small, for a store that is nearly idle.
+	size := max(room, min(blockSize, int(t.size.Load())+1<<10))
+	if size == blockSize {
+		t.blocks = append(t.blocks, spareBlocks.Get().(*[blockSize]byte)[:])
+	} else {
+		t.blocks = append(t.blocks, make([]byte, size))
+	}
+	t.used = 0
+	t.size.Add(int64(size))
 }
 
 // deal brings the buffers up to date, and returns blocks that hold all their
 // entries. The caller holds t.dealing.
 func (t *tape) deal() blocks {
-	first, offset := t.dealt.split()
 	t.mu.Lock()
-	blocks, used := t.blocks, append(make([]int, 0, 2), t.used[first:]...)
+	blocks := t.blocks
+	t.hand, t.undealt = t.undealt, t.hand[:0]
 	t.mu.Unlock()
 
-	count := 0
-	for i, end := range used {
-		for ; offset < end; count++ {
-			at := placeOf(first+i, offset)
-			shard, writes := blocks.entry(at)
-			b := t.buffers[shard]
-			if b == nil {
-				b = &buffer{tape: t}
-				t.buffers[shard] = b
-			}
-			b.entries = append(b.entries, at)
-			offset += entryHeaderSize + len(writes)
+	for _, e := range t.hand {
+		b := t.buffer(e.shard)
+		if b == nil {
+			b = &buffer{tape: t, entries: make([]extent, 0, 16)}
+			t.buffers = append(t.buffers, make([]*buffer, max(0, int(e.shard)+1-len(t.buffers)))...)
+			t.buffers[e.shard] = b
 		}
-		t.dealt, offset = placeOf(first+i, end), 0
+		b.entries = append(b.entries, e.extent)
 	}
-	t.size.Add(int64(count * placeSize))
+	t.size.Add(int64(len(t.hand) * extentSize))
 	return blocks
+}
+
+func (t *tape) buffer(shard uint32) *buffer {
+	if int(shard) >= len(t.buffers) {
+		return nil
+	}
+	return t.buffers[shard]
 }
 
 // A buffer is one shard's part of a tape.
 type buffer struct {
 	tape    *tape
-	entries []place
+	entries []extent
 
 	// indexing guards the rest.
 	indexing sync.Mutex
@@ -135,7 +181,7 @@ type buffer struct {
 type backlog struct {
 	*buffer
 	blocks  blocks
-	entries []place
+	entries []extent
 }
 
 // backlog returns a shard's entries so far. If there are none, it has no buffer.
@@ -143,17 +189,22 @@ func (t *tape) backlog(shard uint32) backlog {
 	t.dealing.Lock()
 	defer t.dealing.Unlock()
 	blocks := t.deal()
-	if b := t.buffers[shard]; b != nil {
+	if b := t.buffer(shard); b != nil {
 		return backlog{b, blocks, b.entries}
 	}
 	return backlog{}
 }
 
+// prefetchBatch is how many entries are fetched ahead of their use.
+const prefetchBatch = 64
+
 // gather appends the backlog's writes to buf, side by side.
 func (b backlog) gather(buf []byte) []byte {
-	for _, at := range b.entries {
-		_, writes := b.blocks.entry(at)
-		buf = append(buf, writes...)
+	for batch := range slices.Chunk(b.entries, prefetchBatch) {
+		b.blocks.prefetch(batch)
+		for _, e := range batch {
+			buf = append(buf, b.blocks.writes(e)...)
+		}
 	}
 	return buf
 }
@@ -162,13 +213,19 @@ func (b backlog) gather(buf []byte) []byte {
 func (t *tape) drop(shard uint32) {
 	t.dealing.Lock()
 	defer t.dealing.Unlock()
-	t.deal()
-	delete(t.buffers, shard)
+	if t.deal(); t.buffer(shard) != nil {
+		t.buffers[shard] = nil
+	}
 }
 
-func (t *tape) shards() []uint32 {
+func (t *tape) shards() (shards []uint32) {
 	t.dealing.Lock()
 	defer t.dealing.Unlock()
 	t.deal()
-	return slices.Sorted(maps.Keys(t.buffers))
+	for shard, b := range t.buffers {
+		if b != nil {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	return shards
 }

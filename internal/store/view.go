@@ -97,6 +97,7 @@ func (s *Store) readIf(shard uint32, needsDisk func(*view, slot) bool) (r readin
 	defer s.mu.RUnlock()
 	for _, tape := range []*tape{s.active.Load(), s.frozen} {
 		if b := tape.backlog(shard); b.buffer != nil {
+			tape.holders.Add(1)
 			r.backlogs = append(r.backlogs, b)
 		}
 	}
@@ -109,9 +110,17 @@ func (s *Store) readIf(shard uint32, needsDisk func(*view, slot) bool) (r readin
 
 // finish ends a reading, and adds its error to the one that its user returns.
 func (r *reading) finish(err *error) {
+	r.releaseBacklogs()
 	if r.iter != nil {
 		finish(r.iter, err)
 	}
+}
+
+func (r *reading) releaseBacklogs() {
+	for _, b := range r.backlogs {
+		b.tape.release()
+	}
+	r.backlogs = nil
 }
 
 // span moves cursor to each key from start up to end, and yields it.
