@@ -8,25 +8,32 @@ import (
 // MinMemory is the smallest budget that a node can keep to.
 const MinMemory = 256 << 20
 
+// fixedMemory is for the program's code, its threads and the catalog's process.
+const fixedMemory = 80 << 20
+
 // budget shares out a node's memory, in bytes.
 type budget struct {
 	// heads and blocks are caches, outside Go's heap unless blocksInHeap.
 	heads, blocks int64
 	// checkpoint is the store's buffer. Up to three may be in the heap at once.
 	checkpoint int64
-	heap       int64
+	// filters are the store's, and in the heap.
+	filters int64
+	heap    int64
 }
 
-// splitMemory leaves an eighth for the program itself, the catalog and the kernel's bookkeeping.
+// splitMemory leaves a tenth unused, as Go's limit on its heap is a soft one.
 func splitMemory(total int64) budget {
 	b := budget{
 		heads:      total / 8,
-		blocks:     total / 8,
+		blocks:     total / 16,
 		checkpoint: min(total/32, 256<<20),
-		heap:       total * 5 / 8,
+		filters:    total / 16,
 	}
-	if blocksInHeap {
-		b.heap += b.blocks
+	b.heap = total - total/10 - fixedMemory - b.heads
+	if !blocksInHeap {
+		// Blocks of all sizes come and go on many threads, and malloc wastes up to a third of what it holds.
+		b.heap -= b.blocks * 3 / 2
 	}
 	return b
 }

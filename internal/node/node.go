@@ -168,10 +168,11 @@ func (n *Node) open() error {
 	}
 
 	stored, checkpoint, err := store.Open(store.Config{
-		Dir:       n.directory.path("store"),
-		CacheSize: budget.blocks,
-		Logger:    logger,
-		OnFailure: n.fail,
+		Dir:          n.directory.path("store"),
+		CacheSize:    budget.blocks,
+		FilterMemory: budget.filters,
+		Logger:       logger,
+		OnFailure:    n.fail,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)

@@ -32,7 +32,12 @@ const (
 // over the second half of the writes, less the CPU that making them takes.
 //
 //	go test ./internal/store -run '^$' -bench StandardLoad -benchtime 30000000x -timeout 1h
-func BenchmarkStandardLoad(b *testing.B) {
+func BenchmarkStandardLoad(b *testing.B) { benchmarkLoad(b, 0) }
+
+// BenchmarkLongHistories starts each history past its early events, which gives Pebble's compactions work.
+func BenchmarkLongHistories(b *testing.B) { benchmarkLoad(b, earlyEvents) }
+
+func benchmarkLoad(b *testing.B, firstLength uint32) {
 	if b.N < 1000 {
 		return
 	}
@@ -48,9 +53,12 @@ func BenchmarkStandardLoad(b *testing.B) {
 	making := cpuTime() - start
 
 	load := newStandardLoad(b.N)
+	load.firstLength = firstLength
 	load.run(b, s, b.N/2)
 	start, written, began := cpuTime(), disk.written.Load(), time.Now()
+	peak := watchCores()
 	load.run(b, s, b.N)
+	b.ReportMetric(peak(), "p99-cores")
 	half, stats := float64(b.N/2), s.Stats()
 	b.ReportMetric(float64((cpuTime()-start-making).Microseconds())/half, "cpu-µs/write")
 	b.ReportMetric(float64(disk.written.Load()-written)/half, "written-B/write")
@@ -58,7 +66,33 @@ func BenchmarkStandardLoad(b *testing.B) {
 	b.ReportMetric(float64(stats.HeadBytes+stats.EventBytes+stats.RecordBytes)/float64(b.N), "kept-B/write")
 	b.ReportMetric(float64(stats.CompactionDebt>>20), "debt-MiB")
 	b.ReportMetric(0, "ns/op")
-	load.read(b, s)
+	if firstLength == 0 {
+		load.read(b, s)
+	}
+}
+
+// watchCores samples the process's use of cores every 50 ms, until it is asked for the 99th percentile.
+func watchCores() (p99 func() float64) {
+	stop, result := make(chan struct{}), make(chan float64)
+	go func() {
+		var cores []float64
+		for {
+			at, used := time.Now(), cpuTime()
+			select {
+			case <-time.After(50 * time.Millisecond):
+				cores = append(cores, (cpuTime()-used).Seconds()/time.Since(at).Seconds())
+			case <-stop:
+				cores = append(cores, 0)
+				slices.Sort(cores)
+				result <- cores[len(cores)*99/100]
+				return
+			}
+		}
+	}()
+	return func() float64 {
+		close(stop)
+		return <-result
+	}
 }
 
 // standardLoad makes entries of one write each. A parcel's writes are spread over the run.
@@ -68,7 +102,8 @@ type standardLoad struct {
 	spread  int
 	clients [][]byte
 	// lengths has the length of each parcel's history.
-	lengths []uint32
+	lengths     []uint32
+	firstLength uint32
 	// samples are every thousandth write.
 	samples []benchSample
 
@@ -130,7 +165,7 @@ func (l *standardLoad) add() {
 func (l *standardLoad) scan(newParcel bool) {
 	parcel := len(l.lengths) - 1 - l.random.IntN(min(len(l.lengths), l.spread))
 	if newParcel {
-		parcel, l.lengths = len(l.lengths), append(l.lengths, 0)
+		parcel, l.lengths = len(l.lengths), append(l.lengths, l.firstLength)
 	}
 	l.lengths[parcel]++
 	w, length := &l.write, l.lengths[parcel]

@@ -41,13 +41,12 @@ func (s *Store) checkpoint(frozen *tape, replayFrom uint64, summaries map[uint32
 
 	b := s.newBatch()
 	var writes []byte
-	rested, done := time.Now(), 0
+	pace, done := pacer{time.Now()}, 0
 	for _, shard := range shards {
 		writes = frozen.backlog(shard).gather(writes[:0])
 		b.add(next.shards[shard].slot, []chunk{{writes: writes}})
-		if done += len(writes); time.Since(rested) > stint && s.hasTimeToRest(done) {
-			time.Sleep(rest)
-			rested = time.Now()
+		if done += len(writes); pace.due(0) && s.hasTimeToRest(done) {
+			pace.rest()
 		}
 	}
 	paths, err := closeTables(append(b.end(next), s.writeNotes(next, summaries))...)
@@ -60,10 +59,6 @@ func (s *Store) checkpoint(frozen *tape, replayFrom uint64, summaries map[uint32
 	frozen.release()
 	return s.mark.advance(s.epoch)
 }
-
-// A checkpoint that ran flat out would take a whole core from the writes for
-// half a second. It rests between stints instead, as far as it has time to.
-const stint, rest = 300 * time.Microsecond, time.Millisecond
 
 // hasTimeToRest reports whether a checkpoint that has written so many bytes is
 // well ahead of the next, and no snapshot waits for it to end.
@@ -152,10 +147,16 @@ func (s *Store) exclusively(work func() error) error {
 	})
 }
 
+func (s *Store) countSublevels() int32 {
+	count := s.db.Metrics().Levels[0].Sublevels
+	s.sublevels.Store(count)
+	return count
+}
+
 // commit makes tables part of the database, durably and all at once, and publishes next.
 func (s *Store) commit(paths []string, next *view, dropBuffers func()) error {
 	// Pebble never holds back an ingestion, however far its compactions are behind.
-	for s.db.Metrics().Levels[0].Sublevels >= maxSublevels {
+	for s.countSublevels() >= maxSublevels {
 		if err := s.failure.check(); err != nil {
 			return err
 		}

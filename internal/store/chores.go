@@ -13,8 +13,6 @@ const (
 	minGrowth = 8
 	// The oldest heads are merged sooner, since all the others may be overwrites of them.
 	oldestHeadsGrowth = 3
-	// With maxWaiting chores, the tidier is behind and does not rest.
-	maxWaiting = 6
 )
 
 // chores returns the rewrites that are due among the segments after an epoch, smallest first.

@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,12 +19,15 @@ const (
 	bytesPerSync = 512 << 10
 	// tableWriteSize is about a millisecond's work for a checkpoint or a compaction.
 	tableWriteSize = 128 << 10
+	// compactionWrites is how Pebble marks the tables that its compactions write.
+	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 )
 
 // disk is the file system as the store and its Pebble use it.
 type disk struct {
 	vfs.FS
-	failure *failure
+	failure   *failure
+	sublevels *atomic.Int32
 }
 
 // Create implements vfs.FS.
@@ -33,7 +38,11 @@ func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 	}
 	buffer := tableBuffers.Get().(*bufio.Writer)
 	buffer.Reset(yieldingWriter{file})
-	return &tableFile{file, buffer}, nil
+	table := &tableFile{file, buffer}
+	if category == compactionWrites {
+		return &compactedFile{table, pacer{time.Now()}, d.sublevels}, nil
+	}
+	return table, nil
 }
 
 // OpenDir implements vfs.FS.
@@ -97,6 +106,20 @@ func (f *tableFile) Close() error {
 	tableBuffers.Put(f.buffer)
 	f.buffer = nil
 	return errors.Join(err, f.File.Close())
+}
+
+// compactedFile makes a compaction rest as it writes, but less as sublevels pile up.
+type compactedFile struct {
+	*tableFile
+	pace      pacer
+	sublevels *atomic.Int32
+}
+
+func (f *compactedFile) Write(p []byte) (int, error) {
+	if f.pace.due(int(f.sublevels.Load()-compactAtSublevels) / 3) {
+		f.pace.rest()
+	}
+	return f.tableFile.Write(p)
 }
 
 // yieldingWriter lets other goroutines run. Go would leave a table's writer on its core for 10 ms.

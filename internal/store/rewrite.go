@@ -23,12 +23,12 @@ type rewrite struct {
 	out   *segmentWriter
 
 	effort int
-	rested time.Time
+	pace   pacer
 }
 
 func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error {
 	first, last := inputs[0], inputs[len(inputs)-1]
-	r := &rewrite{survey: v, store: s, ctx: ctx, out: s.newSegmentWriter(first.kind, first.first, last.last), rested: time.Now()}
+	r := &rewrite{survey: v, store: s, ctx: ctx, out: s.newSegmentWriter(first.kind, first.first, last.last), pace: pacer{time.Now()}}
 	switch first.kind {
 	case kindHeads:
 		r.out.fail(r.mergeHeads(inputs))
@@ -105,14 +105,11 @@ func (r *rewrite) did(effort int) error {
 	if r.effort += effort; r.effort < effortPerGlance {
 		return nil
 	}
-	if r.effort = 0; time.Since(r.rested) < stint {
+	if r.effort = 0; !r.pace.due(r.waiting - 1) {
 		return nil
 	}
-	if r.waiting < maxWaiting {
-		time.Sleep(rest)
-	}
 	err := cmp.Or(r.ctx.Err(), r.out.err, r.giveWay())
-	r.rested = time.Now()
+	r.pace.rest()
 	return err
 }
 

@@ -65,6 +65,8 @@ type Store struct {
 	pieces    pieces
 	lastTable atomic.Uint64
 	purging   purging
+	// sublevels is Pebble's count at the last commit.
+	sublevels atomic.Int32
 	scrubbing scrubbing
 
 	wake       chan struct{}
@@ -95,7 +97,6 @@ func Open(config Config) (*Store, state.Checkpoint, error) {
 func newStore(config Config) *Store {
 	failure := &failure{log: cmp.Or(config.Logger, slog.Default()), notify: config.OnFailure, halted: make(chan struct{})}
 	s := &Store{
-		fs:           disk{cmp.Or(config.FS, vfs.Default), failure},
 		dir:          config.Dir,
 		sizes:        cmp.Or(config.sizes, &defaultSizes),
 		failure:      failure,
@@ -103,6 +104,7 @@ func newStore(config Config) *Store {
 		frozen:       newTape(),
 		wake:         make(chan struct{}, 1),
 	}
+	s.fs = disk{cmp.Or(config.FS, vfs.Default), failure, &s.sublevels}
 	s.options = s.pebbleOptions(config.CacheSize)
 	s.active.Store(newTape())
 	s.slots.staged = map[slot]bool{}

@@ -60,7 +60,7 @@ type survey struct {
 	epoch uint64
 	live  liveSlots
 	iter  *pebble.Iterator
-	// waiting counts the chores that are due.
+	// waiting counts the chores that are due. The more there are, the less the tidier rests.
 	waiting int
 }
 
