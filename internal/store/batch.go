@@ -30,17 +30,20 @@ type batch struct {
 	key, value      []byte
 }
 
-// newBatch starts the next epoch. The caller holds s.writing until the batch is committed.
-func (s *Store) newBatch() *batch {
-	s.epoch++
+// newBatch is called in a new epoch. The batch must be ended.
+func (s *Store) newBatch() (*batch, error) {
+	v, iter, err := s.pinned()
+	if err != nil {
+		return nil, err
+	}
 	return &batch{
 		epoch:   s.epoch,
-		expiry:  expiry{view: s.view, garbage: s.newTableWriter(kindHole)},
+		expiry:  expiry{view: v, disk: iter, garbage: s.newTableWriter(kindHole)},
 		lists:   s.newTableWriter(kindList),
 		heads:   headWriter{segmentWriter: s.newSegmentWriter(kindHeads, s.epoch, s.epoch)},
 		texts:   s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
 		records: recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
-	}
+	}, nil
 }
 
 // add writes what one slot has buffered. Slots must come in rising order.
@@ -155,6 +158,7 @@ func (b *batch) end(next *view) []*tableWriter {
 	b.records.flush()
 	next.records = append(next.records, b.records.end()...)
 	next.texts = append(next.texts, b.texts.end()...)
+	b.expiry.garbage.fail(b.expiry.disk.Close())
 	b.expiry.litter.flush(b.expiry.garbage)
 	return []*tableWriter{b.expiry.garbage, b.lists, b.heads.tableWriter, b.records.tableWriter, b.texts.tableWriter}
 }

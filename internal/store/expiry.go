@@ -35,6 +35,7 @@ func (s *Store) Due(shard uint32, after state.Deadline, now uint64, limit int) (
 // live does a batch read what came before.
 type expiry struct {
 	view *view
+	disk *pebble.Iterator
 	// deadlines are the present slot's. Litter is what purge.go will clear up.
 	deadlines, litter edits
 	garbage           *tableWriter
@@ -49,7 +50,7 @@ type past struct{ erased, lateEvents bool }
 // erased on the way there, it notes where the old events are.
 func (b *batch) notePast(key, head []byte, erased bool) (before past) {
 	x := &b.expiry
-	iter, err := x.view.pin.Clone(pebble.CloneOptions{})
+	iter, err := x.disk.Clone(pebble.CloneOptions{})
 	if err != nil {
 		x.garbage.fail(err)
 		return before

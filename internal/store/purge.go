@@ -96,7 +96,7 @@ func (s *Store) deleteLitter(iter *pebble.Iterator, start, end []byte) error {
 	if err != nil {
 		return err
 	}
-	return s.exclusively(func() error { return s.commit(paths, s.view.next(), nil) })
+	return s.commitDeletions(paths)
 }
 
 // blankHoles returns a pack of texts with zeros for its erased events, or nil if

@@ -96,7 +96,7 @@ func TestSnapshotsThatWaitTogetherShareACommit(t *testing.T) {
 	s, _ := mustOpen(t, config)
 	defer s.Close()
 
-	s.writing.Lock()
+	s.building.Lock()
 	before := s.epoch
 	replacements := make([]state.Replacement, count)
 	var staging errgroup.Group
@@ -112,9 +112,9 @@ func TestSnapshotsThatWaitTogetherShareACommit(t *testing.T) {
 		defer s.pieces.mu.Unlock()
 		return len(s.pieces.waiting) == count
 	}, time.Minute, time.Millisecond)
-	s.writing.Unlock()
+	s.building.Unlock()
 	require.NoError(t, staging.Wait())
-	require.NoError(t, s.exclusively(func() error {
+	require.NoError(t, s.holding(&s.building, func() error {
 		assert.Equal(t, before+1, s.epoch)
 		return nil
 	}))

@@ -82,7 +82,7 @@ func (ps *pieces) take() []*piece {
 func (s *Store) stagePiece(slot slot, chunks []chunk) error {
 	p := &piece{slot: slot, chunks: chunks}
 	s.pieces.add(p)
-	if err := s.exclusively(s.commitPieces); err != nil {
+	if err := s.holding(&s.building, s.commitPieces); err != nil {
 		return err
 	}
 	return p.err
@@ -93,13 +93,17 @@ func (s *Store) commitPieces() error {
 	if len(taken) == 0 {
 		return nil
 	}
-	next, b := s.view.next(), s.newBatch()
+	next := s.planEpoch()
+	b, err := s.newBatch()
+	if err != nil {
+		return err
+	}
 	for _, p := range taken {
 		b.add(p.slot, p.chunks)
 	}
 	paths, err := closeTables(append(b.end(next), s.writeNotes(next, nil))...)
 	if err == nil {
-		return s.commit(paths, next, nil)
+		return s.exclusively(func() error { return s.commit(paths, next, nil) })
 	}
 	// Until its tables are whole, a snapshot can fail without harm to the store.
 	for _, p := range taken {

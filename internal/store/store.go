@@ -50,10 +50,13 @@ type Store struct {
 
 	filterMemory int
 
+	// building is held by whoever makes an epoch. It is taken before writing.
+	building sync.Mutex
+	epoch    uint64
+	mark     *mark
+
 	// writing is held by whoever changes the database, and so the view. It is taken before mu.
 	writing sync.Mutex
-	epoch   uint64
-	mark    *mark
 
 	// The store's contents are view, then frozen, then active. They change together, under mu.
 	mu     sync.RWMutex

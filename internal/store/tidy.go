@@ -57,9 +57,8 @@ func (s *Store) tidy(ctx context.Context) (more bool, err error) {
 // A survey is the database as one piece of tidying sees it.
 type survey struct {
 	view
-	epoch uint64
-	live  liveSlots
-	iter  *pebble.Iterator
+	live liveSlots
+	iter *pebble.Iterator
 	// waiting counts the chores that are due. The more there are, the less the tidier rests.
 	waiting int
 }
@@ -85,7 +84,7 @@ func (s *Store) survey() (*survey, error) {
 		return nil, err
 	}
 	iter, err := v.pin.Clone(pebble.CloneOptions{})
-	return &survey{view: v, epoch: s.epoch, live: s.slots.live(&v), iter: iter}, err
+	return &survey{view: v, live: s.slots.live(&v), iter: iter}, err
 }
 
 // deleteVacatedLists hops from slot to slot, and covers the unused ones with tombstones.
@@ -102,7 +101,7 @@ func (s *Store) deleteVacatedLists(iter *pebble.Iterator, live liveSlots) error 
 	if err != nil || len(paths) == 0 {
 		return err
 	}
-	return s.exclusively(func() error { return s.commit(paths, s.view.next(), nil) })
+	return s.commitDeletions(paths)
 }
 
 // swap puts the output of a rewrite, which may be nothing, in the place of its inputs.

@@ -23,7 +23,7 @@ type view struct {
 	shards map[uint32]tenancy
 	// The segments, in order of epoch.
 	heads, records, texts []*segment
-	replayFrom            uint64
+	epoch, replayFrom     uint64
 }
 
 // tenancy is a shard's slot, and the KeptFrom of its durable summary.
@@ -39,9 +39,12 @@ func (v *view) next() *view {
 		heads:      slices.Clone(v.heads),
 		records:    slices.Clone(v.records),
 		texts:      slices.Clone(v.texts),
+		epoch:      v.epoch,
 		replayFrom: v.replayFrom,
 	}
 }
+
+var segmentKinds = []byte{kindHeads, kindRecords, kindTexts}
 
 func (v *view) segments(kind byte) *[]*segment {
 	switch kind {
@@ -73,6 +76,20 @@ func (s *Store) publish(v *view, dropBuffers func()) (err error) {
 		return nil
 	}
 	return old.pin.Close()
+}
+
+func (s *Store) current() *view {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.view
+}
+
+// pinned returns the present view, and an iterator on it.
+func (s *Store) pinned() (*view, *pebble.Iterator, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	iter, err := s.view.pin.Clone(pebble.CloneOptions{})
+	return s.view, iter, err
 }
 
 // A reading is one consistent look at one shard.
@@ -150,6 +167,7 @@ func (s *Store) load() (v *view, c state.Checkpoint, err error) {
 		switch key[0] {
 		case kindProgress:
 			s.epoch = value.Uint()
+			v.epoch = s.epoch
 			s.slots.last = slot(value.Uint())
 			v.replayFrom = value.Uint()
 		case kindSlot:
@@ -168,7 +186,7 @@ func (s *Store) load() (v *view, c state.Checkpoint, err error) {
 		return nil, c, err
 	}
 	c.ReplayFrom = v.replayFrom
-	for _, kind := range []byte{kindHeads, kindRecords, kindTexts} {
+	for _, kind := range segmentKinds {
 		if *v.segments(kind), err = loadSegments(iter, kind); err != nil {
 			return nil, c, err
 		}
