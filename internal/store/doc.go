@@ -5,22 +5,23 @@
 // tables, which Pebble ingests all at once together with the shards' summaries.
 // Pebble's own log and memtable are never written.
 //
-// Only heads are ever overwritten, so only heads are left to Pebble's compactions:
+// Nearly everything is packed many to a value. Each checkpoint's packs make three
+// segments, whose keys start with a new epoch and so overlap nothing. Pebble puts
+// their tables on the bottom level and leaves them there.
 //
-//   - A head is one key. It also says where the first events of its histories
-//     are, and later events are listed under keys that follow it (head.go).
-//   - Event texts are packed many to a value. Each checkpoint's texts make a
-//     segment, whose keys start with a new epoch and so overlap nothing. Pebble
-//     puts its tables on the bottom level and leaves them there (history.go).
-//   - Completion records are packed into segments in the same way, sorted by
-//     client (records.go).
+//   - Heads are sorted by key, and say where the first events of their histories
+//     are (head.go). A filter in memory tells which segments lack a key (filter.go).
+//   - Completion records are sorted by client (records.go).
+//   - Event texts stay under the keys that they were first given (history.go).
+//
+// Only two lists have a key for each item, and are left to Pebble's compactions:
+// where the later events of long histories are, and the deadlines of records that
+// have a time to live (expiry.go).
 //
 // Keys name a slot instead of a shard. A snapshot is staged into a fresh slot,
 // and Replace only points the shard at it. In the background, tidy.go merges
-// small segments, and removes expired records and the slots that nothing points at.
-//
-// A record with a time to live has a deadline listed after its slot's heads
-// (expiry.go). Once the log has erased it, purge.go rewrites the tables that it was in.
+// segments, and removes expired completion records and the slots that nothing points at.
+// Once the log has erased a record, purge.go rewrites the tables that it was in.
 //
 // Readers see the disk through a view, which changes in one step with the tapes.
 package store
