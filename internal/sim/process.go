@@ -93,6 +93,8 @@ func (p *process) round() {
 		// A process that wakes may read its clients' sockets before its peers'.
 		p.input.Packets, in.Packets = in.Packets, nil
 	}
+	// The round may log this time, and then give it up for its peers'.
+	w.time.highest = max(w.time.highest, p.clusterTime())
 	in.Mono, in.Wall = p.mono(), p.machine.wall()
 	in.Linger = w.dice.between(w.shape.linger/2, w.shape.linger)
 	if err := p.core.Round(&in); err != nil {

@@ -126,8 +126,13 @@ func (w *world) shardUnrest(l *ledger) error {
 func (w *world) probe(key string) {
 	deadline := w.now + 10*time.Second
 	for {
-		c := w.newClient()
-		c.offset = int64(w.anyMember().process.clusterTime()) - w.now.Microseconds()
+		c, m := w.newClient(), w.anyMember()
+		// A planned stop that began during a pause takes effect only after it, perhaps now.
+		w.runUntil(func() bool { return m.process != nil || w.now > deadline })
+		if m.process == nil {
+			w.violate(Liveness, "%v stays down", m)
+		}
+		c.offset = int64(m.process.clusterTime()) - w.now.Microseconds()
 		wr := c.draft(key)
 		c.issue(wr)
 		w.runUntil(func() bool { return len(c.open) == 0 || w.now > deadline })
