@@ -21,7 +21,7 @@ const (
 	// for a long pause would jump, by more than the grace of a short window.
 	maxSteered = time.Second
 	// tolerance is how far, in µs, a node may stray from most of its peers
-	// before it drops its own time for theirs.
+	// before it drops its own time for theirs. Of two equal camps, the later gives way.
 	tolerance = 500_000
 	// sampleLife is how long a peer's reading counts.
 	sampleLife = 2 * time.Second
@@ -118,7 +118,7 @@ func (c *Clock) Adjust(mono time.Duration, wall uint64, coldStart bool) {
 
 	switch {
 	case c.known:
-		if agreed := nearestMedian(append(peers, c.offset), c.offset); abs(agreed-c.offset) > tolerance {
+		if agreed := lowerMedian(append(peers, c.offset)); abs(agreed-c.offset) > tolerance {
 			c.offset = agreed
 		}
 		limit := elapsed.Microseconds() / steering

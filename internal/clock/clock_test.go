@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/clock"
+	"github.com/parcelwise/waybill/internal/cluster"
 )
 
 const (
@@ -58,13 +59,23 @@ func TestOneSteppedWallClockOfTwoMovesNothing(t *testing.T) {
 	require.Equal(t, later, c.At(time.Second).Cluster)
 }
 
-func TestOnlyAMajorityOverrulesANodesTime(t *testing.T) {
-	c := clock.New(0)
-	c.Adjust(0, noon+hour, true)
-	c.Observe(2, clock.Reading{Wall: noon, Cluster: noon}, 0)
-	c.Adjust(0, noon+hour, true)
-	require.Equal(t, noon+hour, c.At(0).Cluster)
-	c.Observe(3, clock.Reading{Wall: noon, Cluster: noon}, 0)
-	c.Adjust(0, noon+hour, true)
-	require.Equal(t, noon, c.At(0).Cluster)
+func TestAMajorityOverrulesANodesTimeAndATieGoesToTheEarlier(t *testing.T) {
+	for _, test := range []struct {
+		peers []uint64
+		want  uint64
+	}{
+		{[]uint64{noon + hour}, noon},
+		{[]uint64{noon + hour, noon + hour}, noon + hour},
+		{[]uint64{noon - hour}, noon - hour},
+		{[]uint64{noon - hour, noon}, noon},
+		{[]uint64{noon - hour, noon - hour}, noon - hour},
+	} {
+		c := clock.New(0)
+		c.Adjust(0, noon, true)
+		for i, theirs := range test.peers {
+			c.Observe(cluster.NodeID(2+i), clock.Reading{Wall: theirs, Cluster: theirs}, 0)
+		}
+		c.Adjust(0, noon, true)
+		require.Equal(t, test.want, c.At(0).Cluster, "with peers at %v", test.peers)
+	}
 }

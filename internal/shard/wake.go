@@ -117,7 +117,8 @@ func (r *Replica) releaseHeld() bool {
 
 // mayChangeMembers reports whether the library would accept a change of members.
 // Until it has applied the log that it woke with, it drops one without a word.
+// That log may have been cut short since, by another leader.
 func (r *Replica) mayChangeMembers() bool {
 	r.driven()
-	return r.state.Applied.Index >= r.waking.last
+	return r.state.Applied.Index >= min(r.waking.last, r.log.Last().Index)
 }

@@ -203,7 +203,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "change-of-members-dropped-on-waking", breaks: Liveness,
 		file: "shard/wake.go",
-		old:  "return r.state.Applied.Index >= r.waking.last", new: "return true",
+		old:  "return r.state.Applied.Index >= min(r.waking.last, r.log.Last().Index)", new: "return true",
 	},
 	{
 		name: "read-confirmed-by-an-old-answer", breaks: StrongReads, script: "TestReadAtAnOwnerThatWasReplacedUnawares",
@@ -301,5 +301,15 @@ var plantedBugs = []plantedBug{
 		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestLateWitnessOfAMendedDisk",
 		file: "identity/identity.go",
 		old:  "false, id.Runs[len(id.Runs)-1:]", new: "false, id.Runs",
+	},
+	{
+		name: "waits-for-entries-that-were-cut-off", breaks: Liveness, script: "TestMembersChangeAfterALogWasCutShort",
+		file: "shard/wake.go",
+		old:  "min(r.waking.last, r.log.Last().Index)", new: "r.waking.last",
+	},
+	{
+		name: "even-camps-keep-their-times", breaks: Liveness, script: "TestEvenCampsAgreeOnTheTime",
+		file: "clock/clock.go",
+		old:  "lowerMedian(append(peers, c.offset))", new: "nearestMedian(append(peers, c.offset), c.offset)",
 	},
 }

@@ -424,3 +424,39 @@ func TestLateWitnessOfAMendedDisk(t *testing.T) {
 		s.runFor(time.Second)
 	})
 }
+
+// A steady owner is cut off and logs entries that another leader then overwrites.
+// It leads again, with a shorter log than it last woke with, and must replace a lost disk.
+func TestMembersChangeAfterALogWasCutShort(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		last := func() raftlog.EntryID { return owner.process.core.Replica(0).Log().Last() }
+		s.runFor(2 * time.Second)
+		s.isolate(owner, 3*time.Second)
+		for range 20 {
+			s.submitWrite(owner, s.stamped(owner))
+			s.runFor(10 * time.Millisecond)
+		}
+		long := last()
+		s.until("the log is cut short", func() bool { return last().Index < long.Index })
+		s.wipe(s.owner(0))
+	})
+}
+
+// Two of four nodes start cold on fast wall clocks while the others are out of reach. Neither owns a shard.
+func TestEvenCampsAgreeOnTheTime(t *testing.T) {
+	tell(t, 4, func(s script) {
+		owner, first, second := s.cast()
+		for _, m := range []*machine{second, s.others()[0]} {
+			m.setClock(time.Hour)
+			m.restart(killed, 0)
+			for _, other := range []*machine{owner, first} {
+				s.cut(other, m, 3*time.Second)
+			}
+		}
+		s.runFor(6 * time.Second)
+		if slowest, fastest := s.clusterTimes(); fastest-slowest > uint64(time.Second.Microseconds()) {
+			s.violate(Liveness, "the nodes' times stay %d µs apart", fastest-slowest)
+		}
+	})
+}
