@@ -11,8 +11,11 @@ import (
 	"github.com/parcelwise/waybill/internal/trace"
 )
 
-// leaseTime is how long an owner goes on without a word from its peers.
-const leaseTime = time.Second
+const (
+	// shortestLease is how long an owner goes on, at least, when its peers fall silent.
+	shortestLease = 500 * time.Millisecond
+	baitTime      = 3 * time.Second
+)
 
 // falseDeath gives shards two owners at once. After a pause or a silent cut the
 // old owner's lease is over before a successor stands, and that alone stops it.
@@ -33,7 +36,7 @@ func (s *strike) falseDeath() error {
 	if err := errors.Join(s.firewall.Reject(flows...), s.firewall.Drop(catalogOf(n)...)); err != nil {
 		return err
 	}
-	end := s.fault.Start.Add(3 * leaseTime)
+	end := s.fault.Start.Add(baitTime)
 	ctx, cancel := context.WithDeadline(s.ctx, end)
 	defer cancel()
 
@@ -51,7 +54,7 @@ func (s *strike) falseDeath() error {
 
 	// Baits that come after the lease show no more than any cut does.
 	s.note("first bait after %s", audit.Brief(firstBait))
-	s.figures = append(s.figures, atMost(s.fault.Kind+": first bait after", firstBait, leaseTime*3/4))
+	s.figures = append(s.figures, atMost(s.fault.Kind+": first bait after", firstBait, shortestLease))
 	s.countBites(baits)
 	return s.hold()
 }
