@@ -36,14 +36,17 @@ func (s *Store) newBatch() (*batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &batch{
+	b := &batch{
 		epoch:   s.epoch,
 		expiry:  expiry{view: v, disk: iter, garbage: s.newTableWriter(kindHole)},
 		lists:   s.newTableWriter(kindList),
 		heads:   headWriter{segmentWriter: s.newSegmentWriter(kindHeads, s.epoch, s.epoch)},
 		texts:   s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
 		records: recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
-	}, nil
+	}
+	b.heads.forMerging()
+	b.records.forMerging()
+	return b, nil
 }
 
 // add writes what one slot has buffered. Slots must come in rising order.

@@ -33,7 +33,18 @@ func (s *Store) newTableWriter(kind byte) *tableWriter {
 	if kind >= kindHeads {
 		w.limit = s.sizes.packTable
 	}
+	if kind == kindRecords {
+		w.options.BlockSize = largeBlock
+	}
 	return w
+}
+
+// largeBlock is for tables that are seldom read. Pebble wakes a goroutine for each block that it writes.
+const largeBlock = 16 << 10
+
+// forMerging suits tables that the tidier will soon replace.
+func (w *tableWriter) forMerging() {
+	w.options.BlockSize, w.options.Compression = largeBlock, sstable.NoCompression
 }
 
 // ready reports whether there is a table to take a key and its value.

@@ -127,7 +127,10 @@ func (t *tape) addBlock(room int) {
 	// The first blocks are small, for a store that is nearly idle.
 	size := max(room, min(blockSize, int(t.size.Load())+1<<10))
 	if size == blockSize {
-		t.blocks = append(t.blocks, spareBlocks.Get().(*[blockSize]byte)[:])
+		block := spareBlocks.Get().(*[blockSize]byte)[:]
+		// This brings the block into the processor's cache far faster than the entries would, one by one.
+		clear(block)
+		t.blocks = append(t.blocks, block)
 	} else {
 		t.blocks = append(t.blocks, make([]byte, size))
 	}
