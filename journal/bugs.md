@@ -182,6 +182,90 @@ Raft does not go by disks, so no answer depended on it.
 **Fix.** It gets a disk that no node has. `d6435e1`, `TestFounderThatLeftIsOnNoDisk` in package `membership`,
 with no planted bug.
 
+### A disk that forgot a whole replica kept its seat
+
+**Symptom.** A shard had a voter with no replica, for good: 1 seed in 100,000.
+
+**Cause.** A learner installed its snapshot, and the answer, which has a stream of its own and no mark, made the owner
+promote it. Its disk went back to before the snapshot while no peer had logged a later mark. A replica starts only as a
+learner, so nothing could bring it back, and a replica that does not exist cannot notice what it lacks.
+
+**Fix.** A heartbeat to a member that has ever acknowledged anything names that member's disk. If that disk knows of no such
+replica it is proved stale, and is replaced like any other. Starting the replica again would have been cheaper, but it
+may have voted. `c8bfdde`, `TestDiskForgetsAWholeReplica`.
+
+### The stalled disk again
+
+**Symptom.** Five replicas, one stalled disk and a partial cut: no owner for over 10 s, in 1 seed in 100,000.
+
+**Cause.** The earlier fix left it to Raft to depose the owner, which took 7.6 s. The one follower in full contact
+then waited 3.5 s more, since the owner's node was live, and the other two needed its vote.
+
+**Fix.** A stalled disk counts toward no lease, so the owner resigns within a second. And a follower that is asked for a
+pre-vote asks its leader whether it still leads, and is free to vote if not. The script demands a new owner in 2.5 s.
+`6cd760b`, `TestFollowerLetsGoOfALeaderWithoutLease`.
+
+Stalled replicas answer heartbeats again. That made a steady owner wake the Raft library for each answer, which we saw
+by reading and no seed did: `TestOwnerStaysSteadyBesideAStalledDisk`. A leader without a lease still sends no heartbeats,
+but undoing that is now harmless, so it has no planted bug.
+
+### One lost heartbeat deposed the owner of a quiet shard
+
+This was known, and is told in [leases.md](leases.md#a-wrong-guess). `6cd760b`, `TestQuietShardOutlastsALostHeartbeat`.
+
+### A learner that had been promoted unawares stopped the shard for good
+
+**Symptom.** A shard never had an owner again, after one lost disk: 1 seed in 600,000.
+
+**Cause.** The mirror of the removed replica that alone knew. Only the old owner knew that a promotion had committed. The next
+leader's first entry reached only the learner, and that leader's disk was lost. The learner had the longest log, so it refused
+its vote, which the joint group needed. It did not stand, as it took itself to have none.
+
+**Fix.** A request for a pre-vote also says what its sender has applied. `19bf1db`, `TestOnlyTheOthersKnowOfAPromotion`.
+
+### A mended disk was given up
+
+**Symptom.** With one link cut, writes stopped: 1 seed in 600,000.
+
+**Cause.** An old copy of a disk had been through its doubt, and had made up for all that it lost. A packet that was 15 s late
+then showed a mark from before the copy was restored. The node set a sound disk aside, and so became a second fault.
+
+**Fix.** When doubt is lifted, the disk's earlier runs are forgotten. `153e987`, `TestLateWitnessOfAMendedDisk`.
+
+### An owner waited for entries that had been cut off
+
+**Symptom.** A lost disk was never replaced: 1 seed in about 750,000. We had just found it by reading, too.
+
+**Cause.** An owner changes no members until it has applied the log that it last woke the Raft library with. Another leader
+had cut that log short since, and an idle shard never got as far again.
+
+**Fix.** It waits for no more than the log now holds. `71a0716`, `TestMembersChangeAfterALogWasCutShort`.
+
+### Two equal camps each kept their time
+
+**Symptom.** Writes stamped by some nodes were `CLOCK_AHEAD`, with no end: 2 seeds in about 750,000.
+
+**Cause.** Two of four nodes started cold on fast wall clocks, and owned no shard, so their time reached no log. Only a majority
+could overrule a node's time, and neither camp had one.
+
+**Fix.** In a tie the later time gives way, which cannot shorten a window. The price: a node that hears only one peer
+takes that peer's time if it is earlier, though never one before what is logged. `71a0716`, `TestEvenCampsAgreeOnTheTime`.
+
+### Time jumped after a pause
+
+**Symptom.** With a window of 2 s, an id was `EXPIRED` after 1.91 s: 1 seed, among the first 20,000 of a run.
+
+**Cause.** Time is steered by a hundredth toward the wall clocks, which were an hour fast. A node that had been paused for 20 s
+made up for all of it at once, by 0.2 s, which is more than so short a window's grace.
+
+**Fix.** One step steers for a second at most. `81cc240`, `TestTimeDoesNotJumpAfterAPause` in package `clock`, with no planted bug.
+
+### Two faults of the simulator's own
+
+Each failed 1 seed in about 750,000, and was mended in `68ca0f8`. The check that some node has had a time a window after an expired id
+looked at the nodes' times only now and then, and missed one that a waking owner had for one round, and logged. And the last probe
+asked for the time of a node whose planned stop, begun in a pause, had only just taken effect.
+
 ## On real processes
 
 These lie in what the simulator leaves out: Pebble, TCP, the client's protocols and library, load, and what `/readyz` means.

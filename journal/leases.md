@@ -74,5 +74,14 @@ the fallback that deposes. A quiet shard sends a heartbeat every 2 s and a follo
 lost heartbeat to each follower is enough. That is the hidden price of the cheaper idling above.
 
 Waiting 10 ticks mends it at no cost in CPU, but slows the failovers that only the fallback catches:
-`TestLeaderWithoutLeaseLetsGo` then misses its 6 s. Neither cure is plainly better, so this stands. Real links are
-TCP, which delays a packet and loses it only with its connection, and a needless election costs a pause and no wrong answer.
+`TestLeaderWithoutLeaseLetsGo` then missed its 6 s. Neither cure was plainly better, so for a while this stood.
+
+A third cure came with [another bug](bugs.md#the-stalled-disk-again). After 2.5 s of silence, and again after 3, a follower asks its leader
+whether it still leads. Yes is a heartbeat, and no frees it at once. It costs nothing while heartbeats arrive. With the same command at `6cd760b`:
+
+| Deposed, in 100 runs | Busy, 30% lost | Quiet, 2% lost | 10% | 30% |
+|---|--:|--:|--:|--:|
+| Before | 25 | 1 | 15 | 89 |
+| **The follower asks** | 27 | 0 | 0 | 19 |
+
+Failovers take as long as before. A quiet shard now bears loss as well as a busy one.

@@ -460,3 +460,18 @@ func TestEvenCampsAgreeOnTheTime(t *testing.T) {
 		}
 	})
 }
+
+// Each waking of the library adds an entry, and holds writes up for a round trip.
+func TestOwnerStaysSteadyBesideAStalledDisk(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, stalled, _ := s.cast()
+		stalled.stall(forGood)
+		s.apply(owner)
+		s.runFor(5 * time.Second)
+		before := owner.process.core.Replica(0).Log().Last()
+		s.runFor(5 * time.Second)
+		if owner.process.core.Replica(0).Log().Last() != before {
+			s.violate(Liveness, "an idle owner keeps adding entries")
+		}
+	})
+}
