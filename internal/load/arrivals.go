@@ -14,6 +14,10 @@ import (
 // leaves a pacer mostly idle, so that it soon catches up after a delay.
 const pacerRate = 25_000
 
+// pacerNap is the shortest sleep of a busy pacer. Waking for each arrival costs
+// more than sending it. The lateness counts toward the waits.
+const pacerNap = 400 * time.Microsecond
+
 // startArrivals starts the pacers. Poisson processes add up to a Poisson
 // process, so they need not know of each other.
 func (r *run) startArrivals(ctx context.Context, wg *sync.WaitGroup) {
@@ -34,6 +38,10 @@ func (r *run) startArrivals(ctx context.Context, wg *sync.WaitGroup) {
 
 // pace never waits for an answer, and never skips an arrival because it is late.
 func (r *run) pace(ctx context.Context, c *crowd, rate float64, random *rand.Rand) {
+	var nap time.Duration
+	if rate*pacerNap.Seconds() > 2 {
+		nap = pacerNap
+	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for due := -r.Warmup + gap(rate, random); due < r.Duration && ctx.Err() == nil; due += gap(rate, random) {
@@ -43,7 +51,7 @@ func (r *run) pace(ctx context.Context, c *crowd, rate float64, random *rand.Ran
 		}
 		now := r.now()
 		if now < due {
-			timer.Reset(due - now)
+			timer.Reset(max(due-now, nap))
 			select {
 			case <-timer.C:
 				now = r.now()
