@@ -30,8 +30,9 @@ type batch struct {
 	key, value      []byte
 }
 
-// newBatch is called in a new epoch. The batch must be ended.
-func (s *Store) newBatch() (*batch, error) {
+// newBatch is called in a new epoch, for about size bytes of writes. The batch must be ended.
+func (s *Store) newBatch(size int) (*batch, error) {
+	const smallWrite = 64
 	v, iter, err := s.pinned()
 	if err != nil {
 		return nil, err
@@ -40,7 +41,7 @@ func (s *Store) newBatch() (*batch, error) {
 		epoch:   s.epoch,
 		expiry:  expiry{view: v, disk: iter, garbage: s.newTableWriter(kindHole)},
 		lists:   s.newTableWriter(kindList),
-		heads:   headWriter{segmentWriter: s.newSegmentWriter(kindHeads, s.epoch, s.epoch)},
+		heads:   s.newHeadWriter(s.newSegmentWriter(kindHeads, s.epoch, s.epoch), size/smallWrite),
 		texts:   s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
 		records: recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
 	}

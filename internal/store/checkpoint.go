@@ -39,7 +39,7 @@ func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.
 	}
 	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(next.shards[a].slot, next.shards[b].slot) })
 
-	b, err := s.newBatch()
+	b, err := s.newBatch(int(frozen.size.Load()))
 	if err != nil {
 		return err
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A filter has from once to twice this many bits for each key, which lets about one in 200 others through.
-	filterBitsPerKey = 12
+	// A filter has from once to twice this many bits for each key, which lets fewer than one in 200 others through.
+	filterBitsPerKey = 16
 	// filterPiece is how many words go under one key.
 	filterPiece = 4 << 10
 )
@@ -48,15 +48,14 @@ func (f filter) foldedTo(words int) filter {
 	return folded
 }
 
-// filterBuilder sets bits for many keys at a time, so that its waits for memory
-// overlap. Without words to start with, it keeps all the hashes until the end.
+// filterBuilder sets bits for many keys at a time, so that its waits for memory overlap.
 type filterBuilder struct {
 	words  filter
 	hashes []uint64
 }
 
 func (b *filterBuilder) add(hash uint64) {
-	if b.hashes = append(b.hashes, hash); b.words != nil && len(b.hashes) == 1024 {
+	if b.hashes = append(b.hashes, hash); len(b.hashes) == 1024 {
 		b.flush()
 	}
 }
@@ -69,9 +68,6 @@ func (b *filterBuilder) flush() {
 }
 
 func (b *filterBuilder) finish(keys int) filter {
-	if b.words == nil {
-		b.words = make(filter, filterWords(keys))
-	}
 	b.flush()
 	return b.words.foldedTo(filterWords(keys))
 }

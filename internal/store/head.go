@@ -115,6 +115,11 @@ type headWriter struct {
 	last head
 }
 
+// newHeadWriter takes a generous guess at the number of heads. The filter shrinks to fit in the end.
+func (s *Store) newHeadWriter(out *segmentWriter, heads int) headWriter {
+	return headWriter{segmentWriter: out, filter: filterBuilder{words: make(filter, min(filterWords(heads), s.maxFilterWords()))}}
+}
+
 func (w *headWriter) add(h *head) {
 	if h.slot != w.last.slot || len(w.pack) >= w.sizes.pack {
 		w.flush()

@@ -82,7 +82,7 @@ func TestAbsentHeadsSeldomReachTheDisk(t *testing.T) {
 	for i := range 10_000 {
 		admitted += len(v.mayHave(v.shards[0].slot, fmt.Append(nil, "absent", i)))
 	}
-	require.Less(t, admitted, 200)
+	require.Less(t, admitted, 50)
 }
 
 func TestLongRewriteGivesWayToNewerSegments(t *testing.T) {

@@ -50,8 +50,7 @@ func (r *rewrite) mergeHeads(inputs []*segment) error {
 	for _, input := range inputs {
 		items += input.items
 	}
-	w := headWriter{segmentWriter: r.out}
-	w.filter.words = make(filter, min(filterWords(items), r.store.maxFilterWords()))
+	w := r.store.newHeadWriter(r.out, items)
 	// An erased record's head must stay while it has older ones to hide.
 	nothingOlder := inputs[0] == r.heads[0]
 	err := eachHead(r.iter, inputs, 0, noSlot, func(h *head) error {

@@ -93,8 +93,13 @@ func (s *Store) commitPieces() error {
 	if len(taken) == 0 {
 		return nil
 	}
-	next := s.planEpoch()
-	b, err := s.newBatch()
+	next, size := s.planEpoch(), 0
+	for _, p := range taken {
+		for _, c := range p.chunks {
+			size += len(c.writes)
+		}
+	}
+	b, err := s.newBatch(size)
 	if err != nil {
 		return err
 	}
