@@ -14,6 +14,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/parcelwise/waybill/internal/hugepage"
 )
 
 const (
@@ -42,6 +44,7 @@ func New(size int) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for a cache: %w", size, err)
 	}
+	hugepage.For(memory)
 	c := &Cache{seed: maphash.MakeSeed()}
 	// Each use of the memory is followed by an Unlock, which keeps c alive until then.
 	runtime.AddCleanup(c, func(memory []byte) { _ = unix.Munmap(memory) }, memory)

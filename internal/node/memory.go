@@ -3,6 +3,8 @@ package node
 import (
 	"os"
 	"runtime/debug"
+
+	"github.com/parcelwise/waybill/internal/hugepage"
 )
 
 // MinMemory is the smallest budget that a node can keep to.
@@ -38,8 +40,10 @@ func splitMemory(total int64) budget {
 	return b
 }
 
-// limitHeap lets garbage pile up, so that collections are rare, but only within the budget.
-func (b budget) limitHeap() {
+// prepareHeap lets garbage pile up, so that collections are rare, but only within the budget.
+func (b budget) prepareHeap() {
+	// The limit also covers Go's own bookkeeping, which lies elsewhere.
+	hugepage.ForHeap(b.heap - b.heap/16)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
 	}

@@ -161,7 +161,7 @@ func (n *Node) open() error {
 	layout, logger := n.catalog.Map(), n.config.Logger
 	self, _ := layout.NodeNamed(n.config.Catalog.Name)
 	budget := splitMemory(n.config.Memory)
-	budget.limitHeap()
+	budget.prepareHeap()
 	heads, err := cache.New(int(budget.heads))
 	if err != nil {
 		return err
