@@ -25,8 +25,6 @@ type lane struct {
 
 	// The round's input.
 	sections []section
-	messages []received
-	warming  []*slot
 	calls    []admitted
 	loaded   []load
 
@@ -47,12 +45,6 @@ type lane struct {
 type section struct {
 	from    cluster.NodeID
 	data    []byte
-	trusted bool
-}
-
-type received struct {
-	wire.Message
-	from    cluster.NodeID
 	trusted bool
 }
 
@@ -158,16 +150,10 @@ func (l *lane) run() {
 	if c.round.beat || c.round.changed {
 		l.poll()
 	}
+	l.deliverSynced()
 	for _, s := range l.sections {
 		l.receive(s)
 	}
-	l.prefetch()
-	l.deliverSynced()
-	for i := range l.messages {
-		m := &l.messages[i]
-		c.slots[m.Shard].receive(m.from, m.trusted, &m.Message)
-	}
-	l.messages = l.messages[:0]
 	for _, load := range l.loaded {
 		load.slot.loading--
 		load.done()
@@ -233,16 +219,14 @@ func (l *lane) deliverSynced() {
 
 func (l *lane) receive(s section) {
 	c := l.core
+	var m wire.Message
 	for r := codec.NewReader(s.data); r.More(); {
-		l.messages = slices.Grow(l.messages, 1)
-		m := &l.messages[:len(l.messages)+1][len(l.messages)]
-		err := wire.ReadMessage(&r, &m.Message)
-		if err != nil || int(m.Shard) >= len(c.slots) || c.lanes[wire.LaneOf(m.Shard)] != l {
+		err := wire.ReadMessage(&r, &m)
+		if err != nil || int(m.Shard) >= len(c.slots) || c.slots[m.Shard].lane != l {
 			c.warnMalformed(s.from, err)
 			return
 		}
-		m.from, m.trusted = s.from, s.trusted
-		l.messages = l.messages[:len(l.messages)+1]
+		c.slots[m.Shard].receive(s.from, s.trusted, &m)
 	}
 }
 
