@@ -36,6 +36,8 @@ type lane struct {
 	lingering []lingering
 	// unsynced waits for the log, oldest first.
 	unsynced []unsynced
+	// spare is a delivered list, kept for its memory.
+	spare []shard.Unsynced
 	// loads and removals are left for the core.
 	loads    []load
 	removals []shard.Summary
@@ -179,7 +181,7 @@ func (l *lane) run() {
 	l.shards.Batch.Flush(c.log)
 	if responses := l.shards.Unsynced; len(responses) > 0 {
 		l.unsynced = append(l.unsynced, unsynced{end: c.log.End(), responses: responses})
-		l.shards.Unsynced = make([]shard.Unsynced, 0, len(responses))
+		l.shards.Unsynced, l.spare = l.spare, nil
 	}
 }
 
@@ -212,8 +214,8 @@ func (l *lane) deliverSynced() {
 				l.core.slots[u.Replica.Summary().Shard].touch()
 			}
 		}
-		l.unsynced[0] = unsynced{}
-		l.unsynced = l.unsynced[1:]
+		l.spare = emptied(l.unsynced[0].responses)
+		l.unsynced = slices.Delete(l.unsynced, 0, 1)
 	}
 }
 

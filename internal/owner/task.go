@@ -55,6 +55,11 @@ func (ts *tasks) finish(t *task) *call.Call {
 		*t = task{}
 		ts.open--
 	}
+	if ts.open == 0 {
+		// This spares add a look at tasks that have left the processor's cache.
+		clear(ts.list)
+		ts.list = ts.list[:0]
+	}
 	return c
 }
 
