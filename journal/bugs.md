@@ -205,9 +205,9 @@ then waited 3.5 s more, since the owner's node was live, and the other two neede
 pre-vote asks its leader whether it still leads, and is free to vote if not. The script demands a new owner in 2.5 s.
 `6cd760b`, `TestFollowerLetsGoOfALeaderWithoutLease`.
 
-Stalled replicas answer heartbeats again. That made a steady owner wake the Raft library for each answer, which we saw
-by reading and no seed did: `TestOwnerStaysSteadyBesideAStalledDisk`. A leader without a lease still sends no heartbeats,
-but undoing that is now harmless, so it has no planted bug.
+Stalled replicas may answer heartbeats again. We feared that each answer would make a steady owner wake the Raft library, and
+guarded against it (`e768fdc`). But a script showed no such waking without the guard, so it went again.
+A leader without a lease still sends no heartbeats, but undoing that is now harmless, so it has no planted bug.
 
 ### One lost heartbeat deposed the owner of a quiet shard
 
@@ -260,11 +260,15 @@ made up for all of it at once, by 0.2 s, which is more than so short a window's 
 
 **Fix.** One step steers for a second at most. `81cc240`, `TestTimeDoesNotJumpAfterAPause` in package `clock`, with no planted bug.
 
-### Two faults of the simulator's own
+### Three faults of the simulator's own
 
-Each failed 1 seed in about 750,000, and was mended in `68ca0f8`. The check that some node has had a time a window after an expired id
+Two failed 1 seed each in about 750,000, and were mended in `68ca0f8`. The check that some node has had a time a window after an expired id
 looked at the nodes' times only now and then, and missed one that a waking owner had for one round, and logged. And the last probe
 asked for the time of a node whose planned stop, begun in a pause, had only just taken effect.
+
+The third failed 1 seed in a million. A cluster counted as at rest while a node without shards was still paused. The others had
+started cold an hour slow, and a write was stamped with the sleeper's time, which it gave up on waking. A real client would
+have taken a new `seq` after `CLOCK_AHEAD`. Rest now needs every node to have been awake for a second.
 
 ## On real processes
 

@@ -74,9 +74,7 @@ func (r *Replica) stepSteady(m *wire.RaftMessage) bool {
 	case m.Term != r.log.Hard.Term:
 		return false
 	case r.role == raft.StateLeader:
-		// A follower whose disk has stalled still answers heartbeats, and the library could do nothing for it.
-		stalled := m.Type == pb.MsgHeartbeatResp && !r.env.Peers.Live(membership.ReplicaID(m.From).Node())
-		return r.steady.lead.step(m) || stalled
+		return r.steady.lead.step(m)
 	default:
 		return r.follow(m)
 	}

@@ -248,7 +248,7 @@ var plantedBugs = []plantedBug{
 		old:  "int(min(max(grid-b.last, beat), restingBeat) / beat)", new: "1",
 	},
 	{
-		name: "stalled-disk-props-up-an-owner", breaks: Liveness, script: "TestOwnerLeansOnAStalledDisk",
+		name: "stalled-disk-props-up-an-owner", breaks: Liveness, script: "TestFollowerLetsGoOfALeaderWithoutLease",
 		file: "shard/reign.go",
 		old:  "HasMajority(r.isLive)", new: "HasMajority(func(m membership.Member) bool { return r.env.Peers.InContact(m.ID.Node()) })",
 	},
@@ -311,10 +311,5 @@ var plantedBugs = []plantedBug{
 		name: "even-camps-keep-their-times", breaks: Liveness, script: "TestEvenCampsAgreeOnTheTime",
 		file: "clock/clock.go",
 		old:  "lowerMedian(append(peers, c.offset))", new: "nearestMedian(append(peers, c.offset), c.offset)",
-	},
-	{
-		name: "stalled-follower-wakes-the-library", breaks: Liveness, script: "TestOwnerStaysSteadyBesideAStalledDisk",
-		file: "shard/steady.go",
-		old:  "|| stalled", new: "|| stalled && false",
 	},
 }

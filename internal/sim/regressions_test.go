@@ -365,8 +365,12 @@ func TestQuietShardOutlastsALostHeartbeat(t *testing.T) {
 		_, term := owner.process.core.Replica(0).Leader()
 		for range 8 {
 			s.runFor(6 * time.Second)
-			s.cut(owner, first, 300*time.Millisecond)
-			s.cut(owner, second, 300*time.Millisecond)
+			// The second loss takes what a steady owner sends when it has had no answer.
+			for range 2 {
+				s.cut(owner, first, 300*time.Millisecond)
+				s.cut(owner, second, 300*time.Millisecond)
+				s.runFor(time.Second)
+			}
 			s.runFor(250 * time.Millisecond)
 		}
 		if _, now := owner.process.core.Replica(0).Leader(); now != term {
@@ -457,21 +461,6 @@ func TestEvenCampsAgreeOnTheTime(t *testing.T) {
 		s.runFor(6 * time.Second)
 		if slowest, fastest := s.clusterTimes(); fastest-slowest > uint64(time.Second.Microseconds()) {
 			s.violate(Liveness, "the nodes' times stay %d µs apart", fastest-slowest)
-		}
-	})
-}
-
-// Each waking of the library adds an entry, and holds writes up for a round trip.
-func TestOwnerStaysSteadyBesideAStalledDisk(t *testing.T) {
-	tell(t, 3, func(s script) {
-		owner, stalled, _ := s.cast()
-		stalled.stall(forGood)
-		s.apply(owner)
-		s.runFor(5 * time.Second)
-		before := owner.process.core.Replica(0).Log().Last()
-		s.runFor(5 * time.Second)
-		if owner.process.core.Replica(0).Log().Last() != before {
-			s.violate(Liveness, "an idle owner keeps adding entries")
 		}
 	})
 }

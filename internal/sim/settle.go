@@ -76,6 +76,10 @@ func (w *world) unrest() error {
 		if m.member && m.process == nil {
 			return fmt.Errorf("%v is down", m)
 		}
+		// A sleeper still says what it did before, and needs a moment to hear what has changed.
+		if m.member && m.process.pausedUntil != 0 && w.now < m.process.pausedUntil+time.Second {
+			return fmt.Errorf("%v is paused, or has only just woken", m)
+		}
 	}
 	for _, l := range w.ledgers {
 		if err := w.shardUnrest(l); err != nil {
