@@ -35,6 +35,13 @@ Dropping packets one way is not a one-way cut for long, since TCP's acknowledgem
 - A full disk or a failing sync ended the process, on the second error if not the first.
 - With 2,000 shards and too little CPU, one node's catching up made healthy nodes lose their leases.
 
+## Seed 7101, again
+
+Its final reads knew only the founders, which had all been removed. With that mended, every write was read back, but the run broke
+`bounded-wait`: 17.7 s around `amnesia-image`, of which about 8 s was outage. The witness took 3.4 s to start where it usually takes
+0.5, and its commits then took up to a second each. The cores had many times more work than they could do, and another drill
+on the machine slowed in the same seconds, so we put it down to the machine. That is not proved. The seed passed at `81e5e62`.
+
 ## Does a drill catch bugs?
 
 Twelve of the simulator's planted bugs were compiled into the real program with `go build -overlay`, and each got a drill of 30 to 50 s (seed 1, 16 shards, 1,000 writes/s, an 8 s window) with faults picked to suit it.
