@@ -38,8 +38,9 @@ const (
 	// NodeLifetime is the default life of a node's certificate.
 	NodeLifetime = 365 * 24 * time.Hour
 	caLifetime   = 10 * NodeLifetime
-	// backdate allows for a machine whose clock is behind the operator's.
-	backdate = time.Hour
+	// backdate allows for a machine whose clock is behind the operator's. A
+	// scanner that is a day slow must still accept a certificate that was just renewed.
+	backdate = 48 * time.Hour
 )
 
 // Authority holds the two secret keys of a cluster.

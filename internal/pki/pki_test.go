@@ -2,6 +2,8 @@ package pki
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"net"
 	"os"
@@ -113,4 +115,15 @@ func TestANodeGetsNoSecretButItsOwn(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(keys, CAFile)))
 	_, err = OpenAuthority(keys)
 	require.Error(t, err, "the keys must not be overwritten")
+}
+
+func TestSlowClockAcceptsANewCertificate(t *testing.T) {
+	texts := newNode(t, t.TempDir(), "a").current.Load().texts
+	roots := x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM([]byte(texts.ca)))
+	block, _ := pem.Decode([]byte(texts.node))
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	require.NoError(t, err)
+	_, err = certificate.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: time.Now().Add(-25 * time.Hour)})
+	require.NoError(t, err)
 }
