@@ -17,7 +17,7 @@ import (
 // Defaults for Config.
 const (
 	DefaultReplaceAfter = 5 * time.Minute
-	DefaultMovesPerNode = 8
+	DefaultMovesPerNode = 16
 )
 
 // Config tunes the balancer. Zero values stand for the defaults.
@@ -63,8 +63,9 @@ func (b *balancer) run(ctx context.Context) {
 			b.log.Warn("the balancer can't use the catalog", "error", err)
 			wait(ctx, time.Second, nil)
 		}
-		// A survey calls every node, so a larger cluster is surveyed less often.
-		pause := max(100*time.Millisecond, time.Duration(len(state.Nodes))*2*time.Millisecond)
+		// Small shards finish moving within one pause, and so share a survey, an edit
+		// and their syncs. A survey calls every node, so a larger cluster pauses longer.
+		pause := max(250*time.Millisecond, time.Duration(len(state.Nodes))*2*time.Millisecond)
 		wait(ctx, pause, nil)
 		if !busy {
 			wait(ctx, max(pause, min(idlePause, b.judge.cfg.ReplaceAfter/4)), newer)
