@@ -82,6 +82,95 @@ keeping what the kernel did not take.
 until the runtime notices, which a node with one or two cores cannot afford. It now waits through
 the runtime (`epoll_linux.go`). This was reasoned, not measured.
 
+## Fewer packets: gathering
+
+Once Raft and the store were cheap, clients' sockets were over a quarter of a node's CPU, and
+three fifths of that was the kernel's: about 7 µs a `send` and 3 µs a `recv`. The figures from
+here on are single runs of `waybill bench` for 7 or 8 s, on 12 cores of a busy
+32-core Xeon, with `perf` over those cores. CPU varies by a tenth between runs. The counts do not.
+
+At 200,000 writes a second, a hub server's connection carries a request every 14 ms. Waiting can
+put two in a packet. With entries not lingering:
+
+| Client waits, ms | Node waits, ms | Reads a second | Sends a second | Cores for the sockets | p50, ms |
+|--:|--:|--:|--:|--:|--:|
+| 0 | 0 | 208,000 | 198,000 | 2.77 | 16.6 |
+| 0 | 12 | 211,000 | 131,000 | 2.43 | 14.7 |
+| 6 | 6 | 168,000 | 151,000 | 2.29 | 17.4 |
+| **9** | **3** | 148,000 | 148,000 | 2.37 | 20.8 |
+
+At 250,000, reads and sends together were 445,000 with no wait, 341,000 with 9 and 0 ms, 327,000
+with 9 and 3, and 295,000 with 12 and 3. Polling every 3 ms in place of holding replies gave 351,000.
+
+So 12 ms buys 2 to 2.5 µs a write. We had hoped for 5. But the scanners, which never have company,
+send a fifth of the remaining packets, and a send that carries two replies costs more than one.
+`pace` allows the wait only as processors run short, and the node passes three quarters of it to
+clients in each response.
+
+Waiting at the node alone is nearly as good for the node, and needs no word in the protocol. We chose
+the client because it also saves the client a third of its writes, and because only the client can
+tell a **closed loop**, for which a wait is pure loss. The library remembers the most calls that it
+lately had open. When that many are open again, no more are coming, and it sends all it has. A loop
+of any width therefore does not wait in the library (`TestAClosedLoopIsNotHeldUp`). The node holds a reply only while
+the same connection is owed another, so a loop of several callers can lose the node's quarter, and a lone one nothing.
+
+With entries lingering for 22 ms, gathering did less (135,000 sends for 165,000 requests), as
+requests that came together were no longer answered together.
+
+## Less garbage, and a shorter round
+
+The generated decoder made 17 allocations and 648 bytes for a scan. `api.Decoder` reads an
+ordinary write into memory that is used again, with one allocation of 208 bytes for its strings, in
+under a third of the time (`go test ./api -bench Decode`). Anything unusual goes to the generated code,
+and a fuzz test holds the two equal. In a node the gain was only 0.3 µs at 150,000 a second, where writes
+lingered and the memory was cold again before its next use, and 1.4 µs in the runs below.
+
+The price is a rule: nobody may touch a call after answering it. The router did, in one place, found
+by reading. The simulator now wipes each answered call, so that a breach shows.
+
+Replies were encoded in the node's round, on a core that had never seen the stream. Now the round only
+hands the response to the poller. The total hardly moved (0.71 and 0.74 cores for decoding and replying
+at 150,000 a second, then 0.67 and 0.76), but the round's part fell from 0.30 cores to 0.02, and every
+write waits for rounds. What is left is cache misses, none over 0.3 µs.
+
+**All together**, at 200,000 a second: 3b98837 against the same with the port and the load's pacers of 5e6aa12,
+alternately, three times. The nodes were by then under 70% busy, so `pace` allowed little gathering.
+
+| | Before | After |
+|---|--:|--:|
+| µs a write, for everything | 41.2, 40.5, 39.9 | 40.7, 39.2, 36.8 |
+| Cores for the sockets | 2.79, 2.66, 2.72 | 2.68, 2.46, 2.31 |
+| Cores for allocating, everywhere | 0.88, 0.85, 0.91 | 0.61, 0.61, 0.45 |
+| p99, ms | 42, 36, 44 | 45, 44, 28 |
+| The load's own cores | 6.5, 6.9, 6.7 | 7.0, 6.3, 6.5 |
+
+The load gains only when it gathers: at 200,000 with the full wait it took 6.9 cores against 7.4, and 6.4 once its
+pacers woke for several arrivals at once. At 250,000 it takes about 8. The rest of its profile is flat.
+
+## What did not pay
+
+Neither of these was committed.
+
+**io_uring.** Entering and leaving the kernel is 2% of the time spent in it, so batching calls
+has little to save. We checked with a model in C: 2,600 loopback connections, 50 requests a pass,
+three runs each, in µs of the server's CPU a request.
+
+| | In | Out |
+|---|--:|--:|
+| epoll, `recv` and `send` | 1.4 to 1.6 | 3.5 to 4.3 |
+| epoll, and batches on a ring with registered files | 1.5 to 1.8 | 3.4 to 4.1 |
+| A ring alone, with multishot receives | 1.4 to 1.5 | 3.8 to 4.2 |
+
+**Fewer bare ACKs.** Linux acknowledges inside a read that empties the socket, unless it expects
+a reply soon. Gathering halved that cost, to about 0.5 µs a write. For the rest we read with `MSG_PEEK`, so that the
+socket was never empty, and discarded after a send. That saved 8,000 to 13,000 of about 195,000 packets
+a second, took 20,000 more calls, and cost more than it saved in both of two runs.
+
+## A bug found on the way
+
+A poller kept a stream's large buffer until its next read. A client that sent a write of over 4 KiB and
+then nothing for 10 s looked stuck in mid-frame, and lost its connection. The buffer now goes with its frame.
+
 ## Why not WebSocket
 
 The plan was to use it if it came close to bare TCP, and it does: 13% more CPU than the same

@@ -96,6 +96,7 @@ took a place at the gate and a search of the store. A stream that has repeated i
 has its copies answered at the door, by a hash of their bytes (`internal/server/copies.go`).
 That raised 28,000 to 61,000 (`--rate 372000 --crude 1`), which is still a miss. By then the
 generator, on 16 cores, runs 13 s late making the copies, so the test can show no more.
+That was partly a bug in the generator: see [storms.md](storms.md#crude-clients-and-overload-together).
 Crude clients at a rate that the cluster can take lose nothing, as few writes wait 50 ms.
 
 ## What did not pay

@@ -51,6 +51,51 @@ reaches it is a search of the store for the completion record:
 The waits are the same either way here, because simulated nodes never run short of CPU. `waybill drill --scenario storm`
 is the test on real processes. Copies are merged only while parked: those for an owner that still seems live are all forwarded.
 
+## Crude clients and overload together
+
+Under overload every client has all the writes open that it may: 250,000 in the standard load. Each is
+resent every 50 ms, so the clients owe 5 million copies a second, however fast the cluster is. The target is 80%
+of the best rate, and we had 61,000 writes a second, with a generator that ran 13 s late.
+
+    waybill bench --rate 372000 --crude 1 --server-cpus 10-21 --load-cpus 22-31
+
+Single runs of 10 to 15 s, on a busy machine. Raft and the store got cheaper between the rows too, except from the second to the third.
+
+| | Applied a second | Attempts a write | A node's µs a copy, besides the kernel |
+|---|--:|--:|--:|
+| Before | 52,600 | 9.6 | about 3.4 |
+| The generator mended (6206399) | 113,900 | 8.3 | about 2.7 |
+| Copies answered in bulk (9f7dd28) | 118,300 | 7.5 | about 1.6 |
+| f92ba60, `--window 1m` | 140,400 | 7.3 | |
+
+**The generator had a bug.** At 4,096 unanswered attempts a client forgot them all, the library's own among them.
+It then missed the answers, and went on resending writes that had ended. It also spent a timer and a goroutine
+on each copy. It still fills its ten cores at about a million copies a second and runs as late as before, so **on 12
+cores the figure is the generator's, and the target is not shown**. The nodes had two cores to spare.
+
+**The nodes encoded each copy's answer afresh**, took a lock and several shared counters for it, and sent a packet for
+each 4 KiB read. Now an answer is kept encoded, a turn reads on through the copies, and their answers leave
+together (`internal/server/echoes.go`). An answer is kept for as long as its copies keep coming, as they lie in the socket
+as long as it did. A saturated node, whose batches are larger, spends about 0.4 µs on a copy, and nearly as much in the kernel.
+
+To find the nodes' own limit we gave them 6 cores and the generator 16, at f92ba60. There 85,000 a second passes and 100,000 does not.
+
+| `--rate 270000 --crude 1 --window 1m` | Applied a second | In the last five seconds | Attempts a write | The generator's p99 lateness |
+|---|--:|--:|--:|--:|
+| The standard clients | 76,400 | 69,000 | 24 | 15 s |
+| Half as many, as for half the cores | 85,600 | 77,500 | 22 | 0.3 s |
+
+That is about at the target, and still falling at the end, so we do not call it met. The library's own clients got
+173,000 through the same six cores. With only 200 hub servers and 1,100 scanners, 12 cores applied 379,000 of 600,000
+offered, at 2.7 attempts: the cost follows the writes that are open, and not the rate.
+
+**Why copies are merged in two places.** We meant to make them one, and found that neither can do the other's work.
+The port knows a copy by its bytes, on one stream, before decoding, and keeps answers. The router knows it by its id, from any
+connection, protocol or node, but only while the shard has no owner. In the router alone, each copy would
+be decoded and pass the gate and a round, at ten times the cost. The port alone would miss HTTP clients, and those that
+reconnect, as all do when their node dies. One table for the whole node would cost every calm write a hash and
+a shared lock, and the simulator would not cover it. This was reasoned, not built.
+
 ## What went wrong
 
 **A failover looked like a partial cut.** If others can reach the owner and we can't, waiting is useless, so after half
