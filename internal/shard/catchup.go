@@ -27,7 +27,8 @@ func (r *Replica) PlanFetch() (CatchUp, bool) {
 			c.to, from = m.ID, progress.Next
 		}
 	})
-	if r.wantsFetch = from != 0; r.wantsFetch {
+	r.wantsFetch = from != 0
+	if r.wantsFetch {
 		c.Fetch = r.log.Fetch(from, maxMessageSize)
 	}
 	return c, r.wantsFetch

@@ -26,9 +26,9 @@ const (
 	// that votes on slow disks have time to arrive.
 	firstBackoff = 300 * time.Millisecond
 	maxBackoff   = 2 * time.Second
-	// steadyTime is how long a majority must have been live before anyone
+	// calmTime is how long a majority must have been live before anyone
 	// stands. A node that has just woken hears its peers come back one by one.
-	steadyTime = 250 * time.Millisecond
+	calmTime = 250 * time.Millisecond
 
 	// After this many silent ticks even a quiet shard's heartbeat is late, and a follower asks for one.
 	askTicks = 5
@@ -86,7 +86,8 @@ func (r *Replica) peerNodes() []cluster.NodeID {
 
 func (r *Replica) pollElection() {
 	e := &r.election
-	if e.settled = r.leaderIsLive(); e.settled {
+	e.settled = r.leaderIsLive()
+	if e.settled {
 		e.standAt = 0
 		return
 	}
@@ -94,7 +95,8 @@ func (r *Replica) pollElection() {
 		r.forgetLeader()
 	}
 	if early := e.early; early != nil {
-		if e.early = nil; r.now()-e.earlyAt < firstBackoff {
+		e.early = nil
+		if r.now()-e.earlyAt < firstBackoff {
 			r.stepElection(early)
 		}
 	}
@@ -111,11 +113,11 @@ func (r *Replica) pollElection() {
 	}
 	e.standAt = r.nextTry()
 	e.backoff = min(2*e.backoff, maxBackoff)
-	_ = r.driven().Campaign() // It fails only for a replica that has no vote.
+	_ = r.library().Campaign() // It fails only for a replica that has no vote.
 }
 
 func (r *Replica) forgetLeader() {
-	_ = r.driven().ForgetLeader() // It fails only with lease-based reads, which are off.
+	_ = r.library().ForgetLeader() // It fails only with lease-based reads, which are off.
 	// Raft reports only changes. If it heard the same leader again before the
 	// next flush, it would report nothing, and follow a leader that we know nothing of.
 	r.Flush()
@@ -129,8 +131,8 @@ func (r *Replica) mayStand() bool {
 		return true
 	}
 	self, peers := r.state.Replica.Node(), r.env.Peers
-	steady := func(m membership.Member) bool { return peers.LiveFor(m.ID.Node(), steadyTime) }
-	return peers.LiveFor(self, steadyTime) && !r.env.Leaving && r.state.Group.HasMajority(steady)
+	calm := func(m membership.Member) bool { return peers.LiveFor(m.ID.Node(), calmTime) }
+	return peers.LiveFor(self, calmTime) && !r.env.Leaving && r.state.Group.HasMajority(calm)
 }
 
 // rank counts the candidates that should stand before this one.

@@ -61,12 +61,12 @@ func (r *Replica) handOver(to membership.Member) {
 	r.resign()
 	r.reign.handOverUntil = r.now() + handOverTime
 	r.probing = true
-	r.driven().TransferLeader(uint64(to.ID))
+	r.library().TransferLeader(uint64(to.ID))
 }
 
 func (r *Replica) abandonHandOver() {
 	// A transfer to the leader itself ends the one in progress.
-	r.driven().TransferLeader(uint64(r.state.Replica))
+	r.library().TransferLeader(uint64(r.state.Replica))
 	r.reign.handOverUntil, r.reign.nextHandOver = 0, r.now()+handOverPause
 	r.reign.yieldPause = min(2*r.reign.yieldPause+handOverPause, maxYieldPause)
 }

@@ -75,7 +75,7 @@ func (r *Replica) advanceMove() {
 	case step.Change != nil && !r.mayChangeMembers():
 		r.reign.move.briskUntil = r.now() + briskTime
 	case step.Change != nil:
-		r.reign.move.proposed = r.driven().ProposeConfChange(r.state.Group.ChangeTo(step.Change)) == nil
+		r.reign.move.proposed = r.library().ProposeConfChange(r.state.Group.ChangeTo(step.Change)) == nil
 	case step.StepAside:
 		r.stepAside()
 	default:

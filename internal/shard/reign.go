@@ -79,44 +79,6 @@ func (r *Replica) resign() {
 	}
 }
 
-// propose passes the owner's new entries and reads to Raft.
-func (r *Replica) propose() {
-	if r.owner == nil {
-		return
-	}
-	if err := r.owner.Propose(r.linger(), r.proposeEntry); err != nil {
-		r.resign()
-		return
-	}
-	r.askToConfirm()
-}
-
-func (r *Replica) proposeEntry(data []byte) error {
-	if r.isSteady() && r.replicate(data) {
-		return nil
-	}
-	return r.driven().Propose(data)
-}
-
-// linger is how long an entry may wait for more writes: not at all on a shard
-// so quiet that none is likely to come.
-func (r *Replica) linger() time.Duration {
-	const worthwhileWrites = 0.2
-	if r.reign.load*r.env.Linger.Seconds() < worthwhileWrites {
-		return 0
-	}
-	return r.env.Linger
-}
-
-// Lingering returns when the owner opened an entry that waits for more writes.
-// The replica must be flushed once Env.Linger has passed since then.
-func (r *Replica) Lingering() (opened time.Duration, ok bool) {
-	if r.owner == nil {
-		return 0, false
-	}
-	return r.owner.Lingering()
-}
-
 func (r *Replica) pollReign(changed bool) {
 	reign := &r.reign
 	if changed {
@@ -131,7 +93,7 @@ func (r *Replica) pollReign(changed bool) {
 		// Flush starts the reign, if the lease is back.
 	case changed && !r.holdsLease():
 		r.resign()
-		r.driven() // Only the library can make a leader step down.
+		r.wake() // Only the library can make a leader step down.
 	case r.env.Leaving:
 		r.stepAside()
 	case r.now() < reign.move.briskUntil:
@@ -142,14 +104,13 @@ func (r *Replica) pollReign(changed bool) {
 func (r *Replica) tickReign() {
 	reign := &r.reign
 	reign.ticks++
-	if reign.quietTicks++; reign.requests > 0 || !r.allInStep() {
+	reign.quietTicks++
+	if reign.requests > 0 || !r.allInStep() {
 		reign.quietTicks = 0
 	}
 	// Heartbeats are most of an idle node's work, so a quiet shard's clock runs at half speed.
 	if reign.quietTicks < quorumTicks || reign.quietTicks%2 == 0 {
-		if !r.isSteady() || !r.tickSteadyLead() {
-			r.driven().Tick()
-		}
+		r.tickRaft()
 	}
 
 	const smoothing = 0.25
@@ -163,6 +124,13 @@ func (r *Replica) tickReign() {
 		r.owner.Tick()
 		r.advanceMove()
 	}
+}
+
+func (r *Replica) tickRaft() {
+	if r.isSteady() && r.tickSteadyLead() {
+		return
+	}
+	r.library().Tick()
 }
 
 // allInStep reports whether every member has the whole log.

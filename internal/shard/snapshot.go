@@ -64,15 +64,3 @@ func (w SnapshotWish) Done(index uint64) {
 		r.reign.move.briskUntil = r.now() + briskTime
 	}
 }
-
-// stepFrom gives Raft a response on a member's behalf.
-func (r *Replica) stepFrom(id membership.ReplicaID, kind pb.MessageType, index uint64) {
-	r.probing = true
-	r.step(&pb.Message{
-		Type:  kind.Enum(),
-		From:  new(uint64(id)),
-		To:    new(uint64(r.state.Replica)),
-		Term:  new(r.log.Hard.Term),
-		Index: &index,
-	})
-}

@@ -43,8 +43,8 @@ type steadyMark struct {
 
 func (r *Replica) isSteady() bool { return r.raft == nil }
 
-// maybeSettle makes the replica steady if it can be. The library must have no work left.
-func (r *Replica) maybeSettle() {
+// maybeGoSteady makes the replica steady if it can be. The library must have no work left.
+func (r *Replica) maybeGoSteady() {
 	changesMembers := func(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }
 	applied := r.state.Applied.Index
 	switch {
@@ -55,11 +55,11 @@ func (r *Replica) maybeSettle() {
 	}
 
 	next := steady{spell: r.steady.spell + 1, synced: applied, commit: applied}
-	settled := r.role == raft.StateFollower && r.leaderIsLive()
+	ordinary := r.role == raft.StateFollower && r.leaderIsLive()
 	if r.role == raft.StateLeader {
-		next.lead, settled = r.planSteadyLead()
+		next.lead, ordinary = r.planSteadyLead()
 	}
-	if !settled {
+	if !ordinary {
 		return
 	}
 	r.raft, r.steady = nil, next

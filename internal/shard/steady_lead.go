@@ -58,19 +58,23 @@ func (l *steadyLead) find(id membership.ReplicaID) *follower {
 func (r *Replica) planSteadyLead() (lead steadyLead, ok bool) {
 	reign, members, last := &r.reign, r.state.Group.Members, r.log.Last().Index
 	moving := reign.move.proposed || r.now() < reign.move.briskUntil || len(reign.sending) > 0
-	ok = r.owner != nil && !moving && len(members) <= 1+maxSteadyFollowers
+	if r.owner == nil || moving || len(members) > 1+maxSteadyFollowers {
+		return lead, false
+	}
+	ok = true
 	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
 		m, _ := r.state.Group.Member(id)
-		inStep := progress.State == tracker.StateReplicate && progress.Next == last+1 && last-progress.Match < maxAhead/2
+		sentAll := progress.State == tracker.StateReplicate && progress.Next == last+1
 		switch {
-		case !ok || m.Role != membership.Voter:
+		case m.Role != membership.Voter:
 			ok = false
 		case id == r.state.Replica:
-		case inStep:
+		case sentAll && last-progress.Match < maxAhead/2:
 			lead.all[lead.count] = follower{id: id, match: progress.Match}
 			lead.count++
-		default:
-			ok = !r.isLive(m)
+		case r.isLive(m):
+			// It lags, and only the library can bring it up to date.
+			ok = false
 		}
 	})
 	lead.needed, lead.lastAtTick = len(members)/2, last
@@ -109,7 +113,14 @@ func (r *Replica) replicate(data []byte) bool {
 	r.env.Batch.Append(r.log, entries)
 	r.markLog(0)
 
-	m := wire.RaftMessage{Type: pb.MsgApp, Term: id.Term, LogTerm: last.Term, Index: last.Index, Commit: r.log.Hard.Commit, Entries: entries}
+	m := wire.RaftMessage{
+		Type:    pb.MsgApp,
+		Term:    id.Term,
+		LogTerm: last.Term,
+		Index:   last.Index,
+		Commit:  r.log.Hard.Commit,
+		Entries: entries,
+	}
 	for _, f := range followers {
 		m.To = uint64(f.id)
 		r.send(&m)
@@ -153,7 +164,8 @@ func (r *Replica) tickSteadyLead() bool {
 		return false
 	}
 	lead.lastAtTick = r.log.Last().Index
-	if lead.ticks++; lead.ticks%heartbeatTicks != 1 {
+	lead.ticks++
+	if lead.ticks%heartbeatTicks != 1 {
 		return true
 	}
 	for _, m := range r.state.Group.Members {

@@ -49,7 +49,8 @@ func (s *Summary) Encode() state.Summary {
 	} {
 		buf = codec.AppendUint(buf, n)
 	}
-	if buf = s.Group.Append(buf); s.Expiring {
+	buf = s.Group.Append(buf)
+	if s.Expiring {
 		buf = codec.AppendBool(buf, true)
 	}
 	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}

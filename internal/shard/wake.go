@@ -11,18 +11,8 @@ import (
 // log, and then puts it back in its role. The library takes all of that log to
 // be on disk, so it hears from no peer until that is true.
 
-const (
-	heartbeatTicks = 2
-	// quorumTicks is how long a leader goes on without hearing from a majority.
-	quorumTicks = 5
-
-	maxMessageSize      = 256 << 10
-	maxInflightMessages = 128
-	maxInflightSize     = 8 << 20
-
-	// maxHeld bounds the messages that wait for the disk. More are lost, as on any network.
-	maxHeld = 64
-)
+// maxHeld bounds the messages that wait for the disk. More are lost, as on any network.
+const maxHeld = 64
 
 // waking is what the library must be spared while it is newly woken.
 type waking struct {
@@ -31,10 +21,16 @@ type waking struct {
 	held []*pb.Message
 }
 
-// driven returns the library, for any call that may change it.
-func (r *Replica) driven() *raft.RawNode {
+// library returns the library, for any call that may change it.
+func (r *Replica) library() *raft.RawNode {
+	r.wake()
+	return r.raft
+}
+
+// wake ends the replica's steady spell, if it is in one.
+func (r *Replica) wake() {
 	if !r.isSteady() {
-		return r.raft
+		return
 	}
 	r.env.Stats.Wakes++
 	r.waking.last = r.log.Last().Index
@@ -43,7 +39,6 @@ func (r *Replica) driven() *raft.RawNode {
 	} else {
 		r.wakeAsFollower()
 	}
-	return r.raft
 }
 
 func (r *Replica) wakeAsFollower() {
@@ -64,36 +59,12 @@ func (r *Replica) wakeAsLeader() {
 	}
 }
 
-// startLibrary makes the library a follower that knows of no leader.
-func (r *Replica) startLibrary(hard raftlog.HardState) {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        uint64(r.state.Replica),
-		Applied:                   r.state.Applied.Index,
-		Storage:                   storage{Log: r.log, replica: r, hard: hard},
-		Logger:                    panicsOnly{},
-		HeartbeatTick:             heartbeatTicks,
-		ElectionTick:              quorumTicks,
-		MaxSizePerMsg:             maxMessageSize,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightSize,
-		AsyncStorageWrites:        true,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-	})
-	if err != nil {
-		panic(err) // Only a wrong constant above can cause this.
-	}
-	r.raft = node
-}
-
 // awaitsSync reports whether the library counts entries that are not on disk yet.
 func (r *Replica) awaitsSync() bool { return r.steady.synced < r.waking.last }
 
 // stepOrHold gives a peer's message to the library, now or after the sync.
 func (r *Replica) stepOrHold(m *pb.Message) {
-	r.driven()
+	r.wake()
 	switch {
 	case !r.awaitsSync():
 		r.stepLibrary(m)
@@ -119,6 +90,6 @@ func (r *Replica) releaseHeld() bool {
 // Until it has applied the log that it woke with, it drops one without a word.
 // That log may have been cut short since, by another leader.
 func (r *Replica) mayChangeMembers() bool {
-	r.driven()
+	r.wake()
 	return r.state.Applied.Index >= min(r.waking.last, r.log.Last().Index)
 }

@@ -229,7 +229,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "votes-asked-before-sync", breaks: OneOwner, script: "TestCandidateForgetsItsTerm",
-		file: "shard/flush.go",
+		file: "shard/library.go",
 		old:  "case pb.MsgVote:", new: "case pb.MsgSnap:",
 	},
 	{
@@ -264,7 +264,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "commit-not-learnt-from-a-refusal", breaks: Liveness, script: "TestOnlyTheRemovedReplicaKnows",
-		file: "shard/replica.go",
+		file: "shard/library.go",
 		old:  "r.learnCommit(m)", new: "",
 	},
 	{
