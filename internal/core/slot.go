@@ -142,7 +142,7 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 // That replica may have voted, so it can only be replaced, as on a lost disk.
 func (s *slot) step(m *wire.RaftMessage) {
 	env, to := &s.lane.shards, membership.ReplicaID(m.To)
-	if to > s.lastReplica && shard.HeldBy(m, s.lane.core.config.Identity.Disk) {
+	if to > s.lastReplica && m.HeldBy == s.lane.core.config.Identity.Disk {
 		env.Err = cmp.Or(env.Err, fmt.Errorf("%w: it lacks replica %v of shard %d", identity.ErrStale, to, s.shard))
 	} else if s.replica != nil {
 		s.replica.Step(m)

@@ -1,13 +1,9 @@
 package shard
 
 import (
-	"encoding/binary"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/parcelwise/waybill/internal/membership"
-	"github.com/parcelwise/waybill/internal/wire"
 )
 
 // Reads are confirmed by heartbeats. Each carries the number of the owner's
@@ -27,14 +23,13 @@ type confirmations struct {
 type confirmation struct {
 	from   membership.ReplicaID
 	number uint64
-	// unwilling is set if its last answer said that it would refuse a hand-over.
-	unwilling bool
 }
 
 func (c *confirmations) of(id membership.ReplicaID) *confirmation {
 	i := slices.IndexFunc(c.heard, func(heard confirmation) bool { return heard.from == id })
 	if i < 0 {
-		i, c.heard = len(c.heard), append(c.heard, confirmation{from: id})
+		i = len(c.heard)
+		c.heard = append(c.heard, confirmation{from: id})
 	}
 	return &c.heard[i]
 }
@@ -52,17 +47,7 @@ func (r *Replica) askToConfirm() {
 	r.confirm(r.state.Replica, c.asked)
 }
 
-// takeConfirmation takes the number out of an answer to a heartbeat.
-func (r *Replica) takeConfirmation(m *wire.RaftMessage) {
-	from := membership.ReplicaID(m.From)
-	_, member := r.state.Group.Member(from)
-	if member && r.role == raft.StateLeader && m.Term == r.log.Hard.Term && len(m.Context) == numberSize {
-		r.reign.confirmations.of(from).unwilling = m.Reject
-		r.confirm(from, binary.LittleEndian.Uint64(m.Context))
-	}
-	m.Context, m.Reject = nil, false
-}
-
+// confirm notes a member's answer, and tells the owner once a majority has given it.
 func (r *Replica) confirm(from membership.ReplicaID, number uint64) {
 	c := &r.reign.confirmations
 	heard := c.of(from)

@@ -216,6 +216,12 @@ func (r *Replica) stepElection(m *pb.Message) {
 	r.step(m)
 }
 
+// commitNews is the context of a pre-vote or of its answer, for learnCommit at the other end.
+func (r *Replica) commitNews() []byte {
+	news := codec.AppendUint(nil, r.state.Applied.Index)
+	return codec.AppendUint(news, r.state.Applied.Term)
+}
+
 // learnCommit takes from a pre-vote, or a refusal of one, the news that a change of members has
 // committed. Without it the replica with the longest log may be unable to stand,
 // and refuse for ever a vote that the others need. It may have been removed,

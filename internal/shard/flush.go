@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/wire"
 )
@@ -62,12 +61,11 @@ func (r *Replica) Flush() {
 func (r *Replica) send(m *wire.RaftMessage) {
 	self := r.state.Replica
 	m.From = uint64(self)
-	// Raft leaves these fields unused. See learnCommit and yieldToPreferred.
 	switch m.Type {
 	case pb.MsgPreVote, pb.MsgPreVoteResp:
-		m.Context = codec.AppendUint(codec.AppendUint(nil, r.state.Applied.Index), r.state.Applied.Term)
+		m.Context = r.commitNews()
 	case pb.MsgHeartbeatResp:
-		m.Reject = !r.mayTakeOver()
+		m.Unwilling = !r.mayTakeOver()
 	}
 	to := membership.ReplicaID(m.To).Node()
 	// A node that we have not heard from has not yet had its say about our disk.

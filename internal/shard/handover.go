@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/membership"
@@ -17,11 +18,32 @@ const (
 	probation = 2 * time.Second
 )
 
+// handOver is what a leader keeps for passing its place on.
+type handOver struct {
+	// until is set while Raft tries to.
+	until time.Duration
+	// next is the earliest time for another try.
+	next time.Duration
+	// yieldPause is how much longer one waits that is only for the sake of preference.
+	yieldPause time.Duration
+	// unwilling has the members whose last answer to a heartbeat said that they would refuse.
+	unwilling []membership.ReplicaID
+}
+
+func (h *handOver) underWay() bool { return h.until != 0 }
+
+func (h *handOver) noteAnswer(from membership.ReplicaID, unwilling bool) {
+	h.unwilling = slices.DeleteFunc(h.unwilling, func(id membership.ReplicaID) bool { return id == from })
+	if unwilling {
+		h.unwilling = append(h.unwilling, from)
+	}
+}
+
 // stepAside hands the shard to the best member that can take it now.
 func (r *Replica) stepAside() {
 	for _, m := range r.byPreference() {
 		if m.ID != r.state.Replica && r.canTakeOver(m) {
-			r.handOver(m)
+			r.handOverTo(m)
 			return
 		}
 	}
@@ -34,11 +56,13 @@ func (r *Replica) yieldToPreferred() {
 		return
 	}
 	// Two nodes that see the catalog at different moments may prefer each other.
-	if r.reign.ticks < int(probation/TickInterval) || r.now() < r.reign.nextHandOver+r.reign.yieldPause {
+	h := &r.reign.handOver
+	if r.reign.ticks < int(probation/TickInterval) || r.now() < h.next+h.yieldPause {
 		return
 	}
-	if m, ok := r.state.Group.On(preferred, peers.Disk(preferred)); ok && r.canTakeOver(m) && !r.reign.confirmations.of(m.ID).unwilling {
-		r.handOver(m)
+	m, ok := r.state.Group.On(preferred, peers.Disk(preferred))
+	if ok && r.canTakeOver(m) && !slices.Contains(h.unwilling, m.ID) {
+		r.handOverTo(m)
 	}
 }
 
@@ -52,14 +76,14 @@ func (r *Replica) canTakeOver(m membership.Member) bool {
 	return m.Role != membership.Outgoing && r.couldOwn(m) && r.caughtUp(m)
 }
 
-// handOver resigns first, as Raft drops proposals during a transfer. The calls
+// handOverTo resigns first, as Raft drops proposals during a transfer. The calls
 // in progress are parked, and reach the next owner as retries.
-func (r *Replica) handOver(to membership.Member) {
-	if r.now() < r.reign.nextHandOver {
+func (r *Replica) handOverTo(to membership.Member) {
+	if r.now() < r.reign.handOver.next {
 		return
 	}
 	r.resign()
-	r.reign.handOverUntil = r.now() + handOverTime
+	r.reign.handOver.until = r.now() + handOverTime
 	r.probing = true
 	r.library().TransferLeader(uint64(to.ID))
 }
@@ -67,6 +91,7 @@ func (r *Replica) handOver(to membership.Member) {
 func (r *Replica) abandonHandOver() {
 	// A transfer to the leader itself ends the one in progress.
 	r.library().TransferLeader(uint64(r.state.Replica))
-	r.reign.handOverUntil, r.reign.nextHandOver = 0, r.now()+handOverPause
-	r.reign.yieldPause = min(2*r.reign.yieldPause+handOverPause, maxYieldPause)
+	h := &r.reign.handOver
+	h.until, h.next = 0, r.now()+handOverPause
+	h.yieldPause = min(2*h.yieldPause+handOverPause, maxYieldPause)
 }

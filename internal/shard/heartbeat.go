@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/cluster"
@@ -10,7 +11,7 @@ import (
 	"github.com/parcelwise/waybill/internal/wire"
 )
 
-// sendHeartbeat sends one of Raft's heartbeats, with news in the fields that Raft leaves unused.
+// sendHeartbeat sends one of Raft's heartbeats, for the library or for a steady leader.
 func (r *Replica) sendHeartbeat(to membership.ReplicaID, commit uint64) {
 	// A leader without a lease must not keep the few that it reaches from voting for another.
 	if r.owner == nil && !r.holdsLease() {
@@ -18,19 +19,31 @@ func (r *Replica) sendHeartbeat(to membership.ReplicaID, commit uint64) {
 	}
 	var number [numberSize]byte
 	binary.LittleEndian.PutUint64(number[:], r.reign.confirmations.asked)
-	m := wire.RaftMessage{Type: pb.MsgHeartbeat, To: uint64(to), Term: r.log.Hard.Term, Commit: commit, Context: number[:]}
-	// This tells a follower how far it has to go.
-	m.Index = r.log.Hard.Commit
+	m := wire.RaftMessage{
+		Type:         pb.MsgHeartbeat,
+		To:           uint64(to),
+		Term:         r.log.Hard.Term,
+		Commit:       commit,
+		Context:      number[:],
+		LeaderCommit: r.log.Hard.Commit,
+	}
 	// A member gets a vote, or a commit index, only after it has acknowledged something.
 	if member, _ := r.state.Group.Member(to); member.Votes() || commit > 0 {
-		m.LogTerm = uint64(member.Disk)
+		m.HeldBy = member.Disk
 	}
 	r.send(&m)
 }
 
-// HeldBy reports whether a message shows that its addressee was once durable on the disk.
-func HeldBy(m *wire.RaftMessage, disk cluster.DiskID) bool {
-	return m.Type == pb.MsgHeartbeat && cluster.DiskID(m.LogTerm) == disk
+// takeHeartbeatAnswer takes from an answer what is not for Raft.
+func (r *Replica) takeHeartbeatAnswer(m *wire.RaftMessage) {
+	from := membership.ReplicaID(m.From)
+	_, member := r.state.Group.Member(from)
+	if member && r.role == raft.StateLeader && m.Term == r.log.Hard.Term && len(m.Context) == numberSize {
+		r.reign.handOver.noteAnswer(from, m.Unwilling)
+		r.confirm(from, binary.LittleEndian.Uint64(m.Context))
+	}
+	// The library would take the number for one of its own.
+	m.Context = nil
 }
 
 // askLeader is for when the leader's node is live, and yet the leader is silent or

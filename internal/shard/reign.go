@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -22,13 +20,8 @@ type reign struct {
 	requests int
 	load     float64
 
-	// handOverUntil is set while Raft tries to pass leadership on.
-	handOverUntil time.Duration
-	nextHandOver  time.Duration
-	// yieldPause is how much longer a hand-over waits that is only for the sake of preference.
-	yieldPause time.Duration
-
-	move move
+	handOver handOver
+	move     move
 	// sending has the members that a snapshot is wished for or on its way to.
 	sending []membership.ReplicaID
 }
@@ -54,7 +47,7 @@ func (r *Replica) changeRole(role raft.StateType, leader membership.ReplicaID) {
 // includes an entry of its own term, and so all that any owner acknowledged.
 func (r *Replica) maybeReign() {
 	applied := r.state.Applied
-	if applied != r.log.Last() || applied.Term != r.log.Hard.Term || r.reign.handOverUntil != 0 || !r.holdsLease() {
+	if applied != r.log.Last() || applied.Term != r.log.Hard.Term || r.reign.handOver.underWay() || !r.holdsLease() {
 		return
 	}
 	start := owner.Applied{Times: r.state.Times, Highest: r.state.Highest, Expiring: r.state.Expiring}
@@ -85,8 +78,8 @@ func (r *Replica) pollReign(changed bool) {
 		reign.quietTicks = 0
 	}
 	switch {
-	case reign.handOverUntil != 0:
-		if r.now() >= reign.handOverUntil {
+	case reign.handOver.underWay():
+		if r.now() >= reign.handOver.until {
 			r.abandonHandOver()
 		}
 	case r.owner == nil:

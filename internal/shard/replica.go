@@ -110,9 +110,9 @@ func (r *Replica) Step(m *wire.RaftMessage) {
 			r.fail(fmt.Errorf("%w: shard %d lacks entries that it acknowledged", identity.ErrStale, r.state.Shard))
 			return
 		}
-		r.heardLeader(m.Term, m.Index)
+		r.heardLeader(m.Term, m.LeaderCommit)
 	case pb.MsgHeartbeatResp:
-		r.takeConfirmation(m)
+		r.takeHeartbeatAnswer(m)
 	}
 	if r.isSteady() && r.stepSteady(m) {
 		return
@@ -168,7 +168,7 @@ func (r *Replica) HasTimers() bool {
 	if r.role != raft.StateLeader {
 		return !r.election.settled
 	}
-	return r.reign.handOverUntil != 0 || r.env.Leaving || r.now() < r.reign.move.briskUntil
+	return r.reign.handOver.underWay() || r.env.Leaving || r.now() < r.reign.move.briskUntil
 }
 
 // Tick drives the slow timers.

@@ -41,6 +41,8 @@ func FuzzPacket(f *testing.F) {
 	for shard, m := range []wire.Message{
 		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgApp, Term: 2, Index: 7, Entries: []*pb.Entry{entry}}},
 		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgAppResp, Term: 2, Reject: true}},
+		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgHeartbeat, Term: 2, LeaderCommit: 9, HeldBy: 77}},
+		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgHeartbeatResp, Term: 2, Unwilling: true}},
 		{Kind: wire.Forward, ID: 5, Request: &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: "k"}}}},
 		{Kind: wire.Reply, ID: 5, Response: api.Refusal(api.Cause_NO_OWNER, "none").Response()},
 		{Kind: wire.WhoOwns},

@@ -9,7 +9,7 @@ import (
 	"github.com/parcelwise/waybill/internal/lease"
 )
 
-const version = 1
+const version = 2
 
 // Lanes is the number of sets that a node's shards are split into, to be worked
 // on side by side. It is the same on all nodes, so a section goes to its lane unread.

@@ -5,12 +5,13 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/raftlog"
 )
 
 // RaftMessage is a message between two replicas. It has the fields of the Raft
-// library's own, which would cost an allocation for each.
+// library's own, which would cost an allocation for each, and a few more.
 type RaftMessage struct {
 	Type           pb.MessageType
 	To, From, Term uint64
@@ -18,8 +19,19 @@ type RaftMessage struct {
 	LogTerm, Index, Commit uint64
 	Reject                 bool
 	RejectHint             uint64
-	Context                []byte
-	Entries                []*pb.Entry
+	// Context is the number of a heartbeat and of its answer, or what the
+	// sender of a pre-vote or of its answer has applied.
+	Context []byte
+	Entries []*pb.Entry
+
+	// The library never sees the rest.
+
+	// LeaderCommit, in a heartbeat, is the leader's own commit index. Commit may lag behind it.
+	LeaderCommit uint64
+	// HeldBy, in a heartbeat, is the disk on which the addressee was once durable, or 0.
+	HeldBy cluster.DiskID
+	// Unwilling, in the answer to a heartbeat, says that the sender would refuse a hand-over.
+	Unwilling bool
 }
 
 // FromLibrary converts a message of the Raft library.
@@ -59,6 +71,13 @@ func appendRaft(buf []byte, m *RaftMessage) []byte {
 		buf = codec.AppendUint(buf, e.GetType())
 		buf = codec.AppendBytes(buf, e.Data)
 	}
+	switch m.Type {
+	case pb.MsgHeartbeat:
+		buf = codec.AppendUint(buf, m.LeaderCommit)
+		buf = codec.AppendUint(buf, m.HeldBy)
+	case pb.MsgHeartbeatResp:
+		buf = codec.AppendBool(buf, m.Unwilling)
+	}
 	return buf
 }
 
@@ -66,7 +85,8 @@ func appendRaft(buf []byte, m *RaftMessage) []byte {
 func readRaft(r *codec.Reader, m *RaftMessage) {
 	m.Type, m.To, m.From, m.Term = pb.MessageType(r.Uint()), r.Uint(), r.Uint(), r.Uint()
 	m.LogTerm, m.Index, m.Commit = r.Uint(), r.Uint(), r.Uint()
-	if m.Reject = r.Bool(); m.Reject {
+	m.Reject = r.Bool()
+	if m.Reject {
 		m.RejectHint = r.Uint()
 	}
 	if context := r.Bytes(); len(context) > 0 {
@@ -75,6 +95,12 @@ func readRaft(r *codec.Reader, m *RaftMessage) {
 	for i := range uint64(r.Count()) {
 		id := raftlog.EntryID{Index: m.Index + 1 + i, Term: r.Uint()}
 		m.Entries = append(m.Entries, raftlog.NewEntry(id, pb.EntryType(r.Uint()), r.Bytes()))
+	}
+	switch m.Type {
+	case pb.MsgHeartbeat:
+		m.LeaderCommit, m.HeldBy = r.Uint(), cluster.DiskID(r.Uint())
+	case pb.MsgHeartbeatResp:
+		m.Unwilling = r.Bool()
 	}
 	if !travels(m.Type) || m.Term == 0 {
 		r.Fail()
