@@ -7,6 +7,10 @@
 //
 // The core has no goroutines, sockets or clocks. A Host supplies those: package
 // node in production, and package sim under test.
+//
+// Start with round.go. A round hands packets (receive.go) and calls to lanes
+// (lane.go), and a lane to its shards' slots (slot.go). The other files are what
+// the node does for all its shards together.
 package core
 
 import (

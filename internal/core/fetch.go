@@ -49,7 +49,8 @@ func (c *Core) planFetch() (parts []catchUp, size int) {
 		replica := f.waiting[0]
 		f.waiting = f.waiting[1:]
 		if part, needed := replica.PlanFetch(); needed {
-			parts, size = append(parts, catchUp{part, c.slots[replica.Summary().Shard]}), size+part.Size
+			parts = append(parts, catchUp{CatchUp: part, slot: c.slots[replica.Summary().Shard]})
+			size += part.Size
 		}
 	}
 	return parts, size

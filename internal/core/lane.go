@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/call"
-	"github.com/parcelwise/waybill/internal/cluster"
-	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/once"
 	"github.com/parcelwise/waybill/internal/owner"
 	"github.com/parcelwise/waybill/internal/route"
@@ -41,13 +39,6 @@ type lane struct {
 	// loads and removals are left for the core.
 	loads    []load
 	removals []shard.Summary
-}
-
-// section is the part of a packet that is about this lane's shards.
-type section struct {
-	from    cluster.NodeID
-	data    []byte
-	trusted bool
 }
 
 type admitted struct {
@@ -167,12 +158,22 @@ func (l *lane) run() {
 	}
 	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
 
-	for l.ripeAt() <= c.now.Mono {
+	l.touchRipe()
+	l.flush()
+}
+
+// touchRipe has the entries proposed that have waited long enough for more writes.
+func (l *lane) touchRipe() {
+	for l.ripeAt() <= l.core.now.Mono {
 		s := l.lingering[0].slot
 		l.lingering, s.lingers = l.lingering[1:], false
 		s.touch()
 	}
+}
 
+// flush has the touched slots act, and adds what they logged to the shared log.
+func (l *lane) flush() {
+	c := l.core
 	// Flushing one slot may touch it again.
 	for i := 0; i < len(l.dirty); i++ {
 		l.dirty[i].flush()
@@ -216,19 +217,6 @@ func (l *lane) deliverSynced() {
 		}
 		l.spare = emptied(l.unsynced[0].responses)
 		l.unsynced = slices.Delete(l.unsynced, 0, 1)
-	}
-}
-
-func (l *lane) receive(s section) {
-	c := l.core
-	var m wire.Message
-	for r := codec.NewReader(s.data); r.More(); {
-		err := wire.ReadMessage(&r, &m)
-		if err != nil || int(m.Shard) >= len(c.slots) || c.slots[m.Shard].lane != l {
-			c.warnMalformed(s.from, err)
-			return
-		}
-		c.slots[m.Shard].receive(s.from, s.trusted, &m)
 	}
 }
 

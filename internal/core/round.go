@@ -33,12 +33,6 @@ type Input struct {
 	Map *cluster.Map
 }
 
-// Packet is a packet from a peer. The core keeps its bytes.
-type Packet struct {
-	From cluster.NodeID
-	Data []byte
-}
-
 // round is what one round's steps pass to each other.
 type round struct {
 	beats  beats
@@ -111,33 +105,6 @@ func (c *Core) NextRound() time.Duration {
 		next = min(next, l.ripeAt())
 	}
 	return next
-}
-
-// receive takes a packet's heartbeat, and queues its sections for their lanes.
-func (c *Core) receive(p Packet) error {
-	packet, err := wire.Unpack(p.Data)
-	if err != nil || p.From == c.config.Self {
-		c.warnMalformed(p.From, err)
-		return nil
-	}
-	receipt, err := c.peers.Receive(p.From, &packet.Heartbeat, c.now.Mono)
-	if err != nil {
-		return err
-	}
-	if receipt.Prompt {
-		c.clock.Observe(p.From, packet.Heartbeat.Clock, c.now.Mono)
-	}
-	for i, data := range packet.Sections {
-		if len(data) > 0 {
-			l := c.lanes[i]
-			l.sections = append(l.sections, section{from: p.From, data: data, trusted: receipt.Trusted})
-		}
-	}
-	return nil
-}
-
-func (c *Core) warnMalformed(from cluster.NodeID, err error) {
-	c.config.Logger.Warn("dropped a packet that makes no sense", "from", from, "error", err)
 }
 
 // admit queues a client's call for its shard's lane.

@@ -1,16 +1,10 @@
 package core
 
 import (
-	"cmp"
-	"fmt"
-
-	"github.com/parcelwise/waybill/internal/cluster"
-	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/raftlog"
 	"github.com/parcelwise/waybill/internal/route"
 	"github.com/parcelwise/waybill/internal/shard"
-	"github.com/parcelwise/waybill/internal/wire"
 )
 
 // slot is one shard on this node: always a router, and sometimes a replica.
@@ -83,7 +77,7 @@ func (s *slot) hasTimers() bool {
 }
 
 func (s *slot) poll(changed bool) {
-	if replica := s.settledReplica(); replica != nil {
+	if replica := s.flushedReplica(); replica != nil {
 		replica.Poll(changed)
 	}
 	if s.router.Busy() {
@@ -93,87 +87,16 @@ func (s *slot) poll(changed bool) {
 }
 
 func (s *slot) tick() {
-	if replica := s.settledReplica(); replica != nil {
+	if replica := s.flushedReplica(); replica != nil {
 		replica.Tick()
 		s.touch()
 	}
 }
 
-// settledReplica flushes the replica if need be. Its timers go by its role, which is known as of its last flush.
-func (s *slot) settledReplica() *shard.Replica {
+// flushedReplica flushes the replica if need be. Its timers go by its role, which is known as of its last flush.
+func (s *slot) flushedReplica() *shard.Replica {
 	if s.replica != nil && s.dirty {
 		s.replica.Flush()
 	}
 	return s.replica
-}
-
-func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
-	s.touch()
-	switch m.Kind {
-	case wire.Forward:
-		s.router.Forwarded(from, m.ID, m.Request)
-	case wire.Reply:
-		s.router.Replied(from, m.ID, m.Response)
-	case wire.WhoOwns:
-		s.router.Asked(from)
-	case wire.Owner:
-		s.router.Told(from, route.Hint{Node: m.Node, Term: m.Term})
-	case wire.HowFar:
-		if trusted {
-			s.tellHowFar(from, m.ID)
-		}
-	case wire.StillLeads:
-		if replica := s.settledReplica(); replica == nil || !replica.Reassure(membership.ReplicaID(m.ID)) {
-			s.lane.shards.Outbox.Send(from, &wire.Message{Kind: wire.LeadsNot, Shard: s.shard, ID: m.ID, Term: m.Term})
-		}
-	case wire.Raft:
-		if trusted && membership.ReplicaID(m.Raft.From).Node() == from {
-			s.step(&m.Raft)
-		}
-	default:
-		if trusted && s.replica != nil {
-			s.receiveFromReplica(from, m)
-		}
-	}
-}
-
-// step passes on a message from another replica. One for a replica that this
-// disk has held and knows nothing of proves that the disk went back in time.
-// That replica may have voted, so it can only be replaced, as on a lost disk.
-func (s *slot) step(m *wire.RaftMessage) {
-	env, to := &s.lane.shards, membership.ReplicaID(m.To)
-	if to > s.lastReplica && m.HeldBy == s.lane.core.config.Identity.Disk {
-		env.Err = cmp.Or(env.Err, fmt.Errorf("%w: it lacks replica %v of shard %d", identity.ErrStale, to, s.shard))
-	} else if s.replica != nil {
-		s.replica.Step(m)
-	}
-}
-
-func (s *slot) tellHowFar(to cluster.NodeID, id uint64) {
-	answer := wire.Message{Kind: wire.ThisFar, Shard: s.shard, ID: id}
-	if s.replica != nil {
-		answer.Term, answer.Last = s.replica.HowFar()
-	} else if s.lane.core.storeJobs.running {
-		// The replica may only be stopped for a snapshot. The question will come again.
-		return
-	}
-	s.lane.shards.Outbox.Send(to, &answer)
-}
-
-func (s *slot) receiveFromReplica(from cluster.NodeID, m *wire.Message) {
-	switch id := membership.ReplicaID(m.ID); m.Kind {
-	case wire.ThisFar:
-		if m.ID == s.lane.shards.Nonce {
-			s.replica.ToldHowFar(from, m.Term, m.Last)
-		}
-	case wire.LeadsNot:
-		s.settledReplica().ToldLeadsNot(from, m.Term)
-	case wire.IsMember:
-		s.replica.AskedIfMember(id)
-	case wire.Removed:
-		// This is the only proof on which a replica is deleted. What the catalog says is not.
-		if id == s.replica.Summary().Replica {
-			s.lane.removals = append(s.lane.removals, shard.Tombstone(s.shard, id))
-		}
-	}
 }

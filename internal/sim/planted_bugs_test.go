@@ -279,7 +279,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "forgotten-replica-keeps-its-seat", breaks: Liveness, script: "TestDiskForgetsAWholeReplica",
-		file: "core/slot.go",
+		file: "core/receive.go",
 		old:  "to > s.lastReplica &&", new: "false &&",
 	},
 	{
