@@ -54,7 +54,7 @@ type Stats struct {
 	SnapshotsSent, LogBytes                    uint64
 
 	// These are as of now.
-	Replicas, Led, Owned, Remembered, Parked, SnapshotsWaiting uint64
+	Replicas, Owned, Remembered, Parked, SnapshotsWaiting uint64
 }
 
 // Stats returns the node's figures.
@@ -86,9 +86,6 @@ func (c *Core) Stats() Stats {
 			continue
 		}
 		stats.Replicas++
-		if s.replica.Leads() {
-			stats.Led++
-		}
 		if s.replica.Owns() {
 			stats.Owned++
 			stats.Remembered += uint64(s.replica.Remembered())
