@@ -44,7 +44,8 @@ func (a *access) load(addrs string) (err error) {
 			return fmt.Errorf("--ca: %w", err)
 		}
 	}
-	if a.token = strings.TrimSpace(a.token); a.token == "" {
+	a.token = strings.TrimSpace(a.token)
+	if a.token == "" {
 		return nil
 	}
 	if strings.Contains(addrs, "http://") {

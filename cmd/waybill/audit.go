@@ -32,7 +32,8 @@ func newAuditCommand() *cobra.Command {
 				return dumpTraces(cmd.OutOrStdout(), paths, key)
 			}
 			if len(options.Hosts) > 0 {
-				if options.Host = slices.Index(options.Hosts, self); options.Host < 0 {
+				options.Host = slices.Index(options.Hosts, self)
+				if options.Host < 0 {
 					return usageError(cmd, errors.New("--self must be one of --hosts"))
 				}
 				_, port, _ := net.SplitHostPort(self)

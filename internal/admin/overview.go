@@ -54,7 +54,8 @@ func (h *handler) overview(*http.Request) (any, error) {
 		if shard.Owner == 0 || seen.Settled(i) {
 			continue
 		}
-		if overview.Moving++; overview.Moving <= maxMovesListed {
+		overview.Moving++
+		if overview.Moving <= maxMovesListed {
 			overview.Moves = append(overview.Moves, describeShard(state, seen, i))
 		}
 	}

@@ -22,7 +22,8 @@ func (a *auditor) checkBalance(f *field) {
 		}
 	}
 	for _, s := range f.steps {
-		if surplus[s.before]--; surplus[s.before] < 0 {
+		surplus[s.before]--
+		if surplus[s.before] < 0 {
 			a.broke(Saved, shown(s.content, s.answer), "more writes found %v at %s than left it there, so one was lost or doubled", f, f.show(s.before))
 			return
 		}

@@ -43,7 +43,8 @@ func (d *dealer) add(key string, record []byte) {
 		d.here.add(group, record)
 		return
 	}
-	if d.hands[host] = appendGrouped(d.hands[host], group, record); len(d.hands[host]) >= batchSize {
+	d.hands[host] = appendGrouped(d.hands[host], group, record)
+	if len(d.hands[host]) >= batchSize {
 		d.send(host)
 	}
 }

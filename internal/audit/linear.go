@@ -111,7 +111,8 @@ func (m model) apply(record []cell, op *api.Op) (value, bool) {
 	next := value{number: c.value.number + s.change}
 	switch name.kind {
 	case state:
-		if next = s.after; c.value != s.before {
+		next = s.after
+		if c.value != s.before {
 			return value{}, false
 		}
 	case counter:

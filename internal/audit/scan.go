@@ -116,7 +116,8 @@ func readBatches(ctx context.Context, path string, batches chan<- batch) error {
 		b := batch{path: path, clockError: r.Header.ClockError}
 		for len(b.data) < batchSize {
 			record, err := r.NextRecord()
-			if done = err == io.EOF; done {
+			done = err == io.EOF
+			if done {
 				break
 			}
 			if err != nil {

@@ -125,7 +125,8 @@ const Forever = time.Duration(math.MaxInt64)
 func (w *waits) quantile(q float64) time.Duration {
 	wanted := int64(math.Ceil(q * float64(w.count)))
 	for bin, count := range w.bins {
-		if wanted -= int64(count); wanted <= 0 {
+		wanted -= int64(count)
+		if wanted <= 0 {
 			return min(w.longest, micros(firstBin*math.Exp2(float64(bin)/binsPerDoubling))).duration()
 		}
 	}

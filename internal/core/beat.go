@@ -25,7 +25,8 @@ type beats struct {
 
 // advance reports whether any beat is due. A node that was paused does not make up for it.
 func (b *beats) advance(now time.Duration) bool {
-	if b.due = 0; now >= b.next {
+	b.due = 0
+	if now >= b.next {
 		grid := now.Truncate(beat)
 		b.due = int(min(max(grid-b.last, beat), restingBeat) / beat)
 		b.last, b.count = grid, b.count+b.due

@@ -149,7 +149,8 @@ func (s *strike) drawBySize(dir string, files []string) string {
 	drawn, total := files[0], int64(0)
 	for _, path := range files {
 		if info, err := os.Stat(filepath.Join(dir, path)); err == nil && info.Size() > 0 {
-			if total += info.Size(); s.random.Int64N(total) < info.Size() {
+			total += info.Size()
+			if s.random.Int64N(total) < info.Size() {
 				drawn = path
 			}
 		}

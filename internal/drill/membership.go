@@ -123,7 +123,8 @@ func (s *strike) admin(through []*node, args ...string) error {
 		if err == nil {
 			return nil
 		}
-		if output = bytes.TrimSpace(output); len(output) > 0 {
+		output = bytes.TrimSpace(output)
+		if len(output) > 0 {
 			said = output[max(0, len(output)-500):]
 		}
 		if sleep.For(ctx, 500*time.Millisecond) != nil {

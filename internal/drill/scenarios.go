@@ -118,7 +118,8 @@ func atMost(what string, got, limit time.Duration) figure {
 func longestWait(what string, limit time.Duration, waits ...audit.Waits) figure {
 	var longest time.Duration
 	for _, w := range waits {
-		if longest = max(longest, w.Longest); w.Unanswered > 0 {
+		longest = max(longest, w.Longest)
+		if w.Unanswered > 0 {
 			longest = audit.Forever
 		}
 	}
@@ -213,7 +214,8 @@ func (o *outcome) overloadFigures() []figure {
 func memoryFigure(n usage.Report) figure {
 	var early, late int64
 	for i, point := range n.Series {
-		if late = max(late, point.Bytes); i < len(n.Series)*3/4 {
+		late = max(late, point.Bytes)
+		if i < len(n.Series)*3/4 {
 			early = late
 		}
 	}

@@ -113,7 +113,8 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	sides.Go(func() { result.Generators, result.Nodes = r.sampleUsage(ctx, measuring) })
 	retries.Go(func() { r.retries.run(running, measuring) })
 
-	if result.Seconds = r.watch(ctx); result.Seconds < int(r.Duration.Seconds()) {
+	result.Seconds = r.watch(ctx)
+	if result.Seconds < int(r.Duration.Seconds()) {
 		endPacing()
 	}
 	endMeasuring()

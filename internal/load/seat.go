@@ -115,7 +115,8 @@ func (s *seat) endAndUnlock(m *member) {
 		return
 	}
 	next := s.backlog[0]
-	if s.backlog = s.backlog[1:]; len(s.backlog) == 0 {
+	s.backlog = s.backlog[1:]
+	if len(s.backlog) == 0 {
 		s.backlog = nil
 	}
 	s.sendAndUnlock(next)

@@ -60,7 +60,8 @@ func (b *inbox) addDone(done func()) {
 // addCall returns false if there is no room.
 func (b *inbox) addCall(c *call.Call) (added bool) {
 	b.add(func(in *core.Input) {
-		switch added = len(b.mu.later) < maxCalls; {
+		added = len(b.mu.later) < maxCalls
+		switch {
 		case len(in.Calls) < callsPerRound:
 			in.Calls = append(in.Calls, c)
 		case added:

@@ -83,7 +83,8 @@ func (o *Owner) watchErasures(key string) (erased func() bool) {
 	p.pages++
 	before := p.erasures
 	return func() bool {
-		if p.pages--; p.pages == 0 {
+		p.pages--
+		if p.pages == 0 {
 			delete(o.paging, key)
 		}
 		return p.erasures != before

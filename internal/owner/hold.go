@@ -38,7 +38,8 @@ func (o *Owner) unhold(t *task) {
 	client := once.KeyOf(t.attempt().Client)
 	held := o.held[client]
 	i := slices.Index(held, t)
-	if held = slices.Delete(held, i, i+1); len(held) > 0 {
+	held = slices.Delete(held, i, i+1)
+	if len(held) > 0 {
 		o.held[client] = held
 	} else {
 		delete(o.held, client)

@@ -79,7 +79,8 @@ func (p *pending) add(w *entry.Write) uint64 {
 // times returns the times that a write decided now is logged with.
 func (o *Owner) times() entry.Times {
 	if open := o.pending.open(); open != nil {
-		if open.stale = o.env.Now.Mono-open.opened > maxOpenTime; !open.stale {
+		open.stale = o.env.Now.Mono-open.opened > maxOpenTime
+		if !open.stale {
 			return open.times
 		}
 	}
@@ -97,7 +98,8 @@ func (o *Owner) open() *pendingEntry {
 		return open
 	}
 	open := p.spare
-	if p.spare = nil; open == nil {
+	p.spare = nil
+	if open == nil {
 		open = &pendingEntry{}
 	}
 	open.opened, open.times = o.env.Now.Mono, o.times()

@@ -20,7 +20,8 @@ func (o *Owner) decide(t *task) {
 	var found state.Found
 	if attempt.Seq >= times.Horizon {
 		var known bool
-		if found, known = o.recall(t, client, attempt.Query(times)); !known {
+		found, known = o.recall(t, client, attempt.Query(times))
+		if !known {
 			return
 		}
 	}

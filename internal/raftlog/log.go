@@ -165,7 +165,8 @@ func (l *Log) Entries(lo, hi, maxSize uint64) []*pb.Entry {
 		if e == nil {
 			break
 		}
-		if size += uint64(len(e.Data)); size > maxSize && index > lo {
+		size += uint64(len(e.Data))
+		if size > maxSize && index > lo {
 			break
 		}
 		entries = append(entries, e)

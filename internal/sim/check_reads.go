@@ -35,7 +35,8 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 				continue
 			}
 			w.reach(ReadServed)
-			if l.shown = max(l.shown, model.began); count > least {
+			l.shown = max(l.shown, model.began)
+			if count > least {
 				l.shown = max(l.shown, model.events[count-1].write.recorded.position)
 			}
 			return

@@ -36,7 +36,8 @@ func (w *world) clusterTimes() (slowest, fastest uint64) {
 	for _, m := range w.machines {
 		if p := m.process; p != nil && p.knowsTime {
 			now := p.clusterTime()
-			if fastest = max(fastest, now); slowest == 0 || now < slowest {
+			fastest = max(fastest, now)
+			if slowest == 0 || now < slowest {
 				slowest = now
 			}
 		}

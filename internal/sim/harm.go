@@ -175,7 +175,8 @@ func (w *world) swapWitnessed(m *machine, worse image) bool {
 	log, err := wal.Open(config, checkpoint.ReplayFrom, func(uint64, []byte) error { return nil })
 	var testimony *core.Packet
 	if err == nil {
-		if testimony = w.witness(m, worse, log.End()); testimony == nil {
+		testimony = w.witness(m, worse, log.End())
+		if testimony == nil {
 			return false
 		}
 	}

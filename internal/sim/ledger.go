@@ -218,7 +218,8 @@ func (m *model) evaluate(wr *write, now uint64) *api.Answer {
 			results = append(results, &api.Result{Result: &api.Result_State{State: move.To}})
 		}
 		if expire := op.GetExpire(); expire != nil {
-			if next.expiresAt = 0; expire.TtlSeconds > 0 {
+			next.expiresAt = 0
+			if expire.TtlSeconds > 0 {
 				next.expiresAt = now + uint64(expire.TtlSeconds)*1e6
 			}
 			results = append(results, &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: next.expiresAt}})

@@ -31,7 +31,8 @@ func (w *world) cut(from, to *machine, d time.Duration) {
 	l := &w.network[from.id][to.id]
 	l.cuts++
 	w.after(d, func() {
-		if l.cuts = max(l.cuts-1, 0); l.cuts == 0 {
+		l.cuts = max(l.cuts-1, 0)
+		if l.cuts == 0 {
 			from.relinked(to)
 			to.relinked(from)
 		}

@@ -73,7 +73,8 @@ func Pack(to cluster.NodeID, heartbeat *lease.Heartbeat, outboxes *[Lanes]Outbox
 			continue
 		}
 		packet = codec.AppendBytes(append(packet, byte(lane)), section)
-		if outbox.sections[to] = section[:0]; cap(section) > maxKeptSize {
+		outbox.sections[to] = section[:0]
+		if cap(section) > maxKeptSize {
 			outbox.sections[to] = nil
 		}
 	}

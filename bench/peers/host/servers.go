@@ -131,7 +131,8 @@ func Addresses(n int) ([]string, error) {
 		address := "127.0.0.1:" + strconv.Itoa(port)
 		if listener, err := net.Listen("tcp", address); err == nil {
 			listener.Close()
-			if free = append(free, address); len(free) == n {
+			free = append(free, address)
+			if len(free) == n {
 				return free, nil
 			}
 		}

@@ -152,7 +152,8 @@ func (k *keys) next() (key Key, amount int32) {
 		return p.key, amount
 	}
 	key = p.key
-	if p.scans++; p.scans == scansPerParcel {
+	p.scans++
+	if p.scans == scansPerParcel {
 		*p = k.newParcel()
 	}
 	return key, 1

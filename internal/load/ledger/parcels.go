@@ -69,7 +69,8 @@ func (b *bin) choose(kind Kind, slots int, random *rand.Rand) uint32 {
 	}
 	var slot int
 	for range pickTries {
-		if slot = random.IntN(slots); slot >= len(b.live) {
+		slot = random.IntN(slots)
+		if slot >= len(b.live) {
 			b.live = append(b.live, 0)
 			return b.arrive(len(b.live) - 1)
 		}

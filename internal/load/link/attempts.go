@@ -133,7 +133,8 @@ func (t *Tap) forget(tag uint64, s send) {
 		t.ownSends--
 	}
 	if w := t.writes[s.seq]; w != nil {
-		if w.open--; w.open == 0 && w.ended {
+		w.open--
+		if w.open == 0 && w.ended {
 			delete(t.writes, s.seq)
 		}
 	}

@@ -26,7 +26,8 @@ func (t *Tap) nag(w *write, link client.Link, r *api.Request) {
 	}
 	n := &t.nagging
 	w.resendAt = time.Now().Add(crudeGap)
-	switch n.writes = append(n.writes, w); {
+	n.writes = append(n.writes, w)
+	switch {
 	case n.timer == nil:
 		n.timer = time.AfterFunc(crudeGap, t.resendDue)
 	case len(n.writes) == 1:
