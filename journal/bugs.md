@@ -205,8 +205,10 @@ then waited 3.5 s more, since the owner's node was live, and the other two neede
 pre-vote asks its leader whether it still leads, and is free to vote if not. The script demands a new owner in 2.5 s.
 `6cd760b`, `TestFollowerLetsGoOfALeaderWithoutLease`.
 
-Stalled replicas may answer heartbeats again. We feared that each answer would make a steady owner wake the Raft library, and
-guarded against it (`e768fdc`). But a script showed no such waking without the guard, so it went again.
+Stalled replicas may answer heartbeats again. Each answer made a steady owner wake the Raft library and add an entry, once a second
+on every shard for as long as the stall lasted. We guarded against that (`e768fdc`), and took the guard out when a script showed no
+waking without it (`3b98837`). The script was too kind: its follower was steady when the disk stalled, and such a one soon holds
+all messages until a sync. An independent audit stalled one that was awake, and the guard is back: `TestOwnerStaysSteadyBesideAStalledDisk`.
 A leader without a lease still sends no heartbeats, but undoing that is now harmless, so it has no planted bug.
 
 ### One lost heartbeat deposed the owner of a quiet shard
@@ -267,8 +269,9 @@ looked at the nodes' times only now and then, and missed one that a waking owner
 asked for the time of a node whose planned stop, begun in a pause, had only just taken effect.
 
 The third failed 1 seed in a million. A cluster counted as at rest while a node without shards was still paused. The others had
-started cold an hour slow, and a write was stamped with the sleeper's time, which it gave up on waking. A real client would
-have taken a new `seq` after `CLOCK_AHEAD`. Rest now needs every node to have been awake for a second.
+started cold an hour slow, and a write was stamped with the sleeper's time, which it gave up on waking. A pause is a fault, and the
+probe is for after the faults, so rest now needs every node to have been awake for a second. The harm itself remains: the
+library's seqs only rise, so a client that took such a time gets `CLOCK_AHEAD` until cluster time catches up, or it starts afresh.
 
 ## On real processes
 

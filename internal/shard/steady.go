@@ -74,7 +74,9 @@ func (r *Replica) stepSteady(m *wire.RaftMessage) bool {
 	case m.Term != r.log.Hard.Term:
 		return false
 	case r.role == raft.StateLeader:
-		return r.steady.lead.step(m)
+		// A follower whose disk has stalled may still answer heartbeats, and the library could do nothing for it.
+		stalled := m.Type == pb.MsgHeartbeatResp && !r.env.Peers.Live(membership.ReplicaID(m.From).Node())
+		return r.steady.lead.step(m) || stalled
 	default:
 		return r.follow(m)
 	}

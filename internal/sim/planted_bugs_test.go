@@ -312,4 +312,9 @@ var plantedBugs = []plantedBug{
 		file: "clock/clock.go",
 		old:  "lowerMedian(append(peers, c.offset))", new: "nearestMedian(append(peers, c.offset), c.offset)",
 	},
+	{
+		name: "stalled-follower-wakes-the-library", breaks: Liveness, script: "TestOwnerStaysSteadyBesideAStalledDisk",
+		file: "shard/steady.go",
+		old:  "|| stalled", new: "|| stalled && false",
+	},
 }

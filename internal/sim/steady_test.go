@@ -51,3 +51,23 @@ func TestCalmShardStaysSteady(t *testing.T) {
 		s.NotZero(first.process.core.Stats().Wakes, "the follower was never steady")
 	})
 }
+
+// Each waking of the library adds an entry, and holds writes up for a round trip.
+// A follower that is steady when its disk stalls soon falls silent. One that is
+// awake, here for an entry that it missed, goes on answering heartbeats.
+func TestOwnerStaysSteadyBesideAStalledDisk(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, stalled, _ := s.cast()
+		s.cut(owner, stalled, 100*time.Millisecond)
+		s.apply(owner)
+		s.runFor(100 * time.Millisecond)
+		stalled.stall(forGood)
+		s.apply(owner)
+		s.runFor(5 * time.Second)
+		before := owner.process.core.Replica(0).Log().Last()
+		s.runFor(5 * time.Second)
+		if owner.process.core.Replica(0).Log().Last() != before {
+			s.violate(Liveness, "an idle owner keeps adding entries")
+		}
+	})
+}
