@@ -67,7 +67,8 @@ func (d *draw[T]) offer(candidate T, rank int) {
 		d.rank, d.ties = rank, 0
 	}
 	if rank == d.rank {
-		if d.ties++; rand.N(d.ties) == 0 {
+		d.ties++
+		if rand.N(d.ties) == 0 {
 			d.choice = candidate
 		}
 	}

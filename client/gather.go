@@ -77,7 +77,8 @@ func (l *link) gather(wait time.Duration) bool {
 	if wait == 0 || l.mu.gathered+1 == enoughFrames || len(*l.mu.unsent) >= enoughBytes {
 		return false
 	}
-	switch l.mu.gathered++; {
+	l.mu.gathered++
+	switch {
 	case l.mu.gathered > 1:
 	case l.mu.timer == nil:
 		l.mu.timer = time.AfterFunc(wait, l.flushGathered)

@@ -144,7 +144,8 @@ func (c *Client) retryLater(w *call, answer *api.Answer) {
 	case api.Cause_WAITING:
 		w.slow = true
 		if w.kind == kindRetry && !c.isAbandoned(w) && w.minAfter != 0 && !w.hasInLane(w.write.After) {
-			if w.waits++; w.waits == maxWaits {
+			w.waits++
+			if w.waits == maxWaits {
 				c.giveUp(w, fmt.Errorf("retry or cancel seq %d first: %w", w.minAfter, refused(answer)))
 				return
 			}

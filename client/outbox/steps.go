@@ -112,7 +112,8 @@ func (f *file) result(number uint64) (result Result, found bool, err error) {
 	key := keyOf(number)
 	err = f.read(func(v *view) error {
 		value := v.settled.Get(key)
-		if found = value != nil; found {
+		found = value != nil
+		if found {
 			result, err = decodeResult(key, value)
 		} else if v.unsettled.Get(key) == nil {
 			err = ErrNoResult

@@ -103,7 +103,8 @@ func (s *Server) admit(p *pass, header string) *api.Answer {
 		return refusal
 	}
 	p.account.leave()
-	if p.account = s.accounts.join(grant); p.account == nil {
+	p.account = s.accounts.join(grant)
+	if p.account == nil {
 		p.grant = nil
 		return overloaded(fmt.Sprintf("%s has its %d connections to this node open", grant.Name, grant.Clients*connectionsPerClient))
 	}

@@ -152,7 +152,8 @@ func (g *gate) review() {
 		}
 		open, progress := shard.open.Load(), shard.served.Swap(0)
 		served += progress
-		if shard.quiet++; open == 0 || progress > 0 {
+		shard.quiet++
+		if open == 0 || progress > 0 {
 			shard.quiet = 0
 		}
 		shard.stalled.Store(shard.quiet >= stalledReviews)

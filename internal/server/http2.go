@@ -35,7 +35,8 @@ func allowHTTP2(server *http.Server) {
 // withProtocols prefers HTTP/1.1, which alone has the stream's upgrade. A gRPC
 // client offers only HTTP/2, and so gets that.
 func withProtocols(config *tls.Config) *tls.Config {
-	if config = config.Clone(); config != nil {
+	config = config.Clone()
+	if config != nil {
 		config.NextProtos = []string{"http/1.1", "h2"}
 	}
 	return config
@@ -80,7 +81,8 @@ func (s *Server) admitRequest(r *http.Request) (*http.Request, *api.Answer) {
 	var refusal *api.Answer
 	switch {
 	case !shared.closing:
-		if refusal = s.admit(p, header); refusal != nil {
+		refusal = s.admit(p, header)
+		if refusal != nil {
 			shared.closing, shared.refusedHeader, shared.refusal = true, header, refusal
 		}
 	case shared.refusal != nil && header == shared.refusedHeader:
@@ -127,7 +129,8 @@ func (m *room) release() {
 // Read counts a request as it arrives, not as it is announced.
 func (m *room) Read(p []byte) (int, error) {
 	n, err := m.body.Read(p)
-	if m.exceeded = m.exceeded || !m.take(n); m.exceeded {
+	m.exceeded = m.exceeded || !m.take(n)
+	if m.exceeded {
 		return 0, errNoMemory
 	}
 	return n, err

@@ -67,7 +67,8 @@ func (in *inbox) filled(n int) {
 // handled drops a frame. A large buffer goes with its last one, as a client that
 // then says no more must neither hold memory nor seem to be in mid-frame.
 func (in *inbox) handled(size int) {
-	if in.pending = in.pending[size:]; len(in.pending) == 0 && cap(in.buf) > freeInboxSize {
+	in.pending = in.pending[size:]
+	if len(in.pending) == 0 && cap(in.buf) > freeInboxSize {
 		in.buf, in.pending = make([]byte, 0, freeInboxSize), nil
 		in.count(0)
 	}

@@ -1,8 +1,3 @@
-// Package server is a node's client port. It turns HTTP/JSON, gRPC and the
-// library's stream into calls for a Backend, and carries the replies back.
-//
-// All protocols check a request, take a ticket for it at the gate, and submit
-// it. The gate is what keeps an overloaded node useful: see gate.go.
 package server
 
 import (

@@ -111,7 +111,8 @@ func (s *socket) flush() error {
 		return nil
 	}
 	sent, err := s.send(s.rest)
-	if s.rest = s.rest[sent:]; len(s.rest) == 0 {
+	s.rest = s.rest[sent:]
+	if len(s.rest) == 0 {
 		s.rest = nil
 	}
 	return err

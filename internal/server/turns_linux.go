@@ -27,7 +27,8 @@ func (p *poller) giveTurns(now time.Time) (waiting bool) {
 		if p.server.gate.full() {
 			stuckLap = l.lap
 		}
-		if waiting = stuckLap != 0 || l.lap > lastLap; waiting {
+		waiting = stuckLap != 0 || l.lap > lastLap
+		if waiting {
 			break
 		}
 		p.server.pollers.lap.CompareAndSwap(l.lap-1, l.lap)

@@ -78,7 +78,8 @@ func (b *batch) add(slot slot, chunks []chunk) {
 	var marked, erased bool
 	b.byKey.each(func(at place, last bool) {
 		read(at)
-		if marked = marked || fields.Marked(w.Head); w.Erases() {
+		marked = marked || fields.Marked(w.Head)
+		if w.Erases() {
 			erased, b.events = true, b.events[:0]
 		}
 		for _, e := range w.Events {

@@ -48,7 +48,8 @@ func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.
 	for _, shard := range shards {
 		writes = frozen.backlog(shard).gather(writes[:0])
 		b.add(next.shards[shard].slot, []chunk{{writes: writes}})
-		if done += len(writes); pace.due(0) && s.hasTimeToRest(done) {
+		done += len(writes)
+		if pace.due(0) && s.hasTimeToRest(done) {
 			pace.rest()
 		}
 	}

@@ -77,7 +77,8 @@ func (s *Store) headMerges(segments []*segment, hasOldest bool) (chores [][]*seg
 		if i == 0 && hasOldest {
 			growth = oldestHeadsGrowth
 		}
-		if total += size; total >= growth*size {
+		total += size
+		if total >= growth*size {
 			chores = [][]*segment{segments[i:]}
 		}
 	}

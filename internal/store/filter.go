@@ -55,7 +55,8 @@ type filterBuilder struct {
 }
 
 func (b *filterBuilder) add(hash uint64) {
-	if b.hashes = append(b.hashes, hash); len(b.hashes) == 1024 {
+	b.hashes = append(b.hashes, hash)
+	if len(b.hashes) == 1024 {
 		b.flush()
 	}
 }

@@ -49,7 +49,8 @@ func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
 	start := slices.Clone(iter.Key())
 	switch start[0] {
 	case kindErasedHeads:
-		if p.from = []byte{kindErasedHeads + 1}; len(v.heads) > 0 {
+		p.from = []byte{kindErasedHeads + 1}
+		if len(v.heads) > 0 {
 			err = s.rewrite(ctx, v, v.heads)
 		}
 	case kindErased:

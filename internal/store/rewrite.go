@@ -101,10 +101,12 @@ func (r *rewrite) copyTexts() (err error) {
 
 // did counts work, in bytes, and rests after each stint. It returns an error if the work should stop.
 func (r *rewrite) did(effort int) error {
-	if r.effort += effort; r.effort < effortPerGlance {
+	r.effort += effort
+	if r.effort < effortPerGlance {
 		return nil
 	}
-	if r.effort = 0; !r.pace.due(r.waiting - 1) {
+	r.effort = 0
+	if !r.pace.due(r.waiting - 1) {
 		return nil
 	}
 	err := cmp.Or(r.ctx.Err(), r.out.err, r.giveWay())

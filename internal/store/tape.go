@@ -114,7 +114,8 @@ func (t *tape) add(shard uint32, writes []byte) {
 func (t *tape) write(shard uint32, writes []byte) (newBlock bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if newBlock = len(t.blocks) == 0 || t.used+len(writes) > len(t.blocks[len(t.blocks)-1]); newBlock {
+	newBlock = len(t.blocks) == 0 || t.used+len(writes) > len(t.blocks[len(t.blocks)-1])
+	if newBlock {
 		t.addBlock(len(writes))
 	}
 	last := len(t.blocks) - 1

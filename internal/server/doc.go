@@ -1,0 +1,24 @@
+// Package server is a node's client port. It turns HTTP/JSON, gRPC and the
+// library's stream into calls for a Backend, and carries the replies back.
+//
+// All protocols check a request, take a ticket for it at the gate, and submit
+// it. The gate is what keeps an overloaded node useful: see gate.go.
+//
+// The port:
+//
+//   - server.go, connections.go: listening, and the bound on connections.
+//   - access.go, account.go: who a client is, and what its connections share.
+//   - metrics.go, traffic.go: counts of what clients were told.
+//
+// HTTP/JSON is in http.go, decode.go and openapi.go, and gRPC in http2.go, rpc.go
+// and rpc_methods.go.
+//
+// The stream carries nearly all writes, and most files are about it:
+//
+//   - upgrade.go makes one of an HTTP connection, and watch.go ends one that is stuck.
+//   - stream.go, streamcall.go: a frame becomes a call, and its reply a frame.
+//   - inbox.go, outbox.go, gather.go: the bytes on either side, and how long they wait.
+//   - copies.go, echoes.go: answering a client that sends one write again and again.
+//   - The files for Linux move many streams' bytes on one goroutine: start with
+//     poller_linux.go. Elsewhere, pump.go does that with two for each.
+package server
