@@ -157,7 +157,8 @@ func (c *Client) dialled(n *node, link *link, err error) bool {
 		c.closeLink(ls.home)
 	}
 	link.silences = ls.silences
-	n.link, ls.open = link, append(ls.open, link)
+	n.link = link
+	ls.open = append(ls.open, link)
 	if ls.home == nil {
 		ls.home = link
 	}

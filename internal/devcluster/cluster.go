@@ -91,7 +91,8 @@ func (c *Cluster) prepare() error {
 		if err != nil {
 			return err
 		}
-		c.reserved, config.Port = append(c.reserved, ports), ports.First
+		c.reserved = append(c.reserved, ports)
+		config.Port = ports.First
 	} else if config.Customize == nil { // It could move the nodes off loopback.
 		// Otherwise another cluster's /readyz could pass for this one's.
 		if err := checkFree(config.Port, config.Nodes); err != nil {
@@ -174,7 +175,8 @@ func (c *Cluster) newJoiner() (*Node, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.reserved, port = append(c.reserved, ports), ports.First
+		c.reserved = append(c.reserved, ports)
+		port = ports.First
 	}
 	spec := c.config.spec(len(c.nodes), port)
 	if err := c.certify(spec); err != nil {

@@ -54,7 +54,8 @@ func (r *run) newCrowds() []*crowd {
 	}
 	var crowds []*crowd
 	add := func(c *crowd, clients int, writeRate, crude float64) {
-		if r.seat(c, clients, writeRate, crude); c.rate > 0 {
+		r.seat(c, clients, writeRate, crude)
+		if c.rate > 0 {
 			crowds = append(crowds, c)
 		}
 	}

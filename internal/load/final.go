@@ -188,7 +188,8 @@ func (c reader) checkParcel(ctx context.Context, parcel ledger.Target) error {
 		if len(page.GetEvents()) == 0 {
 			break
 		}
-		history, from = append(history, page.Events...), page.Next
+		history = append(history, page.Events...)
+		from = page.Next
 	}
 	c.ledger.StoredParcel(parcel, record, history)
 	return nil

@@ -30,7 +30,8 @@ func Merge(parts []*Result) (*Result, error) {
 	for _, part := range parts {
 		whole.add(part)
 		findings.Merge(part.Wrong)
-		series, totals = append(series, part.Series), append(totals, part.Totals)
+		series = append(series, part.Series)
+		totals = append(totals, part.Totals)
 	}
 	if whole.Final.Failure == "" {
 		if err := ledger.CheckTotals(totals, &findings); err != nil {

@@ -39,7 +39,8 @@ func (l *Log) Fetch(from uint64, maxSize int) *Fetch {
 	for index := from; index <= l.applied() && f.Size < maxSize && len(f.ids) < maxFetchEntries; index++ {
 		term, _ := l.Term(index)
 		at := l.places[index-l.base()-1]
-		f.ids, f.places = append(f.ids, EntryID{Index: index, Term: term}), append(f.places, at)
+		f.ids = append(f.ids, EntryID{Index: index, Term: term})
+		f.places = append(f.places, at)
 		f.Size += int(at.size)
 	}
 	l.fetching = true

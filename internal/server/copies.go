@@ -92,7 +92,8 @@ func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() ui
 	switch o := cs.byContent[c]; {
 	case !ok || o == nil || clusterTime() >= o.goodUntil:
 	case !o.answered && len(o.waiting) < maxCopies:
-		o.waiting, cs.lastRepeat = append(o.waiting, tag), now
+		o.waiting = append(o.waiting, tag)
+		cs.lastRepeat = now
 		return tag, nil, true
 	case o.answer.encoded != nil:
 		o.copied, cs.lastRepeat = true, now

@@ -47,7 +47,8 @@ func (r *Replica) ToldHowFar(from cluster.NodeID, term uint64, last raftlog.Entr
 	if d == nil || !d.asking || slices.Contains(d.heard, from) {
 		return
 	}
-	d.heard, d.term = append(d.heard, from), max(d.term, term)
+	d.heard = append(d.heard, from)
+	d.term = max(d.term, term)
 	if d.last.Before(last) {
 		d.last = last
 	}

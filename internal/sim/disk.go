@@ -82,7 +82,8 @@ func (d *disk) crash(keepUnsynced bool) {
 }
 
 func (d *disk) noteSync() {
-	d.synced, d.unsynced = append(d.synced, d.unsynced...), d.unsynced[:0]
+	d.synced = append(d.synced, d.unsynced...)
+	d.unsynced = d.unsynced[:0]
 }
 
 // hasSynced reports whether an entry was ever durable here. It goes by the

@@ -60,7 +60,8 @@ func (s *Store) merges(segments []*segment, maxSize int) (chores [][]*segment) {
 			total, largest = total+size, max(largest, size)
 		}
 		if total <= maxSize && total >= minGrowth*largest {
-			chores, segments = append(chores, segments[:fanIn]), segments[fanIn:]
+			chores = append(chores, segments[:fanIn])
+			segments = segments[fanIn:]
 		} else {
 			segments = segments[1:]
 		}

@@ -36,13 +36,15 @@ func (h *head) empty() bool { return len(h.value) == 0 && len(h.stretches) == 0 
 // copyFrom makes h a copy of other, in h's own buffers.
 func (h *head) copyFrom(other *head) {
 	h.slot, h.whole = other.slot, other.whole
-	h.key, h.value = append(h.key[:0], other.key...), append(h.value[:0], other.value...)
+	h.key = append(h.key[:0], other.key...)
+	h.value = append(h.value[:0], other.value...)
 	h.stretches = append(h.stretches[:0], other.stretches...)
 }
 
 func (h *head) addOlder(older *head) {
 	if !h.whole {
-		h.stretches, h.whole = append(h.stretches, older.stretches...), older.whole
+		h.stretches = append(h.stretches, older.stretches...)
+		h.whole = older.whole
 	}
 }
 
@@ -143,7 +145,8 @@ func (w *headWriter) flush() {
 
 // close writes the last pack and the filter.
 func (w *headWriter) close() {
-	if w.flush(); w.segment.size > 0 {
+	w.flush()
+	if w.segment.size > 0 {
 		w.setFilter(w.filter.finish(w.segment.items))
 	}
 }
@@ -160,7 +163,8 @@ type headCursor struct {
 // seek moves to the first head at or after target, and reports whether the segment has one.
 func (c *headCursor) seek(s *segment, target *head) bool {
 	c.pack, c.epoch = codec.Reader{}, s.last
-	if c.iter.SeekGE(headsKey(nil, s.last, target.slot, target.key)); !c.enterPack() {
+	c.iter.SeekGE(headsKey(nil, s.last, target.slot, target.key))
+	if !c.enterPack() {
 		return false
 	}
 	for c.next() {
@@ -186,7 +190,8 @@ func (c *headCursor) enterPack() bool {
 
 func (c *headCursor) next() bool {
 	if !c.pack.More() {
-		if c.iter.Next(); !c.enterPack() {
+		c.iter.Next()
+		if !c.enterPack() {
 			return false
 		}
 	}

@@ -119,7 +119,8 @@ func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ [
 	defer r.finish(&err)
 	p := &page{key: key, field: field, next: first, last: last}
 	// The disk has the older events, so a page that starts in the buffers ends there.
-	if r.fillFromBuffers(p); !p.full() {
+	r.fillFromBuffers(p)
+	if !p.full() {
 		if err := r.fillFromDisk(p); err != nil {
 			return nil, err
 		}

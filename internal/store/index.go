@@ -97,7 +97,8 @@ func (b backlog) search(kind indexKind, hash uint64, visit func(*entry.Write) bo
 	if !ok {
 		return
 	}
-	if readWrite(b.blocks.from(at), &b.scratch); visit(&b.scratch) {
+	readWrite(b.blocks.from(at), &b.scratch)
+	if visit(&b.scratch) {
 		return
 	}
 	// Hashes collided, which is too rare to be worth more than a walk.

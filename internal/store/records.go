@@ -79,7 +79,8 @@ type recordCursor struct {
 // seek moves to the first record at or after an id, and reports whether the segment has one.
 func (c *recordCursor) seek(s *segment, target *record) bool {
 	c.pack = codec.Reader{}
-	if c.iter.SeekGE(recordsKey(nil, s.last, target.slot, target.client, target.seq)); !c.enterPack() {
+	c.iter.SeekGE(recordsKey(nil, s.last, target.slot, target.client, target.seq))
+	if !c.enterPack() {
 		return false
 	}
 	for c.next() {
@@ -101,7 +102,8 @@ func (c *recordCursor) enterPack() bool {
 
 func (c *recordCursor) next() bool {
 	if !c.pack.More() {
-		if c.iter.Next(); !c.enterPack() {
+		c.iter.Next()
+		if !c.enterPack() {
 			return false
 		}
 	}

@@ -31,7 +31,8 @@ func (s *Store) Stage(shard uint32, r io.Reader) (state.Staged, error) {
 	var piece []chunk
 	size := 0
 	err := readFrames(r, func(c chunk) error {
-		piece, size = append(piece, c), size+len(c.writes)
+		piece = append(piece, c)
+		size += len(c.writes)
 		if size < s.sizes.stagePiece {
 			return nil
 		}

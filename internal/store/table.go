@@ -103,7 +103,8 @@ func (w *tableWriter) deleteRange(start, end []byte) {
 func closeTables(writers ...*tableWriter) (paths []string, err error) {
 	for _, w := range writers {
 		w.endTable()
-		paths, err = append(paths, w.paths...), cmp.Or(err, w.err)
+		paths = append(paths, w.paths...)
+		err = cmp.Or(err, w.err)
 	}
 	if err == nil {
 		return paths, nil

@@ -217,7 +217,8 @@ func (b backlog) gather(buf []byte) []byte {
 func (t *tape) drop(shard uint32) {
 	t.dealing.Lock()
 	defer t.dealing.Unlock()
-	if t.deal(); t.buffer(shard) != nil {
+	t.deal()
+	if t.buffer(shard) != nil {
 		t.buffers[shard] = nil
 	}
 }
