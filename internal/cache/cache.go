@@ -56,8 +56,8 @@ func New(size int) (*Cache, error) {
 	return c, nil
 }
 
-// HasGet appends the key's value to dst, if the cache has it.
-func (c *Cache) HasGet(dst, key []byte) (value []byte, ok bool) {
+// Get appends the key's value to dst, if the cache has it.
+func (c *Cache) Get(dst, key []byte) (value []byte, ok bool) {
 	hash := maphash.Bytes(c.seed, key)
 	s := &c.stripes[hash%stripes]
 	s.Lock()

@@ -62,13 +62,13 @@ func TestBusyKeysPushOutNoOthers(t *testing.T) {
 			for n := range 50_000 {
 				key, value := fmt.Append(nil, w, n%50), fmt.Appendf(nil, "%200d", n)
 				c.Set(key, value)
-				got, _ := c.HasGet(nil, key)
+				got, _ := c.Get(nil, key)
 				assert.True(t, bytes.Equal(value, got))
 			}
 		})
 	}
 	writers.Wait()
-	_, ok := c.HasGet(nil, []byte("idle"))
+	_, ok := c.Get(nil, []byte("idle"))
 	require.True(t, ok)
 }
 
@@ -81,7 +81,7 @@ func BenchmarkGetAndSet(b *testing.B) {
 		n := rand.Uint32N(1 << 20)
 		key[21], key[22], key[23] = byte(n), byte(n>>8), byte(n>>16)
 		var ok bool
-		if got, ok = c.HasGet(got[:0], key); !ok {
+		if got, ok = c.Get(got[:0], key); !ok {
 			misses++
 		}
 		c.Set(key, head)

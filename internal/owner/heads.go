@@ -9,7 +9,7 @@ import (
 // Cache keeps applied heads for all the owners on a node. It may forget a key
 // at any time, but must never return any value but the last one set.
 type Cache interface {
-	HasGet(dst, key []byte) (value []byte, ok bool)
+	Get(dst, key []byte) (value []byte, ok bool)
 	Set(key, value []byte)
 }
 
@@ -55,7 +55,7 @@ func (h *heads) get(key string) (head, bool) {
 	if pinned, ok := h.pinned[key]; ok {
 		return pinned, true
 	}
-	cached, ok := h.cache.HasGet(nil, h.keyInCache(key))
+	cached, ok := h.cache.Get(nil, h.keyInCache(key))
 	return head{applied: cached, latest: cached}, ok
 }
 

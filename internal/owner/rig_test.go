@@ -47,7 +47,7 @@ type cache map[string][]byte
 
 func (c cache) Set(key, value []byte) { c[string(key)] = value }
 
-func (c cache) HasGet(_, key []byte) ([]byte, bool) {
+func (c cache) Get(_, key []byte) ([]byte, bool) {
 	value, ok := c[string(key)]
 	return value, ok
 }

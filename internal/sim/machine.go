@@ -170,7 +170,7 @@ type cache struct {
 	heads map[string][]byte
 }
 
-func (c *cache) HasGet(dst, key []byte) ([]byte, bool) {
+func (c *cache) Get(dst, key []byte) ([]byte, bool) {
 	if c.world.dice.chance(c.world.shape.forgetting) {
 		delete(c.heads, string(key))
 	}
