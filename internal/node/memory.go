@@ -34,7 +34,7 @@ func splitMemory(total int64) budget {
 	}
 	b.heap = total - total/10 - fixedMemory - b.heads
 	if !blocksInHeap {
-		// Blocks of all sizes come and go on many threads, and malloc wastes up to a third of what it holds.
+		// Blocks of all sizes come and go, so malloc holds more than the cache does.
 		b.heap -= b.blocks * 3 / 2
 	}
 	return b

@@ -21,6 +21,7 @@ type rewrite struct {
 	store *Store
 	ctx   context.Context
 	out   *segmentWriter
+	keeps func(slot, uint64) bool
 
 	effort int
 	pace   pacer
@@ -28,7 +29,8 @@ type rewrite struct {
 
 func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error {
 	first, last := inputs[0], inputs[len(inputs)-1]
-	r := &rewrite{survey: v, store: s, ctx: ctx, out: s.newSegmentWriter(first.kind, first.first, last.last), pace: pacer{time.Now()}}
+	r := &rewrite{survey: v, store: s, ctx: ctx, keeps: v.live.keeper(), pace: pacer{time.Now()}}
+	r.out = s.newSegmentWriter(first.kind, first.first, last.last)
 	switch first.kind {
 	case kindHeads:
 		r.out.fail(r.mergeHeads(inputs))
@@ -54,7 +56,7 @@ func (r *rewrite) mergeHeads(inputs []*segment) error {
 	// An erased record's head must stay while it has older ones to hide.
 	nothingOlder := inputs[0] == r.heads[0]
 	err := eachHead(r.iter, inputs, 0, noSlot, func(h *head) error {
-		if r.live.keeps(h.slot, neverExpires) && !(nothingOlder && h.empty()) {
+		if r.keeps(h.slot, neverExpires) && !(nothingOlder && h.empty()) {
 			w.add(h)
 		}
 		return r.did(len(h.value) + len(h.stretches) + itemEffort)
@@ -67,7 +69,7 @@ func (r *rewrite) mergeRecords(inputs []*segment) error {
 	w := recordWriter{segmentWriter: r.out}
 	defer w.flush()
 	return eachRecord(r.iter, inputs, func(record *record) error {
-		if r.live.keeps(record.slot, record.seq) {
+		if r.keeps(record.slot, record.seq) {
 			w.add(record)
 		}
 		return r.did(len(record.Answer) + itemEffort)
@@ -84,7 +86,7 @@ func (r *rewrite) copyTexts() (err error) {
 	holes.SetBounds(packPrefix(nil, kindHole, out.segment.first, 0), packPrefix(nil, kindHole, out.segment.last+1, 0))
 	holes.First()
 	for key := range span(r.iter, packPrefix(nil, kindTexts, out.segment.first, 0), out.segment.key()) {
-		if slot := packSlot(key); r.live.keeps(slot, neverExpires) {
+		if slot := packSlot(key); r.keeps(slot, neverExpires) {
 			if pack, err := blankHoles(holes, key, r.iter.Value()); err != nil {
 				return err
 			} else if pack != nil {

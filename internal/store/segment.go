@@ -42,9 +42,9 @@ const maxSamples = 64
 func (s *segment) key() []byte { return packPrefix(nil, s.kind, s.last, noSlot) }
 
 func (s *segment) garbageShare(live liveSlots) float64 {
-	garbage := 0
+	garbage, keeps := 0, live.keeper()
 	for _, sample := range s.samples {
-		if !live.keeps(sample.slot, sample.seq) {
+		if !keeps(sample.slot, sample.seq) {
 			garbage++
 		}
 	}

@@ -72,7 +72,14 @@ func (s *slots) live(v *view) liveSlots {
 	return live
 }
 
-func (l liveSlots) keeps(slot slot, seq uint64) bool {
-	keptFrom, ok := l[slot]
-	return ok && seq >= keptFrom
+// keeper returns a test of whether an item must be kept. It is quickest for items in order of slot.
+func (l liveSlots) keeper() func(slot, uint64) bool {
+	last, keptFrom, live := noSlot, uint64(0), false
+	return func(slot slot, seq uint64) bool {
+		if slot != last {
+			last = slot
+			keptFrom, live = l[slot]
+		}
+		return live && seq >= keptFrom
+	}
 }
