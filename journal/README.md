@@ -13,6 +13,8 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 |---|---|
 | [The shared log](shared-log.md) | One sync for all shards |
 | [The store](store.md) | Buffered, sorted and packed |
+| [Heads](heads.md) | Packed, and merged in tiers |
+| [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [Effects or commands](effects-or-commands.md) | What an entry holds |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
 | [Speed](speed.md) | Each bottleneck in turn |

@@ -1,5 +1,7 @@
 # The store: buffered, sorted and packed
 
+Heads have since left Pebble's compactions: see [heads.md](heads.md).
+
 ## The problem
 
 Every write changes three things on three replicas: a head, usually an event,

@@ -4,7 +4,7 @@ package store
 type Stats struct {
 	// HeadBytes, EventBytes and RecordBytes estimate the disk space of heads,
 	// event texts and completion records, with what is not yet tidied away.
-	// They are mostly before compression.
+	// They are before compression, but for the heads' lists.
 	HeadBytes, EventBytes, RecordBytes uint64
 	// BufferedBytes are in memory, waiting for a checkpoint to begin or end.
 	BufferedBytes uint64

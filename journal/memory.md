@@ -1,0 +1,63 @@
+# Memory: waiting for it, and keeping to a budget
+
+## The problem
+
+At 150,000 writes a second a node spent 8% of its CPU in three tables: the head cache, the
+owners' memory of clients, and the buffers' indexes. The hot lines were plain loads. A shard
+sees a write every few milliseconds, so nothing of it is still in the processor's cache, and on
+our virtual Xeon one miss cost 300 to 500 ns. Small budgets were also passed by up to 12%.
+
+All figures are from single runs on a shared 32-core Xeon, with other work on its other cores.
+
+## The head cache
+
+fastcache looks in a Go map, then in a list of chunks, then at the entry. It also appends at
+every `Set`, so one busy counter pushes everything else out. We wrote package `cache` (5e6aa12):
+a bucket of one cache line, and a ring of entries that are changed in place.
+
+    go test ./internal/cache -run '^$' -bench . -benchtime 20000000x
+
+| A get and a set | ns, in that benchmark | missed | Seconds of a node's CPU in 36, at 150,000 a second |
+|---|--:|--:|--:|
+| fastcache | 989 | 7.1% | 4.9 |
+| Ours | 584 | 5.3%, the keys' first uses | 3.6 |
+
+Slots of a fixed size, with the head inside, would take one miss instead of two. We did not
+build them: heads run from a few bytes to 25 KB, so they would need a second cache beside them.
+
+`once.Recent` went from a Go map to linear probing in the same commit: 1.7 s to 1.0.
+
+## Huge pages
+
+The cache's two misses still took 700 ns. The benchmark blamed small pages for only 15% of that
+(545 ns against 467), and [an earlier try](speed.md) on another processor had found nothing, so
+we dropped the idea. That was wrong: a benchmark keeps the page tables in the cache, and a node does not.
+
+Runs on a shared machine differ by more than such a gain, so we gave each node of **one run**
+its own setting. In other runs the three nodes were within a few percent of each other.
+
+| 180,000 a second, 70 s | Cores | The cache, seconds in 36 | The lanes | Peak MiB |
+|---|--:|--:|--:|--:|
+| Small pages | 2.89 | 4.7 | 39.2 | 1,490 |
+| Huge pages for the cache | 2.78 | 3.2 | 35.8 | 1,501 |
+| **And for Go's heap** (b2a5513) | **2.52** | 3.2 | 29.9 | 1,507 |
+
+Go has no setting for this, so `hugepage.ForHeap` takes the heap's addresses once, advises the
+kernel, and frees them. A test tells if a new Go breaks that. The price is that a nearly idle node
+has 40 to 70 MiB more resident, and that the kernel may pause a thread to find a huge page, which
+we have not measured. Systems set to `always` had this gain already, and those set to `never` get none.
+
+## Garbage
+
+The tape was the largest single source, at 8.6% of all bytes allocated. Its blocks are now reused
+once the last reader lets go (c3019f3). That first made `Apply` slower: Go's clearing of a new block
+had been bringing it into the cache in one sweep. Clearing a reused one took `Apply` from 0.24 back to 0.18 µs.
+
+## The budget
+
+The old split left an eighth for all that is neither heap nor cache. But the program and the
+catalog take about 80 MiB whatever the budget is, and a block cache of 256 MiB held about 340 in
+malloc's arenas. Now those 80 MiB come off first, the block cache is half as large and is counted at one and a
+half times its size, and a tenth is left unused.
+
+BUDGET
