@@ -164,7 +164,10 @@ func (s *serveCommand) run(ctx context.Context) error {
 	extra.HandleFunc("/debug/pprof/", pprof.Index)
 	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	config := server.Config{Backend: n, Gather: n.Gather, Logger: s.node.Logger, Registry: registry, Extra: extra}
+	config := server.Config{
+		Backend: n, Gather: n.Gather, WaitingMemory: n.WaitingMemory(),
+		Logger: s.node.Logger, Registry: registry, Extra: extra,
+	}
 	if credentials := s.node.Credentials; credentials != nil {
 		config.TLS = credentials.ForClients()
 		config.Tokens = &token.Checker{Keys: credentials.TokenKeys, Revocations: n.Revocations().List}

@@ -40,6 +40,9 @@ func splitMemory(total int64) budget {
 	return b
 }
 
+// WaitingMemory is the part of the heap that calls to stalled or hot shards may hold.
+func (n *Node) WaitingMemory() int64 { return n.config.Memory / 10 }
+
 // prepareHeap lets garbage pile up, so that collections are rare, but only within the budget.
 func (b budget) prepareHeap() {
 	// The limit also covers Go's own bookkeeping, which lies elsewhere.

@@ -24,6 +24,8 @@ const (
 
 	// maxAside bounds the work that is open and adds no pressure.
 	maxAside = 96 << 10
+	// unitMemory is about what a unit holds in this node and in its owner's.
+	unitMemory = 2 << 10
 	// maxPerStream bounds one client: a connection, or all those of a token's name.
 	// Work set aside may fill only half of it.
 	maxPerStream = 4 << 10
@@ -44,6 +46,9 @@ const (
 // much of it, it alone is refused.
 type gate struct {
 	shards atomic.Pointer[[]shardLoad]
+	// roomAside is maxAside, or less if memory is short. Were the open work to
+	// fill the heap, collections would stall every shard, and it would never drain.
+	roomAside int64
 
 	open    atomic.Int64 // all work that awaits its reply
 	shared  atomic.Int64 // the part of open that is within its shard's share
@@ -72,7 +77,7 @@ type ticket struct {
 }
 
 func newGate() *gate {
-	g := &gate{}
+	g := &gate{roomAside: maxAside}
 	g.limit.Store(minLimit)
 	g.setShards(1)
 	return g
@@ -111,9 +116,9 @@ func (g *gate) enter(request *api.Request, size int, mine int64) (ticket, *api.A
 
 	aside := t.shard.stalled.Load() || t.shard.open.Load() >= t.shard.share
 	switch open := g.open.Load(); {
-	case aside && (open-g.pressure() >= maxAside || mine >= maxPerStream/2):
+	case aside && (open-g.pressure() >= g.roomAside || mine >= maxPerStream/2):
 		return ticket{}, overloaded("too many requests are waiting for this shard")
-	case open >= maxAside+2*maxLimit:
+	case open >= g.roomAside+2*maxLimit:
 		return ticket{}, overloaded("this node has too many requests open")
 	case mine >= maxPerStream:
 		return ticket{}, overloaded("this client has too many requests open")

@@ -50,6 +50,8 @@ type Config struct {
 	TLS *tls.Config
 	// Tokens, if set, decides who may do what: see access.go.
 	Tokens *token.Checker
+	// WaitingMemory, if set, bounds the bytes of the calls that wait for stalled or hot shards.
+	WaitingMemory int64
 }
 
 const (
@@ -106,6 +108,9 @@ func New(config Config) *Server {
 		turn:           make(chan struct{}, 1),
 		streams:        map[*stream]struct{}{},
 		stopped:        make(chan struct{}),
+	}
+	if config.WaitingMemory > 0 {
+		s.gate.roomAside = min(config.WaitingMemory/unitMemory, maxAside)
 	}
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	registry := cmp.Or(config.Registry, prometheus.NewRegistry())
