@@ -30,6 +30,17 @@ func (s *Store) chores(v *survey, after uint64) [][]*segment {
 	return chores
 }
 
+// lateness counts chores. A merge of heads takes in whatever has piled up, and counts for that much.
+func lateness(chores [][]*segment) int {
+	count := len(chores)
+	for _, inputs := range chores {
+		if inputs[0].kind == kindHeads {
+			count += max(len(inputs)/minGrowth-1, 0)
+		}
+	}
+	return count
+}
+
 // wasteful returns the segments to rewrite for their garbage. Half garbage is
 // enough once the disk is a third garbage. Until then it is cheaper to wait:
 // a segment of records will soon have expired altogether.

@@ -3,8 +3,8 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -105,20 +105,30 @@ func loadFilter(iter *pebble.Iterator, s *segment, maxWords int) error {
 // maxFilterWords bounds one filter to half of the memory for all.
 func (s *Store) maxFilterWords() int { return 1 << (bits.Len(uint(max(s.filterMemory/16, 1))) - 1) }
 
-// fitFilters halves the largest filters until all fit their memory. Reads of
-// the largest segments then go to the disk in vain more often.
+// fitFilters halves filters until all fit their memory. It takes each time the
+// one that sends the fewest more reads to the disk in vain, for the words freed.
 func (s *Store) fitFilters(heads []*segment) {
-	words := func(s *segment) int { return len(*s.filter.Load()) }
 	for {
-		total := 0
+		total, least := 0, math.Inf(1)
+		var cheapest *segment
 		for _, segment := range heads {
-			total += words(segment)
+			words := len(*segment.filter.Load())
+			total += words
+			harm := (falseAlarms(segment.items, words/2) - falseAlarms(segment.items, words)) / float64(words)
+			if words > 1 && harm < least {
+				cheapest, least = segment, harm
+			}
 		}
-		if 8*total <= s.filterMemory || total == len(heads) {
+		if 8*total <= s.filterMemory || cheapest == nil {
 			return
 		}
-		largest := slices.MaxFunc(heads, func(a, b *segment) int { return words(a) - words(b) })
-		folded := largest.filter.Load().foldedTo(words(largest) / 2)
-		largest.filter.Store(&folded)
+		f := *cheapest.filter.Load()
+		f = f.foldedTo(len(f) / 2)
+		cheapest.filter.Store(&f)
 	}
+}
+
+// falseAlarms is about the share of absent keys that a filter admits, with its six bits a key.
+func falseAlarms(keys, words int) float64 {
+	return math.Pow(1-math.Exp(-6*float64(keys)/float64(64*words)), 6)
 }

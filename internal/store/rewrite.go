@@ -125,7 +125,7 @@ func (r *rewrite) giveWay() error {
 		return nil
 	}
 	return r.store.withSurvey(func(now *survey) error {
-		r.waiting = len(r.store.chores(now, 0))
+		r.waiting = lateness(r.store.chores(now, 0))
 		now.waiting = r.waiting
 		if chores := r.store.chores(now, r.epoch); len(chores) > 0 {
 			return r.store.rewrite(r.ctx, now, chores[0])

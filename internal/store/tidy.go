@@ -40,7 +40,7 @@ func (s *Store) tidy(ctx context.Context) (more bool, err error) {
 	vacated := s.slots.vacated.Swap(false)
 	err = s.withSurvey(func(v *survey) (err error) {
 		chores := s.chores(v, 0)
-		more, v.waiting = true, len(chores)
+		more, v.waiting = true, lateness(chores)
 		switch {
 		case vacated:
 			err = s.deleteVacatedLists(v.iter, v.live)
@@ -59,7 +59,7 @@ type survey struct {
 	view
 	live liveSlots
 	iter *pebble.Iterator
-	// waiting counts the chores that are due. The more there are, the less the tidier rests.
+	// waiting is the lateness of the chores. The higher it is, the less the tidier rests.
 	waiting int
 }
 
