@@ -14,7 +14,7 @@ Heads are now kept as completion records are (d0066b8): packed into segments tha
 touches, and merged by our own tidier. A segment is merged with all newer ones once they are seven
 times its size, or twice for the oldest, so the count stays logarithmic whatever the sizes. Each
 segment has a Bloom filter in memory, and most new keys never reach Pebble. When the filters
-outgrow their budget the largest is folded in half, which costs reads and never an answer.
+outgrow their budget one is folded in half, which costs reads and never an answer.
 
     go test ./internal/store -run '^$' -bench StandardLoad -benchtime 24000000x
 
@@ -32,11 +32,24 @@ Pebble wakes a goroutine for each block that it writes, which is why large block
 We took the last row for a checkpoint's heads and records, which are merged within seconds, and
 large blocks for all records. Merged heads and texts keep small, compressed blocks, for their readers (8a0297f).
 
-LONG
+The gap widens with time. These two ran side by side on ten very busy cores, so their reads are slow and noisy:
+
+| 90 million writes | CPU µs a write | Bytes written | Cores | Absent head | Head | Whole history | Old retry |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| A key a head | 4.1 | 256 | 2.2 | 35 | 64 | 314 | 30 |
+| Segments | 2.5 | 221 | 1.6 | 94 | 27 | 471 | 32 |
+| Segments again, alone | 3.3 | 244 | 1.8 | 1.8 | 22 | 312 | 29 |
+
+We did not find out why an absent head once took 94 µs. Our guess is that the tidier was starved, and that the
+filters of the segments that piled up crowded out the large ones. It now hurries as heads pile up, and folds by harm instead of by size.
+
+In a cluster at 150,000 a second, from the 60th to the 95th second, one node's store took 19 s of CPU before and
+17 after (7a9382e): reading heads went from 5.1 to 2.9, and merging and compacting from 5.4 to 6.1. So at that age
+the gain is in smoothness, and hardly in CPU.
 
 The gain in CPU is smaller than we had guessed (half). Pebble's work for each key went, but a tiered
 merge still passes over a head two or three times, and compression and system calls cost the same.
-The price is disk: a head can be in every segment, so the store was 7% larger, and overwritten heads
+The price is disk: a head can be in every segment, so the store was 7 to 18% larger, and overwritten heads
 can take three times the room of the live ones, or four during a merge.
 
 ## Smoothing
@@ -63,6 +76,6 @@ We did not measure this alone.
 - A few of the log's syncs took over 32 ms, and we blamed the deletion of merged tables. But deleting
   640 MiB at once held a loop of syncs for at most 11 ms, and deleting it slowly for 14. So deletions
   are not paced, and the cause is not known. Other work shared that disk.
-- Touching a buffer's entries ahead of their use halved the cost of gathering them for a checkpoint, and did
-  nothing for a new key's search of the buffers, which is still 1% of a node. A filter over the whole
+- Touching a buffer's entries ahead of their use helped a checkpoint to gather them, and did
+  nothing for a new key's search of the buffers, which is still over 1% of a node. A filter over the whole
   tape would end that, but a rare reader would wait tens of milliseconds for it to catch up. It was not built.

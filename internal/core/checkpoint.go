@@ -29,7 +29,14 @@ type storeJobs struct {
 	at             time.Duration
 	entriesApplied uint64
 	restatedSize   uint64
+
+	// milestones has one for each checkpoint in the part of the log that is kept.
+	milestones []milestone
+	retainFrom uint64
 }
+
+// milestone says how many entries had been applied when the log reached a position.
+type milestone struct{ position, entriesApplied uint64 }
 
 func (c *Core) startStoreJob() {
 	switch jobs := &c.storeJobs; {
@@ -76,14 +83,30 @@ func (c *Core) checkpoint() {
 	finish := c.config.Store.BeginCheckpoint(checkpoint)
 
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
+	jobs.milestones = append(jobs.milestones, milestone{jobs.restatedAt, jobs.entriesApplied})
 	jobs.restatedSize = c.log.End() - jobs.restatedAt
 	c.afterSync(func() { c.host.Go(finish, c.truncateLog) })
+}
+
+// retainFrom returns first, or a later position if the entries since are too many.
+// Each has a place in memory, and a log of small entries has millions.
+func (c *Core) retainFrom(first uint64) uint64 {
+	jobs, limit := &c.storeJobs, c.config.RetainedEntries
+	for len(jobs.milestones) > 1 {
+		oldest, next := jobs.milestones[0], jobs.milestones[1]
+		tooMany := limit > 0 && jobs.entriesApplied-oldest.entriesApplied > limit
+		if !tooMany && next.position > first {
+			break
+		}
+		jobs.milestones, jobs.retainFrom = jobs.milestones[1:], next.position
+	}
+	return max(first, jobs.retainFrom)
 }
 
 // truncateLog drops the part of the log that neither recovery nor a lagging follower is likely to need.
 func (c *Core) truncateLog() {
 	end, retained := c.log.End(), c.config.RetainedLog
-	first := min(c.storeJobs.replayFrom, end-min(end, retained))
+	first := min(c.storeJobs.replayFrom, c.retainFrom(end-min(end, retained)))
 	for _, began := range c.snapshots.sending {
 		if end-began <= snapshotRetention*retained {
 			first = min(first, began)

@@ -63,6 +63,8 @@ type Config struct {
 	CheckpointSize int64
 	// RetainedLog is how much log is kept for followers that have been away.
 	RetainedLog uint64
+	// RetainedEntries, if set, keeps less than that where entries are small.
+	RetainedEntries uint64
 
 	Logger *slog.Logger
 }

@@ -19,9 +19,9 @@ type budget struct {
 	heads, blocks int64
 	// checkpoint is the store's buffer. Up to three may be in the heap at once.
 	checkpoint int64
-	// filters are the store's, and in the heap.
-	filters int64
-	heap    int64
+	// The store's filters and the places of the retained log's entries are in the heap.
+	filters, places int64
+	heap            int64
 }
 
 // splitMemory leaves a tenth unused, as Go's limit on its heap is a soft one.
@@ -31,6 +31,7 @@ func splitMemory(total int64) budget {
 		blocks:     total / 16,
 		checkpoint: min(total/32, 256<<20),
 		filters:    total / 16,
+		places:     total / 10,
 	}
 	b.heap = total - total/10 - fixedMemory - b.heads
 	if !blocksInHeap {

@@ -23,6 +23,7 @@ import (
 	"github.com/parcelwise/waybill/internal/pace"
 	"github.com/parcelwise/waybill/internal/peer"
 	"github.com/parcelwise/waybill/internal/pki"
+	"github.com/parcelwise/waybill/internal/raftlog"
 	"github.com/parcelwise/waybill/internal/revocation"
 	"github.com/parcelwise/waybill/internal/store"
 	"github.com/parcelwise/waybill/internal/wal"
@@ -179,19 +180,20 @@ func (n *Node) open() error {
 	}
 	n.store = stored
 	n.core, err = core.Open(core.Config{
-		Self:           self.ID,
-		Map:            layout,
-		Host:           &n.host,
-		Identity:       n.directory.identity,
-		Nonce:          identity.Random(),
-		SaveIdentity:   n.directory.saveIdentity,
-		Log:            wal.Config{FS: vfs.Default, Dir: n.directory.path("log")},
-		Store:          stored,
-		Checkpoint:     checkpoint,
-		Cache:          heads,
-		CheckpointSize: budget.checkpoint,
-		RetainedLog:    n.config.RetainedLog,
-		Logger:         logger,
+		Self:            self.ID,
+		Map:             layout,
+		Host:            &n.host,
+		Identity:        n.directory.identity,
+		Nonce:           identity.Random(),
+		SaveIdentity:    n.directory.saveIdentity,
+		Log:             wal.Config{FS: vfs.Default, Dir: n.directory.path("log")},
+		Store:           stored,
+		Checkpoint:      checkpoint,
+		Cache:           heads,
+		CheckpointSize:  budget.checkpoint,
+		RetainedLog:     n.config.RetainedLog,
+		RetainedEntries: uint64(budget.places / raftlog.PlaceMemory),
+		Logger:          logger,
 	})
 	if err != nil {
 		return fmt.Errorf("recover from the log: %w", err)

@@ -36,6 +36,9 @@ type place struct {
 	checksum uint32
 }
 
+// PlaceMemory is about the bytes that a kept entry takes in memory, with the slack of its array.
+const PlaceMemory = 24
+
 // Log is one replica's log.
 type Log struct {
 	Shard   uint32
@@ -48,6 +51,8 @@ type Log struct {
 	// places has every entry after the base, and tail those not yet applied.
 	places []place
 	tail   []*pb.Entry
+	// trimmed counts the places that were cut from the front of their array, and still take its room.
+	trimmed int
 
 	// fetched has applied entries that were read back, for the moment that they are needed.
 	fetched []*pb.Entry
@@ -123,6 +128,9 @@ func (l *Log) add(e *pb.Entry, at place) {
 	if e.GetTerm() != l.terms[len(l.terms)-1].Term {
 		l.terms = append(l.terms, EntryID{Index: index, Term: e.GetTerm()})
 	}
+	if len(l.places) == cap(l.places) {
+		l.trimmed = 0
+	}
 	l.places = append(l.places, at)
 	l.tail = append(l.tail, e)
 }
@@ -149,9 +157,10 @@ func (l *Log) Trim(position uint64) {
 	term, _ := l.Term(index)
 	l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index <= index })
 	l.terms = slices.Insert(l.terms, 0, EntryID{Index: index, Term: term})
-	l.places = slices.Delete(l.places, 0, count)
-	if cap(l.places) > 4*len(l.places) {
-		l.places = slices.Clone(l.places)
+	// Moving every shard's places down would hold up a round. A busy one's move when they next grow.
+	l.places, l.trimmed = l.places[count:], l.trimmed+count
+	if l.trimmed+cap(l.places) > 4*len(l.places) {
+		l.places, l.trimmed = append([]place(nil), l.places...), 0
 	}
 }
 
