@@ -60,4 +60,26 @@ catalog take about 80 MiB whatever the budget is, and a block cache of 256 MiB h
 malloc's arenas. Now those 80 MiB come off first, the block cache is half as large and is counted at one and a
 half times its size, and a tenth is left unused.
 
-BUDGET
+    bench/small-memory 150000
+
+With `--memory 512MiB` and six times the cgroup's 768 MiB on disk, the standard load ran at 150,000 a second
+with a p99 of 44 ms, in 404 to 466 MiB (before the huge pages). But that load hardly reads old data.
+
+## Cold heads, and a collapse
+
+`COLD_RATE=150000 bench/small-memory` adds to ten million counters at random, so most writes must load their
+head. It ran well for a minute and then fell to 40,000 a second, with 26 collections a second.
+
+- We first blamed the calls that wait for stalled shards, of which there could be 96,000 whatever the budget.
+  They now keep to a tenth of it. That bound is right, but it was not the cause: the next run, at 125,000, fell at the
+  same second, with only 4,000 calls open.
+- The cause was the retained log. Each of its entries has a place in memory, and a GiB of small writes is eight
+  million. They filled the heap to its limit, and Go then collected without a pause. The places now keep to a tenth
+  of the budget, and the log is cut shorter if need be. A snapshot on its way can still hold more for a while.
+
+At 140,000 a second for 100 s, three writes in four then loaded their heads, at 21 µs each. The median second's p99 was 21.9 ms,
+4 seconds were over 50, and the worst had 78.9. Nodes peaked at 422 MiB. That run left out the large events and the
+final read of the counters, and its heads, about 300 MiB a node, may have been mostly in the page cache.
+**Heads that come from the disk itself are not measured.**
+
+One node had reached 525 MiB while reading cold heads on many threads, so malloc is now kept to one arena. We did not measure that alone.
