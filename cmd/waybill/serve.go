@@ -170,7 +170,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	}
 	if credentials := s.node.Credentials; credentials != nil {
 		config.TLS = credentials.ForClients()
-		config.Tokens = &token.Checker{Keys: credentials.TokenKeys, Revocations: n.Revocations().List}
+		config.Tokens = &token.Checker{Keys: credentials.TokenKeys, Revocations: n.Revocations().List, ClusterTime: n.Now}
 	}
 	front := server.New(config)
 	go func() {

@@ -13,10 +13,12 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// Checker checks tokens. Both functions may give other answers as time passes.
+// Checker checks tokens. Its parts may give other answers as time passes.
 type Checker struct {
 	Keys        func() []ed25519.PublicKey
 	Revocations Revocations
+	// ClusterTime, if set, returns microseconds since 1970, or 0 while that is unknown.
+	ClusterTime func() uint64
 }
 
 // Revocations knows which tokens have been taken back.
@@ -67,10 +69,11 @@ func (c *Checker) verify(text string) (*Grant, error) {
 
 // Lapsed returns the refusal if a grant no longer holds. It checks no signature.
 func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
+	earlier, later := c.clocks(now)
 	switch {
-	case !now.Before(g.Expires):
+	case !earlier.Before(g.Expires):
 		return unauthenticated("the token expired at %s", g.Expires.UTC().Format(time.RFC3339))
-	case g.Issued.After(now.Add(MaxAhead)):
+	case g.Issued.After(later.Add(MaxAhead)):
 		return unauthenticated("the token was issued in the future, by this node's clock")
 	case c.Revocations.Revoked(g.Name, g.Issued):
 		return unauthenticated("the token has been revoked")
@@ -78,6 +81,21 @@ func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
 		return unauthenticated("the key that signed the token has been retired")
 	}
 	return nil
+}
+
+// clocks returns the wall clock's time and the cluster's, in order. A token is refused for
+// its times only if both say so, as one node's wrong clock must not turn its clients away.
+func (c *Checker) clocks(wall time.Time) (earlier, later time.Time) {
+	agreed := wall
+	if c.ClusterTime != nil {
+		if micros := c.ClusterTime(); micros != 0 {
+			agreed = time.UnixMicro(int64(micros))
+		}
+	}
+	if agreed.Before(wall) {
+		return agreed, wall
+	}
+	return wall, agreed
 }
 
 func unauthenticated(format string, args ...any) *api.Answer {

@@ -47,6 +47,22 @@ func signed(t testing.TB, method jwt.SigningMethod, key any, claims jwt.MapClaim
 	return text
 }
 
+func TestOneWrongClockRefusesNoToken(t *testing.T) {
+	checker, _ := newChecker()
+	text := signed(t, jwt.SigningMethodEdDSA, key, goodClaims())
+	for _, wrong := range []time.Time{now.Add(-time.Hour), now.Add(time.Hour)} {
+		checker.ClusterTime = func() uint64 { return uint64(now.UnixMicro()) }
+		_, refusal := checker.Check(text, wrong)
+		require.Nil(t, refusal)
+
+		for _, agreed := range []uint64{0, uint64(wrong.UnixMicro())} {
+			checker.ClusterTime = func() uint64 { return agreed }
+			_, refusal = checker.Check(text, wrong)
+			require.Equal(t, api.Cause_UNAUTHENTICATED, refusal.GetCause())
+		}
+	}
+}
+
 func TestOnlyOneAlgorithm(t *testing.T) {
 	checker, _ := newChecker()
 	for _, text := range []string{
