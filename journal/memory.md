@@ -83,3 +83,11 @@ final read of the counters, and its heads, about 300 MiB a node, may have been m
 **Heads that come from the disk itself are not measured.**
 
 One node had reached 525 MiB while reading cold heads on many threads, so malloc is now kept to one arena. We did not measure that alone.
+
+## Where it ended
+
+    waybill bench --rate 200000 --duration 95s --server-cpus 10-21 --load-cpus 22-31
+
+At 8b87cde that had a p99 of 45.5 ms, at 40.2 µs a write and 1,584 MiB of a budget of 2,048. The rest of the node
+had changed too. By the profiles, the store and these tables took about 10 µs of each write, down from 15.
+Checkpoints and merges are 3 µs each, and are now mostly sorting, parsing and compressing.
