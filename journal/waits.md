@@ -52,7 +52,7 @@ a cut, and tunnels were known to come back late. So it was probably the wait abo
 | One node is cut off from four | 2.18 s | 1.54 s |
 | A zone is cut off | 3.48 s | 1.12 s |
 
-None of this has been run on separate machines yet.
+On [twelve separate machines](../bench/fleet/results/twelve-again/audit.txt) the four took 1.20 s (frozen first), 0.20 s, 1.02 s and 1.14 s. The 120 have not been run again.
 
 ## A two-way cut: the backlog
 
@@ -85,3 +85,15 @@ An idle cluster drained 14 replicas a second, and an emptied node took 84 s to b
 - That made the balancer go round up to ten times a second. Its surveys took a tenth of its node's CPU, and every round cost syncs. With 8 moves
   at a time, draining 12 nodes to 6 under load took 27 s, at a p99 of 93 ms for that minute. With 16 moves and a pause of 0.25 s it took 20 s, at 53 ms,
   though the disk had less other work then. Side by side on crowded cores, rebuilding a destroyed node took 68 and 45 s.
+
+`bench/grow-and-shrink 90000 85s` then grew in 30 s and shrank in 15 s, at a p99 of 44 ms. Before that last step it had twice missed the
+100 ms, with 168 and 195 ms. Other work kept the disk saturated then, and we did not separate the two causes.
+
+## On the way: two uses of the wall clock
+
+The simulator steps clocks, but has no tokens and no TLS. The first step on a real machine, an hour back, made that node refuse a token that was
+ten minutes old as "issued in the future": 192 writes failed. A token is now refused for its times only if the wall clock and cluster time both say
+so (`9450248`). Cluster time alone would lock out even the operator if that were ever wrong.
+
+Reading for that test showed that certificates were backdated by an hour. After each renewal, a scanner that was a day slow could not have connected
+for 23 hours. They are now backdated by two days.
