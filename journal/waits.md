@@ -92,7 +92,7 @@ An idle cluster drained 14 replicas a second, and an emptied node took 84 s to b
 ## On the way: two uses of the wall clock
 
 The simulator steps clocks, but has no tokens and no TLS. The first step on a real machine, an hour back, made that node refuse a token that was
-ten minutes old as "issued in the future": 192 writes failed. A token is now refused for its times only if the wall clock and cluster time both say
+a few minutes old as "issued in the future": 192 writes failed. A token is now refused for its times only if the wall clock and cluster time both say
 so (`9450248`). Cluster time alone would lock out even the operator if that were ever wrong.
 
 Reading for that test showed that certificates were backdated by an hour. After each renewal, a scanner that was a day slow could not have connected
