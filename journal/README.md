@@ -17,6 +17,7 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [Effects or commands](effects-or-commands.md) | What an entry holds |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
+| [Steady replicas](steady-replicas.md) | Raft's ordinary case, without the library |
 | [Speed](speed.md) | Each bottleneck in turn |
 
 | The cluster | |

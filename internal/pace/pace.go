@@ -24,7 +24,7 @@ type Pacing struct {
 
 var (
 	relaxed = Pacing{Round: time.Millisecond}
-	pressed = Pacing{Round: 2 * time.Millisecond, Linger: 8 * time.Millisecond, Gather: 10 * time.Millisecond}
+	pressed = Pacing{Round: 2 * time.Millisecond, Linger: 12 * time.Millisecond, Gather: 4 * time.Millisecond}
 	// Where packets and syncs cost more than the node's own work, lingering
 	// saves nothing: only fewer rounds make fewer of those.
 	pressedInKernel = Pacing{Round: 4 * time.Millisecond, Gather: 12 * time.Millisecond}
