@@ -99,33 +99,50 @@ generator, on 16 cores, runs 13 s late making the copies, so the test can show n
 That was partly a bug in the generator: see [storms.md](storms.md#crude-clients-and-overload-together).
 Crude clients at a rate that the cluster can take lose nothing, as few writes wait 50 ms.
 
+## 7. The second pass: from 64 µs to 35
+
+After step 6, one node's profile at 150,000 a second was clients' sockets 33%, Raft 26%, the owner 17%,
+the store 13% and collection 11%. Collections and Pebble's compactions set the tail, so that a rate which
+passed for 15 s failed over minutes. Each part has its own page:
+
+| Change | Gain, in µs a write |
+|---|--:|
+| [Replicas do without the Raft library](steady-replicas.md) in the ordinary case, and entries linger half as long | about 12 |
+| [Heads leave Pebble's compactions](heads.md), and [the caches wait less for memory](memory.md) | about 5 |
+| [Huge pages](memory.md#huge-pages) | about 5 |
+| [Requests are decoded in place, and share packets](client-protocol.md) | 1 to 3 |
+
+They were measured apart, on a busy machine, and the rest of the gain is the higher rate itself, which batches better.
+On the Xeon, 220,000 a second then passed for 20 s at 35 µs a write. 250,000 had a p99 of 62 ms over 45 s,
+with the generator's ten cores nearly full. Offered more, the cluster takes over 400,000.
+
 ## What did not pay
 
-- **Huge pages** for the heap and the caches: 55.3 µs against 56.2 at 200,000 a second. We had blamed the TLB.
+- **Huge pages**, at the first try: 55.3 µs against 56.2, on an EPYC. We concluded too much from that: see step 7.
 - **Rarer collections** (`GOGC=1000`): no better p99. A collection slows about a tenth of a
   second of writes, so even one every few seconds decides the 99th percentile.
 - **Logging commands instead of effects**: see [effects-or-commands.md](effects-or-commands.md).
-- Spreading a checkpoint over its interval, and telling Raft of a follower's syncs late,
-  went in together with other changes, and their own gains were not measured.
+- **Prefetching** each round's shards saved 3% ([steady-replicas.md](steady-replicas.md#what-did-not-pay)),
+  and **io_uring** nothing ([client-protocol.md](client-protocol.md)).
+- **Other numbers of threads.** At 210,000 a second on the EPYC, 4, 6 and 8 a node gave a p99 of 52, 61 and 51 ms, in one run each.
+- Spreading a checkpoint over its interval went in together with other changes, and its own gain was not measured.
 
 ## What limits it now
 
-One node's profile at 150,000 a second, idle, as shares of its 3.2 cores:
+One node's profile at 140,000 a second on the EPYC (just before huge pages), as shares of its 2.9 cores:
 
 | | |
 |---|--:|
-| Clients' sockets: one `write` and one `read` a request, and parsing | 33% |
-| Raft, its messages and the log | 26% |
-| The owner: judging, the head cache, evaluating, answering | 17% |
-| Checkpoints, compactions and reading heads | 13% |
-| Collection, scheduling and the rest | 11% |
+| Clients' sockets: the kernel's work for each packet, and parsing and encoding | 39% |
+| The lanes: deciding, replicating and applying | 37% |
+| Checkpoints, merges, the log, links to peers and collection | 24% |
 
-A connection carries a write every 15 ms or so, which leaves the sockets nothing to batch.
-The cluster takes 250,000 a second when asked (46 µs a write), but at a p99 of half a second.
-Between 130,000 and there, the limit is the tail: a collection takes one of a node's four
-cores for 30 to 60 ms every two seconds or so, and most of the garbage is Raft's messages.
-Over minutes, Pebble's compactions of heads add bursts of 0.6 cores a node, and a rate that
-passes for 15 s does not pass for ten minutes ([faults.md](../bench/results/faults.md)).
-The next steps would be compactions that rest as checkpoints do,
-one Raft group for the shards that share their three nodes, and a
-head cache that takes one cache miss instead of five.
+A connection carries a write only every 15 ms or so, so most requests and replies still pay for a packet
+of their own, and on loopback the sender also pays for the receiver's TCP. That alone is about
+14 µs a write there. Batched PostgreSQL is fed over 24 connections and pays none of it. To be 2.5 times as fast
+we would need 28 µs a write in all, and half of it would be gone before a write is looked at.
+
+The lanes have no hot spot left: their top lines are first touches of a shard's memory.
+In the tail, about one round in 130 takes over 8 ms at 250,000 a second. We suspect collections, which
+come every 2 s, and a third of whose garbage is packets between nodes. The next steps would be to reuse those,
+to give each lane its own buffer in the store, whose one lock they now share, and fewer, fuller connections for hub servers.
