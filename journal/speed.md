@@ -114,7 +114,7 @@ passed for 15 s failed over minutes. Each part has its own page:
 
 They were measured apart, on a busy machine, and the rest of the gain is the higher rate itself, which batches better.
 On the Xeon, 220,000 a second then passed for 20 s at 35 µs a write. 250,000 had a p99 of 62 ms over 45 s,
-with the generator's ten cores nearly full. Offered more, the cluster takes over 400,000.
+with the generator's ten cores nearly full. With short events, 210,000 held for ten minutes at a p99 of 33 ms. Offered more, the cluster takes over 400,000.
 
 ## What did not pay
 
