@@ -78,6 +78,35 @@ pass stays within one shard, so the machines now deal exchanges to each other by
 findings (`08ba8eb`). No check changed, and a test holds the shared audit to the verdicts of a lone one. It took 144 s.
 Four machines that we timed were done in 63 to 74 s, and the rest was probably the hottest counter, which one core checks.
 
+## The second fleet
+
+With the waits' causes fixed and a much cheaper write, we ran the faults again at `a9c831f`, and expected to pass 450,000 writes a second.
+**That was wrong twice.** The saving was in work that these machines hardly notice: twelve passed 48,000, just as before. And the new
+120 were slower, so that even 135,000 missed the p99. The nodes used the same 50 cores at 135,000 and at 250,000. We take it that rounds and
+packets set that, and writes only fill them.
+
+To tell slow machines from worse code, we started `9f3fdec` on the same machines. At 250,000 for 15 s it had a p99 of 174 ms, and the new code 247 ms, with
+11% less CPU. So the machines explain most of the fall. One short trial each can't rule out that the code is somewhat worse too.
+The old code had empty disks, and the new had just been overloaded; early in the fault run its median second had 106 ms.
+
+The partial cut fell from 3.1 to 1.24 s, and the hot owner's loss cost 1.45 s. Its return still had waits of 2.3 s, which we did not trace. They may have
+nothing to do with the return: with no fault at all, waits reached 3.1 s in two minutes at 135,000.
+
+We also made two mistakes. The faults' schedule stood still while a machine was replaced, so the scanners' reconnection fell inside the zone cut.
+And we first read 1.77 s for the return from the audit's table, which leaves out a write that is answered over 15 s after a fault's end. Bench's seconds showed it.
+
+## A lost zone, with no room to spare
+
+On the second fleet, a lost zone made 249,319 writes wait over 10 s, and some 43 s. **This is not fixed.** The load was already more than those machines carried well,
+and the 80 that were left went to a median of 91% busy. They still applied about 243,000 writes a second, until the scanners reconnected. But the waits were not shared
+out: the slowest writes of every second were answered at about the same moment, 13 s after the cut was healed.
+
+Seven machines, some of them among the slowest, kept logging that they were cut off from the other nodes, which they were not. They had begun 143 to 280 reigns, against a median of 37,
+and five had seen about 100,000 duplicates each, against 12,000. (Those counts include a later overload.) With two replicas left, a shard can't do without its slow one.
+
+Our guess is a loop. A saturated machine's tunnel stops acknowledging packets, so its peers [end its leases early](waits.md#a-two-way-cut-the-backlog), and the elections and
+resent writes keep it saturated. The first fleet had more room and no early end, so it does not decide this. The test would be a zone cut with one survivor starved of CPU, with and without `53b4388`.
+
 ## Seen, and left
 
 - **Checkpoints come in step.** Nodes that start together checkpoint together, every 20 s, and p99 rises from about 33 to 45 ms

@@ -52,7 +52,7 @@ a cut, and tunnels were known to come back late. So it was probably the wait abo
 | One node is cut off from four | 2.18 s | 1.54 s |
 | A zone is cut off | 3.48 s | 1.12 s |
 
-On [twelve separate machines](../bench/fleet/results/twelve-again/audit.txt) the four took 1.20 s (frozen first), 0.20 s, 1.02 s and 1.14 s. The 120 have not been run again.
+On [twelve separate machines](../bench/fleet/results/twelve-again/audit.txt) the four took 1.20 s (frozen first), 0.20 s, 1.02 s and 1.14 s. On [120 slower ones](fleet.md#the-second-fleet) they took 1.45 s, 2.34 s, 1.24 s and 43 s.
 
 ## A two-way cut: the backlog
 
