@@ -93,19 +93,44 @@ The partial cut fell from 3.1 to 1.24 s, and the hot owner's loss cost 1.45 s. I
 nothing to do with the return: with no fault at all, waits reached 3.1 s in two minutes at 135,000.
 
 We also made two mistakes. The faults' schedule stood still while a machine was replaced, so the scanners' reconnection fell inside the zone cut.
-And we first read 1.77 s for the return from the audit's table, which leaves out a write that is answered over 15 s after a fault's end. Bench's seconds showed it.
+And we first read 1.77 s for the return from the audit's table, which then left out a write that was answered over 15 s after a fault's end. Bench's seconds showed it.
 
 ## A lost zone, with no room to spare
 
-On the second fleet, a lost zone made 249,319 writes wait over 10 s, and some 43 s. **This is not fixed.** The load was already more than those machines carried well,
+On the second fleet, a lost zone made 249,319 writes wait over 10 s, and some 43 s. The load was already more than those machines carried well,
 and the 80 that were left went to a median of 91% busy. They still applied about 243,000 writes a second, until the scanners reconnected. But the waits were not shared
 out: the slowest writes of every second were answered at about the same moment, 13 s after the cut was healed.
 
 Seven machines, some of them among the slowest, kept logging that they were cut off from the other nodes, which they were not. They had begun 143 to 280 reigns, against a median of 37,
 and five had seen about 100,000 duplicates each, against 12,000. (Those counts include a later overload.) With two replicas left, a shard can't do without its slow one.
 
-Our guess is a loop. A saturated machine's tunnel stops acknowledging packets, so its peers [end its leases early](waits.md#a-two-way-cut-the-backlog), and the elections and
-resent writes keep it saturated. The first fleet had more room and no early end, so it does not decide this. The test would be a zone cut with one survivor starved of CPU, with and without `53b4388`.
+Our first guess was the [early end of leases](waits.md#a-two-way-cut-the-backlog). But those machines had begun three to five times as many reigns as they had won
+elections, so mostly the same owner lost its lease and got it back. Three nodes on one machine showed the like, once one was dead and the link between the others
+carried a little over half of the load:
+
+    unshare -rn bench/slow-link ./waybill 4
+
+| Every other second, in single runs | Writes a second, of 6,000 offered | Reigns begun, for 64 shards | Attempts a write |
+|---|--:|--:|--:|
+| Before | 0 in most seconds, and about 570 on average | 414 | 3.6 |
+| With a window | 1,500 to 3,500 | 64 | 1.5 |
+
+Heartbeats queue behind entries, so a full link ends the lease. With a replica to spare that is what we want, as the others take over. Without one, the owner
+gives all its calls back, regains the lease when the link has drained, and sends the whole backlog at once.
+
+| Option | Verdict |
+|---|---|
+| Heartbeats jump the queue | Not built. A node with a useless link would then keep its shards. |
+| Keep the lease while late echoes still come | Not built. A woken zombie sees just the same. |
+| Refuse calls while the link is late | Not built. Who is served would be luck, and refusals of forwarded calls use the link too. |
+| A window of what committed in the last 200 ms | Not built. A slow disk would shrink a hot shard to a few writes a second. |
+| **A window that shrinks when an echo is late, only on shards that have lost a replica** | Built: `owner/window.go`. It costs a healthy cluster one test of a flag. |
+
+The rate falls from 3,500 once writes are 4 s late, probably because clients then try the other node, which forwards them over the same link.
+An overloaded cluster still makes writes wait for as long as the overload lasts. **The fleet has not been run with this fix**, so we don't know that it was the only cause there.
+
+To make the simulator meet the window, we shrank it to 32 bytes, and got wrong answers at once: an entry was full before its first write, which then
+fell into two. That can't happen at the real size, or at 64 bytes, where 3,000 seeds passed.
 
 ## Seen, and left
 

@@ -357,3 +357,9 @@ func TestImpactOfAFault(t *testing.T) {
 	report.Print(&text)
 	require.Contains(t, text.String(), "710ms")
 }
+
+func TestAWaitThatOutlastsTheAftermathCounts(t *testing.T) {
+	s := &story{faults: []trace.Fault{{Kind: "kill", Start: ms(1000), End: ms(2000)}}}
+	s.send(16000, write("a", 16000, "k", add(1)), applied(1)).Received = ms(18500)
+	require.Equal(t, 2500*time.Millisecond, s.audit(t).Impacts[0].After.Longest)
+}

@@ -106,13 +106,13 @@ func (t *Timeline) impacts(faults []trace.Fault) []Impact {
 	normal := t.Normal(faults)
 	impacts := make([]Impact, len(faults))
 	for i, f := range faults {
-		next := f.End.Add(aftermath)
+		next, struckAgain := f.End.Add(aftermath), false
 		for _, later := range faults[i+1:] {
 			if later.Start.After(f.End) && later.Start.Before(next) {
-				next = later.Start
+				next, struckAgain = later.Start, true
 			}
 		}
-		recovery, after := t.Recovery(f.Start, f.End, normal), t.after(f.End, next)
+		recovery, after := t.Recovery(f.Start, f.End, normal), t.after(f.End, next, struckAgain)
 		impacts[i] = Impact{
 			Fault: f, During: t.Between(f.Start, f.End), After: after.Between(f.End, next),
 			Stricken:         t.Between(f.Start, f.Start.Add(recovery)),
@@ -122,11 +122,12 @@ func (t *Timeline) impacts(faults []trace.Fault) []Impact {
 	return impacts
 }
 
-// after returns the ticks between two faults, less those whose writes the second may have caught.
-func (t *Timeline) after(end, next time.Time) *Timeline {
+// after returns the ticks from a fault's end until next. If another fault strikes
+// then, it leaves out those whose writes that one may have caught.
+func (t *Timeline) after(end, next time.Time, struckAgain bool) *Timeline {
 	part := newTimeline()
 	for index := tickOf(end) + 1; index < tickOf(next); index++ {
-		if w := t.ticks[index]; w != nil && (w.slowest == nil || w.slowest.Received.Before(next)) {
+		if w := t.ticks[index]; w != nil && (!struckAgain || w.slowest == nil || w.slowest.Received.Before(next)) {
 			part.ticks[index] = w
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	Duration = time.Second
 	// promptEcho is the oldest echo that shows a peer to be keeping up, and its clock reading to be fresh.
 	promptEcho = 300 * time.Millisecond
+	// lostTime is when a failover is well over.
+	lostTime = 2 * Duration
 	// A suspect that echoes nothing for suspectTime is down. It is forgotten
 	// once nobody has had a use for it for suspectMemory.
 	suspectTime   = 500 * time.Millisecond
@@ -65,6 +67,7 @@ type Table struct {
 	byID     map[cluster.NodeID]*peer
 	now      time.Duration
 	isolated bool
+	anyLost  bool
 }
 
 // New returns the table of a node that has heard from nobody.
@@ -176,6 +179,7 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 	t.self.setLive(own.Fit, now)
 
 	watching, heard := false, false
+	t.anyLost = false
 	for _, p := range t.peers {
 		if p.echo >= p.suspectedAt || now >= p.suspectedUntil {
 			p.suspectedAt = 0
@@ -187,6 +191,7 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 		p.setLive(live, now)
 		watching = watching || p.watched
 		heard = heard || p.watched && inContact
+		t.anyLost = t.anyLost || p.watched && now >= p.echo+lostTime
 	}
 	t.isolated = watching && !heard
 	return changed

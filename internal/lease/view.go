@@ -72,3 +72,12 @@ func (t *Table) AllAnswered() bool {
 
 // Isolated reports whether we watch some nodes and are in contact with none.
 func (t *Table) Isolated() bool { return t.isolated }
+
+// Lost reports whether a node has echoed nothing for long enough that its shards must do without it.
+func (t *Table) Lost(id cluster.NodeID) bool {
+	p := t.lookUp(id)
+	return p != t.self && t.now >= p.echo+lostTime
+}
+
+// AnyLost reports whether any node that we watch is lost.
+func (t *Table) AnyLost() bool { return t.anyLost }

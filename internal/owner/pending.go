@@ -47,6 +47,7 @@ type pending struct {
 	// proposed counts the entries at the front that Raft has accepted.
 	proposed int
 	size     int
+	window   window
 	// spare is an applied entry, kept for its buffers.
 	spare *pendingEntry
 }
@@ -60,7 +61,7 @@ func (p *pending) open() *pendingEntry {
 	if len(p.entries) == p.proposed {
 		return nil
 	}
-	if last := p.entries[len(p.entries)-1]; len(last.data) < fullEntrySize && !last.stale {
+	if last := p.entries[len(p.entries)-1]; len(last.data) < p.window.entrySize() && !last.stale {
 		return last
 	}
 	return nil
@@ -114,7 +115,8 @@ func (o *Owner) LogTime() { o.open() }
 
 // Lingering returns when the entry that waits for more writes was opened, if there is one.
 func (o *Owner) Lingering() (opened time.Duration, ok bool) {
-	if open := o.pending.open(); open != nil {
+	// One that waits for room in the window goes when an earlier one is applied.
+	if open := o.pending.open(); open != nil && !o.pending.window.full {
 		return open.opened, true
 	}
 	return 0, false
@@ -129,8 +131,13 @@ func (o *Owner) Propose(linger time.Duration, propose func(data []byte) error) e
 	if open := p.open(); open != nil && o.env.Now.Mono < open.opened+linger && len(open.answers) < enoughWrites {
 		ripe--
 	}
+	p.window.full = false
 	for ; p.proposed < ripe; p.proposed++ {
-		if err := propose(p.entries[p.proposed].data); err != nil {
+		data := p.entries[p.proposed].data
+		if !p.window.admit(len(data)) {
+			break
+		}
+		if err := propose(data); err != nil {
 			return err
 		}
 	}
@@ -146,6 +153,7 @@ func (o *Owner) Applied() {
 	p.applied++
 	p.proposed--
 	p.size -= len(e.data)
+	p.window.release(len(e.data))
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
 	for _, c := range e.changes {
