@@ -302,3 +302,17 @@ func TestAnIdleClientIsQuiet(t *testing.T) {
 		require.LessOrEqual(t, f.count(func(n *fakeNode) int { return n.pings + n.maps }), 1+20)
 	})
 }
+
+func TestASlowHandshakeDoesNotExcuseALaterSilence(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		const owner = 1
+		f.with(func() { f.nodes[owner].handshake, f.owners[3] = 3*time.Second, owner })
+		c := f.dial(Config{Direct: true})
+		issue(t.Context(), c, keyOn(3), "goes by another node while the owner is dialled").applied(t)
+		time.Sleep(4 * time.Second)
+		require.Equal(t, 2, f.count(connections))
+
+		f.fail(owner, paused, 1200*time.Millisecond)
+		require.LessOrEqual(t, issue(t.Context(), c, keyOn(3), "meets silence").applied(t).took, 2*time.Second)
+	})
+}

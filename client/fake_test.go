@@ -69,6 +69,8 @@ type fakeNode struct {
 	// cutFrom is the one peer that it cannot reach, if any.
 	cutFrom *fakeNode
 	conns   map[net.Conn]bool
+	// handshake is how long it takes to open a stream.
+	handshake time.Duration
 
 	dials, pings, maps, writes, forwards int
 }
@@ -212,8 +214,9 @@ func (f *fakeCluster) upgrade(n *fakeNode, conn net.Conn, reader *bufio.Reader) 
 		return false
 	}
 	f.mu.Lock()
-	health, token := n.health, f.token
+	health, token, handshake := n.health, f.token, n.handshake
 	f.mu.Unlock()
+	time.Sleep(handshake)
 	switch {
 	case health == paused:
 		io.Copy(io.Discard, reader)

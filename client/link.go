@@ -41,6 +41,7 @@ type link struct {
 	heldAt    time.Duration // the last notice that requests wait their turn
 	probeAt   time.Duration
 	probes    int
+	timed     timedPing
 	silences  uint8 // the client's, when this link opened
 	flow      flow
 

@@ -12,6 +12,8 @@ import (
 const (
 	probeEvery = 200 * time.Millisecond
 	maxProbes  = 3
+	// On a slow link the pings are a round trip apart, up to this.
+	slowestProbe = time.Second
 
 	// Each connection in a row that goes silent doubles the interval, up to this
 	// often, so that a large write gets through a slow link in the end.
@@ -22,7 +24,23 @@ const (
 // zone is cut off, dozens of a hub server's links go silent together, and the
 // last of them must be given up as quickly as the first.
 func (c *Client) probeInterval(link *link) time.Duration {
-	return max(probeEvery, link.roundTrip) << min(link.silences, c.links.silences)
+	return min(max(probeEvery, link.roundTrip), slowestProbe) << min(link.silences, c.links.silences)
+}
+
+// timedPing measures a link's round trip. Its tag is 0 if there is none.
+type timedPing struct {
+	tag    uint64
+	sentAt time.Duration
+}
+
+// checkRoundTrip follows a slow handshake with a ping. The node may only have
+// been paused or busy, and its next silence must not be put down to a slow link.
+func (c *Client) checkRoundTrip(link *link) {
+	if link.roundTrip > probeEvery {
+		ping := c.ping()
+		link.timed = timedPing{tag: ping.Tag, sentAt: c.now}
+		link.offer(ping, 0)
+	}
 }
 
 // expectAnswer starts the watch on link, if it is not on, and returns the time of the next probe.

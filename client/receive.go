@@ -28,6 +28,9 @@ func (c *Client) receive(link *link, r *api.Response) {
 		}
 		return
 	}
+	if r.Tag != 0 && r.Tag == link.timed.tag {
+		link.roundTrip = min(link.roundTrip, c.now-link.timed.sentAt)
+	}
 	w := c.byNumber[r.Tag>>attemptBits]
 	if w == nil {
 		return

@@ -157,6 +157,7 @@ func (c *Client) dialled(n *node, link *link, err error) bool {
 		c.closeLink(ls.home)
 	}
 	link.silences = ls.silences
+	c.checkRoundTrip(link)
 	n.link = link
 	ls.open = append(ls.open, link)
 	if ls.home == nil {

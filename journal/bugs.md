@@ -378,3 +378,10 @@ ready after 2.1 s where it took 4.1, of which one is its wait at the start. In t
 
 Both were found by the same audit, and fixed in `8a1a280`. The first was the twin of a bug already fixed on the
 path without tokens. In the second, a copy that joined a write still open could get its result past the window.
+
+## A slow handshake made a client patient for ever
+
+An independent audit saw a hub server wait 8.2 s when a zone was lost, where other losses took 1.1 s. The zone had been paused just before. The library took the
+length of a connection's handshake for its round trip, and spaced its pings by that. A handshake with a paused node takes seconds, and no answer had come to correct it,
+as the writes had gone another way. After one of 4.5 s, the node's next silence cost 18 s. A slow handshake is now followed by a timed ping, and pings are
+at most 1 s apart. Saturated machines make slow handshakes, so this may be a part of [the fleet's 43 s](fleet.md#a-lost-zone-with-no-room-to-spare) too.

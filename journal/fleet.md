@@ -104,7 +104,7 @@ out: the slowest writes of every second were answered at about the same moment, 
 Seven machines, some of them among the slowest, kept logging that they were cut off from the other nodes, which they were not. They had begun 143 to 280 reigns, against a median of 37,
 and five had seen about 100,000 duplicates each, against 12,000. (Those counts include a later overload.) With two replicas left, a shard can't do without its slow one.
 
-Our first guess was the [early end of leases](waits.md#a-two-way-cut-the-backlog). But those machines had begun three to five times as many reigns as they had won
+Our first guess was the [early end of leases](waits.md#a-two-way-cut-the-backlog). But those machines had begun two to seven times as many reigns as they had won
 elections, so mostly the same owner lost its lease and got it back. Three nodes on one machine showed the like, once one was dead and the link between the others
 carried a little over half of the load:
 
@@ -112,7 +112,7 @@ carried a little over half of the load:
 
 | Every other second, in single runs | Writes a second, of 6,000 offered | Reigns begun, for 64 shards | Attempts a write |
 |---|--:|--:|--:|
-| Before | 0 in most seconds, and about 570 on average | 414 | 3.6 |
+| Before | 0 in most seconds, and about 500 on average | 414 | 3.6 |
 | With a window | 1,500 to 3,500 | 64 | 1.5 |
 
 Heartbeats queue behind entries, so a full link ends the lease. With a replica to spare that is what we want, as the others take over. Without one, the owner
