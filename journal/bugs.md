@@ -385,3 +385,10 @@ An independent audit saw a hub server wait 8.2 s when a zone was lost, where oth
 length of a connection's handshake for its round trip, and spaced its pings by that. A handshake with a paused node takes seconds, and no answer had come to correct it,
 as the writes had gone another way. After one of 4.5 s, the node's next silence cost 18 s. A slow handshake is now followed by a timed ping, and pings are
 at most 1 s apart. Saturated machines make slow handshakes, so this may be a part of [the fleet's 43 s](fleet.md#a-lost-zone-with-no-room-to-spare) too.
+
+## Late news of a death split the vote
+
+An independent audit saw a kill cost 1.05 s, where others cost 0.15 s. One survivor had learnt of the death 0.25 s late, and half of the dead node's shards were slow.
+Those were the shards where it was the first in turn to stand. The other survivor had stood already, and its pre-vote was waiting. The late one granted it and stood in the same
+moment, so each voted for itself, and both backed off. A replica now lets a candidate that has stood already go first, if that one can win. We had seen the same
+1.04 s once before, and had blamed the disk.

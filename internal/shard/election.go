@@ -97,7 +97,7 @@ func (r *Replica) pollElection() {
 	if early := e.early; early != nil {
 		e.early = nil
 		if r.now()-e.earlyAt < firstBackoff {
-			r.stepElection(early)
+			r.answerEarly(early)
 		}
 	}
 
@@ -114,6 +114,17 @@ func (r *Replica) pollElection() {
 	e.standAt = r.nextTry()
 	e.backoff = min(2*e.backoff, maxBackoff)
 	_ = r.library().Campaign() // It fails only for a replica that has no vote.
+}
+
+// answerEarly answers a replica that has stood already. If that one can win,
+// this one lets it, even out of turn: standing now would split the vote.
+func (r *Replica) answerEarly(preVote *pb.Message) {
+	e := &r.election
+	theirs := raftlog.EntryID{Index: preVote.GetIndex(), Term: preVote.GetLogTerm()}
+	if !theirs.Before(r.log.Last()) {
+		e.standAt, e.backoff = r.now()+time.Duration(1+r.rank())*stagger, firstBackoff
+	}
+	r.stepElection(preVote)
 }
 
 func (r *Replica) forgetLeader() {

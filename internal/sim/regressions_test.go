@@ -464,3 +464,24 @@ func TestEvenCampsAgreeOnTheTime(t *testing.T) {
 		}
 	})
 }
+
+// The follower whose turn it is to stand first learns of the owner's death only after the other has stood.
+func TestLateNewsOfADeathSplitsNoVote(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		if s.dice.between(0, time.Second) < time.Second/2 {
+			first, second = second, first
+		}
+		s.apply(owner)
+		s.runFor(time.Second)
+		owner.stop(powerCut)
+		s.runFor(10 * time.Millisecond)
+		first.process.input.Gone = append(first.process.input.Gone, owner.id)
+		s.runFor(250 * time.Millisecond)
+		second.process.input.Gone = append(second.process.input.Gone, owner.id)
+		s.runFor(230 * time.Millisecond)
+		if s.owner(0) == nil {
+			s.violate(Liveness, "the shard has no owner half a second after the death")
+		}
+	})
+}
