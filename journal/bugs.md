@@ -390,5 +390,4 @@ at most 1 s apart. Saturated machines make slow handshakes, so this may be a par
 
 An independent audit saw a kill cost 1.05 s, where others cost 0.15 s. One survivor had learnt of the death 0.25 s late, and half of the dead node's shards were slow.
 Those were the shards where it was the first in turn to stand. The other survivor had stood already, and its pre-vote was waiting. The late one granted it and stood in the same
-moment, so each voted for itself, and both backed off. A replica now lets a candidate that has stood already go first, if that one can win. We had seen the same
-1.04 s once before, and had blamed the disk.
+moment, so each voted for itself, and both backed off. A replica now lets a candidate that has stood already go first, if that one can win.

@@ -129,6 +129,9 @@ gives all its calls back, regains the lease when the link has drained, and sends
 The rate falls from 3,500 once writes are 4 s late, probably because clients then try the other node, which forwards them over the same link.
 An overloaded cluster still makes writes wait for as long as the overload lasts. **The fleet has not been run with this fix**, so we don't know that it was the only cause there.
 
+**It is not enough.** [An independent audit](../docs/audit.md#findings) then slowed the link between two zones while the third was cut off, with 2,000 shards, and the leases
+flapped as before. Each shard may always have about 1 KiB on its way, and 2,000 of those are more than a second of that link. The next thing to try is one window for each pair of nodes.
+
 To make the simulator meet the window, we shrank it to 32 bytes, and got wrong answers at once: an entry was full before its first write, which then
 fell into two. That can't happen at the real size, or at 64 bytes, where 3,000 seeds passed.
 
