@@ -391,3 +391,6 @@ at most 1 s apart. Saturated machines make slow handshakes, so this may be a par
 An independent audit saw a kill cost 1.05 s, where others cost 0.15 s. One survivor had learnt of the death 0.25 s late, and half of the dead node's shards were slow.
 Those were the shards where it was the first in turn to stand. The other survivor had stood already, and its pre-vote was waiting. The late one granted it and stood in the same
 moment, so each voted for itself, and both backed off. A replica now lets a candidate that has stood already go first, if that one can win.
+
+That is only a part of it. The audit's repeat varied the delay: from 250 to 475 ms no run is slow any more, where 170 of 400 were. But 24 of 200 still are
+from 125 to 225 ms, and 24 of 320 from 525 to 700 ms, by up to 0.9 s. A follower should probably wait after any pre-vote that it grants.
