@@ -118,7 +118,9 @@ func (l layer) create(size int64) error {
 	return l.mount()
 }
 
-func (l layer) mount() error { return run("mount", "-t", "ext4", "-o", "loop,noinit_itable", l.image, l.dir) }
+func (l layer) mount() error {
+	return run("mount", "-t", "ext4", "-o", "loop,noinit_itable", l.image, l.dir)
+}
 
 func (l layer) shutDown() error {
 	root, err := os.Open(l.dir)
