@@ -34,7 +34,8 @@ an answer, and resets the connection after half a second plus four round trips.
 
 Giving up is only half of it. A lost SYN is repeated after a second, so one dial
 at a time leaves the link dead for up to that long. A new attempt now starts
-every 250 ms beside those still waiting.
+every 250 ms beside those still waiting. The second comes after 20 ms, since
+[a dying process can drop a SYN](elections.md#why-the-news-was-late).
 
 **A wrong guess.** The first watchdog took one unanswered window probe for
 silence, and dropped a healthy, blocked receiver after 1.4 s. The kernel's

@@ -109,3 +109,25 @@ func BenchmarkHeal(b *testing.B) {
 		return came
 	})
 }
+
+// BenchmarkDroppedSYN times a dial whose first SYN gets no answer, as at a port that is just closing.
+func BenchmarkDroppedSYN(b *testing.B) {
+	reportDelays(b, func(t testing.TB) time.Duration {
+		var w network
+		var listener cuttable
+		a, _ := w.start(t, 1), w.start(t, 2, listener.install)
+		listener.setCut(t, true)
+		began, dialled := time.Now(), make(chan error)
+		go func() {
+			conn, err := a.connect(t.Context(), listener.Addr().String())
+			if err == nil {
+				abort(conn)
+			}
+			dialled <- err
+		}()
+		time.Sleep(5 * time.Millisecond)
+		listener.setCut(t, false)
+		require.NoError(t, await(t, dialled))
+		return time.Since(began)
+	})
+}

@@ -61,7 +61,8 @@ func (l *Links) tlsFor(address string) *tls.Config {
 
 // connect opens a TCP connection. The kernel waits a second before it repeats
 // a lost SYN, which is too long to notice that a cut has healed. So while there
-// is no answer, more attempts start beside the first.
+// is no answer, more attempts start beside the first. The second comes early: a
+// port that is just closing may drop a SYN, and that is the dial that tells of a death.
 func (l *Links) connect(ctx context.Context, address string) (net.Conn, error) {
 	var dialer net.Dialer
 	if l.config.LocalIP != nil {
@@ -78,7 +79,7 @@ func (l *Links) connect(ctx context.Context, address string) (net.Conn, error) {
 	defer cancel()
 	defer close(decided)
 
-	for {
+	for gap := minRedial; ; gap = maxRedial {
 		attempts.Go(func() {
 			conn, err := dialer.DialContext(ctx, "tcp", address)
 			select {
@@ -92,7 +93,7 @@ func (l *Links) connect(ctx context.Context, address string) (net.Conn, error) {
 		select {
 		case r := <-first:
 			return r.conn, r.err
-		case <-time.After(maxRedial):
+		case <-time.After(gap):
 		}
 	}
 }
