@@ -393,4 +393,4 @@ Those were the shards where it was the first in turn to stand. The other survivo
 moment, so each voted for itself, and both backed off. A replica now lets a candidate that has stood already go first, if that one can win.
 
 That is only a part of it. The audit's repeat varied the delay: from 250 to 475 ms no run is slow any more, where 170 of 400 were. But 24 of 200 still are
-from 125 to 225 ms, and 24 of 320 from 525 to 700 ms, by up to 0.9 s. A follower should probably wait after any pre-vote that it grants.
+from 125 to 225 ms, and 24 of 320 from 525 to 700 ms, by up to 0.9 s. [Elections](elections.md) has the rest, and why the news was late.

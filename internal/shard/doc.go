@@ -30,7 +30,7 @@
 //
 // Who owns the shard:
 //
-//   - election.go: when a follower stands, and how it votes.
+//   - election.go, vote.go: when a follower stands, and how it answers others that do.
 //   - reign.go: when a leader is the owner.
 //   - handover.go: passing that on by choice.
 //

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/codec"
+	"github.com/parcelwise/waybill/internal/lease"
 	"github.com/parcelwise/waybill/internal/membership"
-	"github.com/parcelwise/waybill/internal/raftlog"
 	"github.com/parcelwise/waybill/internal/wire"
 )
 
@@ -45,9 +44,13 @@ type election struct {
 	// standAt is when to stand next, or 0.
 	standAt time.Duration
 	backoff time.Duration
+	// notBefore lets a replica that has our pre-vote go first.
+	notBefore time.Duration
+	// withdrawn is set when we give way to a rival, until we stand again.
+	withdrawn bool
 
 	// early is a pre-vote that came while our leader still seemed live. Its
-	// sender may simply have learnt of a death a moment before us.
+	// sender may simply have learnt of a death before us, by up to a lease.
 	early   *pb.Message
 	earlyAt time.Duration
 }
@@ -96,8 +99,8 @@ func (r *Replica) pollElection() {
 	}
 	if early := e.early; early != nil {
 		e.early = nil
-		if r.now()-e.earlyAt < firstBackoff {
-			r.answerEarly(early)
+		if r.now()-e.earlyAt < lease.Duration {
+			r.stepElection(early)
 		}
 	}
 
@@ -108,23 +111,12 @@ func (r *Replica) pollElection() {
 	if e.standAt == 0 {
 		e.standAt, e.backoff = r.now()+time.Duration(r.rank())*stagger, firstBackoff
 	}
-	if r.now() < e.standAt {
+	if r.now() < max(e.standAt, e.notBefore) {
 		return
 	}
-	e.standAt = r.nextTry()
+	e.standAt, e.withdrawn = r.nextTry(), false
 	e.backoff = min(2*e.backoff, maxBackoff)
 	_ = r.library().Campaign() // It fails only for a replica that has no vote.
-}
-
-// answerEarly answers a replica that has stood already. If that one can win,
-// this one lets it, even out of turn: standing now would split the vote.
-func (r *Replica) answerEarly(preVote *pb.Message) {
-	e := &r.election
-	theirs := raftlog.EntryID{Index: preVote.GetIndex(), Term: preVote.GetLogTerm()}
-	if !theirs.Before(r.log.Last()) {
-		e.standAt, e.backoff = r.now()+time.Duration(1+r.rank())*stagger, firstBackoff
-	}
-	r.stepElection(preVote)
 }
 
 func (r *Replica) forgetLeader() {
@@ -188,69 +180,6 @@ func (r *Replica) isLive(m membership.Member) bool {
 	return r.env.Peers.Live(m.ID.Node()) && r.env.Peers.Disk(m.ID.Node()) == m.Disk
 }
 
-// stepElection takes another replica's request for a vote, or a leader's offer of its place.
-func (r *Replica) stepElection(m *pb.Message) {
-	e := &r.election
-	if m.GetType() == pb.MsgTimeoutNow {
-		if r.mayTakeOver() {
-			r.giveElectionTime()
-			r.step(m)
-		}
-		return
-	}
-
-	if r.role != raft.StateLeader && r.leader != 0 && m.GetTerm() > r.log.Hard.Term {
-		// A leader that stands for election has lost its place, perhaps by restarting.
-		if !r.leaderIsLive() || m.GetFrom() == uint64(r.leader) {
-			r.forgetLeader()
-		} else if m.GetType() == pb.MsgPreVote {
-			e.early, e.earlyAt = m, r.now()
-			r.askLeader()
-			return
-		}
-	}
-
-	if m.GetType() == pb.MsgPreVote {
-		r.learnCommit(m)
-	}
-
-	theirs := raftlog.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}
-	switch behindUs := theirs.Before(r.log.Last()); {
-	case !behindUs && r.doubts(theirs):
-		return
-	case behindUs && r.role == raft.StateFollower:
-		// It cannot have our vote, so there is no point in waiting for its turn to pass.
-		e.standAt, e.backoff = r.now(), firstBackoff
-	case !behindUs && m.GetType() == pb.MsgVote:
-		r.giveElectionTime()
-	}
-	r.step(m)
-}
-
-// commitNews is the context of a pre-vote or of its answer, for learnCommit at the other end.
-func (r *Replica) commitNews() []byte {
-	news := codec.AppendUint(nil, r.state.Applied.Index)
-	return codec.AppendUint(news, r.state.Applied.Term)
-}
-
-// learnCommit takes from a pre-vote, or a refusal of one, the news that a change of members has
-// committed. Without it the replica with the longest log may be unable to stand,
-// and refuse for ever a vote that the others need. It may have been removed,
-// which only it knows, or promoted, which only they know.
-func (r *Replica) learnCommit(m *pb.Message) {
-	context := codec.NewReader(m.Context)
-	applied := raftlog.EntryID{Index: context.Uint(), Term: context.Uint()}
-	isNews := func(e *pb.Entry) bool {
-		return e.GetType() != pb.EntryNormal && e.GetIndex() > r.log.Hard.Commit && e.GetIndex() <= applied.Index
-	}
-	if context.Err() != nil || r.leader != 0 || !r.log.Contains(applied) || !slices.ContainsFunc(r.log.Unapplied(), isNews) {
-		return
-	}
-	// Raft takes a commit index only from a leader, so the sender stands in for one for a moment.
-	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: new(r.log.Hard.Term), Commit: &applied.Index})
-	r.forgetLeader()
-}
-
 // giveElectionTime keeps this replica from disturbing an election that is under way.
 func (r *Replica) giveElectionTime() {
 	e := &r.election
@@ -258,8 +187,8 @@ func (r *Replica) giveElectionTime() {
 	e.standAt = r.nextTry()
 }
 
-// nextTry keeps two candidates from trying again in step for ever. Rank alone
-// cannot: those that see different members or placements may have the same.
+// nextTry keeps a replica from trying again in step with a rival that it gives way to, and that cannot
+// win. Rank alone cannot: those that see different members or placements may have the same.
 func (r *Replica) nextTry() time.Duration {
 	backoff := r.election.backoff
 	mixed := xxhash.Sum64(codec.AppendUint(codec.AppendUint(nil, r.state.Replica), r.log.Hard.Term))

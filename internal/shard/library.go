@@ -51,9 +51,8 @@ func (r *Replica) stepLibrary(m *pb.Message) {
 	case pb.MsgHeartbeatResp:
 		r.probing = true
 	case pb.MsgPreVoteResp:
-		if m.GetReject() {
-			r.learnCommit(m)
-		}
+		r.stepPreVoteAnswer(m)
+		return
 	case pb.MsgPreVote, pb.MsgVote, pb.MsgTimeoutNow:
 		r.stepElection(m)
 		return

@@ -40,7 +40,7 @@ var options = []option{
 	{"leases", "half-a-second", "lease/lease.go", []string{shippedLease, "Duration = time.Second / 2"}},
 	{"leases", "two-seconds", "lease/lease.go", []string{shippedLease, "Duration = 2 * time.Second"}},
 	{"leases", "only-fallback-timers", "lease/lease.go", []string{shippedLease, "Duration = time.Hour", "t.peer(id).goneAt = now", ""}},
-	{"leases", "early-pre-vote-dropped", "shard/election.go", []string{"e.early, e.earlyAt = m, r.now()", ""}},
+	{"leases", "early-pre-vote-dropped", "shard/vote.go", []string{"e.early, e.earlyAt = m, r.now()", ""}},
 	{"leases", "quiet-shards-at-full-speed", "shard/reign.go", []string{"reign.quietTicks%2 == 0", "true"}},
 	{"leases", "fallback-after-ten-ticks", "shard/election.go", []string{"forgetTicks = 7", "forgetTicks = 10", "fallbackTicks = 9", "fallbackTicks = 10"}},
 

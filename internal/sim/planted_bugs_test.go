@@ -258,14 +258,24 @@ var plantedBugs = []plantedBug{
 		old:  "r.Flush()", new: "r.leader = 0",
 	},
 	{
-		name: "candidates-in-step", breaks: Liveness, script: "TestCandidatesInStep",
-		file: "shard/election.go",
-		old:  "backoff + jitter", new: "backoff + 0*jitter",
+		name: "voter-stands-at-once", breaks: Liveness, script: "TestNewsOfADeathAtAnyDelay",
+		file: "shard/vote.go",
+		old:  "e.notBefore = r.now() + stagger", new: "",
+	},
+	{
+		name: "no-rival-withdraws", breaks: Liveness, script: "TestOneOfTwoRivalsWithdraws",
+		file: "shard/vote.go",
+		old:  "e.withdrawn || r.givesWayTo(preVote)", new: "false",
+	},
+	{
+		name: "split-vote-waits-out-its-backoff", breaks: Liveness, script: "TestSplitVoteIsSoonRepeated",
+		file: "shard/vote.go",
+		old:  "case r.splitsOurVote(m) &&", new: "case false &&",
 	},
 	{
 		name: "commit-not-learnt-from-a-refusal", breaks: Liveness, script: "TestOnlyTheRemovedReplicaKnows",
-		file: "shard/library.go",
-		old:  "r.learnCommit(m)", new: "",
+		file: "shard/vote.go",
+		old:  "r.learnCommit(answer)", new: "",
 	},
 	{
 		name: "idle-nodes-follow-each-other", breaks: Liveness, script: "TestIdleNodesTakeTheOwnersTime",
@@ -284,7 +294,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "leader-without-a-lease-is-believed", breaks: Liveness, script: "TestFollowerLetsGoOfALeaderWithoutLease",
-		file: "shard/election.go",
+		file: "shard/vote.go",
 		old:  "r.now()\n\t\t\tr.askLeader()", new: "r.now()",
 	},
 	{
@@ -294,7 +304,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "promotion-not-learnt-from-a-candidate", breaks: Liveness, script: "TestOnlyTheOthersKnowOfAPromotion",
-		file: "shard/election.go",
+		file: "shard/vote.go",
 		old:  "r.learnCommit(m)", new: "",
 	},
 	{
