@@ -31,13 +31,27 @@ const (
 // one set. It is safe for concurrent use.
 type Cache struct {
 	seed    maphash.Seed
-	stripes [stripes]struct {
-		sync.Mutex
-		ring
+	stripes [stripes]stripe
+}
+
+type stripe struct {
+	sync.Mutex
+	ring
+	// untouched is the end of the ring's data, which is not yet resident.
+	untouched []byte
+}
+
+// stayAhead has the ring's next page made resident before its first lap gets there.
+// The stripes fill at one pace, so they would otherwise all stall at once.
+func (s *stripe) stayAhead() {
+	if len(s.untouched) > 0 && s.written()+hugepage.Size/4 > len(s.data)-len(s.untouched) {
+		size := min(hugepage.Size, len(s.untouched))
+		go hugepage.Populate(s.untouched[:size])
+		s.untouched = s.untouched[size:]
 	}
 }
 
-// New returns a cache of about size bytes, which it takes from the system only as they are used.
+// New returns a cache of about size bytes, most of which it takes from the system only as they are used.
 func New(size int) (*Cache, error) {
 	stripeSize := max(size/stripes, minStripeSize) &^ (indexShare*bucketSize - 1)
 	memory, err := unix.Mmap(-1, 0, stripes*stripeSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
@@ -48,11 +62,20 @@ func New(size int) (*Cache, error) {
 	c := &Cache{seed: maphash.MakeSeed()}
 	// Each use of the memory is followed by an Unlock, which keeps c alive until then.
 	runtime.AddCleanup(c, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	var first [][]byte
 	for i := range c.stripes {
 		own, indexSize := memory[i*stripeSize:][:stripeSize], stripeSize/indexShare
 		index := unsafe.Slice((*bucket)(unsafe.Pointer(&own[0])), indexSize/bucketSize)
 		c.stripes[i].ring = newRing(index, own[indexSize:])
+		// A node's first writes touch all of the index, and the start of each ring.
+		ready := min(indexSize+hugepage.Size/2, stripeSize)
+		first, c.stripes[i].untouched = append(first, own[:ready]), own[ready:]
 	}
+	go func() {
+		for _, memory := range first {
+			hugepage.Populate(memory)
+		}
+	}()
 	return c, nil
 }
 
@@ -72,4 +95,5 @@ func (c *Cache) Set(key, value []byte) {
 	s.Lock()
 	defer s.Unlock()
 	s.set(hash/stripes, key, value)
+	s.stayAhead()
 }

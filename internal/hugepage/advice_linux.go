@@ -10,6 +10,11 @@ import (
 // For asks for huge pages for memory that starts at a page. The kernel may refuse, which costs only speed.
 func For(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
+// populate fails before Linux 5.14, and for addresses that are not mapped. Either costs only speed.
+func populate(address uintptr, size int) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(size), unix.MADV_POPULATE_WRITE)
+}
+
 // givenOnRequest is false where the system gives huge pages always, or never.
 func givenOnRequest() bool {
 	setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")

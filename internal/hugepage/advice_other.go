@@ -5,4 +5,6 @@ package hugepage
 // For does nothing on this system.
 func For([]byte) {}
 
+func populate(uintptr, int) {}
+
 func givenOnRequest() bool { return false }

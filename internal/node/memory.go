@@ -45,13 +45,14 @@ func splitMemory(total int64) budget {
 func (n *Node) WaitingMemory() int64 { return n.config.Memory / 10 }
 
 // prepareHeap lets garbage pile up, so that collections are rare, but only within the budget.
-func (b budget) prepareHeap() {
+func (b budget) prepareHeap() hugepage.Heap {
 	// The limit also covers Go's own bookkeeping, which lies elsewhere.
-	hugepage.ForHeap(b.heap - b.heap/16)
+	heap := hugepage.ForHeap(b.heap - b.heap/16)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.heap)
 	}
+	return heap
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/parcelwise/waybill/internal/catalog"
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/hugepage"
 	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/pace"
 	"github.com/parcelwise/waybill/internal/peer"
@@ -55,6 +56,7 @@ type Node struct {
 
 	// These are set before running is.
 	front Front
+	heap  hugepage.Heap
 	store *store.Store
 	core  *core.Core
 	links *peer.Links
@@ -129,6 +131,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	var loops sync.WaitGroup
 	loops.Go(n.runRounds)
 	loops.Go(func() { n.pacer.Run(n.failed) })
+	loops.Go(func() { n.heap.StayAhead(n.failed) })
 	loops.Go(n.host.runSyncs)
 	loops.Go(n.followRoots)
 	ctx, stop := context.WithCancel(ctx)
@@ -162,7 +165,7 @@ func (n *Node) open() error {
 	layout, logger := n.catalog.Map(), n.config.Logger
 	self, _ := layout.NodeNamed(n.config.Catalog.Name)
 	budget := splitMemory(n.config.Memory)
-	budget.prepareHeap()
+	n.heap = budget.prepareHeap()
 	heads, err := cache.New(int(budget.heads))
 	if err != nil {
 		return err
