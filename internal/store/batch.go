@@ -17,6 +17,10 @@ type batch struct {
 	records recordWriter
 	expiry  expiry
 
+	// pause, if set, is called every so often with about how many bytes of writes are done.
+	pause            func(done int)
+	worked, pausedAt int
+
 	// The slot being written, and its open pack of texts.
 	slot       slot
 	pack       []byte
@@ -65,10 +69,11 @@ func (b *batch) add(slot slot, chunks []chunk) {
 				b.byClient.add(w.Client, at)
 			}
 		}
+		b.count(len(chunk.writes))
 	}
 	read := func(at place) {
 		chunk, offset := at.split()
-		readWrite(chunks[chunk].writes[offset:], w)
+		b.count(readWrite(chunks[chunk].writes[offset:], w))
 	}
 
 	b.byClient.each(func(at place, _ bool) {
@@ -96,6 +101,16 @@ func (b *batch) add(slot slot, chunks []chunk) {
 	})
 	b.endPack()
 	b.expiry.deadlines.flush(b.lists)
+}
+
+// count notes that add has read some bytes. It reads each write three times.
+func (b *batch) count(bytes int) {
+	const passes, betweenPauses = 3, 32 << 10
+	b.worked += bytes
+	if b.pause != nil && b.worked-b.pausedAt >= betweenPauses {
+		b.pausedAt = b.worked
+		b.pause(b.worked / passes)
+	}
 }
 
 // packEvents packs the events gathered for one key, and returns where they went.

@@ -43,15 +43,15 @@ func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.
 	if err != nil {
 		return err
 	}
-	var writes []byte
-	pace, done := pacer{time.Now()}, 0
-	for _, shard := range shards {
-		writes = frozen.backlog(shard).gather(writes[:0])
-		b.add(next.shards[shard].slot, []chunk{{writes: writes}})
-		done += len(writes)
+	pace := pacer{time.Now()}
+	b.pause = func(done int) {
 		if pace.due(0) && s.hasTimeToRest(done) {
 			pace.rest()
 		}
+	}
+	var scratch []byte
+	for _, shard := range shards {
+		b.add(next.shards[shard].slot, frozen.backlog(shard).chunks(&scratch, s.sizes.gathered))
 	}
 	paths, err := closeTables(append(b.end(next), s.writeNotes(next, summaries))...)
 	if err != nil {

@@ -31,8 +31,9 @@ func walk(start place, writes []byte, w *entry.Write) iter.Seq[place] {
 	}
 }
 
-// readWrite reads the write at the start of data.
-func readWrite(data []byte, w *entry.Write) {
+// readWrite reads the write at the start of data, and returns its size.
+func readWrite(data []byte, w *entry.Write) int {
 	r := entry.ReadWrites(data)
 	r.Next(w)
+	return len(data) - r.Len()
 }

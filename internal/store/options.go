@@ -25,6 +25,8 @@ type sizes struct {
 	pack int
 	// listTable and packTable are when tables end.
 	listTable, packTable int
+	// gathered is the most of one shard that a checkpoint copies out of the tape.
+	gathered int
 	// stagePiece bounds the memory of a Stage.
 	stagePiece int
 	// Segments smaller than minSegment count as equals when merges are chosen.
@@ -37,6 +39,7 @@ var defaultSizes = sizes{
 	pack:             4 << 10,
 	listTable:        16 << 20,
 	packTable:        128 << 20,
+	gathered:         1 << 20,
 	stagePiece:       8 << 20,
 	minSegment:       64 << 10,
 	maxTextSegment:   256 << 20,

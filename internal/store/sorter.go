@@ -25,11 +25,17 @@ func (s *sorter) reset() {
 }
 
 func (s *sorter) add(name []byte, at place) {
+	if len(s.items) == cap(s.items) {
+		// Append grows a long slice by only a quarter, and would copy a hot shard's five times over.
+		s.names, s.items, s.order = doubled(s.names), doubled(s.items), doubled(s.order)
+	}
 	start := len(s.names)
 	s.names = appendName(s.names, name)
 	s.order = append(s.order, uint64(len(s.items)))
 	s.items = append(s.items, sortItem{uint32(start), uint32(len(s.names)), at})
 }
+
+func doubled[T any](s []T) []T { return slices.Grow(s, len(s)) }
 
 // each visits the writes in order, and says which is the last of its name.
 func (s *sorter) each(visit func(at place, last bool)) {

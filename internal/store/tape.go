@@ -213,6 +213,25 @@ func (b backlog) gather(buf []byte) []byte {
 	return buf
 }
 
+// chunks returns the backlog's writes. An ordinary shard's lie all over the tape,
+// and are gathered in scratch, where they stay in the processor's cache. A hot
+// shard's would not fit there, and copying so much can hold up a collection, and so the node.
+func (b backlog) chunks(scratch *[]byte, maxGathered int) []chunk {
+	size := 0
+	for _, e := range b.entries {
+		size += int(e.size)
+	}
+	if size <= maxGathered {
+		*scratch = b.gather((*scratch)[:0])
+		return []chunk{{writes: *scratch}}
+	}
+	chunks := make([]chunk, len(b.entries))
+	for i, e := range b.entries {
+		chunks[i].writes = b.blocks.writes(e)
+	}
+	return chunks
+}
+
 // drop forgets a shard's entries so far.
 func (t *tape) drop(shard uint32) {
 	t.dealing.Lock()
