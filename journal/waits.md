@@ -95,5 +95,9 @@ The simulator steps clocks, but has no tokens and no TLS. The first step on a re
 a few minutes old as "issued in the future": 192 writes failed. A token is now refused for its times only if the wall clock and cluster time both say
 so (`9450248`). Cluster time alone would lock out even the operator if that were ever wrong.
 
+That let a node with a slow clock take an expired token. Refusing when either says so would bring the first bug back. But the node's own clock was
+the wrong witness: heartbeats bring its peers' too. It is now the median of those that must agree with cluster time, so one wrong clock counts for nothing
+either way, and mending most clocks ends a lock-out at once. While most clocks are slow, an expired token is still taken. No node can tell that from a cluster time that is fast.
+
 Reading for that test showed that certificates were backdated by an hour. After each renewal, a scanner that was a day slow could not have connected
 for 23 hours. They are now backdated by two days.

@@ -170,7 +170,10 @@ func (s *serveCommand) run(ctx context.Context) error {
 	}
 	if credentials := s.node.Credentials; credentials != nil {
 		config.TLS = credentials.ForClients()
-		config.Tokens = &token.Checker{Keys: credentials.TokenKeys, Revocations: n.Revocations().List, ClusterTime: n.Now}
+		config.Tokens = &token.Checker{
+			Keys: credentials.TokenKeys, Revocations: n.Revocations().List,
+			ClusterTime: n.Now, Walls: n.Walls,
+		}
 	}
 	front := server.New(config)
 	go func() {

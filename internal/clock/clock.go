@@ -57,6 +57,8 @@ type Clock struct {
 	known   bool
 	offset  int64
 	steered time.Duration
+	// walls is the offset of the median wall clock.
+	walls   int64
 	samples map[cluster.NodeID]sample
 }
 
@@ -72,6 +74,15 @@ func (c *Clock) At(mono time.Duration) Now {
 		return Now{Mono: mono}
 	}
 	return Now{Mono: mono, Cluster: uint64(mono.Microseconds() + c.offset)}
+}
+
+// Walls returns what most of the nodes' wall clocks show, or 0 while cluster time is unknown.
+// Unlike cluster time it follows a step at once, so it is right as soon as most clocks are.
+func (c *Clock) Walls(mono time.Duration) uint64 {
+	if !c.known {
+		return 0
+	}
+	return uint64(mono.Microseconds() + c.walls)
 }
 
 // Logged notes a time that is in some shard's log. A shard's time never goes
@@ -130,6 +141,7 @@ func (c *Clock) Adjust(mono time.Duration, wall uint64, coldStart bool) {
 		c.known, c.offset = true, lowerMedian(walls)
 	}
 	c.offset = max(c.offset, int64(c.logged)-mono.Microseconds())
+	c.walls = nearestMedian(walls, c.offset)
 }
 
 // lowerMedian settles a tie for the earlier time, which cannot shorten the window.

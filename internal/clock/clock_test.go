@@ -79,3 +79,26 @@ func TestAMajorityOverrulesANodesTimeAndATieGoesToTheEarlier(t *testing.T) {
 		require.Equal(t, test.want, c.At(0).Cluster, "with peers at %v", test.peers)
 	}
 }
+
+func TestWallsFollowsMostClocksAtOnce(t *testing.T) {
+	for _, test := range []struct {
+		own   uint64
+		peers []uint64
+		want  uint64
+	}{
+		{noon - hour, []uint64{noon, noon}, noon},
+		{noon + hour, []uint64{noon, noon}, noon},
+		{noon - hour, []uint64{noon}, noon},
+		{noon + hour, []uint64{noon}, noon},
+		{noon, []uint64{noon - hour, noon - hour}, noon - hour},
+	} {
+		c := clock.New(0)
+		require.Zero(t, c.Walls(time.Second))
+		c.Adjust(0, noon, true)
+		for i, wall := range test.peers {
+			c.Observe(cluster.NodeID(2+i), clock.Reading{Wall: wall, Cluster: noon}, 0)
+		}
+		c.Adjust(0, test.own, true)
+		require.Equal(t, test.want, c.Walls(0), "with %d here, and peers at %v", test.own, test.peers)
+	}
+}

@@ -104,3 +104,6 @@ func (c *Core) Log() *wal.Log { return c.log }
 
 // Now returns the time of the last round.
 func (c *Core) Now() clock.Now { return c.now }
+
+// Walls returns what most of the nodes' wall clocks showed at the last round, or 0.
+func (c *Core) Walls() uint64 { return c.clock.Walls(c.now.Mono) }

@@ -21,8 +21,12 @@ func (n *Node) Submit(c *call.Call) {
 }
 
 // Now returns cluster time, or 0 while that is unknown.
-func (n *Node) Now() uint64 {
-	offset := n.status.Load().offset
+func (n *Node) Now() uint64 { return n.timeAt(n.status.Load().offset) }
+
+// Walls returns what most of the nodes' wall clocks show, or 0 while that is unknown.
+func (n *Node) Walls() uint64 { return n.timeAt(n.status.Load().wallsOffset) }
+
+func (n *Node) timeAt(offset uint64) uint64 {
 	if offset == 0 {
 		return 0
 	}

@@ -16,9 +16,9 @@ var (
 
 // status is what other goroutines may know of the core.
 type status struct {
-	// offset turns the monotonic clock into cluster time. It is 0 while that is unknown.
-	offset uint64
-	ready  error
+	// These turn the monotonic clock into cluster time, and into that of most wall clocks. They are 0 while unknown.
+	offset, wallsOffset uint64
+	ready               error
 }
 
 func (n *Node) mono() time.Duration { return time.Since(n.started) }
@@ -57,7 +57,8 @@ func (n *Node) publishStatus() {
 		is.ready = errChecking
 	}
 	if now := n.core.Now(); now.Cluster != 0 {
-		is.offset = now.Cluster - uint64(now.Mono.Microseconds())
+		mono := uint64(now.Mono.Microseconds())
+		is.offset, is.wallsOffset = now.Cluster-mono, n.core.Walls()-mono
 	}
 	if is != was {
 		n.status.Store(&is)

@@ -17,8 +17,9 @@ import (
 type Checker struct {
 	Keys        func() []ed25519.PublicKey
 	Revocations Revocations
-	// ClusterTime, if set, returns microseconds since 1970, or 0 while that is unknown.
-	ClusterTime func() uint64
+	// These, if set, return microseconds since 1970, or 0 while that is unknown.
+	// Walls is what most of the nodes' wall clocks show.
+	ClusterTime, Walls func() uint64
 }
 
 // Revocations knows which tokens have been taken back.
@@ -74,7 +75,7 @@ func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
 	case !earlier.Before(g.Expires):
 		return unauthenticated("the token expired at %s", g.Expires.UTC().Format(time.RFC3339))
 	case g.Issued.After(later.Add(MaxAhead)):
-		return unauthenticated("the token was issued in the future, by this node's clock")
+		return unauthenticated("the token was issued in the future, by the cluster's clocks")
 	case c.Revocations.Revoked(g.Name, g.Issued):
 		return unauthenticated("the token has been revoked")
 	case !slices.ContainsFunc(c.Keys(), func(key ed25519.PublicKey) bool { return string(key) == string(g.signer) }):
@@ -83,19 +84,24 @@ func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
 	return nil
 }
 
-// clocks returns the wall clock's time and the cluster's, in order. A token is refused for
-// its times only if both say so, as one node's wrong clock must not turn its clients away.
-func (c *Checker) clocks(wall time.Time) (earlier, later time.Time) {
-	agreed := wall
-	if c.ClusterTime != nil {
-		if micros := c.ClusterTime(); micros != 0 {
-			agreed = time.UnixMicro(int64(micros))
+// clocks returns cluster time and that of most wall clocks, in order. A token is refused for its
+// times only if both say so. Wall clocks can be stepped together, and cluster time stays wrong for long
+// after a start on wrong ones. This node's own clock only stands in for what is unknown.
+func (c *Checker) clocks(own time.Time) (earlier, later time.Time) {
+	agreed, walls := readOr(c.ClusterTime, own), readOr(c.Walls, own)
+	if agreed.Before(walls) {
+		return agreed, walls
+	}
+	return walls, agreed
+}
+
+func readOr(clock func() uint64, otherwise time.Time) time.Time {
+	if clock != nil {
+		if micros := clock(); micros != 0 {
+			return time.UnixMicro(int64(micros))
 		}
 	}
-	if agreed.Before(wall) {
-		return agreed, wall
-	}
-	return wall, agreed
+	return otherwise
 }
 
 func unauthenticated(format string, args ...any) *api.Answer {

@@ -63,6 +63,26 @@ func TestOneWrongClockRefusesNoToken(t *testing.T) {
 	}
 }
 
+func TestATokenExpiresOnceClusterTimeAndMostWallClocksSaySo(t *testing.T) {
+	checker, _ := newChecker()
+	text := signed(t, jwt.SigningMethodEdDSA, key, goodClaims())
+	after := now.Add(time.Hour)
+	for name, test := range map[string]struct {
+		own, walls, cluster time.Time
+		refused             bool
+	}{
+		"this node is slow":         {own: now, walls: after, cluster: after, refused: true},
+		"this node is fast":         {own: after, walls: now, cluster: now},
+		"all wall clocks are fast":  {own: after, walls: after, cluster: now},
+		"only cluster time is fast": {own: now, walls: now, cluster: after},
+	} {
+		checker.Walls = func() uint64 { return uint64(test.walls.UnixMicro()) }
+		checker.ClusterTime = func() uint64 { return uint64(test.cluster.UnixMicro()) }
+		_, refusal := checker.Check(text, test.own)
+		require.Equal(t, test.refused, refusal.GetCause() == api.Cause_UNAUTHENTICATED, name)
+	}
+}
+
 func TestOnlyOneAlgorithm(t *testing.T) {
 	checker, _ := newChecker()
 	for _, text := range []string{
