@@ -47,3 +47,16 @@ The price is that clients need cluster time. Every answer carries it.
   record would be in memory. It is redone only if memory was swept meanwhile
   (`TestSlowDiskReadMissesNoRecord`).
 - An id reused with a key of another shard cannot be noticed, as shards share nothing.
+
+## Two prices of a time that we kept
+
+**A client stalls if cluster time steps back under it** by more than the grace. That takes wrong clocks on several machines that start together. Each new
+`seq` must pass the last, so all get `CLOCK_AHEAD`. We weighed two cures, and built neither.
+
+- A lower `seq`, or a new identity, lets new writes overtake the unanswered ones. Those can't be cancelled first: a cancel of a future id is refused too.
+- A lower `seq` only on shards with no unanswered write keeps the order. But the client would pass through times that it has used already, so it would
+  have to remember those, or risk a new write being taken for a retry. That is a risk of a wrong answer, to shorten a rare wait.
+
+**A start of all nodes on fast clocks expires ids early.** The logged time bounds the new time from below only. We could resume from it and not count the outage,
+or count a window of it at most. Then every real outage would keep ids and records past their promised end, and cluster time would lag for a hundred times
+as long as the outage. A disk cannot tell the two apart, so [operators are told](../docs/operators/operations.md#clocks) to set clocks first.
