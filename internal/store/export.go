@@ -98,7 +98,7 @@ func (s *snapshot) writeEffects(out *frameWriter) (err error) {
 
 // writeRecords goes from old segments to new, so each client's records rise.
 func (s *snapshot) writeRecords(out *frameWriter) error {
-	c := &recordCursor{iter: s.iter}
+	c := newRecordCursor(s.iter)
 	for _, segment := range s.view.records {
 		for ok := c.seek(segment, &record{slot: s.slot}); ok && c.slot == s.slot && out.err == nil; ok = c.next() {
 			if c.seq >= s.keptFrom {

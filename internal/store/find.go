@@ -58,7 +58,7 @@ func (r *reading) latestInBuffers(client string) uint64 {
 // firstOnDisk returns a client's first record from seq on, or nil. It seeks once
 // in each segment that is recent enough, and tidying keeps those few.
 func (r *reading) firstOnDisk(client string, seq uint64) (*record, error) {
-	cursor := &recordCursor{iter: r.iter}
+	cursor := newRecordCursor(r.iter)
 	target := &record{slot: r.slot, client: []byte(client), seq: seq}
 	for _, segment := range r.view.records {
 		if segment.maxSeq < seq {

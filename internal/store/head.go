@@ -66,7 +66,7 @@ func (s *Store) Head(shard uint32, key string) (value []byte, err error) {
 			return nil, nil
 		}
 	}
-	c, target := headCursor{iter: r.iter}, &head{slot: r.slot, key: codec.View(key)}
+	c, target := newHeadCursor(r.iter), &head{slot: r.slot, key: codec.View(key)}
 	for _, segment := range segments {
 		if c.find(segment, target) {
 			return append([]byte(nil), c.value...), nil
@@ -91,7 +91,7 @@ func (v *view) mayHave(slot slot, key []byte) (segments []*segment) {
 
 // gatherHead adds up a record's heads. The result is empty if there is no such record.
 func (v *view) gatherHead(iter *pebble.Iterator, slot slot, key []byte) (sum head, err error) {
-	c, target := headCursor{iter: iter}, &head{slot: slot, key: key}
+	c, target := newHeadCursor(iter), &head{slot: slot, key: key}
 	for _, segment := range v.mayHave(slot, key) {
 		switch {
 		case !c.find(segment, target):
@@ -154,17 +154,19 @@ func (w *headWriter) close() {
 // headCursor walks the heads of a segment. The present head's bytes are good until the cursor moves.
 type headCursor struct {
 	head
-	iter *pebble.Iterator
-	pack codec.Reader
+	packCursor
 	// epoch is the segment's last.
 	epoch uint64
 }
 
+func newHeadCursor(iter *pebble.Iterator) *headCursor {
+	return &headCursor{packCursor: packCursor{iter: iter}}
+}
+
 // seek moves to the first head at or after target, and reports whether the segment has one.
 func (c *headCursor) seek(s *segment, target *head) bool {
-	c.pack, c.epoch = codec.Reader{}, s.last
-	c.iter.SeekGE(headsKey(nil, s.last, target.slot, target.key))
-	if !c.enterPack() {
+	c.epoch = s.last
+	if !c.seekPack(headsKey(nil, s.last, target.slot, target.key)) {
 		return false
 	}
 	for c.next() {
@@ -179,30 +181,11 @@ func (c *headCursor) find(s *segment, target *head) bool {
 	return c.seek(s, target) && c.slot == target.slot && bytes.Equal(c.key, target.key)
 }
 
-// enterPack reports false at the segment's filter, which comes after its packs.
-func (c *headCursor) enterPack() bool {
-	if !c.iter.Valid() || packSlot(c.iter.Key()) >= filterSlot {
+func (c *headCursor) next() bool {
+	if !c.more() {
 		return false
 	}
-	c.slot, c.pack = packSlot(c.iter.Key()), codec.NewReader(c.iter.Value())
-	return true
-}
-
-func (c *headCursor) next() bool {
-	if !c.pack.More() {
-		c.iter.Next()
-		if !c.enterPack() {
-			return false
-		}
-	}
+	c.slot = c.packSlot
 	c.key, c.value, c.stretches, c.whole = c.pack.Bytes(), c.pack.Bytes(), c.pack.Bytes(), c.pack.Bool()
 	return c.pack.Err() == nil
-}
-
-// err tells a fault from the end of the segment, after seek or next returned false.
-func (c *headCursor) err() error {
-	if err := c.pack.Err(); err != nil {
-		return damaged("a pack of heads: %v", err)
-	}
-	return c.iter.Error()
 }

@@ -72,15 +72,16 @@ func (w *recordWriter) flush() {
 // good until the cursor moves.
 type recordCursor struct {
 	record
-	iter *pebble.Iterator
-	pack codec.Reader
+	packCursor
+}
+
+func newRecordCursor(iter *pebble.Iterator) *recordCursor {
+	return &recordCursor{packCursor: packCursor{iter: iter}}
 }
 
 // seek moves to the first record at or after an id, and reports whether the segment has one.
 func (c *recordCursor) seek(s *segment, target *record) bool {
-	c.pack = codec.Reader{}
-	c.iter.SeekGE(recordsKey(nil, s.last, target.slot, target.client, target.seq))
-	if !c.enterPack() {
+	if !c.seekPack(recordsKey(nil, s.last, target.slot, target.client, target.seq)) {
 		return false
 	}
 	for c.next() {
@@ -91,22 +92,11 @@ func (c *recordCursor) seek(s *segment, target *record) bool {
 	return false
 }
 
-// enterPack reports false at the key of the segment itself, which comes after its packs.
-func (c *recordCursor) enterPack() bool {
-	if !c.iter.Valid() || packSlot(c.iter.Key()) == noSlot {
+func (c *recordCursor) next() bool {
+	if !c.more() {
 		return false
 	}
-	c.slot, c.pack = packSlot(c.iter.Key()), codec.NewReader(c.iter.Value())
-	return true
-}
-
-func (c *recordCursor) next() bool {
-	if !c.pack.More() {
-		c.iter.Next()
-		if !c.enterPack() {
-			return false
-		}
-	}
+	c.slot = c.packSlot
 	if step := c.pack.Uint(); step > 0 {
 		c.seq += step
 	} else {
@@ -114,12 +104,4 @@ func (c *recordCursor) next() bool {
 	}
 	c.Fingerprint, c.Answer = c.pack.Fixed(), c.pack.Bytes()
 	return c.pack.Err() == nil
-}
-
-// err tells a fault from the end of the segment, after seek or next returned false.
-func (c *recordCursor) err() error {
-	if err := c.pack.Err(); err != nil {
-		return damaged("a pack of completion records: %v", err)
-	}
-	return c.iter.Error()
 }
