@@ -12,7 +12,7 @@
 //
 // What the caller sees:
 //
-//   - replica.go, env.go: the inputs, and where the outputs are left.
+//   - replica.go, calls.go, env.go: the inputs, and where the outputs are left.
 //   - flush.go: the two moments at which a replica acts, Flush and Synced.
 //   - summary.go: the applied state that is stored with the shard's data.
 //
@@ -30,7 +30,8 @@
 //
 // Who owns the shard:
 //
-//   - election.go, vote.go: when a follower stands, and how it answers others that do.
+//   - election.go, vote.go: whether a follower stands, and how it answers others that do.
+//   - turn.go, preference.go: its timer for that, and the members' order.
 //   - reign.go: when a leader is the owner.
 //   - handover.go: passing that on by choice.
 //

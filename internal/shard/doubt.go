@@ -86,3 +86,20 @@ func (r *Replica) pollDoubt() {
 func (r *Replica) doubts(last raftlog.EntryID) bool {
 	return r.doubt != nil && last.Before(r.doubt.last)
 }
+
+// silenced reports whether the replica must neither vote nor acknowledge,
+// because a peer that could prove its disk stale has not been heard yet.
+func (r *Replica) silenced() bool {
+	if r.doubt != nil && r.doubt.asking {
+		return true
+	}
+	if r.env.Caution != InDoubt {
+		return r.env.Caution == Holding
+	}
+	for _, m := range r.state.Group.Members {
+		if !r.env.Peers.Answered(m.ID.Node()) {
+			return true
+		}
+	}
+	return false
+}

@@ -4,11 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/cluster"
-	"github.com/parcelwise/waybill/internal/codec"
 	"github.com/parcelwise/waybill/internal/lease"
 	"github.com/parcelwise/waybill/internal/membership"
 	"github.com/parcelwise/waybill/internal/wire"
@@ -19,12 +17,6 @@ import (
 // Beneath that, a follower that hears nothing from its own leader for long
 // enough stands whatever the leases say.
 const (
-	// stagger separates candidates, so that the first usually wins alone.
-	stagger = 150 * time.Millisecond
-	// A candidate tries again after firstBackoff, and then ever more slowly, so
-	// that votes on slow disks have time to arrive.
-	firstBackoff = 300 * time.Millisecond
-	maxBackoff   = 2 * time.Second
 	// calmTime is how long a majority must have been live before anyone
 	// stands. A node that has just woken hears its peers come back one by one.
 	calmTime = 250 * time.Millisecond
@@ -41,13 +33,7 @@ type election struct {
 	silentTicks int
 	// settled means that a live leader is known, and only a change of standing can alter that.
 	settled bool
-	// standAt is when to stand next, or 0.
-	standAt time.Duration
-	backoff time.Duration
-	// notBefore lets a replica that has our pre-vote go first.
-	notBefore time.Duration
-	// withdrawn is set when we give way to a rival, until we stand again.
-	withdrawn bool
+	turn    turn
 
 	// early is a pre-vote that came while our leader still seemed live. Its
 	// sender may simply have learnt of a death before us, by up to a lease.
@@ -91,7 +77,7 @@ func (r *Replica) pollElection() {
 	e := &r.election
 	e.settled = r.leaderIsLive()
 	if e.settled {
-		e.standAt = 0
+		e.turn.cancel()
 		return
 	}
 	if r.leader != 0 {
@@ -105,18 +91,16 @@ func (r *Replica) pollElection() {
 	}
 
 	if !r.mayStand() {
-		e.standAt = 0
+		e.turn.cancel()
 		return
 	}
-	if e.standAt == 0 {
-		e.standAt, e.backoff = r.now()+time.Duration(r.rank())*stagger, firstBackoff
+	if !e.turn.planned() {
+		e.turn.plan(r.now(), r.rank())
 	}
-	if r.now() < max(e.standAt, e.notBefore) {
-		return
+	if e.turn.due(r.now()) {
+		e.turn.take(r.now(), r.place())
+		_ = r.library().Campaign() // It fails only for a replica that has no vote.
 	}
-	e.standAt, e.withdrawn = r.nextTry(), false
-	e.backoff = min(2*e.backoff, maxBackoff)
-	_ = r.library().Campaign() // It fails only for a replica that has no vote.
 }
 
 func (r *Replica) forgetLeader() {
@@ -138,60 +122,9 @@ func (r *Replica) mayStand() bool {
 	return peers.LiveFor(self, calmTime) && !r.env.Leaving && r.state.Group.HasMajority(calm)
 }
 
-// rank counts the candidates that should stand before this one.
-func (r *Replica) rank() int {
-	rank := 0
-	for _, m := range r.byPreference() {
-		if m.ID == r.state.Replica {
-			break
-		}
-		if r.couldOwn(m) {
-			rank++
-		}
-	}
-	return rank
-}
-
-// byPreference returns the members with the preferred owner first. The rest
-// take turns from shard to shard, so that a dead node's shards are shared out.
-func (r *Replica) byPreference() []membership.Member {
-	members := r.state.Group.Members
-	turn := int(r.state.Shard * 0x9e3779b1 >> 16) // Placements repeat with the shard's number, so mix it.
-	target := r.situation().Target().Nodes
-	order := func(m membership.Member) int {
-		switch i := slices.Index(target, m.ID.Node()); {
-		case i < 0:
-			return len(target) + 1
-		case i == 0:
-			return 0
-		default:
-			return 1 + (i+turn)%(len(target)-1)
-		}
-	}
-	return slices.SortedStableFunc(slices.Values(members), func(a, b membership.Member) int { return order(a) - order(b) })
-}
-
-func (r *Replica) couldOwn(m membership.Member) bool {
-	return m.Votes() && r.isLive(m) && !r.env.Peers.Condition(m.ID.Node()).Leaving
-}
-
-// isLive reports whether the member's node is live on the member's own disk.
-func (r *Replica) isLive(m membership.Member) bool {
-	return r.env.Peers.Live(m.ID.Node()) && r.env.Peers.Disk(m.ID.Node()) == m.Disk
-}
-
 // giveElectionTime keeps this replica from disturbing an election that is under way.
-func (r *Replica) giveElectionTime() {
-	e := &r.election
-	e.backoff = max(e.backoff, firstBackoff)
-	e.standAt = r.nextTry()
-}
+func (r *Replica) giveElectionTime() { r.election.turn.backOff(r.now(), r.place()) }
 
-// nextTry keeps a replica from trying again in step with a rival that it gives way to, and that cannot
-// win. Rank alone cannot: those that see different members or placements may have the same.
-func (r *Replica) nextTry() time.Duration {
-	backoff := r.election.backoff
-	mixed := xxhash.Sum64(codec.AppendUint(codec.AppendUint(nil, r.state.Replica), r.log.Hard.Term))
-	jitter := time.Duration(mixed % uint64(backoff/2+1))
-	return r.now() + backoff + jitter + time.Duration(r.rank())*stagger/2
+func (r *Replica) place() place {
+	return place{rank: r.rank(), replica: r.state.Replica, term: r.log.Hard.Term}
 }

@@ -40,7 +40,7 @@ func (u Unsynced) Synced() (flush bool) {
 
 // Flush proposes what the owner has decided, and carries out all that Raft asks for.
 func (r *Replica) Flush() {
-	r.newCalls = false
+	r.calls.fresh = false
 	if r.isSteady() {
 		r.applySteady()
 	}

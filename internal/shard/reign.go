@@ -68,7 +68,7 @@ func (r *Replica) holdsLease() bool {
 
 func (r *Replica) resign() {
 	if r.owner != nil {
-		r.returned = append(r.returned, r.owner.Resign()...)
+		r.calls.returned = append(r.calls.returned, r.owner.Resign()...)
 		r.owner = nil
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/parcelwise/waybill/internal/call"
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/membership"
@@ -22,31 +21,32 @@ const TickInterval = 500 * time.Millisecond
 // Replica is one member of a shard.
 type Replica struct {
 	env *Env
-	// raft is nil while the replica is steady.
-	raft   *raft.RawNode
-	steady steady
-	waking waking
-	log    *raftlog.Log
+	log *raftlog.Log
 	// state is the summary of all that has been applied.
 	state Summary
 
-	// role and leader are as of the last Flush.
-	role   raft.StateType
-	leader membership.ReplicaID
-
-	owner *owner.Owner
-	// returned has the calls that an owner gave back when it resigned.
-	returned []*call.Call
-	newCalls bool
-
-	// doubt is nil unless the disk may be an old copy.
-	doubt    *doubt
-	election election
-	reign    reign
+	// Raft runs in the library, or, while raft is nil, in steady.
+	raft   *raft.RawNode
+	steady steady
+	waking waking
 	// probing is set when Raft's next empty appends are more than news of a commit.
 	probing bool
 	// wantsFetch is set from when the replica joins Env.Fetchers until its fetch is over.
 	wantsFetch bool
+
+	// role and leader are as of the last Flush.
+	role   raft.StateType
+	leader membership.ReplicaID
+	// A leader keeps a reign, and any other replica an election.
+	reign    reign
+	election election
+
+	// owner is nil unless the replica reigns.
+	owner *owner.Owner
+	calls calls
+
+	// doubt is nil unless the disk may be an old copy.
+	doubt *doubt
 	// goal is the leader's commit index when we first heard from it.
 	goal   uint64
 	closed bool
@@ -71,27 +71,6 @@ func (r *Replica) Log() *raftlog.Log { return r.log }
 
 // Leader returns the node that leads the shard and its term. The node is 0 if none is known.
 func (r *Replica) Leader() (cluster.NodeID, uint64) { return r.leader.Node(), r.log.Hard.Term }
-
-// Submit gives a call to the owner, and returns false if this replica is not the owner.
-func (r *Replica) Submit(c *call.Call) bool {
-	if r.owner == nil {
-		return false
-	}
-	r.reign.requests++
-	r.newCalls = true
-	r.owner.Submit(c)
-	return true
-}
-
-// HasNewCalls reports whether a call was submitted since the last Flush.
-func (r *Replica) HasNewCalls() bool { return r.newCalls }
-
-// TakeReturned returns the calls that need a new owner.
-func (r *Replica) TakeReturned() []*call.Call {
-	calls := r.returned
-	r.returned = nil
-	return calls
-}
 
 // Step takes a message from another replica.
 func (r *Replica) Step(m *wire.RaftMessage) {
@@ -128,23 +107,6 @@ func (r *Replica) heardLeader(term, leaderCommit uint64) {
 	if r.goal == 0 {
 		r.goal = leaderCommit
 	}
-}
-
-// silenced reports whether the replica must neither vote nor acknowledge,
-// because a peer that could prove its disk stale has not been heard yet.
-func (r *Replica) silenced() bool {
-	if r.doubt != nil && r.doubt.asking {
-		return true
-	}
-	if r.env.Caution != InDoubt {
-		return r.env.Caution == Holding
-	}
-	for _, m := range r.state.Group.Members {
-		if !r.env.Peers.Answered(m.ID.Node()) {
-			return true
-		}
-	}
-	return false
 }
 
 // Poll acts on the leases and on short timers. It must be called when some

@@ -51,9 +51,12 @@ func (r *Replica) stepElection(m *pb.Message) {
 	case r.doubts(theirs):
 		return
 	case m.GetType() == pb.MsgPreVote:
-		r.letGoFirst(m)
+		// One for a term that we have reached already is refused.
+		if m.GetTerm() > r.log.Hard.Term {
+			e.turn.letGoFirst(r.now(), r.givesWayTo(m))
+		}
 	case r.splitsOurVote(m) && !r.givesWayTo(m):
-		e.standAt = min(e.standAt, r.now()+stagger)
+		e.turn.bringForward(r.now() + stagger)
 	default:
 		r.giveElectionTime()
 	}
@@ -68,23 +71,12 @@ func lastEntryOf(request *pb.Message) raftlog.EntryID {
 // standInstead is for when a candidate cannot have our vote. There is no point in
 // waiting for its turn to pass, and if it ignored our own pre-vote, it no longer would.
 func (r *Replica) standInstead() {
-	switch e := &r.election; r.role {
+	switch turn := &r.election.turn; r.role {
 	case raft.StateFollower:
-		e.standAt, e.backoff = r.now(), firstBackoff
+		turn.plan(r.now(), 0)
 	case raft.StatePreCandidate:
-		e.standAt = r.now()
+		turn.at = r.now()
 	}
-}
-
-// letGoFirst keeps this replica out of the way of one that is about to get its pre-vote.
-// The wait is short, as that one may be unable to win.
-func (r *Replica) letGoFirst(preVote *pb.Message) {
-	if preVote.GetTerm() <= r.log.Hard.Term {
-		return
-	}
-	e := &r.election
-	e.notBefore = r.now() + stagger
-	e.withdrawn = e.withdrawn || r.givesWayTo(preVote)
 }
 
 func (r *Replica) splitsOurVote(vote *pb.Message) bool {
@@ -103,7 +95,7 @@ func (r *Replica) givesWayTo(request *pb.Message) bool {
 func (r *Replica) stepPreVoteAnswer(answer *pb.Message) {
 	if answer.GetReject() {
 		r.learnCommit(answer)
-	} else if r.election.withdrawn {
+	} else if r.election.turn.withdrawn {
 		return
 	}
 	r.step(answer)

@@ -171,7 +171,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "calls-dropped-at-resignation", breaks: OneReply,
 		file: "shard/reign.go",
-		old:  "r.returned = append(r.returned, r.owner.Resign()...)", new: "r.owner.Resign()",
+		old:  "r.calls.returned = append(r.calls.returned, r.owner.Resign()...)", new: "r.owner.Resign()",
 	},
 	{
 		name: "removed-replica-never-asks", breaks: Liveness,
@@ -259,13 +259,13 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "voter-stands-at-once", breaks: Liveness, script: "TestNewsOfADeathAtAnyDelay",
-		file: "shard/vote.go",
-		old:  "e.notBefore = r.now() + stagger", new: "",
+		file: "shard/turn.go",
+		old:  "t.notBefore = now + stagger", new: "",
 	},
 	{
 		name: "no-rival-withdraws", breaks: Liveness, script: "TestOneOfTwoRivalsWithdraws",
-		file: "shard/vote.go",
-		old:  "e.withdrawn || r.givesWayTo(preVote)", new: "false",
+		file: "shard/turn.go",
+		old:  "t.withdrawn || withdraw", new: "false",
 	},
 	{
 		name: "split-vote-waits-out-its-backoff", breaks: Liveness, script: "TestSplitVoteIsSoonRepeated",
