@@ -24,7 +24,7 @@ type Pacing struct {
 
 var (
 	relaxed = Pacing{Round: time.Millisecond}
-	pressed = Pacing{Round: 2 * time.Millisecond, Linger: 12 * time.Millisecond, Gather: 4 * time.Millisecond}
+	pressed = Pacing{Round: 2 * time.Millisecond, Linger: 6 * time.Millisecond, Gather: 6 * time.Millisecond}
 	// Where packets and syncs cost more than the node's own work, lingering
 	// saves nothing: only fewer rounds make fewer of those.
 	pressedInKernel = Pacing{Round: 4 * time.Millisecond, Gather: 12 * time.Millisecond}
@@ -32,7 +32,7 @@ var (
 
 const (
 	// Pressure goes from 0 to 1 as the processors' use goes from easy to tight.
-	easy, tight = 0.60, 0.75
+	easy, tight = 0.75, 0.90
 	// Packets come in bursts that a busy kernel queues, so it needs more slack.
 	easyInKernel, tightInKernel = 0.25, 0.70
 	// A machine counts as bound by its kernel as that takes from little to most of the busy time.
