@@ -39,7 +39,7 @@ const (
 	little, most = 0.50, 0.65
 	// idleCores is the use below which rounds are not paced at all.
 	idleCores = 0.25
-	// minCores is that on a busy machine that is bound by its kernel.
+	// minCores is that on a busy machine.
 	minCores = 0.12
 
 	period = 100 * time.Millisecond
@@ -90,8 +90,8 @@ func (p *Pacer) observe(use use) {
 		p.pressure += fall * (target - p.pressure)
 	}
 	pacing := relaxed.toward(pressed.toward(pressedInKernel, inKernel), p.pressure)
-	// The kernel works for the node outside its process too, so then less of its own shows that it is busy.
-	if use.cores < between(idleCores, minCores, inKernel*min(1, 4*p.pressure)) {
+	// On a busy machine a node may get little of the processors, however much it wants.
+	if use.cores < between(idleCores, minCores, min(1, 4*p.pressure)) {
 		pacing = Pacing{}
 	}
 	p.pacing.Store(&pacing)

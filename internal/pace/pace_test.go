@@ -24,4 +24,5 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 	require.Equal(t, pressed, settle(use{cores: 4, share: 0.95, kernel: 0.3}))
 	require.Equal(t, pressedInKernel, settle(use{cores: 0.2, share: 0.75, kernel: 0.7}))
 	require.Zero(t, settle(use{cores: 0.2, share: 0.1, kernel: 0.7}), "a machine with room to spare need not wait")
+	require.Equal(t, pressed, settle(use{cores: 0.2, share: 1, kernel: 0.3}), "a node that is starved is not idle")
 }
