@@ -7,8 +7,6 @@ import (
 	"math"
 	"sync"
 	"time"
-
-	"github.com/parcelwise/waybill/api"
 )
 
 const (
@@ -42,6 +40,9 @@ type Client struct {
 	lanes     map[laneKey]*call
 	ended     *call // callbacks to run once mu is released
 	numbered  uint64
+
+	servedAt time.Duration // when the last final answer came
+	owing    bool          // a call is due, and waits for the budget
 
 	stamper stamper
 	pace    pace
@@ -155,9 +156,4 @@ const attemptBits = 16
 func (c *Client) nextNumber() uint64 {
 	c.numbered++
 	return c.numbered
-}
-
-// ping returns a request whose response counts only as a sign of life.
-func (c *Client) ping() *api.Request {
-	return &api.Request{Tag: c.nextNumber() << attemptBits, Request: &api.Request_Ping{Ping: &api.Empty{}}}
 }

@@ -1,9 +1,10 @@
 package client
 
 import (
-	"fmt"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -37,11 +38,11 @@ type link struct {
 	owed      int           // attempts that callers wait for
 	roundTrip time.Duration // the shortest seen
 	servedAt  time.Duration // the last final answer
-	heardAt   time.Duration // the last sign of life
+	echoedTo  time.Duration // when the latest thing that got a response was sent
+	condemned bool          // silent, unless its reader finds something yet
 	heldAt    time.Duration // the last notice that requests wait their turn
 	probeAt   time.Duration
 	probes    int
-	timed     timedPing
 	silences  uint8 // the client's, when this link opened
 	flow      flow
 
@@ -132,7 +133,7 @@ func (c *Client) read(l *link) {
 	err := c.readFrames(l)
 	c.lock()
 	defer c.unlock()
-	c.linkFailed(l, fmt.Errorf("reading from %s: %w", l.node.addr, err))
+	c.readFailed(l, err)
 }
 
 func (c *Client) readFrames(l *link) error {
@@ -140,7 +141,7 @@ func (c *Client) readFrames(l *link) error {
 	response := new(api.Response)
 	for {
 		buf = withRoom(buf, len(buf)+1)
-		n, err := l.stream.Read(buf[len(buf):cap(buf)])
+		n, err := l.readSome(buf[len(buf):cap(buf)])
 		if n == 0 && err != nil {
 			return err
 		}
@@ -157,6 +158,19 @@ func (c *Client) readFrames(l *link) error {
 		}
 		buf = withRoom(append(buf[:0], rest...), need)
 	}
+}
+
+// readSome looks once more when a condemned link's read is cut short: a deadline
+// that has passed fails a read even if there is something to read.
+func (l *link) readSome(buf []byte) (int, error) {
+	n, err := l.stream.Read(buf)
+	if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		return n, err
+	}
+	if err := l.socket.SetReadDeadline(time.Now().Add(lastLook)); err != nil {
+		return 0, err
+	}
+	return l.stream.Read(buf)
 }
 
 func withRoom(buf []byte, size int) []byte {

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 // A node that owes an answer and says nothing is pinged at each probeEvery, and
@@ -14,11 +17,15 @@ const (
 	maxProbes  = 3
 	// On a slow link the pings are a round trip apart, up to this.
 	slowestProbe = time.Second
+	// lastLook is how long the reader then waits for what may be in the socket.
+	lastLook = 5 * time.Millisecond
 
 	// Each connection in a row that goes silent doubles the interval, up to this
 	// often, so that a large write gets through a slow link in the end.
 	maxSilences = 5
 )
+
+var errSilent = errors.New("it went silent")
 
 // probeInterval counts only the silences from before link was opened. When a
 // zone is cut off, dozens of a hub server's links go silent together, and the
@@ -27,19 +34,24 @@ func (c *Client) probeInterval(link *link) time.Duration {
 	return min(max(probeEvery, link.roundTrip), slowestProbe) << min(link.silences, c.links.silences)
 }
 
-// timedPing measures a link's round trip. Its tag is 0 if there is none.
-type timedPing struct {
-	tag    uint64
-	sentAt time.Duration
+// A ping's tag is this bit and the time of its sending, so no ping need be remembered.
+const pingTag = 1 << 63
+
+func (c *Client) ping(link *link) {
+	link.offer(&api.Request{Tag: pingTag | uint64(c.now), Request: &api.Request_Ping{Ping: &api.Empty{}}}, 0)
+}
+
+// echoed notes a response to what was sent on link at the given time, or later.
+func (c *Client) echoed(link *link, sentAt time.Duration) {
+	link.roundTrip = min(link.roundTrip, c.now-sentAt)
+	link.echoedTo = max(link.echoedTo, sentAt)
 }
 
 // checkRoundTrip follows a slow handshake with a ping. The node may only have
 // been paused or busy, and its next silence must not be put down to a slow link.
 func (c *Client) checkRoundTrip(link *link) {
 	if link.roundTrip > probeEvery {
-		ping := c.ping()
-		link.timed = timedPing{tag: ping.Tag, sentAt: c.now}
-		link.offer(ping, 0)
+		c.ping(link)
 	}
 }
 
@@ -54,7 +66,11 @@ func (c *Client) expectAnswer(link *link) time.Duration {
 // heard notes a sign of life. Nothing else ends a watch: callers who give up
 // early must not hide a dead node.
 func (c *Client) heard(link *link) {
-	link.probes, link.heardAt = 0, c.now
+	link.probes = 0
+	if link.condemned {
+		link.condemned = false
+		_ = link.socket.SetReadDeadline(time.Time{}) // If that fails, so does the next read.
+	}
 	watched := link.probeAt != never
 	link.probeAt = never
 	if link.owed > 0 {
@@ -69,18 +85,36 @@ func (c *Client) probeLinks() {
 	for _, link := range slices.Backward(c.links.open) {
 		if c.now >= link.probeAt {
 			if link.probes == maxProbes {
-				c.links.silences = min(c.links.silences+1, maxSilences)
-				c.shun(link.node, shunTime)
-				c.linkFailed(link, fmt.Errorf("%s went silent", link.node.addr))
+				c.condemn(link)
 				continue
 			}
 			link.probes++
 			link.probeAt = c.now + c.probeInterval(link)
-			link.offer(c.ping(), 0)
+			c.ping(link)
 		}
 		next = min(next, link.probeAt)
 	}
 	if next != never {
 		c.wakeAt(next)
 	}
+}
+
+// condemn leaves the last word to the link's reader. In a process that is short
+// of CPU, timers run sooner than readers, and the pings may have been answered.
+// Giving up would then send everything again, and make the process later still.
+func (c *Client) condemn(link *link) {
+	link.condemned, link.probeAt = true, never
+	if link.socket.SetReadDeadline(time.Now()) != nil {
+		link.Break()
+	}
+}
+
+// readFailed takes the error with which a link's reader has ended.
+func (c *Client) readFailed(link *link, err error) {
+	if link.condemned && !link.closed {
+		c.links.silences = min(c.links.silences+1, maxSilences)
+		c.shun(link.node, shunTime)
+		err = errSilent
+	}
+	c.linkFailed(link, fmt.Errorf("reading from %s: %w", link.node.addr, err))
 }

@@ -58,10 +58,10 @@ func (p *pace) overtaken(sameLink bool, took time.Duration) {
 	}
 }
 
-func (p *pace) timeout(roundTrip time.Duration, setbacks uint8, mayBeParked bool) time.Duration {
-	wait := max(p.usual(), 2*roundTrip) << setbacks
-	if mayBeParked && p.lossy == 0 {
-		wait = max(wait, failoverTime)
+func (p *pace) timeout(w *call, roundTrip time.Duration) time.Duration {
+	wait := max(p.usual(), 2*roundTrip) << w.setbacks
+	if mayBeParked := w.kind != kindMap; mayBeParked && p.lossy == 0 {
+		wait = max(wait, w.patience())
 	}
 	wait = min(wait, maxTimeout)
 	return wait + rand.N(wait/8)
@@ -76,8 +76,9 @@ func jitter(limit time.Duration) time.Duration {
 	return limit/2 + rand.N(limit/2)
 }
 
-// budget bounds retries. Each final answer pays for one, and a trickle keeps a
-// client going that gets none. A full budget pays for one of each call in flight.
+// budget bounds retries. Each final answer pays for one, and a full budget for
+// one of each call in flight. A client that gets no answers has only a trickle,
+// which sends its oldest calls to find out for the rest when the outage ends.
 type budget struct {
 	tokens, limit, perSecond float64
 	filledAt                 time.Duration
@@ -85,16 +86,22 @@ type budget struct {
 
 func newBudget(maxInFlight int) budget {
 	limit := float64(maxInFlight + 10)
-	return budget{tokens: limit, limit: limit, perSecond: max(2, float64(maxInFlight)/2)}
+	return budget{tokens: limit, limit: limit, perSecond: max(2, float64(maxInFlight)/16)}
 }
 
-func (b *budget) allows(now time.Duration) bool {
+// wait returns how long it is until the trickle pays for a retry, or 0 if one can be paid for now.
+func (b *budget) wait(now time.Duration) time.Duration {
 	b.tokens = min(b.limit, b.tokens+(now-b.filledAt).Seconds()*b.perSecond)
 	b.filledAt = now
-	return b.tokens >= 1
+	if b.tokens >= 1 {
+		return 0
+	}
+	return time.Millisecond + time.Duration((1-b.tokens)/b.perSecond*float64(time.Second))
 }
 
-// spend may run into debt, for predecessors that are sent ahead of a write.
-func (b *budget) spend() { b.tokens = max(b.tokens-1, -b.limit) }
+// spend may run into a second's debt, for predecessors that are sent ahead of a write.
+func (b *budget) spend() { b.tokens = max(b.tokens-1, -b.perSecond) }
 
 func (b *budget) earn() { b.tokens = min(b.tokens+1, b.limit) }
+
+func (b *budget) refill() { b.tokens = b.limit }

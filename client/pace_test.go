@@ -30,12 +30,12 @@ func TestTheTimeoutIsShortOnlyWhileLossesAreRecent(t *testing.T) {
 func TestTheTimeoutFollowsSlowAnswers(t *testing.T) {
 	p := pace{lossy: lossMemory}
 	p.measure(time.Minute)
-	require.Less(t, p.timeout(0, 0, true), 3*minTimeout, "one outlier counts for little")
+	require.Less(t, p.timeout(&call{}, 0), 3*minTimeout, "one outlier counts for little")
 	for range 50 {
 		p.measure(600 * time.Millisecond)
 	}
-	require.InDelta(t, 700*time.Millisecond, p.timeout(0, 0, true), float64(100*time.Millisecond))
-	require.Less(t, p.timeout(0, maxDoublings, true), 2*maxTimeout)
+	require.InDelta(t, 700*time.Millisecond, p.timeout(&call{}, 0), float64(100*time.Millisecond))
+	require.Less(t, p.timeout(&call{setbacks: maxDoublings}, 0), 2*maxTimeout)
 }
 
 func TestOverloadIsMetWithBackoff(t *testing.T) {

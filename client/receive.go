@@ -28,8 +28,9 @@ func (c *Client) receive(link *link, r *api.Response) {
 		}
 		return
 	}
-	if r.Tag != 0 && r.Tag == link.timed.tag {
-		link.roundTrip = min(link.roundTrip, c.now-link.timed.sentAt)
+	if r.Tag&pingTag != 0 {
+		c.echoed(link, time.Duration(r.Tag&^pingTag))
+		return
 	}
 	w := c.byNumber[r.Tag>>attemptBits]
 	if w == nil {
@@ -41,7 +42,7 @@ func (c *Client) receive(link *link, r *api.Response) {
 		askedAt = w.sentAt
 	}
 	c.stamper.sample(r.Now, askedAt, c.now)
-	link.roundTrip = min(link.roundTrip, c.now-askedAt)
+	c.echoed(link, askedAt)
 
 	answer := r.GetAnswer()
 	if w.kind == kindMap && answer == nil {
@@ -83,7 +84,7 @@ func (c *Client) noteService(w *call, link *link, tag uint64) {
 		return // A node needs no peer and no disk for that.
 	}
 	link.servedAt, link.silences, c.links.silences = c.now, 0, 0
-	c.budget.earn()
+	c.earn()
 	if latest {
 		c.pace.measure(c.now - w.sentAt)
 	} else if uint16(tag) == 1 {
@@ -139,11 +140,7 @@ func (c *Client) retryLater(w *call, answer *api.Answer) {
 	case api.Cause_NOT_SERVING:
 		c.shun(link.node, briefShunTime)
 	case api.Cause_NO_OWNER:
-		// A hub server does not leave a working owner for the sake of one shard.
-		w.avoid = link.node
-		if !c.config.Direct || link.servedAt <= w.nodeSince {
-			c.shun(link.node, shunTime)
-		}
+		c.goAround(w, link)
 	case api.Cause_WAITING:
 		w.slow = true
 		if w.kind == kindRetry && !c.isAbandoned(w) && w.minAfter != 0 && !w.hasInLane(w.write.After) {
@@ -158,7 +155,8 @@ func (c *Client) retryLater(w *call, answer *api.Answer) {
 		first = firstOverloadBackoff
 	}
 	w.timedOutOn = nil
-	c.setBack(w, backoff(first, w.setbacks))
+	// The time for which a node kept the attempt is backoff enough.
+	c.setBack(w, max(0, backoff(first, w.setbacks)-(c.now-w.sentAt)))
 	c.sendFrom(w)
 }
 

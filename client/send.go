@@ -2,12 +2,13 @@ package client
 
 import "time"
 
-// shortPause is the wait for room in a connection or in the budget.
+// shortPause is the wait for room in a connection.
 const shortPause = 25 * time.Millisecond
 
 // sendAll times out, sends and resends what is due, oldest first.
 func (c *Client) sendAll() {
 	next := never
+	c.owing = false
 	for w := c.active.first; w != nil; w = w.next {
 		if w.link != nil && c.now >= w.due {
 			c.timeOut(w)
@@ -44,11 +45,14 @@ func (c *Client) send(w *call) bool {
 		c.refresh()
 		return false
 	}
+	if w.charged && !c.mayRetry() {
+		return false
+	}
 	link := c.pick(w)
 	if link == nil {
 		return false
 	}
-	if link.full() || w.charged && !c.budget.allows(c.now) {
+	if link.full() {
 		w.due = c.now + shortPause
 		return false
 	}
@@ -79,7 +83,7 @@ func (c *Client) transmit(w *call, link *link) {
 	w.request.Tag = w.number<<attemptBits | uint64(uint16(w.attempts))
 	w.link, w.sentAt = link, c.now
 	w.slow, w.charged = false, false
-	w.due = c.now + c.pace.timeout(link.roundTrip, w.setbacks, w.kind != kindMap)
+	w.due = c.now + c.pace.timeout(w, link.roundTrip)
 	c.wakeAt(min(w.due, c.expectAnswer(link)))
 	if !c.isAbandoned(w) {
 		link.owed++
@@ -93,34 +97,4 @@ func (c *Client) withdraw(w *call) {
 		w.link.owed--
 	}
 	w.link = nil
-}
-
-// setBack makes w's next attempt wait, and pay.
-func (c *Client) setBack(w *call, wait time.Duration) {
-	c.withdraw(w)
-	w.due = c.now + wait
-	w.setbacks = min(w.setbacks+1, maxDoublings)
-	w.charged = w.kind != kindMap
-}
-
-func (c *Client) timeOut(w *call) {
-	link := w.link
-	overdue := c.now-w.nodeSince >= failoverTime
-	held := link.heldAt > w.sentAt && c.now-w.sentAt < maxTimeout
-	if held || overdue && link.heardAt <= w.nodeSince {
-		// The node is too busy to read it, or it is still on its way, and a copy
-		// would only join the queue. If the node is dead, the pings will tell.
-		w.due = c.now + jitter(failoverTime)
-		return
-	}
-	w.timedOutOn, w.slow = link, true
-	c.setBack(w, 0)
-	if overdue {
-		// The node answers pings, but it may be cut off from its peers, or from
-		// this one owner. A scanner has no other way round than to leave it.
-		w.avoid = link.node
-		if !c.config.Direct || link.servedAt <= w.nodeSince {
-			c.shun(link.node, shunTime)
-		}
-	}
 }

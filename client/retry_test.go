@@ -1,0 +1,94 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+func (f *fakeCluster) setHealth(how health) {
+	f.with(func() {
+		for _, n := range f.nodes {
+			n.health = how
+		}
+	})
+}
+
+// fill issues as many writes as c may have in flight.
+func fill(t *testing.T, c *Client) []*future {
+	all := make([]*future, c.config.MaxInFlight)
+	for i := range all {
+		all[i] = issue(t.Context(), c, keyOn(uint32(i%fakeShards)), fmt.Sprint(i))
+	}
+	return all
+}
+
+// outages end at every phase of a client's timers.
+func outages(t *testing.T, test func(*testing.T, *fakeCluster, time.Duration)) {
+	for outage := 5 * time.Second; outage < 15*time.Second; outage += 370 * time.Millisecond {
+		onFake(t, func(t *testing.T, f *fakeCluster) { test(t, f, outage) })
+	}
+}
+
+func TestTheFirstAnswerAfterAnOutageEndsEveryBackoff(t *testing.T) {
+	outages(t, func(t *testing.T, f *fakeCluster, outage time.Duration) {
+		c, began := f.dial(Config{Direct: true}), time.Now()
+		f.refuse(api.Cause_NOT_SERVING, func(*fakeNode, *api.WriteRequest) bool { return time.Since(began) < outage })
+		first, last := time.Hour, time.Duration(0)
+		for _, w := range fill(t, c) {
+			first, last = min(first, w.applied(t).took), max(last, w.took)
+		}
+		require.Less(t, first, outage+maxBackoff+100*time.Millisecond)
+		require.Less(t, last, first+100*time.Millisecond)
+	})
+}
+
+func TestWritesThatWaitForAnOwnerGoOnAsSoonAsThereIsOne(t *testing.T) {
+	outages(t, func(t *testing.T, f *fakeCluster, outage time.Duration) {
+		c := f.dial(Config{Direct: true})
+		f.setHealth(isolated)
+		all := fill(t, c)
+		time.Sleep(outage)
+		f.setHealth(healthy)
+		for _, w := range all {
+			require.Less(t, w.applied(t).took, outage+250*time.Millisecond)
+		}
+	})
+}
+
+func TestALongOutageCostsFewAttemptsAndDials(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		c := f.dial(config)
+		f.setHealth(isolated)
+		all := fill(t, c)
+		time.Sleep(20 * time.Second)
+		require.LessOrEqual(t, f.count(writes), 6*len(all), "one early copy, and one each time that a node has kept them as long as it will")
+		require.Less(t, f.count(dials), 10)
+	})
+}
+
+// slowReader stands for a process that is too busy to read its sockets.
+type slowReader struct{ until time.Time }
+
+func (slowReader) Request(Link, *api.Request) bool { return true }
+
+func (s *slowReader) Response(Link, *api.Response) bool {
+	time.Sleep(time.Until(s.until))
+	return true
+}
+
+func TestAnswersThatLieUnreadAreNotBlamedOnTheNode(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		reader := &slowReader{}
+		c := f.dial(Config{Tap: reader})
+		reader.until = time.Now().Add(4 * time.Second)
+		for _, w := range fill(t, c) {
+			require.Equal(t, 1, w.applied(t).receipt.Attempts)
+		}
+		require.Equal(t, 1, f.count(dials))
+	})
+}
