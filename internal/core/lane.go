@@ -26,10 +26,6 @@ type lane struct {
 	calls    []admitted
 	loaded   []load
 
-	// runs counts the lane's runs, and deferred has what the last had no room for.
-	runs     uint64
-	deferred []arrival
-
 	// dirty has the slots that must be flushed.
 	dirty []*slot
 	// restless has the slots with short timers running. Others are polled only when leases change.
@@ -105,7 +101,7 @@ func (c *Core) makeLanes() {
 }
 
 func (l *lane) hasWork() bool {
-	return len(l.sections)+len(l.calls)+len(l.deferred)+len(l.loaded)+len(l.dirty) > 0 || l.hasSynced() ||
+	return len(l.sections)+len(l.calls)+len(l.loaded)+len(l.dirty) > 0 || l.hasSynced() ||
 		l.ripeAt() <= l.core.now.Mono
 }
 
@@ -148,7 +144,6 @@ func (l *lane) run() {
 		l.poll()
 	}
 	l.deliverSynced()
-	l.takeDeferred()
 	for _, s := range l.sections {
 		l.receive(s)
 	}
@@ -158,7 +153,8 @@ func (l *lane) run() {
 		load.slot.touch()
 	}
 	for _, a := range l.calls {
-		l.take(arrival{slot: a.slot, call: a.call})
+		a.slot.router.Submit(a.call)
+		a.slot.touch()
 	}
 	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
 

@@ -72,7 +72,7 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 	s.touch()
 	switch m.Kind {
 	case wire.Forward:
-		s.lane.take(arrival{slot: s, from: from, id: m.ID, request: m.Request})
+		s.router.Forwarded(from, m.ID, m.Request)
 	case wire.Reply:
 		s.router.Replied(from, m.ID, m.Response)
 	case wire.WhoOwns:

@@ -14,8 +14,6 @@ type slot struct {
 	// These are set while the slot is in its lane's list of that name.
 	dirty, restless, lingers bool
 
-	share share
-
 	router  *route.Router
 	replica *shard.Replica
 	// loading counts the reads of the store under way. The shard's data must stay until they end.
