@@ -87,6 +87,8 @@ type Core struct {
 	outboxes [wire.Lanes]wire.Outbox
 	// slots is indexed by shard.
 	slots []*slot
+	// backlogs is indexed by node.
+	backlogs []backlog
 
 	round     round
 	standing  standing

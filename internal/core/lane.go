@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/once"
 	"github.com/parcelwise/waybill/internal/owner"
 	"github.com/parcelwise/waybill/internal/route"
@@ -36,7 +37,10 @@ type lane struct {
 	unsynced []unsynced
 	// spare is a delivered list, kept for its memory.
 	spare []shard.Unsynced
-	// loads and removals are left for the core.
+	// turn is set while one of the slots takes its turn on a full link.
+	turn turn
+	// wishes, loads and removals are left for the core.
+	wishes   []wish
 	loads    []load
 	removals []shard.Summary
 }
@@ -81,6 +85,8 @@ func (c *Core) makeLanes() {
 			Doubted: c.config.Identity.InDoubt,
 			Nonce:   c.config.Nonce,
 			Outbox:  &c.outboxes[i],
+
+			MayReplicate: func(shard uint32, to cluster.NodeID) bool { return l.mayUse(shard, to, entries) },
 		}
 		l.routes = route.Env{
 			Self:    c.config.Self,
@@ -89,6 +95,9 @@ func (c *Core) makeLanes() {
 			Map:     c.layout,
 			Outbox:  &c.outboxes[i],
 			FirstID: c.config.Nonce,
+
+			MayForward: func(shard uint32, to cluster.NodeID) bool { return l.mayUse(shard, to, forwards) },
+			HasRoom:    func(to cluster.NodeID) bool { return l.hasRoom(to, forwards) },
 		}
 		c.lanes[i] = l
 	}
@@ -241,6 +250,7 @@ func (l *lane) collect() error {
 		}
 		c.host.Go(readAll, func() { l.loaded = append(l.loaded, loads...) })
 	}
+	l.collectWishes()
 	for _, tombstone := range l.removals {
 		c.queueReplacement(replacement{summary: tombstone})
 	}

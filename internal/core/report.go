@@ -54,7 +54,7 @@ type Stats struct {
 	SnapshotsSent, LogBytes                    uint64
 
 	// These are as of now.
-	Replicas, Owned, Remembered, Parked, SnapshotsWaiting uint64
+	Replicas, Owned, Remembered, Parked, Backlogged, SnapshotsWaiting uint64
 }
 
 // Stats returns the node's figures.
@@ -82,6 +82,9 @@ func (c *Core) Stats() Stats {
 	}
 	for _, s := range c.slots {
 		stats.Parked += uint64(s.router.Parked())
+		if s.waits[entries] || s.waits[forwards] {
+			stats.Backlogged++
+		}
 		if s.replica == nil {
 			continue
 		}

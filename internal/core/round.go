@@ -74,6 +74,9 @@ func (c *Core) Round(in *Input) error {
 	if err := c.runLanes(); err != nil {
 		return err
 	}
+	if err := c.drainBacklogs(); err != nil {
+		return err
+	}
 
 	c.startFetches()
 	c.sendSnapshots()
@@ -152,7 +155,9 @@ func (c *Core) sendPackets(wall uint64) {
 	for _, node := range slices.Compact(to) {
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
 		heartbeat.Clock = c.clock.Read(c.now.Mono, wall)
-		c.host.Send(node, wire.Pack(node, &heartbeat, &c.outboxes))
+		packet := wire.Pack(node, &heartbeat, &c.outboxes)
+		c.peers.Sent(node, len(packet))
+		c.host.Send(node, packet)
 	}
 	c.round.to = to
 }

@@ -13,6 +13,8 @@ type slot struct {
 	shard uint32
 	// These are set while the slot is in its lane's list of that name.
 	dirty, restless, lingers bool
+	// waits is set while the slot is in a backlog with that cargo.
+	waits [cargoes]bool
 
 	router  *route.Router
 	replica *shard.Replica

@@ -22,8 +22,11 @@ const (
 	Duration = time.Second
 	// promptEcho is the oldest echo that shows a peer to be keeping up, and its clock reading to be fresh.
 	promptEcho = 300 * time.Millisecond
-	// lostTime is when a failover is well over.
-	lostTime = 2 * Duration
+	// A node that has not been live for lostTime is lost. If the fault were in
+	// our own links, our other leases would have lapsed by then too.
+	lostTime = Duration
+	// maxLateness is how old echoes may get, while a node is lost, before contact ends all the same.
+	maxLateness = 4 * Duration
 	// A suspect that echoes nothing for suspectTime is down. It is forgotten
 	// once nobody has had a use for it for suspectMemory.
 	suspectTime   = 500 * time.Millisecond
@@ -43,9 +46,11 @@ type peer struct {
 
 	// theirSent is the latest Sent from the witnessed boot, and echo their latest Echo.
 	theirSent, echo time.Duration
-	condition       Condition
-	goneAt          time.Duration
-	relinkedAt      time.Duration
+	// echoedAt is when echo last moved on.
+	echoedAt   time.Duration
+	condition  Condition
+	goneAt     time.Duration
+	relinkedAt time.Duration
 
 	watched      bool
 	watchesUntil time.Duration
@@ -56,7 +61,10 @@ type peer struct {
 	owed bool
 
 	inContact, live bool
-	liveSince       time.Duration
+	// liveSince and liveUntil span the latest time that it was live.
+	liveSince, liveUntil time.Duration
+
+	window window
 }
 
 // Table is one node's view of its peers, and of itself.
@@ -79,7 +87,7 @@ func New(self cluster.NodeID, id *identity.Identity) *Table {
 func (t *Table) peer(id cluster.NodeID) *peer {
 	p := t.byID[id]
 	if p == nil {
-		p = &peer{id: id}
+		p = &peer{id: id, window: newWindow()}
 		t.byID[id] = p
 		i, _ := slices.BinarySearchFunc(t.peers, id, func(p *peer, id cluster.NodeID) int { return cmp.Compare(p.id, id) })
 		t.peers = slices.Insert(t.peers, i, p)
@@ -136,7 +144,7 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 			return Receipt{}, nil
 		}
 		p.witnessed, p.unlogged = h.Mark, true
-		p.theirSent, p.echo = 0, 0
+		p.theirSent, p.echo, p.window = 0, 0, newWindow()
 	}
 	if h.Mark.Position > p.witnessed.Position {
 		p.witnessed.Position, p.unlogged = h.Mark.Position, true
@@ -151,7 +159,10 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 		// The peer is waiting for the same proof.
 		p.owed = true
 	}
-	p.echo = max(p.echo, h.Echo)
+	if h.Echo > p.echo {
+		p.echo, p.echoedAt = h.Echo, now
+	}
+	p.window.heard(h.Sent, h.Echo, now)
 	return Receipt{Trusted: true, Prompt: now-h.Echo < promptEcho}, nil
 }
 
@@ -179,19 +190,21 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 	t.self.setLive(own.Fit, now)
 
 	watching, heard := false, false
+	bearWith := t.anyLost
 	t.anyLost = false
 	for _, p := range t.peers {
 		if p.echo >= p.suspectedAt || now >= p.suspectedUntil {
 			p.suspectedAt = 0
 		}
-		inContact := p.echo > p.goneAt && now < p.echo+Duration
+		inContact := p.echo > p.goneAt && (now < p.echo+Duration || bearWith && p.onlyLate(now))
 		live := inContact && p.condition.Fit
 		changed = changed || inContact != p.inContact || live != p.live
 		p.inContact = inContact
 		p.setLive(live, now)
+		p.window.roundBegins(now)
 		watching = watching || p.watched
 		heard = heard || p.watched && inContact
-		t.anyLost = t.anyLost || p.watched && now >= p.echo+lostTime
+		t.anyLost = t.anyLost || p.watched && p.lost(now)
 	}
 	t.isolated = watching && !heard
 	return changed
@@ -201,8 +214,19 @@ func (p *peer) setLive(live bool, now time.Duration) {
 	if live && !p.live {
 		p.liveSince = now
 	}
+	if live || p.live {
+		p.liveUntil = now
+	}
 	p.live = live
 }
+
+// onlyLate reports whether a peer's echoes are old, and yet have never stopped coming. It is
+// overloaded then, or its link is. Once a node is lost, others are unlikely to do better in its place.
+func (p *peer) onlyLate(now time.Duration) bool {
+	return p.inContact && now < p.echoedAt+Duration && now < p.echo+maxLateness
+}
+
+func (p *peer) lost(now time.Duration) bool { return now >= p.liveUntil+lostTime }
 
 // Due appends the peers that must be sent a packet now, even an empty one.
 func (t *Table) Due(nodes []cluster.NodeID) []cluster.NodeID {

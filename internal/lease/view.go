@@ -9,7 +9,7 @@ import (
 // The methods in this file only read, so many goroutines may call them between
 // changes to the table.
 
-var stranger peer
+var stranger = peer{window: newWindow()}
 
 func (t *Table) lookUp(id cluster.NodeID) *peer {
 	if p := t.byID[id]; p != nil {
@@ -32,6 +32,9 @@ func (t *Table) LiveFor(id cluster.NodeID, d time.Duration) bool {
 
 // Prompt reports whether a peer has echoed something that we sent only a moment ago.
 func (t *Table) Prompt(id cluster.NodeID) bool { return t.now-t.lookUp(id).echo < promptEcho }
+
+// Echoed reports whether a peer has had all that we sent it before a time.
+func (t *Table) Echoed(id cluster.NodeID, sent time.Duration) bool { return t.lookUp(id).echo >= sent }
 
 // Down reports whether a node is known not to be live. Of a node that we do not
 // watch or suspect, silence tells nothing.
@@ -73,11 +76,9 @@ func (t *Table) AllAnswered() bool {
 // Isolated reports whether we watch some nodes and are in contact with none.
 func (t *Table) Isolated() bool { return t.isolated }
 
-// Lost reports whether a node has echoed nothing for long enough that its shards must do without it.
-func (t *Table) Lost(id cluster.NodeID) bool {
-	p := t.lookUp(id)
-	return p != t.self && t.now >= p.echo+lostTime
-}
+// Lost reports whether a node has been away or unfit for long enough that its shards must do without it.
+func (t *Table) Lost(id cluster.NodeID) bool { return t.lookUp(id).lost(t.now) }
 
-// AnyLost reports whether any node that we watch is lost.
+// AnyLost reports whether any node that we watch is lost. Only then are links spared. With
+// replicas to spare, a full link may end a lease, so that nodes with better links take over.
 func (t *Table) AnyLost() bool { return t.anyLost }

@@ -70,6 +70,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	counter("snapshots_sent", "Snapshots that other nodes have installed.", stats.SnapshotsSent)
 	counter("log_bytes", "Bytes ever appended to the shared log.", stats.LogBytes)
 	gauge("parked_requests", "Requests that now wait for their shard to have an owner.", stats.Parked)
+	gauge("shards_waiting_for_link", "Shards with entries or requests that a link to another node has no room for.", stats.Backlogged)
 	gauge("cluster_shards", "Shards in the whole cluster.", uint64(n.catalog.Map().Shards))
 	gauge("replicas", "Replicas on this node.", stats.Replicas)
 	gauge("shards_owned", "Shards that this node owns.", stats.Owned)

@@ -22,6 +22,8 @@ const (
 	// maxCalls and maxPendingSize bound what one shard may hold of a node.
 	maxCalls       = 32 << 10
 	maxPendingSize = 32 << 20
+	// maxHeldTime bounds what all shards hold for a full link, as the writes of calls that time out stay.
+	maxHeldTime = 2 * call.Patience
 
 	// recentSpan is how far back once.Recent reaches, at least.
 	recentSpan  = 3 * time.Second
@@ -105,7 +107,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 // Submit takes a call. The owner either answers it or returns it from Resign.
 func (o *Owner) Submit(c *call.Call) {
 	t := o.tasks.add(c)
-	if o.tasks.open > maxCalls || o.pending.size > maxPendingSize || o.env.Congested {
+	if o.tasks.open > maxCalls || o.pending.size > maxPendingSize || o.env.Congested || o.heldTooLong() {
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the owner has too much work in progress"))
 		return
 	}
@@ -115,6 +117,11 @@ func (o *Owner) Submit(c *call.Call) {
 	default:
 		o.awaitConfirmation(t)
 	}
+}
+
+func (o *Owner) heldTooLong() bool {
+	p := &o.pending
+	return p.heldBack && o.env.Now.Mono-p.entries[p.proposed].opened > maxHeldTime
 }
 
 // Tick answers the calls that have waited too long, and lets old records go.

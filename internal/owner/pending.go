@@ -11,6 +11,9 @@ import (
 const (
 	// fullEntrySize closes an entry, so that a busy shard's entries stay a modest size.
 	fullEntrySize = 128 << 10
+	// narrowEntrySize takes its place while entries wait for a link, so that no one of them fills it.
+	// Both must be more than an entry's times, or an entry would close in the middle of its first write.
+	narrowEntrySize = 16 << 10
 	// enoughWrites make an entry cheap enough that it need not linger for more.
 	enoughWrites = 16
 	// maxOpenTime is far longer than an entry lingers. Only a pause of the process makes one older.
@@ -47,7 +50,8 @@ type pending struct {
 	// proposed counts the entries at the front that Raft has accepted.
 	proposed int
 	size     int
-	window   window
+	// heldBack is set while an entry waits for room on a link.
+	heldBack bool
 	// spare is an applied entry, kept for its buffers.
 	spare *pendingEntry
 }
@@ -61,10 +65,18 @@ func (p *pending) open() *pendingEntry {
 	if len(p.entries) == p.proposed {
 		return nil
 	}
-	if last := p.entries[len(p.entries)-1]; len(last.data) < p.window.entrySize() && !last.stale {
+	if last := p.entries[len(p.entries)-1]; len(last.data) < p.entrySize() && !last.stale {
 		return last
 	}
 	return nil
+}
+
+// entrySize returns the size at which an entry takes no more writes.
+func (p *pending) entrySize() int {
+	if p.heldBack {
+		return narrowEntrySize
+	}
+	return fullEntrySize
 }
 
 // add puts w into the last entry, and returns that entry's number.
@@ -115,29 +127,29 @@ func (o *Owner) LogTime() { o.open() }
 
 // Lingering returns when the entry that waits for more writes was opened, if there is one.
 func (o *Owner) Lingering() (opened time.Duration, ok bool) {
-	// One that waits for room in the window goes when an earlier one is applied.
-	if open := o.pending.open(); open != nil && !o.pending.window.full {
+	// One that waits for a link goes in its turn.
+	if open := o.pending.open(); open != nil && !o.pending.heldBack {
 		return open.opened, true
 	}
 	return 0, false
 }
 
-// Propose offers the new entries to Raft, which must copy them. The last may
-// linger for more writes, which then share its cost. After an error the pending
-// state no longer matches the log, and the owner must resign.
-func (o *Owner) Propose(linger time.Duration, propose func(data []byte) error) error {
+// Propose offers the new entries to Raft, which must copy them, for as long as there
+// is room. The last may linger for more writes, which then share its cost. After an
+// error the pending state no longer matches the log, and the owner must resign.
+func (o *Owner) Propose(linger time.Duration, hasRoom func() bool, propose func(data []byte) error) error {
 	p := &o.pending
 	ripe := len(p.entries)
 	if open := p.open(); open != nil && o.env.Now.Mono < open.opened+linger && len(open.answers) < enoughWrites {
 		ripe--
 	}
-	p.window.full = false
+	p.heldBack = false
 	for ; p.proposed < ripe; p.proposed++ {
-		data := p.entries[p.proposed].data
-		if !p.window.admit(len(data)) {
+		if !hasRoom() {
+			p.heldBack = true
 			break
 		}
-		if err := propose(data); err != nil {
+		if err := propose(p.entries[p.proposed].data); err != nil {
 			return err
 		}
 	}
@@ -153,7 +165,6 @@ func (o *Owner) Applied() {
 	p.applied++
 	p.proposed--
 	p.size -= len(e.data)
-	p.window.release(len(e.data))
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
 	for _, c := range e.changes {

@@ -25,6 +25,11 @@ func (o *Owner) awaitConfirmation(t *task) {
 	}
 }
 
+// HasNewReads reports whether reads have arrived since the last AskToConfirm.
+func (o *Owner) HasNewReads() bool {
+	return len(o.unconfirmed) > 0 && o.unconfirmed[len(o.unconfirmed)-1].confirmation == 0
+}
+
 // AskToConfirm reports whether reads have arrived since it was last called. If
 // so, they wait for Confirmed with this number, which must rise from call to call.
 func (o *Owner) AskToConfirm(number uint64) bool {

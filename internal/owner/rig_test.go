@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -26,6 +27,9 @@ const (
 // rig plays Raft and the disk for one shard. Nothing commits and no read
 // finishes until the test says so.
 type rig struct {
+	// room is how many more entries the link takes.
+	room int
+
 	t     *testing.T
 	now   clock.Now
 	env   *owner.Env
@@ -53,7 +57,7 @@ func (c cache) Get(_, key []byte) ([]byte, bool) {
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, now: clock.Now{Mono: time.Second, Cluster: start}, store: state.NewMemory()}
+	r := &rig{t: t, room: anyNumber, now: clock.Now{Mono: time.Second, Cluster: start}, store: state.NewMemory()}
 	r.env = &owner.Env{
 		Now:    &r.now,
 		Policy: once.Policy{Window: window, KeepOutcomes: keep},
@@ -139,14 +143,19 @@ func (r *rig) propose() {
 	for len(r.loads) > 0 {
 		r.readDisk()()
 	}
-	require.NoError(r.t, r.owner.Propose(0, func(data []byte) error {
+	require.NoError(r.t, r.owner.Propose(0, r.hasRoom, func(data []byte) error {
+		r.room--
 		r.log = append(r.log, append([]byte(nil), data...))
 		return nil
 	}))
 }
 
+const anyNumber = math.MaxInt
+
+func (r *rig) hasRoom() bool { return r.room > 0 }
+
 func (r *rig) dropProposals() error {
-	return r.owner.Propose(0, func([]byte) error { return errors.New("dropped") })
+	return r.owner.Propose(0, r.hasRoom, func([]byte) error { return errors.New("dropped") })
 }
 
 func (r *rig) confirmReads() {

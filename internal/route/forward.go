@@ -122,7 +122,8 @@ func (r *Router) pollFlights() (overdue bool) {
 			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
 		case r.now()-f.sent >= overdueTime:
 			overdue = true
-			if r.now()-f.sent >= resendTime || r.env.Peers.RelinkedSince(f.to, f.sent) {
+			maybeLost := r.now()-f.sent >= resendTime || r.env.Peers.RelinkedSince(f.to, f.sent)
+			if maybeLost && r.env.HasRoom(f.to) {
 				r.sendFlight(f)
 			}
 		}

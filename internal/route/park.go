@@ -92,8 +92,11 @@ func (r *Router) Return(calls []*call.Call) {
 // release dispatches, in order, the parked calls that can go now.
 func (r *Router) release() {
 	// Update runs often, so don't walk a long queue while nothing can move.
-	_, known := r.owner()
+	owner, known := r.owner()
 	if !known && r.Local != nil && !r.Local.Owns() && !r.env.Peers.Isolated() {
+		return
+	}
+	if known && len(r.parked.calls) > 0 && !r.parked.calls[0].Forwarded && !r.env.MayForward(r.shard, owner) {
 		return
 	}
 	r.unpark(r.dispatch)

@@ -38,9 +38,10 @@ func (r *replica) Submit(c *call.Call) bool {
 type rig struct {
 	*route.Router
 	*require.Assertions
-	replica  replica
-	env      route.Env
-	outboxes [wire.Lanes]wire.Outbox
+	replica   replica
+	env       route.Env
+	outboxes  [wire.Lanes]wire.Outbox
+	linksFull bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -51,6 +52,8 @@ func newRig(t *testing.T) *rig {
 		Self: 1, Now: &clock.Now{Mono: time.Minute}, Peers: lease.New(1, id), Outbox: &r.outboxes[0],
 		Map: &cluster.Map{Settings: cluster.Settings{Shards: 1}, Placements: []cluster.Placement{{Nodes: []cluster.NodeID{2, 3, 1}}}},
 	}
+	r.env.HasRoom = func(cluster.NodeID) bool { return !r.linksFull }
+	r.env.MayForward = func(uint32, cluster.NodeID) bool { return !r.linksFull }
 	r.Router = route.New(&r.env, 0)
 	r.Local = &r.replica
 	return r

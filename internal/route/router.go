@@ -28,6 +28,11 @@ type Env struct {
 	Outbox *wire.Outbox
 	// FirstID is random, so that a reply meant for an earlier run of this node matches nothing.
 	FirstID uint64
+	// MayForward reports whether the link to a node has room for one more of a
+	// shard's calls. If not, the router is updated when it has.
+	MayForward func(shard uint32, to cluster.NodeID) bool
+	// HasRoom reports whether it has room for what can as well be left unsent.
+	HasRoom func(to cluster.NodeID) bool
 	// Suspects are left for the caller: owners that an answer is overdue from.
 	Suspects []cluster.NodeID
 	Stats    Stats
@@ -98,6 +103,9 @@ func (r *Router) dispatch(c *call.Call) bool {
 	owner, known := r.owner()
 	switch {
 	case known && !c.Forwarded:
+		if !r.env.MayForward(r.shard, owner) {
+			return false
+		}
 		r.forward(c, owner)
 	case r.env.Peers.Isolated():
 		r.refuse(c, api.Cause_NO_OWNER, "this node is cut off from the others: try another")

@@ -206,3 +206,20 @@ func TestIsolatedNodeSendsClientsElsewhere(t *testing.T) {
 		r.Equal(api.Cause_NO_OWNER, (*got)[0].GetAnswer().Cause)
 	}
 }
+
+func TestFullLinkGetsNoCallsCopiesOrOvertaking(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 1)
+	r.submit(write(1, 1))
+	r.Equal([]uint64{1}, r.forwarded(2))
+
+	r.linksFull = true
+	r.submit(write(2, 1))
+	r.wait(2 * time.Second)
+	r.Empty(r.forwarded(2))
+
+	r.linksFull = false
+	r.submit(write(3, 1))
+	r.wait(25 * time.Millisecond)
+	r.Equal([]uint64{1, 2, 3}, r.forwarded(2))
+}

@@ -53,8 +53,11 @@ func (r *Router) pollSearch(needed bool) {
 	if r.hint.Node != 0 && !slices.Contains(nodes, r.hint.Node) {
 		nodes = append(slices.Clip(nodes), r.hint.Node)
 	}
+	// A full link makes every call late. While the owner is live, that is no reason to fill it further.
+	owner, known := r.owner()
+	urgent := !known || !r.env.Peers.Live(owner)
 	for _, node := range nodes {
-		if node != r.env.Self {
+		if node != r.env.Self && (urgent || r.env.HasRoom(node)) {
 			r.send(node, wire.Message{Kind: wire.WhoOwns})
 		}
 	}

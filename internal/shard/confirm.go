@@ -37,7 +37,7 @@ func (c *confirmations) of(id membership.ReplicaID) *confirmation {
 // askToConfirm sends heartbeats for the reads that have arrived since it last did.
 func (r *Replica) askToConfirm() {
 	c := &r.reign.confirmations
-	if !r.owner.AskToConfirm(c.asked + 1) {
+	if !r.owner.HasNewReads() || !r.roomForReads() || !r.owner.AskToConfirm(c.asked+1) {
 		return
 	}
 	c.asked++

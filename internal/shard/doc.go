@@ -19,6 +19,7 @@
 // The way of a write, and of a read:
 //
 //   - propose.go: the owner's entries go into the log.
+//   - room.go: once a replica is lost, only as fast as the links carry them.
 //   - steady_lead.go, steady.go: they are replicated, in the ordinary case.
 //   - apply.go: once committed, they go to the store.
 //   - confirm.go, heartbeat.go: a majority confirms that the owner still leads.

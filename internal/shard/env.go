@@ -29,6 +29,9 @@ type Env struct {
 	Leaving bool
 	// Linger is how long an entry may wait for more writes.
 	Linger time.Duration
+	// MayReplicate reports whether the link to a node has room for one more of a
+	// shard's entries. If not, the replica is flushed when it has.
+	MayReplicate func(shard uint32, to cluster.NodeID) bool
 
 	// What follows is left for the caller.
 	Batch  raftlog.Batch

@@ -1,10 +1,7 @@
 package shard
 
 import (
-	"slices"
 	"time"
-
-	"github.com/parcelwise/waybill/internal/membership"
 )
 
 // propose passes the owner's new entries and reads to Raft.
@@ -12,29 +9,11 @@ func (r *Replica) propose() {
 	if r.owner == nil {
 		return
 	}
-	r.spareTheLink()
-	if err := r.owner.Propose(r.linger(), r.proposeEntry); err != nil {
+	if err := r.owner.Propose(r.linger(), r.roomForEntry, r.proposeEntry); err != nil {
 		r.resign()
 		return
 	}
 	r.askToConfirm()
-}
-
-// spareTheLink holds the owner back if a follower that it cannot do without
-// answers late. With a replica to spare, the lease is left to lapse instead, so
-// that nodes with better links take over.
-func (r *Replica) spareTheLink() {
-	peers, group := r.env.Peers, &r.state.Group
-	if !peers.AnyLost() {
-		return
-	}
-	lost := func(m membership.Member) bool { return m.Votes() && peers.Lost(m.ID.Node()) }
-	keepsUp := func(m membership.Member) bool {
-		return m.ID == r.state.Replica || peers.Prompt(m.ID.Node()) && peers.LiveFor(m.ID.Node(), calmTime)
-	}
-	if slices.ContainsFunc(group.Members, lost) && !group.HasMajority(keepsUp) {
-		r.owner.HoldBack()
-	}
 }
 
 func (r *Replica) proposeEntry(data []byte) error {

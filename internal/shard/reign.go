@@ -52,7 +52,6 @@ func (r *Replica) maybeReign() {
 	}
 	start := owner.Applied{Times: r.state.Times, Highest: r.state.Highest, Expiring: r.state.Expiring}
 	r.owner = owner.New(&r.env.Owners, r.state.Shard, start)
-	r.spareTheLink()
 	r.reign.move = move{unannounced: r.reign.move.unannounced, settledAt: applied.Index + 1}
 	if !r.situation().Plan().Settled {
 		// The last owner may have stepped aside in the middle of a move.

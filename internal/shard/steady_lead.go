@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -31,8 +32,9 @@ type steadyLead struct {
 	all    [maxSteadyFollowers]follower
 
 	ticks int
-	// lastAtTick is where the log ended at the last tick.
+	// lastAtTick is where the log ended at the last tick that found nothing overdue, at tickedAt.
 	lastAtTick uint64
+	tickedAt   time.Duration
 }
 
 type follower struct {
@@ -77,7 +79,7 @@ func (r *Replica) planSteadyLead() (lead steadyLead, ok bool) {
 			ok = false
 		}
 	})
-	lead.needed, lead.lastAtTick = len(members)/2, last
+	lead.needed, lead.lastAtTick, lead.tickedAt = len(members)/2, last, r.now()
 	return lead, ok && lead.count >= lead.needed
 }
 
@@ -156,14 +158,24 @@ func (l *steadyLead) reached() uint64 {
 	return matches[l.count-l.needed]
 }
 
+// onlyBehind reports whether a follower that the shard cannot spare has not yet had the time to answer.
+// The library could do nothing for it, and would cost processors that may be short already.
+func (r *Replica) onlyBehind(f follower) bool {
+	peers, node := r.env.Peers, f.id.Node()
+	return r.sparesLinks() && peers.Live(node) && !peers.Echoed(node, r.steady.lead.tickedAt+TickInterval/2)
+}
+
 // tickSteadyLead sends heartbeats. It returns false if anything has gone a whole tick unanswered.
 func (r *Replica) tickSteadyLead() bool {
 	lead := &r.steady.lead
 	overdue := func(f follower) bool { return f.asked || f.match < lead.lastAtTick }
-	if slices.ContainsFunc(lead.followers(), overdue) {
+	unexcused := func(f follower) bool { return overdue(f) && !r.onlyBehind(f) }
+	if slices.ContainsFunc(lead.followers(), unexcused) {
 		return false
 	}
-	lead.lastAtTick = r.log.Last().Index
+	if !slices.ContainsFunc(lead.followers(), overdue) {
+		lead.lastAtTick, lead.tickedAt = r.log.Last().Index, r.now()
+	}
 	lead.ticks++
 	if lead.ticks%heartbeatTicks != 1 {
 		return true

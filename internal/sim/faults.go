@@ -48,6 +48,9 @@ func init() {
 		{"join", 3, (*world).joinNext},
 		{"drain", 2, (*world).drainIfRoom},
 		{"destroy", 1, (*world).destroyIfRoom},
+
+		// Only CrowdedSeeds have this one.
+		{"crowd", 0, (*world).crowd},
 	}
 }
 
@@ -160,6 +163,17 @@ func (w *world) split(*machine) {
 			if sides>>from.id&1 != sides>>to.id&1 {
 				w.cut(from, to, d)
 			}
+		}
+	}
+}
+
+// crowd takes a machine away, and leaves the others links that carry little more than heartbeats.
+func (w *world) crowd(m *machine) {
+	d, rate := w.dice.between(3*time.Second, 8*time.Second), pick(w.dice, 1500, 3000, 8000)
+	w.isolate(m, d)
+	for _, from := range w.machines {
+		for _, to := range w.machines {
+			w.slow(from, to, rate, min(d, w.shape.faultTime-w.now))
 		}
 	}
 }

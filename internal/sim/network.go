@@ -18,6 +18,9 @@ type link struct {
 	cuts int
 	// last is the latest packet that was sent on it, even if it was lost.
 	last []byte
+	// Until slowUntil it carries only rate bytes a second, and those so far take it until busyUntil.
+	rate                 int
+	slowUntil, busyUntil time.Duration
 }
 
 func (n *network) isCut(from, to *machine) bool { return n[from.id][to.id].cuts > 0 }
@@ -37,6 +40,13 @@ func (w *world) cut(from, to *machine, d time.Duration) {
 			to.relinked(from)
 		}
 	})
+}
+
+// slow lets one direction carry only so many bytes a second for a while. The rest queue without bound.
+func (w *world) slow(from, to *machine, rate int, d time.Duration) {
+	w.logf("%v to %v carries %d bytes a second for %v", from, to, rate, d)
+	l := &w.network[from.id][to.id]
+	l.rate, l.slowUntil, l.busyUntil = rate, w.now+d, min(l.busyUntil, l.slowUntil)
 }
 
 func (m *machine) relinked(other *machine) {
@@ -80,7 +90,7 @@ func (w *world) send(from, to *machine, packet []byte) {
 	if w.network.isCut(from, to) {
 		return
 	}
-	w.carry(func() {
+	arrive := func() {
 		p := to.process
 		if p == nil {
 			return
@@ -90,5 +100,11 @@ func (w *world) send(from, to *machine, packet []byte) {
 		}
 		p.input.Packets = append(p.input.Packets, core.Packet{From: from.id, Data: slices.Clone(packet)})
 		p.wake()
-	})
+	}
+	if l := &w.network[from.id][to.id]; w.now < l.slowUntil {
+		l.busyUntil = max(l.busyUntil, w.now) + time.Duration(len(packet))*time.Second/time.Duration(l.rate)
+		w.after(min(l.busyUntil, l.slowUntil)-w.now, func() { w.carry(arrive) })
+	} else {
+		w.carry(arrive)
+	}
 }

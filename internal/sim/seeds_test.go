@@ -108,6 +108,15 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestCrowdedSeeds(t *testing.T) {
+	runSeeds(CrowdedSeeds, defaultSeeds/10, func(seed uint64, result Result) bool {
+		if result.Failure != nil {
+			t.Errorf("-seed %d: %v", seed, result.Failure)
+		}
+		return true
+	})
+}
+
 func TestSeedsReplayExactly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(defaultSeeds / 15) {

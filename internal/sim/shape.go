@@ -94,7 +94,7 @@ func drawShape(d dice) shape {
 
 	share := pick(d, 0.15, 0.4, 0.8)
 	for _, f := range faults {
-		if d.chance(share) {
+		if f.weight > 0 && d.chance(share) {
 			for range f.weight {
 				s.faults = append(s.faults, f.name)
 			}

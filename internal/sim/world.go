@@ -13,6 +13,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -35,12 +36,19 @@ type Result struct {
 // ExpiringSeeds is the first of the seeds whose clients give records a time to live.
 const ExpiringSeeds = 1_000_000_000_000_000_000
 
+// CrowdedSeeds is the first of the seeds that also slow links down, when a node is away.
+const CrowdedSeeds = 2 * ExpiringSeeds
+
 // Run runs one seed. If log is not nil, it tells the story there.
 func Run(seed uint64, log io.Writer) Result {
 	dice := newDice(seed)
 	shape := drawShape(dice)
 	if seed >= ExpiringSeeds {
 		shape.expiry = pick(dice, 0.05, 0.2, 0.6)
+	}
+	if seed >= CrowdedSeeds {
+		shape.faults = append(shape.faults, slices.Repeat([]string{"crowd"}, 1+len(shape.faults)/4)...)
+		shape.think /= 4
 	}
 	return newWorld(shape, dice, log).play(func(w *world) {
 		w.startClients()

@@ -50,6 +50,9 @@ func (o *Outbox) Send(to cluster.NodeID, m *Message) {
 	}
 }
 
+// Size returns the bytes that wait for a node.
+func (o *Outbox) Size(to cluster.NodeID) int { return len(o.section(to)) }
+
 func (o *Outbox) section(to cluster.NodeID) []byte {
 	if int(to) >= len(o.sections) {
 		return nil
