@@ -33,7 +33,7 @@ func newDrillCommand() *cobra.Command {
 				}
 				fmt.Fprintln(cmd.OutOrStdout(), "Running without namespaces:", err)
 			}
-			if config.Scenario == "storm" {
+			if config.Scenario == "storm" || config.Scenario == "migration" {
 				keep(cmd, "storm-clients", &config.StormClients, 5000)
 				keep(cmd, "storm-rate", &config.StormRate, 10_000)
 			}
@@ -51,8 +51,8 @@ func newDrillCommand() *cobra.Command {
 	flags.StringVar(&config.Scenario, "scenario", "", "play a script, and hold its figures to their targets")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "writes a second")
 	flags.IntVar(&config.Clients, "clients", config.Clients, "scanners and hub servers (the standard load has 6000)")
-	flags.IntVar(&config.StormClients, "storm-clients", config.StormClients, "clients on the hot shard (5000 in the scenario)")
-	flags.Float64Var(&config.StormRate, "storm-rate", config.StormRate, "their writes a second (10000 in the scenario)")
+	flags.IntVar(&config.StormClients, "storm-clients", config.StormClients, "clients on the hot shard (5000 in the scenarios)")
+	flags.Float64Var(&config.StormRate, "storm-rate", config.StormRate, "their writes a second (10000 in the scenarios)")
 	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "number of nodes at the start")
 	flags.IntVar(&config.Shards, "shards", config.Shards, "number of shards")
 	flags.DurationVar(&config.Window, "window", config.Window, "how long a retry gets its original result")

@@ -62,11 +62,23 @@ var kinds = []*kind{
 	{"destroy", "kill a node for good, and remove it", 25 * second, 0, (*strike).destroy},
 }
 
+// largeKinds need six nodes, so they are made only when named.
+var largeKinds = []*kind{
+	{"zone-kill", "kill -9 every node of a zone", 10 * second, 0, (*strike).zoneKill},
+	{"zone-death", "the same, and drop all packets to and from them", 10 * second, needsFirewall, (*strike).zoneDeath},
+	{"zone-cut", "cut a zone off from the others, but not from clients", 10 * second, needsFirewall, (*strike).zoneCut},
+	{"migration", "move a shard with many writers to three other nodes, and back", 60 * second, 0, (*strike).migration},
+}
+
 // Help lists the faults and the scenarios.
 func Help() string {
 	var text strings.Builder
 	text.WriteString("Faults:\n")
 	for _, k := range kinds {
+		fmt.Fprintf(&text, "  %-16s %s\n", k.name, k.about)
+	}
+	text.WriteString("\nFaults that are made only when named, for six nodes or more:\n")
+	for _, k := range largeKinds {
 		fmt.Fprintf(&text, "  %-16s %s\n", k.name, k.about)
 	}
 	text.WriteString("\nScenarios:\n")
@@ -88,12 +100,13 @@ func (d *drill) chooseFaults() (chosen []*kind, err error) {
 	} else if len(names) == 0 {
 		return kinds, nil
 	}
+	all := slices.Concat(kinds, largeKinds)
 	for _, name := range names {
-		i := slices.IndexFunc(kinds, func(k *kind) bool { return k.name == name })
+		i := slices.IndexFunc(all, func(k *kind) bool { return k.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault %q: see --help", name)
 		}
-		chosen = append(chosen, kinds[i])
+		chosen = append(chosen, all[i])
 	}
 	return chosen, nil
 }

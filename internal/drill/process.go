@@ -56,11 +56,11 @@ func (s *strike) rollingRestart() error {
 	return nil
 }
 
-func (s *strike) killAll() error {
-	return s.outage(func(n *node) error {
-		n.Kill()
-		return nil
-	})
+func (s *strike) killAll() error { return s.outage(killNode) }
+
+func killNode(n *node) error {
+	n.Kill()
+	return nil
 }
 
 func (s *strike) stopAll() error { return s.outage((*node).Stop) }

@@ -76,6 +76,14 @@ var scenarios = []scenario{
 		script: []string{"catalog-down"}, figures: (*outcome).catalogFigures,
 	},
 	{name: "moves", about: "joins, moves and drains, with kills and cuts", script: strings.Fields("join move move drain join move destroy drain")},
+	{
+		name: "migration", about: "5,000 clients on one shard, which moves away and back (give --nodes 6)",
+		script: []string{"migration"}, figures: (*outcome).failoverFigures,
+	},
+	{
+		name: "zone", about: "the longest wait after each way to lose a zone (give --nodes 6 or more)",
+		script: strings.Fields("zone-kill zone-death zone-cut"), figures: (*outcome).failoverFigures,
+	},
 }
 
 // printFigures returns how many of the scenario's targets were missed or not measured.
@@ -134,7 +142,7 @@ const (
 func (o *outcome) failoverFigures() (figures []figure) {
 	for _, i := range o.report.Impacts {
 		limit := afterSilence
-		if slices.Contains([]string{"kill", "stop", "rolling-restart"}, i.Fault.Kind) {
+		if slices.Contains([]string{"kill", "stop", "rolling-restart", "migration"}, i.Fault.Kind) {
 			limit = afterKill
 		}
 		figures = append(figures, longestWait(i.Fault.Kind, limit, i.During, i.After))

@@ -23,9 +23,11 @@ type hotShard struct {
 	succeeded time.Time
 }
 
-// storm runs a second load beside the first, all on one shard, and kills that shard's owner.
-func (s *strike) storm() error {
-	config := load.Standard(0, stormLength)
+func (s *strike) storm() error { return s.withHotShard(stormLength, s.killOwner) }
+
+// withHotShard runs a second load beside the first, all on one shard, and soon does harm to that shard.
+func (s *strike) withHotShard(length time.Duration, harm func(key string) error) error {
+	config := load.Standard(0, length)
 	config.Seed, config.Addrs, config.TraceDir = s.random.Uint64(), s.addresses(), s.traceDir()
 	config.Warmup, config.Scanners, config.Hubs, config.Counters = time.Second, 0, 0, 1
 	config.Hot = load.Hot{Writers: s.StormClients, Rate: s.StormRate, Counters: 1000}
@@ -43,8 +45,8 @@ func (s *strike) storm() error {
 	case err := <-ended:
 		return err
 	case zero := <-started:
-		err := errors.Join(sleep.For(s.ctx, time.Until(zero.Add(stormKillAt))), s.killOwner(config.HotKey()))
-		_ = sleep.For(s.ctx, time.Until(zero.Add(stormLength)))
+		err := errors.Join(sleep.For(s.ctx, time.Until(zero.Add(stormKillAt))), harm(config.HotKey()))
+		_ = sleep.For(s.ctx, time.Until(zero.Add(length)))
 		s.end()
 		return errors.Join(err, s.mend(), <-ended)
 	}
