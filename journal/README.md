@@ -25,6 +25,7 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 | [Leases](leases.md) | How long, and what deposes a live owner |
 | [Elections](elections.md) | Keeping two replicas from standing at once |
 | [The longest waits](waits.md) | Five that missed their limits, and why |
+| [Coming out of an outage](outages.md) | Why the oldest writes came last |
 | [Retry storms](storms.md) | Parking, merging and one forward |
 | [Old and empty disks](old-disks.md) | Four layers, and the case that is left |
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |

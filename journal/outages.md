@@ -1,0 +1,63 @@
+# Coming out of an outage
+
+## The problem
+
+While a majority is away no write can be answered, and a backlog builds up in the clients. The promise of 10 s
+should hold again from the moment that the majority is back. An independent audit saw it broken twice: by 12.2 s
+after nine busy machines lost power, and by 10.3 s in a drill whose three nodes and load shared three cores of a crowded machine.
+
+That drill's trace has every attempt. For the write that waited longest, counted from the end of the outage:
+
+| Until | What happened |
+|--:|---|
+| 2.5 s | The returning node started. It takes 0.2 s when it has a processor. Clients were sending 20,000 attempts a second, for 2,500 writes. |
+| 5.0 s | Elections, and catching up. |
+| 8.2 s | The write was refused once more, after 4 s at a node. Others were being answered by then. |
+| 10.1 s | **It backed off**, for longer than any younger write. It was then answered in 70 ms. |
+
+Short drills on an idle machine showed nothing: 3 s. With everything on *one* core, the pattern came every time.
+
+    taskset -c 9 waybill drill --duration 70s --seed 9551 --rate 2500 --clients 1000 --window 1m --faults amnesia-empty,amnesia-old
+
+## What was tried
+
+The longest wait for each fault of a run, with the 7 s of outage included. One run each, beside other work.
+
+| | Longest waits, s |
+|---|---|
+| Before | 13.9, 14.1, 14.7 |
+| The first answer ends all backoff; a smaller trickle of retries | 14.0, 15.3, 14.3 |
+| That, and owners that never hold back for a slow link | 13.9, 15.4, 15.1 |
+| The first change, and a ping before each late resend | 11.7, 14.5, 15.8 |
+| That, and a starved node paces its rounds | 11.1, 14.3, 13.6, 15.5 |
+| **As landed**: no extra pings, unread answers are not silence, and patience that grows (`amnesia-old` only) | 11.2, 12.9, 12.2 |
+
+**The obvious fix did nothing here**, though it is right, and on virtual time it takes over a second off the last write.
+The second guess, that owners were held back, was wrong too. The nodes' metrics showed that they had decided the whole backlog 2 s after
+the outage, and then spent 3 s on copies. A response carries the time at which it was made, and the clients were getting to them 2.5 s later.
+
+Counters in the library then showed why. In a Go process that is short of CPU, timers run promptly while goroutines that wait
+for sockets queue behind them. So three pings "went unanswered" while their answers lay in the socket. In one recovery the clients gave up
+about 900 sound connections, dialled again, and sent 20,000 requests once more, free of the budget. That made them later still.
+The extra pings of the fourth row polled every 25 ms, and fed the same loop.
+
+## The choice
+
+- **A connection's reader has the last word.** Missed pings only cut its read short. If it then finds anything, the connection lives.
+  In the next run about 700 connections were condemned, and 5 given up.
+- **A late call is not resent while pings are late too**, as it or its answer is then in a queue.
+- **Each further node gets twice as long as the call has waited.** A scanner used to change nodes every 1.5 s for as long as an outage lasted,
+  with a TLS handshake and all its calls each time. In 20 s it now sends each call 6 times, not 15.
+- **The first answer after an outage ends every backoff**, and refills the budget. So the trickle can be small: a few old calls wait at the nodes, and find out for the rest.
+- **Backoff counts from the sending.** A call that a node kept for 4 s has waited enough.
+- **A starved node is not idle.** Under a quarter of a core, a node did not pace its rounds at all, even if that was all it could get.
+
+`client/retry_test.go` has four tests, and each fails on the code before.
+
+## What is left
+
+A backlog takes the time that the cluster needs to work it off. At half the best rate, with 2,000 shards, the longest wait after
+all three nodes lost power was 3.5 s. After 7 s without a majority, and with one node to be refilled, it was 8.9 s: a million writes were waiting, and the last
+of them stood behind the rest. **A longer outage at that load would pass 10 s**, and only spare capacity can help.
+
+    waybill drill --duration 55s --seed 77 --faults power-loss-all,amnesia-old --rate 110000 --shards 2000 --clients 6000 --window 1m
