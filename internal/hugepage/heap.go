@@ -9,7 +9,7 @@ import (
 const (
 	period = 100 * time.Millisecond
 	// The heap is kept ready for as much as it took in this many periods.
-	periodsAhead = 5
+	periodsAhead = 20
 )
 
 // Heap is the part of Go's heap that has huge pages.
@@ -44,7 +44,7 @@ func (h Heap) StayAhead(ctx context.Context) {
 type usage struct {
 	// used is about how far the heap reaches, as Go fills the lowest addresses first.
 	used int
-	// allocated is all there ever was, and goal is where the next collection ends.
+	// allocated is all there ever was, and goal is how far it will reach by the next collection.
 	allocated, goal int
 }
 
@@ -86,5 +86,6 @@ func newGauge() gauge {
 func (g gauge) read() usage {
 	metrics.Read(g)
 	value := func(i int) int { return int(g[i].Value.Uint64()) }
-	return usage{used: value(0) + value(1), allocated: value(2), goal: value(3)}
+	objects, unused := value(0), value(1)
+	return usage{used: objects + unused, allocated: value(2), goal: value(3) + unused}
 }

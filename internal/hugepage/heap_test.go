@@ -13,8 +13,8 @@ func TestTheLeadFollowsAllocationUpToTheGoal(t *testing.T) {
 		return [2]int{from / Size, to / Size}
 	}
 	require.Equal(t, [2]int{10, 10}, advance(10, 100, 50), "nothing is known of the pace yet")
-	require.Equal(t, [2]int{12, 22}, advance(12, 102, 50))
-	require.Equal(t, [2]int{22, 24}, advance(14, 104, 50), "no page is asked for twice")
+	require.Equal(t, [2]int{11, 31}, advance(11, 101, 50))
+	require.Equal(t, [2]int{31, 32}, advance(12, 102, 50), "no page is asked for twice")
 	require.Equal(t, [2]int{40, 50}, advance(40, 130, 50), "the heap will not grow past its goal")
 	require.Equal(t, [2]int{8, 30}, advance(8, 131, 30), "pages may have been given back")
 
