@@ -24,7 +24,8 @@ const (
 
 func (n *Node) openRevocations() *revocation.Spreader {
 	return &revocation.Spreader{
-		List: revocation.Open(filepath.Join(n.config.Dir, "revocations"), n.config.Logger),
+		List:        revocation.Open(filepath.Join(n.config.Dir, "revocations"), n.config.Logger),
+		ClusterTime: n.Now,
 		Others: func() []cluster.Node {
 			isSelf := func(node cluster.Node) bool { return node.Name == n.config.Catalog.Name }
 			return slices.DeleteFunc(slices.Clone(n.catalog.Map().Nodes), isSelf)

@@ -91,3 +91,13 @@ func TestANodeThatWasLeftOutLearns(t *testing.T) {
 	stop()
 	<-done
 }
+
+func TestAFastClockForgetsNoRevocation(t *testing.T) {
+	then := time.Now().Add(-2 * token.MaxLifetime)
+	for _, clusterTime := range []uint64{0, uint64(then.UnixMicro())} {
+		s := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }, ClusterTime: func() uint64 { return clusterTime }}
+		_, err := s.Revoke(t.Context(), "stolen", then)
+		require.NoError(t, err)
+		require.True(t, s.List.Revoked("stolen", then))
+	}
+}

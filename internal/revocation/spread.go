@@ -36,6 +36,16 @@ type Spreader struct {
 	Others func() []cluster.Node
 	// Client reaches peer ports.
 	Client *http.Client
+	// ClusterTime, if set, returns microseconds since 1970, or 0 while that is unknown.
+	ClusterTime func() uint64
+}
+
+// now returns a time that has surely come. By a fast clock alone, the node would forget revocations that still matter.
+func (s *Spreader) now() time.Time {
+	if s.ClusterTime == nil {
+		return time.Now()
+	}
+	return time.UnixMicro(min(time.Now().UnixMicro(), int64(s.ClusterTime())))
 }
 
 // Register adds the handlers to the peer port.
@@ -63,7 +73,7 @@ func (s *Spreader) take(body io.Reader) error {
 	if err := sealed.Decode(data, &news); err != nil {
 		return err
 	}
-	return s.List.merge(news, maxMerged, time.Now())
+	return s.List.merge(news, maxMerged, s.now())
 }
 
 // CatchUp asks for what the node missed while it was away. It does not insist:
@@ -108,7 +118,7 @@ func (s *Spreader) pull(ctx context.Context, count int) {
 // Revoke adds an entry on every node, and returns those that did not confirm that it is on their disk.
 func (s *Spreader) Revoke(ctx context.Context, name string, until time.Time) (missed []string, err error) {
 	news := Entries{name: until.Unix()}
-	if err := s.List.merge(news, MaxNames, time.Now()); err != nil {
+	if err := s.List.merge(news, MaxNames, s.now()); err != nil {
 		return nil, err
 	}
 	others, body := s.Others(), sealed.Encode(news)
