@@ -79,9 +79,14 @@ func (c *Client) earn() {
 func (c *Client) resume() {
 	c.budget.refill()
 	for w := c.active.first; w != nil; w = w.next {
-		w.setbacks, w.due = 0, c.now
-		if w.link != nil {
-			w.due += failoverTime
+		w.setbacks = 0
+		switch {
+		case w.link == nil:
+			w.due = c.now
+		case w.due <= c.now && c.owing:
+			w.due = c.now + failoverTime // Only the budget has kept it there.
+		default:
+			w.due = min(w.due, c.now+failoverTime)
 		}
 	}
 	c.wakeAt(c.now)

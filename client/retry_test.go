@@ -71,6 +71,19 @@ func TestALongOutageCostsFewAttemptsAndDials(t *testing.T) {
 	})
 }
 
+func TestAnotherShardsAnswerDoesNotKeepAWriteAtANodeThatIsCutOff(t *testing.T) {
+	for at := 1300 * time.Millisecond; at < 1600*time.Millisecond; at += 25 * time.Millisecond {
+		onFake(t, func(t *testing.T, f *fakeCluster) {
+			c := f.dial(Config{})
+			f.with(func() { f.nodes[0].cutFrom = f.nodes[1] })
+			stuck := issue(t.Context(), c, keyOn(1), "a")
+			time.Sleep(at)
+			issue(t.Context(), c, keyOn(0), "b").applied(t)
+			require.LessOrEqual(t, stuck.applied(t).took, 2*time.Second)
+		})
+	}
+}
+
 // slowReader stands for a process that is too busy to read its sockets.
 type slowReader struct{ until time.Time }
 

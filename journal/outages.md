@@ -52,7 +52,10 @@ The extra pings of the fourth row polled every 25 ms, and fed the same loop.
 - **Backoff counts from the sending.** A call that a node kept for 4 s has waited enough.
 - **A starved node is not idle.** Under a quarter of a core, a node did not pace its rounds at all, even if that was all it could get.
 
-`client/retry_test.go` has four tests, and each fails on the code before.
+The first version also gave every call that was out another 1.4 s after such an answer. A review found that a scanner, whose answers are always far apart,
+then took 2.8 s to leave a node that was cut off from one owner. Now only calls that the budget has kept waiting get that time.
+
+`client/retry_test.go` has the tests.
 
 ## What is left
 
