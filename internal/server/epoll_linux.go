@@ -6,7 +6,6 @@ import (
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -84,15 +83,11 @@ func (e *epoll) close() {
 	unix.Close(e.fd)
 }
 
-// pollSet cannot block, so it does not tell the scheduler, which would wake its monitor thread each time.
 func pollSet(fd int, events []unix.EpollEvent) int {
 	for {
-		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT,
-			uintptr(fd), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-		if errno == 0 {
-			return int(count)
-		} else if errno != unix.EINTR {
-			mustWork(errno)
+		if count, err := unix.EpollWait(fd, events, 0); err != unix.EINTR {
+			mustWork(err)
+			return count
 		}
 	}
 }
