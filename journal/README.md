@@ -19,6 +19,7 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
 | [Steady replicas](steady-replicas.md) | Raft's ordinary case, without the library |
 | [Speed](speed.md) | Each bottleneck in turn |
+| [A hot shard](hot-shard.md) | Why the others waited: fresh pages, a checkpoint, and pacing |
 
 | The cluster | |
 |---|---|

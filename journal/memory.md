@@ -44,8 +44,8 @@ its own setting. In other runs the three nodes were within a few percent of each
 
 Go has no setting for this, so `hugepage.ForHeap` takes the heap's addresses once, advises the
 kernel, and frees them. A test tells if a new Go breaks that. The price is that a nearly idle node
-has 40 to 70 MiB more resident, and that the kernel may pause a thread to find a huge page, which
-we have not measured. Systems set to `always` had this gain already, and those set to `never` get none.
+has 40 to 70 MiB more resident, and that a page's first touch can pause a thread for over 4 ms, so
+pages are now [made resident ahead](hot-shard.md). Systems set to `always` had this gain already, and those set to `never` get none.
 
 ## Garbage
 

@@ -116,6 +116,14 @@ They were measured apart, on a busy machine, and the rest of the gain is the hig
 On the Xeon, 220,000 a second then passed for 20 s at 35 µs a write. 250,000 had a p99 of 62 ms over 45 s,
 with the generator's ten cores nearly full. With short events, 210,000 held for ten minutes at a p99 of 33 ms. Offered more, the cluster takes over 400,000.
 
+## 8. The tail: fresh pages, and pacing too soon
+
+Looking into [a hot shard](hot-shard.md) found two costs that every load paid. The first touch of a huge page stalled a round for 4 ms or more,
+and lingering began at a load where it no longer saved CPU. Pacing now runs from 75% to 90% busy, and an entry lingers for 6 ms at most.
+On the Xeon, 250,000 a second then held for 75 s at a p99 of 40 ms, in one run. Its worst seconds were the start and the generator's collections:
+in a trace of 14 s, no round of two nodes stalled for 9 ms, although each collected four times. So we did not go on to reuse packets or to split the store's buffer,
+as collection took under 1% of a node's CPU in one profile and waiting for locks 2% in another. On the slower EPYC, 250,000 still fails.
+
 ## What did not pay
 
 - **Huge pages**, at the first try: 55.3 µs against 56.2, on an EPYC. We concluded too much from that: see step 7.
@@ -125,6 +133,8 @@ with the generator's ten cores nearly full. With short events, 210,000 held for 
 - **Prefetching** each round's shards saved 3% ([steady-replicas.md](steady-replicas.md#what-did-not-pay)),
   and **io_uring** nothing ([client-protocol.md](client-protocol.md)).
 - **Other numbers of threads.** At 210,000 a second on the EPYC, 4, 6 and 8 a node gave a p99 of 52, 61 and 51 ms, in one run each.
+- **A raw system call for polling** (531ab96, since removed), to spare the runtime's monitor thread, which takes 9% of the CPU of 24 lightly loaded
+  nodes. At 3,000 a second it gave 353 and 371 µs a write, against 376 and 309.
 - Spreading a checkpoint over its interval went in together with other changes, and its own gain was not measured.
 
 ## What limits it now
@@ -143,6 +153,4 @@ of their own, and on loopback the sender also pays for the receiver's TCP. That 
 we would need 28 µs a write in all, and half of it would be gone before a write is looked at.
 
 The lanes have no hot spot left: their top lines are first touches of a shard's memory.
-In the tail, about one round in 130 takes over 8 ms at 250,000 a second. We suspect collections, which
-come every 2 s, and a third of whose garbage is packets between nodes. The next steps would be to reuse those,
-to give each lane its own buffer in the store, whose one lock they now share, and fewer, fuller connections for hub servers.
+We blamed the long rounds on collections, and were wrong (step 8). The next step would be fewer, fuller connections for hub servers.

@@ -1,0 +1,63 @@
+# What a hot shard did to the others
+
+Beside one counter that took 105,000 writes a second, the other shards' p99 went from 13.0 to 19.4 ms,
+and to 44 ms on a background of 90,000. We expected the hot lane to make every round long. **That was wrong.**
+Its rounds took 0.5 ms against 0.25, and the others' median wait even fell a little.
+
+The figures here are single runs of 12 to 15 s on a shared Xeon, with execution traces from `/debug/pprof/trace`.
+The alternating runs are in [bench/results](../bench/results/README.md#a-hot-shard-and-later-pacing).
+
+    bench/trial 20000 15s --hot-rate 105000
+    bench/trial 90000 15s --hot-rate 105000
+
+## Three causes
+
+**The first touch of a huge page.** Up to 72 rounds in 2,800 took 4 to 8 ms, inside Go's allocator, and almost none took 2 to 4.
+A loop in C found why: a fresh page of 2 MiB costs 0.2 ms if the virtual machine's host already backs it, and 4.3 ms if not.
+A hot shard triples the heap within seconds. A goroutine now makes pages resident ahead of the heap, and the head cache
+does the same (d5bb512). Those rounds all but went. It began half a second ahead, which a checkpoint's burst outran, and is now two seconds ahead.
+We did not show that the longer lead is better. A node under load has about 50 to 100 MiB more resident, until its heap is at its full size.
+
+**The checkpoint.** It copied each shard's writes out of the tape, which for a hot shard is 60 MB, into a slice that grew
+by quarters. Go cannot interrupt a copy, and with fresh pages one stretch ran for 100 ms. A collection that starts then stops the whole node.
+It also rested only between shards, so all three nodes sorted the hot one flat out, at the same time. A large shard is now sorted where it lies,
+with rests (5ebfe40).
+
+**Pacing.** At 195,000 a second in all, the cores were just over 60% busy, so every other shard's entries lingered for up to 12 ms.
+
+| p99 of the others, in ms | On 20,000 | On 90,000 |
+|---|--:|--:|
+| No hot shard | 14.3 | 14.0 to 15.8 |
+| With one, before | 19.8 (p99.9: 63) | 27.2 |
+| Pages made resident ahead | 17.0 (p99.9: 118) | |
+| And the checkpoint | 15.3 (p99.9: 32) | 27.9 to 31.7 |
+| And no lingering, ever | | 19.7 |
+| Or no pacing beyond 1 ms rounds | | 19.8 |
+| **Or pacing from 75% busy** | 14.4, 16.6 | 15.4 to 29.1 in six runs, and 41 in one of 40 s |
+
+The wide range of the last row comes from two or three bad seconds in a run. The median second went from about 26 ms to 13 to 18.
+
+## Two ways to isolate it
+
+**Not counting the hot shard's load.** We meant to take it out of the pacer's measure, and first tried the crude form, a higher
+threshold for everybody. The CPU a write did not move (36.8 µs against 36.3), with or without a hot shard: since
+[steady replicas](steady-replicas.md), an entry is too cheap for lingering to save much at that load. So the hot shard needs no special case.
+
+| 260,000 a second, no hot shard | µs a write | p50 ms | p99 ms |
+|---|--:|--:|--:|
+| From 60% to 75% busy: linger 12 ms, gather 4 | 35.1 | 23.0 | 64.9 |
+| From 75% to 90%: the same | 36.0 | 17.3 | 44.0 |
+| From 72% to 87%: linger 6, gather 4 | 34.9 | 14.2 | 33.3 |
+| **From 75% to 90%: linger 6, gather 6** (0a50096) | 34.5 | 12.1 | 33.2 |
+
+The price shows where rounds and packets are the cost: 24 nodes on 12 cores, at 48,000 a second, used 199 µs a write instead of 189, for a p99 of 24 ms instead of 35.
+
+**A bound on one shard's part of a round.** In c8c2509 a shard got 256 calls a round, and the rest waited for the next.
+On 90,000, in alternating runs, the others' p99 was 22.7, 20.5 and 23.2 ms with it, and 27.1, 29.1 and 22.3 without. On 20,000 it was 17.1 against 16.6.
+It may trim the catching up after a stall, but the ranges overlap, and it puts one more queue, outside the router's deadlines, on every write's path.
+8b189c1 removed it. Answering the others before the hot shard was not built, as it could save only the 0.3 ms above.
+
+## What is left
+
+- Once the hot shard's work brings the cores past 75%, the others linger, as they would beside any load of that size.
+- The load generator's own collection comes every 12 or 13 s and holds its clients for up to 50 ms. It is the worst second of most runs, and we left it in the figures.
