@@ -35,6 +35,7 @@ type link struct {
 
 	// Under the client's lock.
 	closed    bool
+	openedAt  time.Duration
 	owed      int           // attempts that callers wait for
 	roundTrip time.Duration // the shortest seen
 	servedAt  time.Duration // the last final answer

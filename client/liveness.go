@@ -31,7 +31,12 @@ var errSilent = errors.New("it went silent")
 // zone is cut off, dozens of a hub server's links go silent together, and the
 // last of them must be given up as quickly as the first.
 func (c *Client) probeInterval(link *link) time.Duration {
-	return min(max(probeEvery, link.roundTrip), slowestProbe) << min(link.silences, c.links.silences)
+	roundTrip := link.roundTrip
+	if link.echoedTo == 0 && c.servedAt != 0 {
+		// Only the handshake has been timed, and that is slow whenever either end is busy.
+		roundTrip = min(roundTrip, c.links.roundTrip)
+	}
+	return min(max(probeEvery, roundTrip), slowestProbe) << min(link.silences, c.links.silences)
 }
 
 // A ping's tag is this bit and the time of its sending, so no ping need be remembered.

@@ -80,10 +80,14 @@ func (c *Client) noteService(w *call, link *link, tag uint64) {
 	if latest && w.timedOutOn != nil {
 		c.pace.overtaken(w.timedOutOn == link, c.now-w.sentAt)
 	}
+	if w.kind != kindMap || c.active.size == 1 {
+		c.links.dials = 0 // The client has all that it wanted of the search.
+	}
 	if w.kind == kindMap {
 		return // A node needs no peer and no disk for that.
 	}
 	link.servedAt, link.silences, c.links.silences = c.now, 0, 0
+	c.links.roundTrip = link.roundTrip
 	c.earn()
 	if latest {
 		c.pace.measure(c.now - w.sentAt)
@@ -138,7 +142,7 @@ func (c *Client) retryLater(w *call, answer *api.Answer) {
 	first := firstBackoff
 	switch answer.GetCause() {
 	case api.Cause_NOT_SERVING:
-		c.shun(link.node, briefShunTime)
+		c.leave(link, briefShunTime)
 	case api.Cause_NO_OWNER:
 		c.goAround(w, link)
 	case api.Cause_WAITING:

@@ -13,13 +13,13 @@ func (c *Client) setBack(w *call, wait time.Duration) {
 // timeOut gives up on w's latest attempt, unless a copy would do no good.
 func (c *Client) timeOut(w *call) {
 	link, overdueAt := w.link, w.nodeSince+w.patience()
-	overdue := c.now >= overdueAt
+	overdue, held := c.now >= overdueAt, link.heldAt > w.sentAt
 	switch {
-	case link.heldAt > w.sentAt && c.now-w.sentAt < maxTimeout:
+	case held && c.now-w.sentAt < maxTimeout:
 		// The node is too busy to read it, and a copy would only join the queue.
 		w.due = c.now + jitter(failoverTime)
 		return
-	case overdue && link.echoedTo < overdueAt-2*probeEvery:
+	case overdue && !held && link.echoedTo < overdueAt-2*probeEvery:
 		// Pings are late too, so the request or its answer is in a queue, perhaps
 		// in this process. If the node is dead, the pings will tell.
 		w.due = c.now + jitter(failoverTime)
@@ -46,7 +46,7 @@ func (w *call) patience() time.Duration {
 func (c *Client) goAround(w *call, link *link) {
 	w.avoid = link.node
 	if !c.config.Direct || link.servedAt <= w.nodeSince {
-		c.shun(link.node, shunTime)
+		c.leave(link, shunTime)
 	}
 }
 

@@ -84,6 +84,45 @@ func TestAnotherShardsAnswerDoesNotKeepAWriteAtANodeThatIsCutOff(t *testing.T) {
 	}
 }
 
+func TestAClusterThatIsStartingIsSparedHandshakes(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		f.with(func() {
+			for range 6 {
+				f.addNode()
+			}
+		})
+		c := f.dial(Config{})
+		for id := range f.nodes {
+			f.fail(id, killed, time.Hour)
+		}
+		w := issue(t.Context(), c, key, "a")
+		time.Sleep(5 * time.Second)
+
+		before, serving := f.count(dials), time.Now().Add(3*time.Second)
+		f.refuse(api.Cause_NOT_SERVING, func(*fakeNode, *api.WriteRequest) bool { return time.Now().Before(serving) })
+		f.with(func() {
+			for _, n := range f.nodes {
+				n.health, n.handshake = healthy, 800*time.Millisecond
+			}
+		})
+		require.Less(t, w.applied(t).took, 8*time.Second+maxBackoff+100*time.Millisecond)
+		require.LessOrEqual(t, f.count(dials)-before, 2)
+	})
+}
+
+func TestANewConnectionThatSaysNothingIsLeftAsSoonAsAnOldOne(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{Direct: true})
+		issue(t.Context(), c, keyOn(0), "a").applied(t)
+		f.with(func() { f.nodes[1].handshake = time.Second })
+		issue(t.Context(), c, keyOn(1), "dials its owner").applied(t)
+		time.Sleep(time.Second / 2)
+		f.fail(1, paused, 0)
+		time.Sleep(time.Second)
+		require.Less(t, issue(t.Context(), c, keyOn(1), "b").applied(t).took, time.Second)
+	})
+}
+
 // slowReader stands for a process that is too busy to read its sockets.
 type slowReader struct{ until time.Time }
 

@@ -20,6 +20,8 @@ const (
 	// eagerDials is how many dials in a row a search makes before it backs off.
 	eagerDials  = 3
 	firstRedial = 50 * time.Millisecond
+	// settleTime is how long a scanner then stays with a node that talks, but does not serve.
+	settleTime = 3 * time.Second
 )
 
 // links holds the client's connections, and the state of its search for one.
@@ -30,12 +32,13 @@ type links struct {
 	// gathering is set if any connection may have requests that wait for company.
 	gathering bool
 
-	dials    uint8         // made by the search since a connection last opened
+	dials    uint8         // made by the search since the last answer
 	searchAt time.Duration // the earliest next one
 	holdTo   time.Duration // until then, calls would rather wait than use a shunned node
 
-	silences uint8 // connections given up as silent since the last answer
-	trouble  error // the last thing that went wrong since then, for error messages
+	roundTrip time.Duration // of the connection that gave the last answer
+	silences  uint8         // connections given up as silent since the last answer
+	trouble   error         // the last thing that went wrong since then, for error messages
 }
 
 // pick returns the connection for w's next attempt, or nil if w must wait for one.
@@ -93,7 +96,7 @@ func (c *Client) search(avoid *node) {
 		return
 	}
 	c.dial(n)
-	if ls.dials == 0 {
+	if ls.holdTo == 0 {
 		ls.holdTo = c.now + 2*dialStagger
 	}
 	ls.dials = min(ls.dials+1, eagerDials+maxDoublings)
@@ -148,7 +151,7 @@ func (c *Client) dialled(n *node, link *link, err error) bool {
 		}
 		return false
 	}
-	ls.dials, ls.searchAt, ls.holdTo = 0, 0, 0
+	ls.searchAt, ls.holdTo = 0, 0
 	if c.closed || n.gone() || !c.config.Direct && ls.home != nil && c.suits(ls.home.node, nil) {
 		link.Break()
 		return false
@@ -156,7 +159,7 @@ func (c *Client) dialled(n *node, link *link, err error) bool {
 	if !c.config.Direct && ls.home != nil {
 		c.closeLink(ls.home)
 	}
-	link.silences = ls.silences
+	link.openedAt, link.silences = c.now, ls.silences
 	c.checkRoundTrip(link)
 	n.link = link
 	ls.open = append(ls.open, link)
@@ -170,6 +173,15 @@ func (c *Client) nodeFailed(n *node, err error) {
 	c.links.trouble = err
 	n.dialAt = c.now + backoff(firstRedial, n.failures)
 	n.failures = min(n.failures+1, maxDoublings)
+}
+
+// leave shuns a node that talks, but does not serve. A scanner pays for that with a
+// handshake. If many nodes have failed it, the whole cluster is probably starting,
+// and all scanners' handshakes together would keep it from ever getting done.
+func (c *Client) leave(link *link, d time.Duration) {
+	if c.config.Direct || c.links.dials <= eagerDials || c.now-link.openedAt >= settleTime {
+		c.shun(link.node, d)
+	}
 }
 
 func (c *Client) shun(n *node, d time.Duration) {
@@ -202,7 +214,7 @@ func (c *Client) closeLink(link *link) {
 	at := slices.Index(ls.open, link)
 	ls.open = slices.Delete(ls.open, at, at+1)
 	if ls.home == link {
-		ls.home, ls.dials, ls.searchAt = nil, 0, 0
+		ls.home, ls.searchAt, ls.holdTo = nil, 0, 0
 	}
 	for w := c.active.first; w != nil; w = w.next {
 		if w.link == link {
