@@ -165,7 +165,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	config := server.Config{
-		Backend: n, Gather: n.Gather, WaitingMemory: n.WaitingMemory(),
+		Backend: n, Gather: n.Gather, Strained: n.Strained, WaitingMemory: n.WaitingMemory(),
 		Logger: s.node.Logger, Registry: registry, Extra: extra,
 	}
 	if credentials := s.node.Credentials; credentials != nil {

@@ -68,6 +68,7 @@ type Node struct {
 	pacer   pace.Pacer
 	timings timings
 	status  atomic.Pointer[status]
+	strain  strain
 
 	// failed ends with the first failure as its cause.
 	failed context.Context

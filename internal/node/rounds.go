@@ -38,10 +38,12 @@ func (n *Node) runRounds() {
 		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
 		pacing := n.pacer.Pacing()
 		in.Linger = pacing.Linger
+		n.strain.begin(in.Mono)
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)
 			return
 		}
+		n.strain.end(n.mono())
 		n.publishStatus()
 		n.timings.rounds.Observe((n.mono() - in.Mono).Seconds())
 

@@ -147,7 +147,10 @@ func (g *gate) count(shard *shardLoad, change int64) {
 }
 
 // review finds the stalled shards and sets the limit. It runs every reviewInterval.
-func (g *gate) review() {
+//
+// Time in which the node is strained counts against no shard. All are slow then, and
+// to set them all aside would open the gate just when it is needed.
+func (g *gate) review(strained bool) {
 	var served, stalled int64
 	shards := *g.shards.Load()
 	for i := range shards {
@@ -157,7 +160,9 @@ func (g *gate) review() {
 		}
 		open, progress := shard.open.Load(), shard.served.Swap(0)
 		served += progress
-		shard.quiet++
+		if !strained {
+			shard.quiet++
+		}
 		if open == 0 || progress > 0 {
 			shard.quiet = 0
 		}

@@ -64,7 +64,7 @@ func TestStalledShardsDoNotHoldBackOthers(t *testing.T) {
 
 	for i := range stalledReviews {
 		g.leave(tickets[i], api.Refusal(api.Cause_NO_OWNER, "").Response())
-		g.review()
+		g.review(false)
 	}
 	require.Zero(t, g.pressure())
 	_, refusal := g.enter(write(1, keyIn(0)), 100, maxPerStream/2)
@@ -73,8 +73,24 @@ func TestStalledShardsDoNotHoldBackOthers(t *testing.T) {
 	require.Nil(t, refusal)
 
 	g.leave(tickets[stalledReviews], served)
-	g.review()
+	g.review(false)
 	require.EqualValues(t, 500-stalledReviews, g.pressure(), "a shard that serves again counts again")
+}
+
+func TestStrainedNodeKeepsItsGateShut(t *testing.T) {
+	g := testGate()
+	for shard := range testShards / 3 {
+		fill(g, shard, 500)
+	}
+	for range 10 * stalledReviews {
+		g.review(true)
+	}
+	require.True(t, g.busy(), "its own slowness was taken for that of its shards")
+
+	for range stalledReviews {
+		g.review(false)
+	}
+	require.False(t, g.busy(), "it has time now, and the shards still serve nothing")
 }
 
 func TestLimitFollowsThroughput(t *testing.T) {
@@ -84,7 +100,7 @@ func TestLimitFollowsThroughput(t *testing.T) {
 			for _, ticket := range fill(g, 0, perReview) {
 				g.leave(ticket, served)
 			}
-			g.review()
+			g.review(false)
 		}
 		require.EqualValues(t, limit, g.limit.Load())
 	}

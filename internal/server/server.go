@@ -40,7 +40,9 @@ type Config struct {
 	Backend Backend
 	// Gather says how long a request and its reply may wait in all to share packets: see gather.go.
 	Gather func() time.Duration
-	Logger *slog.Logger
+	// Strained, if set, reports whether the node is short of processors: see gate.review.
+	Strained func() bool
+	Logger   *slog.Logger
 	// Registry is shown at /metrics. The server adds its own figures and those of the process.
 	Registry *prometheus.Registry
 	// Extra serves /v1/admin/ and /debug/.
@@ -66,15 +68,16 @@ const (
 
 // Server serves clients on any number of listeners.
 type Server struct {
-	backend Backend
-	gather  gather
-	metrics *metrics
-	gate    *gate
-	door    *door
-	rpc     *rpcService
-	http    *http.Server
-	tls     *tls.Config
-	pollers pollers
+	backend  Backend
+	gather   gather
+	metrics  *metrics
+	gate     *gate
+	strained func() bool
+	door     *door
+	rpc      *rpcService
+	http     *http.Server
+	tls      *tls.Config
+	pollers  pollers
 
 	tokens   *token.Checker
 	passes   sync.Map // by net.Conn
@@ -100,6 +103,7 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:        config.Backend,
 		gather:         config.Gather,
+		strained:       config.Strained,
 		gate:           newGate(),
 		tls:            withProtocols(config.TLS),
 		tokens:         config.Tokens,
@@ -196,7 +200,7 @@ func (s *Server) keepHouse() {
 		}
 		select {
 		case <-review.C:
-			s.gate.review()
+			s.gate.review(s.strained != nil && s.strained())
 		case now := <-watch.C:
 			s.eachStream(func(st *stream) { st.watch(now) })
 			s.accounts.sweep()
