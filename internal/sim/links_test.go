@@ -106,3 +106,12 @@ func TestSlowRoundsCostNoLeaseAndHoldNothingBack(t *testing.T) {
 		s.shape.pace = pace
 	})
 }
+
+func TestLateFollowerThatCannotBeSparedWakesNoOwner(t *testing.T) {
+	tellOfTwo(t, func(s script, pair []*machine) {
+		before := totals(pair)
+		pair[1].process.pause(800 * time.Millisecond)
+		s.runFor(2 * time.Second)
+		s.Equal(before, totals(pair))
+	})
+}
