@@ -25,6 +25,7 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 |---|---|
 | [Leases](leases.md) | How long, and what deposes a live owner |
 | [Elections](elections.md) | Keeping two replicas from standing at once |
+| [Full links and short processors](full-links.md) | Overload with no replica to spare |
 | [The longest waits](waits.md) | Five that missed their limits, and why |
 | [Coming out of an outage](outages.md) | Why the oldest writes came last |
 | [Retry storms](storms.md) | Parking, merging and one forward |

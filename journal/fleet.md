@@ -108,7 +108,7 @@ Our first guess was the [early end of leases](waits.md#a-two-way-cut-the-backlog
 elections, so mostly the same owner lost its lease and got it back. Three nodes on one machine showed the like, once one was dead and the link between the others
 carried a little over half of the load:
 
-    unshare -rn bench/slow-link ./waybill 4
+    unshare -rn bench/slow-link ./waybill 4      # at fa5eb52
 
 | Every other second, in single runs | Writes a second, of 6,000 offered | Reigns begun, for 64 shards | Attempts a write |
 |---|--:|--:|--:|
@@ -130,7 +130,7 @@ The rate falls from 3,500 once writes are 4 s late, probably because clients the
 An overloaded cluster still makes writes wait for as long as the overload lasts. **The fleet has not been run with this fix**, so we don't know that it was the only cause there.
 
 **It is not enough.** [An independent audit](../docs/audit.md#findings) then slowed the link between two zones while the third was cut off, with 2,000 shards, and the leases
-flapped as before. Each shard may always have about 1 KiB on its way, and 2,000 of those are more than a second of that link. The next thing to try is one window for each pair of nodes.
+flapped as before. Each shard may always have about 1 KiB on its way, and 2,000 of those are more than a second of that link. [One window for each pair of nodes](full-links.md) has taken its place.
 
 To make the simulator meet the window, we shrank it to 32 bytes, and got wrong answers at once: an entry was full before its first write, which then
 fell into two. That can't happen at the real size, or at 64 bytes, where 3,000 seeds passed.
