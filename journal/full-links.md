@@ -55,7 +55,25 @@ Two other things did feed that collapse:
 - **The gate opened.** It sets aside the calls of a shard that has served nothing for 200 ms, so that a dead owner holds no other shard up. On a slow node
   with 2,000 shards that is every shard. Time with slow rounds now counts against none.
 
-@CPU@
+Nine nodes, with a zone cut off, were squeezed onto few cores for 10 s:
+
+    NODE_CPUS=10-21 LOAD_CPUS=22-31 SLOW_CPUS=10-11 unshare -rn bench/slow-link ./waybill 10000 10 9 2000 80000
+
+| Writes a second while squeezed, and reigns begun again | Two cores, 80,000 offered | One core, 30,000 offered |
+|---|--:|--:|
+| Before | 37,000, and 334 | 900, and 6,613; in another run 5,800, and 2,653 |
+| Late echoes and steady owners (`042a11b`) | 52,000, and 0 | 1,400, and 1,544 |
+| And the gate | 42,000, and 0 | 3,400, and 444; in another run 12,500, and 0 |
+
+The runs differ much among themselves. Up to 28% of a node's time went to the first touch of new memory, which is dear on this virtual machine. We kept the change to the gate for the last column,
+and because the largest node needed 711 MiB and not 919 in the first. Counting the wait before a round as strain too, or a gate that closes at 1,024 calls, did no better (2,400 and 4,600).
+
+**On one core it is still a collapse.** A node has a ninth of a core there. Calls take longer than the 1.4 s after which clients go to another node, and a sixth of the time then goes to their new connections.
+
+## On separate machines
+
+The independent audit's fault was repeated at `f2d1cf0`, on nine two-core machines. The longest wait was 8.1 s, where it had been 13.8, and 6,000 to 8,000 writes a second got through
+the slow link, where at most 1,500 had. **The 120 machines have not been run again.**
 
 ## Left
 
