@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,7 @@ type Client struct {
 	life       context.Context // ends with Close
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
+	handshakes atomic.Int32 // dials that a machine has accepted, and its node not yet answered
 
 	mu     sync.Mutex
 	now    time.Duration // the device's clock when mu was taken

@@ -36,6 +36,8 @@ func (c *Client) connectWith(n *node, token string) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.handshakes.Add(1)
+	defer c.handshakes.Add(-1)
 	l := &link{client: c, node: n, socket: socket, stream: socket, probeAt: never}
 	if config := c.config.TLS; config != nil {
 		if config.ServerName == "" {

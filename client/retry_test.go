@@ -102,11 +102,11 @@ func TestAClusterThatIsStartingIsSparedHandshakes(t *testing.T) {
 		f.refuse(api.Cause_NOT_SERVING, func(*fakeNode, *api.WriteRequest) bool { return time.Now().Before(serving) })
 		f.with(func() {
 			for _, n := range f.nodes {
-				n.health, n.handshake = healthy, 800*time.Millisecond
+				n.health, n.handshake = healthy, 1800*time.Millisecond
 			}
 		})
 		require.Less(t, w.applied(t).took, 8*time.Second+maxBackoff+100*time.Millisecond)
-		require.LessOrEqual(t, f.count(dials)-before, 2)
+		require.Equal(t, 1, f.count(dials)-before)
 	})
 }
 

@@ -20,7 +20,7 @@ const (
 	// eagerDials is how many dials in a row a search makes before it backs off.
 	eagerDials  = 3
 	firstRedial = 50 * time.Millisecond
-	// settleTime is how long a scanner then stays with a node that talks, but does not serve.
+	// settleTime is how long a node then gets to finish a handshake, and again to start serving.
 	settleTime = 3 * time.Second
 )
 
@@ -32,9 +32,10 @@ type links struct {
 	// gathering is set if any connection may have requests that wait for company.
 	gathering bool
 
-	dials    uint8         // made by the search since the last answer
-	searchAt time.Duration // the earliest next one
-	holdTo   time.Duration // until then, calls would rather wait than use a shunned node
+	dials     uint8         // made by the search since the last answer
+	dialledAt time.Duration // the last of them
+	searchAt  time.Duration // the earliest next one
+	holdTo    time.Duration // until then, calls would rather wait than use a shunned node
 
 	roundTrip time.Duration // of the connection that gave the last answer
 	silences  uint8         // connections given up as silent since the last answer
@@ -86,8 +87,13 @@ func (c *Client) anyLink(avoid *node) *link {
 // connections and says nothing, so dials overlap.
 func (c *Client) search(avoid *node) {
 	ls := &c.links
-	if c.now < ls.searchAt {
-		c.wakeAt(ls.searchAt)
+	at := ls.searchAt
+	if ls.dials > eagerDials {
+		// A node that is slow to shake hands is busy with others' handshakes, as the next one would be.
+		at = max(at, ls.dialledAt+time.Duration(c.handshakes.Load())*settleTime)
+	}
+	if c.now < at {
+		c.wakeAt(at)
 		return
 	}
 	n := c.bestToDial(avoid)
@@ -100,7 +106,7 @@ func (c *Client) search(avoid *node) {
 		ls.holdTo = c.now + 2*dialStagger
 	}
 	ls.dials = min(ls.dials+1, eagerDials+maxDoublings)
-	ls.searchAt = c.now + dialStagger
+	ls.dialledAt, ls.searchAt = c.now, c.now+dialStagger
 	if ls.dials > eagerDials {
 		ls.searchAt = c.now + backoff(dialStagger/2, ls.dials-eagerDials)/2
 	}

@@ -57,6 +57,27 @@ then took 2.8 s to leave a node that was cut off from one owner. Now only calls 
 
 `client/retry_test.go` has the tests.
 
+## A storm of handshakes
+
+None of that mended the nine machines. The audit cut their power three more times, and writes waited 11.3 to 13.6 s beyond the outage. The drill has no TLS, and so could not show why.
+The machine that played 4,500 clients spent 42% of its time on handshakes, and opened twice the connections that it needed.
+
+A node accepts connections for a few seconds before it serves. Each refusal sent a scanner to another node, and each connection that opened reset its backoff.
+As handshakes got slow, it dialled beside them every 250 ms, which is meant for a paused node, and that made them slower.
+On one machine, with nine nodes and two cores for the clients, it became a collapse: they began 4,000 handshakes a second, could finish 2,000, and gave up on each after 5 s.
+
+| | Connections in the 15 s after the restart (8,500 are needed) | Back to normal |
+|---|--:|---|
+| Before | 49,000 | |
+| Only an answer resets the backoff; a scanner stays 3 s with a node that is starting | 40,000 to 51,000 | not within 15 s |
+| **That, and after four dials with no answer, a handshake gets 3 s before another starts** | 11,400 | after 7 s |
+
+The first step alone was enough on fast machines, and it would have been easy to stop there. Only dials that a machine has accepted count for the second,
+as those to a dead one cost nothing. A paused node can now cost a scanner 3 s, but only after four other dials have failed.
+
+Some connections also stayed mute for 4 s and more, probably in TCP's own backoff. Their slow handshakes had set the pace of their pings.
+Until a connection has echoed something, the client now goes by the round trip of the one that last served it.
+
 ## What is left
 
 A backlog takes the time that the cluster needs to work it off. At half the best rate, with 2,000 shards, the longest wait after
