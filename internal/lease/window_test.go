@@ -1,0 +1,40 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAWindowGrowsBackStepByStep(t *testing.T) {
+	const trip = 10 * time.Millisecond
+	w, now := newWindow(), time.Second
+	roundTrip := func(size int) {
+		sent := now
+		w.sent(size, sent)
+		now += trip
+		w.heard(now, sent, now)
+	}
+	roundTrip(100)
+
+	// The peer has had the first of two packets, and still lacks the second a second later.
+	first := now
+	w.sent(64<<10, first)
+	now += time.Millisecond
+	second := now
+	w.sent(64<<10, second)
+	w.roundBegins(now)
+	now += time.Second
+	w.heard(now, first, now)
+	require.Less(t, w.size, 16<<10)
+	require.Negative(t, w.room())
+	w.heard(now, second, now)
+
+	for trips := 0; w.size < maxWindow; trips++ {
+		require.Less(t, trips, 20)
+		before := w.size
+		roundTrip(before)
+		require.LessOrEqual(t, w.size, before*3/2)
+	}
+}
