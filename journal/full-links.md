@@ -63,12 +63,17 @@ Nine nodes, with a zone cut off, were squeezed onto few cores for 10 s:
 |---|--:|--:|
 | Before | 37,000, and 334 | 900, and 6,613; in another run 5,800, and 2,653 |
 | Late echoes and steady owners (`042a11b`) | 52,000, and 0 | 1,400, and 1,544 |
-| And the gate | 42,000, and 0 | 3,400, and 444; in another run 12,500, and 0 |
+| And the gate (`6e2c4a8`) | 42,000, and 0 | 3,400, and 444; in another run 12,500, and 0 |
 
 The runs differ much among themselves. Up to 28% of a node's time went to the first touch of new memory, which is dear on this virtual machine. We kept the change to the gate for the last column,
 and because the largest node needed 711 MiB and not 919 in the first. Counting the wait before a round as strain too, or a gate that closes at 1,024 calls, did no better (2,400 and 4,600).
 
 **On one core it is still a collapse.** A node has a ninth of a core there. Calls take longer than the 1.4 s after which clients go to another node, and a sixth of the time then goes to their new connections.
+
+## What it costs otherwise
+
+In four alternating pairs of runs at 110,000 writes a second, a write took 58 to 79 µs before `042a11b` and 61 to 70 after, so the machine's noise hides any difference.
+The new functions have under 0.1% of a profile. `waybill drill --scenario failover` at that rate had longest waits of 0.11 s after a kill and 1.51 s after a pause, much as before.
 
 ## On separate machines
 
