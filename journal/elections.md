@@ -50,7 +50,7 @@ Two options were weighed and not built. The winner of a tie could refuse the los
 would then block the other for good. And a granted pre-vote could start the full back-off, as a vote does. That grows to 2 s,
 so a replica that can send and not hear, and asks every 2 s, could keep the others from ever standing.
 
-The jitter in retries [once kept two candidates apart](bugs.md#two-candidates-split-the-vote-for-ever). Rule 2 does that now, so no test fails
+The jitter in retries [once kept two candidates apart](bugs.md#two-candidates-split-the-vote-for-ever). Rule 2 does that now, so no simulated run fails
 without the jitter, and its planted bug gave way to one for each of rules 1 to 3. It stays for a rival that cannot win and asks in step.
 
 ## Why the news was late
