@@ -57,6 +57,20 @@ On 90,000, in alternating runs, the others' p99 was 22.7, 20.5 and 23.2 ms with 
 It may trim the catching up after a stall, but the ranges overlap, and it puts one more queue, outside the router's deadlines, on every write's path.
 8b189c1 removed it. Answering the others before the hot shard was not built, as it could save only the 0.3 ms above.
 
+## What it costs elsewhere
+
+- **Near the limit** it is better. With 6 cores at 150,000 a second (`SERVER_CPUS=0-5 bench/trial 150000 8s --warmup 6s`), p99 was 64 and 63 ms, against 211 and 324.
+- **Far past the limit, from a cold start, it may be worse.** Offered 220,000 for 8 s, those cores took 153,000, 174,000 and 187,000 before. Five runs of builds with these
+  changes took 118,000, 129,000, 122,000, 186,000 and 136,000. One of the low ones had the old pacing. We guess that readying pages takes CPU just when it is shortest,
+  and that a backlog of over 3 s then sends each write to the store. We did not check.
+- An idle cluster used 13.7% of a core against 13.2%, side by side on busy cores.
+
+## Growing and shrinking
+
+New nodes grow their heaps under load, so fresh pages should cost them most, and the same changes [lowered that run's p99](../bench/results/faults.md#growing-and-shrinking) in most pairs.
+In the one run that we profiled, sending snapshots took 9% of an old node's CPU and taking them 6% of a new one's. Ordinary seconds of moves had a p99 of 15 to 64 ms.
+The two worst, at over 160, fell on the generator's collections. With 12 nodes a hub server's requests share fewer packets, and the generator comes close to the 6 threads that the command allows it.
+
 ## What is left
 
 - Once the hot shard's work brings the cores past 75%, the others linger, as they would beside any load of that size.
