@@ -242,3 +242,13 @@ func FuzzBatchBody(f *testing.F) {
 		}
 	})
 }
+
+func TestAMarkOfAnEarlierVersionStillCounts(t *testing.T) {
+	s := makeSample(t)
+	mark := marksIn(s.names)[0]
+	c := s.with(t, mark.file, nil)
+	writeFile(t, c, mark.file[:16]+firstSuffix, nil)
+	lost, damage := s.open(t, c)
+	require.False(t, damage)
+	require.Zero(t, lost)
+}

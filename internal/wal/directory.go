@@ -15,7 +15,6 @@ import (
 
 const (
 	segmentSuffix = ".log"
-	firstSuffix   = ".first"
 	scratchName   = "new.tmp" // a new segment until its header is durable
 
 	writeCategory vfs.DiskWriteCategory = "waybill-log"
@@ -26,7 +25,7 @@ type directory struct {
 	fs     vfs.FS
 	path   string
 	handle vfs.File
-	first  uint64 // the number of the oldest segment; DropBefore's to change
+	mark   // DropBefore's to change
 	spares spares
 }
 
@@ -42,7 +41,7 @@ func openDirectory(files vfs.FS, path string) (*directory, error) {
 	if err := handle.Sync(); err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
-	return &directory{fs: files, path: path, handle: handle, first: 1}, nil
+	return &directory{fs: files, path: path, handle: handle, mark: mark{first: 1, hasStart: true}}, nil
 }
 
 // makeDurable creates a directory and its missing parents so that they survive
@@ -84,10 +83,10 @@ func (d *directory) list() (numbers []uint64, litter []string, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if marks := numbered(names, firstSuffix); len(marks) > 0 {
-		d.first = marks[len(marks)-1]
+	if marks := marksIn(names); len(marks) > 0 {
+		d.mark = marks[len(marks)-1]
 		for _, older := range marks[:len(marks)-1] {
-			litter = append(litter, d.name(older, firstSuffix))
+			litter = append(litter, d.fs.PathJoin(d.path, older.file))
 		}
 	}
 	for _, number := range numbered(names, segmentSuffix) {
@@ -117,24 +116,6 @@ func (d *directory) openSegments(numbers []uint64) ([]*segment, error) {
 		}
 	}
 	return segments, nil
-}
-
-// markFirst durably records that the segments below number are dropped. The
-// mark is what tells a dropped segment from a lost one.
-func (d *directory) markFirst(number uint64) error {
-	mark, err := d.fs.Create(d.name(number, firstSuffix), writeCategory)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(mark.Close(), d.handle.Sync()); err != nil {
-		return err
-	}
-	previous := d.first
-	d.first = number
-	if previous == 1 || previous == number {
-		return nil
-	}
-	return d.fs.Remove(d.name(previous, firstSuffix))
 }
 
 func (d *directory) close() error {

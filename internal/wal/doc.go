@@ -6,7 +6,8 @@
 // offset in that stream. The stream is cut between batches into numbered
 // segment files:
 //
-//	0000000000000007.first   empty; says that segments 1 to 6 were dropped
+//	0000000000000007-0000000018000000.first
+//	                         empty; segments 1 to 6 were dropped, and 7 starts there
 //	0000000000000007.log     header, batch, batch, ..., stale bytes
 //	0000000000000008.log     header, batch, stale bytes
 //	0000000000000009.log     header, stale bytes: a spare

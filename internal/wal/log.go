@@ -185,7 +185,7 @@ func (l *Log) DropBefore(position uint64) error {
 	}
 
 	if count := segmentAt(segments, position); count > 0 {
-		if err := l.dir.markFirst(segments[count].number); err != nil {
+		if err := l.dir.markFirst(segments[count]); err != nil {
 			return fmt.Errorf("wal: drop: %w", err)
 		}
 		l.reading.Lock()

@@ -51,6 +51,10 @@ func (l *Log) recover(r *recovery) error {
 	if used == 0 && l.dir.first > 1 {
 		return damaged("segment %d has lost its records", l.dir.first)
 	}
+	// Nothing else would show a later batch that has landed on the log's first.
+	if used > 0 && l.dir.hasStart && segments[0].start != l.dir.start {
+		return damaged("the log starts at position %d, and not at %d", segments[0].start, l.dir.start)
+	}
 
 	l.mu.segments, l.dir.spares.ready = slices.Clone(segments[:used]), segments[used:]
 	l.mu.end, l.mu.synced = r.end, r.end
