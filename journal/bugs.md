@@ -394,3 +394,13 @@ moment, so each voted for itself, and both backed off. A replica now lets a cand
 
 That is only a part of it. The audit's repeat varied the delay: from 250 to 475 ms no run is slow any more, where 170 of 400 were. But 24 of 200 still are
 from 125 to 225 ms, and 24 of 320 from 525 to 700 ms, by up to 0.9 s. [Elections](elections.md) has the rest, and why the news was late.
+
+## The log could lose its first records
+
+**Symptom.** `FuzzRecovery` failed in an independent audit, after it had passed in earlier ones. It had copied the oldest segment's last batch over its first, as a misdirected write would, and cut the file short.
+
+**Cause.** Asked for everything, recovery took the log's start from its first batch. Every later segment is checked against the one before, and the oldest had nothing to be checked against.
+A node names a position once it has a checkpoint, so only one without was exposed.
+
+**Fix.** The mark that tells which segments were dropped now has the start in its name. `3ef2e05`. We first put it into the mark's contents, but then a flipped bit there
+went unreported, which two tests rightly refused. Marks of the old form still count. Older programs cannot read the new one, and would take the log for damaged.

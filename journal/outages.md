@@ -78,6 +78,8 @@ as those to a dead one cost nothing. A paused node can now cost a scanner 3 s, b
 Some connections also stayed mute for 4 s and more, probably in TCP's own backoff. Their slow handshakes had set the pace of their pings.
 Until a connection has echoed something, the client now goes by the round trip of the one that last served it.
 
+On nine machines about as slow as those that had failed, three more outages then cost 7.1, 9.2 and 8.3 s. That keeps the promise, with little to spare.
+
 ## What is left
 
 A backlog takes the time that the cluster needs to work it off. At half the best rate, with 2,000 shards, the longest wait after
