@@ -7,8 +7,6 @@
 package owner
 
 import (
-	"time"
-
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
 	"github.com/parcelwise/waybill/internal/clock"
@@ -24,10 +22,6 @@ const (
 	maxPendingSize = 32 << 20
 	// maxHeldTime bounds what all shards hold for a full link, as the writes of calls that time out stay.
 	maxHeldTime = 2 * call.Patience
-
-	// recentSpan is how far back once.Recent reaches, at least.
-	recentSpan  = 3 * time.Second
-	sweepPeriod = 2 * time.Second
 )
 
 // Env is what the owners on one goroutine share.
@@ -84,7 +78,7 @@ type Owner struct {
 	patrol patrol
 	paging map[string]*paging
 
-	swept    time.Duration
+	reach    reach
 	resigned bool
 }
 
@@ -100,7 +94,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		heads:   newHeads(env.Cache, shard, env.reigns),
 		held:    make(map[once.ClientKey][]*task),
 		paging:  make(map[string]*paging),
-		swept:   env.Now.Mono,
+		reach:   reach{swept: env.Now.Mono},
 	}
 }
 
@@ -137,9 +131,8 @@ func (o *Owner) Tick() {
 			o.answer(t, api.Refusal(api.Cause_TIMED_OUT, "the owner could not settle the request in time"))
 		}
 	}
-	if now.Mono-o.swept >= sweepPeriod {
-		o.swept = now.Mono
-		o.recent.Sweep(now.Cluster-uint64(recentSpan.Microseconds()), o.pending.applied)
+	if span, due := o.reach.sweep(now.Mono); due {
+		o.recent.Sweep(now.Cluster-uint64(span.Microseconds()), o.pending.applied)
 	}
 	if o.holdsStaleRecords() {
 		o.LogTime()

@@ -42,6 +42,7 @@ func (o *Owner) decide(t *task) {
 	case once.Waiting:
 		o.hold(t, client)
 	case once.Fresh:
+		o.reach.note(attempt.Query(times).Since, o.env.Now.Cluster)
 		o.evaluate(t, attempt, client)
 	}
 }
