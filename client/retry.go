@@ -15,7 +15,7 @@ func (c *Client) timeOut(w *call) {
 	link, overdueAt := w.link, w.nodeSince+w.patience()
 	overdue, held := c.now >= overdueAt, link.heldAt > w.sentAt
 	switch {
-	case held && c.now-w.sentAt < maxTimeout:
+	case held && (c.now-w.sentAt < maxTimeout || c.isQueued(w)):
 		// The node is too busy to read it, and a copy would only join the queue.
 		w.due = c.now + jitter(failoverTime)
 		return
@@ -33,6 +33,11 @@ func (c *Client) timeOut(w *call) {
 		// The node answers pings, but it may be cut off from its peers, or from this one owner.
 		c.goAround(w, link)
 	}
+}
+
+// isQueued reports whether w's node is still working through what was sent before w, or about then.
+func (c *Client) isQueued(w *call) bool {
+	return c.now-w.link.servedAt < maxTimeout && w.link.echoedTo < w.sentAt+failoverTime
 }
 
 // patience returns how long its present node may keep w. The longer that other
