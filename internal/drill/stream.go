@@ -79,10 +79,13 @@ func (f *fleet) owners(ctx context.Context, n *node) (ownership, error) {
 		return ownership{}, err
 	}
 	defer s.Close()
-	if err := s.send(&api.Request{Request: &api.Request_Map{Map: &api.MapRequest{Owners: true}}}); err != nil {
+	if err := s.send(&api.Request{Tag: 1, Request: &api.Request_Map{Map: &api.MapRequest{Owners: true}}}); err != nil {
 		return ownership{}, err
 	}
 	response, err := s.receive()
+	for err == nil && response.Tag == 0 { // A notice, such as that the request waits its turn.
+		response, err = s.receive()
+	}
 	if err == nil && len(response.GetMap().GetOwners()) != f.config.Shards {
 		err = fmt.Errorf("%s gave no map of owners: %v", n.Name, response)
 	}
