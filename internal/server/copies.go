@@ -14,8 +14,8 @@ import (
 // itself, the node remembers its writes for a moment, and answers their copies
 // at the door without even decoding them.
 const (
-	// copyMemory is how long an answer is kept without a copy, and calmTime how long a stream
-	// must go without a repeat before nothing is.
+	// copyMemory is how long after its answer a write may still have been resent, and
+	// calmTime how long a stream must go without a repeat before nothing is remembered.
 	copyMemory = 2 * time.Second
 	calmTime   = 5 * time.Second
 	// maxOriginals bounds the writes remembered, and maxCopies those that wait for one of them.
@@ -48,15 +48,14 @@ func cutTag(message []byte) (tag uint64, c content, ok bool) {
 // original is a write that went to the backend.
 type original struct {
 	content content
-	// queued is when it joined oldest, and copied whether a copy has come since.
-	queued time.Time
-	copied bool
 	// goodUntil is the cluster time at which its id leaves the window.
 	goodUntil uint64
 
 	// waiting has the tags of the copies that came before the answer.
 	waiting  []uint64
 	answered bool
+	// answeredAt is cluster time.
+	answeredAt uint64
 	// answer is set only if it holds for every retry in the window.
 	answer keptAnswer
 }
@@ -66,14 +65,15 @@ type keptAnswer struct {
 	encoded []byte
 	// refusal is the same, for the metrics, unless the write was applied.
 	refusal *api.Response
+	// echo is where it last stood in a turn's echoes. Only the stream's reader uses it.
+	echo int
 }
 
 // copies has one stream's recent writes.
 type copies struct {
-	// highest is the highest seq so far. Only the stream's reader uses it.
-	highest uint64
-
-	mu         sync.Mutex
+	mu sync.Mutex
+	// highest is the highest seq so far, and so tells when the last thing read was sent.
+	highest    uint64
 	lastRepeat time.Time
 	// byContent is nil while the stream is calm.
 	byContent map[content]*original
@@ -81,8 +81,9 @@ type copies struct {
 }
 
 // recognize reports whether message is a copy that needs no call of its own. If
-// the answer is nil, settle will return the copy's tag.
-func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() uint64) (tag uint64, answer *keptAnswer, isCopy bool) {
+// the answer is nil, settle will return the copy's tag, unless a later copy that
+// is recognized with lastOnly takes its place.
+func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() uint64, lastOnly bool) (tag uint64, answer *keptAnswer, isCopy bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.byContent == nil {
@@ -91,12 +92,15 @@ func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() ui
 	tag, c, ok := cutTag(message)
 	switch o := cs.byContent[c]; {
 	case !ok || o == nil || clusterTime() >= o.goodUntil:
+	case !o.answered && lastOnly && len(o.waiting) > 0:
+		o.waiting[len(o.waiting)-1], cs.lastRepeat = tag, now
+		return tag, nil, true
 	case !o.answered && len(o.waiting) < maxCopies:
 		o.waiting = append(o.waiting, tag)
 		cs.lastRepeat = now
 		return tag, nil, true
 	case o.answer.encoded != nil:
-		o.copied, cs.lastRepeat = true, now
+		cs.lastRepeat = now
 		return tag, &o.answer, true
 	}
 	return 0, nil, false
@@ -104,11 +108,10 @@ func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() ui
 
 // note takes a write on its way to the backend. It returns what to settle with the response, or nil.
 func (cs *copies) note(message []byte, seq uint64, window time.Duration, now time.Time) *original {
-	repeat := seq <= cs.highest
-	cs.highest = max(cs.highest, seq)
-
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
+	repeat := seq <= cs.highest
+	cs.highest = max(cs.highest, seq)
 	if repeat {
 		cs.lastRepeat = now
 		if cs.byContent == nil {
@@ -125,7 +128,7 @@ func (cs *copies) note(message []byte, seq uint64, window time.Duration, now tim
 	if len(cs.oldest) == maxOriginals {
 		cs.forgetOldest()
 	}
-	o := &original{content: c, queued: now, goodUntil: seq + uint64(window.Microseconds())}
+	o := &original{content: c, goodUntil: seq + uint64(window.Microseconds())}
 	cs.byContent[c], cs.oldest = o, append(cs.oldest, o)
 	return o
 }
@@ -136,7 +139,7 @@ func (cs *copies) settle(o *original, response *api.Response) []uint64 {
 	defer cs.mu.Unlock()
 	o.answer = keep(response)
 	waiting := o.waiting
-	o.waiting, o.answered = nil, true
+	o.waiting, o.answered, o.answeredAt = nil, true, response.Now
 	return waiting
 }
 
@@ -160,15 +163,15 @@ func (cs *copies) expire(now time.Time) {
 	if cs.byContent != nil && now.Sub(cs.lastRepeat) > calmTime {
 		cs.byContent, cs.oldest = nil, nil
 	}
-	for len(cs.oldest) > 0 && cs.oldest[0].answered && now.Sub(cs.oldest[0].queued) > copyMemory {
-		if o := cs.oldest[0]; o.copied {
-			// Copies lie in the socket for as long as their original did, so more may follow.
-			o.copied, o.queued = false, now
-			cs.oldest = append(cs.oldest[1:], o)
-		} else {
-			cs.forgetOldest()
-		}
+	for len(cs.oldest) > 0 && cs.isReadPast(cs.oldest[0]) {
+		cs.forgetOldest()
 	}
+}
+
+// isReadPast reports whether o's last copy has been read. The node's clock can't
+// tell, as copies lie in the socket for as long as their original did.
+func (cs *copies) isReadPast(o *original) bool {
+	return o.answered && cs.highest > o.answeredAt+uint64(copyMemory.Microseconds())
 }
 
 func (cs *copies) forgetOldest() {

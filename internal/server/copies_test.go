@@ -15,6 +15,7 @@ type copiesRig struct {
 	copies
 	now         time.Time
 	clusterTime uint64
+	lastOnly    bool
 }
 
 func frame(tag uint64, key string) []byte {
@@ -24,7 +25,7 @@ func frame(tag uint64, key string) []byte {
 }
 
 func (r *copiesRig) recognize(tag uint64, key string) (*keptAnswer, bool) {
-	_, answer, isCopy := r.copies.recognize(frame(tag, key), r.now, func() uint64 { return r.clusterTime })
+	_, answer, isCopy := r.copies.recognize(frame(tag, key), r.now, func() uint64 { return r.clusterTime }, r.lastOnly)
 	return answer, isCopy
 }
 

@@ -8,23 +8,31 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// maxEchoBytes bounds what gathers before it goes to the outbox.
-const maxEchoBytes = 16 << 10
+// maxEchoes bounds what gathers before it goes to the outbox.
+const maxEchoes = 512
 
 var spareEchoes = sync.Pool{New: func() any { return new(echoBuffer) }}
 
 // echoes answers one turn's copies of writes that already have their answers.
-// There can be twenty for each write, so they share one reading of the clock,
+// There can be a hundred for each write, so they share one reading of the clock,
 // one visit to the outbox and one count, and nothing is encoded twice.
 type echoes struct {
 	stream *stream
-	now    uint64 // cluster time, once it was needed
-	buffer *echoBuffer
+	// lastOnly leaves a copy without a response if another of the same write follows it.
+	// A client that has sent a later copy still waits, and takes that one's answer.
+	lastOnly bool
+	now      uint64 // cluster time, once it was needed
+	buffer   *echoBuffer
+}
+
+type echo struct {
+	tag    uint64
+	answer *keptAnswer
 }
 
 type echoBuffer struct {
-	frames  []byte
-	applied int
+	owed   []echo
+	frames []byte
 	// next is a Message: an encoded Response, which is its tag and then the rest.
 	next, stamp []byte
 }
@@ -38,7 +46,7 @@ func (e *echoes) answer(message []byte, now time.Time) bool {
 	if st.lapsed.Load() != nil {
 		return false
 	}
-	tag, answer, isCopy := st.copies.recognize(message, now, e.clusterTime)
+	tag, answer, isCopy := st.copies.recognize(message, now, e.clusterTime, e.lastOnly)
 	if isCopy {
 		st.chores++
 	}
@@ -55,34 +63,42 @@ func (e *echoes) clusterTime() uint64 {
 	return e.now
 }
 
-// add relies on encoded messages merging when they are joined.
 func (e *echoes) add(tag uint64, answer *keptAnswer) {
-	server := e.stream.server
 	if e.buffer == nil {
 		e.buffer = spareEchoes.Get().(*echoBuffer)
-		e.buffer.stamp = api.AppendMessage(e.buffer.stamp[:0], &api.Response{Now: e.clusterTime(), GatherMicros: server.gather.micros()})
 	}
 	b := e.buffer
-	b.next = binary.AppendUvarint(append(b.next[:0], tagField), tag)
-	b.next = append(append(b.next, b.stamp...), answer.encoded...)
-	b.frames = api.AppendFrame(b.frames, b)
-	if answer.refusal == nil {
-		b.applied++
-	} else {
-		server.metrics.answered(kindWrite, answer.refusal)
+	if e.lastOnly && answer.echo < len(b.owed) && b.owed[answer.echo].answer == answer {
+		b.owed[answer.echo].tag = tag
+		return
 	}
-	if len(b.frames) >= maxEchoBytes {
+	answer.echo, b.owed = len(b.owed), append(b.owed, echo{tag, answer})
+	if len(b.owed) == maxEchoes {
 		e.flush()
 	}
 }
 
+// flush relies on encoded messages merging when they are joined.
 func (e *echoes) flush() {
-	b := e.buffer
+	b, server := e.buffer, e.stream.server
 	if b == nil {
 		return
 	}
+	b.stamp = api.AppendMessage(b.stamp[:0], &api.Response{Now: e.clusterTime(), GatherMicros: server.gather.micros()})
+	applied := 0
+	for _, echo := range b.owed {
+		b.next = binary.AppendUvarint(append(b.next[:0], tagField), echo.tag)
+		b.next = append(append(b.next, b.stamp...), echo.answer.encoded...)
+		b.frames = api.AppendFrame(b.frames, b)
+		if echo.answer.refusal == nil {
+			applied++
+		} else {
+			server.metrics.answered(kindWrite, echo.answer.refusal)
+		}
+	}
 	e.stream.out.addFrames(b.frames)
-	e.stream.server.metrics.answers[kindWrite][api.Outcome_APPLIED].Add(float64(b.applied))
-	e.buffer, b.frames, b.applied = nil, b.frames[:0], 0
+	server.metrics.answers[kindWrite][api.Outcome_APPLIED].Add(float64(applied))
+	clear(b.owed)
+	e.buffer, b.owed, b.frames = nil, b.owed[:0], b.frames[:0]
 	spareEchoes.Put(b)
 }

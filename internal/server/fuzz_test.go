@@ -69,10 +69,10 @@ func FuzzStream(f *testing.F) {
 		st := newStream(s, new(pass), nil, func() {}, func() {})
 		feed := func(input []byte) (responses int) {
 			for len(input) > 0 && !st.failed.Load() {
-				n := copy(st.room(), input[:min(len(input), int(cut)+1)])
+				n := copy(st.room(cut%2 == 0), input[:min(len(input), int(cut)+1)])
 				st.in.filled(n)
 				for input = input[n:]; st.in.ready(); {
-					st.takeTurn(turnFrames, time.Now())
+					st.takeTurn(time.Now())
 				}
 			}
 			return drain(t, &st.out)

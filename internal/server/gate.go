@@ -22,6 +22,10 @@ const (
 	// minShare is the least that one shard may add to the pressure.
 	minShare = 1 << 10
 
+	// swampedReviews is how long streams must have waited for the node to count as swamped.
+	// The backlog of a failover is gone sooner.
+	swampedReviews = 20
+
 	// maxAside bounds the work that is open and adds no pressure.
 	maxAside = 96 << 10
 	// unitMemory is about what a unit holds in this node and in its owner's.
@@ -56,10 +60,15 @@ type gate struct {
 	limit   atomic.Int64
 	waiting atomic.Int64 // streams that are held back
 	closed  atomic.Bool
+	// swamped means that the node has long had more work than it can do. Waits are
+	// long whatever it does, so it then saves work where that costs only time.
+	swamped atomic.Bool
 
 	// Only review uses these.
 	recent  [recentReviews]int64
 	reviews int
+	// crowded counts the reviews that found streams waiting, less those that did not.
+	crowded int
 }
 
 type shardLoad struct {
@@ -180,4 +189,14 @@ func (g *gate) review(strained bool) {
 		sum += units
 	}
 	g.limit.Store(min(max(sum, minLimit), maxLimit))
+	g.reviewQueue()
+}
+
+func (g *gate) reviewQueue() {
+	if g.waiting.Load() > 0 {
+		g.crowded = min(g.crowded+1, 2*swampedReviews)
+	} else {
+		g.crowded = max(g.crowded-1, 0)
+	}
+	g.swamped.Store(g.crowded >= swampedReviews)
 }

@@ -11,6 +11,7 @@ const (
 	// An inbox up to freeInboxSize is not counted against maxBuffered.
 	minInboxSize  = 1 << 10
 	freeInboxSize = 4 << 10
+	bulkInboxSize = 32 << 10
 )
 
 // inbox holds the bytes that were read from a stream and not yet handled.
@@ -39,12 +40,15 @@ func (in *inbox) ready() bool {
 }
 
 // room returns space for the next read, whose length goes to filled. The buffer
-// grows as bytes arrive, so a header alone cannot claim memory.
-func (in *inbox) room() ([]byte, error) {
-	size := cap(in.buf)
+// grows as bytes arrive, so a header alone cannot claim memory. With bulk it
+// grows for small frames too, if the node has plenty of room.
+func (in *inbox) room(bulk bool) ([]byte, error) {
+	size, wasFilled := cap(in.buf), len(in.buf) == cap(in.buf)
 	switch {
-	case len(in.pending) > size/2, len(in.buf) == size && size < freeInboxSize:
+	case len(in.pending) > size/2, wasFilled && size < freeInboxSize:
 		size *= 2
+	case bulk && wasFilled && in.buffered.Load() < maxBuffered/2:
+		size = max(size, bulkInboxSize)
 	case len(in.pending) == 0:
 		size = min(size, freeInboxSize)
 	}

@@ -8,9 +8,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// turnReads lets a turn get through the copies that lie between a crude
-// client's writes, so that all their answers share one packet.
-const turnReads = 16
+const (
+	// turnReads lets a turn get through the copies that lie between a crude
+	// client's writes, so that all their answers share one packet.
+	turnReads = 32
+	// A turn that is not over after smallReads has met such copies, and reads in bulk.
+	smallReads = 3
+)
 
 // link is a stream in the care of a poller. Only the poller's goroutine calls its methods.
 type link struct {
@@ -48,14 +52,16 @@ func (l *link) wantsTurn() bool {
 
 // receive takes a turn, and reads whenever it has no request in hand.
 func (l *link) receive(now time.Time) {
-	for left, reads := l.turnSize(), 0; left > 0 && reads < turnReads && l.wantsTurn(); reads++ {
+	turn := l.beginTurn(now)
+	for reads := 0; turn.left > 0 && reads < turnReads && l.wantsTurn(); reads++ {
 		if !l.in.ready() {
-			l.fill()
+			l.fill(reads >= smallReads)
 		}
 		if l.in.ready() {
-			left = l.takeTurn(left, now)
+			turn.take()
 		}
 	}
+	turn.end()
 	if rest := l.payForChores(); rest > 0 {
 		l.resting.Store(true)
 		time.AfterFunc(rest, func() {
@@ -65,8 +71,8 @@ func (l *link) receive(now time.Time) {
 	}
 }
 
-func (l *link) fill() {
-	room := l.room()
+func (l *link) fill(bulk bool) {
+	room := l.room(bulk)
 	if room == nil {
 		return
 	}

@@ -70,7 +70,7 @@ func (p *pump) step() bool {
 	case p.chores > 0:
 		time.Sleep(p.payForChores())
 	case !p.in.ready():
-		n, err := p.conn.Read(p.room())
+		n, err := p.conn.Read(p.room(false))
 		p.in.filled(n)
 		return n > 0 || err == nil
 	case p.out.backlogged():
@@ -82,7 +82,7 @@ func (p *pump) step() bool {
 	case p.server.gate.busy():
 		p.queueForTurn()
 	default:
-		p.takeTurn(p.turnSize(), time.Now())
+		p.takeTurn(time.Now())
 	}
 	return true
 }
@@ -95,7 +95,7 @@ func (p *pump) queueForTurn() {
 	for p.server.gate.full() {
 		time.Sleep(time.Millisecond)
 	}
-	p.takeTurn(p.turnSize(), time.Now())
+	p.takeTurn(time.Now())
 	p.hold(false)
 	<-p.server.turn
 }

@@ -50,36 +50,56 @@ func (st *stream) end() {
 }
 
 // room returns space for the next read. If there is none, the stream is failing.
-func (st *stream) room() []byte {
-	room, err := st.in.room()
+func (st *stream) room(bulk bool) []byte {
+	room, err := st.in.room(bulk)
 	if err != nil {
 		st.fail(droppedNoMemory, overloaded(err.Error()))
 	}
 	return room
 }
 
-// takeTurn handles up to left requests from the inbox, and any copies among them.
-// It returns how many more it could have taken.
-func (st *stream) takeTurn(left int, now time.Time) int {
+// turn is a stream's chance to submit some requests. Copies among them don't count.
+type turn struct {
+	stream *stream
+	now    time.Time
+	left   int
+	echoes echoes
+}
+
+func (st *stream) beginTurn(now time.Time) turn {
+	echoes := echoes{stream: st, lastOnly: st.server.gate.swamped.Load()}
+	return turn{stream: st, now: now, left: st.turnSize(), echoes: echoes}
+}
+
+// take handles the whole frames in the inbox, as far as the turn goes.
+func (t *turn) take() {
+	st := t.stream
 	st.turns.Add(1)
-	echoes := echoes{stream: st}
-	defer echoes.flush()
-	for left > 0 {
+	t.echoes.now = 0 // A request must not be judged by a time from before it was read.
+	for t.left > 0 {
 		message, size, err := api.CutFrame(st.in.pending)
 		if err != nil {
 			st.fail(droppedBadFrame, malformed(fmt.Errorf("the stream ends here, because %w", err)))
-			return 0
+			return
 		}
 		if size > len(st.in.pending) {
-			break
+			return
 		}
-		if !echoes.answer(message, now) {
-			st.handle(message, now)
-			left--
+		if !t.echoes.answer(message, t.now) {
+			st.handle(message, t.now)
+			t.left--
 		}
 		st.in.handled(size)
 	}
-	return left
+}
+
+func (t *turn) end() { t.echoes.flush() }
+
+// takeTurn is a turn with no reading in it.
+func (st *stream) takeTurn(now time.Time) {
+	t := st.beginTurn(now)
+	t.take()
+	t.end()
 }
 
 // fail tells the client why its stream ends, and leaves hanging up to watch.
