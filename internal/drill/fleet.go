@@ -158,8 +158,8 @@ func (f *fleet) members() []*node {
 	return slices.DeleteFunc(f.cluster.Nodes(), func(n *node) bool { return f.machine(n).retired })
 }
 
-func (f *fleet) others(n *node) []*node {
-	return slices.DeleteFunc(f.members(), func(other *node) bool { return other == n })
+func (f *fleet) others(nodes ...*node) []*node {
+	return slices.DeleteFunc(f.members(), func(other *node) bool { return slices.Contains(nodes, other) })
 }
 
 func (f *fleet) addresses() (addresses []string) {

@@ -21,24 +21,31 @@ func ip(n *node) netip.Addr { return netip.MustParseAddrPort(n.Listen).Addr() }
 
 func port(n *node, offset uint16) uint16 { return netip.MustParseAddrPort(n.Listen).Port() + offset }
 
-func (s *strike) outOf(n *node) (flows []rig.Flow) {
-	for _, other := range s.others(n) {
-		flows = append(flows, rig.Flow{From: ip(n), To: ip(other)})
+// outOf returns the flows from nodes to all other nodes.
+func (s *strike) outOf(nodes ...*node) []rig.Flow { return between(nodes, s.others(nodes...)) }
+
+// into also closes the nodes' catalog ports, since the catalog's connections do
+// not show by their address which node made them.
+func (s *strike) into(nodes ...*node) []rig.Flow {
+	flows := between(s.others(nodes...), nodes)
+	for _, n := range nodes {
+		flows = append(flows, catalogOf(n)...)
 	}
 	return flows
 }
 
-// into also closes n's catalog ports, since the catalog's connections do not
-// show by their address which node made them.
-func (s *strike) into(n *node) []rig.Flow {
-	flows := catalogOf(n)
-	for _, other := range s.others(n) {
-		flows = append(flows, rig.Flow{From: ip(other), To: ip(n)})
+func (s *strike) around(nodes ...*node) []rig.Flow {
+	return slices.Concat(s.outOf(nodes...), s.into(nodes...))
+}
+
+func between(senders, receivers []*node) (flows []rig.Flow) {
+	for _, from := range senders {
+		for _, to := range receivers {
+			flows = append(flows, rig.Flow{From: ip(from), To: ip(to)})
+		}
 	}
 	return flows
 }
-
-func (s *strike) around(n *node) []rig.Flow { return slices.Concat(s.outOf(n), s.into(n)) }
 
 func catalogOf(n *node) []rig.Flow {
 	return []rig.Flow{{To: ip(n), ToPort: port(n, catalogPort)}, {To: ip(n), ToPort: port(n, catalogPeerPort)}}
@@ -96,12 +103,15 @@ func (s *strike) cutRound() error {
 }
 
 // silentDeath is a machine that vanishes: no reset tells anyone that the process is gone.
-func (s *strike) silentDeath() error {
-	n := s.victim()
-	s.begin(n)
-	err := s.firewall.Drop(rig.Flow{From: ip(n)}, rig.Flow{To: ip(n)})
-	n.Kill()
-	return errors.Join(err, s.hold())
+func (s *strike) silentDeath() error { return s.killSilently(s.victim()) }
+
+func (s *strike) killSilently(nodes ...*node) error {
+	var flows []rig.Flow
+	for _, n := range nodes {
+		flows = append(flows, rig.Flow{From: ip(n)}, rig.Flow{To: ip(n)})
+	}
+	s.begin(nodes...)
+	return errors.Join(s.firewall.Drop(flows...), together(nodes, killNode), s.hold())
 }
 
 func (s *strike) catalogDown() error {
