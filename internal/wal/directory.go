@@ -63,12 +63,18 @@ func (d *directory) name(number uint64, suffix string) string {
 	return d.fs.PathJoin(d.path, fmt.Sprintf("%016x%s", number, suffix))
 }
 
-// numbered returns the numbers of the names that end in suffix, in order.
-func numbered(names []string, suffix string) []uint64 {
+// parseNumber reads a number as it is written in file names.
+func parseNumber(digits string) (number uint64, ok bool) {
+	number, err := strconv.ParseUint(digits, 16, 64)
+	return number, err == nil && len(digits) == 16
+}
+
+// segmentsIn returns the numbers of the segments among names, in order.
+func segmentsIn(names []string) []uint64 {
 	var numbers []uint64
 	for _, name := range names {
-		digits, found := strings.CutSuffix(name, suffix)
-		if number, err := strconv.ParseUint(digits, 16, 64); found && len(digits) == 16 && err == nil {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if number, ok := parseNumber(digits); isSegment && ok {
 			numbers = append(numbers, number)
 		}
 	}
@@ -89,7 +95,7 @@ func (d *directory) list() (numbers []uint64, litter []string, err error) {
 			litter = append(litter, d.fs.PathJoin(d.path, older.file))
 		}
 	}
-	for _, number := range numbered(names, segmentSuffix) {
+	for _, number := range segmentsIn(names) {
 		switch expected := d.first + uint64(len(numbers)); {
 		case number < d.first:
 			litter = append(litter, d.name(number, segmentSuffix))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -25,10 +24,10 @@ func marksIn(names []string) []mark {
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		fields, isMark := strings.CutSuffix(name, firstSuffix)
 		firstDigits, startDigits, _ := strings.Cut(fields, "-")
-		first, errFirst := strconv.ParseUint(firstDigits, 16, 64)
-		start, errStart := strconv.ParseUint(startDigits, 16, 64)
-		if isMark && len(firstDigits) == 16 && errFirst == nil {
-			marks = append(marks, mark{file: name, first: first, start: start, hasStart: errStart == nil})
+		first, hasFirst := parseNumber(firstDigits)
+		start, hasStart := parseNumber(startDigits)
+		if isMark && hasFirst {
+			marks = append(marks, mark{file: name, first: first, start: start, hasStart: hasStart})
 		}
 	}
 	return marks
