@@ -46,9 +46,15 @@ type stripe struct {
 func (s *stripe) stayAhead() {
 	if len(s.untouched) > 0 && s.written()+hugepage.Size/4 > len(s.data)-len(s.untouched) {
 		size := min(hugepage.Size, len(s.untouched))
-		go hugepage.Populate(s.untouched[:size])
+		go s.populate(s.untouched[:size])
 		s.untouched = s.untouched[size:]
 	}
+}
+
+// populate keeps the cache alive meanwhile, or the memory could be unmapped and given to another.
+func (s *stripe) populate(memory []byte) {
+	hugepage.Populate(memory)
+	runtime.KeepAlive(s)
 }
 
 // New returns a cache of about size bytes, most of which it takes from the system only as they are used.
@@ -72,8 +78,8 @@ func New(size int) (*Cache, error) {
 		first, c.stripes[i].untouched = append(first, own[:ready]), own[ready:]
 	}
 	go func() {
-		for _, memory := range first {
-			hugepage.Populate(memory)
+		for i, memory := range first {
+			c.stripes[i].populate(memory)
 		}
 	}()
 	return c, nil
