@@ -49,7 +49,7 @@ func (b budget) prepareHeap() hugepage.Heap {
 	// The limit also covers Go's own bookkeeping, which lies elsewhere.
 	heap := hugepage.ForHeap(b.heap - b.heap/16)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
+		debug.SetGCPercent(100 * garbagePerLive)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.heap)
