@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"fmt"
 	"testing"
 	"time"
 
@@ -58,6 +59,42 @@ func TestARequestThatWaitsItsTurnIsNotResent(t *testing.T) {
 			f.reply(&fakeCall{request: &api.Request{}, out: f.waiting[0].out}, refusal(api.Cause_OVERLOADED))
 		})
 		require.Equal(t, 1, w.applied(t).receipt.Attempts)
+	})
+}
+
+// waitInQueue issues writes that a node keeps waiting, with notices that they wait their turn. It serves one in each period.
+func waitInQueue(t *testing.T, f *fakeCluster, count int, period time.Duration) (writes []*future) {
+	c := f.dial(Config{MaxInFlight: count})
+	f.fail(1, killed, time.Hour)
+	for i := range count {
+		writes = append(writes, issue(t.Context(), c, keyOn(1), fmt.Sprint(i)))
+	}
+	time.Sleep(100 * time.Millisecond)
+	var queue []*fakeCall
+	f.with(func() { queue, f.waiting = f.waiting, nil })
+	for _, next := range queue {
+		// Frequent notices leave no room for pings, which the fake would answer out of turn.
+		for range 2 * period / probeEvery {
+			time.Sleep(probeEvery / 2)
+			f.with(func() { f.reply(&fakeCall{request: &api.Request{}, out: next.out}, refusal(api.Cause_OVERLOADED)) })
+		}
+		f.with(func() { f.reply(next, f.decide(next.request).Response()) })
+	}
+	return writes
+}
+
+func TestALongQueueThatMovesCausesNoResend(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		for _, w := range waitInQueue(t, f, 20, time.Second) {
+			require.Equal(t, 1, w.applied(t).receipt.Attempts)
+		}
+	})
+}
+
+func TestAQueueThatStandsStillIsNotWaitedFor(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		waitInQueue(t, f, 1, maxTimeout+2*failoverTime)
+		require.Greater(t, f.count(writes), 1)
 	})
 }
 

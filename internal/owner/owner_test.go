@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,7 +64,8 @@ func TestReadWaitsForAConfirmationAskedForAfterItArrived(t *testing.T) {
 	r := newRig(t)
 	r.settled(r.write(start, 0))
 	early := r.read()
-	require.True(t, r.owner.AskToConfirm(100))
+	require.True(t, r.owner.HasNewReads())
+	r.owner.AskToConfirm(100)
 	late := r.read()
 	r.owner.Confirmed(100)
 	require.NotNil(t, early.response)
@@ -160,6 +162,19 @@ func TestFirstAttemptReadsNoRecords(t *testing.T) {
 	r.failOver(0)
 	r.settled(r.send(addOne("other", start+1, 0)))
 	require.Zero(t, r.env.Stats.Finds)
+}
+
+func TestFirstAttemptsThatAreAllLateSoonReadNoRecords(t *testing.T) {
+	r := newRig(t)
+	for second := range 40 {
+		// One client is prompt, and would lift the floor above the others.
+		r.settled(r.send(addOne(fmt.Sprint("prompt", second), r.now.Cluster, 0)))
+		r.settled(r.send(addOne(fmt.Sprint("late", second), r.now.Cluster-8_000_000, 0)))
+		r.wait(time.Second)
+	}
+	require.Zero(t, r.env.Stats.Finds)
+	r.wait(time.Minute)
+	require.Zero(t, r.owner.Remembered())
 }
 
 func TestMemoryEmptiesAndRetriesStillFindTheirRecords(t *testing.T) {

@@ -30,17 +30,14 @@ func (o *Owner) HasNewReads() bool {
 	return len(o.unconfirmed) > 0 && o.unconfirmed[len(o.unconfirmed)-1].confirmation == 0
 }
 
-// AskToConfirm reports whether reads have arrived since it was last called. If
-// so, they wait for Confirmed with this number, which must rise from call to call.
-func (o *Owner) AskToConfirm(number uint64) bool {
-	asked := false
+// AskToConfirm makes the new reads wait for Confirmed with this number, which must rise from call to call.
+func (o *Owner) AskToConfirm(number uint64) {
 	for _, t := range slices.Backward(o.unconfirmed) {
 		if t.confirmation != 0 {
 			break
 		}
-		t.confirmation, asked = number, true
+		t.confirmation = number
 	}
-	return asked
 }
 
 // Confirmed serves the reads that waited for number, or for an earlier one.

@@ -70,18 +70,57 @@ func TestUnknownIsNotRemembered(t *testing.T) {
 	require.False(t, isCopy)
 }
 
-func TestAnAnswerIsKeptWhileItsCopiesKeepComing(t *testing.T) {
+func TestAnAnswerIsKeptUntilTheStreamIsReadPastItsCopies(t *testing.T) {
 	var r copiesRig
-	r.settle(r.repeat(t, "k"), (&api.Answer{Outcome: api.Outcome_APPLIED}).Response())
-	for range 10 {
-		_, isCopy := r.recognize(3, "k")
+	applied := (&api.Answer{Outcome: api.Outcome_APPLIED}).Response()
+	applied.Now = testNow
+	r.settle(r.repeat(t, "k"), applied)
+	r.expire(r.now.Add(calmTime))
+	_, isCopy := r.recognize(3, "k")
+	require.True(t, isCopy, "however long the copy lay in the socket")
+
+	r.note(frame(4, "later"), testNow+uint64(copyMemory.Microseconds())+1, time.Minute, r.now)
+	r.expire(r.now)
+	_, isCopy = r.recognize(5, "k")
+	require.False(t, isCopy)
+}
+
+func TestTheLastCopyTakesThePlaceOfOneThatWaits(t *testing.T) {
+	r := copiesRig{lastOnly: true}
+	o := r.repeat(t, "k")
+	for tag := range uint64(2 * maxCopies) {
+		_, isCopy := r.recognize(3+tag, "k")
 		require.True(t, isCopy)
-		r.now = r.now.Add(copyMemory / 2)
-		r.expire(r.now)
 	}
-	r.expire(r.now.Add(copyMemory + 1))
-	r.expire(r.now.Add(2*copyMemory + 2))
-	require.Empty(t, r.byContent)
+	require.Equal(t, []uint64{2 + 2*maxCopies}, r.settle(o, served))
+}
+
+func TestASwampedNodeAnswersTheLastCopyOfEachWrite(t *testing.T) {
+	s := strictServer(t)
+	s.gate.waiting.Add(1)
+	require.Eventually(t, s.gate.swamped.Load, eventually, reviewInterval)
+	st := newStream(s, new(pass), nil, func() {}, func() {})
+	totals := map[string]int64{"a": 1, "b": 2}
+	st.copies.note(frame(1, "a"), testNow, time.Minute, time.Now())
+	for key, total := range totals {
+		answer := &api.Answer{Outcome: api.Outcome_APPLIED, Results: []*api.Result{{Result: &api.Result_Total{Total: total}}}}
+		st.copies.settle(st.copies.note(frame(2, key), testNow, time.Minute, time.Now()), answer.Response())
+	}
+
+	for range 2 {
+		turn := st.beginTurn(time.Now())
+		for tag, key := range []string{"a", "a", "b", "a", "b", "a"} {
+			st.in.filled(copy(st.room(true), api.AppendFrame(nil, rawMessage(frame(uint64(10+tag), key)))))
+			turn.take()
+		}
+		turn.end()
+
+		got := map[uint64]int64{}
+		for _, response := range drain(t, &st.out) {
+			got[response.Tag] = response.GetAnswer().Results[0].GetTotal()
+		}
+		require.Equal(t, map[uint64]int64{15: totals["a"], 14: totals["b"]}, got)
+	}
 }
 
 func TestEveryCopyGetsTheAnswerUnderItsOwnTag(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 )
 
 // strictServer fails the test if a request reaches its backend that should not have.
-func strictServer(f *testing.F) *Server {
+func strictServer(t testing.TB) *Server {
 	s := New(Config{Backend: &fakeBackend{submit: func(c *call.Call) {
 		// A forwarded request is encoded again, and must mean the same to the owner.
 		forwarded := &api.Request{}
@@ -30,7 +30,7 @@ func strictServer(f *testing.F) *Server {
 		}
 		apply(c)
 	}}})
-	f.Cleanup(func() { s.Shutdown(context.Background()) })
+	t.Cleanup(func() { s.Shutdown(context.Background()) })
 	return s
 }
 
@@ -75,7 +75,7 @@ func FuzzStream(f *testing.F) {
 					st.takeTurn(time.Now())
 				}
 			}
-			return drain(t, &st.out)
+			return len(drain(t, &st.out))
 		}
 		require.Equal(t, 1, feed(api.AppendFrame(nil, rawMessage(message))))
 		feed(rest)
@@ -87,17 +87,18 @@ func FuzzStream(f *testing.F) {
 }
 
 // drain empties out, and counts the responses, which a strict decoder must accept.
-func drain(t *testing.T, out *outbox) (responses int) {
+func drain(t *testing.T, out *outbox) (responses []*api.Response) {
 	var output []byte
 	for chunk := out.next(); len(chunk) > 0; chunk = out.next() {
 		output = slices.Concat(output, chunk)
 		out.advance(len(chunk))
 	}
-	for ; len(output) > 0; responses++ {
+	for len(output) > 0 {
 		message, size, err := api.CutFrame(output)
 		require.NoError(t, err)
-		require.NoError(t, proto.Unmarshal(message, &api.Response{}))
-		output = output[size:]
+		response := new(api.Response)
+		require.NoError(t, proto.Unmarshal(message, response))
+		responses, output = append(responses, response), output[size:]
 	}
 	return responses
 }

@@ -168,3 +168,18 @@ func TestHTTPIsRefusedAtTheDoorBeyondItsPart(t *testing.T) {
 	require.Equal(t, 503, got.status)
 	require.Equal(t, api.Cause_OVERLOADED, got.answer(t).Cause)
 }
+
+func TestOnlyALastingQueueMakesANodeSwamped(t *testing.T) {
+	g := testGate()
+	review := func(waiting int64, times int) bool {
+		g.waiting.Store(waiting)
+		for range times {
+			g.review(false)
+		}
+		return g.swamped.Load()
+	}
+	require.False(t, review(1, swampedReviews-1))
+	require.True(t, review(1, 100*swampedReviews))
+	require.True(t, review(0, 1), "a moment without a queue does not end it")
+	require.False(t, review(0, swampedReviews))
+}

@@ -37,10 +37,11 @@ func (c *confirmations) of(id membership.ReplicaID) *confirmation {
 // askToConfirm sends heartbeats for the reads that have arrived since it last did.
 func (r *Replica) askToConfirm() {
 	c := &r.reign.confirmations
-	if !r.owner.HasNewReads() || !r.roomForReads() || !r.owner.AskToConfirm(c.asked+1) {
+	if !r.owner.HasNewReads() || !r.roomForReads() {
 		return
 	}
 	c.asked++
+	r.owner.AskToConfirm(c.asked)
 	for _, m := range r.state.Group.Members {
 		r.sendHeartbeat(m.ID, 0)
 	}

@@ -1,8 +1,6 @@
 package shard
 
-import (
-	"time"
-)
+import "time"
 
 // propose passes the owner's new entries and reads to Raft.
 func (r *Replica) propose() {
