@@ -1,8 +1,8 @@
 package client
 
 import (
-	"slices"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
