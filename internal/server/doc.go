@@ -16,7 +16,7 @@
 // The stream carries nearly all writes, and most files are about it:
 //
 //   - upgrade.go makes one of an HTTP connection, and watch.go ends one that is stuck.
-//   - stream.go, streamcall.go: a frame becomes a call, and its reply a frame.
+//   - turn.go, stream.go, streamcall.go: a frame becomes a call, and its reply a frame.
 //   - inbox.go, outbox.go, gather.go: the bytes on either side, and how long they wait.
 //   - copies.go, echoes.go: answering a client that sends one write again and again.
 //   - The files for Linux move many streams' bytes on one goroutine: start with

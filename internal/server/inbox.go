@@ -21,6 +21,8 @@ type inbox struct {
 	buf      []byte
 	// pending is the end of buf that is still to be handled.
 	pending []byte
+	// wasFilled means that the last read took all the room, so more input is likely.
+	wasFilled bool
 }
 
 // start takes the bytes that came behind the upgrade.
@@ -43,11 +45,11 @@ func (in *inbox) ready() bool {
 // grows as bytes arrive, so a header alone cannot claim memory. With bulk it
 // grows for small frames too, if the node has plenty of room.
 func (in *inbox) room(bulk bool) ([]byte, error) {
-	size, wasFilled := cap(in.buf), len(in.buf) == cap(in.buf)
+	size := cap(in.buf)
 	switch {
-	case len(in.pending) > size/2, wasFilled && size < freeInboxSize:
+	case len(in.pending) > size/2, in.wasFilled && size < freeInboxSize:
 		size *= 2
-	case bulk && wasFilled && in.buffered.Load() < maxBuffered/2:
+	case bulk && in.wasFilled && in.buffered.Load() < maxBuffered/2:
 		size = max(size, bulkInboxSize)
 	case len(in.pending) == 0:
 		size = min(size, freeInboxSize)
@@ -65,7 +67,7 @@ func (in *inbox) room(bulk bool) ([]byte, error) {
 
 func (in *inbox) filled(n int) {
 	in.buf = in.buf[:len(in.buf)+n]
-	in.pending = in.buf
+	in.pending, in.wasFilled = in.buf, len(in.buf) == cap(in.buf)
 }
 
 // handled drops a frame. A large buffer goes with its last one, as a client that

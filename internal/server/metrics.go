@@ -47,11 +47,12 @@ const (
 	droppedUnfinished = "unfinished_frame"
 	droppedNoMemory   = "no_memory"
 	droppedStranger   = "too_many_strangers"
+	droppedFlooding   = "too_many_copies"
 	droppedLapsed     = "token_lapsed"
 )
 
 var droppedReasons = []string{
-	droppedTooMany, droppedBadFrame, droppedNotReading, droppedUnfinished, droppedNoMemory, droppedStranger, droppedLapsed,
+	droppedTooMany, droppedBadFrame, droppedNotReading, droppedUnfinished, droppedNoMemory, droppedStranger, droppedLapsed, droppedFlooding,
 }
 
 // metrics holds each series that the hot path needs, so that it never looks up labels.

@@ -10,10 +10,6 @@ import (
 	"github.com/parcelwise/waybill/internal/call"
 )
 
-// turnFrames is how many requests a stream may submit before it looks at the
-// gate again. Under overload streams take turns, so each gets the same.
-const turnFrames = 16
-
 // stream is the protocol of one upgraded connection, without the I/O. One
 // goroutine at a time gives it input. Replies come from any.
 type stream struct {
@@ -29,6 +25,7 @@ type stream struct {
 	held    atomic.Bool   // it has requests, and waits for a turn
 	failed  atomic.Bool   // it takes no more input
 	turns   atomic.Int64
+	excess  int // copies beyond fairCopies, since it was last read to its end
 	chores  int // not yet paid for
 	seen    sighting
 	copies  copies
@@ -56,50 +53,6 @@ func (st *stream) room(bulk bool) []byte {
 		st.fail(droppedNoMemory, overloaded(err.Error()))
 	}
 	return room
-}
-
-// turn is a stream's chance to submit some requests. Copies among them don't count.
-type turn struct {
-	stream *stream
-	now    time.Time
-	left   int
-	echoes echoes
-}
-
-func (st *stream) beginTurn(now time.Time) turn {
-	echoes := echoes{stream: st, lastOnly: st.server.gate.swamped.Load()}
-	return turn{stream: st, now: now, left: st.turnSize(), echoes: echoes}
-}
-
-// take handles the whole frames in the inbox, as far as the turn goes.
-func (t *turn) take() {
-	st := t.stream
-	st.turns.Add(1)
-	t.echoes.now = 0 // A request must not be judged by a time from before it was read.
-	for t.left > 0 {
-		message, size, err := api.CutFrame(st.in.pending)
-		if err != nil {
-			st.fail(droppedBadFrame, malformed(fmt.Errorf("the stream ends here, because %w", err)))
-			return
-		}
-		if size > len(st.in.pending) {
-			return
-		}
-		if !t.echoes.answer(message, t.now) {
-			st.handle(message, t.now)
-			t.left--
-		}
-		st.in.handled(size)
-	}
-}
-
-func (t *turn) end() { t.echoes.flush() }
-
-// takeTurn is a turn with no reading in it.
-func (st *stream) takeTurn(now time.Time) {
-	t := st.beginTurn(now)
-	t.take()
-	t.end()
 }
 
 // fail tells the client why its stream ends, and leaves hanging up to watch.

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+const (
+	// turnFrames is how many requests a stream may submit before it looks at the
+	// gate again. Under overload streams take turns, so each gets the same.
+	turnFrames = 16
+
+	// The longer a crude client waits, the more copies lie between its writes, and the
+	// longer it takes to get to them. So a swamped node hangs up once it has read
+	// maxExcess more than fairCopies for each request, which cost it about as much as a
+	// handshake will. That discards the rest unread, and the client sends each write once more.
+	fairCopies = 16
+	maxExcess  = 2048
+)
+
+// turn is a stream's chance to submit some requests. Copies among them don't count.
+type turn struct {
+	stream  *stream
+	now     time.Time
+	left    int
+	swamped bool
+	echoes  echoes
+}
+
+func (st *stream) beginTurn(now time.Time) turn {
+	swamped := st.server.gate.swamped.Load()
+	return turn{stream: st, now: now, left: st.turnSize(), swamped: swamped, echoes: echoes{stream: st, lastOnly: swamped}}
+}
+
+// take handles the whole frames in the inbox, as far as the turn goes.
+func (t *turn) take() {
+	st := t.stream
+	st.turns.Add(1)
+	t.echoes.now = 0 // A request must not be judged by a time from before it was read.
+	for t.left > 0 {
+		message, size, err := api.CutFrame(st.in.pending)
+		if err != nil {
+			st.fail(droppedBadFrame, malformed(fmt.Errorf("the stream ends here, because %w", err)))
+			return
+		}
+		if size > len(st.in.pending) {
+			return
+		}
+		if t.echoes.answer(message, t.now) {
+			st.excess++
+		} else {
+			st.handle(message, t.now)
+			st.excess = max(0, st.excess-fairCopies)
+			t.left--
+		}
+		st.in.handled(size)
+	}
+}
+
+func (t *turn) end() {
+	st := t.stream
+	t.echoes.flush()
+	switch {
+	case !t.swamped || !st.in.ready() && !st.in.wasFilled:
+		st.excess = 0
+	case st.excess > maxExcess && !st.failed.Load():
+		st.fail(droppedFlooding, overloaded("this connection is full of copies, and ends here"))
+	}
+}
+
+// takeTurn is a turn with no reading in it.
+func (st *stream) takeTurn(now time.Time) {
+	t := st.beginTurn(now)
+	t.take()
+	t.end()
+}
