@@ -2,13 +2,8 @@ package server
 
 import "time"
 
-const (
-	// enoughBytes of replies make a packet cheap enough to go at once.
-	enoughBytes = 512
-	// swampedPatience is how long a swamped node waits for all of a turn's replies,
-	// if the stream's next requests are waiting anyway.
-	swampedPatience = 100 * time.Millisecond
-)
+// enoughBytes of replies make a packet cheap enough to go at once.
+const enoughBytes = 512
 
 // gather is the time that a request and its reply may spend, together, waiting
 // for others to share their packets. A nil gather allows none.
@@ -30,13 +25,7 @@ func (g gather) total() time.Duration {
 	return g()
 }
 
-// awaitsCompany reports whether replies that have waited so long should wait for more that are coming.
-func (st *stream) awaitsCompany(waited, patience time.Duration) bool {
-	if st.open.Load() == 0 {
-		return false
-	}
-	if st.held.Load() && st.server.gate.swamped.Load() {
-		return waited < swampedPatience
-	}
-	return waited < patience && st.out.unsent.Load() < enoughBytes
+// expectsCompany reports whether more replies are coming that are worth waiting for.
+func (st *stream) expectsCompany() bool {
+	return st.open.Load() > 0 && st.out.unsent.Load() < enoughBytes
 }

@@ -178,7 +178,7 @@ func (p *poller) sendReplies(now time.Time) {
 
 	patience := p.server.gather.replies()
 	p.gathering = slices.DeleteFunc(p.gathering, func(l *link) bool {
-		if l.awaitsCompany(now.Sub(l.gatheringSince), patience) {
+		if now.Sub(l.gatheringSince) < patience && l.expectsCompany() {
 			return false
 		}
 		l.gatheringSince = time.Time{}
