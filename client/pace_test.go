@@ -91,6 +91,23 @@ func TestALongQueueThatMovesCausesNoResend(t *testing.T) {
 	})
 }
 
+func TestARequestThatLaterOnesOvertakeInAQueueIsResent(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{})
+		f.fail(1, killed, time.Second)
+		lost := issue(t.Context(), c, keyOn(1), "lost")
+		time.Sleep(100 * time.Millisecond)
+		var out chan<- fakeReply
+		f.with(func() { out, f.waiting = f.waiting[0].out, nil })
+		for range 100 {
+			f.with(func() { f.reply(&fakeCall{request: &api.Request{}, out: out}, refusal(api.Cause_OVERLOADED)) })
+			issue(t.Context(), c, keyOn(0), "later").applied(t)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Less(t, lost.applied(t).took, maxTimeout+2*failoverTime)
+	})
+}
+
 func TestAQueueThatStandsStillIsNotWaitedFor(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		waitInQueue(t, f, 1, maxTimeout+2*failoverTime)

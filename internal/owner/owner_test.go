@@ -177,6 +177,16 @@ func TestFirstAttemptsThatAreAllLateSoonReadNoRecords(t *testing.T) {
 	require.Zero(t, r.owner.Remembered())
 }
 
+func TestVeryLateFirstAttemptsDoNotMakeMemoryGrow(t *testing.T) {
+	r := newRig(t)
+	for second := range 120 {
+		r.settled(r.send(addOne(fmt.Sprint("prompt", second), r.now.Cluster, 0)))
+		r.settled(r.send(addOne(fmt.Sprint("late", second), r.now.Cluster-600_000_000, 0)))
+		r.wait(time.Second)
+	}
+	require.Less(t, r.owner.Remembered(), 30)
+}
+
 func TestMemoryEmptiesAndRetriesStillFindTheirRecords(t *testing.T) {
 	r := newRig(t)
 	r.settled(r.write(start, 0))

@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -18,9 +19,12 @@ const (
 	// calmTime how long a stream must go without a repeat before nothing is remembered.
 	copyMemory = 2 * time.Second
 	calmTime   = 5 * time.Second
-	// maxOriginals bounds the writes remembered, and maxCopies those that wait for one of them.
+	// maxOriginals bounds a stream's writes remembered, and maxCopies those that wait for one of them.
 	maxOriginals = 2048
 	maxCopies    = 128
+	// allOriginals bounds those of all streams, unless memory is short, and each takes up to originalMemory.
+	allOriginals   = 512 << 10
+	originalMemory = 512
 )
 
 // content stands for a request's bytes, less its tag.
@@ -71,6 +75,9 @@ type keptAnswer struct {
 
 // copies has one stream's recent writes.
 type copies struct {
+	// vacancies is how many more the node may remember.
+	vacancies *atomic.Int64
+
 	mu sync.Mutex
 	// highest is the highest seq so far, and so tells when the last thing read was sent.
 	highest    uint64
@@ -125,8 +132,12 @@ func (cs *copies) note(message []byte, seq uint64, window time.Duration, now tim
 	if !ok {
 		return nil
 	}
-	if len(cs.oldest) == maxOriginals {
+	if len(cs.oldest) == maxOriginals || len(cs.oldest) > 0 && cs.vacancies.Load() <= 0 {
 		cs.forgetOldest()
+	}
+	if cs.vacancies.Add(-1) < 0 {
+		cs.vacancies.Add(1)
+		return nil
 	}
 	o := &original{content: c, goodUntil: seq + uint64(window.Microseconds())}
 	cs.byContent[c], cs.oldest = o, append(cs.oldest, o)
@@ -156,22 +167,39 @@ func keep(response *api.Response) (kept keptAnswer) {
 	return kept
 }
 
-// expire lets go of old answers, and of everything once the stream is calm.
-func (cs *copies) expire(now time.Time) {
+// expire lets go of the answers whose last copies have been read, and of everything once the stream is calm.
+//
+// While the stream is behind, the clock can't tell which those are: copies lie
+// in the socket for as long as their original did.
+func (cs *copies) expire(now time.Time, clusterTime func() uint64, behind bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.byContent != nil && now.Sub(cs.lastRepeat) > calmTime {
-		cs.byContent, cs.oldest = nil, nil
+	if cs.byContent == nil {
+		return
 	}
-	for len(cs.oldest) > 0 && cs.isReadPast(cs.oldest[0]) {
+	if now.Sub(cs.lastRepeat) > calmTime {
+		cs.forgetAll()
+		return
+	}
+	readTo := cs.highest
+	if !behind {
+		readTo = clusterTime()
+	}
+	for len(cs.oldest) > 0 && cs.oldest[0].answered && readTo > cs.oldest[0].answeredAt+uint64(copyMemory.Microseconds()) {
 		cs.forgetOldest()
 	}
 }
 
-// isReadPast reports whether o's last copy has been read. The node's clock can't
-// tell, as copies lie in the socket for as long as their original did.
-func (cs *copies) isReadPast(o *original) bool {
-	return o.answered && cs.highest > o.answeredAt+uint64(copyMemory.Microseconds())
+// close is for the end of the stream.
+func (cs *copies) close() {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.forgetAll()
+}
+
+func (cs *copies) forgetAll() {
+	cs.vacancies.Add(int64(len(cs.oldest)))
+	cs.byContent, cs.oldest = nil, nil
 }
 
 func (cs *copies) forgetOldest() {
@@ -180,4 +208,5 @@ func (cs *copies) forgetOldest() {
 		delete(cs.byContent, o.content)
 	}
 	cs.oldest[0], cs.oldest = nil, cs.oldest[1:]
+	cs.vacancies.Add(1)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ type copiesRig struct {
 	now         time.Time
 	clusterTime uint64
 	lastOnly    bool
+	room        atomic.Int64
 }
 
 func frame(tag uint64, key string) []byte {
@@ -29,9 +31,14 @@ func (r *copiesRig) recognize(tag uint64, key string) (*keptAnswer, bool) {
 	return answer, isCopy
 }
 
+func (r *copiesRig) expire(after time.Duration, behind bool) {
+	r.copies.expire(r.now.Add(after), func() uint64 { return r.clusterTime + uint64(after.Microseconds()) }, behind)
+}
+
 // repeat sends a write twice, and returns the second, which is the first to be remembered.
 func (r *copiesRig) repeat(t *testing.T, key string) *original {
-	r.now, r.clusterTime = time.Now(), testNow
+	r.now, r.clusterTime, r.vacancies = time.Now(), testNow, &r.room
+	r.room.Store(allOriginals)
 	require.Nil(t, r.note(frame(1, key), testNow, time.Minute, r.now), "a calm stream remembers nothing")
 	return r.note(frame(2, key), testNow, time.Minute, r.now)
 }
@@ -75,14 +82,42 @@ func TestAnAnswerIsKeptUntilTheStreamIsReadPastItsCopies(t *testing.T) {
 	applied := (&api.Answer{Outcome: api.Outcome_APPLIED}).Response()
 	applied.Now = testNow
 	r.settle(r.repeat(t, "k"), applied)
-	r.expire(r.now.Add(calmTime))
+	r.expire(calmTime, true)
 	_, isCopy := r.recognize(3, "k")
 	require.True(t, isCopy, "however long the copy lay in the socket")
 
 	r.note(frame(4, "later"), testNow+uint64(copyMemory.Microseconds())+1, time.Minute, r.now)
-	r.expire(r.now)
+	r.expire(0, true)
 	_, isCopy = r.recognize(5, "k")
 	require.False(t, isCopy)
+}
+
+func TestAStreamThatIsReadToItsEndKeepsNoOldAnswers(t *testing.T) {
+	var r copiesRig
+	r.settle(r.repeat(t, "k"), &api.Response{Now: testNow})
+	r.expire(copyMemory, false)
+	require.Len(t, r.byContent, 1)
+	r.expire(copyMemory+time.Millisecond, false)
+	require.Empty(t, r.byContent, "however slow the client's clock is")
+}
+
+func TestAllStreamsTogetherRememberABoundedNumber(t *testing.T) {
+	var vacancies atomic.Int64
+	vacancies.Store(100)
+	streams := make([]copies, 3)
+	remembered := 0
+	for i := range streams {
+		streams[i].vacancies = &vacancies
+		for key := range 80 {
+			streams[i].note(frame(1, fmt.Sprint(key)), testNow, time.Minute, time.Now())
+		}
+		remembered += len(streams[i].byContent)
+	}
+	require.Equal(t, 100, remembered)
+	for i := range streams {
+		streams[i].close()
+	}
+	require.EqualValues(t, 100, vacancies.Load())
 }
 
 func TestTheLastCopyTakesThePlaceOfOneThatWaits(t *testing.T) {
@@ -95,11 +130,44 @@ func TestTheLastCopyTakesThePlaceOfOneThatWaits(t *testing.T) {
 	require.Equal(t, []uint64{2 + 2*maxCopies}, r.settle(o, served))
 }
 
-func TestASwampedNodeAnswersTheLastCopyOfEachWrite(t *testing.T) {
+func swampedStream(t *testing.T) *stream {
 	s := strictServer(t)
 	s.gate.waiting.Add(1)
 	require.Eventually(t, s.gate.swamped.Load, eventually, reviewInterval)
-	st := newStream(s, new(pass), nil, func() {}, func() {})
+	s.window.Store(int64(time.Minute))
+	return newStream(s, new(pass), nil, func() {}, func() {})
+}
+
+func TestASwampedNodeHangsUpOnlyOnABacklogOfCopies(t *testing.T) {
+	// read gives the stream turns until it has read the writes, each with its copies.
+	read := func(st *stream, writes, copies int) {
+		var input []byte
+		for key := range writes {
+			for range 1 + copies {
+				input = api.AppendFrame(input, rawMessage(frame(1, fmt.Sprint(key))))
+			}
+		}
+		for len(input) > 0 && !st.failed.Load() {
+			n := copy(st.room(false), input)
+			st.in.filled(n)
+			for input = input[n:]; st.in.ready(); {
+				st.takeTurn(time.Now())
+			}
+		}
+	}
+	st := swampedStream(t)
+	read(st, 1000, fairCopies)
+	require.False(t, st.failed.Load(), "a fair number of copies")
+	for range 10 {
+		read(st, 1, maxExcess/2)
+	}
+	require.False(t, st.failed.Load(), "it is read to its end each time")
+	read(st, 100, 100)
+	require.True(t, st.failed.Load())
+}
+
+func TestASwampedNodeAnswersTheLastCopyOfEachWrite(t *testing.T) {
+	st := swampedStream(t)
 	totals := map[string]int64{"a": 1, "b": 2}
 	st.copies.note(frame(1, "a"), testNow, time.Minute, time.Now())
 	for key, total := range totals {
@@ -163,6 +231,7 @@ func TestCopiesAreBounded(t *testing.T) {
 		r.note(frame(1, string(rune('a'+i))), testNow, time.Minute, r.now)
 	}
 	require.Len(t, r.byContent, maxOriginals)
-	r.expire(r.now.Add(2 * calmTime))
+	r.expire(2*calmTime, true)
 	require.Nil(t, r.byContent)
+	require.EqualValues(t, allOriginals, r.room.Load())
 }

@@ -60,8 +60,8 @@ type gate struct {
 	limit   atomic.Int64
 	waiting atomic.Int64 // streams that are held back
 	closed  atomic.Bool
-	// swamped means that the node has long had more work than it can do. Waits are
-	// long whatever it does, so it then saves work where that costs only time.
+	// swamped means that the node has long had more work than it can do. It then
+	// spends as little as it can on copies: see turn.go.
 	swamped atomic.Bool
 
 	// Only review uses these.

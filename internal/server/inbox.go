@@ -49,7 +49,7 @@ func (in *inbox) room(bulk bool) ([]byte, error) {
 	switch {
 	case len(in.pending) > size/2, in.wasFilled && size < freeInboxSize:
 		size *= 2
-	case bulk && in.wasFilled && in.buffered.Load() < maxBuffered/2:
+	case bulk && in.wasFilled && len(in.pending) > 0 && in.buffered.Load() < maxBuffered/2:
 		size = max(size, bulkInboxSize)
 	case len(in.pending) == 0:
 		size = min(size, freeInboxSize)

@@ -53,6 +53,7 @@ type Config struct {
 	// Tokens, if set, decides who may do what: see access.go.
 	Tokens *token.Checker
 	// WaitingMemory, if set, bounds the bytes of the calls that wait for stalled or hot shards.
+	// It bounds those of the writes that are remembered for their copies too.
 	WaitingMemory int64
 }
 
@@ -89,6 +90,8 @@ type Server struct {
 	connections    atomic.Int64
 	maxConnections int64
 	buffered       atomic.Int64
+	// vacancies is how many more writes the streams may remember: see copies.go.
+	vacancies atomic.Int64
 	// turn is held by the pump whose turn it is. The others queue for it.
 	turn chan struct{}
 
@@ -113,7 +116,9 @@ func New(config Config) *Server {
 		streams:        map[*stream]struct{}{},
 		stopped:        make(chan struct{}),
 	}
+	s.vacancies.Store(allOriginals)
 	if config.WaitingMemory > 0 {
+		s.vacancies.Store(min(config.WaitingMemory/originalMemory, allOriginals))
 		s.gate.roomAside = min(config.WaitingMemory/unitMemory, maxAside)
 	}
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

@@ -23,6 +23,7 @@ type stream struct {
 	owed    *atomic.Int64 // if set, the sum of open over all streams of a poller
 	replies *replies      // its poller's, if it has one
 	held    atomic.Bool   // it has requests, and waits for a turn
+	behind  atomic.Bool   // its last turn left input
 	failed  atomic.Bool   // it takes no more input
 	turns   atomic.Int64
 	excess  int // copies beyond fairCopies, since it was last read to its end
@@ -34,6 +35,7 @@ type stream struct {
 func newStream(server *Server, pass *pass, early []byte, wake, hangUp func()) *stream {
 	st := &stream{server: server, pass: pass, hangUp: hangUp}
 	st.in.start(&server.buffered, early)
+	st.copies.vacancies = &server.vacancies
 	st.out.buffered, st.out.wake = &server.buffered, wake
 	return st
 }
@@ -43,6 +45,7 @@ func (st *stream) end() {
 	st.hold(false)
 	st.in.close()
 	st.out.close()
+	st.copies.close()
 	st.server.forget(st)
 }
 

@@ -62,8 +62,10 @@ func (t *turn) take() {
 func (t *turn) end() {
 	st := t.stream
 	t.echoes.flush()
+	behind := st.in.ready() || st.in.wasFilled
+	st.behind.Store(behind)
 	switch {
-	case !t.swamped || !st.in.ready() && !st.in.wasFilled:
+	case !t.swamped || !behind:
 		st.excess = 0
 	case st.excess > maxExcess && !st.failed.Load():
 		st.fail(droppedFlooding, overloaded("this connection is full of copies, and ends here"))

@@ -24,7 +24,7 @@ type sighting struct {
 // watch stands in for every timer that a stream would need. It runs every
 // watchInterval. A client that vanishes while idle is left to TCP's keep-alive.
 func (st *stream) watch(now time.Time) {
-	st.copies.expire(now)
+	st.copies.expire(now, st.server.backend.Now, st.held.Load() || st.behind.Load())
 	st.watchToken(now)
 	seen := &st.seen
 	first := seen.healthy.IsZero()
