@@ -29,6 +29,7 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 | [The longest waits](waits.md) | Five that missed their limits, and why |
 | [Coming out of an outage](outages.md) | Why the oldest writes came last |
 | [Retry storms](storms.md) | Parking, merging and one forward |
+| [Overload that feeds itself](overload.md) | Four costs that grew with the wait, and hanging up on copies |
 | [Old and empty disks](old-disks.md) | Four layers, and the case that is left |
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
 | [Placement](placement.md) | Where replicas go |

@@ -89,6 +89,8 @@ That is about at the target, and still falling at the end, so we do not call it 
 173,000 through the same six cores. With only 200 hub servers and 1,100 scanners, 12 cores applied 379,000 of 600,000
 offered, at 2.7 attempts: the cost follows the writes that are open, and not the rate.
 
+The target was met later: see [overload.md](overload.md).
+
 **Why copies are merged in two places.** We meant to make them one, and found that neither can do the other's work.
 The port knows a copy by its bytes, on one stream, before decoding, and keeps answers. The router knows it by its id, from any
 connection, protocol or node, but only while the shard has no owner. In the router alone, each copy would

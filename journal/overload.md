@@ -1,0 +1,75 @@
+# Overload that feeds itself
+
+## The problem
+
+An independent audit gave three nodes three cores, and three times the load that they pass at, from 6,000 clients that resend every 50 ms.
+The target is 80% of the best rate, or 44,000 writes a second. It got 31,400. [Earlier work](storms.md#crude-clients-and-overload-together) had made a copy
+cheap, and we had put the rest down to the price of reading 3 million a second.
+
+    waybill bench --rate 165000 --crude 1 --duration 30s --window 1m --check-time 1s --drain 1s --server-cpus 10-12 --load-cpus 13-31
+
+**That was a wrong guess.** The clients *sent* 3 million. A node's counters showed that it read only some 170,000, and the rest piled up.
+They also showed that a third of the writes that reached an owner were duplicates, and that more than half cost a search of the store.
+
+Under overload the clients keep 250,000 writes open, so each waits 5 s or more. Four costs grew with that wait, and each made it longer.
+
+| The cost | Why | What we did |
+|---|---|---|
+| Copies got past the door | The port forgot an answer after 2 s by its own clock, while the copies still lay in the socket. | While a stream is behind, its own seqs tell how far it has been read. |
+| First attempts searched the disk | An owner remembered 3 s of clients, and every write was older. | It remembers half as long again as first attempts are late, up to 20 s (`internal/owner/reach.go`). |
+| The library resent too | It gave a busy node 5 s. | It waits while the node is still answering what was sent earlier. |
+| A hundred copies lay between two writes | That is 5 s of them. | See below. |
+
+## The options for the copies
+
+- **Answer the last only.** Of the copies of one write that a turn reads, only the last gets a response. They must still be read.
+- **Hang up.** That discards a backlog unread, and the client sends each open write once more. It costs a handshake, and a hub server meanwhile sends through other nodes.
+
+Both apply only once streams have waited for a second. These ran alternately, on a shared machine with light work on its other cores:
+
+| Applied a second | | | |
+|---|--:|--:|--:|
+| Before (4893a6e) | 32,197 | 28,599 | 34,254 |
+| The first three mended, with larger reads | 36,881 | 41,681 | 42,768 |
+| And the last only (58c9a8b) | 56,372 | 41,626 | 47,219 |
+| Or hanging up, after 300 copies too many | 52,173 | 47,811 | 62,857 |
+| **Both** | 62,524 | 61,764 | 50,331 |
+
+The noise is as large as the differences among the last three. We kept both: the first spares the node and the client the responses, and only
+the second bounds what a write can cost. Without it, one run in three missed.
+
+| Hanging up after | | | |
+|---|--:|--:|--:|
+| 300 too many, at once | 55,711 | 54,345 | 63,516 |
+| 512, at the turn's end | 50,054 | 53,232 | 59,126 |
+| **2,048,** at the turn's end (941b6d4) | 49,840 | 53,692 | 67,158 |
+
+These have no TLS. With it, a handshake is probably worth some thousands of copies, and [storms of handshakes](outages.md) have hurt us before. So we took the most patient.
+
+Rejected without being built: the library could keep fewer writes open when told to wait. But the load's crude clients are made of the library, so that would have weakened the test.
+Serving a few hub servers at once and starving the rest would save no copies, as the starved go on sending.
+
+## What failed
+
+**Larger reads alone** (32 KiB for 4) gave 28,400 in one run, against 29,700.
+
+**Holding a turn's replies for up to 100 ms,** to send them in one packet. With the library's own clients it seemed to lift 56,000 a second to 94,000, in single runs made minutes apart.
+In alternating runs it gave 100,230, 112,191 and 89,745, against 105,688, 98,338 and 102,786 without. It is in 58c9a8b, and was removed in 4767524.
+
+**Forgetting by seq alone** was a leak, which an independent review found within minutes. A client whose clock lags never seemed to be read past anything, so each of
+its connections kept 2,048 answers. A node with a budget of 256 MiB reached 507. A stream that is read to its end now forgets by the clock, and all streams share one bound. The same run peaks at 175 MiB.
+
+## Memory that would not level off
+
+The same audit saw memory grow by 13 to 28% in the last quarter of a minute, at the best rate. We suspected the copies, or the early touching of pages. It was neither:
+with the library's own clients, memory climbed for 150 s. The live heap grew by 0.9 MiB a second, as the places of the retained log filled, and `GOGC=400` made five of each.
+
+| A node's resident MiB at 55,000 writes a second, after | 30 s | 60 s | 90 s | 120 s | Collections from 10 to 120 s |
+|---|--:|--:|--:|--:|--:|
+| Four times the live heap | 1,016 | 1,182 | 1,328 | 1,435 | 10 |
+| **At most a quarter of the budget, or 4 s of garbage** (49f37ec) | 869 | 934 | 1,036 | 1,082 | 14 |
+
+One run each, of the command above with `--rate 55000 --duration 120s` and no `--crude`. It was bounded before too, and we thought of calling the test wrong. But memory that follows the load
+is easier to watch, and a busy node still collects as rarely as its budget allows. Taking the whole budget at the start would have passed as well, and left a test that cannot fail.
+
+The drill had a bug of its own. It took a node's notice that requests wait their turn for the answer to its request for the map, and so could not count the leases.
