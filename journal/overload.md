@@ -8,7 +8,7 @@ cheap, and we had put the rest down to the price of reading 3 million a second.
 
     waybill bench --rate 165000 --crude 1 --duration 30s --window 1m --check-time 1s --drain 1s --server-cpus 10-12 --load-cpus 13-31
 
-**That was a wrong guess.** The clients *sent* 3 million. A node's counters showed that it read only some 170,000, and the rest piled up.
+**That was a wrong guess.** The clients *sent* 3 million. The counters showed that each node read only some 170,000, and the rest piled up.
 They also showed that a third of the writes that reached an owner were duplicates, and that more than half cost a search of the store.
 
 Under overload the clients keep 250,000 writes open, so each waits 5 s or more. Four costs grew with that wait, and each made it longer.
@@ -44,7 +44,7 @@ the second bounds what a write can cost. Without it, one run in three missed.
 | 512, at the turn's end | 50,054 | 53,232 | 59,126 |
 | **2,048,** at the turn's end (941b6d4) | 49,840 | 53,692 | 67,158 |
 
-These have no TLS. With it, a handshake is probably worth some thousands of copies, and [storms of handshakes](outages.md) have hurt us before. So we took the most patient.
+These have no TLS. With it, a handshake probably costs as much as some thousands of copies, and [storms of handshakes](outages.md) have hurt us before. So we took the most patient.
 
 Rejected without being built: the library could keep fewer writes open when told to wait. But the load's crude clients are made of the library, so that would have weakened the test.
 Serving a few hub servers at once and starving the rest would save no copies, as the starved go on sending.
@@ -70,6 +70,6 @@ with the library's own clients, memory climbed for 150 s. The live heap grew by 
 | **At most a quarter of the budget, or 4 s of garbage** (49f37ec) | 869 | 934 | 1,036 | 1,082 | 14 |
 
 One run each, of the command above with `--rate 55000 --duration 120s` and no `--crude`. It was bounded before too, and we thought of calling the test wrong. But memory that follows the load
-is easier to watch, and a busy node still collects as rarely as its budget allows. Taking the whole budget at the start would have passed as well, and left a test that cannot fail.
+is easier to watch, and the 4 s keep a busy node from collecting much more often. Taking the whole budget at the start would have passed as well, and left a test that cannot fail.
 
 The drill had a bug of its own. It took a node's notice that requests wait their turn for the answer to its request for the map, and so could not count the leases.
