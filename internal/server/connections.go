@@ -6,6 +6,9 @@ import (
 	"syscall"
 )
 
+// receiveBuffer is about how many bytes a stream may have on their way, or unread in the kernel.
+const receiveBuffer = 128 << 10
+
 // countConnection hangs up on a client that is one too many. A hijacked
 // connection stays in the count until its stream ends.
 func (s *Server) countConnection(conn net.Conn, state http.ConnState) {
@@ -30,8 +33,19 @@ func connectionLimit() int64 {
 	return max(int64(files.Cur)-spare, int64(files.Cur)/2)
 }
 
+// boundReceiving keeps the kernel from holding megabytes for each stream that waits its turn.
+// It has one pool for all sockets, and once that is spent it drops the nodes' own packets too.
+func boundReceiving(conn net.Conn) {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		boundReceiving(wrapper.NetConn())
+	} else if tcp, ok := conn.(interface{ SetReadBuffer(int) error }); ok {
+		_ = tcp.SetReadBuffer(receiveBuffer) // The stream works without.
+	}
+}
+
 // startStream takes over conn, unless it fails or the server has stopped.
 func (s *Server) startStream(pass *pass, early []byte) error {
+	boundReceiving(pass.conn)
 	st, start := s.pollers.adopt(pass, early)
 	if st == nil {
 		st, start = newPump(s, pass, early)

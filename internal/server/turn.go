@@ -25,6 +25,7 @@ type turn struct {
 	stream  *stream
 	now     time.Time
 	left    int
+	bytes   int // handled so far
 	swamped bool
 	echoes  echoes
 }
@@ -56,13 +57,15 @@ func (t *turn) take() {
 			t.left--
 		}
 		st.in.handled(size)
+		t.bytes += size
 	}
 }
 
 func (t *turn) end() {
 	st := t.stream
 	t.echoes.flush()
-	behind := st.in.ready() || st.in.wasFilled
+	// A client that had filled the kernel's buffer has more in its own.
+	behind := st.in.ready() || st.in.wasFilled || t.bytes > receiveBuffer/2
 	st.behind.Store(behind)
 	switch {
 	case !t.swamped || !behind:
