@@ -103,6 +103,9 @@ func (b *balancer) round(ctx context.Context, state *catalog.State) (busy bool, 
 		d.apply(s)
 		return nil
 	})
+	if err == nil && len(d.changes) > 0 {
+		b.log.Info("placed shards anew", "shards", len(d.changes), "first", d.changes[0].Shard, "on", d.changes[0].Nodes)
+	}
 	if err == nil && d.seats != nil {
 		b.log.Info("changed the catalog's seats", "from", state.Seats, "to", d.seats)
 	}
