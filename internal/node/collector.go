@@ -8,58 +8,37 @@ import (
 	"time"
 )
 
-// Garbage is left to pile up, so that collections are rare. Go would allow a
+// Garbage is left to pile up, so that collections are rare. Go knows only a
 // multiple of the live heap, but that fills slowly with the places of the retained
 // log, and the node's memory would climb for minutes at five times the pace.
 const (
-	garbagePerLive = 4
-	// garbageTime is the least time between collections, as far as garbagePerLive and the budget allow.
-	garbageTime     = 4 * time.Second
+	garbagePerLive  = 4
 	collectorPeriod = 250 * time.Millisecond
 )
 
-// collector sets how much garbage may pile up between two collections.
-type collector struct {
-	// usual is the most that the live heap alone calls for, in bytes.
-	usual float64
-	// recent is about what was allocated in the last garbageTime, and total all there ever was.
-	recent, total float64
-	percent       int
+// gcPercent returns the GOGC that lets no more than garbage pile up, unless the live heap is larger still.
+func gcPercent(live, garbage int64) int {
+	return int(min(max(100*garbage/max(live, 1), 100), 100*garbagePerLive))
 }
 
-// observe takes the heap's sizes once a period, and returns a new GOGC if one is due.
-func (c *collector) observe(live, allocated float64) (percent int, changed bool) {
-	c.recent += allocated - c.total - c.recent*collectorPeriod.Seconds()/garbageTime.Seconds()
-	c.total = allocated
-	live = max(live, 1<<20)
-	room := max(min(garbagePerLive*live, c.usual), c.recent)
-	percent = min(max(int(100*room/live), 100), 100*garbagePerLive)
-
-	// Each change stops the world for a moment, so small ones are not made.
-	if 20*max(percent-c.percent, c.percent-percent) <= c.percent {
-		return c.percent, false
-	}
-	c.percent = percent
-	return percent, true
-}
-
-// collectWithin steers Go's collector for a node's budget until ctx ends, unless the operator has set GOGC.
-func collectWithin(ctx context.Context, memory int64) {
+// limitGarbage steers Go's collector until ctx ends, unless the operator has set GOGC.
+func (b budget) limitGarbage(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	c := collector{usual: float64(memory) / 4}
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	ticker := time.NewTicker(collectorPeriod)
 	defer ticker.Stop()
-	for {
+	for percent := 100 * garbagePerLive; ; {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
-		metrics.Read(heap)
-		if percent, changed := c.observe(float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64())); changed {
+		metrics.Read(live)
+		// A new setting stops the world for a moment, but the live heap changes only with a collection.
+		if next := gcPercent(int64(live[0].Value.Uint64()), b.garbage); next != percent {
+			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}

@@ -6,19 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGarbageFollowsTheLoadAndNotTheLiveHeap(t *testing.T) {
-	const mib = 1 << 20
-	c, allocated := collector{usual: 500 * mib}, 0.0
-	garbage := func(live, perSecond float64) float64 {
-		for range 200 {
-			allocated += perSecond * mib * collectorPeriod.Seconds()
-			c.observe(live*mib, allocated)
-		}
-		return live * float64(c.percent) / 100
-	}
-	require.InEpsilon(t, 200, garbage(50, 1), 0.06, "a small node stays small")
-	require.InEpsilon(t, 500, garbage(150, 80), 0.06)
-	require.InEpsilon(t, 500, garbage(300, 80), 0.06)
-	require.InEpsilon(t, 1000, garbage(300, 250), 0.06, "a busy node does not collect more often for it")
-	require.InEpsilon(t, 900, garbage(900, 1), 0.06, "a large heap is not marked over and over")
+func TestGarbageDoesNotGrowWithTheLiveHeap(t *testing.T) {
+	garbage := func(live int64) int64 { return live * int64(gcPercent(live, 600)) / 100 }
+	require.EqualValues(t, 200, garbage(50), "a small node stays small")
+	require.EqualValues(t, 600, garbage(200))
+	require.EqualValues(t, 600, garbage(300))
+	require.EqualValues(t, 900, garbage(900), "a large heap is not marked over and over")
 }

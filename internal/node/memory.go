@@ -21,7 +21,8 @@ type budget struct {
 	checkpoint int64
 	// The store's filters and the places of the retained log's entries are in the heap.
 	filters, places int64
-	heap            int64
+	// garbage is the part of the heap that may pile up between collections.
+	heap, garbage int64
 }
 
 // splitMemory leaves a tenth unused, as Go's limit on its heap is a soft one.
@@ -32,6 +33,7 @@ func splitMemory(total int64) budget {
 		checkpoint: min(total/32, 256<<20),
 		filters:    total / 16,
 		places:     total / 10,
+		garbage:    total / 4,
 	}
 	b.heap = total - total/10 - fixedMemory - b.heads
 	if !blocksInHeap {

@@ -133,7 +133,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	loops.Go(n.runRounds)
 	loops.Go(func() { n.pacer.Run(n.failed) })
 	loops.Go(func() { n.heap.StayAhead(n.failed) })
-	loops.Go(func() { collectWithin(n.failed, n.config.Memory) })
+	loops.Go(func() { splitMemory(n.config.Memory).limitGarbage(n.failed) })
 	loops.Go(n.host.runSyncs)
 	loops.Go(n.followRoots)
 	ctx, stop := context.WithCancel(ctx)
