@@ -14,10 +14,10 @@ const (
 
 	// The longer a crude client waits, the more copies lie between its writes, and the
 	// longer it takes to get to them. So a swamped node hangs up once it has read
-	// maxExcess more than fairCopies for each request, which cost it about as much as a
-	// handshake will. That discards the rest unread, and the client sends each write once more.
+	// maxExcess more than fairCopies for each request without catching up. That
+	// discards the rest unread, and the client sends each write once more.
 	fairCopies = 16
-	maxExcess  = 2048
+	maxExcess  = 512
 )
 
 // turn is a stream's chance to submit some requests. Copies among them don't count.
@@ -64,8 +64,8 @@ func (t *turn) take() {
 func (t *turn) end() {
 	st := t.stream
 	t.echoes.flush()
-	// A client that had filled the kernel's buffer has more in its own.
-	behind := st.in.ready() || st.in.wasFilled || t.bytes > receiveBuffer/2
+	// A client that may have filled the kernel's buffer has more in its own. Small packets fill it early.
+	behind := st.in.ready() || st.in.wasFilled || t.bytes > receiveBuffer/4
 	st.behind.Store(behind)
 	switch {
 	case !t.swamped || !behind:
