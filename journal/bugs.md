@@ -404,3 +404,8 @@ A node names a position once it has a checkpoint, so only one without was expose
 
 **Fix.** The mark that tells which segments were dropped now has the start in its name. `3ef2e05`. We first put it into the mark's contents, but then a flipped bit there
 went unreported, which two tests rightly refused. Marks of the old form still count. Older programs cannot read the new one, and would take the log for damaged.
+
+## Unread streams could spend the kernel's memory
+
+Under a long overload, an independent audit saw all three nodes lose their leases for up to a second. No answer was wrong. Every queue of ours had a bound, but the kernel's
+buffers behind them did not. [Overload that feeds itself](overload.md#the-kernels-queue-had-no-bound) has that, and a leak that the same work brought in and lost again.

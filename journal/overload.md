@@ -42,9 +42,27 @@ the second bounds what a write can cost. Without it, one run in three missed.
 |---|--:|--:|--:|
 | 300 too many, at once | 55,711 | 54,345 | 63,516 |
 | 512, at the turn's end | 50,054 | 53,232 | 59,126 |
-| **2,048,** at the turn's end (941b6d4) | 49,840 | 53,692 | 67,158 |
+| 2,048, at the turn's end (941b6d4) | 49,840 | 53,692 | 67,158 |
 
-These have no TLS. With it, a handshake probably costs as much as some thousands of copies, and [storms of handshakes](outages.md) have hurt us before. So we took the most patient.
+These have no TLS. With it, a handshake probably costs as much as some thousands of copies, and [storms of handshakes](outages.md) have hurt us before. So we took the most patient, at first.
+
+## The kernel's queue had no bound
+
+The audit then passed goodput narrowly (81 and 85%), but some 85 s into one run all three nodes lost touch with each other for up to a second. One shard had changed its term before that.
+The kernel's counters showed that TCP had run short of memory. Linux let each unread stream's buffer grow to 32 MiB, and it has one pool for all sockets, the nodes' own included.
+That is the likely cause of the lapses. We never learnt what moved the one shard: it may have been the balancer, which now logs what it places.
+
+A stream now gets 128 KiB. But then a turn empties the socket, and a stream with megabytes still to come looked as if it had caught up. Hang-ups became rare, and hub servers
+got a few writes a turn. So a turn that reads much counts as behind, and the node is less patient.
+
+| Receive buffer | Behind from | Hangs up after | Applied a second, on a slow host | On a fast one | TCP's MiB on the machine, the clients' included |
+|---|--:|--:|--:|--:|--:|
+| Linux's choice (f1c007b) | | 2,048 | 24,928 | 47,534 | 4,187; 4,826 |
+| 128 KiB (bca234e) | 64 KiB | 2,048 | 23,767 | 58,732 | 3,634; 2,732 |
+| 512 KiB | 64 KiB | 2,048 | 34,255 | 59,600 | 4,017; 3,505 |
+| **128 KiB** | **32 KiB** | **512** | 37,941 | 65,191 | 2,125; 2,638 |
+
+The host sped up during the first round, so that column flatters the lower rows. The price is that one stream carries at most about 128 KiB a round trip.
 
 Rejected without being built: the library could keep fewer writes open when told to wait. But the load's crude clients are made of the library, so that would have weakened the test.
 Serving a few hub servers at once and starving the rest would save no copies, as the starved go on sending.
@@ -67,9 +85,17 @@ with the library's own clients, memory climbed for 150 s. The live heap grew by 
 | A node's resident MiB at 55,000 writes a second, after | 30 s | 60 s | 90 s | 120 s | Collections from 10 to 120 s |
 |---|--:|--:|--:|--:|--:|
 | Four times the live heap | 1,016 | 1,182 | 1,328 | 1,435 | 10 |
-| **At most a quarter of the budget, or 4 s of garbage** (49f37ec) | 869 | 934 | 1,036 | 1,082 | 14 |
+| At most a quarter of the budget, or 4 s of garbage (49f37ec) | 869 | 934 | 1,036 | 1,082 | 14 |
 
-One run each, of the command above with `--rate 55000 --duration 120s` and no `--crude`. It was bounded before too, and we thought of calling the test wrong. But memory that follows the load
-is easier to watch, and the 4 s keep a busy node from collecting much more often. Taking the whole budget at the start would have passed as well, and left a test that cannot fail.
+One run each, of the command above with `--rate 55000 --duration 120s` and no `--crude`. It was bounded before too, and we thought of calling the test wrong. But memory that levels off early
+is easier to watch. Taking the whole budget at the start would have passed as well, and left a test that cannot fail.
+
+The 4 s were meant to spare a busy node. **They made memory swing with the load:** the audit saw it grow by 15 and 13% under overload, and we saw 25% as a backlog drained.
+And they bought nothing. With **a quarter of the budget and no more** (9e02f0e), in alternating runs of `bench/trial 180000 30s`:
+
+| | p99 in ms | CPU, µs a write | The largest node's MiB |
+|---|---|---|---|
+| 4893a6e | 54.1, 31.6, 28.1 | 55.7, 53.3, 52.7 | 1,472, 1,431, 1,467 |
+| 9e02f0e | 38.7, 29.7, 29.1 | 55.0, 52.7, 52.8 | 1,095, 1,138, 1,116 |
 
 The drill had a bug of its own. It took a node's notice that requests wait their turn for the answer to its request for the map, and so could not count the leases.
