@@ -19,8 +19,9 @@ type Heap struct {
 }
 
 // StayAhead keeps the pages resident that the heap is about to grow into, until ctx ends.
-// It takes none beyond the size at which the next collection is due.
-func (h Heap) StayAhead(ctx context.Context) {
+// It takes none beyond the size at which the next collection is due, nor more than garbage
+// bytes beyond the live heap: just after a collection, Go's goal may be about to be lowered.
+func (h Heap) StayAhead(ctx context.Context, garbage int) {
 	if len(h.pieces) == 0 {
 		return
 	}
@@ -28,7 +29,7 @@ func (h Heap) StayAhead(ctx context.Context) {
 	defer ticker.Stop()
 	var lead lead
 	for gauge := newGauge(); ; {
-		from, to := lead.advance(gauge.read())
+		from, to := lead.advance(gauge.read(garbage))
 		for at := from; at < to && at/pieceSize < len(h.pieces) && ctx.Err() == nil; at += Size {
 			populate(h.pieces[at/pieceSize]+uintptr(at%pieceSize), Size)
 		}
@@ -80,12 +81,14 @@ func newGauge() gauge {
 		{Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/goal:bytes"},
+		{Name: "/gc/heap/live:bytes"},
 	}
 }
 
-func (g gauge) read() usage {
+func (g gauge) read(garbage int) usage {
 	metrics.Read(g)
 	value := func(i int) int { return int(g[i].Value.Uint64()) }
-	objects, unused := value(0), value(1)
-	return usage{used: objects + unused, allocated: value(2), goal: value(3) + unused}
+	objects, unused, allocated, goal, live := value(0), value(1), value(2), value(3), value(4)
+	// What is unused is large only while Go sweeps, and is filled before the heap grows.
+	return usage{used: objects + unused, allocated: allocated, goal: min(goal, live+garbage)}
 }

@@ -1,6 +1,8 @@
 package hugepage
 
 import (
+	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +24,13 @@ func TestTheLeadFollowsAllocationUpToTheGoal(t *testing.T) {
 		advance(8, 131, 1000)
 	}
 	require.Equal(t, [2]int{7, 8}, advance(7, 131, 1000), "an idle heap needs no lead")
+}
+
+func TestAHighGoalOfTheRuntimeIsNotFollowed(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100_000))
+	runtime.GC()
+	now := newGauge().read(10 * Size)
+	require.LessOrEqual(t, now.goal, now.used+11*Size)
 }
 
 func TestPopulatingChangesNothing(t *testing.T) {

@@ -132,8 +132,9 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	var loops sync.WaitGroup
 	loops.Go(n.runRounds)
 	loops.Go(func() { n.pacer.Run(n.failed) })
-	loops.Go(func() { n.heap.StayAhead(n.failed) })
-	loops.Go(func() { splitMemory(n.config.Memory).limitGarbage(n.failed) })
+	budget := splitMemory(n.config.Memory)
+	loops.Go(func() { n.heap.StayAhead(n.failed, int(budget.garbage)) })
+	loops.Go(func() { budget.limitGarbage(n.failed) })
 	loops.Go(n.host.runSyncs)
 	loops.Go(n.followRoots)
 	ctx, stop := context.WithCancel(ctx)
