@@ -98,4 +98,8 @@ And they bought nothing. With **a quarter of the budget and no more** (9e02f0e),
 | 4893a6e | 54.1, 31.6, 28.1 | 55.7, 53.3, 52.7 | 1,472, 1,431, 1,467 |
 | 9e02f0e | 38.7, 29.7, 29.1 | 55.0, 52.7, 52.8 | 1,095, 1,138, 1,116 |
 
+Memory still jumped by 11 to 13% in the next audit. We blamed the cache of heads, whose stripes all take a page at once, but that is only 32 MiB. Sampling every 3 s showed steps of 55 to 75 MiB
+that Go did not count as its own. So the early touching of pages had its part after all. Just after a collection, Go's goal is the new live heap times the *old* percentage, and
+while it sweeps, much of the heap counts as unused. We touched pages for both. Without that, three nodes stayed within 20 MiB of each other from the 18th second on, where they had been up to 70 apart.
+
 The drill had a bug of its own. It took a node's notice that requests wait their turn for the answer to its request for the map, and so could not count the leases.
