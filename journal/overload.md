@@ -103,3 +103,10 @@ that Go did not count as its own. So the early touching of pages had its part af
 while it sweeps, much of the heap counts as unused. We touched pages for both. Without that, three nodes stayed within 20 MiB of each other from the 18th second on, where they had been up to 70 apart.
 
 The drill had a bug of its own. It took a node's notice that requests wait their turn for the answer to its request for the map, and so could not count the leases.
+
+## What is left
+
+At 488f306 the audit's four runs passed, with 100 to 102% of the best rate and at most 7% of growth. It then ran other scenarios at half the best rate, and [two missed](../docs/audit.md#findings).
+
+In `storm`, p99 rose from 13 ms to about 40 some three times a second, also before the kill, and one such spike passed the limit of 50. The period matched the time in which
+all the stripes of the drill's trace fill together. **That was another wrong guess:** with the stripes out of step the spikes stayed, and we dropped the change.
