@@ -164,14 +164,18 @@ func TestFirstAttemptReadsNoRecords(t *testing.T) {
 	require.Zero(t, r.env.Stats.Finds)
 }
 
-func TestFirstAttemptsThatAreAllLateSoonReadNoRecords(t *testing.T) {
-	r := newRig(t)
-	for second := range 40 {
-		// One client is prompt, and would lift the floor above the others.
+// writeLate has two new clients write each second. One is prompt, and would lift the floor above the other.
+func (r *rig) writeLate(seconds int, lateness time.Duration) {
+	for second := range seconds {
 		r.settled(r.send(addOne(fmt.Sprint("prompt", second), r.now.Cluster, 0)))
-		r.settled(r.send(addOne(fmt.Sprint("late", second), r.now.Cluster-8_000_000, 0)))
+		r.settled(r.send(addOne(fmt.Sprint("late", second), r.now.Cluster-uint64(lateness.Microseconds()), 0)))
 		r.wait(time.Second)
 	}
+}
+
+func TestFirstAttemptsThatAreAllLateSoonReadNoRecords(t *testing.T) {
+	r := newRig(t)
+	r.writeLate(40, 8*time.Second)
 	require.Zero(t, r.env.Stats.Finds)
 	r.wait(time.Minute)
 	require.Zero(t, r.owner.Remembered())
@@ -179,11 +183,7 @@ func TestFirstAttemptsThatAreAllLateSoonReadNoRecords(t *testing.T) {
 
 func TestVeryLateFirstAttemptsDoNotMakeMemoryGrow(t *testing.T) {
 	r := newRig(t)
-	for second := range 120 {
-		r.settled(r.send(addOne(fmt.Sprint("prompt", second), r.now.Cluster, 0)))
-		r.settled(r.send(addOne(fmt.Sprint("late", second), r.now.Cluster-600_000_000, 0)))
-		r.wait(time.Second)
-	}
+	r.writeLate(120, 10*time.Minute)
 	require.Less(t, r.owner.Remembered(), 30)
 }
 

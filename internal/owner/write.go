@@ -15,12 +15,12 @@ func (o *Owner) decide(t *task) {
 		return
 	}
 	attempt, times := t.attempt(), o.times()
-	client := once.KeyOf(attempt.Client)
+	client, query := once.KeyOf(attempt.Client), attempt.Query(times)
 
 	var found state.Found
 	if attempt.Seq >= times.Horizon {
 		var known bool
-		found, known = o.recall(t, client, attempt.Query(times))
+		found, known = o.recall(t, client, query)
 		if !known {
 			return
 		}
@@ -42,7 +42,7 @@ func (o *Owner) decide(t *task) {
 	case once.Waiting:
 		o.hold(t, client)
 	case once.Fresh:
-		o.reach.note(attempt.Query(times).Since, o.env.Now.Cluster)
+		o.reach.note(query.Since, o.env.Now.Cluster)
 		o.evaluate(t, attempt, client)
 	}
 }
