@@ -36,11 +36,17 @@ func connectionLimit() int64 {
 // boundReceiving keeps the kernel from holding megabytes for each stream that waits its turn.
 // It has one pool for all sockets, and once that is spent it drops the nodes' own packets too.
 func boundReceiving(conn net.Conn) {
-	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		boundReceiving(wrapper.NetConn())
-	} else if tcp, ok := conn.(interface{ SetReadBuffer(int) error }); ok {
+	if tcp, ok := innermost(conn).(interface{ SetReadBuffer(int) error }); ok {
 		_ = tcp.SetReadBuffer(receiveBuffer) // The stream works without.
 	}
+}
+
+// innermost returns the connection beneath TLS and any other wrapper.
+func innermost(conn net.Conn) net.Conn {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return innermost(wrapper.NetConn())
+	}
+	return conn
 }
 
 // startStream takes over conn, unless it fails or the server has stopped.

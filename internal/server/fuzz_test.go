@@ -86,7 +86,7 @@ func FuzzStream(f *testing.F) {
 	})
 }
 
-// drain empties out, and counts the responses, which a strict decoder must accept.
+// drain empties out, and returns the responses, which a strict decoder must accept.
 func drain(t *testing.T, out *outbox) (responses []*api.Response) {
 	var output []byte
 	for chunk := out.next(); len(chunk) > 0; chunk = out.next() {

@@ -46,10 +46,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 
 // socketUnder returns the socket that carries conn, or nil.
 func socketUnder(conn net.Conn) *socket {
-	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		return socketUnder(wrapper.NetConn())
-	}
-	s, _ := conn.(*socket)
+	s, _ := innermost(conn).(*socket)
 	return s
 }
 
