@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	profiler "runtime/pprof"
 	"strconv"
 	"syscall"
 	"time"
@@ -142,6 +143,8 @@ func (s *serveCommand) runOrRestart(ctx context.Context) error {
 	if lookUpErr != nil {
 		return errors.Join(err, lookUpErr)
 	}
+	// A profiler's signal would outlive the exec, and kill the program before it had set its handlers.
+	profiler.StopCPUProfile()
 	return errors.Join(err, os.Setenv(restarted, "1"), syscall.Exec(binary, os.Args, os.Environ()))
 }
 
