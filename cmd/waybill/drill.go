@@ -40,6 +40,7 @@ func newDrillCommand() *cobra.Command {
 			if err := tune.Pin(loadCPUs); err != nil {
 				return err
 			}
+			defer tune.Heap(config.Rate + config.StormRate)()
 			config.ServeFlags, config.Out = args, cmd.OutOrStdout()
 			return runDrill(cmd, config)
 		},
