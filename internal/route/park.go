@@ -103,12 +103,17 @@ func (r *Router) release() {
 }
 
 func (r *Router) expireParked() {
+	expired := func(c *call.Call) bool { return r.now() >= c.Deadline }
+	// Looking only at deadlines is far cheaper than unpark, and a backlog is polled often.
+	if !slices.ContainsFunc(r.parked.calls, expired) {
+		return
+	}
 	r.unpark(func(c *call.Call) bool {
-		expired := r.now() >= c.Deadline
-		if expired {
-			r.refuse(c, api.Cause_NO_OWNER, "the shard has no owner at present")
+		if !expired(c) {
+			return false
 		}
-		return expired
+		r.refuse(c, api.Cause_NO_OWNER, "the shard has no owner at present")
+		return true
 	})
 }
 
