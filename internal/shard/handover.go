@@ -49,10 +49,10 @@ func (r *Replica) stepAside() {
 	}
 }
 
-// yieldToPreferred hands the shard to its placement's first node, once that is fit for it.
+// yieldToPreferred hands the shard to the node that should own it, once that is fit for it.
 func (r *Replica) yieldToPreferred() {
-	preferred, peers := r.situation().Target().Nodes[0], r.env.Peers
-	if preferred == r.state.Replica.Node() || !peers.LiveFor(preferred, probation) || !peers.Condition(preferred).Ready {
+	preferred, peers := r.heir(), r.env.Peers
+	if preferred == r.state.Replica.Node() {
 		return
 	}
 	// Two nodes that see the catalog at different moments may prefer each other.

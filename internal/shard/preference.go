@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/membership"
 )
 
@@ -23,20 +24,36 @@ func (r *Replica) rank() int {
 // byPreference returns the members with the preferred owner first. The rest
 // take turns from shard to shard, so that a dead node's shards are shared out.
 func (r *Replica) byPreference() []membership.Member {
-	members := r.state.Group.Members
-	turn := int(r.state.Shard * 0x9e3779b1 >> 16) // Placements repeat with the shard's number, so mix it.
 	target := r.situation().Target().Nodes
-	order := func(m membership.Member) int {
-		switch i := slices.Index(target, m.ID.Node()); {
-		case i < 0:
-			return len(target) + 1
-		case i == 0:
-			return 0
-		default:
-			return 1 + (i+turn)%(len(target)-1)
+	return slices.SortedStableFunc(slices.Values(r.state.Group.Members), func(a, b membership.Member) int {
+		return r.preference(a.ID.Node(), target) - r.preference(b.ID.Node(), target)
+	})
+}
+
+// preference is lower for a node that should sooner own the shard.
+func (r *Replica) preference(node cluster.NodeID, target []cluster.NodeID) int {
+	turn := int(r.state.Shard * 0x9e3779b1 >> 16) // Placements repeat with the shard's number, so mix it.
+	switch i := slices.Index(target, node); {
+	case i < 0:
+		return len(target) + 1
+	case i == 0:
+		return 0
+	default:
+		return 1 + (i+turn)%(len(target)-1)
+	}
+}
+
+// heir returns the most preferred node that is fit to own shards, which may be this one. Elections alone
+// would not share out an absent node's shards: after an outage, the one with the longest logs wins them all.
+func (r *Replica) heir() cluster.NodeID {
+	target, peers := r.situation().Target().Nodes, r.env.Peers
+	heir := r.state.Replica.Node()
+	for _, node := range target {
+		if r.preference(node, target) < r.preference(heir, target) && peers.LiveFor(node, probation) && peers.Condition(node).Ready {
+			heir = node
 		}
 	}
-	return slices.SortedStableFunc(slices.Values(members), func(a, b membership.Member) int { return order(a) - order(b) })
+	return heir
 }
 
 func (r *Replica) couldOwn(m membership.Member) bool {
