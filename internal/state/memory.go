@@ -76,6 +76,20 @@ func (m *Memory) Head(shard uint32, key string) ([]byte, error) {
 	return bytes.Clone(m.shard(shard).heads[key]), nil
 }
 
+// Latest implements Reader. It goes by the order of keys, as it does not know that of writes.
+func (m *Memory) Latest(shard uint32, limit int) (latest []Head, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	heads := m.shard(shard).heads
+	for _, key := range slices.Sorted(maps.Keys(heads)) {
+		if limit > 0 {
+			latest = append(latest, Head{Key: key, Value: bytes.Clone(heads[key])})
+			limit -= len(key) + len(heads[key])
+		}
+	}
+	return latest, nil
+}
+
 // Events implements Reader.
 func (m *Memory) Events(shard uint32, key, field string, first, last uint64) ([]*api.Event, error) {
 	m.mu.Lock()

@@ -23,6 +23,10 @@ type Reader interface {
 	// Head returns the head of a record, or nil if the key was never written or was erased.
 	Head(shard uint32, key string) ([]byte, error)
 
+	// Latest returns the heads of some of a shard's records, each as Head would, and
+	// prefers those written last. It stops once it has read limit bytes of keys and heads.
+	Latest(shard uint32, limit int) ([]Head, error)
+
 	// Events returns the events of a history from position first to last, which
 	// all exist. It stops early once their texts come to api.MaxPageSize.
 	// If the record is erased meanwhile, it may return any events, or ErrNoEvent.
@@ -34,6 +38,12 @@ type Reader interface {
 	// Due returns, in order, up to limit deadlines that come after the given one
 	// and have passed by now. Unlike the others, it sees only durable state.
 	Due(shard uint32, after Deadline, now uint64, limit int) ([]Deadline, error)
+}
+
+// Head is a record's head, which is empty if the record was erased.
+type Head struct {
+	Key   string
+	Value []byte
 }
 
 // Deadline is when a record expires.

@@ -27,11 +27,11 @@ type batch struct {
 	packNumber uint64
 
 	// Scratch space.
-	byKey, byClient sorter
-	write           entry.Write
-	events          []event
-	stretches       []stretch
-	key, value      []byte
+	sorters    sorters
+	write      entry.Write
+	events     []event
+	stretches  []stretch
+	key, value []byte
 }
 
 // newBatch is called in a new epoch, for about size bytes of writes. The batch must be ended.
@@ -56,32 +56,29 @@ func (s *Store) newBatch(size int) (*batch, error) {
 
 // add writes what one slot has buffered. Slots must come in rising order.
 func (b *batch) add(slot slot, chunks []chunk) {
-	b.slot, b.packNumber = slot, 0
-	b.byKey.reset()
-	b.byClient.reset()
-	w := &b.write
+	b.sorters.reset()
 	for i, chunk := range chunks {
-		for at := range walk(placeOf(i, 0), chunk.writes, w) {
-			if len(w.Key) > 0 {
-				b.byKey.add(w.Key, at)
-			}
-			if !chunk.effectsOnly && !w.Erases() {
-				b.byClient.add(w.Client, at)
-			}
-		}
+		b.sorters.add(i, chunk, &b.write)
 		b.count(len(chunk.writes))
 	}
+	b.addInOrder(slot, chunks, &b.sorters.byKey, &b.sorters.byClient)
+}
+
+// addInOrder is add for writes whose orders are known.
+func (b *batch) addInOrder(slot slot, chunks []chunk, byKey, byClient order) {
+	b.slot, b.packNumber = slot, 0
+	w := &b.write
 	read := func(at place) {
 		chunk, offset := at.split()
 		b.count(readWrite(chunks[chunk].writes[offset:], w))
 	}
 
-	b.byClient.each(func(at place, _ bool) {
+	byClient.each(func(at place, _ bool) {
 		read(at)
 		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
 	})
 	var marked, erased bool
-	b.byKey.each(func(at place, last bool) {
+	byKey.each(func(at place, last bool) {
 		read(at)
 		marked = marked || fields.Marked(w.Head)
 		if w.Erases() {

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 
@@ -36,6 +38,9 @@ func (w *writer) compare(s, model state.Reader, shard uint32, keptFrom uint64) e
 			}
 		}
 	}
+	if err := compareLatest(s, model, shard, w.random.IntN(400)); err != nil {
+		return err
+	}
 	for _, client := range testClients {
 		if err := w.compareRecords(s, model, shard, client, keptFrom); err != nil {
 			return err
@@ -43,6 +48,30 @@ func (w *writer) compare(s, model state.Reader, shard uint32, keptFrom uint64) e
 	}
 	if w.expiring {
 		return compareDeadlines(s, model, shard, w.random.Uint64N(2*w.now))
+	}
+	return nil
+}
+
+// compareLatest wants true heads wherever the limit falls, and all of them if there is none.
+func compareLatest(s, model state.Reader, shard uint32, limit int) error {
+	for _, limit := range []int{limit, math.MaxInt} {
+		latest, err := s.Latest(shard, limit)
+		if err != nil {
+			return err
+		}
+		for _, key := range testKeys {
+			want, _ := model.Head(shard, key)
+			listed := false
+			for _, got := range latest {
+				if got.Key == key && !bytes.Equal(got.Value, want) {
+					return fmt.Errorf("%w: shard %d, latest head of %q: %q, not %q", errDiffers, shard, key, got.Value, want)
+				}
+				listed = listed || got.Key == key
+			}
+			if !listed && want != nil && limit == math.MaxInt {
+				return fmt.Errorf("%w: shard %d, no latest head of %q", errDiffers, shard, key)
+			}
+		}
 	}
 	return nil
 }

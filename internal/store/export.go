@@ -59,6 +59,7 @@ func (s *snapshot) writeEffects(out *frameWriter) (err error) {
 		return err
 	}
 	defer finish(texts.iter, &err)
+	texts.keepPacksOpen()
 
 	var list []stretch
 	write := entry.Write{Events: make([]entry.Event, 1)}

@@ -66,11 +66,28 @@ func (e *event) appendTo(pack []byte) []byte {
 	return codec.AppendBytes(codec.AppendFixed(codec.AppendBytes(pack, e.client), e.seq), e.text)
 }
 
+// maxOpenPacks is in bytes, and enough for about a thousand epochs.
+const maxOpenPacks = 4 << 20
+
 // textReader fetches the events of stretches, with an iterator of its own.
 type textReader struct {
 	iter *pebble.Iterator
 	slot slot
 	key  []byte
+	// open, if set, keeps the last pack read of each epoch, while there is room.
+	open map[uint64]openPack
+	room int
+}
+
+type openPack struct {
+	number uint64
+	texts  []byte
+}
+
+// keepPacksOpen suits a reader that goes through the records in order of key. Each epoch's
+// packs are in that order too, so it then reads each pack once, and not once for each event.
+func (t *textReader) keepPacksOpen() {
+	t.open, t.room = make(map[uint64]openPack), maxOpenPacks
 }
 
 func (r *reading) texts() (*textReader, error) {
@@ -80,10 +97,11 @@ func (r *reading) texts() (*textReader, error) {
 
 func (t *textReader) fetch(s stretch, visit func(event)) error {
 	t.key = textsKey(t.key[:0], s.epoch, t.slot, s.pack)
-	if !t.iter.SeekPrefixGE(t.key) || s.offset > uint64(len(t.iter.Value())) {
+	texts, found := t.pack(s)
+	if !found || s.offset > uint64(len(texts)) {
 		return cmp.Or(t.iter.Error(), damaged("the texts at %q are missing", t.key))
 	}
-	r := codec.NewReader(t.iter.Value()[s.offset:])
+	r := codec.NewReader(texts[s.offset:])
 	for position := s.first; position-s.first < s.count; position++ {
 		e := event{s.field, position, r.Bytes(), r.Fixed(), r.Bytes()}
 		if r.Err() != nil {
@@ -92,6 +110,22 @@ func (t *textReader) fetch(s stretch, visit func(event)) error {
 		visit(e)
 	}
 	return nil
+}
+
+// pack returns the pack at t.key, which holds s. It is good until the next call.
+func (t *textReader) pack(s stretch) (texts []byte, found bool) {
+	last, isOpen := t.open[s.epoch]
+	if isOpen && last.number == s.pack {
+		return last.texts, true
+	}
+	if !t.iter.SeekPrefixGE(t.key) {
+		return nil, false
+	}
+	texts = t.iter.Value()
+	if growth := len(texts) - len(last.texts); t.open != nil && growth <= t.room {
+		t.open[s.epoch], t.room = openPack{s.pack, bytes.Clone(texts)}, t.room-growth
+	}
+	return texts, true
 }
 
 // A page collects the events from next to last, while there is room.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/parcelwise/waybill/internal/entry"
 	"github.com/parcelwise/waybill/internal/state"
 )
 
@@ -52,14 +53,37 @@ func (s *Store) Stage(shard uint32, r io.Reader) (state.Staged, error) {
 
 // piece is part of a snapshot, on its way to the disk.
 type piece struct {
-	slot   slot
-	chunks []chunk
-	err    error
+	slot            slot
+	chunks          []chunk
+	size            int
+	byKey, byClient sorted
+	// done gets the result of the piece's commit.
+	done chan error
 }
 
-// pieces wait for the next commit. A commit costs several syncs, and a node that
-// starts empty takes thousands of small snapshots, so all that wait share one.
+// newPiece does the sorting, which is over half the work, and which snapshots can do side by side.
+func newPiece(slot slot, chunks []chunk) *piece {
+	p := &piece{slot: slot, chunks: chunks, done: make(chan error, 1)}
+	var s sorters
+	var w entry.Write
+	for i, chunk := range chunks {
+		s.add(i, chunk, &w)
+		p.size += len(chunk.writes)
+	}
+	p.byKey, p.byClient = sortNow(&s.byKey), sortNow(&s.byClient)
+	return p
+}
+
+// sharedCommit is the size at which a commit takes no more pieces. If it took all,
+// their snapshots would end together, and the disk would idle while the next ones came.
+const sharedCommit = 16 << 20
+
+// pieces wait for a commit. A commit costs several syncs, and a node that
+// starts empty takes thousands of small snapshots, so those that wait share one.
 type pieces struct {
+	// turn is full while one of the waiting snapshots commits for the others.
+	turn chan struct{}
+
 	mu      sync.Mutex
 	waiting []*piece
 }
@@ -70,50 +94,61 @@ func (ps *pieces) add(p *piece) {
 	ps.waiting = append(ps.waiting, p)
 }
 
-// take returns the pieces in order of slot. A snapshot has only one at a time.
-func (ps *pieces) take() []*piece {
+// take returns the oldest pieces, in order of slot. A snapshot has only one at a time.
+func (ps *pieces) take() (taken []*piece, size int) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	taken := ps.waiting
-	ps.waiting = nil
+	for _, p := range ps.waiting {
+		if size < sharedCommit {
+			taken, size = append(taken, p), size+p.size
+		}
+	}
+	ps.waiting = slices.Delete(ps.waiting, 0, len(taken))
 	slices.SortFunc(taken, func(a, b *piece) int { return cmp.Compare(a.slot, b.slot) })
-	return taken
+	return taken, size
 }
 
 func (s *Store) stagePiece(slot slot, chunks []chunk) error {
-	p := &piece{slot: slot, chunks: chunks}
+	p := newPiece(slot, chunks)
 	s.pieces.add(p)
-	if err := s.holding(&s.building, s.commitPieces); err != nil {
-		return err
+	for len(p.done) == 0 {
+		select {
+		case err := <-p.done:
+			return err
+		case s.pieces.turn <- struct{}{}:
+		}
+		err := s.holding(&s.building, s.commitPieces)
+		<-s.pieces.turn
+		if err != nil {
+			return err
+		}
 	}
-	return p.err
+	return <-p.done
 }
 
+// commitPieces returns an error only if the store must fail, which all that wait will then find.
 func (s *Store) commitPieces() error {
-	taken := s.pieces.take()
+	taken, size := s.pieces.take()
 	if len(taken) == 0 {
 		return nil
 	}
-	next, size := s.planEpoch(), 0
-	for _, p := range taken {
-		for _, c := range p.chunks {
-			size += len(c.writes)
-		}
-	}
+	next := s.planEpoch()
 	b, err := s.newBatch(size)
 	if err != nil {
 		return err
 	}
 	for _, p := range taken {
-		b.add(p.slot, p.chunks)
-	}
-	paths, err := closeTables(append(b.end(next), s.writeNotes(next, nil))...)
-	if err == nil {
-		return s.exclusively(func() error { return s.commit(paths, next, nil) })
+		b.addInOrder(p.slot, p.chunks, p.byKey, p.byClient)
 	}
 	// Until its tables are whole, a snapshot can fail without harm to the store.
+	paths, result := closeTables(append(b.end(next), s.writeNotes(next, nil))...)
+	if result == nil {
+		if err := s.exclusively(func() error { return s.commit(paths, next, nil) }); err != nil {
+			return err
+		}
+	}
 	for _, p := range taken {
-		p.err = err
+		p.done <- result
 	}
 	return nil
 }

@@ -110,6 +110,7 @@ func newStore(config Config) *Store {
 	s.fs = disk{cmp.Or(config.FS, vfs.Default), failure, &s.sublevels}
 	s.options = s.pebbleOptions(config.CacheSize)
 	s.active.Store(newTape())
+	s.pieces.turn = make(chan struct{}, 1)
 	s.slots.staged = map[slot]bool{}
 	// A crash may have left staged snapshots behind.
 	s.slots.vacated.Store(true)
