@@ -36,6 +36,8 @@ type Host interface {
 	Sync()
 	// Go runs work that waits for the disk. If it fails, the node must stop.
 	Go(work func() error, done func())
+	// Load is Go for the reads that calls need. Thousands may wait, but never ahead of other work.
+	Load(read func() error, done func())
 	// SendSnapshot streams a snapshot to a node's ReceiveSnapshot, and closes it.
 	SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, done func(installed bool))
 	// Parallel calls work(0) to work(n-1), on up to width goroutines, and waits for them.
@@ -57,6 +59,7 @@ type Config struct {
 	Store      state.Store
 	Checkpoint state.Checkpoint
 	Cache      owner.Cache
+	WarmUp     owner.WarmUp
 
 	// CheckpointSize is how much may be applied or logged between checkpoints.
 	// It bounds the store's buffers and the time that a restart takes.

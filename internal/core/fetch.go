@@ -12,8 +12,8 @@ const (
 	maxFetches = 4
 	// A fetch takes a round, so small ones go together. Otherwise a thousand shards
 	// that each lack one entry would wait for hundreds of rounds, perhaps without a majority.
-	maxFetchShards = 16
-	smallFetch     = 64 << 10
+	maxFetchShards = 32
+	smallFetch     = 256 << 10
 	// fetchRate is in bytes a second, and fetchBurst is how much unused time may be saved up.
 	fetchRate  = 64 << 20
 	fetchBurst = 30 * time.Millisecond

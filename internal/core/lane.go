@@ -76,6 +76,7 @@ func (c *Core) makeLanes() {
 				Now:    &c.now,
 				Policy: once.Policy{Window: c.layout.Window, KeepOutcomes: c.layout.KeepOutcomes},
 				Cache:  c.config.Cache,
+				WarmUp: c.config.WarmUp,
 				Load:   l.queueLoad,
 				Route:  c.route,
 			},
@@ -248,7 +249,7 @@ func (l *lane) collect() error {
 			}
 			return nil
 		}
-		c.host.Go(readAll, func() { l.loaded = append(l.loaded, loads...) })
+		c.host.Load(readAll, func() { l.loaded = append(l.loaded, loads...) })
 	}
 	l.collectWishes()
 	for _, tombstone := range l.removals {

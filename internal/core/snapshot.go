@@ -6,8 +6,8 @@ import (
 	"github.com/parcelwise/waybill/internal/shard"
 )
 
-// maxSending bounds the snapshots that a node streams at once.
-const maxSending = 8
+// maxSending bounds a node's snapshots, from their export until they are installed.
+const maxSending = 48
 
 // snapshots are those that this node's leaders want to send.
 type snapshots struct {
@@ -17,17 +17,35 @@ type snapshots struct {
 	sent    uint64
 }
 
-func (c *Core) sendSnapshots() {
+func (c *Core) sendSnapshots(swamped bool) {
 	s := &c.snapshots
-	for len(s.wishes) > 0 && len(s.sending) < maxSending {
-		wish := s.wishes[0]
-		s.wishes = s.wishes[1:]
+	for len(s.sending) < maxSending {
+		i, found := c.nextWish(swamped)
+		if !found {
+			return
+		}
+		wish := s.wishes[i]
+		s.wishes = slices.Delete(s.wishes, i, i+1)
 		if summary, needed := wish.Summary(); needed {
 			c.sendSnapshot(wish, summary)
 		} else {
 			wish.Done(0)
 		}
 	}
+}
+
+// nextWish lets a swamped node serve its clients first. It still sends the snapshots that they
+// wait for, and one other at a time, so that a lasting overload leaves no shard a replica short.
+func (c *Core) nextWish(swamped bool) (i int, found bool) {
+	s := &c.snapshots
+	switch {
+	case !swamped || len(s.sending) == 0:
+		return 0, len(s.wishes) > 0
+	case c.round.beat:
+		i = slices.IndexFunc(s.wishes, shard.SnapshotWish.Urgent)
+		return i, i >= 0
+	}
+	return 0, false
 }
 
 func (c *Core) sendSnapshot(wish shard.SnapshotWish, summary shard.Summary) {

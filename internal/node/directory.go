@@ -25,7 +25,7 @@ import (
 //	lock
 //	revocations        the list of revoked tokens, of which an old copy does no harm
 //	data/identity, data/log, data/store, data/catalog
-//	set-aside-TIME/    an earlier data, kept until the node has caught up without it
+//	set-aside-TIME/    an earlier data, kept until the node has caught up without it, or needs the room
 //
 // Everything in data belongs to its identity, and is set aside if that is missing or bad.
 type directory struct {
@@ -105,7 +105,7 @@ func (d *directory) listSetAside() []string {
 	return entries
 }
 
-// dropSetAside is for when every replica has caught up.
+// dropSetAside is for when every shard is known to be whole without it.
 func (d *directory) dropSetAside() {
 	for _, path := range d.listSetAside() {
 		if err := os.RemoveAll(path); err != nil {

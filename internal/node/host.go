@@ -12,16 +12,16 @@ import (
 	"github.com/parcelwise/waybill/internal/wire"
 )
 
-// diskWorkers bounds the threads that wait for the disk at once. Idle workers
+// loaders bounds the threads that read the store for calls. Idle workers
 // keep their grown stacks, which reading the store needs.
-const diskWorkers = 32
+const loaders = 32
 
 // host does the core's waiting.
 type host struct {
 	node       *Node
 	syncWanted chan struct{}
 
-	jobs    chan func()
+	loads   chan func()
 	working sync.WaitGroup
 	helpers chan func()
 
@@ -32,9 +32,9 @@ func (h *host) init(n *Node) {
 	h.node = n
 	h.syncWanted = make(chan struct{}, 1)
 	h.snapshots = newSnapshotLimits()
-	h.jobs, h.helpers = make(chan func()), make(chan func(), wire.Lanes)
-	for range diskWorkers {
-		go runAll(h.jobs)
+	h.loads, h.helpers = make(chan func()), make(chan func(), wire.Lanes)
+	for range loaders {
+		go runAll(h.loads)
 	}
 	for range wire.Lanes - 1 {
 		go runAll(h.helpers)
@@ -50,7 +50,7 @@ func runAll(work <-chan func()) {
 // close waits for the work in progress. The rounds must have ended.
 func (h *host) close() {
 	h.working.Wait()
-	close(h.jobs)
+	close(h.loads)
 	close(h.helpers)
 }
 
@@ -84,21 +84,29 @@ func (h *host) runSyncs() {
 }
 
 func (h *host) Go(work func() error, done func()) {
+	h.working.Go(func() { h.do(work, done) })
+}
+
+func (h *host) Load(read func() error, done func()) {
 	h.working.Add(1)
 	job := func() {
 		defer h.working.Done()
-		if err := work(); err != nil {
-			h.node.fail(err)
-			return
-		}
-		h.node.inbox.addDone(done)
+		h.do(read, done)
 	}
 	select {
-	case h.jobs <- job:
+	case h.loads <- job:
 	default:
 		// Every job stands for a call in progress, and those are bounded.
-		go func() { h.jobs <- job }()
+		go func() { h.loads <- job }()
 	}
+}
+
+func (h *host) do(work func() error, done func()) {
+	if err := work(); err != nil {
+		h.node.fail(err)
+		return
+	}
+	h.node.inbox.addDone(done)
 }
 
 // Parallel lets each goroutine take the next item as it becomes free. The

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 
 	"github.com/parcelwise/waybill/internal/hugepage"
+	"github.com/parcelwise/waybill/internal/owner"
 )
 
 // MinMemory is the smallest budget that a node can keep to.
@@ -41,6 +42,13 @@ func splitMemory(total int64) budget {
 		b.heap -= b.blocks * 3 / 2
 	}
 	return b
+}
+
+// warmUp shares the cache out as if this node owned half the shards. No share is
+// so large that reading it would hold up other shards' calls for long.
+func (b budget) warmUp(shards int) owner.WarmUp {
+	const busyAfter, largestShare = 16, 256 << 10
+	return owner.WarmUp{After: busyAfter, Size: min(2*int(b.heads)/shards, largestShare)}
 }
 
 // WaitingMemory is the part of the heap that calls to stalled or hot shards may hold.

@@ -105,6 +105,7 @@ func (n *Node) Catalog() *catalog.Catalog { return n.catalog }
 // Front is the client port, as far as the node needs it.
 type Front interface {
 	Traffic() cluster.Traffic
+	Swamped() bool
 }
 
 // Run serves other nodes on peers, and runs rounds until ctx ends or the node
@@ -137,6 +138,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	loops.Go(func() { budget.limitGarbage(n.failed) })
 	loops.Go(n.host.runSyncs)
 	loops.Go(n.followRoots)
+	loops.Go(func() { n.makeRoom(n.failed) })
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	loops.Go(func() { n.followCatalog(stop) })
@@ -196,6 +198,7 @@ func (n *Node) open() error {
 		Store:           stored,
 		Checkpoint:      checkpoint,
 		Cache:           heads,
+		WarmUp:          budget.warmUp(layout.Shards),
 		CheckpointSize:  budget.checkpoint,
 		RetainedLog:     n.config.RetainedLog,
 		RetainedEntries: uint64(budget.places / raftlog.PlaceMemory),

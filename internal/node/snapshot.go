@@ -9,8 +9,10 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/parcelwise/waybill/internal/cluster"
@@ -24,23 +26,27 @@ import (
 const proceed = 1
 
 const (
-	maxReceiving = 32
+	// Only so many snapshots are streamed or staged at once, as each takes memory. More may wait to be
+	// installed, which takes as long again. If they kept their places, sender and receiver would take turns at idling.
+	maxStreaming, maxStaging, maxReceiving = 8, 32, 128
 	// snapshotRate is in bytes a second, for all the snapshots that a node sends.
 	snapshotRate   = 96 << 20
 	snapshotBuffer = 64 << 10
 	maxSummarySize = 64 << 10
-	// roomTime bounds the wait for a turn to be received.
+	// roomTime bounds the wait for a place.
 	roomTime = 20 * time.Second
 )
 
 type snapshotLimits struct {
-	receiving chan struct{}
-	sendRate  *rate.Limiter
+	streaming, staging, receiving *semaphore.Weighted
+	sendRate                      *rate.Limiter
 }
 
 func newSnapshotLimits() snapshotLimits {
 	return snapshotLimits{
-		receiving: make(chan struct{}, maxReceiving),
+		streaming: semaphore.NewWeighted(maxStreaming),
+		staging:   semaphore.NewWeighted(maxStaging),
+		receiving: semaphore.NewWeighted(maxReceiving),
 		sendRate:  rate.NewLimiter(snapshotRate, 16*snapshotBuffer),
 	}
 }
@@ -60,6 +66,11 @@ func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 
 func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot) error {
 	ctx := h.node.failed
+	streamed, err := takePlace(ctx, h.snapshots.streaming)
+	if err != nil {
+		return err
+	}
+	defer streamed()
 	conn, err := h.node.links.OpenStream(ctx, to)
 	if err != nil {
 		return err
@@ -82,7 +93,18 @@ func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 	if err := w.Flush(); err != nil {
 		return err
 	}
+	streamed()
 	return awaitProceed(conn)
+}
+
+// takePlace waits for a place, and returns what gives it up. That may be called more than once.
+func takePlace(ctx context.Context, places *semaphore.Weighted) (leave func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, roomTime)
+	defer cancel()
+	if err := places.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return sync.OnceFunc(func() { places.Release(1) }), nil
 }
 
 func awaitProceed(conn net.Conn) error {
@@ -95,24 +117,13 @@ func awaitProceed(conn net.Conn) error {
 
 func (h *host) receiveSnapshot(conn net.Conn) error {
 	n := h.node
-	select {
-	case h.snapshots.receiving <- struct{}{}:
-		defer func() { <-h.snapshots.receiving }()
-	case <-time.After(roomTime):
-		return nil
-	case <-n.failed.Done():
-		return nil
-	}
-	if _, err := conn.Write([]byte{proceed}); err != nil {
-		return err
-	}
-	r := bufio.NewReaderSize(conn, snapshotBuffer)
-	summary, err := readSummary(r)
+	received, err := takePlace(n.failed, h.snapshots.receiving)
 	if err != nil {
-		return err
+		return nil // The sender tries again.
 	}
-	staged, err := n.store.Stage(summary.Shard, r)
-	if err != nil {
+	defer received()
+	summary, staged, err := h.stageSnapshot(conn)
+	if staged == nil {
 		return err
 	}
 
@@ -128,6 +139,24 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 	case <-n.failed.Done():
 	}
 	return err
+}
+
+// stageSnapshot returns neither a snapshot nor an error if it found no place.
+func (h *host) stageSnapshot(conn net.Conn) (summary shard.Summary, staged state.Staged, err error) {
+	leave, err := takePlace(h.node.failed, h.snapshots.staging)
+	if err != nil {
+		return summary, nil, nil
+	}
+	defer leave()
+	if _, err := conn.Write([]byte{proceed}); err != nil {
+		return summary, nil, err
+	}
+	r := bufio.NewReaderSize(conn, snapshotBuffer)
+	if summary, err = readSummary(r); err != nil {
+		return summary, nil, err
+	}
+	staged, err = h.node.store.Stage(summary.Shard, r)
+	return summary, staged, err
 }
 
 func readSummary(r io.Reader) (shard.Summary, error) {

@@ -33,6 +33,7 @@ type heads struct {
 	prefix   int
 	pinned   map[string]head
 	loading  map[string][]*task
+	warming  warming
 }
 
 func newHeads(cache Cache, shard uint32, reign uint64) heads {
@@ -66,6 +67,7 @@ func (h *heads) change(key string, was head, latest []byte) {
 
 // release undoes the oldest pin, whose value is now applied.
 func (h *heads) release(key string, applied []byte) {
+	h.warming.overtake(key)
 	pinned := h.pinned[key]
 	if pinned.pins > 1 {
 		h.pinned[key] = head{applied: applied, latest: pinned.latest, pins: pinned.pins - 1}
@@ -89,6 +91,7 @@ func (o *Owner) loadHead(key string, t *task) {
 		return err
 	}
 	o.load(read, func() { o.headLoaded(key, loaded) })
+	o.considerWarmUp()
 }
 
 func (o *Owner) headLoaded(key string, loaded []byte) {

@@ -29,6 +29,7 @@ type Env struct {
 	Now    *clock.Now
 	Policy once.Policy
 	Cache  Cache
+	WarmUp WarmUp
 	// Load runs read on another goroutine, and later done on this one.
 	Load func(shard uint32, read func(state.Reader) error, done func())
 	// Route describes an owned shard.
@@ -38,6 +39,7 @@ type Env struct {
 	Stats     Stats
 
 	reigns        uint64
+	warmUps       int
 	evaluator     record.Evaluator
 	fingerprinter once.Fingerprinter
 	scratch       []byte

@@ -192,6 +192,9 @@ func (g *gate) review(strained bool) {
 	g.reviewQueue()
 }
 
+// Swamped reports whether the node has long had more work than it can do.
+func (s *Server) Swamped() bool { return s.gate.swamped.Load() }
+
 func (g *gate) reviewQueue() {
 	if g.waiting.Load() > 0 {
 		g.crowded = min(g.crowded+1, 2*swampedReviews)

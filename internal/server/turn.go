@@ -22,17 +22,15 @@ const (
 
 // turn is a stream's chance to submit some requests. Copies among them don't count.
 type turn struct {
-	stream  *stream
-	now     time.Time
-	left    int
-	bytes   int // handled so far
-	swamped bool
-	echoes  echoes
+	stream *stream
+	now    time.Time
+	left   int
+	bytes  int // handled so far
+	echoes echoes
 }
 
 func (st *stream) beginTurn(now time.Time) turn {
-	swamped := st.server.gate.swamped.Load()
-	return turn{stream: st, now: now, left: st.turnSize(), swamped: swamped, echoes: echoes{stream: st, lastOnly: swamped}}
+	return turn{stream: st, now: now, left: st.turnSize(), echoes: echoes{stream: st, lastOnly: st.server.Swamped()}}
 }
 
 // take handles the whole frames in the inbox, as far as the turn goes.
@@ -68,7 +66,7 @@ func (t *turn) end() {
 	behind := st.in.ready() || st.in.wasFilled || t.bytes > receiveBuffer/4
 	st.behind.Store(behind)
 	switch {
-	case !t.swamped || !behind:
+	case !st.server.Swamped() || !behind:
 		st.excess = 0
 	case st.excess > maxExcess && !st.failed.Load():
 		st.fail(droppedFlooding, overloaded("this connection is full of copies, and ends here"))

@@ -7,13 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A node that lacks one entry on every shard is needed for their majorities.
-// Rounds are slow on a busy machine, so each must serve many of those shards.
-func TestManyShardsCatchUpInFewRounds(t *testing.T) {
-	t.Parallel()
+// manyShards is a cluster that keeps all of its log.
+func manyShards(count int) shape {
 	shape := calmShape(3)
-	shape.shards, shape.pace = 512, 20*time.Millisecond
+	shape.shards = count
 	shape.segmentSize, shape.checkpointSize, shape.retainedLog = 1<<20, 64<<20, 64<<20
+	return shape
+}
+
+// afterOutage has one node miss some writes to every shard, and come back just as another is lost.
+func afterOutage(t *testing.T, shape shape, writes int, story func(s script, witness, laggard *machine)) {
+	t.Parallel()
 	result := newWorld(shape, newDice(1), nil).play(func(w *world) {
 		s := script{world: w, Assertions: require.New(t)}
 		s.runFor(2 * time.Second)
@@ -21,20 +25,59 @@ func TestManyShardsCatchUpInFewRounds(t *testing.T) {
 		witness, lost, laggard := s.cast()
 		laggard.stop(killed)
 		s.runFor(time.Second)
-		for _, key := range s.keys[:shape.shards] {
-			c := s.newClient()
-			c.offset = int64(witness.process.clusterTime()) - s.now.Microseconds()
-			s.submitWrite(witness, c.draft(key))
+		for range writes {
+			for _, key := range s.keys[:shape.shards] {
+				c := s.newClient()
+				c.offset = int64(witness.process.clusterTime()) - s.now.Microseconds()
+				s.submitWrite(witness, c.draft(key))
+			}
+			s.runFor(time.Second)
 		}
-		s.runFor(time.Second)
 		lost.stop(killed)
 		laggard.start()
-		began := s.now
-		s.until("the laggard has caught up", func() bool { return laggard.process.core.Ready() == nil })
-		// It waits a second for the lost node to answer. Four shards a round would need over two more.
-		s.Less(s.now-began, 3*time.Second)
+		story(s, witness, laggard)
 		lost.start()
 		s.settle()
 	})
 	require.Nil(t, result.Failure)
+}
+
+// timeToCatchUp runs until a node is ready.
+func (s script) timeToCatchUp(m *machine) time.Duration {
+	began := s.now
+	s.until("the laggard has caught up", func() bool { return m.process.core.Ready() == nil })
+	return s.now - began
+}
+
+// A node that lacks one entry on every shard is needed for their majorities.
+// Rounds are slow on a busy machine, so each must serve many of those shards.
+func TestManyShardsCatchUpInFewRounds(t *testing.T) {
+	shape := manyShards(512)
+	shape.pace = 20 * time.Millisecond
+	afterOutage(t, shape, 1, func(s script, _, laggard *machine) {
+		// It waits a second for the lost node to answer. Four shards a round would need over two more.
+		s.Less(s.timeToCatchUp(laggard), 3*time.Second)
+	})
+}
+
+func TestSwampedNodeSendsTheSnapshotsThatClientsWaitFor(t *testing.T) {
+	shape := manyShards(200)
+	shape.pace, shape.checkpointSize, shape.retainedLog = swampedPace, 4096, 0
+	afterOutage(t, shape, 4, func(s script, witness, laggard *machine) {
+		// One at a time would take over 10 s.
+		s.Less(s.timeToCatchUp(laggard), 5*time.Second)
+		s.Greater(witness.process.core.Stats().SnapshotsSent, uint64(shape.shards/2))
+	})
+}
+
+// After an outage only the node with the longest logs can win elections. It must not
+// keep the shards of a node that is still away, as it would then have two thirds of the load.
+func TestSurvivorsShareAnAbsentNodesShards(t *testing.T) {
+	shape := manyShards(300)
+	afterOutage(t, shape, 1, func(s script, witness, laggard *machine) {
+		s.runFor(10 * time.Second)
+		for _, m := range []*machine{witness, laggard} {
+			s.InDelta(shape.shards/2, m.process.core.Stats().Owned, 15)
+		}
+	})
 }

@@ -60,6 +60,9 @@ func (p *process) Go(work func() error, done func()) {
 	})
 }
 
+// Load implements core.Host.
+func (p *process) Load(read func() error, done func()) { p.Go(read, done) }
+
 func (w *world) lateWork() time.Duration {
 	if w.calm || !w.dice.chance(w.shape.lateWork) {
 		return 0

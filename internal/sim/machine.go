@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/core"
 	"github.com/parcelwise/waybill/internal/identity"
+	"github.com/parcelwise/waybill/internal/owner"
 	"github.com/parcelwise/waybill/internal/state"
 	"github.com/parcelwise/waybill/internal/wal"
 )
@@ -78,6 +79,7 @@ func (m *machine) start() {
 		Store:          watchedStore{Memory: d.store, process: p},
 		Checkpoint:     checkpoint,
 		Cache:          &cache{world: w, heads: make(map[string][]byte)},
+		WarmUp:         owner.WarmUp{After: 1, Size: 1 << 20},
 		CheckpointSize: w.shape.checkpointSize,
 		RetainedLog:    w.shape.retainedLog,
 		Logger:         slog.New(complaints{machine: m}),

@@ -327,4 +327,9 @@ var plantedBugs = []plantedBug{
 		file: "shard/steady.go",
 		old:  "|| stalled", new: "|| stalled && false",
 	},
+	{
+		name: "warm-up-brings-back-an-old-head", breaks: RightResults,
+		file: "owner/warmup.go",
+		old:  "!loading && !overtaken[head.Key]", new: "!loading",
+	},
 }
