@@ -17,8 +17,8 @@ type Input struct {
 	Wall uint64
 	// Linger is how long a busy shard's entry may wait for more writes to share its cost.
 	Linger time.Duration
-	// Swamped means that clients have long been waiting to get in.
-	Swamped bool
+	// Backlogged means that clients have lately had to wait to get in.
+	Backlogged bool
 
 	// Calls must have passed Check, and have a key.
 	Calls   []*call.Call
@@ -81,7 +81,7 @@ func (c *Core) Round(in *Input) error {
 	}
 
 	c.startFetches()
-	c.sendSnapshots(in.Swamped)
+	c.sendSnapshots(in.Backlogged)
 	c.startStoreJob()
 	c.requestSync()
 	c.sendPackets(in.Wall)

@@ -17,10 +17,10 @@ type snapshots struct {
 	sent    uint64
 }
 
-func (c *Core) sendSnapshots(swamped bool) {
+func (c *Core) sendSnapshots(backlogged bool) {
 	s := &c.snapshots
 	for len(s.sending) < maxSending {
-		i, found := c.nextWish(swamped)
+		i, found := c.nextWish(backlogged)
 		if !found {
 			return
 		}
@@ -34,12 +34,12 @@ func (c *Core) sendSnapshots(swamped bool) {
 	}
 }
 
-// nextWish lets a swamped node serve its clients first. It still sends the snapshots that they
+// nextWish lets a backlogged node serve its clients first. It still sends the snapshots that they
 // wait for, and one other at a time, so that a lasting overload leaves no shard a replica short.
-func (c *Core) nextWish(swamped bool) (i int, found bool) {
+func (c *Core) nextWish(backlogged bool) (i int, found bool) {
 	s := &c.snapshots
 	switch {
-	case !swamped || len(s.sending) == 0:
+	case !backlogged || len(s.sending) == 0:
 		return 0, len(s.wishes) > 0
 	case c.round.beat:
 		i = slices.IndexFunc(s.wishes, shard.SnapshotWish.Urgent)

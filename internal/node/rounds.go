@@ -37,7 +37,7 @@ func (n *Node) runRounds() {
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
 		pacing := n.pacer.Pacing()
-		in.Linger, in.Swamped = pacing.Linger, n.front.Swamped()
+		in.Linger, in.Backlogged = pacing.Linger, n.front.Backlogged()
 		n.strain.begin(in.Mono)
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)

@@ -25,6 +25,8 @@ const (
 	// swampedReviews is how long streams must have waited for the node to count as swamped.
 	// The backlog of a failover is gone sooner.
 	swampedReviews = 20
+	// backlogReviews bridges the moments in which a backlog waits at other nodes.
+	backlogReviews = 30
 
 	// maxAside bounds the work that is open and adds no pressure.
 	maxAside = 96 << 10
@@ -63,6 +65,8 @@ type gate struct {
 	// swamped means that the node has long had more work than it can do. It then
 	// spends as little as it can on copies: see turn.go.
 	swamped atomic.Bool
+	// backlogged counts down the reviews since streams last waited.
+	backlogged atomic.Int64
 
 	// Only review uses these.
 	recent  [recentReviews]int64
@@ -192,14 +196,16 @@ func (g *gate) review(strained bool) {
 	g.reviewQueue()
 }
 
-// Swamped reports whether the node has long had more work than it can do.
-func (s *Server) Swamped() bool { return s.gate.swamped.Load() }
+// Backlogged reports whether streams have lately had to wait. Work that can wait longer should.
+func (s *Server) Backlogged() bool { return s.gate.backlogged.Load() > 0 }
 
 func (g *gate) reviewQueue() {
 	if g.waiting.Load() > 0 {
 		g.crowded = min(g.crowded+1, 2*swampedReviews)
+		g.backlogged.Store(backlogReviews)
 	} else {
 		g.crowded = max(g.crowded-1, 0)
+		g.backlogged.Store(max(g.backlogged.Load()-1, 0))
 	}
 	g.swamped.Store(g.crowded >= swampedReviews)
 }

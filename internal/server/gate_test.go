@@ -183,3 +183,15 @@ func TestOnlyALastingQueueMakesANodeSwamped(t *testing.T) {
 	require.True(t, review(0, 1), "a moment without a queue does not end it")
 	require.False(t, review(0, swampedReviews))
 }
+
+func TestBacklogCountsAtOnceAndForAWhile(t *testing.T) {
+	s := &Server{gate: testGate()}
+	s.gate.waiting.Store(1)
+	s.gate.review(false)
+	s.gate.waiting.Store(0)
+	for range backlogReviews {
+		require.True(t, s.Backlogged())
+		s.gate.review(false)
+	}
+	require.False(t, s.Backlogged())
+}

@@ -30,7 +30,7 @@ type turn struct {
 }
 
 func (st *stream) beginTurn(now time.Time) turn {
-	return turn{stream: st, now: now, left: st.turnSize(), echoes: echoes{stream: st, lastOnly: st.server.Swamped()}}
+	return turn{stream: st, now: now, left: st.turnSize(), echoes: echoes{stream: st, lastOnly: st.server.gate.swamped.Load()}}
 }
 
 // take handles the whole frames in the inbox, as far as the turn goes.
@@ -66,7 +66,7 @@ func (t *turn) end() {
 	behind := st.in.ready() || st.in.wasFilled || t.bytes > receiveBuffer/4
 	st.behind.Store(behind)
 	switch {
-	case !st.server.Swamped() || !behind:
+	case !st.server.gate.swamped.Load() || !behind:
 		st.excess = 0
 	case st.excess > maxExcess && !st.failed.Load():
 		st.fail(droppedFlooding, overloaded("this connection is full of copies, and ends here"))

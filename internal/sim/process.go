@@ -97,7 +97,7 @@ func (p *process) round() {
 	w.time.highest = max(w.time.highest, p.clusterTime())
 	in.Mono, in.Wall = p.mono(), p.machine.wall()
 	in.Linger = w.dice.between(w.shape.linger/2, w.shape.linger)
-	in.Swamped = w.shape.pace >= swampedPace
+	in.Backlogged = w.shape.pace >= backloggedPace
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
 		return

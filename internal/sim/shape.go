@@ -6,8 +6,8 @@ import (
 	"github.com/parcelwise/waybill/internal/wire"
 )
 
-// swampedPace is the pace of rounds from which a node counts as swamped.
-const swampedPace = 20 * time.Millisecond
+// backloggedPace is the pace of rounds from which a node counts as backlogged.
+const backloggedPace = 20 * time.Millisecond
 
 // shape is all that a seed decides before its run starts. Each kind of trouble
 // is left out of many runs, as a run with everything in it gets nowhere.
