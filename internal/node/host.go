@@ -31,7 +31,7 @@ type host struct {
 func (h *host) init(n *Node) {
 	h.node = n
 	h.syncWanted = make(chan struct{}, 1)
-	h.snapshots = newSnapshotLimits()
+	h.snapshots = newSnapshotLimits(n.config.Memory)
 	h.loads, h.helpers = make(chan func()), make(chan func(), wire.Lanes)
 	for range loaders {
 		go runAll(h.loads)

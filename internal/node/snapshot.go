@@ -29,6 +29,8 @@ const (
 	// Only so many snapshots are streamed or staged at once, as each takes memory. More may wait to be
 	// installed, which takes as long again. If they kept their places, sender and receiver would take turns at idling.
 	maxStreaming, maxStaging, maxReceiving = 8, 32, 128
+	// memoryPerPlace is the budget that it takes to have one of each. A staging holds up to an eighth of this.
+	memoryPerPlace = 64 << 20
 	// snapshotRate is in bytes a second, for all the snapshots that a node sends.
 	snapshotRate   = 96 << 20
 	snapshotBuffer = 64 << 10
@@ -42,10 +44,11 @@ type snapshotLimits struct {
 	sendRate                      *rate.Limiter
 }
 
-func newSnapshotLimits() snapshotLimits {
+func newSnapshotLimits(memory int64) snapshotLimits {
+	places := max(memory/memoryPerPlace, 1)
 	return snapshotLimits{
-		streaming: semaphore.NewWeighted(maxStreaming),
-		staging:   semaphore.NewWeighted(maxStaging),
+		streaming: semaphore.NewWeighted(min(places, maxStreaming)),
+		staging:   semaphore.NewWeighted(min(places, maxStaging)),
 		receiving: semaphore.NewWeighted(maxReceiving),
 		sendRate:  rate.NewLimiter(snapshotRate, 16*snapshotBuffer),
 	}
