@@ -13,6 +13,10 @@ const (
 	// idle client, and it keeps the sample of cluster time fresh too.
 	refreshEvery        = time.Minute
 	refreshAfterTrouble = 4 * time.Second
+	// After manyHints, many more shards have probably moved. To learn of them one by one would take a forward each.
+	// A map of very many shards is dear, and takes a hint for every shardsPerHint.
+	manyHints, shardsPerHint = 16, 128
+	refreshAfterHints        = 500 * time.Millisecond
 
 	// refreshPatience keeps an idle client that is out of reach from dialling for ever.
 	refreshPatience = 10 * time.Second
@@ -42,6 +46,7 @@ type clusterMap struct {
 	byID   map[uint32]*node
 	owners []uint32
 	terms  []uint64
+	hints  int // taken since the last map
 
 	refreshing bool
 	refreshAt  time.Duration
@@ -127,6 +132,7 @@ func (c *Client) takeMap(r *api.Response) *api.Answer {
 		if m.owners == nil {
 			m.owners, m.terms = make([]uint32, m.shards), make([]uint64, m.shards)
 		}
+		m.hints = 0
 		for shard, term := range got.Terms {
 			// A guess may replace another guess.
 			if term > m.terms[shard] || m.terms[shard] == 0 {
@@ -170,6 +176,11 @@ func (c *Client) takeHint(hint *api.Hint) {
 		return
 	}
 	m.owners[hint.Shard], m.terms[hint.Shard] = hint.Node, hint.Term
+	m.hints++
+	if m.hints >= max(manyHints, m.shards/shardsPerHint) {
+		m.hints = 0
+		c.refreshWithin(refreshAfterHints)
+	}
 	if m.byID[hint.Node] == nil {
 		c.refreshWithin(refreshAfterTrouble)
 	}

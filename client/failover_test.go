@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -314,5 +315,26 @@ func TestASlowHandshakeDoesNotExcuseALaterSilence(t *testing.T) {
 
 		f.fail(owner, paused, 1200*time.Millisecond)
 		require.LessOrEqual(t, issue(t.Context(), c, keyOn(3), "meets silence").applied(t).took, 2*time.Second)
+	})
+}
+
+func TestManyHintsBringTheWholeMap(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{Direct: true})
+		f.with(func() { f.handOver(2, 1) })
+		knowsOwnersAfter := func(hints uint64) (knows bool) {
+			c.lock()
+			for range hints {
+				c.takeHint(&api.Hint{Shard: 0, Node: c.cluster.owners[0], Term: c.cluster.terms[0] + 1})
+			}
+			c.unlock()
+			time.Sleep(time.Second)
+			c.lock()
+			defer c.unlock()
+			f.with(func() { knows = slices.Equal(f.terms[1:], c.cluster.terms[1:]) })
+			return knows
+		}
+		require.False(t, knowsOwnersAfter(manyHints-1))
+		require.True(t, knowsOwnersAfter(1))
 	})
 }
