@@ -45,17 +45,22 @@ func (r *Replica) Flush() {
 		r.applySteady()
 	}
 	r.propose()
-	for !r.isSteady() && r.raft.HasReady() {
-		r.handle(r.raft.Ready())
-		r.propose()
-	}
+	r.obeyLibrary()
 	if r.role == raft.StateLeader && r.owner == nil {
 		r.maybeReign()
+		r.obeyLibrary() // The leader may have handed over instead.
 	}
 	if r.steady.due && !r.isSteady() {
 		r.maybeGoSteady()
 	}
 	r.steady.due = false
+}
+
+func (r *Replica) obeyLibrary() {
+	for !r.isSteady() && r.raft.HasReady() {
+		r.handle(r.raft.Ready())
+		r.propose()
+	}
 }
 
 func (r *Replica) send(m *wire.RaftMessage) {

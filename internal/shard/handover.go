@@ -57,7 +57,8 @@ func (r *Replica) yieldToPreferred() {
 	}
 	// Two nodes that see the catalog at different moments may prefer each other.
 	h := &r.reign.handOver
-	if r.reign.ticks < int(probation/TickInterval) || r.now() < h.next+h.yieldPause {
+	justInherited := r.log.Hard.Term == r.inherited && r.reign.ticks < int(probation/TickInterval)
+	if justInherited || r.now() < h.next+h.yieldPause {
 		return
 	}
 	m, ok := r.state.Group.On(preferred, peers.Disk(preferred))

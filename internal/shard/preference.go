@@ -46,14 +46,29 @@ func (r *Replica) preference(node cluster.NodeID, target []cluster.NodeID) int {
 // heir returns the most preferred node that is fit to own shards, which may be this one. Elections alone
 // would not share out an absent node's shards: after an outage, the one with the longest logs wins them all.
 func (r *Replica) heir() cluster.NodeID {
-	target, peers := r.situation().Target().Nodes, r.env.Peers
+	target := r.situation().Target().Nodes
 	heir := r.state.Replica.Node()
 	for _, node := range target {
-		if r.preference(node, target) < r.preference(heir, target) && peers.LiveFor(node, probation) && peers.Condition(node).Ready {
+		if r.preference(node, target) < r.preference(heir, target) && r.isFit(node) {
 			heir = node
 		}
 	}
 	return heir
+}
+
+// isFit waits for a node to settle in, unless every write to the shard depends on it anyway.
+func (r *Replica) isFit(node cluster.NodeID) bool {
+	peers := r.env.Peers
+	if peers.LiveFor(node, probation) && peers.Condition(node).Ready {
+		return true
+	}
+	m, ok := r.state.Group.On(node, peers.Disk(node))
+	return ok && r.couldOwn(m) && r.needs(m.ID)
+}
+
+// needs reports whether the shard has no live majority without a member.
+func (r *Replica) needs(id membership.ReplicaID) bool {
+	return !r.state.Group.HasMajority(func(m membership.Member) bool { return m.ID != id && r.isLive(m) })
 }
 
 func (r *Replica) couldOwn(m membership.Member) bool {

@@ -50,6 +50,11 @@ func (r *Replica) maybeReign() {
 	if applied != r.log.Last() || applied.Term != r.log.Hard.Term || r.reign.handOver.underWay() || !r.holdsLease() {
 		return
 	}
+	// To serve for a moment would fill this node's cache in vain, and send clients to the wrong node.
+	r.yieldToPreferred()
+	if r.reign.handOver.underWay() {
+		return
+	}
 	start := owner.Applied{Times: r.state.Times, Highest: r.state.Highest, Expiring: r.state.Expiring}
 	r.owner = owner.New(&r.env.Owners, r.state.Shard, start)
 	r.reign.move = move{unannounced: r.reign.move.unannounced, settledAt: applied.Index + 1}

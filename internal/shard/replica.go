@@ -40,6 +40,8 @@ type Replica struct {
 	// A leader keeps a reign, and any other replica an election.
 	reign    reign
 	election election
+	// inherited is the last term that a leader's hand-over began here.
+	inherited uint64
 
 	// owner is nil unless the replica reigns.
 	owner *owner.Owner

@@ -42,10 +42,7 @@ func (r *Replica) wishForSnapshot(m membership.Member) {
 }
 
 // Urgent reports whether the shard has no majority without the member.
-func (w SnapshotWish) Urgent() bool {
-	r := w.Replica
-	return !r.state.Group.HasMajority(func(m membership.Member) bool { return m.ID != w.To && r.isLive(m) })
-}
+func (w SnapshotWish) Urgent() bool { return w.Replica.needs(w.To) }
 
 // Summary returns the summary that goes with a snapshot taken now, or false if
 // none is needed any longer. Either way the caller must call Done.

@@ -25,6 +25,7 @@ func (r *Replica) stepElection(m *pb.Message) {
 	if m.GetType() == pb.MsgTimeoutNow {
 		if r.mayTakeOver() {
 			r.giveElectionTime()
+			r.inherited = m.GetTerm() + 1
 			r.step(m)
 		}
 		return

@@ -60,9 +60,9 @@ func TestManyShardsCatchUpInFewRounds(t *testing.T) {
 	})
 }
 
-func TestSwampedNodeSendsTheSnapshotsThatClientsWaitFor(t *testing.T) {
+func TestBackloggedNodeSendsTheSnapshotsThatClientsWaitFor(t *testing.T) {
 	shape := manyShards(200)
-	shape.pace, shape.checkpointSize, shape.retainedLog = swampedPace, 4096, 0
+	shape.pace, shape.checkpointSize, shape.retainedLog = backloggedPace, 4096, 0
 	afterOutage(t, shape, 4, func(s script, witness, laggard *machine) {
 		// One at a time would take over 10 s.
 		s.Less(s.timeToCatchUp(laggard), 5*time.Second)
@@ -75,9 +75,29 @@ func TestSwampedNodeSendsTheSnapshotsThatClientsWaitFor(t *testing.T) {
 func TestSurvivorsShareAnAbsentNodesShards(t *testing.T) {
 	shape := manyShards(300)
 	afterOutage(t, shape, 1, func(s script, witness, laggard *machine) {
+		before := witness.process.core.Stats()
 		s.runFor(10 * time.Second)
 		for _, m := range []*machine{witness, laggard} {
 			s.InDelta(shape.shards/2, m.process.core.Stats().Owned, 15)
 		}
+		s.Less(witness.process.core.Stats().Reigns-before.Reigns, uint64(shape.shards*2/3), "it served shards that it then gave away")
+	})
+}
+
+func TestBackloggedNodeRefillsAnEmptyDiskOneShardAtATime(t *testing.T) {
+	shape := manyShards(30)
+	shape.pace = backloggedPace
+	tellOn(t, shape, func(s script) {
+		sender, victim, _ := s.cast()
+		s.wipe(victim)
+		victim.start()
+		var sent uint64
+		s.until("the disk is full again", func() bool {
+			before := sent
+			sent = sender.process.core.Stats().SnapshotsSent
+			s.LessOrEqual(sent-before, uint64(1), "snapshots that ended in one round")
+			return victim.process.core.Ready() == nil
+		})
+		s.Positive(sent)
 	})
 }
