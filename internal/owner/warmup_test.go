@@ -48,10 +48,14 @@ func (r *rig) beginWarmUp() (deliver func()) {
 
 func TestBusyNewOwnerReadsItsHeadsTogether(t *testing.T) {
 	r := coldRig(t)
-	for i := range parcels {
-		require.EqualValues(t, 2, r.settled(r.addTo(i)).total())
+	for reign := range 20 {
+		for i := range parcels {
+			require.EqualValues(t, 2+reign, r.settled(r.addTo(i)).total())
+		}
+		require.Less(t, r.env.Stats.HeadLoads, uint64(parcels/4), "reign %d", reign)
+		r.env.Stats.HeadLoads = 0
+		r.failOver(0)
 	}
-	require.Less(t, r.env.Stats.HeadLoads, uint64(parcels/4))
 }
 
 func TestWarmUpSparesAHeadThatChangedMeanwhile(t *testing.T) {

@@ -131,3 +131,19 @@ func TestSnapshotsThatWaitTogetherShareACommit(t *testing.T) {
 		require.Equal(t, want, got, "shard %d is as if it had been staged alone", shard)
 	}
 }
+
+// With no cache, Pebble uses a block's memory again as soon as an iterator leaves it.
+func TestSnapshotOfManyEpochsWithNoCache(t *testing.T) {
+	t.Parallel()
+	config := testConfig(vfs.NewMem())
+	config.sizes, config.CacheSize = nil, 1
+	s, _ := mustOpen(t, config)
+	defer s.Close()
+	w, model := newWriter(1), state.NewMemory()
+	for range fanIn - 1 {
+		w.write(s, model, 0, 40)
+		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	}
+	require.NoError(t, copyShard(s, 0, state.Summary{Shard: 0}))
+	require.NoError(t, w.compare(s, model, 0, 0))
+}
