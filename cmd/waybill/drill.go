@@ -40,7 +40,7 @@ func newDrillCommand() *cobra.Command {
 			if err := tune.Pin(loadCPUs); err != nil {
 				return err
 			}
-			defer tune.Heap(config.Rate + config.StormRate)()
+			defer tune.Heap(2 * (config.Rate + config.StormRate))() // Recording a write doubles its garbage.
 			config.ServeFlags, config.Out = args, cmd.OutOrStdout()
 			return runDrill(cmd, config)
 		},

@@ -3,6 +3,7 @@ package drill
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -45,6 +46,8 @@ func (s *strike) withHotShard(length time.Duration, harm func(key string) error)
 	case err := <-ended:
 		return err
 	case zero := <-started:
+		// The drill's own collection stalls all clients for longer than is normal. One now leaves none for the time that is judged.
+		runtime.GC()
 		err := errors.Join(sleep.For(s.ctx, time.Until(zero.Add(stormKillAt))), harm(config.HotKey()))
 		_ = sleep.For(s.ctx, time.Until(zero.Add(length)))
 		s.end()
