@@ -69,11 +69,11 @@ func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 
 func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot) error {
 	ctx := h.node.failed
-	streamed, err := takePlace(ctx, h.snapshots.streaming)
+	doneStreaming, err := takePlace(ctx, h.snapshots.streaming)
 	if err != nil {
 		return err
 	}
-	defer streamed()
+	defer doneStreaming()
 	conn, err := h.node.links.OpenStream(ctx, to)
 	if err != nil {
 		return err
@@ -96,7 +96,7 @@ func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 	if err := w.Flush(); err != nil {
 		return err
 	}
-	streamed()
+	doneStreaming()
 	return awaitProceed(conn)
 }
 
@@ -120,15 +120,29 @@ func awaitProceed(conn net.Conn) error {
 
 func (h *host) receiveSnapshot(conn net.Conn) error {
 	n := h.node
-	received, err := takePlace(n.failed, h.snapshots.receiving)
+	doneReceiving, err := takePlace(n.failed, h.snapshots.receiving)
 	if err != nil {
 		return nil // The sender tries again.
 	}
-	defer received()
-	summary, staged, err := h.stageSnapshot(conn)
-	if staged == nil {
+	defer doneReceiving()
+	doneStaging, err := takePlace(n.failed, h.snapshots.staging)
+	if err != nil {
+		return nil
+	}
+	defer doneStaging()
+	if _, err := conn.Write([]byte{proceed}); err != nil {
 		return err
 	}
+	r := bufio.NewReaderSize(conn, snapshotBuffer)
+	summary, err := readSummary(r)
+	if err != nil {
+		return err
+	}
+	staged, err := n.store.Stage(summary.Shard, r)
+	if err != nil {
+		return err
+	}
+	doneStaging()
 
 	verdict := make(chan bool, 1)
 	n.inbox.addDone(func() {
@@ -142,24 +156,6 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 	case <-n.failed.Done():
 	}
 	return err
-}
-
-// stageSnapshot returns neither a snapshot nor an error if it found no place.
-func (h *host) stageSnapshot(conn net.Conn) (summary shard.Summary, staged state.Staged, err error) {
-	leave, err := takePlace(h.node.failed, h.snapshots.staging)
-	if err != nil {
-		return summary, nil, nil
-	}
-	defer leave()
-	if _, err := conn.Write([]byte{proceed}); err != nil {
-		return summary, nil, err
-	}
-	r := bufio.NewReaderSize(conn, snapshotBuffer)
-	if summary, err = readSummary(r); err != nil {
-		return summary, nil, err
-	}
-	staged, err = h.node.store.Stage(summary.Shard, r)
-	return summary, staged, err
 }
 
 func readSummary(r io.Reader) (shard.Summary, error) {
