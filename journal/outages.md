@@ -86,4 +86,6 @@ A backlog takes the time that the cluster needs to work it off. At half the best
 all three nodes lost power was 3.5 s. After 7 s without a majority, and with one node to be refilled, it was 8.9 s: a million writes were waiting, and the last
 of them stood behind the rest. **A longer outage at that load would pass 10 s**, and only spare capacity can help.
 
+That last claim was wrong: the capacity was there, and [most of it was being wasted](backlog.md).
+
     waybill drill --duration 55s --seed 77 --faults power-loss-all,amnesia-old --rate 110000 --shards 2000 --clients 6000 --window 1m
