@@ -149,6 +149,7 @@ func (l *lane) run() {
 	l.shards.Map, l.routes.Map = c.layout, c.layout
 	l.shards.Caution, l.shards.Linger = c.standing.caution, c.round.linger
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
+	l.shards.Owners.Backlogged = c.round.backlogged
 
 	if c.round.beat || c.round.changed {
 		l.poll()

@@ -37,8 +37,9 @@ type Input struct {
 
 // round is what one round's steps pass to each other.
 type round struct {
-	beats  beats
-	linger time.Duration
+	beats      beats
+	linger     time.Duration
+	backlogged bool
 	// beat is set if timers are due, and changed if some node's standing is new.
 	beat, changed bool
 
@@ -49,6 +50,7 @@ type round struct {
 // Round runs one round. After an error the node must stop.
 func (c *Core) Round(in *Input) error {
 	c.now, c.round.linger = c.clock.At(in.Mono), in.Linger
+	c.round.backlogged = in.Backlogged
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {
 		c.takeMap(in.Map)
@@ -81,7 +83,7 @@ func (c *Core) Round(in *Input) error {
 	}
 
 	c.startFetches()
-	c.sendSnapshots(in.Backlogged)
+	c.sendSnapshots()
 	c.startStoreJob()
 	c.requestSync()
 	c.sendPackets(in.Wall)

@@ -17,10 +17,10 @@ type snapshots struct {
 	sent    uint64
 }
 
-func (c *Core) sendSnapshots(backlogged bool) {
+func (c *Core) sendSnapshots() {
 	s := &c.snapshots
 	for len(s.sending) < maxSending {
-		i, found := c.nextWish(backlogged)
+		i, found := c.nextWish()
 		if !found {
 			return
 		}
@@ -36,10 +36,10 @@ func (c *Core) sendSnapshots(backlogged bool) {
 
 // nextWish lets a backlogged node serve its clients first. It still sends the snapshots that they
 // wait for, and one other at a time, so that a lasting overload leaves no shard a replica short.
-func (c *Core) nextWish(backlogged bool) (i int, found bool) {
+func (c *Core) nextWish() (i int, found bool) {
 	s := &c.snapshots
 	switch {
-	case !backlogged || len(s.sending) == 0:
+	case !c.round.backlogged || len(s.sending) == 0:
 		return 0, len(s.wishes) > 0
 	case c.round.beat:
 		i = slices.IndexFunc(s.wishes, shard.SnapshotWish.Urgent)

@@ -7,6 +7,8 @@
 package owner
 
 import (
+	"time"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
 	"github.com/parcelwise/waybill/internal/clock"
@@ -36,10 +38,13 @@ type Env struct {
 	Route func(shard uint32) *api.Route
 	// Congested means that the disk is far behind, so new work is turned away.
 	Congested bool
-	Stats     Stats
+	// Backlogged means that clients have lately had to wait to get in.
+	Backlogged bool
+	Stats      Stats
 
 	reigns        uint64
 	warmUps       int
+	nextWarmUp    time.Duration
 	evaluator     record.Evaluator
 	fingerprinter once.Fingerprinter
 	scratch       []byte

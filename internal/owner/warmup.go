@@ -1,6 +1,10 @@
 package owner
 
-import "github.com/parcelwise/waybill/internal/state"
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/state"
+)
 
 // WarmUp says how a new owner fills the cache. It has no heads in memory, and reading them
 // one by one doubles the cost of a write just when a backlog waits. Read together they
@@ -15,6 +19,8 @@ type WarmUp struct {
 const (
 	// maxWarmUps bounds those that the owners on one goroutine have under way.
 	maxWarmUps = 8
+	// warmUpGap lies between them unless there is a backlog. All at once would delay a new owner's first writes.
+	warmUpGap = 100 * time.Millisecond
 	// maxOvertaken bounds the keys that one warm-up must leave out. With more it is dropped.
 	maxOvertaken = 4 << 10
 )
@@ -41,11 +47,12 @@ func (w *warming) overtake(key string) {
 func (o *Owner) considerWarmUp() {
 	w, env := &o.heads.warming, o.env
 	w.loads++
-	if w.begun || w.loads < env.WarmUp.After || env.warmUps >= maxWarmUps || env.WarmUp.Size == 0 {
+	if w.begun || w.loads < env.WarmUp.After || !env.mayWarmUp() {
 		return
 	}
 	w.begun, w.overtaken = true, make(map[string]bool)
 	env.warmUps++
+	env.nextWarmUp = env.Now.Mono + warmUpGap
 
 	var latest []state.Head
 	read := func(store state.Reader) (err error) {
@@ -58,6 +65,10 @@ func (o *Owner) considerWarmUp() {
 			o.heads.warm(latest)
 		}
 	})
+}
+
+func (env *Env) mayWarmUp() bool {
+	return env.WarmUp.Size > 0 && env.warmUps < maxWarmUps && (env.Backlogged || env.Now.Mono >= env.nextWarmUp)
 }
 
 // warm caches those of the heads that are known to be current still.

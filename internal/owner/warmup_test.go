@@ -3,6 +3,7 @@ package owner_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,6 +55,7 @@ func TestBusyNewOwnerReadsItsHeadsTogether(t *testing.T) {
 		}
 		require.Less(t, r.env.Stats.HeadLoads, uint64(parcels/4), "reign %d", reign)
 		r.env.Stats.HeadLoads = 0
+		r.wait(time.Second)
 		r.failOver(0)
 	}
 }
@@ -90,4 +92,20 @@ func TestWarmUpThatIsOvertakenTooOftenIsDropped(t *testing.T) {
 	require.EqualValues(t, 2, r.settled(r.addTo(parcels-1)).total())
 	deliver()
 	require.EqualValues(t, 3, r.settled(r.addTo(parcels-1)).total())
+}
+
+func TestWarmUpsHurryOnlyForABacklog(t *testing.T) {
+	r := coldRig(t)
+	loadsOfAReign := func() uint64 {
+		r.failOver(0)
+		r.env.Stats.HeadLoads = 0
+		for i := range parcels {
+			r.settled(r.addTo(i))
+		}
+		return r.env.Stats.HeadLoads
+	}
+	require.Less(t, loadsOfAReign(), uint64(parcels/4))
+	require.EqualValues(t, parcels, loadsOfAReign())
+	r.env.Backlogged = true
+	require.Less(t, loadsOfAReign(), uint64(parcels/4))
 }
