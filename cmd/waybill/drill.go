@@ -40,7 +40,8 @@ func newDrillCommand() *cobra.Command {
 			if err := tune.Pin(loadCPUs); err != nil {
 				return err
 			}
-			defer tune.Heap(2 * (config.Rate + config.StormRate))() // Recording a write doubles its garbage.
+			// Recording a write doubles its garbage, and a storm must fit well between two collections.
+			defer tune.Heap(3 * (config.Rate + config.StormRate))()
 			config.ServeFlags, config.Out = args, cmd.OutOrStdout()
 			return runDrill(cmd, config)
 		},
