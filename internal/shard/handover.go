@@ -16,6 +16,8 @@ const (
 	maxYieldPause = 30 * time.Second
 	// probation is how long the preferred node must be live before it gets its shards back.
 	probation = 2 * time.Second
+	// returnTime is how long it then takes to get them all.
+	returnTime = 2 * time.Second
 )
 
 // handOver is what a leader keeps for passing its place on.
@@ -65,6 +67,12 @@ func (r *Replica) yieldToPreferred() {
 	if ok && r.canTakeOver(m) && !slices.Contains(h.unwilling, m.ID) {
 		r.handOverTo(m)
 	}
+}
+
+// isTurnToYield spreads out the return of a node's shards. All at once they would stall it, as its caches are cold.
+func (r *Replica) isTurnToYield() bool {
+	const turns = uint32(returnTime / TickInterval)
+	return (uint32(r.reign.ticks)+r.mixedShard())%turns == 0
 }
 
 // mayTakeOver reports whether this replica would accept a hand-over. Standing

@@ -78,7 +78,7 @@ func (r *Replica) advanceMove() {
 		r.reign.move.proposed = r.library().ProposeConfChange(r.state.Group.ChangeTo(step.Change)) == nil
 	case step.StepAside:
 		r.stepAside()
-	default:
+	case r.now() < r.reign.move.briskUntil || r.isTurnToYield():
 		r.yieldToPreferred()
 	}
 }

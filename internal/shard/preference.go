@@ -32,16 +32,18 @@ func (r *Replica) byPreference() []membership.Member {
 
 // preference is lower for a node that should sooner own the shard.
 func (r *Replica) preference(node cluster.NodeID, target []cluster.NodeID) int {
-	turn := int(r.state.Shard * 0x9e3779b1 >> 16) // Placements repeat with the shard's number, so mix it.
 	switch i := slices.Index(target, node); {
 	case i < 0:
 		return len(target) + 1
 	case i == 0:
 		return 0
 	default:
-		return 1 + (i+turn)%(len(target)-1)
+		return 1 + (i+int(r.mixedShard()))%(len(target)-1)
 	}
 }
+
+// mixedShard lets shards take turns. Their plain numbers would not do, as placements repeat with those.
+func (r *Replica) mixedShard() uint32 { return r.state.Shard * 0x9e3779b1 >> 16 }
 
 // heir returns the most preferred node that is fit to own shards, which may be this one. Elections alone
 // would not share out an absent node's shards: after an outage, the one with the longest logs wins them all.
