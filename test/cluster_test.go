@@ -30,6 +30,8 @@ func TestMain(m *testing.M) { devtest.Main(m, &binary) }
 type cluster struct {
 	*devcluster.Cluster
 	t *testing.T
+	// lastSeq is that of the latest write that collect made.
+	lastSeq *uint64
 }
 
 func start(t *testing.T, config devcluster.Config) cluster {
@@ -49,7 +51,7 @@ func start(t *testing.T, config devcluster.Config) cluster {
 			}
 		}
 	})
-	return cluster{Cluster: running, t: t}
+	return cluster{Cluster: running, t: t, lastSeq: new(uint64)}
 }
 
 // reply has the fields of every kind of answer.
@@ -152,7 +154,9 @@ func (c cluster) roles(key string) (owner *devcluster.Node, others []*devcluster
 // collect adds $40 to a parcel under a new id, and returns the write with its answer.
 func (c cluster) collect(node *devcluster.Node, key string) (write, reply) {
 	c.t.Helper()
-	w := write{Client: "scanner-17", Seq: c.now(node), Key: key, Ops: []op{add(4000), event("collected $40")}}
+	// Nodes' times differ a little, and it is a client's duty to keep its seqs rising.
+	*c.lastSeq = max(*c.lastSeq+1, c.now(node))
+	w := write{Client: "scanner-17", Seq: *c.lastSeq, Key: key, Ops: []op{add(4000), event("collected $40")}}
 	answer := c.write(node, w)
 	require.Equal(c.t, "APPLIED", answer.Outcome, answer.Reason)
 	return w, answer

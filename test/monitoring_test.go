@@ -54,7 +54,7 @@ func TestMetricsDoNotGrowWithShardsOrClients(t *testing.T) {
 	large, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: binary, Shards: 200})
 	require.NoError(t, err)
 	defer large.Close()
-	c, node := cluster{large, t}, large.Node("n1")
+	c, node := cluster{Cluster: large, t: t, lastSeq: new(uint64)}, large.Node("n1")
 	for i := range clients {
 		w := write{Client: fmt.Sprint("scanner-", i), Seq: c.now(node), Key: fmt.Sprint("parcel/", i), Ops: []op{add(1)}}
 		c.requireOriginal(node, w, c.write(node, w))
