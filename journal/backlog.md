@@ -44,6 +44,20 @@ One snapshot always goes on, and so do all that a shard needs for its majority. 
 
 Two nodes now decide 350,000 to 420,000 writes a second while a backlog lasts.
 
+## What it cost elsewhere
+
+The standard load is as it was. In three alternating pairs of `bench/trial 170000 15s`, p99 was 53, 41 and 37 ms before, and 47, 37 and 26 after.
+
+**Hand-overs got slower.** A node that came back took 667 shards at once, and now warmed them all at once too, which is a second of CPU. Its return from a kill cost 236 ms, and a rolling restart 493, against a target of 500.
+Warm-ups now hurry only while there is a backlog, which gave 110 and 417 ms. A node's shards also come back over 2 s.
+
+That led to an older fault, which is not mended. In rolling restarts made back to back, a node is handed a thousand shards a second after it starts, and at times stalls as a whole: for 771 ms with the old code, and 707 with the new.
+
+    waybill drill --seed 50121 --faults rolling-restart --duration 50s --window 1m --rate 110000 --shards 2000 --clients 6000 --node-cpus 10-21 --load-cpus 22-31
+
+We first suspected hand-overs that fail, which cost 300 ms, but counted none. The node takes 280 MB of fresh memory in that second, which is slow on a virtual machine, and the two stalls that a profile caught showed that. Touching the
+heap's pages five times as far ahead gave 395 ms in one run, and 338 without it in the next, so we dropped that.
+
 ## Filling an empty disk
 
 | | The first four repairs, s |
@@ -66,7 +80,7 @@ A review found that this let a node with a budget of 256 MiB take 326. The place
 - A damaged disk that was over half full could never have been repaired, as the old data stayed until the new was whole. It now goes early if it must, while every shard has an owner.
 - The storm's missed target was the drill's own doing. It lacked the tuning that `bench` has, so its own garbage collector stalled all clients three times a second.
   We had blamed the trace writer. An audit matched the slow tenths of a second to the collections: a median p99 of 46 ms in those, and 16 ms in the rest.
-  With the tuning, one of the few collections left fell 3.2 s after the kill, twice. The drill now collects as the storm begins.
+  With the tuning, one of the few collections left fell 3.2 s after the kill, twice. The drill now collects as the storm begins, and has room for all of it.
 
 ## What is left
 

@@ -405,6 +405,11 @@ A node names a position once it has a checkpoint, so only one without was expose
 **Fix.** The mark that tells which segments were dropped now has the start in its name. `3ef2e05`. We first put it into the mark's contents, but then a flipped bit there
 went unreported, which two tests rightly refused. Marks of the old form still count. Older programs cannot read the new one, and would take the log for damaged.
 
+## A backlog was left to one cold node
+
+After an outage at half the best rate, an independent audit saw writes wait 19 s more. No answer was wrong. [Working off a backlog](backlog.md) has the four causes, and two smaller bugs
+that were found on the way: a node that died when it failed while being profiled, and a damaged disk that was too full to be repaired.
+
 ## Unread streams could spend the kernel's memory
 
 Under a long overload, an independent audit saw all three nodes lose their leases for up to a second. No answer was wrong. Every queue of ours had a bound, but the kernel's
