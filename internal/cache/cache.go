@@ -39,12 +39,14 @@ type stripe struct {
 	ring
 	// untouched is the end of the ring's data, which is not yet resident.
 	untouched []byte
+	// lead is how far ahead of its use that memory is touched. It differs among stripes, or the node would grow in leaps.
+	lead int
 }
 
 // stayAhead has the ring's next page made resident before its first lap gets there.
 // The stripes fill at one pace, so they would otherwise all stall at once.
 func (s *stripe) stayAhead() {
-	if len(s.untouched) > 0 && s.written()+hugepage.Size/4 > len(s.data)-len(s.untouched) {
+	if len(s.untouched) > 0 && s.written()+s.lead > len(s.data)-len(s.untouched) {
 		size := min(hugepage.Size, len(s.untouched))
 		go s.populate(s.untouched[:size])
 		s.untouched = s.untouched[size:]
@@ -73,6 +75,7 @@ func New(size int) (*Cache, error) {
 		own, indexSize := memory[i*stripeSize:][:stripeSize], stripeSize/indexShare
 		index := unsafe.Slice((*bucket)(unsafe.Pointer(&own[0])), indexSize/bucketSize)
 		c.stripes[i].ring = newRing(index, own[indexSize:])
+		c.stripes[i].lead = hugepage.Size/4 + i*hugepage.Size/stripes
 		// A node's first writes touch all of the index, and the start of each ring.
 		ready := min(indexSize+hugepage.Size/2, stripeSize)
 		first, c.stripes[i].untouched = append(first, own[:ready]), own[ready:]

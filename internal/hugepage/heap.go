@@ -19,9 +19,9 @@ type Heap struct {
 }
 
 // StayAhead keeps the pages resident that the heap is about to grow into, until ctx ends.
-// It takes none beyond the size at which the next collection is due, nor more than garbage
-// bytes beyond the live heap: just after a collection, Go's goal may be about to be lowered.
-func (h Heap) StayAhead(ctx context.Context, garbage int) {
+// It takes none beyond the size at which the next collection is due, nor beyond what goalFor
+// gives for the live heap: just after a collection, Go's goal may be about to be lowered.
+func (h Heap) StayAhead(ctx context.Context, goalFor func(live int) int) {
 	if len(h.pieces) == 0 {
 		return
 	}
@@ -29,7 +29,7 @@ func (h Heap) StayAhead(ctx context.Context, garbage int) {
 	defer ticker.Stop()
 	var lead lead
 	for gauge := newGauge(); ; {
-		from, to := lead.advance(gauge.read(garbage))
+		from, to := lead.advance(gauge.read(goalFor))
 		for at := from; at < to && at/pieceSize < len(h.pieces) && ctx.Err() == nil; at += Size {
 			populate(h.pieces[at/pieceSize]+uintptr(at%pieceSize), Size)
 		}
@@ -85,10 +85,10 @@ func newGauge() gauge {
 	}
 }
 
-func (g gauge) read(garbage int) usage {
+func (g gauge) read(goalFor func(live int) int) usage {
 	metrics.Read(g)
 	value := func(i int) int { return int(g[i].Value.Uint64()) }
 	objects, unused, allocated, goal, live := value(0), value(1), value(2), value(3), value(4)
 	// What is unused is large only while Go sweeps, and is filled before the heap grows.
-	return usage{used: objects + unused, allocated: allocated, goal: min(goal, live+garbage)}
+	return usage{used: objects + unused, allocated: allocated, goal: min(goal, goalFor(live))}
 }

@@ -29,7 +29,7 @@ func TestTheLeadFollowsAllocationUpToTheGoal(t *testing.T) {
 func TestAHighGoalOfTheRuntimeIsNotFollowed(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(100_000))
 	runtime.GC()
-	now := newGauge().read(10 * Size)
+	now := newGauge().read(func(live int) int { return live + 10*Size })
 	require.LessOrEqual(t, now.goal, now.used+11*Size)
 }
 

@@ -8,17 +8,17 @@ import (
 	"time"
 )
 
-// Garbage is left to pile up, so that collections are rare. Go knows only a
-// multiple of the live heap, but that fills slowly with the places of the retained
-// log, and the node's memory would climb for minutes at five times the pace.
+// Garbage is left to pile up, so that collections are rare. Go knows only a multiple of
+// the live heap, but that fills slowly with the places of the retained log, and the node's
+// memory would climb for minutes. So a busy node's heap keeps one size, whatever is live in it.
 const (
 	garbagePerLive  = 4
 	collectorPeriod = 250 * time.Millisecond
 )
 
-// gcPercent returns the GOGC that lets no more than garbage pile up, unless the live heap is larger still.
-func gcPercent(live, garbage int64) int {
-	return int(min(max(100*garbage/max(live, 1), 100), 100*garbagePerLive))
+// heapGoal returns the size at which the heap is collected. A small one stays small, and a large one is not marked over and over.
+func (b budget) heapGoal(live int) int {
+	return min(max(int(b.usualHeap), 2*live), (1+garbagePerLive)*live)
 }
 
 // limitGarbage steers Go's collector until ctx ends, unless the operator has set GOGC.
@@ -37,7 +37,8 @@ func (b budget) limitGarbage(ctx context.Context) {
 		}
 		metrics.Read(live)
 		// A new setting stops the world for a moment, but the live heap changes only with a collection.
-		if next := gcPercent(int64(live[0].Value.Uint64()), b.garbage); next != percent {
+		size := max(int(live[0].Value.Uint64()), 1)
+		if next := 100 * (b.heapGoal(size) - size) / size; next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}

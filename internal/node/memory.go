@@ -22,8 +22,8 @@ type budget struct {
 	checkpoint int64
 	// The store's filters and the places of the retained log's entries are in the heap.
 	filters, places int64
-	// garbage is the part of the heap that may pile up between collections.
-	heap, garbage int64
+	// heap is the limit on Go's heap, and usualHeap the size that garbage may fill it to.
+	heap, usualHeap int64
 }
 
 // splitMemory leaves a tenth unused, as Go's limit on its heap is a soft one.
@@ -34,7 +34,7 @@ func splitMemory(total int64) budget {
 		checkpoint: min(total/32, 256<<20),
 		filters:    total / 16,
 		places:     total / 10,
-		garbage:    total / 4,
+		usualHeap:  total * 2 / 5,
 	}
 	b.heap = total - total/10 - fixedMemory - b.heads
 	if !blocksInHeap {

@@ -134,7 +134,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	loops.Go(n.runRounds)
 	loops.Go(func() { n.pacer.Run(n.failed) })
 	budget := splitMemory(n.config.Memory)
-	loops.Go(func() { n.heap.StayAhead(n.failed, int(budget.garbage)) })
+	loops.Go(func() { n.heap.StayAhead(n.failed, budget.heapGoal) })
 	loops.Go(func() { budget.limitGarbage(n.failed) })
 	loops.Go(n.host.runSyncs)
 	loops.Go(n.followRoots)
