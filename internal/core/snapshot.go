@@ -2,12 +2,17 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/shard"
 )
 
 // maxSending bounds a node's snapshots, from their export until they are installed.
 const maxSending = 48
+
+// afterOutage is how long clients are taken to have a backlog, once an outage is over or the
+// node has started. The port cannot always tell: few clients fill no gate, however far behind they are.
+const afterOutage = 10 * time.Second
 
 // snapshots are those that this node's leaders want to send.
 type snapshots struct {
@@ -34,18 +39,27 @@ func (c *Core) sendSnapshots() {
 	}
 }
 
-// nextWish lets a backlogged node serve its clients first. It still sends the snapshots that they
+// nextWish lets a node serve its clients first while they are behind. It still sends the snapshots that they
 // wait for, and one other at a time, so that a lasting overload leaves no shard a replica short.
 func (c *Core) nextWish() (i int, found bool) {
 	s := &c.snapshots
 	switch {
-	case !c.round.backlogged || len(s.sending) == 0:
-		return 0, len(s.wishes) > 0
+	case len(s.wishes) == 0:
+	case len(s.sending) == 0 || !c.clientsAreBehind():
+		return 0, true
 	case c.round.beat:
 		i = slices.IndexFunc(s.wishes, shard.SnapshotWish.Urgent)
 		return i, i >= 0
 	}
 	return 0, false
+}
+
+func (c *Core) clientsAreBehind() bool {
+	outage := c.standing.started
+	for _, l := range c.lanes {
+		outage = max(outage, l.routes.OwnerlessAt)
+	}
+	return c.round.backlogged || c.now.Mono < outage+afterOutage
 }
 
 func (c *Core) sendSnapshot(wish shard.SnapshotWish, summary shard.Summary) {

@@ -108,6 +108,7 @@ func (r *Router) expireParked() {
 	if !slices.ContainsFunc(r.parked.calls, expired) {
 		return
 	}
+	r.env.OwnerlessAt = r.now()
 	r.unpark(func(c *call.Call) bool {
 		if !expired(c) {
 			return false

@@ -35,7 +35,9 @@ type Env struct {
 	HasRoom func(to cluster.NodeID) bool
 	// Suspects are left for the caller: owners that an answer is overdue from.
 	Suspects []cluster.NodeID
-	Stats    Stats
+	// OwnerlessAt is when a call was last refused for want of any owner within reach.
+	OwnerlessAt time.Duration
+	Stats       Stats
 }
 
 // Stats count what routers have done.
@@ -108,6 +110,7 @@ func (r *Router) dispatch(c *call.Call) bool {
 		}
 		r.forward(c, owner)
 	case r.env.Peers.Isolated():
+		r.env.OwnerlessAt = r.now()
 		r.refuse(c, api.Cause_NO_OWNER, "this node is cut off from the others: try another")
 	case c.Forwarded && (known || r.Local == nil):
 		r.env.Stats.Bounces++

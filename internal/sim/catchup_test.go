@@ -84,20 +84,49 @@ func TestSurvivorsShareAnAbsentNodesShards(t *testing.T) {
 	})
 }
 
+// refillsTogether empties a disk, and reports whether several of its snapshots ever ended in one round.
+func (s script) refillsTogether() (together bool) {
+	sender, victim, _ := s.cast()
+	s.wipe(victim)
+	victim.start()
+	sent := sender.process.core.Stats().SnapshotsSent
+	s.until("the disk is full again", func() bool {
+		before := sent
+		sent = sender.process.core.Stats().SnapshotsSent
+		together = together || sent > before+1
+		return victim.process.core.Ready() == nil
+	})
+	s.Positive(sent)
+	s.rest()
+	return together
+}
+
 func TestBackloggedNodeRefillsAnEmptyDiskOneShardAtATime(t *testing.T) {
 	shape := manyShards(30)
 	shape.pace = backloggedPace
 	tellOn(t, shape, func(s script) {
-		sender, victim, _ := s.cast()
-		s.wipe(victim)
-		victim.start()
-		var sent uint64
-		s.until("the disk is full again", func() bool {
-			before := sent
-			sent = sender.process.core.Stats().SnapshotsSent
-			s.LessOrEqual(sent-before, uint64(1), "snapshots that ended in one round")
-			return victim.process.core.Ready() == nil
-		})
-		s.Positive(sent)
+		s.runFor(15 * time.Second)
+		s.False(s.refillsTogether())
+	})
+}
+
+func TestRefillingIsSlowOnlyJustAfterAnOutage(t *testing.T) {
+	shape := manyShards(30)
+	shape.pace = backloggedPace / 2
+	tellOn(t, shape, func(s script) {
+		s.False(s.refillsTogether(), "the senders have just started")
+		s.runFor(15 * time.Second)
+		s.True(s.refillsTogether())
+
+		survivor, first, second := s.cast()
+		first.stop(killed)
+		second.stop(killed)
+		s.runFor(3 * time.Second)
+		wr := s.stamped(survivor)
+		s.ask(survivor, wr.copy(), wr)
+		first.start()
+		second.start()
+		s.rest()
+		s.False(s.refillsTogether(), "a call has found no owner")
 	})
 }
