@@ -102,6 +102,10 @@ Memory still jumped by 11 to 13% in the next audit. We blamed the cache of heads
 that Go did not count as its own. So the early touching of pages had its part after all. Just after a collection, Go's goal is the new live heap times the *old* percentage, and
 while it sweeps, much of the heap counts as unused. We touched pages for both. Without that, three nodes stayed within 20 MiB of each other from the 18th second on, where they had been up to 70 apart.
 
+A later audit saw 11 to 12% again, with the same peak as before. Three things stepped up at about the 50th second: the heap, with what was live in it; the cache of heads, by its 32 MiB; and some 60 MiB outside Go, probably Pebble's cache as the
+first large merge read through it. So **a busy node's heap now keeps one size**, two fifths of the budget, and the cache's stripes take their pages in turn. In one run each, growth from the 45th to the 60th second went from 8.0 to 6.1%, and the peak from 1,027 to 1,118 MiB.
+The third step remains.
+
 The drill had a bug of its own. It took a node's notice that requests wait their turn for the answer to its request for the map, and so could not count the leases.
 
 ## What is left
