@@ -16,7 +16,8 @@ const fixedMemory = 80 << 20
 
 // budget shares out a node's memory, in bytes.
 type budget struct {
-	// heads and blocks are caches, outside Go's heap unless blocksInHeap.
+	// heads and blocks are caches, outside Go's heap unless blocksInHeap. The second
+	// is small: each merge fills it with blocks that nobody reads again, and the kernel's cache lies behind it.
 	heads, blocks int64
 	// checkpoint is the store's buffer. Up to three may be in the heap at once.
 	checkpoint int64
@@ -30,7 +31,7 @@ type budget struct {
 func splitMemory(total int64) budget {
 	b := budget{
 		heads:      total / 8,
-		blocks:     total / 16,
+		blocks:     total / 32,
 		checkpoint: min(total/32, 256<<20),
 		filters:    total / 16,
 		places:     total / 10,
