@@ -104,7 +104,8 @@ while it sweeps, much of the heap counts as unused. We touched pages for both. W
 
 A later audit saw 11 to 12% again, with the same peak as before. Three things stepped up at about the 50th second: the heap, with what was live in it; the cache of heads, by its 32 MiB; and some 60 MiB outside Go, probably Pebble's cache as the
 first large merge read through it. So **a busy node's heap now keeps one size**, two fifths of the budget, and the cache's stripes take their pages in turn. In one run each, growth from the 45th to the 60th second went from 8.0 to 6.1%, and the peak from 1,027 to 1,118 MiB.
-The third step remains.
+We left the third step, and the next audit failed on it, with 10.4%. Pebble's iterators cannot go past its cache, so we halved that. In three alternating pairs of
+`bench/trial 140000 10s --memory 512MiB`, a write cost 67, 65 and 65 µs before, and 66, 63 and 62 after. p99 followed the host: 37, 87 and 40 ms, against 56, 147 and 27. We did not measure reads of a large store.
 
 The drill had a bug of its own. It took a node's notice that requests wait their turn for the answer to its request for the map, and so could not count the leases.
 
