@@ -43,8 +43,8 @@ It does not wait for the other node to be ready if the shard has no majority wit
 One snapshot always goes on, and so do all that a shard needs for its majority. Without that exception, 200 such shards took 14 s in the simulator, and with it under 5.
 
 **That was not enough.** The audit then ran small drills on starved machines, where a thousand clients fill no gate however far behind they are. Two broke the 10 s, with 10.2 and 12.8, and did so again beside
-the old code, which passed. Further variants were too noisy to prove the cause, but the faster refill is the likely one. So snapshots also go one at a time for 10 s after a node has started, or has refused a call for want of an owner.
-The price is that a shard which stays without an owner slows all of a node's repairs.
+the old code, which passed. But it had run on other cores of that machine, which proved to matter, and further variants were too noisy to tell. The faster refill is a likely cause, and no more than that. So snapshots also go one at a time for 10 s after a node has started, or has refused a call for want of an owner.
+Both drills then passed, with 5.2 and 7.8 s beside the old code's 9.5 and 8.5. The price is that a shard which stays without an owner slows all of a node's repairs.
 
 Two nodes now decide 350,000 to 420,000 writes a second while a backlog lasts.
 
