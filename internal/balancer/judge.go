@@ -25,10 +25,9 @@ const (
 // is timed on one balancer's monotonic clock: a successor starts every wait anew.
 type judge struct {
 	cfg         Config
-	last        time.Time
 	silentSince map[cluster.NodeID]time.Time
 	pinnedSince map[pin]time.Time
-	loads       []float64
+	loads       []average
 	nodes       []placement.Node
 	calmSince   time.Time
 }
@@ -80,7 +79,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		_, pinned := state.Pins[uint32(i)]
 		s := placement.Shard{
 			Nodes: state.Placements[i].Nodes, Owner: shard.Owner, Pinned: pinned,
-			Moving: !seen.Settled(i), Arriving: seen.Arriving(i), Load: j.loads[i],
+			Moving: !seen.Settled(i), Arriving: seen.Arriving(i), Load: j.loads[i].load,
 		}
 		view.Shards = append(view.Shards, s)
 		allAnswered := !slices.ContainsFunc(s.Nodes, func(id cluster.NodeID) bool { return !seen.Answered(id) })
@@ -147,17 +146,22 @@ func (j *judge) logReplacements(nodes []placement.Node, state *catalog.State) {
 	}
 }
 
-// averageLoads starts from zero, so that a burst or a new balancer's first
-// look doesn't move anything by itself.
+// average is a shard's load, as of when its owner was last heard from.
+type average struct {
+	load float64
+	at   time.Time
+}
+
+// averageLoads starts from zero, so that a burst or a new balancer's first look doesn't move anything by
+// itself. A report counts for all the time since the shard's last, or a node that misses surveys would look idle.
 func (j *judge) averageLoads(now time.Time, seen *survey.Survey) {
 	if j.loads == nil {
-		j.loads, j.last = make([]float64, len(seen.Shards)), now
+		j.loads = slices.Repeat([]average{{at: now}}, len(seen.Shards))
 	}
-	weight := 1 - math.Exp(-now.Sub(j.last).Seconds()/loadMemory.Seconds())
-	j.last = now
 	for i, shard := range seen.Shards {
-		if shard.Owner != 0 {
-			j.loads[i] += weight * (shard.Load - j.loads[i])
+		if a := &j.loads[i]; shard.Owner != 0 {
+			weight := 1 - math.Exp(-now.Sub(a.at).Seconds()/loadMemory.Seconds())
+			a.load, a.at = a.load+weight*(shard.Load-a.load), now
 		}
 	}
 }

@@ -132,3 +132,21 @@ func TestOperatorsMoveStandsForAWhile(t *testing.T) {
 	require.NotEqual(t, sameZone, w.Placements[0].Nodes)
 	require.Empty(t, w.Pins)
 }
+
+// An overloaded node may be too late for surveys while it owns its shards and serves them.
+func TestNodeThatMissedSurveysDoesNotLookIdle(t *testing.T) {
+	w := newWorld(3)
+	const late = cluster.NodeID(2)
+	for second := range 90 {
+		seen := w.survey()
+		for i := range seen.Shards {
+			seen.Shards[i].Load = 1000
+			if second < 40 && seen.Shards[i].Owner == late {
+				seen.Shards[i] = survey.Shard{}
+				delete(seen.Reports, late)
+			}
+		}
+		w.now = w.now.Add(time.Second)
+		require.Empty(t, w.judge.decide(w.now, w.State, seen, w.Seats).changes, "second %d", second)
+	}
+}
