@@ -410,6 +410,12 @@ went unreported, which two tests rightly refused. Marks of the old form still co
 After an outage at half the best rate, an independent audit saw writes wait 19 s more. No answer was wrong. [Working off a backlog](backlog.md) has the four causes, and two smaller bugs
 that were found on the way: a node that died when it failed while being profiled, and a damaged disk that was too full to be repaired.
 
+## A node that missed surveys looked idle
+
+In one run of `overload`, an independent audit saw the balancer move a shard's owner, with no lease lost. The balancer averages each shard's load from zero, and skipped the shards of a node that was too late
+for a survey. Their averages fell behind the others', so that node looked underused and was given more. A report now counts for all the time since the last (`5a6ef2e`).
+A unit test shows the fault and the mend. That it caused this one move is likely, but the logs cannot show it.
+
 ## Unread streams could spend the kernel's memory
 
 Under a long overload, an independent audit saw all three nodes lose their leases for up to a second. No answer was wrong. Every queue of ours had a bound, but the kernel's
