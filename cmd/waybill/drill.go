@@ -58,6 +58,7 @@ func newDrillCommand() *cobra.Command {
 	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "number of nodes at the start")
 	flags.IntVar(&config.Shards, "shards", config.Shards, "number of shards")
 	flags.DurationVar(&config.Window, "window", config.Window, "how long a retry gets its original result")
+	flags.BoolVar(&config.Secure, "secure", false, "use TLS and tokens")
 	flags.IntVar(&config.Port, "port", 0, "first port: each node takes ten (default free ones)")
 	flags.Int64Var(&config.DiskSize, "disk-size", config.DiskSize, "bytes in each node's sparse file system, if a fault needs one")
 	flags.StringVar(&config.NodeCPUs, "node-cpus", "", "pin the nodes: 0-11 for all, or 0-3/4-7/8-11 for each")

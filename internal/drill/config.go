@@ -20,6 +20,8 @@ type Config struct {
 
 	Nodes, Shards int
 	Window        time.Duration
+	// Secure turns on TLS and tokens, so that every new connection costs a handshake.
+	Secure bool
 	// Port is n1's client port. 0 picks free ports.
 	Port int
 	// NodeCPUs pins the nodes, in the form of devcluster.Config.CPUs.

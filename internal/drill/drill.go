@@ -107,6 +107,7 @@ func (d *drill) perform(ctx context.Context, kinds []*kind) (result *load.Result
 func (d *drill) loadConfig(kinds []*kind) load.Config {
 	config := load.Standard(d.Rate, d.Duration.Round(time.Second))
 	config.Seed, config.Addrs, config.TraceDir = d.Seed, d.addresses(), d.traceDir()
+	config.TLS, config.Token = d.cluster.TLS(), d.token
 	config.Members = d.addresses // The founders may all be gone by the final reads.
 	config.Hubs = max(1, d.Clients*config.Hubs/(config.Hubs+config.Scanners))
 	config.Scanners = d.Clients - config.Hubs

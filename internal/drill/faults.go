@@ -62,8 +62,9 @@ var kinds = []*kind{
 	{"destroy", "kill a node for good, and remove it", 25 * second, 0, (*strike).destroy},
 }
 
-// largeKinds need six nodes, so they are made only when named.
-var largeKinds = []*kind{
+// namedKinds are made only when named. All but the first need six nodes.
+var namedKinds = []*kind{
+	{"blackout", "kill -9 every node, and start them again after 15 s", 30 * second, 0, (*strike).blackout},
 	{"zone-kill", "kill -9 every node of a zone", 10 * second, 0, (*strike).zoneKill},
 	{"zone-death", "the same, and drop all packets to and from them", 10 * second, needsFirewall, (*strike).zoneDeath},
 	{"zone-cut", "cut a zone off from the others, but not from clients", 10 * second, needsFirewall, (*strike).zoneCut},
@@ -77,8 +78,8 @@ func Help() string {
 	for _, k := range kinds {
 		fmt.Fprintf(&text, "  %-16s %s\n", k.name, k.about)
 	}
-	text.WriteString("\nFaults that are made only when named, for six nodes or more:\n")
-	for _, k := range largeKinds {
+	text.WriteString("\nFaults that are made only when named (all but the first need six nodes):\n")
+	for _, k := range namedKinds {
 		fmt.Fprintf(&text, "  %-16s %s\n", k.name, k.about)
 	}
 	text.WriteString("\nScenarios:\n")
@@ -100,7 +101,7 @@ func (d *drill) chooseFaults() (chosen []*kind, err error) {
 	} else if len(names) == 0 {
 		return kinds, nil
 	}
-	all := slices.Concat(kinds, largeKinds)
+	all := slices.Concat(kinds, namedKinds)
 	for _, name := range names {
 		i := slices.IndexFunc(all, func(k *kind) bool { return k.name == name })
 		if i < 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/parcelwise/waybill/internal/devcluster"
 	"github.com/parcelwise/waybill/internal/drill/rig"
 	"github.com/parcelwise/waybill/internal/load/usage"
+	"github.com/parcelwise/waybill/internal/token"
 )
 
 // readyLimit is how long a node may take to be ready once its fault is undone.
@@ -44,6 +45,8 @@ type fleet struct {
 	lacking map[means]error
 	skipped []string
 	find    func(format string, args ...any)
+	// token is shared by all the drill's clients. It is empty unless the cluster is secure.
+	token string
 
 	mu       sync.Mutex
 	machines map[string]*machine
@@ -103,10 +106,13 @@ func (f *fleet) tryVolume() error {
 func (f *fleet) start(ctx context.Context) (err error) {
 	c := f.config
 	f.cluster, err = devcluster.Start(ctx, devcluster.Config{
-		Dir: c.Dir, Binary: c.Binary, Flags: c.ServeFlags, CPUs: c.NodeCPUs,
+		Dir: c.Dir, Binary: c.Binary, Flags: c.ServeFlags, CPUs: c.NodeCPUs, Secure: c.Secure,
 		Nodes: c.Nodes, Shards: c.Shards, Replicas: replicas, Port: c.Port, Window: c.Window, KeepOutcomes: keepOutcomes,
 		ReadyTimeout: readyLimit, Customize: f.equip, OnExit: f.noteExit,
 	})
+	if err == nil && c.Secure {
+		f.token, err = f.cluster.Token(tokenName, token.Admin, token.MaxClients)
+	}
 	return err
 }
 

@@ -119,6 +119,7 @@ func (s *strike) admin(through []*node, args ...string) error {
 	for {
 		cmd := exec.CommandContext(ctx, s.Binary, args...)
 		cmd.Args = append(cmd.Args, "--addr", through[rand.IntN(len(through))].URL())
+		cmd.Env = s.operatorEnv()
 		output, err := cmd.CombinedOutput()
 		if err == nil {
 			return nil

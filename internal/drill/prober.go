@@ -39,7 +39,7 @@ type prober struct {
 }
 
 func newProber(d *drill) *prober {
-	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 10 * time.Second}
+	transport := &http.Transport{TLSClientConfig: d.cluster.TLS(), MaxIdleConnsPerHost: 64, IdleConnTimeout: 10 * time.Second}
 	return &prober{drill: d, web: &http.Client{Transport: transport}, keys: map[string]bool{}}
 }
 

@@ -47,7 +47,7 @@ func (p *probe) key(kind string, among int) string {
 // write stamps a write from this machine's clock, which the nodes share.
 func (p *probe) write(key string, ops ...*api.Op) *api.WriteRequest {
 	p.lastSeq = max(p.lastSeq+1, uint64(time.Now().UnixMicro()))
-	return &api.WriteRequest{Client: p.client, Seq: p.lastSeq, Key: key, Ops: ops}
+	return &api.WriteRequest{Client: p.clientName(p.client), Seq: p.lastSeq, Key: key, Ops: ops}
 }
 
 func (p *probe) payment(key string) *api.WriteRequest {

@@ -71,6 +71,12 @@ func (s *strike) outage(harm func(*node) error) error {
 	return errors.Join(together(s.members(), harm), sleep.For(s.ctx, s.between(0, time.Second)))
 }
 
+// blackout lasts long enough for every client to have backed off fully, with a backlog behind it.
+func (s *strike) blackout() error {
+	const length = 15 * time.Second
+	return errors.Join(s.killAll(), sleep.For(s.ctx, time.Until(s.fault.Start.Add(length))))
+}
+
 func (s *strike) pause() error {
 	n := s.victim()
 	s.begin(n)

@@ -72,6 +72,10 @@ var scenarios = []scenario{
 		figures: (*outcome).diskFigures,
 	},
 	{
+		name: "outage", about: "every client connects anew after all nodes were down (give --secure)",
+		script: strings.Fields("kill-all blackout kill-all"),
+	},
+	{
 		name: "catalog", about: "writes and a failover while the catalog is down",
 		script: []string{"catalog-down"}, figures: (*outcome).catalogFigures,
 	},

@@ -30,6 +30,7 @@ func (s *strike) storm() error { return s.withHotShard(stormLength, s.killOwner)
 func (s *strike) withHotShard(length time.Duration, harm func(key string) error) error {
 	config := load.Standard(0, length)
 	config.Seed, config.Addrs, config.TraceDir = s.random.Uint64(), s.addresses(), s.traceDir()
+	config.TLS, config.Token = s.cluster.TLS(), s.token
 	config.Warmup, config.Scanners, config.Hubs, config.Counters = time.Second, 0, 0, 1
 	config.Hot = load.Hot{Writers: s.StormClients, Rate: s.StormRate, Counters: 1000}
 	config.Nodes = s.usageSources()

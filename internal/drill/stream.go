@@ -3,6 +3,7 @@ package drill
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -20,23 +21,33 @@ type stream struct {
 	in *bufio.Reader
 }
 
-func dialStream(ctx context.Context, n *node, patience time.Duration) (*stream, error) {
+func (f *fleet) dialStream(ctx context.Context, n *node, patience time.Duration) (*stream, error) {
 	dialer := net.Dialer{Timeout: patience}
 	conn, err := dialer.DialContext(ctx, "tcp", n.Address())
 	if err != nil {
 		return nil, err
 	}
+	if config := f.cluster.TLS(); config != nil {
+		config.ServerName, _, _ = net.SplitHostPort(n.Address())
+		conn = tls.Client(conn, config)
+	}
 	s := &stream{conn, bufio.NewReader(conn)}
-	if err := errors.Join(s.SetDeadline(time.Now().Add(patience)), s.upgrade(n)); err != nil {
+	if err := errors.Join(s.SetDeadline(time.Now().Add(patience)), f.upgrade(s, n)); err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *stream) upgrade(n *node) error {
-	const request = "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
-	if _, err := fmt.Fprintf(s, request, api.StreamPath, n.Address(), api.StreamProtocol); err != nil {
+func (f *fleet) upgrade(s *stream, n *node) error {
+	request, err := http.NewRequest(http.MethodGet, n.URL()+api.StreamPath, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", api.StreamProtocol)
+	f.authorize(request)
+	if err := request.Write(s); err != nil {
 		return err
 	}
 	response, err := http.ReadResponse(s.in, nil)
@@ -74,7 +85,7 @@ func (s *stream) receive() (*api.Response, error) {
 type ownership struct{ *api.ShardMap }
 
 func (f *fleet) owners(ctx context.Context, n *node) (ownership, error) {
-	s, err := dialStream(ctx, n, 5*time.Second)
+	s, err := f.dialStream(ctx, n, 5*time.Second)
 	if err != nil {
 		return ownership{}, err
 	}

@@ -49,6 +49,7 @@ func (p *prober) fetch(ctx context.Context, n *node, request *api.Request) (*htt
 		return nil, nil, err
 	}
 	r.URL.RawQuery = query.Encode()
+	p.authorize(r)
 	response, err := p.web.Do(r)
 	if err != nil {
 		return nil, nil, err

@@ -39,7 +39,7 @@ func (s *strike) haunt(wakeCutOff bool) error {
 	if err != nil {
 		return err
 	}
-	conn, err := dialStream(s.ctx, n, zombiePause+zombieGrace)
+	conn, err := s.dialStream(s.ctx, n, zombiePause+zombieGrace)
 	if err != nil {
 		return err
 	}
