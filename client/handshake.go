@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	// dialTimeout is what a machine gets to accept a connection, and its node again to answer.
 	dialTimeout = 5 * time.Second
 	// maxHandshakeSize bounds what is read of the answer to the upgrade.
 	maxHandshakeSize = 16 << 10
@@ -28,14 +29,23 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
 }
 
-// connectWith opens a stream to n. It returns a *RefusedError if n refuses the token.
-func (c *Client) connectWith(n *node, token string) (*link, error) {
+func (c *Client) openSocket(addr string) (socket net.Conn, took time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
 	defer cancel()
-	socket, err := c.config.Dialer(ctx, n.addr)
+	began := time.Now()
+	socket, err = c.config.Dialer(ctx, addr)
+	return socket, time.Since(began), err
+}
+
+// connectWith opens a stream to n. It returns a *RefusedError if n refuses the token.
+func (c *Client) connectWith(n *node, token string) (*link, error) {
+	socket, roundTrip, err := c.openSocket(n.addr)
 	if err != nil {
 		return nil, err
 	}
+	// TLS and the upgrade take a round trip each, and on a bad network that is seconds.
+	ctx, cancel := context.WithTimeout(c.life, dialTimeout+2*roundTrip)
+	defer cancel()
 	c.handshakes.Add(1)
 	defer c.handshakes.Add(-1)
 	l := &link{client: c, node: n, socket: socket, stream: socket, probeAt: never}

@@ -37,6 +37,9 @@ type links struct {
 	searchAt  time.Duration // the earliest next one
 	holdTo    time.Duration // until then, calls would rather wait than use a shunned node
 
+	awaitsTurn bool  // the search does: see turns.go
+	turn       *turn // the one that has just come
+
 	roundTrip time.Duration // of the connection that gave the last answer
 	silences  uint8         // connections given up as silent since the last answer
 	trouble   error         // the last thing that went wrong since then, for error messages
@@ -52,7 +55,7 @@ func (c *Client) pick(w *call) *link {
 			return owner.link
 		}
 		if c.mayDial(owner) {
-			c.dial(owner)
+			c.dialOwner(owner)
 		}
 	}
 	return c.anyLink(w.avoid)
@@ -87,6 +90,9 @@ func (c *Client) anyLink(avoid *node) *link {
 // connections and says nothing, so dials overlap.
 func (c *Client) search(avoid *node) {
 	ls := &c.links
+	if ls.awaitsTurn {
+		return
+	}
 	at := ls.searchAt
 	if ls.dials > eagerDials {
 		// A node that is slow to shake hands is busy with others' handshakes, as the next one would be.
@@ -101,10 +107,14 @@ func (c *Client) search(avoid *node) {
 		c.awaitRedial()
 		return
 	}
-	c.dial(n)
 	if ls.holdTo == 0 {
 		ls.holdTo = c.now + 2*dialStagger
 	}
+	turn := c.takeTurn(func() { c.anyLink(avoid) })
+	if turn == nil {
+		return
+	}
+	c.dial(n, turn)
 	ls.dials = min(ls.dials+1, eagerDials+maxDoublings)
 	ls.dialledAt, ls.searchAt = c.now, c.now+dialStagger
 	if ls.dials > eagerDials {
@@ -130,10 +140,20 @@ func (c *Client) awaitRedial() {
 	}
 }
 
-func (c *Client) dial(n *node) {
+// dialOwner only saves a forward, so it gives way to clients that have no connection at all.
+func (c *Client) dialOwner(n *node) {
+	if turn := spareTurn(); turn != nil {
+		c.dial(n, turn)
+	} else {
+		n.dialAt = c.now + jitter(longestTurn)
+	}
+}
+
+func (c *Client) dial(n *node, turn *turn) {
 	n.dialling = true
 	c.goroutines.Go(func() {
 		link, err := c.connect(n)
+		turn.end()
 		if c.dialled(n, link, err) {
 			c.read(link)
 		}
