@@ -135,3 +135,33 @@ func TestDialsToASilentNodeHoldUpOthersOnlyBriefly(t *testing.T) {
 		require.Zero(t, gaveUp.Load())
 	})
 }
+
+func TestHubsThatFindNoSpareTurnKeepTheirPlaceInTheQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		const hubs, handshake = 6 * turnsPerCore, 400 * time.Millisecond
+		var writes []*future
+		var clients []*Client
+		for range hubs {
+			clients = append(clients, f.dial(Config{Direct: true}))
+		}
+		f.with(func() {
+			for _, n := range f.nodes {
+				n.handshake = handshake
+				for conn := range n.conns {
+					conn.Close()
+				}
+			}
+		})
+		time.Sleep(time.Second)
+		for _, c := range clients {
+			for shard := range uint32(len(f.nodes)) {
+				writes = append(writes, issue(t.Context(), c, keyOn(shard), "a"))
+			}
+		}
+		// The first hubs dial every owner, which takes one turn's time more.
+		for _, w := range writes {
+			require.Less(t, w.applied(t).took, (hubs/turnsPerCore+1)*handshake+100*time.Millisecond)
+		}
+	})
+}

@@ -16,13 +16,22 @@ import (
 // namespaces. It asserts nothing about speed but the promised 10 s.
 func TestShortDrill(t *testing.T) {
 	if testing.Short() {
-		t.Skip("a drill takes half a minute")
+		t.Skip("the drills take a minute")
 	}
 	program, err := devtest.Build(t.Context(), t.TempDir())
 	require.NoError(t, err)
+	t.Run("plain", func(t *testing.T) {
+		requireClean(t, program, "--duration", "24s", "--faults", "kill,pause,cut,kill-all,power-loss-all")
+	})
+	t.Run("secure", func(t *testing.T) {
+		requireClean(t, program, "--duration", "16s", "--faults", "kill,kill-all", "--secure")
+	})
+}
+
+func requireClean(t *testing.T, program string, flags ...string) {
 	dir := filepath.Join(t.TempDir(), "drill")
-	output, err := exec.CommandContext(t.Context(), program, "drill", "--dir", dir, "--seed", "1", "--duration", "24s",
-		"--faults", "kill,pause,cut,kill-all,power-loss-all", "--window", "5s", "--shards", "16", "--rate", "500", "--clients", "50").CombinedOutput()
+	args := []string{"drill", "--dir", dir, "--seed", "1", "--window", "5s", "--shards", "16", "--rate", "500", "--clients", "50"}
+	output, err := exec.CommandContext(t.Context(), program, append(args, flags...)...).CombinedOutput()
 	t.Logf("%s", output)
 	if err != nil {
 		logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))

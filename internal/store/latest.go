@@ -22,7 +22,10 @@ func (s *Store) Latest(shard uint32, limit int) (_ []state.Head, err error) {
 	}
 	c := newHeadCursor(r.iter)
 	for _, segment := range slices.Backward(r.view.heads) {
-		for ok := l.left > 0 && c.seek(segment, &head{slot: r.slot}); ok && c.slot == r.slot; ok = l.left > 0 && c.next() {
+		if l.left <= 0 {
+			break
+		}
+		for ok := c.seek(segment, &head{slot: r.slot}); ok && c.slot == r.slot && l.left > 0; ok = c.next() {
 			l.add(c.key, c.value)
 		}
 		if err := c.err(); err != nil {
