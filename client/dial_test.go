@@ -165,3 +165,70 @@ func TestHubsThatFindNoSpareTurnKeepTheirPlaceInTheQueue(t *testing.T) {
 		}
 	})
 }
+
+// takeTurns keeps a share of the process's turns from its clients, until giveBack is called.
+func takeTurns(t *testing.T, share int64) (giveBack func()) {
+	require.NoError(t, turns.Acquire(t.Context(), share))
+	giveBack = sync.OnceFunc(func() { turns.Release(share) })
+	t.Cleanup(giveBack)
+	return giveBack
+}
+
+func TestAHubDoesWithOneConnectionUntilATurnIsSpare(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{Direct: true})
+		giveBack := takeTurns(t, allTurns)
+		issue(t.Context(), c, keyOn(1), "forwarded").applied(t)
+		require.Equal(t, 1, f.count(dials))
+
+		giveBack()
+		time.Sleep(2 * longestTurn)
+		issue(t.Context(), c, keyOn(1), "dials its owner").applied(t)
+		require.Equal(t, 2, f.count(dials))
+	})
+}
+
+func TestAClientJoinsTheQueueForATurnOnce(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{})
+		giveBack := takeTurns(t, allTurns)
+		f.fail(0, killed, 0)
+		synctest.Wait()
+
+		const count = 100
+		before := runtime.NumGoroutine()
+		var writes []*future
+		for range count {
+			writes = append(writes, issue(t.Context(), c, key, "a"))
+		}
+		synctest.Wait()
+		require.Less(t, runtime.NumGoroutine()-before, count/10)
+		giveBack()
+		for _, w := range writes {
+			w.applied(t)
+		}
+	})
+}
+
+func TestATurnThatIsNoLongerNeededIsPassedOn(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		// The first dial takes the last turn, and is slow enough for a second to join the queue.
+		f.with(func() {
+			for _, n := range f.nodes {
+				n.handshake = dialStagger + 100*time.Millisecond
+			}
+		})
+		giveBack := takeTurns(t, allTurns-oneTurn())
+		f.wg.Go(func() { f.dial(Config{Addrs: allNodes}) })
+		synctest.Wait()
+		giveBackLast := takeTurns(t, oneTurn())
+		synctest.Wait()
+
+		giveBack()
+		giveBackLast()
+		synctest.Wait()
+		require.Equal(t, 1, f.count(dials))
+		require.True(t, turns.TryAcquire(allTurns))
+		turns.Release(allTurns)
+	})
+}

@@ -420,3 +420,8 @@ A unit test shows the fault and the mend. That it caused this one move is likely
 
 Under a long overload, an independent audit saw all three nodes lose their leases for up to a second. No answer was wrong. Every queue of ours had a bound, but the kernel's
 buffers behind them did not. [Overload that feeds itself](overload.md#the-kernels-queue-had-no-bound) has that, and a leak that the same work brought in and lost again.
+
+## A client could not connect over a slow round trip
+
+Opening a socket and two handshakes had 5 s between them, so over a round trip of more than 2.5 s every dial failed. And the clients of one process, all dialling at once, made each other miss that limit for minutes.
+No answer was wrong. [Coming out of an outage](outages.md#thousands-of-clients-in-one-process) has both, mended in `be845d9`.

@@ -89,3 +89,33 @@ of them stood behind the rest. **A longer outage at that load would pass 10 s**,
 That last claim was wrong: the capacity was there, and [most of it was being wasted](backlog.md).
 
     waybill drill --duration 55s --seed 77 --faults power-loss-all,amnesia-old --rate 110000 --shards 2000 --clients 6000 --window 1m
+
+## Thousands of clients in one process
+
+The next audit saw 11.8 s on nine machines again, and with two-core machines for the load, 20 s after an outage and 98 s with no fault at all. We blamed the slow load machines,
+and that was half true. The drill now has TLS, and a scenario that stops all nodes for about 1, 15 and 1 s. On one machine it showed the failure at once.
+
+    waybill drill --secure --scenario outage --nodes 9 --shards 2000 --rate 14000 --clients 4500 --window 1m --load-cpus 0-1 --node-cpus 2-10
+
+Each client was polite, but they shared two cores. A handshake costs its client about 1 ms, and all were begun together, so all finished late together.
+Those that passed their limit were given up with the work nearly done, and begun again.
+
+| The longest wait after each outage, in seconds | First | Second | Third |
+|---|--:|--:|--:|
+| Before (`2847dba`) | 14.4 | 123 | ran out of file descriptors |
+| Each dial queues for a turn, and is called off if it is not needed by then | 2.7 | 7.3 | 2.8 |
+| **A client's search queues, and picks its node when the turn comes** (`be845d9`) | 3.0 | 6.3 | 2.8 |
+
+These are single runs, and the last two rows are close. The middle one wasted about 700 handshakes, on nodes chosen seconds before. In `client/dial_test.go`, 4,000 clients on one simulated core make 4,000 handshakes, and made 11,501 without turns.
+
+We did not build a limit for each address, which would punish a long round trip, nor a fixed rate of dials, which would suit only one machine.
+
+**A second bug was behind it.** The socket and both handshakes shared one limit of 5 s, so a client whose round trip passed 2.5 s could never connect. That is a real scanner on a bad day, and also a starved process.
+The limit now grows with the time that the socket took to open. It is the likely cause of the 98 s, but we could not bring that stall back:
+with the load's process paused 85% of the time the longest wait was 1.9 s, and with 20% of packets lost, 5.1 s.
+
+**What turns cost.** A dial holds its turn while it merely waits, for up to 0.5 s. So a process with more than 128 clients a core makes only 256 dials a second and core to nodes that are silent or far away.
+On virtual time, 2,250 clients on one idle core took 2.75 s to connect with one node silent, against 0.25 s, and 8.1 s against 0.45 s when a socket took 0.45 s to open.
+A scanner or a hub server is one client, and never waits for a turn. We took that over a collapse.
+
+**What is left.** With one core for 4,500 clients at 7,000 writes a second, the load did not recover from the long outage before the next came. Resuming TLS sessions would save about a third of a handshake, and is not built.
