@@ -138,6 +138,11 @@ func swampedStream(t *testing.T) *stream {
 	return newStream(s, new(pass), nil, func() {}, func() {})
 }
 
+func TestASwampedNodeGivesLongerTurns(t *testing.T) {
+	st := swampedStream(t)
+	require.Equal(t, swampedTurns*turnFrames, st.beginTurn(time.Now()).left)
+}
+
 func TestASwampedNodeHangsUpOnlyOnABacklogOfCopies(t *testing.T) {
 	// read gives the stream turns until it has read the writes, each with its copies.
 	read := func(st *stream, writes, copies int) {

@@ -63,7 +63,7 @@ type gate struct {
 	waiting atomic.Int64 // streams that are held back
 	closed  atomic.Bool
 	// swamped means that the node has long had more work than it can do. It then
-	// spends as little as it can on copies: see turn.go.
+	// spends as little as it can on copies and on packets: see turn.go and gather.go.
 	swamped atomic.Bool
 	// backlogged counts down the reviews since streams last waited.
 	backlogged atomic.Int64

@@ -2,8 +2,12 @@ package server
 
 import "time"
 
-// enoughBytes of replies make a packet cheap enough to go at once.
-const enoughBytes = 512
+const (
+	// enoughBytes of replies make a packet cheap enough to go at once.
+	enoughBytes = 512
+	// swampedPatience lets a turn's answers share one packet. Their requests have waited far longer.
+	swampedPatience = 100 * time.Millisecond
+)
 
 // gather is the time that a request and its reply may spend, together, waiting
 // for others to share their packets. A nil gather allows none.
@@ -23,6 +27,14 @@ func (g gather) total() time.Duration {
 		return 0
 	}
 	return g()
+}
+
+// patience is how long a reply may wait for company.
+func (s *Server) patience() time.Duration {
+	if s.gate.swamped.Load() {
+		return swampedPatience
+	}
+	return s.gather.replies()
 }
 
 // expectsCompany reports whether more replies are coming that are worth waiting for.

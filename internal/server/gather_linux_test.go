@@ -31,3 +31,19 @@ func TestAReplyWaitsOnlyForCompanyAndOnlyAsAllowed(t *testing.T) {
 	apply(third)
 	require.Zero(t, p.receive().GatherMicros)
 }
+
+func TestASwampedNodeHoldsAReplyForCompanyButNotForEver(t *testing.T) {
+	calls := make(chan *call.Call, 2)
+	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })
+	p := r.dial(write(1, "k"), write(2, "k"))
+	first, second := <-calls, <-calls
+	r.gate.waiting.Add(1)
+	defer r.gate.waiting.Add(-1)
+	require.Eventually(t, r.gate.swamped.Load, eventually, reviewInterval)
+
+	began := time.Now()
+	apply(first)
+	require.EqualValues(t, 1, p.receive().Tag)
+	require.GreaterOrEqual(t, time.Since(began), swampedPatience/2)
+	apply(second)
+}

@@ -176,7 +176,7 @@ func (p *poller) sendReplies(now time.Time) {
 	clear(woken)
 	p.spare = woken[:0]
 
-	patience := p.server.gather.replies()
+	patience := p.server.patience()
 	p.gathering = slices.DeleteFunc(p.gathering, func(l *link) bool {
 		if now.Sub(l.gatheringSince) < patience && l.expectsCompany() {
 			return false

@@ -11,6 +11,8 @@ const (
 	// turnFrames is how many requests a stream may submit before it looks at the
 	// gate again. Under overload streams take turns, so each gets the same.
 	turnFrames = 16
+	// swampedTurns make one turn on a swamped node, as a turn has a cost of its own.
+	swampedTurns = 4
 
 	// The longer a crude client waits, the more copies lie between its writes, and the
 	// longer it takes to get to them. So a swamped node hangs up once it has read
@@ -30,7 +32,11 @@ type turn struct {
 }
 
 func (st *stream) beginTurn(now time.Time) turn {
-	return turn{stream: st, now: now, left: st.turnSize(), echoes: echoes{stream: st, lastOnly: st.server.gate.swamped.Load()}}
+	size, swamped := st.turnSize(), st.server.gate.swamped.Load()
+	if swamped {
+		size *= swampedTurns
+	}
+	return turn{stream: st, now: now, left: size, echoes: echoes{stream: st, lastOnly: swamped}}
 }
 
 // take handles the whole frames in the inbox, as far as the turn goes.
