@@ -109,6 +109,36 @@ We left the third step, and the next audit failed on it, with 10.4%. Pebble's it
 
 The drill had a bug of its own. It took a node's notice that requests wait their turn for the answer to its request for the map, and so could not count the leases.
 
+## A packet for every answer
+
+On a slower host, `overload` missed again: 64% with other work on the machine, and 76% alone (`be845d9`). The build before it got 84% straight afterwards, so we suspected
+the library's new [turns to dial](outages.md#thousands-of-clients-in-one-process). **That was a wrong guess.** Alternately, the old build gave 52,233 and 44,814, and the new 55,020 and 44,630.
+The host's speed moved by a fifth within minutes, and its three cores passed only about 44,000 at a p99 of 50 ms. It was tempting to lower the scenario's `--rate` to match. We looked for slack instead.
+
+The profile had 28% in system calls, half of that in sending. A turn sent its answers to copies at once, and those to its new writes a few rounds later, in several packets. Two changes apply only to a swamped node:
+a turn takes 64 requests, not 16, and a small reply waits up to 100 ms while its stream has other calls open. We had tried the second [before](#what-failed) and dropped it, but had judged it on the library's own clients, which send no copies.
+
+Two clusters side by side on different cores gave gains from -15 to +38%, which was mostly the cores' luck. On the same cores at once, two like clusters agreed within 1%, though each then has other means than in the scenario:
+
+| Applied a second, against the old code beside it | On six shared cores | On three, at half the load |
+|---|--:|--:|
+| Turns of 64 | +9% | -6% |
+| Turns of 256 | | -6% |
+| Replies wait | +6% | +11% |
+| **Turns of 64, and replies wait** | +6%, -1% | +25% |
+| Turns of 256, and replies wait | | +5% |
+
+With the cores to itself, in alternating runs of the command at the top of this page, for 15 s:
+
+| | Applied a second | CPU, µs a write |
+|---|---|---|
+| Before | 38,468, 41,721, 44,401 | 76, 70, 66 |
+| **Both** (`7100049`) | 53,876, 67,899, 62,544 | 55, 44, 47 |
+
+We do not know why the gain is so much larger there. A backlog after an outage also swamps a node, so we ran [that drill](outages.md#what-is-left) once with each.
+The longest waits after its three outages were 2.5, 8.8 and 4.3 s before, and 2.4, 8.2 and 3.8 after. Latency was normal after 2.6, 9.6 and 8.6 s before, and 2.5, 9.8 and 9.7 after.
+The price is up to 100 ms more for an answer, until about a second after the backlog has gone.
+
 ## What is left
 
 At 488f306 the audit's four runs passed, with 100 to 102% of the best rate and at most 7% of growth. It then ran other scenarios at half the best rate, and [two missed](../docs/audit.md#findings).
