@@ -202,6 +202,30 @@ func TestImpatientCallersDoNotHideADeadNode(t *testing.T) {
 	})
 }
 
+func TestAfterAnOutageAHubGoesStraightToTheOwners(t *testing.T) {
+	for outage := 4 * time.Second; outage < 12*time.Second; outage += 700 * time.Millisecond {
+		onFake(t, func(t *testing.T, f *fakeCluster) {
+			c := f.dial(Config{Direct: true})
+			writeToAll := func() {
+				var writes []*future
+				for shard := range uint32(fakeShards) {
+					writes = append(writes, issue(t.Context(), c, keyOn(shard), "a"))
+				}
+				for _, w := range writes {
+					w.applied(t)
+				}
+			}
+			writeToAll()
+			over := time.Now().Add(outage)
+			f.refuse(api.Cause_NO_OWNER, func(*fakeNode, *api.WriteRequest) bool { return time.Now().Before(over) })
+			writeToAll()
+			before := f.count(forwards)
+			writeToAll()
+			require.Equal(t, before, f.count(forwards))
+		})
+	}
+}
+
 func TestAHubGoesToOwnersFallsBackAndReturns(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Config{Direct: true})

@@ -68,13 +68,29 @@ func (c *Client) mayRetry() bool {
 // earn credits the budget with a final answer.
 func (c *Client) earn() {
 	c.budget.earn()
-	oldest := c.active.first
-	if oldest != nil && oldest.attempts > 0 && c.now-max(c.servedAt, oldest.firstSentAt) >= failoverTime {
-		c.resume()
+	if oldest := c.active.first; oldest != nil && oldest.attempts > 0 {
+		outage := c.now - max(c.servedAt, oldest.firstSentAt)
+		if outage >= shunTime {
+			c.forgive()
+		}
+		if outage >= failoverTime {
+			c.resume()
+		}
 	}
 	c.servedAt = c.now
 	if c.owing {
 		c.wakeAt(c.now)
+	}
+}
+
+// forgive follows an outage too long to have been one node's fault. A hub server that
+// went on avoiding the owners would have its whole backlog forwarded.
+func (c *Client) forgive() {
+	for _, n := range c.cluster.nodes {
+		n.shunnedTo = 0
+	}
+	for w := c.active.first; w != nil; w = w.next {
+		w.avoid = nil
 	}
 }
 

@@ -14,12 +14,20 @@ const maxSending = 48
 // node has started. The port cannot always tell: few clients fill no gate, however far behind they are.
 const afterOutage = 10 * time.Second
 
+const (
+	// restPerSnapshot keeps even a single stream of snapshots from taking a core that a backlog needs.
+	restPerSnapshot = 4
+	longestRest     = time.Second
+)
+
 // snapshots are those that this node's leaders want to send.
 type snapshots struct {
 	wishes []shard.SnapshotWish
 	// sending has, for each snapshot on its way, where the log ended when it began.
 	sending []uint64
 	sent    uint64
+	// restUntil is when the next may begin while clients wait at the gate.
+	restUntil time.Duration
 }
 
 func (c *Core) sendSnapshots() {
@@ -40,12 +48,14 @@ func (c *Core) sendSnapshots() {
 }
 
 // nextWish lets a node serve its clients first while they are behind. It still sends the snapshots that they
-// wait for, and one other at a time, so that a lasting overload leaves no shard a replica short.
+// wait for, and now and then another, so that a lasting overload leaves no shard a replica short.
 func (c *Core) nextWish() (i int, found bool) {
 	s := &c.snapshots
 	switch {
 	case len(s.wishes) == 0:
-	case len(s.sending) == 0 || !c.clientsAreBehind():
+	case !c.clientsAreBehind():
+		return 0, true
+	case len(s.sending) == 0 && (!c.round.backlogged || c.now.Mono >= s.restUntil):
 		return 0, true
 	case c.round.beat:
 		i = slices.IndexFunc(s.wishes, shard.SnapshotWish.Urgent)
@@ -63,7 +73,7 @@ func (c *Core) clientsAreBehind() bool {
 }
 
 func (c *Core) sendSnapshot(wish shard.SnapshotWish, summary shard.Summary) {
-	s, began := &c.snapshots, c.log.End()
+	s, began, beganAt := &c.snapshots, c.log.End(), c.now.Mono
 	s.sending = append(s.sending, began)
 	snapshot := c.config.Store.Export(summary.Shard)
 	c.host.SendSnapshot(wish.To.Node(), summary.Encode(), snapshot, func(installed bool) {
@@ -71,6 +81,7 @@ func (c *Core) sendSnapshot(wish shard.SnapshotWish, summary shard.Summary) {
 		s.sending = slices.Delete(s.sending, i, i+1)
 		if installed {
 			s.sent++
+			s.restUntil = c.now.Mono + min(restPerSnapshot*(c.now.Mono-beganAt), longestRest)
 			wish.Done(summary.Applied.Index)
 		} else {
 			wish.Done(0)

@@ -19,7 +19,6 @@ import (
 	"github.com/parcelwise/waybill/internal/catalog"
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/core"
-	"github.com/parcelwise/waybill/internal/hugepage"
 	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/pace"
 	"github.com/parcelwise/waybill/internal/peer"
@@ -56,7 +55,6 @@ type Node struct {
 
 	// These are set before running is.
 	front Front
-	heap  hugepage.Heap
 	store *store.Store
 	core  *core.Core
 	links *peer.Links
@@ -124,17 +122,19 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 		return failureIfDisk(err)
 	}
 	n.followRevocations(ctx)
-	if err := n.open(); err != nil {
+	var loops sync.WaitGroup
+	budget := splitMemory(n.config.Memory)
+	// Replaying the log fills the heap on one core, so another makes its pages ready.
+	heap := budget.prepareHeap()
+	loops.Go(func() { heap.StayAhead(n.failed, budget.heapGoal) })
+	if err := n.open(budget); err != nil {
 		return n.directory.judge(err)
 	}
 	n.links.Register(mux)
 	n.running.Store(true)
 
-	var loops sync.WaitGroup
 	loops.Go(n.runRounds)
 	loops.Go(func() { n.pacer.Run(n.failed) })
-	budget := splitMemory(n.config.Memory)
-	loops.Go(func() { n.heap.StayAhead(n.failed, budget.heapGoal) })
 	loops.Go(func() { budget.limitGarbage(n.failed) })
 	loops.Go(n.host.runSyncs)
 	loops.Go(n.followRoots)
@@ -166,11 +166,9 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 }
 
 // open recovers the store and the log.
-func (n *Node) open() error {
+func (n *Node) open(budget budget) error {
 	layout, logger := n.catalog.Map(), n.config.Logger
 	self, _ := layout.NodeNamed(n.config.Catalog.Name)
-	budget := splitMemory(n.config.Memory)
-	n.heap = budget.prepareHeap()
 	heads, err := cache.New(int(budget.heads))
 	if err != nil {
 		return err

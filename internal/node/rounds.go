@@ -38,6 +38,7 @@ func (n *Node) runRounds() {
 		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
 		pacing := n.pacer.Pacing()
 		in.Linger, in.Backlogged = pacing.Linger, n.front.Backlogged()
+		n.store.SetBacklogged(in.Backlogged)
 		n.strain.begin(in.Mono)
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)

@@ -32,7 +32,7 @@ const (
 	// memoryPerPlace is the budget that it takes to have one of each. A staging holds up to an eighth of this.
 	memoryPerPlace = 64 << 20
 	// snapshotRate is in bytes a second, for all the snapshots that a node sends.
-	snapshotRate   = 96 << 20
+	snapshotRate   = 160 << 20
 	snapshotBuffer = 64 << 10
 	maxSummarySize = 64 << 10
 	// roomTime bounds the wait for a place.

@@ -143,6 +143,21 @@ func TestASwampedNodeGivesLongerTurns(t *testing.T) {
 	require.Equal(t, swampedTurns*turnFrames, st.beginTurn(time.Now()).left)
 }
 
+func TestOnlyAStreamThatSendsCopiesIsMadeToWaitForItsReplies(t *testing.T) {
+	const usual = time.Millisecond
+	st := swampedStream(t)
+	patienceAfter := func(key string, times int) time.Duration {
+		for range times {
+			st.in.filled(copy(st.room(true), api.AppendFrame(nil, rawMessage(frame(1, key)))))
+		}
+		st.takeTurn(time.Now())
+		return st.patience(usual)
+	}
+	require.Equal(t, usual, patienceAfter("a", 1))
+	require.Equal(t, swampedPatience, patienceAfter("a", 3))
+	require.Equal(t, usual, patienceAfter("b", 1))
+}
+
 func TestASwampedNodeHangsUpOnlyOnABacklogOfCopies(t *testing.T) {
 	// read gives the stream turns until it has read the writes, each with its copies.
 	read := func(st *stream, writes, copies int) {

@@ -5,7 +5,7 @@ import "time"
 const (
 	// enoughBytes of replies make a packet cheap enough to go at once.
 	enoughBytes = 512
-	// swampedPatience lets a turn's answers share one packet. Their requests have waited far longer.
+	// swampedPatience lets the answers to a turn's copies and to its new writes share one packet.
 	swampedPatience = 100 * time.Millisecond
 )
 
@@ -29,12 +29,13 @@ func (g gather) total() time.Duration {
 	return g()
 }
 
-// patience is how long a reply may wait for company.
-func (s *Server) patience() time.Duration {
-	if s.gate.swamped.Load() {
+// patience is how long a reply may wait for company, if others may wait for usual.
+// A client that sends no copies needs its answers to send the rest of its backlog.
+func (st *stream) patience(usual time.Duration) time.Duration {
+	if st.crude && st.server.gate.swamped.Load() {
 		return swampedPatience
 	}
-	return s.gather.replies()
+	return usual
 }
 
 // expectsCompany reports whether more replies are coming that are worth waiting for.

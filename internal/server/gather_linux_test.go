@@ -32,10 +32,12 @@ func TestAReplyWaitsOnlyForCompanyAndOnlyAsAllowed(t *testing.T) {
 	require.Zero(t, p.receive().GatherMicros)
 }
 
-func TestASwampedNodeHoldsAReplyForCompanyButNotForEver(t *testing.T) {
+func TestASwampedNodeHoldsACrudeClientsReplyButNotForEver(t *testing.T) {
 	calls := make(chan *call.Call, 2)
 	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })
-	p := r.dial(write(1, "k"), write(2, "k"))
+	r.window.Store(int64(time.Minute))
+	// The node remembers writes from the first repeat on, so it takes the third for a copy.
+	p := r.dial(write(1, "k"), write(1, "k"), write(1, "k"))
 	first, second := <-calls, <-calls
 	r.gate.waiting.Add(1)
 	defer r.gate.waiting.Add(-1)

@@ -176,9 +176,9 @@ func (p *poller) sendReplies(now time.Time) {
 	clear(woken)
 	p.spare = woken[:0]
 
-	patience := p.server.patience()
+	usual := p.server.gather.replies()
 	p.gathering = slices.DeleteFunc(p.gathering, func(l *link) bool {
-		if now.Sub(l.gatheringSince) < patience && l.expectsCompany() {
+		if now.Sub(l.gatheringSince) < l.patience(usual) && l.expectsCompany() {
 			return false
 		}
 		l.gatheringSince = time.Time{}

@@ -26,8 +26,9 @@ type stream struct {
 	behind  atomic.Bool   // its last turn left input
 	failed  atomic.Bool   // it takes no more input
 	turns   atomic.Int64
-	excess  int // copies beyond fairCopies, since it was last read to its end
-	chores  int // not yet paid for
+	excess  int  // copies beyond fairCopies, since it was last read to its end
+	crude   bool // its last turn met copies
+	chores  int  // not yet paid for
 	seen    sighting
 	copies  copies
 }

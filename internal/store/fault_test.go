@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/parcelwise/waybill/internal/state"
 )
@@ -174,6 +175,24 @@ func TestCheckedStoreHidesNoDamage(t *testing.T) {
 			passes(disk, fmt.Sprintf("%s, bit %d", name, bit))
 		}
 	}
+}
+
+func TestTheFirstScrubYieldsToClientsButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(Store)
+		limiter := rate.NewLimiter(hurriedBytesPerSecond, scrubBurst)
+		s.SetBacklogged(true)
+		go s.scrubbing.hurry(t.Context(), limiter)
+
+		time.Sleep(longestYield - time.Second)
+		require.EqualValues(t, scrubBytesPerSecond, limiter.Limit())
+		time.Sleep(hurryTime)
+		require.EqualValues(t, hurriedBytesPerSecond, limiter.Limit())
+		require.False(t, s.scrubbing.calm.Load(), "time spent yielding does not count as checking")
+		time.Sleep(2 * time.Second)
+		require.EqualValues(t, scrubBytesPerSecond, limiter.Limit())
+		require.True(t, s.scrubbing.calm.Load())
+	})
 }
 
 func TestStoreIsNotCheckedBeforeItsTablesAreRead(t *testing.T) {

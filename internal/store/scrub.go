@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,12 +26,17 @@ const (
 	// store would take hours even so, and so the hurry has an end.
 	hurriedBytesPerSecond = 256 << 20
 	hurryTime             = 10 * time.Second
+	// longestYield bounds how long the hurry is put off for clients, who need the same disk.
+	longestYield = 20 * time.Second
+	hurryStep    = 50 * time.Millisecond
 )
 
 // scrubbing is how far the scrub has got.
 type scrubbing struct {
 	// calm is set once the first scrub has ended, or has stopped hurrying.
 	calm atomic.Bool
+	// yield is set while clients are behind.
+	yield atomic.Bool
 	// unchecked is the size of the tables that the present scrub has yet to read.
 	unchecked atomic.Uint64
 }
@@ -40,16 +46,19 @@ type scrubbing struct {
 // and Stats tells how much is left.
 func (s *Store) Checked() bool { return s.scrubbing.calm.Load() && s.failure.check() == nil }
 
+// SetBacklogged says whether clients are waiting for the node, so that the first scrub should not hurry.
+func (s *Store) SetBacklogged(backlogged bool) { s.scrubbing.yield.Store(backlogged) }
+
 // keepScrubbing checks every table at once and then now and again, until ctx
 // ends. Most tables are never compacted and followers never read, so damage
 // could otherwise lie unseen until the other replicas were gone too.
 func (s *Store) keepScrubbing(ctx context.Context) {
 	limiter := rate.NewLimiter(hurriedBytesPerSecond, scrubBurst)
-	calmDown := func() {
-		limiter.SetLimit(scrubBytesPerSecond)
-		s.scrubbing.calm.Store(true)
-	}
-	defer time.AfterFunc(hurryTime, calmDown).Stop()
+	firstScrub, calmDown := context.WithCancel(ctx)
+	var hurrying sync.WaitGroup
+	hurrying.Go(func() { s.scrubbing.hurry(firstScrub, limiter) })
+	defer hurrying.Wait()
+	defer calmDown()
 	for {
 		if err := s.scrub(ctx, limiter); ctx.Err() == nil {
 			s.failure.report(err)
@@ -59,6 +68,22 @@ func (s *Store) keepScrubbing(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// hurry keeps the limiter fast for hurryTime in all, or until ctx ends.
+func (s *scrubbing) hurry(ctx context.Context, limiter *rate.Limiter) {
+	var hurried, yielded time.Duration
+	for hurried < hurryTime && sleep.For(ctx, hurryStep) == nil {
+		if s.yield.Load() && yielded < longestYield {
+			yielded += hurryStep
+			limiter.SetLimit(scrubBytesPerSecond)
+		} else {
+			hurried += hurryStep
+			limiter.SetLimit(hurriedBytesPerSecond)
+		}
+	}
+	limiter.SetLimit(scrubBytesPerSecond)
+	s.calm.Store(true)
 }
 
 func (s *Store) scrub(ctx context.Context, limiter *rate.Limiter) error {
