@@ -86,6 +86,37 @@ A review found that this let a node with a budget of 256 MiB take 326. The place
   We had blamed the trace writer. An audit matched the slow tenths of a second to the collections: a median p99 of 46 ms in those, and 16 ms in the rest.
   With the tuning, one of the few collections left fell 3.2 s after the kill, twice. The drill now collects as the storm begins, and has room for all of it.
 
+## The same drill on a slower host
+
+At `7100049` an audit ran `disks` on a host with a slower disk and slower cores. One outage cost 11.4 s more, a 2 s loss of all power cost 9.4, and the repairs left no time for the last fault.
+Each node's counters, read every second, showed no single cause. Two nodes worked off about 330,000 writes a second, with 11 of the 12 cores busy. They took 2 s to start, and 3 s more to reach that rate.
+
+| What we saw | What we did (`8eec929`) |
+|---|---|
+| After a loss of power almost nothing was answered for 10 s, just as long as the first search for damage reads 256 MiB a second. | That search slows down while clients wait at the gate, for up to 20 s, and makes up the time afterwards. |
+| The first 3 s forwarded up to 150,000 writes a second. Hub servers still avoided the nodes that had refused them in the outage, and those were now the owners. | The first answer after 3 s without any ends all avoiding. |
+| "One snapshot at a time" was one after another without a break. | While clients wait, a node rests four times as long as the last one took. |
+| The senders of a refill mostly waited for their limit of 96 MiB a second. | It is 160. On a link of 1 Gbit/s, neither leaves much room. |
+| A quarter of the log's replay went on first touching the heap's pages. | Another thread touches them meanwhile. |
+
+With the first change alone, the scenario made all its faults, and the loss of power cost 7.0 s. But one outage still cost 10.05.
+The other four were not measured one by one: the host's own changes of speed were larger than any of them. These are the waits beyond each outage of about 10 s, in the order of the runs:
+
+    waybill drill --seed 30126 --faults amnesia-old --duration 75s --rate 110000 --shards 2000 --clients 6000 --node-cpus 10-21 --load-cpus 22-31
+
+| All five changes, and a swamped node's turn of | Replies wait for | Seconds |
+|---|---|---|
+| 64 requests | every client | 8.4, 8.3 |
+| 32 | every client | 8.5, 9.1 |
+| 32 | none | 7.6, 6.3, 6.9 |
+| 32 | clients that send copies | 6.2, 7.5 |
+| 64, as in the first row | every client | 6.2, 7.0 |
+
+The longest waits were scanners', so we guessed that long turns favoured the hub servers. The third row seemed to show that held replies were to blame. **The last row shows that it was the host.**
+We kept turns of 64, and hold replies only for clients that send copies, as only there was a gain ever seen. [The audit](../docs/audit.md) has the scenario's run with all of this.
+
+Not tried: a follower that is being refilled keeps its shards off [the steady path](steady-replicas.md), and the Raft library then takes about a tenth of the processors.
+
 ## What is left
 
 An outage of T seconds at this load costs about 4 + 0.3 T seconds more. The 4 are a restart, elections, and two seconds of cold start. So **an outage of over about 18 s still passes 10 s**, and a shorter one on a slow host.

@@ -421,6 +421,11 @@ A unit test shows the fault and the mend. That it caused this one move is likely
 Under a long overload, an independent audit saw all three nodes lose their leases for up to a second. No answer was wrong. Every queue of ours had a bound, but the kernel's
 buffers behind them did not. [Overload that feeds itself](overload.md#the-kernels-queue-had-no-bound) has that, and a leak that the same work brought in and lost again.
 
+## The search for damage starved a backlog
+
+A node that starts reads its store at 256 MiB a second for 10 s. After a loss of power the backlog needs the same cold disk, and on a slow host an independent audit saw writes wait 9.4 s beyond an outage of 2.
+[Working off a backlog](backlog.md#the-same-drill-on-a-slower-host) has that, and four smaller costs that together broke the 10 s.
+
 ## A client could not connect over a slow round trip
 
 Opening a socket and two handshakes had 5 s between them, so over a round trip of more than 2.5 s every dial failed. And the clients of one process, all dialling at once, made each other miss that limit for minutes.

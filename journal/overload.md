@@ -137,7 +137,7 @@ With the cores to itself, in alternating runs of the command at the top of this 
 
 We do not know why the gain is so much larger there. A backlog after an outage also swamps a node, so we ran [that drill](outages.md#what-is-left) once with each.
 The longest waits after its three outages were 2.5, 8.8 and 4.3 s before, and 2.4, 8.2 and 3.8 after. Latency was normal after 2.6, 9.6 and 8.6 s before, and 2.5, 9.8 and 9.7 after.
-The price is up to 100 ms more for an answer, until about a second after the backlog has gone.
+The price is up to 100 ms more for an answer, until about a second after the backlog has gone. [Later](backlog.md#the-same-drill-on-a-slower-host) we kept that for the streams that send copies.
 
 ## What is left
 
