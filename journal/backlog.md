@@ -115,7 +115,7 @@ The other four were not measured one by one: the host's own changes of speed wer
 The longest waits were scanners', so we guessed that long turns favoured the hub servers. The third row seemed to show that held replies were to blame. **The last row shows that it was the host.**
 We kept turns of 64, and hold replies only for clients that send copies, as only there was a gain ever seen. [The audit](../docs/audit.md) has the scenario's run with all of this.
 
-Not tried: a follower that is being refilled keeps its shards off [the steady path](steady-replicas.md), and the Raft library then takes about a tenth of the processors.
+Not tried: the Raft library took about a tenth of the processors meanwhile, probably because a follower that is being refilled keeps its shards off [the steady path](steady-replicas.md).
 
 ## What is left
 
