@@ -80,6 +80,10 @@ The new functions have under 0.1% of a profile. `waybill drill --scenario failov
 The independent audit's fault was repeated at `f2d1cf0`, on nine two-core machines. The longest wait was 8.1 s, where it had been 13.8, and 6,000 to 8,000 writes a second got through
 the slow link, where at most 1,500 had. **The 120 machines have not been run again.**
 
+Later audits made the same fault cost 7.6, 9.8 and, on slower machines at `8eec929`, **12.6 s, which breaks the promise again**. In the last, the backlog was gone 4 s after the link came back, but a few scanners took 7 s, with 9 to 12 attempts.
+Our guess, from the code alone: the nodes of the zone that is cut off still hear each other, so none counts as isolated, and each keeps a call for up to 4 s before it refuses. A scanner that leaves a slow node prefers another zone, and may pick that one.
+A node that can reach no majority of a shard could refuse at once. That is not built, and the drill needs a slow link first, to show whether the guess is right.
+
 ## Left
 
 - **Under lasting overload somebody starves.** While entries alone fill a link, nothing is forwarded over it, so a scanner is served only by the owner itself.
