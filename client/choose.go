@@ -2,8 +2,12 @@ package client
 
 import "math/rand/v2"
 
-// maxTroubles is the most that a zone's troubles count against its other nodes.
-const maxTroubles = 4
+const (
+	// maxTroubles is the most that silent and slow nodes count against the rest of their zone.
+	maxTroubles = 4
+	// cutOffTroubles is what a node counts that has said that it is cut off.
+	cutOffTroubles = maxTroubles + 1
+)
 
 // bestToDial draws one of the nodes that have failed least, with their zones.
 func (c *Client) bestToDial(avoid *node) *node {
@@ -41,15 +45,21 @@ func (c *Client) bestOpen(avoid *node) *link {
 	return best.choice
 }
 
-// troublesByZone counts the nodes that are shunned, or have not answered a dial
-// yet. The nodes of a zone tend to fail together.
+// troublesByZone counts the nodes that are shunned or cut off, or have not answered
+// a dial yet. The nodes of a zone tend to fail together.
 func (c *Client) troublesByZone() (troubles map[string]int) {
 	for _, n := range c.cluster.nodes {
-		if n.dialling || c.now < n.shunnedTo {
-			if troubles == nil {
-				troubles = map[string]int{}
-			}
-			troubles[n.zone] = min(troubles[n.zone]+1, maxTroubles)
+		cutOff := c.now < n.cutOffTo
+		if !cutOff && !n.dialling && c.now >= n.shunnedTo {
+			continue
+		}
+		if troubles == nil {
+			troubles = map[string]int{}
+		}
+		if cutOff {
+			troubles[n.zone] = cutOffTroubles
+		} else if troubles[n.zone] < maxTroubles {
+			troubles[n.zone]++
 		}
 	}
 	return troubles

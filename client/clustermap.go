@@ -34,6 +34,7 @@ type node struct {
 	failures  uint8         // lost and failed connections since it last answered
 	dialAt    time.Duration // the earliest next dial
 	shunnedTo time.Duration // until then, any other node is better
+	cutOffTo  time.Duration // until then, any other zone is better
 }
 
 // clusterMap is what the client knows of the cluster.

@@ -144,6 +144,9 @@ func (c *Client) retryLater(w *call, answer *api.Answer) {
 	case api.Cause_NOT_SERVING:
 		c.leave(link, briefShunTime)
 	case api.Cause_NO_OWNER:
+		if c.now-w.sentAt < failoverTime {
+			c.noteCutOff(link.node)
+		}
 		c.goAround(w, link)
 	case api.Cause_WAITING:
 		w.slow = true

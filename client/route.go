@@ -13,6 +13,8 @@ const (
 	// briefShunTime is for a node that says it is starting or stopping. In a
 	// rolling restart it may be the best choice again a moment later.
 	briefShunTime = 200 * time.Millisecond
+	// cutOffTime is how long a zone is the last choice, once a node in it has said that it is cut off.
+	cutOffTime = 30 * time.Second
 )
 
 // links holds the client's connections, and the state of its search for one.
@@ -84,6 +86,16 @@ func (c *Client) anyLink(avoid *node) *link {
 func (c *Client) leave(link *link, d time.Duration) {
 	if c.config.Direct || c.links.dials <= eagerDials || c.now-link.openedAt >= settleTime {
 		c.shun(link.node, d)
+	}
+}
+
+// noteCutOff is for a node that has not even waited for an owner. However many nodes have failed
+// before, there is no point in staying, unless its zone was a last choice already.
+func (c *Client) noteCutOff(n *node) {
+	knewIt := c.troublesByZone()[n.zone] >= cutOffTroubles
+	n.cutOffTo = c.now + cutOffTime
+	if !knewIt && !c.config.Direct {
+		c.shun(n, shunTime)
 	}
 }
 
