@@ -31,6 +31,9 @@ func (c *Client) bestToDial(avoid *node) *node {
 // bestOpen draws one of the suitable connections that are least likely to have
 // failed unnoticed. Each wrong choice would cost a whole round of pings.
 func (c *Client) bestOpen(avoid *node) *link {
+	if len(c.links.open) == 0 {
+		return nil
+	}
 	var best draw[*link]
 	troubles := c.troublesByZone()
 	for _, link := range c.links.open {

@@ -55,6 +55,8 @@ type Client struct {
 
 	timer *time.Timer
 	alarm time.Time // when timer fires, or zero
+	// sendAt is when the calls must next be looked at. After an outage a hub server has thousands, and most ticks are for pings.
+	sendAt time.Duration
 }
 
 // Dial tries the nodes until one answers or ctx ends. Later, ctx has no effect.
@@ -71,6 +73,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		lanes:    map[laneKey]*call{},
 		budget:   newBudget(config.MaxInFlight),
 		cluster:  newClusterMap(config.Addrs),
+		sendAt:   never,
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.timer = time.AfterFunc(never, c.tick)
@@ -128,8 +131,14 @@ func (c *Client) unlock() {
 	}
 }
 
-// wakeAt makes sure of a tick at the given time or before it.
+// wakeAt makes sure of a sendAll at the given time or before it.
 func (c *Client) wakeAt(when time.Duration) {
+	c.sendAt = min(c.sendAt, when)
+	c.tickAt(when)
+}
+
+// tickAt makes sure of a tick at the given time or before it.
+func (c *Client) tickAt(when time.Duration) {
 	// The alarm is kept on the timer's own clock, which stops while the device sleeps.
 	wait := when - c.now
 	alarm := time.Now().Add(wait)
@@ -149,7 +158,11 @@ func (c *Client) tick() {
 	c.alarm = time.Time{}
 	c.probeLinks()
 	c.refreshIfDue()
-	c.sendAll()
+	if c.now >= c.sendAt {
+		c.sendAll()
+	} else if c.sendAt != never {
+		c.tickAt(c.sendAt)
+	}
 }
 
 // A tag is a call's number and, in its low bits, the count of its attempts.

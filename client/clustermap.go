@@ -101,7 +101,7 @@ func (c *Client) refreshWithin(limit time.Duration) {
 	if c.cluster.refreshAt > c.now+limit {
 		c.cluster.refreshAt = c.now + jitter(limit)
 	}
-	c.wakeAt(c.cluster.refreshAt)
+	c.tickAt(c.cluster.refreshAt)
 }
 
 func (c *Client) refreshIfDue() {
@@ -110,7 +110,7 @@ func (c *Client) refreshIfDue() {
 	case c.now >= c.cluster.refreshAt:
 		c.refresh()
 	default:
-		c.wakeAt(c.cluster.refreshAt)
+		c.tickAt(c.cluster.refreshAt)
 	}
 }
 

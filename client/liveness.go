@@ -80,7 +80,7 @@ func (c *Client) heard(link *link) {
 	link.probeAt = never
 	if link.owed > 0 {
 		if at := c.expectAnswer(link); !watched {
-			c.wakeAt(at)
+			c.tickAt(at)
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (c *Client) probeLinks() {
 		next = min(next, link.probeAt)
 	}
 	if next != never {
-		c.wakeAt(next)
+		c.tickAt(next)
 	}
 }
 

@@ -69,12 +69,8 @@ func (c *Client) mayRetry() bool {
 func (c *Client) earn() {
 	c.budget.earn()
 	if oldest := c.active.first; oldest != nil && oldest.attempts > 0 {
-		outage := c.now - max(c.servedAt, oldest.firstSentAt)
-		if outage >= shunTime {
-			c.forgive()
-		}
-		if outage >= failoverTime {
-			c.resume()
+		if outage := c.now - max(c.servedAt, oldest.firstSentAt); outage >= failoverTime {
+			c.resume(outage)
 		}
 	}
 	c.servedAt = c.now
@@ -83,24 +79,23 @@ func (c *Client) earn() {
 	}
 }
 
-// forgive follows an outage too long to have been one node's fault. A hub server that
-// went on avoiding the owners would have its whole backlog forwarded.
-func (c *Client) forgive() {
-	for _, n := range c.cluster.nodes {
-		n.shunnedTo = 0
-	}
-	for w := c.active.first; w != nil; w = w.next {
-		w.avoid = nil
-	}
-}
-
 // resume follows the first answer after an outage. The oldest calls have backed
 // off furthest, and must not be the last to try again. Those that a node still
 // keeps are about to be answered, and copies would only add to its backlog.
-func (c *Client) resume() {
+func (c *Client) resume(outage time.Duration) {
+	// A long outage was no one node's fault. A hub server that went on avoiding the owners would have its whole backlog forwarded.
+	forgive := outage >= shunTime
+	if forgive {
+		for _, n := range c.cluster.nodes {
+			n.shunnedTo = 0
+		}
+	}
 	c.budget.refill()
 	for w := c.active.first; w != nil; w = w.next {
 		w.setbacks = 0
+		if forgive {
+			w.avoid = nil
+		}
 		switch {
 		case w.link == nil:
 			w.due = c.now

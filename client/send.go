@@ -2,20 +2,25 @@ package client
 
 import "time"
 
-// shortPause is the wait for room in a connection.
-const shortPause = 25 * time.Millisecond
+const (
+	// shortPause is the wait for room in a connection.
+	shortPause = 25 * time.Millisecond
+	// Time-outs may be late by this much for each active call, up to a limit.
+	// If each had a sendAll of its own, a backlog would cost its length squared.
+	slackPerCall, maxSlack = 500 * time.Microsecond, 100 * time.Millisecond
+)
 
 // sendAll times out, sends and resends what is due, oldest first.
 func (c *Client) sendAll() {
-	next := never
-	c.owing = false
+	c.sendAt, c.owing = never, false
+	next, slack := never, min(time.Duration(c.active.size)*slackPerCall, maxSlack)
 	for w := c.active.first; w != nil; w = w.next {
 		if w.link != nil && c.now >= w.due {
 			c.timeOut(w)
 		}
 		c.sendFrom(w)
-		if w.due > c.now {
-			next = min(next, w.due)
+		if w.link != nil && w.due > c.now {
+			next = min(next, max(w.due, c.now+slack))
 		}
 	}
 	if next != never {
@@ -84,7 +89,8 @@ func (c *Client) transmit(w *call, link *link) {
 	w.link, w.sentAt = link, c.now
 	w.slow, w.charged = false, false
 	w.due = c.now + c.pace.timeout(w, link.roundTrip)
-	c.wakeAt(min(w.due, c.expectAnswer(link)))
+	c.sendAt = min(c.sendAt, w.due)
+	c.tickAt(min(w.due, c.expectAnswer(link)))
 	if !c.isAbandoned(w) {
 		link.owed++
 	}
