@@ -40,6 +40,7 @@ type link struct {
 	roundTrip time.Duration // the shortest seen
 	servedAt  time.Duration // the last final answer
 	echoedTo  time.Duration // when the latest thing that got a response was sent
+	promptAt  time.Duration // the last quick answer, or when it last owed none
 	condemned bool          // silent, unless its reader finds something yet
 	heldAt    time.Duration // the last notice that requests wait their turn
 	probeAt   time.Duration

@@ -39,6 +39,12 @@ func (c *Client) probeInterval(link *link) time.Duration {
 	return min(max(probeEvery, roundTrip), slowestProbe) << min(link.silences, c.links.silences)
 }
 
+// lull is how long link may be silent before the first ping. A node that has long kept
+// requests waiting has a backlog, and all its clients' pings would cost it as much as their writes.
+func (c *Client) lull(link *link) time.Duration {
+	return max(c.probeInterval(link), min(c.now-link.promptAt, slowestProbe))
+}
+
 // A ping's tag is this bit and the time of its sending, so no ping need be remembered.
 const pingTag = 1 << 63
 
@@ -63,7 +69,7 @@ func (c *Client) checkRoundTrip(link *link) {
 // expectAnswer starts the watch on link, if it is not on, and returns the time of the next probe.
 func (c *Client) expectAnswer(link *link) time.Duration {
 	if link.probeAt == never {
-		link.probeAt = c.now + c.probeInterval(link)
+		link.probeAt = c.now + c.lull(link)
 	}
 	return link.probeAt
 }
@@ -76,10 +82,10 @@ func (c *Client) heard(link *link) {
 		link.condemned = false
 		_ = link.socket.SetReadDeadline(time.Time{}) // If that fails, so does the next read.
 	}
-	watched := link.probeAt != never
+	before := link.probeAt
 	link.probeAt = never
 	if link.owed > 0 {
-		if at := c.expectAnswer(link); !watched {
+		if at := c.expectAnswer(link); at < before {
 			c.tickAt(at)
 		}
 	}

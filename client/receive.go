@@ -88,6 +88,9 @@ func (c *Client) noteService(w *call, link *link, tag uint64) {
 	}
 	link.servedAt, link.silences, c.links.silences = c.now, 0, 0
 	c.links.roundTrip = link.roundTrip
+	if c.now-w.nodeSince < 2*c.probeInterval(link) {
+		link.promptAt = c.now
+	}
 	c.earn()
 	if latest {
 		c.pace.measure(c.now - w.sentAt)

@@ -19,7 +19,7 @@ func (c *Client) timeOut(w *call) {
 		// The node is too busy to read it, and a copy would only join the queue.
 		w.due = c.now + jitter(failoverTime)
 		return
-	case overdue && !held && link.echoedTo < overdueAt-2*probeEvery:
+	case overdue && !held && link.echoedTo < overdueAt-probeEvery-c.lull(link):
 		// Pings are late too, so the request or its answer is in a queue, perhaps
 		// in this process. If the node is dead, the pings will tell.
 		w.due = c.now + jitter(failoverTime)

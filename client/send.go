@@ -89,6 +89,9 @@ func (c *Client) transmit(w *call, link *link) {
 	w.link, w.sentAt = link, c.now
 	w.slow, w.charged = false, false
 	w.due = c.now + c.pace.timeout(w, link.roundTrip)
+	if link.owed == 0 {
+		link.promptAt = c.now
+	}
 	c.sendAt = min(c.sendAt, w.due)
 	c.tickAt(min(w.due, c.expectAnswer(link)))
 	if !c.isAbandoned(w) {

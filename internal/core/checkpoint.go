@@ -8,7 +8,8 @@ import (
 
 const (
 	// checkpointInterval is the longest that applied entries wait for a checkpoint.
-	checkpointInterval = 20 * time.Second
+	// A node that starts reads the log of up to two intervals, and applies one again.
+	checkpointInterval = 10 * time.Second
 	// While a snapshot is on its way, the log after it is kept up to this many times longer.
 	snapshotRetention = 4
 )

@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"runtime/debug"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/hugepage"
 	"github.com/parcelwise/waybill/internal/owner"
@@ -25,6 +26,8 @@ type budget struct {
 	filters, places int64
 	// heap is the limit on Go's heap, and usualHeap the size that garbage may fill it to.
 	heap, usualHeap int64
+	// frugalUntil is when garbage may begin to fill it.
+	frugalUntil time.Time
 }
 
 // splitMemory leaves a tenth unused, as Go's limit on its heap is a soft one.
@@ -60,7 +63,7 @@ func (b budget) prepareHeap() hugepage.Heap {
 	// The limit also covers Go's own bookkeeping, which lies elsewhere.
 	heap := hugepage.ForHeap(b.heap - b.heap/16)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(100 * garbagePerLive)
+		debug.SetGCPercent(100 * b.garbagePerLive())
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.heap)

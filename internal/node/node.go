@@ -124,6 +124,9 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	n.followRevocations(ctx)
 	var loops sync.WaitGroup
 	budget := splitMemory(n.config.Memory)
+	if len(n.directory.identity.Runs) > 0 {
+		budget.frugalUntil = time.Now().Add(frugalTime)
+	}
 	// Replaying the log fills the heap on one core, so another makes its pages ready.
 	heap := budget.prepareHeap()
 	loops.Go(func() { heap.StayAhead(n.failed, budget.heapGoal) })
