@@ -8,17 +8,18 @@ import (
 
 const (
 	watchInterval = 100 * time.Millisecond
-	// noticeInterval is how long a stream is held back before it is told, and told
-	// again. The library takes 0.8 s of silence for the death of the node.
-	noticeInterval = 250 * time.Millisecond
+	// A stream that is held back is told after firstNotice, and then every noticeInterval. The library
+	// takes 0.8 s of silence for the death of the node, but in a backlog the notices outnumber the answers' packets.
+	firstNotice, noticeInterval = 250 * time.Millisecond, 450 * time.Millisecond
 	// lingerTime lets a client read why its stream ends.
 	lingerTime = 500 * time.Millisecond
 )
 
 // sighting is what watch last saw of a stream, and when it last saw all well.
 type sighting struct {
-	sent, turns                         int64
-	reading, writing, healthy, informed time.Time
+	sent, turns               int64
+	reading, writing, healthy time.Time
+	noticeAt                  time.Time
 }
 
 // watch stands in for every timer that a stream would need. It runs every
@@ -39,7 +40,7 @@ func (st *stream) watch(now time.Time) {
 		seen.healthy = now
 	}
 	if first || !st.held.Load() {
-		seen.informed = now
+		seen.noticeAt = now.Add(firstNotice)
 	}
 	seen.sent, seen.turns = sent, turns
 
@@ -52,9 +53,9 @@ func (st *stream) watch(now time.Time) {
 	case now.Sub(seen.writing) > clientTimeout:
 		st.server.metrics.dropped(droppedUnfinished)
 		st.hangUp()
-	case now.Sub(seen.informed) > noticeInterval:
+	case now.After(seen.noticeAt):
 		// The client's pings lie unread behind its requests, and resends would too.
-		seen.informed = now
+		seen.noticeAt = now.Add(noticeInterval)
 		st.notify(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn"))
 	}
 }
