@@ -55,3 +55,10 @@ func TestEchoesMayBeOnlySoLate(t *testing.T) {
 	p := pairWithoutTheThird(t)
 	p.False(p.talkLate(20*time.Second, 5*time.Second))
 }
+
+func TestLateEchoesKeepContactWhileANodeCatchesUp(t *testing.T) {
+	p := livePair(t)
+	p.b.own.Ready = false
+	p.talk()
+	p.True(p.talkLate(10*time.Second, 2*time.Second))
+}

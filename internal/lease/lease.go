@@ -25,7 +25,7 @@ const (
 	// A node that has not been live for lostTime is lost. If the fault were in
 	// our own links, our other leases would have lapsed by then too.
 	lostTime = Duration
-	// maxLateness is how old echoes may get, while a node is lost, before contact ends all the same.
+	// maxLateness is how old echoes may get, while nodes are missing, before contact ends all the same.
 	maxLateness = 4 * Duration
 	// A suspect that echoes nothing for suspectTime is down. It is forgotten
 	// once nobody has had a use for it for suspectMemory.
@@ -72,19 +72,24 @@ type Table struct {
 	identity *identity.Identity
 	self     *peer
 	peers    []*peer
-	byID     map[cluster.NodeID]*peer
+	byID     []*peer // with gaps
 	now      time.Duration
 	isolated bool
 	anyLost  bool
+	// shorthanded is set while a watched node is lost, or it or this one has yet to catch up.
+	shorthanded bool
 }
 
 // New returns the table of a node that has heard from nobody.
 func New(self cluster.NodeID, id *identity.Identity) *Table {
 	own := &peer{id: self, witnessed: id.Mark(0), answered: true, inContact: true}
-	return &Table{identity: id, self: own, byID: map[cluster.NodeID]*peer{self: own}}
+	return &Table{identity: id, self: own, byID: append(make([]*peer, self), own)}
 }
 
 func (t *Table) peer(id cluster.NodeID) *peer {
+	for len(t.byID) <= int(id) {
+		t.byID = append(t.byID, nil)
+	}
 	p := t.byID[id]
 	if p == nil {
 		p = &peer{id: id, window: newWindow()}
@@ -190,8 +195,8 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 	t.self.setLive(own.Fit, now)
 
 	watching, heard := false, false
-	bearWith := t.anyLost
-	t.anyLost = false
+	bearWith := t.shorthanded
+	t.anyLost, t.shorthanded = false, !own.Ready
 	for _, p := range t.peers {
 		if p.echo >= p.suspectedAt || now >= p.suspectedUntil {
 			p.suspectedAt = 0
@@ -205,6 +210,7 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 		watching = watching || p.watched
 		heard = heard || p.watched && inContact
 		t.anyLost = t.anyLost || p.watched && p.lost(now)
+		t.shorthanded = t.shorthanded || p.watched && (p.lost(now) || !p.condition.Ready)
 	}
 	t.isolated = watching && !heard
 	return changed
@@ -221,7 +227,7 @@ func (p *peer) setLive(live bool, now time.Duration) {
 }
 
 // onlyLate reports whether a peer's echoes are old, and yet have never stopped coming. It is
-// overloaded then, or its link is. Once a node is lost, others are unlikely to do better in its place.
+// overloaded then, or its link is. While another is lost or catching up, nobody is likely to do better in its place.
 func (p *peer) onlyLate(now time.Duration) bool {
 	return p.inContact && now < p.echoedAt+Duration && now < p.echo+maxLateness
 }

@@ -39,7 +39,7 @@ func newPair(t *testing.T) *pair {
 func (p *pair) boot(n *node) {
 	p.boots++
 	p.NoError(n.disk.Begin(p.boots, n.synced))
-	n.Table, n.own = lease.New(n.id, &n.disk), lease.Condition{Fit: true}
+	n.Table, n.own = lease.New(n.id, &n.disk), lease.Condition{Fit: true, Ready: true}
 	n.Watch([]cluster.NodeID{3 - n.id})
 	p.wait(0)
 }

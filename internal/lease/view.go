@@ -12,8 +12,8 @@ import (
 var stranger = peer{window: newWindow()}
 
 func (t *Table) lookUp(id cluster.NodeID) *peer {
-	if p := t.byID[id]; p != nil {
-		return p
+	if int(id) < len(t.byID) && t.byID[id] != nil {
+		return t.byID[id]
 	}
 	return &stranger
 }

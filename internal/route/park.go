@@ -1,7 +1,9 @@
 package route
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/call"
@@ -16,6 +18,8 @@ type parking struct {
 	// writes finds a parked write by its id, so that a client that retries
 	// without pause adds nothing to what the next owner has to do.
 	writes map[writeID]*call.Call
+	// No call's deadline is before expiresAt. A backlog is polled often.
+	expiresAt time.Duration
 }
 
 type writeID struct {
@@ -52,7 +56,7 @@ func (r *Router) park(c *call.Call) {
 		return
 	}
 	r.env.Stats.Parks++
-	p.calls = append(p.calls, c)
+	p.calls, p.expiresAt = append(p.calls, c), min(p.expiresAt, c.Deadline)
 	if write != nil {
 		if p.writes == nil {
 			p.writes = make(map[writeID]*call.Call)
@@ -84,7 +88,7 @@ func (r *Router) merge(c, parked *call.Call) bool {
 // ahead of any that came later.
 func (r *Router) Return(calls []*call.Call) {
 	if len(calls) > 0 {
-		r.parked.calls = append(calls, r.parked.calls...)
+		r.parked.calls, r.parked.expiresAt = append(calls, r.parked.calls...), 0
 		r.release()
 	}
 }
@@ -103,19 +107,20 @@ func (r *Router) release() {
 }
 
 func (r *Router) expireParked() {
-	expired := func(c *call.Call) bool { return r.now() >= c.Deadline }
-	// Looking only at deadlines is far cheaper than unpark, and a backlog is polled often.
-	if !slices.ContainsFunc(r.parked.calls, expired) {
+	if r.now() < r.parked.expiresAt {
 		return
 	}
-	r.env.OwnerlessAt = r.now()
+	next := time.Duration(math.MaxInt64)
 	r.unpark(func(c *call.Call) bool {
-		if !expired(c) {
+		if r.now() < c.Deadline {
+			next = min(next, c.Deadline)
 			return false
 		}
+		r.env.OwnerlessAt = r.now()
 		r.refuse(c, api.Cause_NO_OWNER, "the shard has no owner at present")
 		return true
 	})
+	r.parked.expiresAt = next
 }
 
 // unpark offers each parked call to take, and keeps those that it turns down.

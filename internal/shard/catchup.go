@@ -23,7 +23,7 @@ func (r *Replica) PlanFetch() (CatchUp, bool) {
 	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
 		m, _ := r.state.Group.Member(id)
 		lags := progress.Next <= r.state.Applied.Index && !progress.MsgAppFlowPaused
-		if r.Leads() && lags && progress.Next > from && r.keepsUp(m) && r.log.Has(progress.Next, r.env.LogStart) {
+		if r.Leads() && lags && progress.Next > from && r.mayCatchUp(m) && r.log.Has(progress.Next, r.env.LogStart) {
 			c.to, from = m.ID, progress.Next
 		}
 	})
@@ -34,10 +34,11 @@ func (r *Replica) PlanFetch() (CatchUp, bool) {
 	return c, r.wantsFetch
 }
 
-// keepsUp reports whether a member's node has time for more than its usual work.
-// One that answers late is behind already, and more would cost it its leases.
-func (r *Replica) keepsUp(m membership.Member) bool {
-	return r.isLive(m) && r.env.Peers.Prompt(m.ID.Node())
+// mayCatchUp spares a node that answers late: it is behind already, and more might cost it its
+// leases. But if the shard commits nothing without the member, only a full link is a reason to wait.
+func (r *Replica) mayCatchUp(m membership.Member) bool {
+	peers, node := r.env.Peers, m.ID.Node()
+	return r.isLive(m) && (peers.Prompt(node) || r.needs(m.ID) && peers.Room(node) > 0)
 }
 
 // Send sends what was read. The replica must be flushed afterwards.

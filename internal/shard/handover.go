@@ -63,8 +63,9 @@ func (r *Replica) yieldToPreferred() {
 	if justInherited || r.now() < h.next+h.yieldPause {
 		return
 	}
+	// Between nodes that answer late, a hand-over would outlast its time, and cost more than it gains.
 	m, ok := r.state.Group.On(preferred, peers.Disk(preferred))
-	if ok && r.canTakeOver(m) && !slices.Contains(h.unwilling, m.ID) {
+	if ok && peers.Prompt(preferred) && r.canTakeOver(m) && !slices.Contains(h.unwilling, m.ID) {
 		r.handOverTo(m)
 	}
 }

@@ -51,7 +51,7 @@ func (w SnapshotWish) Summary() (Summary, bool) {
 	m, member := r.state.Group.Member(w.To)
 	summary := r.state
 	summary.Replica = w.To
-	return summary, r.Leads() && slices.Contains(r.reign.sending, w.To) && member && r.keepsUp(m)
+	return summary, r.Leads() && slices.Contains(r.reign.sending, w.To) && member && r.mayCatchUp(m)
 }
 
 // Done reports how far the member's disk is now known to reach, or 0 after a

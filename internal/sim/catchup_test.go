@@ -60,6 +60,17 @@ func TestManyShardsCatchUpInFewRounds(t *testing.T) {
 	})
 }
 
+// On a starved machine every answer is late. That is no reason to leave a shard without a majority.
+func TestAMemberThatIsNeededCatchesUpHoweverLateItAnswers(t *testing.T) {
+	afterOutage(t, manyShards(64), 1, func(s script, _, laggard *machine) {
+		s.until("the laggard knows the time", func() bool { return laggard.process.core.Now().Cluster != 0 })
+		usual := s.shape.pace
+		s.shape.pace = 350 * time.Millisecond
+		s.Less(s.timeToCatchUp(laggard), 10*time.Second)
+		s.shape.pace = usual
+	})
+}
+
 func TestBackloggedNodeSendsTheSnapshotsThatClientsWaitFor(t *testing.T) {
 	shape := manyShards(200)
 	shape.pace, shape.checkpointSize, shape.retainedLog = backloggedPace, 4096, 0
