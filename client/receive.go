@@ -87,6 +87,7 @@ func (c *Client) noteService(w *call, link *link, tag uint64) {
 		return // A node needs no peer and no disk for that.
 	}
 	link.servedAt, link.silences, c.links.silences = c.now, 0, 0
+	link.node.cutOffTo = 0
 	c.links.roundTrip = link.roundTrip
 	if c.now-w.nodeSince < 2*c.probeInterval(link) {
 		link.promptAt = c.now

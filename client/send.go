@@ -7,7 +7,7 @@ const (
 	shortPause = 25 * time.Millisecond
 	// Time-outs may be late by this much for each active call, up to a limit.
 	// If each had a sendAll of its own, a backlog would cost its length squared.
-	slackPerCall, maxSlack = 500 * time.Microsecond, 100 * time.Millisecond
+	slackPerCall, maxSlack = time.Millisecond, 250 * time.Millisecond
 )
 
 // sendAll times out, sends and resends what is due, oldest first.

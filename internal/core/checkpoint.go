@@ -108,9 +108,9 @@ func (c *Core) retainFrom(first uint64) uint64 {
 func (c *Core) truncateLog() {
 	end, retained := c.log.End(), c.config.RetainedLog
 	first := min(c.storeJobs.replayFrom, c.retainFrom(end-min(end, retained)))
-	for _, began := range c.snapshots.sending {
-		if end-began <= snapshotRetention*retained {
-			first = min(first, began)
+	for _, position := range c.snapshots.sending {
+		if end-position <= snapshotRetention*retained {
+			first = min(first, position)
 		}
 	}
 	for _, l := range c.lanes {

@@ -73,15 +73,15 @@ func (c *Core) clientsAreBehind() bool {
 }
 
 func (c *Core) sendSnapshot(wish shard.SnapshotWish, summary shard.Summary) {
-	s, began, beganAt := &c.snapshots, c.log.End(), c.now.Mono
-	s.sending = append(s.sending, began)
+	s, logEnd, began := &c.snapshots, c.log.End(), c.now.Mono
+	s.sending = append(s.sending, logEnd)
 	snapshot := c.config.Store.Export(summary.Shard)
 	c.host.SendSnapshot(wish.To.Node(), summary.Encode(), snapshot, func(installed bool) {
-		i := slices.Index(s.sending, began)
+		i := slices.Index(s.sending, logEnd)
 		s.sending = slices.Delete(s.sending, i, i+1)
 		if installed {
 			s.sent++
-			s.restUntil = c.now.Mono + min(restPerSnapshot*(c.now.Mono-beganAt), longestRest)
+			s.restUntil = c.now.Mono + min(restPerSnapshot*(c.now.Mono-began), longestRest)
 			wish.Done(summary.Applied.Index)
 		} else {
 			wish.Done(0)

@@ -15,6 +15,20 @@ func populate(address uintptr, size int) {
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(size), unix.MADV_POPULATE_WRITE)
 }
 
+// refuse makes the kernel give this process small pages, whatever was advised, or ends that. A failure costs only speed.
+func refuse(refused bool) {
+	var flag uintptr
+	if refused {
+		flag = 1
+	}
+	_ = unix.Prctl(unix.PR_SET_THP_DISABLE, flag, 0, 0, 0)
+}
+
+func isRefused() bool {
+	flag, _ := unix.PrctlRetInt(unix.PR_GET_THP_DISABLE, 0, 0, 0, 0)
+	return flag > 0
+}
+
 // givenOnRequest is false where the system gives huge pages always, or never.
 func givenOnRequest() bool {
 	setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")

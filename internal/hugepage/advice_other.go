@@ -8,3 +8,7 @@ func For([]byte) {}
 func populate(uintptr, int) {}
 
 func givenOnRequest() bool { return false }
+
+func refuse(bool) {}
+
+func isRefused() bool { return true }

@@ -12,28 +12,13 @@ import (
 // the live heap, but that fills slowly with the places of the retained log, and the node's
 // memory would climb for minutes. So a busy node's heap keeps one size, whatever is live in it.
 const (
-	usualGarbagePerLive = 4
-	collectorPeriod     = 250 * time.Millisecond
+	garbagePerLive  = 4
+	collectorPeriod = 250 * time.Millisecond
 )
-
-// A node that has just come back may have a backlog to work off. In a virtual machine,
-// a page's first touch costs more than collecting it once, so the heap stays small for a while.
-const (
-	frugalTime           = 20 * time.Second
-	frugalGarbagePerLive = 1
-)
-
-// garbagePerLive returns the most garbage that may pile up, as a multiple of the live heap.
-func (b budget) garbagePerLive() int {
-	if time.Now().Before(b.frugalUntil) {
-		return frugalGarbagePerLive
-	}
-	return usualGarbagePerLive
-}
 
 // heapGoal returns the size at which the heap is collected. A small one stays small, and a large one is not marked over and over.
 func (b budget) heapGoal(live int) int {
-	return min(max(int(b.usualHeap), 2*live), (1+b.garbagePerLive())*live)
+	return min(max(int(b.usualHeap), 2*live), (1+garbagePerLive)*live)
 }
 
 // limitGarbage steers Go's collector until ctx ends, unless the operator has set GOGC.
@@ -44,7 +29,7 @@ func (b budget) limitGarbage(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	ticker := time.NewTicker(collectorPeriod)
 	defer ticker.Stop()
-	for percent := 0; ; {
+	for percent := 100 * garbagePerLive; ; {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

@@ -15,6 +15,9 @@ const MinMemory = 256 << 20
 // fixedMemory is for the program's code, its threads and the catalog's process.
 const fixedMemory = 80 << 20
 
+// comebackTime is how long a node that starts again may have a backlog, and no time to wait for huge pages.
+const comebackTime = 15 * time.Second
+
 // budget shares out a node's memory, in bytes.
 type budget struct {
 	// heads and blocks are caches, outside Go's heap unless blocksInHeap. The second
@@ -26,8 +29,6 @@ type budget struct {
 	filters, places int64
 	// heap is the limit on Go's heap, and usualHeap the size that garbage may fill it to.
 	heap, usualHeap int64
-	// frugalUntil is when garbage may begin to fill it.
-	frugalUntil time.Time
 }
 
 // splitMemory leaves a tenth unused, as Go's limit on its heap is a soft one.
@@ -63,7 +64,7 @@ func (b budget) prepareHeap() hugepage.Heap {
 	// The limit also covers Go's own bookkeeping, which lies elsewhere.
 	heap := hugepage.ForHeap(b.heap - b.heap/16)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(100 * b.garbagePerLive())
+		debug.SetGCPercent(100 * garbagePerLive)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.heap)

@@ -19,6 +19,7 @@ import (
 	"github.com/parcelwise/waybill/internal/catalog"
 	"github.com/parcelwise/waybill/internal/cluster"
 	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/hugepage"
 	"github.com/parcelwise/waybill/internal/identity"
 	"github.com/parcelwise/waybill/internal/pace"
 	"github.com/parcelwise/waybill/internal/peer"
@@ -124,11 +125,13 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	n.followRevocations(ctx)
 	var loops sync.WaitGroup
 	budget := splitMemory(n.config.Memory)
-	if len(n.directory.identity.Runs) > 0 {
-		budget.frugalUntil = time.Now().Add(frugalTime)
-	}
 	// Replaying the log fills the heap on one core, so another makes its pages ready.
 	heap := budget.prepareHeap()
+	if hasRun := len(n.directory.identity.Runs) > 0; hasRun {
+		// A process that replaces this one would inherit the setting.
+		resume := hugepage.Postpone(comebackTime)
+		defer resume()
+	}
 	loops.Go(func() { heap.StayAhead(n.failed, budget.heapGoal) })
 	if err := n.open(budget); err != nil {
 		return n.directory.judge(err)
