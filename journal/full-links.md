@@ -81,8 +81,24 @@ The independent audit's fault was repeated at `f2d1cf0`, on nine two-core machin
 the slow link, where at most 1,500 had. **The 120 machines have not been run again.**
 
 Later audits made the same fault cost 7.6, 9.8 and, on slower machines at `8eec929`, **12.6 s, which breaks the promise again**. In the last, the backlog was gone 4 s after the link came back, but a few scanners took 7 s, with 9 to 12 attempts.
-Our guess, from the code alone: the nodes of the zone that is cut off still hear each other, so none counts as isolated, and each keeps a call for up to 4 s before it refuses. A scanner that leaves a slow node prefers another zone, and may pick that one.
-A node that can reach no majority of a shard could refuse at once. That is not built, and the drill needs a slow link first, to show whether the guess is right.
+
+## Scanners that settled in the lost zone
+
+We guessed that the lost zone's nodes hear each other, and so keep calls that they can't serve. **That was wrong**: a node watches only those that it shares shards with, which are all in other zones, so it refuses at once.
+`bench/slow-link` had hidden the real cause, as it cut the zone off from clients too. It no longer does, so its figures above were made with an easier fault.
+
+    NODE_CPUS=20-27 LOAD_CPUS=28-31 unshare -rn bench/slow-link ./waybill 8 6 9 2000 14000
+
+A scanner on the slow side tries node after node, and prefers another zone, which half of the time is the lost one. After four dials it [gives each node 3 s](outages.md#a-storm-of-handshakes), a rule meant for a cluster that is starting.
+So it stayed with a node that had said that it was cut off, and might then pick its neighbour.
+
+| Option | Verdict |
+|---|---|
+| Always leave a node that refuses at once | Not built. With two zones down, all scanners would shake hands with the third without a pause. |
+| The map tells which nodes are out of reach | Not built. It changes the protocol, and a scanner seldom asks for the map. |
+| **Leave the first such node of a zone at once, and make the zone the last choice for 30 s** (`46f1e79`) | The longest wait went from 8.9 s to 5.9, in one run each, for a link that was slow for 6. |
+
+One refusal for the sake of a single owner also counts against a zone. That costs only a preference, though for those 30 s a scanner may try a dead zone before it.
 
 ## Left
 
