@@ -35,7 +35,7 @@ Nine nodes on 8 cores were killed for 15 s, with 4,500 clients on 6 more. The ru
 
 | | Longest wait beyond the outage | The nodes' time in the kernel, in the first 10 s |
 |---|---|--:|
-| `8eec929` | 25.6 s, and no end within 26 s | 50 and 49 core-seconds |
+| `8eec929` | Over 25 s in both, which is where the runs ended | 50 and 49 core-seconds |
 | All of the above | 7.1 and 8.6 s | 19 and 18 |
 
 Those figures come from a script that made only the drill's long outage. **The price** is that what a node touches in those 15 s stays in small pages until the kernel merges it,
