@@ -62,3 +62,9 @@ We can't show that this was the audit's case, as its drill kept no such counts. 
 - A node that starts refuses the whole backlog once, and the clients send it again: 230,000 refusals, which we put at 3% of the CPU. Holding them would slow the return of a single node.
 - Handshakes are now the largest cost, about a fifth of the nodes' CPU in those 10 s.
 - A node that starts takes the cluster's time only from a packet that came within 0.3 s. If every round trip or round is slower than that, it never serves.
+
+## Found on the way
+
+The audit's starved machine made a node panic as it stopped. A stream had joined its poller and been told to hang up, both within one pass.
+It was closed before the poller had listed it, then listed, and closed again at the end. Nothing was lost, as the node had handed its shards over.
+The poller now lists newcomers before it sends (`internal/server/poller_linux_test.go`).

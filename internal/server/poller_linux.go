@@ -167,6 +167,8 @@ func (p *poller) sendReplies(now time.Time) {
 	woken := p.woken
 	p.woken = p.spare
 	p.mu.Unlock()
+	// Some may have joined during this pass. One that was closed first would stay in links, and be closed again.
+	p.welcome()
 	for _, l := range woken {
 		if l.gatheringSince.IsZero() {
 			l.gatheringSince = now
