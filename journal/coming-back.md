@@ -54,6 +54,23 @@ In the simulator, with rounds of 0.35 s, such a shard never recovered. `f4c64f6`
 We can't show that this was the audit's case, as its drill kept no such counts. With 64 busy loops on 8 cores, waits beyond the outage went from 38 and 40 s to 35 and 27.
 **A machine that starved still breaks the promise by far.** A node took 12 s to start there, and a third of the nodes' CPU went on handshakes, probably for HTTP clients that give up after 1.5 s and connect again.
 
+## What the audit found
+
+On nine machines as slow as the last, the wait beyond 15 s without power fell from 10.2 s to 8.2. The three shorter outages cost 6.7, 5.9 and 8.8 s, where they had cost 6.6, 7.6 and 8.3. So the gain is far smaller than in our own runs.
+
+On one machine the host withheld a third or more of the processors, and [nearly every drill failed](../docs/audit.md#findings). Seed 50313 stayed behind for minutes, and the change to leases was a suspect.
+So we ran its first faults six times side by side, beside busy loops:
+
+    waybill drill --seed 50313 --duration 70s --faults cut-round,join,kill --rate 1000 --shards 2000 --clients 500 --secure
+
+| The longest wait, outages included, s | 70 busy loops | 260 |
+|---|---|---|
+| `8eec929` | 3.4, 4.2 | 8.3, 6.7 |
+| `a394395` | 3.3, 5.4 | 7.0, 11.9 |
+| The same, without the change to leases | 5.4, 3.6 | 5.1, 14.3 |
+
+None collapsed, so that neither clears the change nor blames it. The two longest waits are both the new code's, which may be chance.
+
 ## What failed, and what is left
 
 - We ran three experiments side by side on separate cores, and each ran at about half speed. These virtual cores are not independent, and we lost those results.

@@ -98,7 +98,7 @@ So it stayed with a node that had said that it was cut off, and might then pick 
 | The map tells which nodes are out of reach | Not built. It changes the protocol, and a scanner seldom asks for the map. |
 | **Leave the first such node of a zone at once, and make the zone the last choice for 30 s** (`46f1e79`) | The longest wait went from 8.9 s to 5.9, in one run each, for a link that was slow for 6. |
 
-One refusal for the sake of a single owner also counts against a zone. That costs only a preference, though for those 30 s a scanner may try a dead zone before it.
+On nine machines as slow as the last, the audit's fault then cost 7.5 s. One refusal for the sake of a single owner also counts against a zone. That costs only a preference, though for those 30 s a scanner may try a dead zone before it.
 
 ## Left
 
