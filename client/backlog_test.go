@@ -9,8 +9,6 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-func pings(n *fakeNode) int { return n.pings }
-
 // A zone is cut off, and the link between the other two is so slow that a scanner tries node after node.
 func TestAScannerDoesNotSettleInAZoneThatIsCutOff(t *testing.T) {
 	outages(t, func(t *testing.T, f *fakeCluster, slowFor time.Duration) {

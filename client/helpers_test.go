@@ -57,6 +57,7 @@ func (f *fakeCluster) count(of func(*fakeNode) int) (sum int) {
 func writes(n *fakeNode) int      { return n.writes }
 func forwards(n *fakeNode) int    { return n.forwards }
 func dials(n *fakeNode) int       { return n.dials }
+func pings(n *fakeNode) int       { return n.pings }
 func connections(n *fakeNode) int { return len(n.conns) }
 
 // refuse makes every node refuse the writes that match.

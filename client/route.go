@@ -92,11 +92,10 @@ func (c *Client) leave(link *link, d time.Duration) {
 // noteCutOff is for a node that has not even waited for an owner. However many nodes have failed
 // before, there is no point in staying, unless its zone was a last choice already.
 func (c *Client) noteCutOff(n *node) {
-	knewIt := c.troublesByZone()[n.zone] >= cutOffTroubles
-	n.cutOffTo = c.now + cutOffTime
-	if !knewIt && !c.config.Direct {
+	if !c.config.Direct && c.troublesByZone()[n.zone] < cutOffTroubles {
 		c.shun(n, shunTime)
 	}
+	n.cutOffTo = c.now + cutOffTime
 }
 
 func (c *Client) shun(n *node, d time.Duration) {

@@ -74,7 +74,7 @@ None collapsed, so that neither clears the change nor blames it. The two longest
 ## What failed, and what is left
 
 - We ran three experiments side by side on separate cores, and each ran at about half speed. These virtual cores are not independent, and we lost those results.
-- One run of the final code failed: `amnesia-old` at 110,000 writes a second cost 19.2 s beyond the outage, in the host's slow hour. We have no profile of it.
+- One run of `c51d555` failed: `amnesia-old` at 110,000 writes a second cost 19.2 s beyond the outage, in the host's slow hour. We have no profile of it.
   Minutes later, by the nodes' counters, the same backlog was gone after about 7 s, and after 9 with `8eec929`. That does not explain the failure.
 - A node that starts refuses the whole backlog once, and the clients send it again: 230,000 refusals, which we put at 3% of the CPU. Holding them would slow the return of a single node.
 - Handshakes are now the largest cost, about a fifth of the nodes' CPU in those 10 s.

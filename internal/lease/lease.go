@@ -76,8 +76,8 @@ type Table struct {
 	now      time.Duration
 	isolated bool
 	anyLost  bool
-	// shorthanded is set while a watched node is lost, or it or this one has yet to catch up.
-	shorthanded bool
+	// anyBehind is set while this node or a watched one has yet to catch up.
+	anyBehind bool
 }
 
 // New returns the table of a node that has heard from nobody.
@@ -195,8 +195,8 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 	t.self.setLive(own.Fit, now)
 
 	watching, heard := false, false
-	bearWith := t.shorthanded
-	t.anyLost, t.shorthanded = false, !own.Ready
+	bearWith := t.anyLost || t.anyBehind
+	t.anyLost, t.anyBehind = false, !own.Ready
 	for _, p := range t.peers {
 		if p.echo >= p.suspectedAt || now >= p.suspectedUntil {
 			p.suspectedAt = 0
@@ -210,7 +210,7 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 		watching = watching || p.watched
 		heard = heard || p.watched && inContact
 		t.anyLost = t.anyLost || p.watched && p.lost(now)
-		t.shorthanded = t.shorthanded || p.watched && (p.lost(now) || !p.condition.Ready)
+		t.anyBehind = t.anyBehind || p.watched && !p.condition.Ready
 	}
 	t.isolated = watching && !heard
 	return changed

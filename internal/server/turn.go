@@ -28,7 +28,6 @@ type turn struct {
 	now    time.Time
 	left   int
 	bytes  int // handled so far
-	copies int // among the frames handled
 	echoes echoes
 }
 
@@ -37,6 +36,7 @@ func (st *stream) beginTurn(now time.Time) turn {
 	if swamped {
 		size *= swampedTurns
 	}
+	st.crude = false
 	return turn{stream: st, now: now, left: size, echoes: echoes{stream: st, lastOnly: swamped}}
 }
 
@@ -56,7 +56,7 @@ func (t *turn) take() {
 		}
 		if t.echoes.answer(message, t.now) {
 			st.excess++
-			t.copies++
+			st.crude = true
 		} else {
 			st.handle(message, t.now)
 			st.excess = max(0, st.excess-fairCopies)
@@ -73,7 +73,6 @@ func (t *turn) end() {
 	// A client that may have filled the kernel's buffer has more in its own. Small packets fill it early.
 	behind := st.in.ready() || st.in.wasFilled || t.bytes > receiveBuffer/4
 	st.behind.Store(behind)
-	st.crude = t.copies > 0
 	switch {
 	case !st.server.gate.swamped.Load() || !behind:
 		st.excess = 0
