@@ -3,6 +3,8 @@ package hugepage
 import (
 	"bytes"
 	"os"
+	"runtime"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,7 +14,18 @@ func For(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
 // populate fails before Linux 5.14, and for addresses that are not mapped. Either costs only speed.
 func populate(address uintptr, size int) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before := threadTime()
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(size), unix.MADV_POPULATE_WRITE)
+	process.notePage(threadTime() - before)
+}
+
+// threadTime leaves out waits for a processor, which say nothing about pages.
+func threadTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // Every Linux has this clock.
+	return time.Duration(used.Nano())
 }
 
 // refuse makes the kernel give this process small pages, whatever was advised, or ends that. A failure costs only speed.

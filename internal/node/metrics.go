@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/hugepage"
 )
 
 // timings are how long the two steps of a node's pipeline take.
@@ -41,6 +42,11 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	calls, packetBytes := n.inbox.depth()
 	gauge("queued_requests", "Requests that wait for a round.", uint64(calls))
 	gauge("queued_peer_bytes", "Bytes from other nodes that wait for a round.", uint64(packetBytes))
+	var smallPages uint64
+	if hugepage.Refused() {
+		smallPages = 1
+	}
+	gauge("huge_pages_refused", "1 while the node takes only small pages of memory.", smallPages)
 
 	ctx, cancel := context.WithTimeout(context.Background(), askTime)
 	defer cancel()

@@ -127,10 +127,9 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	budget := splitMemory(n.config.Memory)
 	// Replaying the log fills the heap on one core, so another makes its pages ready.
 	heap := budget.prepareHeap()
+	defer hugepage.Restore()
 	if hasRun := len(n.directory.identity.Runs) > 0; hasRun {
-		// A process that replaces this one would inherit the setting.
-		resume := hugepage.Postpone(comebackTime)
-		defer resume()
+		hugepage.Postpone(comebackTime)
 	}
 	loops.Go(func() { heap.StayAhead(n.failed, budget.heapGoal) })
 	if err := n.open(budget); err != nil {
