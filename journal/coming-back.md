@@ -87,4 +87,4 @@ It was closed before the poller had listed it, then listed, and closed again at 
 The poller now lists newcomers before it sends (`internal/server/poller_linux_test.go`).
 
 On the same host, `TestReadme` once got `NO_OWNER` for its second write, just after the cluster had started: a node took the owner for down while another still heard it.
-That answer is allowed, and asks for a retry, but the README's `curl` makes none. In 231 more starts, and 232 of `8eec929`, it did not come again. The cause is not known, and the test is unchanged.
+That answer is allowed, and asks for a retry, but the README's `curl` makes none. It did not come again in 231 starts, and then it failed in CI. [A huge page was the likely cause](slow-pages.md).
