@@ -78,7 +78,8 @@ None collapsed, so that neither clears the change nor blames it. The two longest
   Minutes later, by the nodes' counters, the same backlog was gone after about 7 s, and after 9 with `8eec929`. That does not explain the failure.
 - A node that starts refuses the whole backlog once, and the clients send it again: 230,000 refusals, which we put at 3% of the CPU. Holding them would slow the return of a single node.
 - Handshakes are now the largest cost, about a fifth of the nodes' CPU in those 10 s.
-- A node that starts takes the cluster's time only from a packet that came within 0.3 s. If every round trip or round is slower than that, it never serves.
+- A node that started took the cluster's time only from a packet that came within 0.3 s. With rounds of 0.35 s in the simulator, it never served. After a second it now settles for one up to 1 s old, which is also the limit for a lease to begin.
+  Its time can only be behind for that, and by under half the grace. The starved drills' logs don't point to this as their cause: half their starts had the time in 0.6 s.
 
 ## Found on the way
 

@@ -37,7 +37,7 @@ func (c *Core) receive(p Packet) error {
 	if err != nil {
 		return err
 	}
-	if receipt.Prompt {
+	if receipt.Prompt || c.settlesForTime(receipt.Age) {
 		c.clock.Observe(p.From, packet.Heartbeat.Clock, c.now.Mono)
 	}
 	for i, data := range packet.Sections {

@@ -51,7 +51,7 @@ func (c *Core) updateStanding(wall uint64) {
 	if s.started == 0 {
 		s.started = c.now.Mono
 	}
-	waited := c.now.Mono-s.started >= holdTime
+	waited := c.hasWaited()
 
 	if c.round.beat || c.now.Cluster == 0 {
 		heard := c.clock.Heard()
@@ -77,6 +77,16 @@ func (c *Core) updateStanding(wall uint64) {
 		Leaving: s.leaving,
 	}
 	c.round.changed = c.peers.Advance(c.now.Mono, own) || s.caution != before
+}
+
+// settlesForTime reports whether a late reading of the time will do. A node that has had no prompt one
+// would otherwise never serve among overloaded peers. Its time may then be behind, by under half the window's grace.
+func (c *Core) settlesForTime(age time.Duration) bool {
+	return c.now.Cluster == 0 && c.hasWaited() && age > 0 && age < min(lease.Duration, c.layout.Window/30)
+}
+
+func (c *Core) hasWaited() bool {
+	return c.standing.started != 0 && c.now.Mono-c.standing.started >= holdTime
 }
 
 func (c *Core) updateCaution(waited bool) {

@@ -126,6 +126,8 @@ type Receipt struct {
 	Trusted bool
 	// Prompt means that it was sent a moment ago.
 	Prompt bool
+	// Age is the most that it may be old, or 0 if that is not known.
+	Age time.Duration
 }
 
 // Receive takes a packet's heartbeat. An error proves that our own disk is stale.
@@ -168,7 +170,8 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 		p.echo, p.echoedAt = h.Echo, now
 	}
 	p.window.heard(h.Sent, h.Echo, now)
-	return Receipt{Trusted: true, Prompt: now-h.Echo < promptEcho}, nil
+	age := now - h.Echo
+	return Receipt{Trusted: true, Prompt: age < promptEcho, Age: age}, nil
 }
 
 // Gone ends contact with a node whose process has ended, or whose machine has

@@ -71,6 +71,18 @@ func TestAMemberThatIsNeededCatchesUpHoweverLateItAnswers(t *testing.T) {
 	})
 }
 
+// The same goes for the time, without which a node that starts serves nothing.
+func TestANodeStartsAmongPeersThatAllAnswerLate(t *testing.T) {
+	shape := manyShards(64)
+	shape.window, shape.keepOutcomes = 2*time.Minute, 2*time.Minute
+	afterOutage(t, shape, 1, func(s script, _, laggard *machine) {
+		usual := s.shape.pace
+		s.shape.pace = 350 * time.Millisecond
+		s.Less(s.timeToCatchUp(laggard), 15*time.Second)
+		s.shape.pace = usual
+	})
+}
+
 func TestBackloggedNodeSendsTheSnapshotsThatClientsWaitFor(t *testing.T) {
 	shape := manyShards(200)
 	shape.pace, shape.checkpointSize, shape.retainedLog = backloggedPace, 4096, 0
