@@ -71,8 +71,10 @@ func (c *Core) updateStanding(wall uint64) {
 	unsynced := c.log.End() - c.syncs.synced
 	s.congested = unsynced > maxUnsynced || c.config.Store.Buffered() > maxCheckpointsBehind*c.config.CheckpointSize
 
+	c.judgeDisk()
 	own := lease.Condition{
-		Fit:     s.caution != shard.Holding && !c.syncs.stalled(c.now.Mono),
+		Fit:     s.caution != shard.Holding && !c.syncs.stalled,
+		Slow:    c.now.Mono < c.syncs.slowUntil,
 		Ready:   len(s.awaited) == 0,
 		Leaving: s.leaving,
 	}
@@ -184,7 +186,7 @@ func (c *Core) Ready() error {
 		return errInDoubt
 	case c.peers.Isolated():
 		return errIsolated
-	case c.syncs.stalled(c.now.Mono):
+	case c.syncs.stalled:
 		return errStalled
 	case len(s.awaited) > 0:
 		return errCatchingUp

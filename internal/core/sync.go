@@ -5,8 +5,12 @@ import "time"
 const (
 	// probeInterval is how often an idle node syncs, to show that its disk still does.
 	probeInterval = 250 * time.Millisecond
-	// stallTime is how long a sync may take before the node tells its peers that it is unfit.
-	stallTime = 900 * time.Millisecond
+	// stallTime is how long a sync may take before the node tells its peers that it is unfit. If they
+	// could not do without it, giving up its shards would only add elections, so it waits for longStallTime.
+	stallTime, longStallTime = 900 * time.Millisecond, 4 * time.Second
+	// A disk counts as slow for slowMemory after a sync has taken slowSync. That is
+	// well before it stalls, so disks that turn slow together learn of each other in time.
+	slowSync, slowMemory = 300 * time.Millisecond, 3 * time.Second
 	// maxTracked bounds the requests remembered while the disk is stalled.
 	maxTracked = 1024
 )
@@ -19,6 +23,9 @@ type syncs struct {
 	outstanding []syncRequest
 	// waiting has what should run once all that is logged by the end of this round is synced.
 	waiting []func()
+
+	slowUntil time.Duration
+	stalled   bool
 }
 
 type syncRequest struct {
@@ -27,8 +34,17 @@ type syncRequest struct {
 	then []func()
 }
 
-func (s *syncs) stalled(now time.Duration) bool {
-	return len(s.outstanding) > 0 && now-s.outstanding[0].at > stallTime
+// judgeDisk settles whether the disk is slow, and whether it has stalled.
+func (c *Core) judgeDisk() {
+	s := &c.syncs
+	var waited time.Duration
+	if len(s.outstanding) > 0 {
+		waited = c.now.Mono - s.outstanding[0].at
+	}
+	if waited > slowSync {
+		s.slowUntil = c.now.Mono + slowMemory
+	}
+	s.stalled = waited > longStallTime || waited > stallTime && c.peers.MostCouldTakeOver()
 }
 
 // afterSync runs then, between rounds, once all that has been logged is durable.

@@ -31,10 +31,34 @@ type Heartbeat struct {
 type Condition struct {
 	// Fit means that its disk syncs and that it knows cluster time.
 	Fit bool
+	// Slow means that its disk has lately been slow to sync. Peers are told only while it is Fit.
+	Slow bool
 	// Ready means that its replicas have caught up, so it can take shards over.
 	Ready bool
 	// Leaving means that it is about to stop.
 	Leaving bool
+}
+
+// Fit and Slow share one number, in which older nodes take anything but 0 for Fit.
+const (
+	unfit uint64 = iota
+	fit
+	fitButSlow
+)
+
+func (c Condition) fitness() uint64 {
+	switch {
+	case !c.Fit:
+		return unfit
+	case c.Slow:
+		return fitButSlow
+	}
+	return fit
+}
+
+func readCondition(r *codec.Reader) Condition {
+	fitness := r.Uint()
+	return Condition{Fit: fitness != unfit, Slow: fitness == fitButSlow, Ready: r.Bool(), Leaving: r.Bool()}
 }
 
 // Append appends the heartbeat's encoding to buf.
@@ -44,9 +68,10 @@ func (h *Heartbeat) Append(buf []byte) []byte {
 	buf = h.Cleared.Append(buf)
 	buf = codec.AppendUint(buf, h.Sent)
 	buf = codec.AppendUint(buf, h.Echo)
-	for _, flag := range [...]bool{h.Watching, h.Fit, h.Ready, h.Leaving} {
-		buf = codec.AppendBool(buf, flag)
-	}
+	buf = codec.AppendBool(buf, h.Watching)
+	buf = codec.AppendUint(buf, h.fitness())
+	buf = codec.AppendBool(buf, h.Ready)
+	buf = codec.AppendBool(buf, h.Leaving)
 	buf = codec.AppendFixed(buf, h.Clock.Wall)
 	buf = codec.AppendFixed(buf, h.Clock.Cluster)
 	return codec.AppendFixed(buf, h.Clock.Logged)
@@ -61,7 +86,7 @@ func ReadHeartbeat(r *codec.Reader) Heartbeat {
 		Sent:      time.Duration(r.Uint()),
 		Echo:      time.Duration(r.Uint()),
 		Watching:  r.Bool(),
-		Condition: Condition{Fit: r.Bool(), Ready: r.Bool(), Leaving: r.Bool()},
+		Condition: readCondition(r),
 		Clock:     clock.Reading{Wall: r.Fixed(), Cluster: r.Fixed(), Logged: r.Fixed()},
 	}
 }

@@ -76,6 +76,22 @@ func (t *Table) AllAnswered() bool {
 // Isolated reports whether we watch some nodes and are in contact with none.
 func (t *Table) Isolated() bool { return t.isolated }
 
+// MostCouldTakeOver reports whether over half of the nodes that we watch are live, with disks
+// that are not slow. If not, our shards are likely to need us for their majorities.
+func (t *Table) MostCouldTakeOver() bool {
+	watched, able := 0, 0
+	for _, p := range t.peers {
+		if !p.watched {
+			continue
+		}
+		watched++
+		if p.live && !p.condition.Slow {
+			able++
+		}
+	}
+	return 2*able > watched
+}
+
 // Lost reports whether a node has been away or unfit for long enough that its shards must do without it.
 func (t *Table) Lost(id cluster.NodeID) bool { return t.lookUp(id).lost(t.now) }
 

@@ -9,7 +9,8 @@ import (
 
 const (
 	// handOverTime bounds how long a shard goes without an owner for the sake of a hand-over.
-	handOverTime = 300 * time.Millisecond
+	// The successor must sync twice, so one with a slow disk gets slowHandOverTime.
+	handOverTime, slowHandOverTime = 300 * time.Millisecond, 2 * time.Second
 	// handOverPause follows one that failed.
 	handOverPause = time.Second
 	// A preferred node that fails to take over is asked ever more seldom, down to this.
@@ -26,10 +27,14 @@ type handOver struct {
 	until time.Duration
 	// next is the earliest time for another try.
 	next time.Duration
-	// yieldPause is how much longer one waits that is only for the sake of preference.
-	yieldPause time.Duration
 	// unwilling has the members whose last answer to a heartbeat said that they would refuse.
 	unwilling []membership.ReplicaID
+}
+
+// yielding holds back hand-overs that are only for the sake of preference. It outlasts the term: a successor that
+// was too late may still depose its leader, and yet lose. That leader would then be elected, and yield again, for ever.
+type yielding struct {
+	next, pause time.Duration
 }
 
 func (h *handOver) underWay() bool { return h.until != 0 }
@@ -60,12 +65,13 @@ func (r *Replica) yieldToPreferred() {
 	// Two nodes that see the catalog at different moments may prefer each other.
 	h := &r.reign.handOver
 	justInherited := r.log.Hard.Term == r.inherited && r.reign.ticks < int(probation/TickInterval)
-	if justInherited || r.now() < h.next+h.yieldPause {
+	if justInherited || r.now() < r.yielding.next {
 		return
 	}
-	// Between nodes that answer late, a hand-over would outlast its time, and cost more than it gains.
+	// A node that answers or syncs late would take so long that a hand-over cost more than it gained.
+	quick := peers.Prompt(preferred) && !peers.Condition(preferred).Slow
 	m, ok := r.state.Group.On(preferred, peers.Disk(preferred))
-	if ok && peers.Prompt(preferred) && r.canTakeOver(m) && !slices.Contains(h.unwilling, m.ID) {
+	if ok && quick && r.canTakeOver(m) && !slices.Contains(h.unwilling, m.ID) {
 		r.handOverTo(m)
 	}
 }
@@ -94,6 +100,9 @@ func (r *Replica) handOverTo(to membership.Member) {
 	}
 	r.resign()
 	r.reign.handOver.until = r.now() + handOverTime
+	if r.env.Peers.Condition(to.ID.Node()).Slow {
+		r.reign.handOver.until = r.now() + slowHandOverTime
+	}
 	r.probing = true
 	r.library().TransferLeader(uint64(to.ID))
 }
@@ -103,5 +112,6 @@ func (r *Replica) abandonHandOver() {
 	r.library().TransferLeader(uint64(r.state.Replica))
 	h := &r.reign.handOver
 	h.until, h.next = 0, r.now()+handOverPause
-	h.yieldPause = min(2*h.yieldPause+handOverPause, maxYieldPause)
+	r.yielding.pause = min(2*r.yielding.pause+handOverPause, maxYieldPause)
+	r.yielding.next = h.next + r.yielding.pause
 }

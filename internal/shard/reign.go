@@ -29,6 +29,9 @@ type reign struct {
 func (r *Replica) changeRole(role raft.StateType, leader membership.ReplicaID) {
 	if role != r.role && (role == raft.StateLeader || r.role == raft.StateLeader) {
 		r.resign()
+		if r.reign.handOver.underWay() {
+			r.yielding = yielding{}
+		}
 		r.reign = reign{}
 		r.election.silentTicks = 0
 		if role == raft.StateLeader {

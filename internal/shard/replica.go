@@ -42,6 +42,7 @@ type Replica struct {
 	election election
 	// inherited is the last term that a leader's hand-over began here.
 	inherited uint64
+	yielding  yielding
 
 	// owner is nil unless the replica reigns.
 	owner *owner.Owner

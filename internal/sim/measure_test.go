@@ -19,6 +19,8 @@ func TestMeasure(t *testing.T) {
 	case "leases":
 		measureFailovers(t)
 		measureFalseFailovers(t)
+	case "slow-disks":
+		measureSlowDisks(t)
 	case "storms":
 		measureStorms(t)
 	case "old-disks":

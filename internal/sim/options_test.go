@@ -33,6 +33,10 @@ type option struct {
 const (
 	shippedLease = "Duration = time.Second"
 	afterBegin   = "c.makeLanes()"
+
+	skipsSlow                = " && !peers.Condition(preferred).Slow"
+	slowGetsLonger, noLonger = "r.now() + slowHandOverTime", "r.now() + handOverTime"
+	pausesYielding           = " || r.now() < r.yielding.next"
 )
 
 var options = []option{
@@ -52,6 +56,12 @@ var options = []option{
 		"calls, r.parked.calls...)\n\t\tr.release()",
 		"calls, r.parked.calls...); r.release(); r.unpark(func(c *call.Call) bool { r.park(c); return true })",
 	}},
+
+	{topic: "slow-disks", name: "shipped"},
+	{"slow-disks", "always-stalled-after-900ms", "core/sync.go", []string{" && c.peers.MostCouldTakeOver()", ""}},
+	{"slow-disks", "hand-overs-at-once", "shard/handover.go", []string{skipsSlow, "", slowGetsLonger, noLonger, pausesYielding, ""}},
+	{"slow-disks", "only-the-pause", "shard/handover.go", []string{skipsSlow, "", slowGetsLonger, noLonger}},
+	{"slow-disks", "only-more-time", "shard/handover.go", []string{skipsSlow, "", pausesYielding, ""}},
 
 	{topic: "old-disks", name: "shipped"},
 	asOption("marks-ignored"),

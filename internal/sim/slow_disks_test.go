@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// These are the cases of journal/slow-disks.md. A sync takes up to diskLatency, and half of that on average.
+
+// underLoad sends five writes a second for 20 s, and gives the last of them 10 s more.
+// It returns how long they waited, and how many terms were won meanwhile.
+func (s script) underLoad(machines ...*machine) (all waits, elections uint64) {
+	won := func() (sum uint64) {
+		for _, m := range machines {
+			sum += m.process.core.Stats().Elections
+		}
+		return sum
+	}
+	before := won()
+	var pursuits []*pursuit
+	var began []time.Duration
+	for i := range 100 {
+		pursuits, began = append(pursuits, s.pursue(machines[i%len(machines)], polite)), append(began, s.now)
+		s.runFor(200 * time.Millisecond)
+	}
+	s.runFor(10 * time.Second)
+	for i, p := range pursuits {
+		if p.wait == 0 {
+			p.wait = s.now - began[i]
+		}
+		all = append(all, p.wait)
+	}
+	return all, won() - before
+}
+
+func (s script) allDisksSlow(latency time.Duration) (waits, uint64) {
+	s.shape.diskLatency = latency
+	return s.underLoad(s.machines...)
+}
+
+func (s script) failoverAmongSlowDisks(latency time.Duration) (waits, uint64) {
+	owner, first, second := s.cast()
+	s.shape.diskLatency = latency
+	s.runFor(5 * time.Second)
+	owner.stop(killed)
+	defer owner.start()
+	return s.underLoad(first, second)
+}
+
+// preferredReturnsSlow has the preferred node come back with a disk that works only once in each period.
+func (s script) preferredReturnsSlow(period time.Duration) (waits, uint64) {
+	preferred, first, second := s.cast()
+	preferred.stop(killed)
+	s.runFor(2 * time.Second)
+	preferred.start()
+	for at := time.Duration(0); at < 20*time.Second; at += period {
+		s.after(at, func() { preferred.stall(period - 10*time.Millisecond) })
+	}
+	return s.underLoad(first, second)
+}
+
+func tellOfSlowDisks(t *testing.T, story func(script) (waits, uint64), limit time.Duration, maxElections uint64) {
+	tellOn(t, manyShards(1), func(s script) {
+		usual := s.shape.diskLatency
+		all, elections := story(s)
+		for _, wait := range all {
+			s.Less(wait, limit)
+		}
+		s.LessOrEqual(elections, maxElections)
+		s.shape.diskLatency = usual
+	})
+}
+
+func TestAnOwnerStaysWhileAllDisksAreSlow(t *testing.T) {
+	story := func(s script) (waits, uint64) { return s.allDisksSlow(1500 * time.Millisecond) }
+	tellOfSlowDisks(t, story, 5*time.Second, 0)
+}
+
+func TestFailoverEndsAmongSlowDisks(t *testing.T) {
+	story := func(s script) (waits, uint64) { return s.failoverAmongSlowDisks(time.Second) }
+	tellOfSlowDisks(t, story, 10*time.Second, 2)
+}
+
+func TestAShardIsNotHandedBackToASlowDisk(t *testing.T) {
+	story := func(s script) (waits, uint64) { return s.preferredReturnsSlow(500 * time.Millisecond) }
+	tellOfSlowDisks(t, story, time.Second, 0)
+}
+
+func measureSlowDisks(t *testing.T) {
+	const ms = time.Millisecond
+	row := func(name string, story func(script, time.Duration) (waits, uint64), settings ...time.Duration) {
+		for _, setting := range settings {
+			var all waits
+			var elections uint64
+			trials(t, 30, func(s script) {
+				some, won := story(s, setting)
+				all, elections = append(all, some...), elections+won
+			})
+			fmt.Printf("| %s, %v | %v | %d elections |\n", name, setting, all, elections)
+		}
+	}
+	row("all disks slow", script.allDisksSlow, 600*ms, 1000*ms, 1500*ms, 2000*ms, 3000*ms)
+	row("a failover among slow disks", script.failoverAmongSlowDisks, 300*ms, 600*ms, 1000*ms, 1500*ms, 2000*ms)
+	row("the preferred node's disk slow", script.preferredReturnsSlow, 500*ms)
+}
