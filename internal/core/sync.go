@@ -5,10 +5,10 @@ import "time"
 const (
 	// probeInterval is how often an idle node syncs, to show that its disk still does.
 	probeInterval = 250 * time.Millisecond
-	// stallTime is how long a sync may take before the node tells its peers that it is unfit. If they
-	// could not do without it, giving up its shards would only add elections, so it waits for longStallTime.
+	// stallTime is how long a request may wait for a sync before the node tells its peers that it is unfit. If they could
+	// not do without it, giving up its shards would only add elections. It then waits until no sync has ended for longStallTime.
 	stallTime, longStallTime = 900 * time.Millisecond, 4 * time.Second
-	// A disk counts as slow for slowMemory after a sync has taken slowSync. That is
+	// A disk counts as slow for slowMemory after a request has waited slowSync. That is
 	// well before it stalls, so disks that turn slow together learn of each other in time.
 	slowSync, slowMemory = 300 * time.Millisecond, 3 * time.Second
 	// maxTracked bounds the requests remembered while the disk is stalled.
@@ -24,6 +24,8 @@ type syncs struct {
 	// waiting has what should run once all that is logged by the end of this round is synced.
 	waiting []func()
 
+	// endedAt is when a sync last did.
+	endedAt   time.Duration
 	slowUntil time.Duration
 	stalled   bool
 }
@@ -44,7 +46,8 @@ func (c *Core) judgeDisk() {
 	if waited > slowSync {
 		s.slowUntil = c.now.Mono + slowMemory
 	}
-	s.stalled = waited > longStallTime || waited > stallTime && c.peers.MostCouldTakeOver()
+	stuck := min(waited, c.now.Mono-s.endedAt) > longStallTime
+	s.stalled = stuck || waited > stallTime && c.peers.MostCouldTakeOver()
 }
 
 // afterSync runs then, between rounds, once all that has been logged is durable.
@@ -59,7 +62,7 @@ func (c *Core) noteSynced(position uint64) {
 		for _, then := range s.outstanding[0].then {
 			then()
 		}
-		s.outstanding = s.outstanding[1:]
+		s.outstanding, s.endedAt = s.outstanding[1:], c.now.Mono
 	}
 }
 

@@ -123,7 +123,13 @@ func (r *Replica) mayStand() bool {
 }
 
 // giveElectionTime keeps this replica from disturbing an election that is under way.
-func (r *Replica) giveElectionTime() { r.election.turn.backOff(r.now(), r.place()) }
+func (r *Replica) giveElectionTime() {
+	from := r.now()
+	if r.needsSlowDisk() {
+		from += slowVoteTime
+	}
+	r.election.turn.backOff(from, r.place())
+}
 
 func (r *Replica) place() place {
 	return place{rank: r.rank(), replica: r.state.Replica, term: r.log.Hard.Term}

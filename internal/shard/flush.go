@@ -27,15 +27,21 @@ func (u Unsynced) Synced() (flush bool) {
 		return r.markSynced(u.mark)
 	}
 	for _, m := range u.responses {
-		switch {
-		case m.GetTo() != uint64(r.state.Replica):
-			r.sendForLibrary(m)
-		case !r.isSteady():
-			r.step(m)
-			flush = true
-		}
+		flush = r.deliver(m) || flush
 	}
 	return flush
+}
+
+// deliver passes on a response, and reports whether it was for the library here.
+func (r *Replica) deliver(m *pb.Message) bool {
+	switch {
+	case m.GetTo() != uint64(r.state.Replica):
+		r.sendForLibrary(m)
+	case !r.isSteady():
+		r.step(m)
+		return true
+	}
+	return false
 }
 
 // Flush proposes what the owner has decided, and carries out all that Raft asks for.

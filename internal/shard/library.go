@@ -134,7 +134,7 @@ func (r *Replica) append(m *pb.Message) {
 	if voted || len(m.Entries) > 0 {
 		r.env.Batch.Append(r.log, m.Entries)
 	}
-	if len(m.Responses) > 0 {
+	if m.Responses = r.hurryPreVotes(m.Responses); len(m.Responses) > 0 {
 		r.env.Unsynced = append(r.env.Unsynced, Unsynced{Replica: r, responses: m.Responses})
 	}
 }

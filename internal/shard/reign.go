@@ -110,7 +110,12 @@ func (r *Replica) tickReign() {
 		reign.quietTicks = 0
 	}
 	// Heartbeats are most of an idle node's work, so a quiet shard's clock runs at half speed.
-	if reign.quietTicks < quorumTicks || reign.quietTicks%2 == 0 {
+	// So does that of one with slow disks, where answers to heartbeats may be held until a sync.
+	due := reign.quietTicks < quorumTicks || reign.quietTicks%2 == 0
+	if r.needsSlowDisk() {
+		due = reign.ticks%2 == 0
+	}
+	if due {
 		r.tickRaft()
 	}
 

@@ -169,7 +169,7 @@ func (r *Replica) onlyBehind(f follower) bool {
 func (r *Replica) tickSteadyLead() bool {
 	lead := &r.steady.lead
 	overdue := func(f follower) bool { return f.asked || f.match < lead.lastAtTick }
-	unexcused := func(f follower) bool { return overdue(f) && !r.onlyBehind(f) }
+	unexcused := func(f follower) bool { return overdue(f) && !r.onlyBehind(f) && !r.stillSyncing(f) }
 	if slices.ContainsFunc(lead.followers(), unexcused) {
 		return false
 	}

@@ -44,6 +44,8 @@ func (r *Replica) stepElection(m *pb.Message) {
 
 	if m.GetType() == pb.MsgPreVote {
 		r.learnCommit(m)
+	} else if r.role == raft.StatePreCandidate {
+		r.Flush() // We may have become a candidate in this very round, and must see that the vote is split.
 	}
 
 	switch theirs := lastEntryOf(m); {

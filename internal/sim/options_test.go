@@ -59,6 +59,8 @@ var options = []option{
 
 	{topic: "slow-disks", name: "shipped"},
 	{"slow-disks", "always-stalled-after-900ms", "core/sync.go", []string{" && c.peers.MostCouldTakeOver()", ""}},
+	{"slow-disks", "rafts-timers-unchanged", "shard/slow.go", []string{"return !r.state.Group.HasMajority(quick)", "return false && !r.state.Group.HasMajority(quick)"}},
+	{"slow-disks", "late-follower-wakes-the-library", "shard/steady_lead.go", []string{" && !r.stillSyncing(f)", ""}},
 	{"slow-disks", "hand-overs-at-once", "shard/handover.go", []string{skipsSlow, "", slowGetsLonger, noLonger, pausesYielding, ""}},
 	{"slow-disks", "only-the-pause", "shard/handover.go", []string{skipsSlow, "", slowGetsLonger, noLonger}},
 	{"slow-disks", "only-more-time", "shard/handover.go", []string{skipsSlow, "", pausesYielding, ""}},
