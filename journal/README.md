@@ -30,6 +30,7 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 | [Coming out of an outage](outages.md) | Why the oldest writes came last |
 | [What a cluster spends as it comes back](coming-back.md) | Fresh memory, pings, and followers that answer late |
 | [When a page of memory stops a node](slow-pages.md) | Huge pages on a host that is short of memory |
+| [When all disks are slow](slow-disks.md) | Leases that ended in vain, and a hand-over that failed for ever |
 | [Working off a backlog](backlog.md) | One cold node did it all, and how an empty disk fills sooner |
 | [Retry storms](storms.md) | Parking, merging and one forward |
 | [Overload that feeds itself](overload.md) | Four costs that grew with the wait, and hanging up on copies |

@@ -11,7 +11,7 @@ shard: 40,000 messages a second, and as many replies, on three nodes with nothin
 - **Heartbeats go between pairs of nodes**, every 100 ms, at the head of whatever packet is due. CockroachDB came to
   the same with its store liveness.
 - **Contact lasts for 1 s from when we sent the heartbeat that was echoed.** So a one-way cut ends it on both sides,
-  and what waited in a sleeper's socket proves nothing. A node whose sync takes 0.9 s says that it is unfit.
+  and what waited in a sleeper's socket proves nothing. A node whose sync takes 0.9 s says that it is unfit, [if others could do better](slow-disks.md).
 - **No answer rests on a lease.** The term is the fence, and a majority confirms each read. So the length is only
   a question of time lost, and we could choose it by measuring.
 - **Followers are never ticked in Raft.** The starting design kept Raft's timers as the fallback. But they are slow,

@@ -24,7 +24,7 @@ type syncs struct {
 	// waiting has what should run once all that is logged by the end of this round is synced.
 	waiting []func()
 
-	// endedAt is when a sync last did.
+	// endedAt is when the latest sync ended.
 	endedAt   time.Duration
 	slowUntil time.Duration
 	stalled   bool

@@ -73,11 +73,21 @@ func tellOfSlowDisks(t *testing.T, story func(script) (waits, uint64), limit tim
 }
 
 func TestAnOwnerStaysWhileAllDisksAreSlow(t *testing.T) {
+	story := func(s script) (waits, uint64) { return s.allDisksSlow(1500 * time.Millisecond) }
+	tellOfSlowDisks(t, story, 5*time.Second, 0)
+}
+
+func TestAnOwnerStaysWhileAllDisksAreVerySlow(t *testing.T) {
 	story := func(s script) (waits, uint64) { return s.allDisksSlow(3 * time.Second) }
 	tellOfSlowDisks(t, story, 7*time.Second, 0)
 }
 
 func TestFailoverEndsAmongSlowDisks(t *testing.T) {
+	story := func(s script) (waits, uint64) { return s.failoverAmongSlowDisks(time.Second) }
+	tellOfSlowDisks(t, story, 10*time.Second, 2)
+}
+
+func TestFailoverEndsAmongVerySlowDisks(t *testing.T) {
 	story := func(s script) (waits, uint64) { return s.failoverAmongSlowDisks(2 * time.Second) }
 	tellOfSlowDisks(t, story, 10*time.Second, 1)
 }
