@@ -51,5 +51,7 @@ We did not build a limit that follows each node's own recent syncs. One slow dis
   That race was old, and had cost 0.3 s. The replica now looks first.
 - **A stalled disk may be left after 4 s, not 0.9.** On three nodes, it is enough that one peer has waited 0.3 s for its disk in the last 3 s.
 - For those 3 s after any hiccup on a majority, an election whose votes are lost costs 4 s more.
-- A failover needs about eight syncs in a row, so syncs of over a second still break the 10 s.
+- A failover needs about eight syncs in a row, so syncs of a second still break the 10 s. We had written that they would just hold, after one run at 9.6 s. The audit then saw 10.2 and 11.7 s,
+  and 10.3 s with syncs of 1.5 s on two nodes of three and no failure, which we have not explained.
+- **It did not mend the starved drills.** Their logs have almost no stalled disks now, but seven of eight still broke the 10 s. A process can take 8 s to start there.
 - One flag stands for every degree of slowness. Timers that followed the measured time would cost less after a short hiccup.
