@@ -44,4 +44,5 @@ Another run of `ae0d34b` carried 150,000, as the host comes and goes. All five h
 - The first slow page still stops the node, once in 10 minutes. In the worst case above, that is within a lease.
 - One slow page on a healthy machine leaves whatever the node touches in the next 10 minutes in small pages, until the kernel has merged them.
 - Only the pages that we touch ahead are timed. Those that the kernel merges by itself are not.
+- We have no figure for the CPU that this costs a busy node whose host is only now and then slow. It is a suspect in [the audit's failed `outage`](../docs/audit.md#findings).
 - The README's own failure never came again on demand, in 709 starts that followed its steps. So this cause fits the evidence, and is not proven. The test is unchanged.
