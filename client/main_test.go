@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/devcluster"
-	"github.com/parcelwise/waybill/internal/devcluster/devtest"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 )
 
 // TestMain needs no check for leaks: a test on virtual time fails if it leaves a goroutine behind.

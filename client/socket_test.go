@@ -15,8 +15,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
-	"github.com/parcelwise/waybill/internal/call"
-	"github.com/parcelwise/waybill/internal/server"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/server"
 )
 
 // yesNode stands behind the real client port, and says APPLIED to everything.

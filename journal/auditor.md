@@ -14,7 +14,7 @@ The promises are about what clients see, so the check has to work from what clie
 
 **Cases, not only verdicts.** Most promises hold trivially in a run with no retries. Each verdict counts the cases that could have broken it, and with none it says "not exercised".
 
-**A call, plus the attempts that did not answer it.** Recording every attempt too would double the trace, and would say nothing new for the nine in ten writes that need one attempt. Events are cut to a 64-bit hash. Recording costs 0.6 µs on one core (`go test ./internal/trace -bench Record -cpu 1`).
+**A call, plus the attempts that did not answer it.** Recording every attempt too would double the trace, and would say nothing new for the nine in ten writes that need one attempt. Events are cut to a 64-bit hash. Recording costs 0.6 µs on one core (`go test ./internal/verify/trace -bench Record -cpu 1`).
 
 These were chosen by reasoning. No rival design was built and measured.
 

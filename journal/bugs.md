@@ -5,7 +5,7 @@ Each real bug, as it showed, and what mended it.
 ## By the simulator
 
 Nearly all of these were in the first version of the core, which had hardly been tested when the simulator met it.
-A seed tells another story after any change, so each has a script in `internal/sim/regressions_test.go`,
+A seed tells another story after any change, so each has a script in `internal/verify/sim/regressions_test.go`,
 and, unless it says otherwise, a planted bug that undoes its fix and must make that script fail.
 Rates are from the run that found each.
 

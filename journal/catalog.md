@@ -65,7 +65,7 @@ enough. Only seated nodes read etcd. Each other node waits on a parent, eight to
 a parent, and turns to any node if that fails.
 
 With 2,000 shards, all nodes in one process on four cores of a shared machine
-(`GOMAXPROCS=4 go test ./internal/catalog -run - -bench . -benchtime 3x`):
+(`GOMAXPROCS=4 go test ./internal/control/catalog -run - -bench . -benchtime 3x`):
 
 | Nodes | Founding | The value | One edit, until all have synced it |
 |--:|--:|--:|--:|

@@ -24,7 +24,7 @@ again, and nodes do not serve it.
 every millisecond. Another process plays 900 hub servers and 5,100 scanners, with Poisson
 arrivals of 170-byte scans. The figure is the whole server process's CPU time a request.
 
-    go test -c ./internal/server
+    go test -c ./internal/transport/server
     CLIENT_CPUS=2-5 taskset -c 0-1 ./server.test -test.run=NONE -test.bench=Stream -test.benchtime=1x
 
 The machine was busy with other work throughout. The designs ran in turn, three times, at commit

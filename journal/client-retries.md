@@ -119,7 +119,7 @@ only while there are frames to write, and takes all that are ready. A write's st
 
 gave 3.0 µs a write with 256 in flight, on four cores, with the node's client port in the same process.
 With 6,000 clients at 60,000 writes a second, few frames share a packet: in one run on a busy machine, the whole load generator then took
-42 µs a write, a third of it in system calls (`BenchmarkGenerator` in `internal/load`).
+42 µs a write, a third of it in system calls (`BenchmarkGenerator` in `internal/verify/load`).
 
 ## Do the tests bite?
 

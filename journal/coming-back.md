@@ -85,7 +85,7 @@ None collapsed, so that neither clears the change nor blames it. The two longest
 
 The audit's starved machine made a node panic as it stopped. A stream had joined its poller and been told to hang up, both within one pass.
 It was closed before the poller had listed it, then listed, and closed again at the end. Nothing was lost, as the node had handed its shards over.
-The poller now lists newcomers before it sends (`internal/server/poller_linux_test.go`).
+The poller now lists newcomers before it sends (`internal/transport/server/poller_linux_test.go`).
 
 On the same host, `TestReadme` once got `NO_OWNER` for its second write, just after the cluster had started: a node took the owner for down while another still heard it.
 That answer is allowed, and asks for a retry, but the README's `curl` makes none. It did not come again in 231 starts, and then it failed in CI. [A huge page was the likely cause](slow-pages.md).

@@ -64,8 +64,8 @@ Two misses were holes in the drill. The prober looked up unsent ids only to canc
 
 The third stood for longer. After a pause or a silent cut, an owner's lease ends before a successor stands, so no stale read was ever there to be had. Longer pauses or more readers could not change that. What was needed was two owners at once, and the system has one shortcut that allows it: a peer whose connection is refused takes the process for dead, and waits for no lease. `false-death` has the firewall answer the owner's peers with resets, and drop all that the owner sends. The successors had acknowledged writes 11 to 26 ms later, with nearly a second of the old lease left.
 
-    sed 's/o.awaitConfirmation(t)$/o.read(t)/' internal/owner/owner.go > /tmp/owner.go
-    echo '{"Replace": {"internal/owner/owner.go": "/tmp/owner.go"}}' > /tmp/planted.json
+    sed 's/o.awaitConfirmation(t)$/o.read(t)/' internal/engine/owner/owner.go > /tmp/owner.go
+    echo '{"Replace": {"internal/engine/owner/owner.go": "/tmp/owner.go"}}' > /tmp/planted.json
     go run -overlay /tmp/planted.json ./cmd/waybill drill --faults false-death --seed 1 --shards 16 --rate 1000 --window 8s --duration 30s
 
 With the bug, 27 of 27 such reads were stale, and `fresh-reads` and `linearizable` broke. Without it, none was.

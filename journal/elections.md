@@ -44,7 +44,7 @@ The slow network has up to 10 ms for a packet and 30 ms for a sync, and the othe
 Without rule 1 the times look good only because rule 3 hides the splits: 430 of the first column's 1,480 runs had one.
 The rows were edits of a line each, and the sweep that printed them was not kept. Its four quick columns are now a test, with a limit of 100 ms:
 
-    go test ./internal/sim -run 'NewsOfADeath|Rivals|SplitVote'
+    go test ./internal/verify/sim -run 'NewsOfADeath|Rivals|SplitVote'
 
 Two options were weighed and not built. The winner of a tie could refuse the loser's pre-vote, but one that cannot win itself
 would then block the other for good. And a granted pre-vote could start the full back-off, as a vote does. That grows to 2 s,
@@ -62,4 +62,4 @@ We have no capture of the audit's run, and 1,500 kills of an idle process never 
 
 The second attempt now starts after 20 ms. A dial whose first SYN is dropped takes 21 ms, where it took 251:
 
-    go test ./internal/peer -run '^$' -bench DroppedSYN -benchtime 20x
+    go test ./internal/transport/peer -run '^$' -bench DroppedSYN -benchtime 20x

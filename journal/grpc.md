@@ -43,4 +43,4 @@ A stream leaves `net/http` at its upgrade, so its frames meet no new code. In th
 busy machine, at 20,000 writes a second over TLS, a write took 20.0 to 24.0 µs of CPU before, and 19.8 to
 22.9 after. A connection took about 50 bytes more. gRPC's own cost a write has not been measured.
 
-    GOMAXPROCS=2 go test ./internal/server -run NONE -bench 'Stream/20000/^tls$' -benchtime 1x
+    GOMAXPROCS=2 go test ./internal/transport/server -run NONE -bench 'Stream/20000/^tls$' -benchtime 1x

@@ -16,7 +16,7 @@ times its size, or twice for the oldest, so the count stays logarithmic whatever
 segment has a Bloom filter in memory, and most new keys never reach Pebble. When the filters
 outgrow their budget one is folded in half, which costs reads and never an answer.
 
-    go test ./internal/store -run '^$' -bench StandardLoad -benchtime 24000000x
+    go test ./internal/storage/store -run '^$' -bench StandardLoad -benchtime 24000000x
 
 These four ran side by side, on three cores each, and are one run each. "Cores" is the 99th
 percentile over spans of 50 ms, with the benchmark's own load in it. Reads are medians in µs.

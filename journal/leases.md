@@ -23,7 +23,7 @@ shard: 40,000 messages a second, and as many replies, on three nodes with nothin
 
 ## The options
 
-    go test ./internal/sim -run Options/leases -v -timeout 0 -options     # at 48c95dc
+    go test ./internal/verify/sim -run Options/leases -v -timeout 0 -options     # at 48c95dc
 
 Three nodes and one shard, in simulated time, with up to 1 ms for a packet and 4 ms for a sync. These are the protocol's
 timers and no machine's speed: at 2,000 shards and 20,000 writes a second, `waybill drill --scenario failover` saw longest

@@ -31,7 +31,7 @@ Against a fake that answers at once, p99 should be a millisecond or two. It was
 25 ms or more on 7 cores, for 85 MB of live heap and 6,000 clients, and they came
 every 1.5 s.
 
-    go test ./internal/load -run '^$' -bench Generator -rate 150000 -duration 25s -load-cpus 0-6 -fake-cpus 7-11
+    go test ./internal/verify/load -run '^$' -bench Generator -rate 150000 -duration 25s -load-cpus 0-6 -fake-cpus 7-11
 
 These are single runs of 15 to 30 s **on a machine that was shared with other
 work**. Runs in which it was saturated, with waits of seconds, are left out. They

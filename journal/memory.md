@@ -15,7 +15,7 @@ fastcache looks in a Go map, then in a list of chunks, then at the entry. It als
 every `Set`, so one busy counter pushes everything else out. We wrote package `cache` (5e6aa12):
 a bucket of one cache line, and a ring of entries that are changed in place.
 
-    go test ./internal/cache -run '^$' -bench . -benchtime 20000000x
+    go test ./internal/storage/cache -run '^$' -bench . -benchtime 20000000x
 
 | A get and a set | ns, in that benchmark | missed | Seconds of a node's CPU in 36, at 150,000 a second |
 |---|--:|--:|--:|

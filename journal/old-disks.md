@@ -23,8 +23,8 @@ The fourth was not in the starting design. We took marks and doubt to be enough,
 
 ## What each layer is worth
 
-    go test ./internal/sim -run Options/old-disks -skip Options/old-disks/wiped -v -timeout 0 -options -seeds 5000   # at ff6e6da
-    go test ./internal/sim -run Options/old-disks/wiped -v -timeout 0 -options -seeds 1000
+    go test ./internal/verify/sim -run Options/old-disks -skip Options/old-disks/wiped -v -timeout 0 -options -seeds 5000   # at ff6e6da
+    go test ./internal/verify/sim -run Options/old-disks/wiped -v -timeout 0 -options -seeds 1000
 
 A seed counts under the first promise that it breaks. Only some seeds harm a disk, and one fault aims at the worst
 case, so the counts compare the options and are no forecast.
@@ -76,7 +76,7 @@ with the old and the new program in turn, on a busy machine:
 | Before | 3 of 5 | 0.3 to 9.0 s | 0.9 to 1.5 s |
 | After | 0 of 5 | 0.1 to 0.5 s | 1.1 to 1.4 s |
 
-That was done by hand. `go test ./internal/store -run Checked` holds the rule. What the hurry costs writes on a large,
+That was done by hand. `go test ./internal/storage/store -run Checked` holds the rule. What the hurry costs writes on a large,
 loaded node was not measured. A block that goes bad while a node runs can still lie unseen until the next daily search.
 
 ## The case that is left

@@ -16,7 +16,7 @@ Under overload the clients keep 250,000 writes open, so each waits 5 s or more. 
 | The cost | Why | What we did |
 |---|---|---|
 | Copies got past the door | The port forgot an answer after 2 s by its own clock, while the copies still lay in the socket. | While a stream is behind, its own seqs tell how far it has been read. |
-| First attempts searched the disk | An owner remembered 3 s of clients, and every write was older. | It remembers half as long again as first attempts are late, up to 20 s (`internal/owner/reach.go`). |
+| First attempts searched the disk | An owner remembered 3 s of clients, and every write was older. | It remembers half as long again as first attempts are late, up to 20 s (`internal/engine/owner/reach.go`). |
 | The library resent too | It gave a busy node 5 s. | It waits while the node is still answering what was sent earlier. |
 | A hundred copies lay between two writes | That is 5 s of them. | See below. |
 

@@ -14,7 +14,7 @@ tell three troubles apart:
 `BenchmarkHeal` cuts a busy link for 0.1 to 4 s, with a socket filter that drops
 everything, and times the first packet after the heal:
 
-    go test ./internal/peer -run '^$' -bench Heal -benchtime 15x
+    go test ./internal/transport/peer -run '^$' -bench Heal -benchtime 15x
 
 | Way | Mean | Worst | A blocked receiver |
 |---|---|---|---|

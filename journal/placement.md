@@ -5,7 +5,7 @@
 A shard stops when two of its three nodes are down. So every pair of nodes that
 shares a shard is a way to have an outage, and also a link that must be kept busy
 enough to batch. With 2,000 shards on 120 nodes in 3 zones
-(`go test ./internal/placement -run RandomAgainst -v`):
+(`go test ./internal/control/placement -run RandomAgainst -v`):
 
 | Layout | Replicas a node | Peers, median (most) | Two failures stop a shard | Shards stopped then |
 |---|--:|--:|--:|--:|
@@ -47,7 +47,7 @@ doesn't move twice, and moving stops within 5% of even.
 | 12 to 6, drained together | 3,000 | 2,950 | 2,946 |
 | 12 to 6, drained one by one | 3,000 | 3,464 | 3,912 |
 
-(`go test ./internal/placement -run GrowingAndShrinking -v`)
+(`go test ./internal/control/placement -run GrowingAndShrinking -v`)
 
 We expected the last row to stay under 1.3 times the least, and in one zone it is
 1.304. Each of those drains moves just what its node holds. The planner can't know

@@ -39,7 +39,7 @@ The price is that clients need cluster time. Every answer carries it.
   kept recent records. But a first attempt only has to learn that the client's latest is
   lower, and a retry can afford the store. So memory can only ever say "new", and every
   "duplicate" or "superseded" is read from applied state. The rule that a final answer
-  rests on committed state then holds by construction (`recall` in `internal/owner/write.go`).
+  rests on committed state then holds by construction (`recall` in `internal/engine/owner/write.go`).
 - **Keying that memory by a 64-bit hash of the name looked safe, and is not.** A collision
   only sends a retry to the disk, but it would also make a missing predecessor look
   settled. The key is 128 bits, seeded by each process.

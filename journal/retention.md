@@ -59,7 +59,7 @@ purged too, if the shard has ever had a deadline.
 
 On a busy machine. The standard load has no time to live; three alternating runs each:
 
-    go test ./internal/store -run '^$' -bench StandardLoad -benchtime 2000000x
+    go test ./internal/storage/store -run '^$' -bench StandardLoad -benchtime 2000000x
 
 | | CPU µs a write, in the store |
 |---|---|
@@ -68,7 +68,7 @@ On a busy machine. The standard load has no time to live; three alternating runs
 
 Outside the store such a write gains a few tests of a head's first byte, which we did not measure.
 
-    go test ./internal/store -run '^$' -bench Expiry -benchtime 200000x
+    go test ./internal/storage/store -run '^$' -bench Expiry -benchtime 200000x
 
 | A checkpoint's time for one record, on each replica | µs, two runs |
 |---|---|

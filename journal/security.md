@@ -26,7 +26,7 @@ slash. The load generator needs no exception: its clients are `bench/scanner-1/r
 
 ## What a connection costs
 
-    go test ./internal/pki ./internal/token -p 1 -run '^$' -bench . -cpu 2 -count 3
+    go test ./internal/auth/pki ./internal/auth/token -p 1 -run '^$' -bench . -cpu 2 -count 3
 
 | Handshake, with accept and close | µs of the node's CPU, in three runs |
 |---|---|

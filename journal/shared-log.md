@@ -31,7 +31,7 @@ and puts headers between the pieces. We want byte `i` of a record at
 `BenchmarkSync` appends one record and syncs, 1,000 times. Commit 521f276 has all
 eight ways; the table gives medians of three runs of
 
-    go test ./internal/wal -run '^$' -bench Sync -benchtime 1000x -cpu 2
+    go test ./internal/storage/wal -run '^$' -bench Sync -benchtime 1000x -cpu 2
 
 on a virtual disk with ext4 and no journal. Each cell is µs of CPU / µs of
 median latency. *Zeros ahead* fills a write that grows the file up to 256 KiB,

@@ -28,7 +28,7 @@ tests cover lost blocks in the middle of a write.
 
 100,000 seeds took 6 min 12 s on 8 cores of a shared machine at `e76fa01`: 29 ms of CPU a seed, for 19 s of simulated time.
 
-    time GOMAXPROCS=8 go test ./internal/sim -run 'Seeds$' -v -timeout 0 -first 0 -seeds 100000
+    time GOMAXPROCS=8 go test ./internal/verify/sim -run 'Seeds$' -v -timeout 0 -first 0 -seeds 100000
 
 Most of a run is idle beats and heartbeats, and not writes, so runs are short and windows are seconds. The seed
 leaves most kinds of fault out of most runs. A run with all of them spends its time with no owner, and tests little.

@@ -25,7 +25,7 @@ Our simulated syncs took a random time, so sooner or later a try got through. Fo
 
 ## The options
 
-    go test ./internal/sim -run TestOptions/slow-disks -options -v
+    go test ./internal/verify/sim -run TestOptions/slow-disks -options -v
 
 These are simulated waits, as the median and the longest of 3,000 writes, with elections in 30 runs. A run ends after 30 s. Syncs take a random time up to the figure shown.
 

@@ -93,7 +93,7 @@ Counting only open calls (e6e892c) let 120,000 through.
 At three times the best rate the library's clients got 259,000 writes a second through.
 Clients that resend every 50 ms got 37,000: eight in nine requests were copies, and each
 took a place at the gate and a search of the store. A stream that has repeated itself now
-has its copies answered at the door, by a hash of their bytes (`internal/server/copies.go`).
+has its copies answered at the door, by a hash of their bytes (`internal/transport/server/copies.go`).
 That raised 28,000 to 61,000 (`--rate 372000 --crude 1`), which is still a miss. By then the
 generator, on 16 cores, runs 13 s late making the copies, so the test can show no more.
 That was partly a bug in the generator: see [storms.md](storms.md#crude-clients-and-overload-together).

@@ -18,7 +18,7 @@ rewrote them, which no other LSM tree would change.
 
 ## What was measured
 
-    go test ./internal/store -run '^$' -bench StandardLoad -benchtime 30000000x -timeout 1h
+    go test ./internal/storage/store -run '^$' -bench StandardLoad -benchtime 30000000x -timeout 1h
 
 This is the standard load's shape on 2,000 shards at 250,000 writes a second,
 with a checkpoint every 96 MiB. CPU and bytes are for the second half of the run.

@@ -18,7 +18,7 @@ The client's half is in [client-retries.md](client-retries.md).
 
 ## The options
 
-    go test ./internal/sim -run Options/storms -v -timeout 0 -options     # at 48c95dc
+    go test ./internal/verify/sim -run Options/storms -v -timeout 0 -options     # at 48c95dc
 
 For 2 s from the owner's death, a follower gets 1,000 new writes a second, five times over. A *polite* client resends
 after 1.4 s of silence, and after a refusal backs off from 20 ms, doubling. A *crude* one resends every 50 ms. In the *slow*
@@ -75,7 +75,7 @@ cores the figure is the generator's, and the target is not shown**. The nodes ha
 
 **The nodes encoded each copy's answer afresh**, took a lock and several shared counters for it, and sent a packet for
 each 4 KiB read. Now an answer is kept encoded, a turn reads on through the copies, and their answers leave
-together (`internal/server/echoes.go`). An answer is kept for as long as its copies keep coming, as they lie in the socket
+together (`internal/transport/server/echoes.go`). An answer is kept for as long as its copies keep coming, as they lie in the socket
 as long as it did. A saturated node, whose batches are larger, spends about 0.4 µs on a copy, and nearly as much in the kernel.
 
 To find the nodes' own limit we gave them 6 cores and the generator 16, at f92ba60. There 85,000 a second passes and 100,000 does not.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parcelwise/waybill/internal/admin"
-	"github.com/parcelwise/waybill/internal/devcluster"
-	"github.com/parcelwise/waybill/internal/token"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // mapColours counts the colours along the first row of the map, which holds all of a test's shards.

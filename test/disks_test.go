@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // requireRepair has a node come back with a spoilt disk, and then makes the

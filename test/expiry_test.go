@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 func expire(seconds int) op { return op{"expire": {"ttlSeconds": seconds}} }

@@ -16,8 +16,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
-	"github.com/parcelwise/waybill/internal/devcluster"
-	"github.com/parcelwise/waybill/internal/token"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // BenchmarkFlood floods one node of three, each on one core, from another

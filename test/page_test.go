@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // standIns make each "machine" a loopback address, with a home under $MACHINES.

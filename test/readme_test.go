@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // TestReadme runs the README's commands as they stand, but on free ports and with the program already built.

@@ -20,10 +20,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parcelwise/waybill/internal/admin"
-	"github.com/parcelwise/waybill/internal/devcluster"
-	"github.com/parcelwise/waybill/internal/pki"
-	"github.com/parcelwise/waybill/internal/token"
+	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // secured is a cluster with TLS and tokens.

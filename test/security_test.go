@@ -18,9 +18,9 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
-	"github.com/parcelwise/waybill/internal/catalog"
-	"github.com/parcelwise/waybill/internal/catalog/sealed"
-	"github.com/parcelwise/waybill/internal/token"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 )
 
 // Each refusal is shown beside the request that is let in, which differs from it in nothing else.

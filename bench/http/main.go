@@ -18,7 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
-	"github.com/parcelwise/waybill/internal/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // BenchmarkBacklog times the delivery of writes that were queued offline.

@@ -11,8 +11,8 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
-	"github.com/parcelwise/waybill/internal/devcluster"
-	"github.com/parcelwise/waybill/internal/token"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // collect queues a write of $40. Its results tell how many went before it.

@@ -14,8 +14,8 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
-	"github.com/parcelwise/waybill/internal/devcluster"
-	"github.com/parcelwise/waybill/internal/devcluster/devtest"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/parcelwise/waybill/internal/pki"
-	"github.com/parcelwise/waybill/internal/token"
+	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/auth/token"
 )
 
 // access is how a verb gets into a secured cluster. No flag takes the token

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/admin"
+	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
 // adminClient adds --addr and the flags of access to an operator's verb, and returns the client that it sets.

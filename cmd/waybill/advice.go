@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"syscall"
 
-	"github.com/parcelwise/waybill/internal/admin"
+	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
 const noNodeAdvice = "Start a cluster with `waybill dev`, or name a node with --addr or WAYBILL_ADDR"

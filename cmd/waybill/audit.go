@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/audit"
-	"github.com/parcelwise/waybill/internal/trace"
+	"github.com/parcelwise/waybill/internal/verify/audit"
+	"github.com/parcelwise/waybill/internal/verify/trace"
 )
 
 func newAuditCommand() *cobra.Command {

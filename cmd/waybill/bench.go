@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/devcluster"
-	"github.com/parcelwise/waybill/internal/load"
-	"github.com/parcelwise/waybill/internal/load/tune"
-	"github.com/parcelwise/waybill/internal/load/usage"
-	"github.com/parcelwise/waybill/internal/token"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/load"
+	"github.com/parcelwise/waybill/internal/verify/load/tune"
+	"github.com/parcelwise/waybill/internal/verify/load/usage"
 )
 
 // bench is the settings of `waybill bench`.

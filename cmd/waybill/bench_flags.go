@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/parcelwise/waybill/internal/load"
+	"github.com/parcelwise/waybill/internal/verify/load"
 )
 
 // ownClusterFlags describe the cluster that bench starts when it has no --addr.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/load"
+	"github.com/parcelwise/waybill/internal/verify/load"
 )
 
 func newBenchMergeCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/load"
+	"github.com/parcelwise/waybill/internal/verify/load"
 )
 
 func (b *bench) runSearch(ctx context.Context, out io.Writer) error {

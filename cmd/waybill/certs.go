@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/pki"
+	"github.com/parcelwise/waybill/internal/auth/pki"
 )
 
 const defaultKeysDir = "waybill-keys"

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/admin"
+	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
 // completionTime is how long a shell may hang on a tab. A survey waits a second for a dead node.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/drill"
-	"github.com/parcelwise/waybill/internal/drill/rig"
-	"github.com/parcelwise/waybill/internal/load/tune"
+	"github.com/parcelwise/waybill/internal/verify/drill"
+	"github.com/parcelwise/waybill/internal/verify/drill/rig"
+	"github.com/parcelwise/waybill/internal/verify/load/tune"
 )
 
 func newDrillCommand() *cobra.Command {

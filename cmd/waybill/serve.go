@@ -18,14 +18,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/admin"
-	"github.com/parcelwise/waybill/internal/balancer"
-	"github.com/parcelwise/waybill/internal/call"
-	"github.com/parcelwise/waybill/internal/catalog"
+	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/balancer"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/node"
-	"github.com/parcelwise/waybill/internal/pki"
-	"github.com/parcelwise/waybill/internal/server"
-	"github.com/parcelwise/waybill/internal/token"
+	"github.com/parcelwise/waybill/internal/transport/server"
 )
 
 type serveCommand struct {

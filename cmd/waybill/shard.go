@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/admin"
+	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
 func newShardCommand() *cobra.Command {

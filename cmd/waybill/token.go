@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parcelwise/waybill/internal/admin"
-	"github.com/parcelwise/waybill/internal/pki"
-	"github.com/parcelwise/waybill/internal/revocation"
-	"github.com/parcelwise/waybill/internal/token"
+	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/revocation"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/call"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // These methods are what package server needs of a node. None blocks.

@@ -14,10 +14,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/parcelwise/waybill/internal/durable"
-	"github.com/parcelwise/waybill/internal/identity"
-	"github.com/parcelwise/waybill/internal/state"
-	"github.com/parcelwise/waybill/internal/wal"
+	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
 // directory is a node's place on disk:

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/cluster"
-	"github.com/parcelwise/waybill/internal/core"
-	"github.com/parcelwise/waybill/internal/wire"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
 // loaders bounds the threads that read the store for calls. Idle workers

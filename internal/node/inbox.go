@@ -3,9 +3,9 @@ package node
 import (
 	"sync"
 
-	"github.com/parcelwise/waybill/internal/call"
-	"github.com/parcelwise/waybill/internal/cluster"
-	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/hugepage"
-	"github.com/parcelwise/waybill/internal/owner"
+	"github.com/parcelwise/waybill/internal/base/hugepage"
+	"github.com/parcelwise/waybill/internal/engine/owner"
 )
 
 // MinMemory is the smallest budget that a node can keep to.

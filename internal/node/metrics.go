@@ -5,8 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/parcelwise/waybill/internal/core"
-	"github.com/parcelwise/waybill/internal/hugepage"
+	"github.com/parcelwise/waybill/internal/base/hugepage"
+	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
 // timings are how long the two steps of a node's pipeline take.

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/cluster"
-	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
 // peerHandler takes what the links bring from other nodes.

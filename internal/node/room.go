@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/parcelwise/waybill/internal/sleep"
-	"github.com/parcelwise/waybill/internal/survey"
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
 const (

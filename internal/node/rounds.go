@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/core"
+	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
 var (

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/cluster"
-	"github.com/parcelwise/waybill/internal/lobby"
-	"github.com/parcelwise/waybill/internal/pki"
-	"github.com/parcelwise/waybill/internal/revocation"
+	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/revocation"
+	"github.com/parcelwise/waybill/internal/transport/lobby"
 )
 
 // The peer port's bounds on those who have not yet shown a node's certificate.

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/parcelwise/waybill/internal/cluster"
-	"github.com/parcelwise/waybill/internal/shard"
-	"github.com/parcelwise/waybill/internal/state"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // A snapshot has a connection of its own. The receiver sends a byte to say

@@ -1,0 +1,99 @@
+// Package admin is the operator's API, under /v1/admin/, and a client for it.
+//
+// Any node answers. Looking works with the catalog down, because it asks the
+// nodes themselves. A change is one edit of the map, which returns at once:
+// callers watch the lists to see it carried out.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/survey"
+)
+
+// Prefix is where the handler expects to be mounted.
+const Prefix = "/v1/admin/"
+
+// surveyLife is how long one survey serves all callers.
+const surveyLife = 100 * time.Millisecond
+
+type handler struct {
+	catalog *catalog.Catalog
+	latest  struct {
+		sync.Mutex
+		state  *catalog.State
+		survey *survey.Survey
+		taken  time.Time
+	}
+}
+
+// Handler serves the API from a catalog.
+func Handler(c *catalog.Catalog) http.Handler {
+	h := &handler{catalog: c}
+	mux := http.NewServeMux()
+	route := func(method, path string, serve func(*http.Request) (any, error)) {
+		mux.HandleFunc(method+" "+Prefix+path, func(w http.ResponseWriter, r *http.Request) {
+			if c.State() == nil {
+				respond(w, nil, &Error{http.StatusServiceUnavailable, "this node has not found its cluster yet"})
+				return
+			}
+			r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
+			answer, err := serve(r)
+			respond(w, answer, err)
+		})
+	}
+	route("GET", "status", h.status)
+	route("GET", "overview", h.overview)
+	route("GET", "nodes", h.nodes)
+	route("GET", "shards", h.shards)
+	route("GET", "shards/{shard}", h.shard)
+	route("POST", "shards/{shard}/move", h.move)
+	route("POST", "nodes/drain", h.setDraining(true))
+	route("POST", "nodes/undrain", h.setDraining(false))
+	route("DELETE", "nodes/{name}", h.remove)
+	route("POST", "catalog/suspend", h.suspend)
+	route("POST", "catalog/rebuild", h.rebuild)
+	return mux
+}
+
+// Error is a refusal. Only one with status 503 is worth trying again unchanged.
+type Error struct {
+	Status  int    `json:"-"`
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func refuse(status int, format string, args ...any) error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+func respond(w http.ResponseWriter, answer any, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	if err != nil {
+		refusal := &Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
+		errors.As(err, &refusal)
+		w.WriteHeader(refusal.Status)
+		answer = refusal
+	}
+	_ = json.NewEncoder(w).Encode(answer)
+}
+
+// look returns the node's state and a recent survey of it. One survey runs at
+// a time, however many ask.
+func (h *handler) look() (*catalog.State, *survey.Survey) {
+	h.latest.Lock()
+	defer h.latest.Unlock()
+	if state := h.catalog.State(); state != h.latest.state || time.Since(h.latest.taken) > surveyLife {
+		h.latest.state, h.latest.survey = state, survey.Take(context.Background(), h.catalog, &state.Map)
+		h.latest.taken = time.Now()
+	}
+	return h.latest.state, h.latest.survey
+}

@@ -1,0 +1,171 @@
+package admin
+
+// The operations that take time. Each makes its edit and then watches. If the
+// caller gives up, the cluster carries on, and calling again resumes the watch.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/sleep"
+)
+
+const (
+	pollEvery = 100 * time.Millisecond
+	// outageLimit is how long calls may keep failing before an operation gives up.
+	outageLimit = time.Minute
+	// handOverWait is how long a finished move waits for its preferred owner.
+	handOverWait = 5 * time.Second
+)
+
+// Move moves a shard to the named nodes, and returns when it is there.
+func (c *Client) Move(ctx context.Context, shard int, to []string) error {
+	path := fmt.Sprint("shards/", shard)
+	var edited Edited
+	if err := c.submit(ctx, "POST", path+"/move", MoveRequest{To: to}, &edited); err != nil {
+		return err
+	}
+	var settledAt time.Time
+	return c.await(ctx, func() (string, bool, error) {
+		var s Shard
+		if err := c.call(ctx, "GET", path, nil, &s); err != nil || s.Revision < edited.Revision {
+			return "", false, err
+		}
+		if !slices.Equal(s.Placement, to) {
+			return "", false, refuse(http.StatusConflict, "shard %d has since been sent to %s", shard, strings.Join(s.Placement, ","))
+		}
+		if s.Settled && settledAt.IsZero() {
+			settledAt = time.Now()
+		}
+		done := s.Settled && (s.Owner == to[0] || time.Since(settledAt) > handOverWait)
+		return describeMove(s), done, nil
+	})
+}
+
+func describeMove(s Shard) string {
+	if s.Owner == "" {
+		return fmt.Sprintf("shard %d: between owners", s.Shard)
+	}
+	text := fmt.Sprintf("shard %d: on %s, owned by %s", s.Shard, strings.Join(s.Replicas, ","), s.Owner)
+	if len(s.Learners) > 0 {
+		text += ", copying to " + strings.Join(s.Learners, ",")
+	}
+	return text
+}
+
+// Drain returns when the named nodes hold nothing.
+func (c *Client) Drain(ctx context.Context, names ...string) error {
+	if err := c.submit(ctx, "POST", "nodes/drain", DrainRequest{Nodes: names}, new(Edited)); err != nil {
+		return err
+	}
+	return c.await(ctx, func() (string, bool, error) {
+		nodes, err := c.Nodes(ctx)
+		var left []string
+		for _, n := range nodes {
+			if !slices.Contains(names, n.Name) {
+				continue
+			}
+			if !n.Draining {
+				return "", false, refuse(http.StatusConflict, "the drain of %s was called off", n.Name)
+			}
+			if !n.Empty {
+				left = append(left, describeDrain(n))
+			}
+		}
+		return strings.Join(left, "; "), len(left) == 0, err
+	})
+}
+
+func describeDrain(n Node) string {
+	switch {
+	case n.Shards > 0:
+		return fmt.Sprintf("%s: %d shards to go", n.Name, n.Shards)
+	case n.Replicas > 0:
+		return fmt.Sprintf("%s: deleting %d replicas", n.Name, n.Replicas)
+	case n.Catalog:
+		return n.Name + ": handing over its seat in the catalog"
+	}
+	return n.Name + ": waiting until every shard has an owner"
+}
+
+// Remove drains the named nodes, and then takes them out of the cluster.
+func (c *Client) Remove(ctx context.Context, names ...string) error {
+	if err := c.Drain(ctx, names...); err != nil {
+		return err
+	}
+	for _, name := range names {
+		err := c.submit(ctx, "DELETE", "nodes/"+url.PathEscape(name), nil, new(Edited))
+		// Not found: an earlier try got through, and its answer was lost.
+		if err != nil && statusOf(err) != http.StatusNotFound {
+			return err
+		}
+	}
+	return nil
+}
+
+// RebuildCatalog starts a new catalog on the client's node, and returns when it works.
+func (c *Client) RebuildCatalog(ctx context.Context) error {
+	if err := c.call(ctx, "POST", "catalog/rebuild", nil, new(Edited)); err != nil {
+		return err
+	}
+	return c.await(ctx, func() (string, bool, error) {
+		status, err := c.Status(ctx)
+		return "starting the new catalog", status.Catalog.Up, err
+	})
+}
+
+// submit makes an edit, and waits out a catalog that is briefly down. Every
+// edit can safely be made twice.
+func (c *Client) submit(ctx context.Context, method, path string, request, answer any) error {
+	return c.await(ctx, func() (string, bool, error) {
+		err := c.call(ctx, method, path, request, answer)
+		if err != nil && statusOf(err) == 0 {
+			err = final{err} // most likely a wrong address
+		}
+		return "", true, err
+	})
+}
+
+// final marks an error that await must not wait out.
+type final struct{ error }
+
+// await calls step until it is done. It rides out the node's restart.
+func (c *Client) await(ctx context.Context, step func() (progress string, done bool, err error)) error {
+	var shown string
+	for lastGood := time.Now(); ; {
+		progress, done, err := step()
+		status := statusOf(err)
+		switch {
+		case err == nil:
+			lastGood = time.Now()
+		case errors.As(err, new(final)), status != 0 && status != http.StatusServiceUnavailable, time.Since(lastGood) > outageLimit:
+			return err
+		default:
+			progress, done = "waiting: "+err.Error(), false
+		}
+		if progress != shown && progress != "" && c.Progress != nil {
+			c.Progress(progress)
+			shown = progress
+		}
+		if done {
+			return nil
+		}
+		if err := sleep.For(ctx, pollEvery); err != nil {
+			return fmt.Errorf("stopped waiting, but the cluster carries on with what it has accepted: %w", err)
+		}
+	}
+}
+
+// statusOf returns the HTTP status of a refusal, or zero.
+func statusOf(err error) int {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Status
+	}
+	return 0
+}

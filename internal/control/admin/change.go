@@ -1,0 +1,158 @@
+package admin
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+)
+
+// MoveRequest names a shard's new nodes, the preferred owner first.
+type MoveRequest struct {
+	To []string `json:"to"`
+}
+
+// DrainRequest names nodes to drain, or undrain, together.
+type DrainRequest struct {
+	Nodes []string `json:"nodes"`
+}
+
+// Edited answers a change. Revision is the placement's after a move, and
+// otherwise the map's.
+type Edited struct {
+	Revision uint64 `json:"revision"`
+}
+
+func decode(r *http.Request, into any) error {
+	decoder := json.NewDecoder(r.Body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return refuse(http.StatusBadRequest, "bad request: %v", err)
+	}
+	return nil
+}
+
+// named returns a node of a draft, to read or change.
+func named(s *catalog.State, name string) (*cluster.Node, error) {
+	i := slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Name == name })
+	if i < 0 {
+		return nil, refuse(http.StatusNotFound, "there is no node named %q: see `waybill node list`", name)
+	}
+	return &s.Nodes[i], nil
+}
+
+func (h *handler) edit(r *http.Request, change func(*catalog.State) error) (any, error) {
+	s, err := h.catalog.Edit(r.Context(), change)
+	if err != nil {
+		return nil, err
+	}
+	return Edited{s.Revision}, nil
+}
+
+func (h *handler) move(r *http.Request) (any, error) {
+	shard, err := h.shardIn(r)
+	if err != nil {
+		return nil, err
+	}
+	var req MoveRequest
+	if err := decode(r, &req); err != nil {
+		return nil, err
+	}
+	s, err := h.catalog.Edit(r.Context(), func(s *catalog.State) error {
+		to, err := destinations(s, req.To)
+		if err != nil {
+			return err
+		}
+		s.Place(uint32(shard), to)
+		s.Pins[uint32(shard)] = s.Revision
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return Edited{s.Placements[shard].Revision}, nil
+}
+
+func destinations(s *catalog.State, names []string) ([]cluster.NodeID, error) {
+	var to []cluster.NodeID
+	for _, name := range names {
+		n, err := named(s, name)
+		switch {
+		case err != nil:
+			return nil, err
+		case n.Draining:
+			return nil, refuse(http.StatusConflict, "%s is draining, and takes no replicas", name)
+		case slices.Contains(to, n.ID):
+			return nil, refuse(http.StatusBadRequest, "%s is named twice", name)
+		}
+		to = append(to, n.ID)
+	}
+	if want := min(s.Replicas, len(s.Nodes)); len(to) != want {
+		return nil, refuse(http.StatusBadRequest, "a shard has %d replicas, and %d nodes were named", want, len(to))
+	}
+	return to, nil
+}
+
+func (h *handler) setDraining(draining bool) func(*http.Request) (any, error) {
+	return func(r *http.Request) (any, error) {
+		var req DrainRequest
+		if err := decode(r, &req); err != nil {
+			return nil, err
+		}
+		return h.edit(r, func(s *catalog.State) error {
+			for _, name := range req.Nodes {
+				n, err := named(s, name)
+				if err != nil {
+					return err
+				}
+				n.Draining = draining
+			}
+			staying := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Draining })
+			if draining && len(staying) < s.Replicas {
+				return refuse(http.StatusConflict, "that would leave %d nodes for %d replicas: add a node first", len(staying), s.Replicas)
+			}
+			return nil
+		})
+	}
+}
+
+// remove forgets a node that has been drained.
+func (h *handler) remove(r *http.Request) (any, error) {
+	name := r.PathValue("name")
+	surveyed, seen := h.look()
+	if _, err := named(surveyed, name); err != nil {
+		return nil, err
+	}
+	rows := listNodes(surveyed, seen)
+	row := rows[slices.IndexFunc(rows, func(n Node) bool { return n.Name == name })]
+	if !row.Draining {
+		return nil, refuse(http.StatusConflict, "%s has not been drained", name)
+	}
+	return h.edit(r, func(s *catalog.State) error {
+		n, listed := s.Node(row.ID)
+		placed := slices.ContainsFunc(s.Placements, func(p cluster.Placement) bool { return slices.Contains(p.Nodes, row.ID) })
+		if listed && (!row.Empty || !n.Draining || placed || s.Seated(row.ID)) {
+			return refuse(http.StatusServiceUnavailable, "%s is not known to be empty yet", name)
+		}
+		s.Nodes = slices.DeleteFunc(s.Nodes, func(n cluster.Node) bool { return n.ID == row.ID })
+		return nil
+	})
+}
+
+func (h *handler) suspend(r *http.Request) (any, error) {
+	d, err := time.ParseDuration(r.FormValue("for"))
+	if err != nil || d < 0 || d > catalog.MaxSuspension {
+		return nil, refuse(http.StatusBadRequest, "for: want a duration from 0s to %v", catalog.MaxSuspension)
+	}
+	return struct{}{}, h.catalog.Suspend(r.Context(), d)
+}
+
+func (h *handler) rebuild(r *http.Request) (any, error) {
+	if err := h.catalog.Rebuild(r.Context()); err != nil {
+		return nil, refuse(http.StatusConflict, "%v", err)
+	}
+	return Edited{h.catalog.State().Revision}, nil
+}

@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/revocation"
+)
+
+// RevocationsPath is where the handler of Revocations expects to be mounted.
+const RevocationsPath = Prefix + "revocations"
+
+// RevokeRequest revokes the tokens of a name that were issued up to a time.
+type RevokeRequest struct {
+	Name string `json:"name"`
+	// Until is the node's present by default.
+	Until time.Time `json:"until,omitzero"`
+}
+
+// Revoked answers a RevokeRequest.
+type Revoked struct {
+	// Missed lists the nodes that did not confirm. They learn it from the others.
+	Missed []string `json:"missed,omitempty"`
+}
+
+// Revocations serves the list of revoked tokens, which is nil on a node without TLS.
+func Revocations(spreader *revocation.Spreader) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case spreader == nil:
+			respond(w, nil, refuse(http.StatusConflict, "this cluster runs without TLS, and so without tokens"))
+		case r.Method == http.MethodGet:
+			respond(w, spreader.List.Entries(), nil)
+		case r.Method == http.MethodPost:
+			r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
+			answer, err := revoke(spreader, r)
+			respond(w, answer, err)
+		default:
+			respond(w, nil, refuse(http.StatusMethodNotAllowed, "use GET or POST"))
+		}
+	})
+}
+
+func revoke(spreader *revocation.Spreader, r *http.Request) (Revoked, error) {
+	request := RevokeRequest{Until: time.Now()}
+	err := json.NewDecoder(r.Body).Decode(&request)
+	if err == nil {
+		err = token.CheckName(request.Name)
+	}
+	if err != nil {
+		return Revoked{}, refuse(http.StatusBadRequest, "%v", err)
+	}
+	// Nothing undoes a revocation, so one in the future would lock the name out until then.
+	if time.Until(request.Until) > token.MaxAhead {
+		return Revoked{}, refuse(http.StatusBadRequest, "%s is in the future, by this node's clock", request.Until.Format(time.RFC3339))
+	}
+	missed, err := spreader.Revoke(r.Context(), request.Name, request.Until)
+	if errors.Is(err, revocation.ErrFull) {
+		err = refuse(http.StatusConflict, "%v", err)
+	}
+	return Revoked{Missed: missed}, err
+}
+
+// Revoke revokes tokens on every node. It does not need the catalog.
+func (c *Client) Revoke(ctx context.Context, request RevokeRequest) (Revoked, error) {
+	var answer Revoked
+	err := c.call(ctx, "POST", "revocations", request, &answer)
+	return answer, err
+}
+
+// Revocations returns one node's list.
+func (c *Client) Revocations(ctx context.Context) (revocation.Entries, error) {
+	var entries revocation.Entries
+	err := c.call(ctx, "GET", "revocations", nil, &entries)
+	return entries, err
+}

@@ -1,0 +1,183 @@
+package balancer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/placement"
+	"github.com/parcelwise/waybill/internal/control/survey"
+)
+
+const (
+	// pinFor is how long a shard stays where an operator put it.
+	pinFor = time.Hour
+	// calmFor is how long the set of nodes must stay the same before anything is
+	// evened out. Nodes often join in batches, and a replica should move once.
+	calmFor = 3 * time.Second
+	// loadMemory is the time over which a shard's load is averaged.
+	loadMemory = 30 * time.Second
+)
+
+// judge turns surveys into decisions. It does no I/O, and all that it remembers
+// is timed on one balancer's monotonic clock: a successor starts every wait anew.
+type judge struct {
+	cfg         Config
+	silentSince map[cluster.NodeID]time.Time
+	pinnedSince map[pin]time.Time
+	loads       []average
+	nodes       []placement.Node
+	calmSince   time.Time
+}
+
+type pin struct {
+	shard    uint32
+	revision uint64
+}
+
+// decision is one edit.
+type decision struct {
+	changes []placement.Change
+	unpin   []uint32
+	// seats is nil if they stay as they are.
+	seats []cluster.NodeID
+	// unfinished is true if something is under way that should soon end.
+	unfinished bool
+}
+
+func (d decision) empty() bool { return len(d.changes) == 0 && len(d.unpin) == 0 && d.seats == nil }
+
+func (d decision) apply(s *catalog.State) {
+	for _, c := range d.changes {
+		s.Place(c.Shard, c.Nodes)
+	}
+	for _, shard := range d.unpin {
+		delete(s.Pins, shard)
+	}
+	if d.seats != nil {
+		s.Seats = d.seats
+	}
+}
+
+func newJudge(cfg Config) *judge { return &judge{cfg: cfg} }
+
+func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey, voters []cluster.NodeID) decision {
+	j.averageLoads(now, seen)
+	nodes := j.statuses(now, state, seen)
+	if !slices.Equal(nodes, j.nodes) {
+		j.logReplacements(nodes, state)
+		j.nodes, j.calmSince = nodes, now
+	}
+	view := placement.View{
+		Nodes: nodes, Replicas: state.Replicas, MovesPerNode: j.cfg.MovesPerNode,
+		RepairOnly: now.Sub(j.calmSince) < calmFor,
+	}
+	d := decision{unfinished: view.RepairOnly}
+	for i, shard := range seen.Shards {
+		_, pinned := state.Pins[uint32(i)]
+		s := placement.Shard{
+			Nodes: state.Placements[i].Nodes, Owner: shard.Owner, Pinned: pinned,
+			Moving: !seen.Settled(i), Arriving: seen.Arriving(i), Load: j.loads[i].load,
+		}
+		view.Shards = append(view.Shards, s)
+		allAnswered := !slices.ContainsFunc(s.Nodes, func(id cluster.NodeID) bool { return !seen.Answered(id) })
+		d.unfinished = d.unfinished || s.Owner != 0 && s.Moving && allAnswered
+	}
+	d.changes = placement.Next(view)
+	d.unpin = j.expiredPins(now, state)
+	d.seats = nextSeats(state, nodes, seen, voters)
+	unseated, learning := without(voters, state.Seats...), without(state.Seats, voters...)
+	d.unfinished = d.unfinished || len(unseated) > 0 || slices.ContainsFunc(learning, seen.Answered)
+	return d
+}
+
+// statuses says which nodes are up, which may come back, and which are to go.
+func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Survey) []placement.Node {
+	m, needed := seen.Map, seen.Needed()
+	silentSince := map[cluster.NodeID]time.Time{}
+	usable, missed := 0, 0
+	for _, n := range m.Nodes {
+		switch {
+		case !seen.Answered(n.ID):
+			silentSince[n.ID] = now
+			if since, ok := j.silentSince[n.ID]; ok {
+				silentSince[n.ID] = since
+			}
+			if needed[n.ID] > 0 && !n.Draining {
+				missed++
+			}
+		case !n.Draining:
+			usable++
+		}
+	}
+	j.silentSince = silentSince
+	// Replacing helps only if enough nodes are left for whole shards. And when
+	// many are silent at once the network is the likelier cause, while copying
+	// all their data would swamp the rest.
+	mayReplace := usable >= m.Replicas && missed <= max(1, m.Replicas/2, (usable+missed)/4)
+
+	var nodes []placement.Node
+	for _, n := range m.Nodes {
+		status := placement.Up
+		since, silent := silentSince[n.ID]
+		overdue := silent && now.Sub(since) >= j.cfg.ReplaceAfter
+		switch {
+		case n.Draining, overdue && mayReplace:
+			status = placement.Leaving
+		case silent && needed[n.ID] == 0 && (overdue || !state.Seated(n.ID)):
+			// It holds nothing, so there is no reason to wait for it.
+			status = placement.Leaving
+		case silent:
+			status = placement.Down
+		}
+		nodes = append(nodes, placement.Node{ID: n.ID, Zone: n.Zone, Status: status})
+	}
+	return nodes
+}
+
+func (j *judge) logReplacements(nodes []placement.Node, state *catalog.State) {
+	for i, n := range nodes {
+		wasDown := slices.Contains(j.nodes, placement.Node{ID: n.ID, Zone: n.Zone, Status: placement.Down})
+		if wasDown && n.Status == placement.Leaving && !state.Nodes[i].Draining {
+			j.cfg.Logger.Warn("replacing a node that stays silent", "dead", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)
+		}
+	}
+}
+
+// average is a shard's load, as of when its owner was last heard from.
+type average struct {
+	load float64
+	at   time.Time
+}
+
+// averageLoads starts from zero, so that a burst or a new balancer's first look doesn't move anything by
+// itself. A report counts for all the time since the shard's last, or a node that misses surveys would look idle.
+func (j *judge) averageLoads(now time.Time, seen *survey.Survey) {
+	if j.loads == nil {
+		j.loads = slices.Repeat([]average{{at: now}}, len(seen.Shards))
+	}
+	for i, shard := range seen.Shards {
+		if a := &j.loads[i]; shard.Owner != 0 {
+			weight := 1 - math.Exp(-now.Sub(a.at).Seconds()/loadMemory.Seconds())
+			a.load, a.at = a.load+weight*(shard.Load-a.load), now
+		}
+	}
+}
+
+func (j *judge) expiredPins(now time.Time, state *catalog.State) (expired []uint32) {
+	pinnedSince := map[pin]time.Time{}
+	for shard, revision := range state.Pins {
+		since, ok := j.pinnedSince[pin{shard, revision}]
+		if !ok {
+			since = now
+		}
+		pinnedSince[pin{shard, revision}] = since
+		if now.Sub(since) >= pinFor {
+			expired = append(expired, shard)
+		}
+	}
+	j.pinnedSince = pinnedSince
+	return expired
+}

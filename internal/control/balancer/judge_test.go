@@ -1,0 +1,152 @@
+package balancer
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/placement"
+	"github.com/parcelwise/waybill/internal/control/survey"
+)
+
+// world is a cluster whose owners and members carry out every edit at once.
+type world struct {
+	*catalog.State
+	judge *judge
+	now   time.Time
+	dead  []cluster.NodeID
+	// slow lists nodes whose catalog members never catch up.
+	slow []cluster.NodeID
+}
+
+func newWorld(nodes int) *world {
+	w := &world{
+		State: &catalog.State{Pins: map[uint32]uint64{}},
+		judge: newJudge(Config{ReplaceAfter: time.Minute, MovesPerNode: 8, Logger: slog.New(slog.DiscardHandler)}),
+	}
+	w.Shards, w.Replicas = 48, 3
+	for i := range nodes {
+		w.Nodes = append(w.Nodes, cluster.Node{ID: cluster.NodeID(i + 1), Zone: fmt.Sprint(i % 3)})
+	}
+	for _, set := range placement.Found(w.Nodes, w.Shards, w.Replicas) {
+		w.Placements = append(w.Placements, cluster.Placement{Nodes: set})
+	}
+	w.Seats = placement.Seats(w.Nodes, nil, 3)
+	return w
+}
+
+func (w *world) survey() *survey.Survey {
+	seen := &survey.Survey{Map: &w.Map, Reports: map[cluster.NodeID]cluster.Report{}, Shards: make([]survey.Shard, w.Shards)}
+	for _, n := range w.Nodes {
+		if !slices.Contains(w.dead, n.ID) {
+			seen.Reports[n.ID] = cluster.Report{Node: n.ID}
+		}
+	}
+	for i, p := range w.Placements {
+		if live := without(p.Nodes, w.dead...); len(live) >= 2 {
+			seen.Shards[i].Owner = live[0]
+			seen.Shards[i].OwnedShard = cluster.OwnedShard{Voters: p.Nodes, Settled: true, Revision: p.Revision}
+		}
+	}
+	return seen
+}
+
+// run lets d pass in 50 rounds, and returns the number of edits.
+func (w *world) run(d time.Duration) (edits int) {
+	for range 50 {
+		w.now = w.now.Add(d / 50)
+		if decided := w.judge.decide(w.now, w.State, w.survey(), without(w.Seats, w.slow...)); !decided.empty() {
+			decided.apply(w.State)
+			edits++
+		}
+	}
+	return edits
+}
+
+func (w *world) holds(id cluster.NodeID) int { return w.survey().Needed()[id] }
+
+func TestDeadNodeIsReplacedOnlyAfterTheSetTime(t *testing.T) {
+	w := newWorld(6)
+	require.Zero(t, w.run(time.Hour))
+	w.dead = []cluster.NodeID{1}
+	require.Zero(t, w.run(59*time.Second))
+	w.run(time.Minute)
+	require.Zero(t, w.holds(1))
+	require.ElementsMatch(t, []cluster.NodeID{2, 3, 4}, w.Seats)
+
+	// Having been replaced, it doesn't count against replacing the next.
+	w.dead = []cluster.NodeID{1, 2}
+	w.run(3 * time.Minute)
+	require.Zero(t, w.holds(2))
+
+	w.dead = nil
+	w.run(time.Minute)
+	require.InDelta(t, 24, w.holds(1), 2)
+}
+
+func TestOneAnswerRestartsTheWait(t *testing.T) {
+	w := newWorld(6)
+	for range 3 {
+		w.dead = []cluster.NodeID{1}
+		require.Zero(t, w.run(50*time.Second))
+		w.dead = nil
+		require.Zero(t, w.run(time.Second))
+	}
+}
+
+func TestNoReplacementWhenItCannotHelpOrManySeemDead(t *testing.T) {
+	w := newWorld(3)
+	w.dead = []cluster.NodeID{1}
+	require.Zero(t, w.run(time.Hour))
+
+	w = newWorld(12)
+	w.dead = []cluster.NodeID{1, 4, 7, 10}
+	require.Zero(t, w.run(time.Hour))
+}
+
+func TestDrainingMemberKeepsItsSeatUntilItsSuccessorVotes(t *testing.T) {
+	w := newWorld(6)
+	w.Nodes[0].Draining, w.slow = true, []cluster.NodeID{4}
+	w.run(time.Minute)
+	require.Zero(t, w.holds(1))
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, 3, 4}, w.Seats)
+	w.slow = nil
+	w.run(time.Minute)
+	require.ElementsMatch(t, []cluster.NodeID{2, 3, 4}, w.Seats)
+}
+
+func TestOperatorsMoveStandsForAWhile(t *testing.T) {
+	w := newWorld(6)
+	sameZone := []cluster.NodeID{1, 4, 2}
+	w.Place(0, sameZone)
+	w.Pins[0] = 1
+	w.run(pinFor - time.Minute)
+	require.Equal(t, sameZone, w.Placements[0].Nodes)
+	w.run(10 * time.Minute)
+	require.NotEqual(t, sameZone, w.Placements[0].Nodes)
+	require.Empty(t, w.Pins)
+}
+
+// An overloaded node may be too late for surveys while it owns its shards and serves them.
+func TestNodeThatMissedSurveysDoesNotLookIdle(t *testing.T) {
+	w := newWorld(3)
+	const late = cluster.NodeID(2)
+	for second := range 90 {
+		seen := w.survey()
+		for i := range seen.Shards {
+			seen.Shards[i].Load = 1000
+			if second < 40 && seen.Shards[i].Owner == late {
+				seen.Shards[i] = survey.Shard{}
+				delete(seen.Reports, late)
+			}
+		}
+		w.now = w.now.Add(time.Second)
+		require.Empty(t, w.judge.decide(w.now, w.State, seen, w.Seats).changes, "second %d", second)
+	}
+}

@@ -1,0 +1,51 @@
+package balancer
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/placement"
+	"github.com/parcelwise/waybill/internal/control/survey"
+)
+
+// nextSeats takes one step towards the right nodes running the catalog, or
+// returns nil. A live member gives up its seat only once its successor votes.
+func nextSeats(state *catalog.State, nodes []placement.Node, seen *survey.Survey, voters []cluster.NodeID) []cluster.NodeID {
+	var candidates []cluster.Node
+	for i, n := range nodes {
+		if n.Status == placement.Up || n.Status == placement.Down && state.Seated(n.ID) {
+			candidates = append(candidates, state.Nodes[i])
+		}
+	}
+	wanted := placement.Seats(candidates, state.Seats, placement.SeatCount(state.Replicas))
+	missing, surplus := without(wanted, state.Seats...), without(state.Seats, wanted...)
+	live := func(ids []cluster.NodeID) []cluster.NodeID {
+		return slices.DeleteFunc(slices.Clone(ids), func(id cluster.NodeID) bool { return !seen.Answered(id) })
+	}
+
+	// The last step must have been carried out.
+	if len(without(voters, state.Seats...)) > 0 {
+		return nil
+	}
+	// Losing a dead member can only make a majority easier to find.
+	if dead := without(surplus, live(surplus)...); len(dead) > 0 && len(live(voters)) > 0 {
+		return without(state.Seats, dead[0])
+	}
+	if len(without(live(wanted), slices.Concat(voters, missing)...)) > 0 {
+		return nil
+	}
+	if len(missing) > 0 {
+		return append(slices.Clone(state.Seats), missing[0])
+	}
+	if len(surplus) > 0 {
+		if rest := without(voters, surplus[0]); len(live(rest)) > len(rest)/2 {
+			return without(state.Seats, surplus[0])
+		}
+	}
+	return nil
+}
+
+func without(ids []cluster.NodeID, unwanted ...cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id cluster.NodeID) bool { return slices.Contains(unwanted, id) })
+}

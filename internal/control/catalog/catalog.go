@@ -1,0 +1,208 @@
+// Package catalog gives every node the cluster's map: who the nodes are, and
+// where replicas should be. It is never on a write's path.
+//
+// etcd, on the 3 or 5 nodes that have a seat, puts edits in order. Reading
+// needs no etcd: every node keeps the last map on its disk and passes it on to
+// others, so nodes start, and shards fail over, while etcd is down.
+//
+//	found.go   founders agree on the first map     join.go    a node finds its cluster
+//	spread.go  maps travel from node to node       edit.go    changing the map
+//	seat.go    running and repairing a member      lead.go    electing the one balancer
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+)
+
+// callTimeout bounds one request to another node or to etcd.
+const callTimeout = 2 * time.Second
+
+// Catalog is one node's part of the catalog.
+type Catalog struct {
+	cfg  Config
+	log  *slog.Logger
+	net  *network
+	seat *seat
+
+	// ctx ends with Close, which then waits for workers.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	state   atomic.Pointer[State]
+	changed chan struct{}
+	// lostMap is true if the copy on disk could not be read.
+	lostMap bool
+
+	mu struct {
+		sync.Mutex
+		// newer is closed and replaced whenever state changes.
+		newer chan struct{}
+		// rollCalls counts the times that this node has said it has no map.
+		rollCalls int
+		// caller is the last node with a map that called while this one had none.
+		caller string
+	}
+}
+
+// New reads what the node has on disk. It does not use the network.
+func New(cfg Config) (*Catalog, error) {
+	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	if err := makeDir(cfg.Dir); err != nil {
+		return nil, err
+	}
+	c := &Catalog{
+		cfg:     cfg,
+		log:     cmp.Or(cfg.Logger, slog.Default()),
+		net:     newNetwork(cfg.Credentials),
+		changed: make(chan struct{}, 1),
+	}
+	c.mu.newer = make(chan struct{})
+	c.loadState()
+	var err error
+	if c.seat, err = newSeat(c); err != nil {
+		return nil, err
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c, nil
+}
+
+func (c *Catalog) statePath() string { return filepath.Join(c.cfg.Dir, "map") }
+
+func (c *Catalog) loadState() {
+	data, err := os.ReadFile(c.statePath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	var s *State
+	if err == nil {
+		s, err = decodeState(data)
+	}
+	if err != nil {
+		c.log.Warn("this node's copy of the map is damaged; fetching another", "error", err)
+		c.lostMap = true
+	}
+	c.state.Store(s)
+}
+
+// Register adds the catalog's handlers to the peer port, which must be served
+// before Start is called.
+func (c *Catalog) Register(mux *http.ServeMux) {
+	mux.HandleFunc("GET /catalog/state", c.serveState)
+	mux.HandleFunc("GET /catalog/hello", c.serveHello)
+	mux.HandleFunc("POST /catalog/hello", c.serveHello)
+	mux.HandleFunc("POST /catalog/suspend", c.seat.serveSuspend)
+}
+
+// Start returns once Map has this node in it, which on a restart is at once.
+// ctx bounds only that wait: the catalog then works on until Close.
+func (c *Catalog) Start(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	if c.State() == nil {
+		if err := c.findCluster(ctx); err != nil {
+			return err
+		}
+	}
+	s := c.State()
+	if _, ok := c.self(s); !ok {
+		return fmt.Errorf("node %s was removed from the cluster: to add it again, empty its directory", c.cfg.Name)
+	}
+	if err := c.checkSettings(s.Settings, "the cluster"); err != nil {
+		return err
+	}
+	c.workers.Go(c.follow)
+	c.workers.Go(c.remindFirstFounder)
+	c.workers.Go(c.keepAddress)
+	c.seat.start()
+	return nil
+}
+
+// Close stops all the catalog's work on this node.
+func (c *Catalog) Close() error {
+	c.cancel()
+	c.workers.Wait()
+	c.net.client.CloseIdleConnections()
+	return nil
+}
+
+// State returns the newest state that this node has seen, or nil if none.
+func (c *Catalog) State() *State { return c.state.Load() }
+
+// Map returns the newest map that this node has seen, or nil if none.
+func (c *Catalog) Map() *cluster.Map {
+	if s := c.State(); s != nil {
+		return &s.Map
+	}
+	return nil
+}
+
+// Changed signals, to one consumer, that Map may have changed.
+func (c *Catalog) Changed() <-chan struct{} { return c.changed }
+
+func (c *Catalog) self(s *State) (cluster.Node, bool) { return s.NodeNamed(c.cfg.Name) }
+
+func (c *Catalog) seated(s *State) bool {
+	me, _ := c.self(s)
+	return s.Seated(me.ID)
+}
+
+// Watch returns the state, and a channel that is closed when there is a newer one.
+func (c *Catalog) Watch() (*State, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.State(), c.mu.newer
+}
+
+// adopt takes s if it is newer than the state that the node already has.
+func (c *Catalog) adopt(s *State) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := c.State()
+	if old == nil || s.ID != old.ID || s.Revision <= old.Revision {
+		return
+	}
+	// A full disk must not keep the node on an old map. After a restart it
+	// will start from the older copy and catch up.
+	if err := sealed.Write(c.statePath(), s.encoded); err != nil {
+		c.log.Warn("can't save the map", "error", err)
+	}
+	c.publishLocked(s)
+}
+
+func (c *Catalog) publishLocked(s *State) {
+	c.state.Store(s)
+	close(c.mu.newer)
+	c.mu.newer = make(chan struct{})
+	select {
+	case c.changed <- struct{}{}:
+	default:
+	}
+}
+
+// makeDir makes a directory that survives a power cut.
+func makeDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return durable.Sync(filepath.Dir(dir))
+}

@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// Config describes this node, and how it finds its cluster.
+type Config struct {
+	// Dir is the catalog's alone.
+	Dir        string
+	Name, Zone string
+	Disk       cluster.DiskID
+	// Listen and Advertise are the client address, HOST:P. Peers use P+1, and
+	// etcd P+2 and P+3. Advertise defaults to Listen.
+	Listen, Advertise string
+	// Exactly one of Founders and Join is set. Both matter only until the node
+	// has a map of its own.
+	Founders []Founder
+	Join     string
+	// Settings must be the same on all founders. A node that joins ignores them.
+	Settings cluster.Settings
+	// Trusted is closed once the node's peers have vouched for its disk. Until
+	// then no etcd member runs here. Nil means at once.
+	Trusted <-chan struct{}
+	// Credentials, if set, put mutual TLS on every connection, etcd's too.
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
+}
+
+// Founder is one of the nodes that start a cluster together.
+type Founder struct {
+	Name string
+	// Addr is its advertised client address.
+	Addr string
+}
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+func checkName(name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("node name %q: use 1 to 63 letters, digits, dots, dashes and underscores", name)
+	}
+	return nil
+}
+
+// ParseFounders reads "n1=HOST:P,n2=HOST:P". An empty string gives no founders.
+func ParseFounders(list string) ([]Founder, error) {
+	if list == "" {
+		return nil, nil
+	}
+	var founders []Founder
+	seen := map[string]bool{}
+	for item := range strings.SplitSeq(list, ",") {
+		name, addr, ok := strings.Cut(strings.TrimSpace(item), "=")
+		if !ok {
+			return nil, fmt.Errorf("founder %q: want NAME=HOST:PORT", item)
+		}
+		if err := errors.Join(checkName(name), checkAddr(addr)); err != nil {
+			return nil, fmt.Errorf("founder %q: %w", item, err)
+		}
+		if seen[name] || seen[addr] {
+			return nil, fmt.Errorf("founder %q: its name or address is listed twice", item)
+		}
+		seen[name], seen[addr] = true, true
+		founders = append(founders, Founder{Name: name, Addr: addr})
+	}
+	return founders, nil
+}
+
+func (c *Config) check() error {
+	if err := errors.Join(checkName(c.Name), checkAddr(c.Listen), checkAddr(c.Advertise)); err != nil {
+		return err
+	}
+	if isWildcard(c.Advertise) {
+		return fmt.Errorf("other nodes can't reach %s: give --advertise", c.Advertise)
+	}
+	if (len(c.Founders) == 0) == (c.Join == "") {
+		return errors.New("give either --founders or --join")
+	}
+	if c.Join != "" {
+		return checkAddr(c.Join)
+	}
+	if !slices.ContainsFunc(c.Founders, func(f Founder) bool { return f.Name == c.Name }) {
+		return fmt.Errorf("--founders does not list this node, %s: to add a node to a cluster, use --join", c.Name)
+	}
+	if c.Settings.Shards < 1 || c.Settings.Replicas < 1 {
+		return errors.New("--shards and --replicas must be at least 1")
+	}
+	return nil
+}
+
+// flags spells settings the way that an operator gave them.
+func flags(s cluster.Settings) string {
+	return fmt.Sprintf("--shards %d --replicas %d --window %v --keep-outcomes %v",
+		s.Shards, s.Replicas, s.Window, s.KeepOutcomes)
+}

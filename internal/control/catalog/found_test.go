@@ -1,0 +1,165 @@
+package catalog
+
+import (
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+func TestFoundersAgreeAndEditsSpread(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 40)
+	for _, n := range nodes {
+		require.Equal(t, nodes[0].Map(), n.Map())
+		me, _ := n.self(n.State())
+		require.Equal(t, n.cfg.Disk, me.FoundingDisk)
+	}
+	require.Len(t, nodes[0].State().Seats, 3)
+	awaitRevision(nodes[39].touch(), nodes...)
+}
+
+func TestMismatchedFlagsAreRefused(t *testing.T) {
+	t.Parallel()
+	nodes := newFounders(t, 3)
+	nodes[2].cfg.Settings.Shards = 7
+	for _, n := range nodes {
+		n.launch()
+	}
+	require.ErrorContains(t, <-nodes[2].started, "n3 was given --shards 7")
+	require.Nil(t, nodes[0].Map())
+
+	nodes[2].stop()
+	nodes[2].cfg.Settings = nodes[0].cfg.Settings
+	start(nodes[2])
+	require.NoError(t, <-nodes[0].started)
+}
+
+func TestEmptyDisksWaitForTheFounderThatIsDown(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	before := nodes[0].Map()
+	nodes[2].stop()
+	nodes[0].wipe()
+	nodes[1].wipe()
+	nodes[0].launch()
+	nodes[1].launch()
+	require.Never(t, func() bool { return nodes[0].Map() != nil }, 4*foundingPause, 20*time.Millisecond)
+
+	start(nodes[2])
+	for _, n := range nodes[:2] {
+		require.NoError(t, <-n.started)
+		require.Equal(t, before, n.Map())
+	}
+}
+
+func TestWipedSoleFounderHearsFromThoseThatJoined(t *testing.T) {
+	t.Parallel()
+	founder := found(t, 1)[0]
+	joined := join(founder, "n2")
+	founder.wipe()
+	start(founder)
+	require.Equal(t, joined.Map(), founder.Map())
+}
+
+func TestRestartNeedsNobodyElse(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	revision := nodes[1].touch()
+	for _, n := range nodes {
+		n.stop()
+	}
+	start(nodes[1])
+	require.Equal(t, revision, nodes[1].Map().Revision)
+
+	start(nodes[0], nodes[2])
+	require.Greater(t, nodes[0].touch(), revision)
+}
+
+func TestDamagedMapIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	nodes[0].stop()
+	data, err := os.ReadFile(nodes[0].statePath())
+	require.NoError(t, err)
+	data[len(data)/2] ^= 1
+	require.NoError(t, os.WriteFile(nodes[0].statePath(), data, 0o600))
+	start(nodes[0])
+	require.True(t, nodes[0].lostMap)
+	require.Equal(t, nodes[1].Map(), nodes[0].Map())
+}
+
+func TestJoin(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	n4 := join(nodes[1], "n4")
+	me, _ := n4.self(n4.State())
+	require.EqualValues(t, 4, me.ID)
+	require.Zero(t, me.FoundingDisk)
+	awaitRevision(n4.Map().Revision, nodes...)
+
+	namesake := newNode(t, "n4")
+	namesake.cfg.Join = nodes[0].cfg.Listen
+	namesake.launch()
+	require.ErrorContains(t, <-namesake.started, "already running")
+
+	// It comes back empty and elsewhere, and is still node 4.
+	n4.wipe()
+	n4.cfg.Listen = freeAddr(t)
+	start(n4)
+	awaitRevision(3, nodes[0])
+	me, _ = nodes[0].Map().Node(4)
+	require.Equal(t, n4.cfg.Listen, me.ClientAddr)
+	require.Len(t, nodes[0].Map().Nodes, 4)
+}
+
+func TestParseFounders(t *testing.T) {
+	founders, err := ParseFounders("n1=a:1, n2=[::1]:7400")
+	require.NoError(t, err)
+	require.Equal(t, []Founder{{"n1", "a:1"}, {"n2", "[::1]:7400"}}, founders)
+	for _, bad := range []string{"n1", "n1=a", "n1=a:0", "n1=a:65535", "=a:1", "n1=a:1,n1=b:1", "n1=a:1,n2=a:1", "n1=a:1,"} {
+		_, err := ParseFounders(bad)
+		require.Error(t, err, bad)
+	}
+}
+
+// Founders are restarted at random around the moment of founding, one of them
+// on an empty disk. Any map that another founder has acted on must be the map.
+func TestFoundingSurvivesCrashes(t *testing.T) {
+	t.Parallel()
+	for round := range 6 {
+		nodes := newFounders(t, 3)
+		unlucky := nodes[round%2]
+		var seen []*cluster.Map
+		for _, n := range nodes {
+			n.launch()
+		}
+		time.Sleep(foundingPause)
+		for range 5 {
+			time.Sleep(rand.N(foundingPause / 5))
+			n := nodes[rand.N(len(nodes))]
+			n.stop()
+			if n == unlucky {
+				n.wipe()
+			} else if m := n.Map(); m != nil {
+				seen = append(seen, m)
+			}
+			n.launch()
+		}
+		for _, n := range nodes {
+			require.NoError(t, <-n.started)
+			seen = append(seen, n.Map())
+		}
+		for _, m := range seen {
+			require.Equal(t, seen[0], m)
+		}
+		nodes[2].touch()
+		for _, n := range nodes {
+			n.stop()
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/control/catalog/member"
+)
+
+const (
+	// crashLimit is how many times a member may fail, without a calm spell in
+	// between, before it is replaced.
+	crashLimit = 2
+	calmSpell  = time.Minute
+	// mendingLimit is how long a repair may hold up the node's readiness.
+	mendingLimit = 15 * time.Second
+)
+
+// seat runs this node's etcd member, if it should have one, and repairs it.
+//
+// There is one repair for every fault: have the other members remove this one,
+// delete its files, and come back as a new learner. Removal takes a majority of
+// the others, so files are deleted only when they are proven not to be needed.
+type seat struct {
+	c *Catalog
+	// ticket and used are what the directory held at start-up.
+	ticket string
+	used   bool
+	// suspendedUntil is set by a drill.
+	suspendedUntil atomic.Pointer[time.Time]
+	// brokenSince is when the member was found missing or broken, until it votes again.
+	brokenSince atomic.Pointer[time.Time]
+	// rebuilding is the id of a charter whose first member this node is to be.
+	rebuilding atomic.Pointer[string]
+	// wake tells a running member's watcher that suspendedUntil has changed.
+	wake chan struct{}
+
+	// crashes and damaged belong to run.
+	crashes int
+	damaged bool
+}
+
+func newSeat(c *Catalog) (*seat, error) {
+	s := &seat{c: c, wake: make(chan struct{}, 1)}
+	cl := s.readClaim()
+	_, noMark := os.Stat(s.markPath())
+	s.ticket, s.used = cl.Ticket, cl.Charter != "" || noMark == nil
+	if s.ticket != "" || s.used || c.State() != nil || c.cfg.Join != "" {
+		return s, nil
+	}
+	var err error
+	s.ticket, err = s.newTicket()
+	return s, err
+}
+
+// Mending reports whether this node's member is being replaced. The node should
+// not call itself ready meanwhile, or an operator might take the next one down.
+// It gives up after a while: a catalog that is down must not stop the node.
+func (c *Catalog) Mending() bool {
+	since := c.seat.brokenSince.Load()
+	if since == nil || time.Since(*since) > mendingLimit {
+		return false
+	}
+	return c.seated(c.State())
+}
+
+// start notes a missing member before it returns, so that Mending is never late.
+func (s *seat) start() {
+	if _, isMember := s.claimFor(s.c.State().Charter); !isMember {
+		s.brokenSince.Store(new(time.Now()))
+	}
+	s.c.workers.Go(s.run)
+}
+
+func (s *seat) run() {
+	ctx := s.c.ctx
+	if s.c.cfg.Trusted != nil {
+		select {
+		case <-s.c.cfg.Trusted:
+		case <-ctx.Done():
+		}
+	}
+	var complained time.Time
+	for failures := 0; ctx.Err() == nil; {
+		state, newer := s.c.Watch()
+		cl, isMember := s.claimFor(state.Charter)
+		var err error
+		switch {
+		case s.suspended():
+			_ = sleep.For(ctx, 100*time.Millisecond)
+		case isMember:
+			err = s.serveOrRetire(ctx, cl)
+		case s.isRebuilding(state.Charter):
+			err = s.startOver(claim{Charter: state.Charter.ID, Peers: state.Charter.Peers, Founding: true})
+			s.rebuilding.Store(nil)
+			s.crashes, s.damaged = 0, false
+		case s.c.seated(state):
+			err = s.rejoin(ctx)
+		default:
+			select {
+			case <-newer:
+			case <-ctx.Done():
+			}
+		}
+		if err == nil {
+			failures = 0
+			continue
+		}
+		if failures > 0 && time.Since(complained) > 30*time.Second && ctx.Err() == nil {
+			s.c.log.Warn("this node's catalog member is not running", "reason", err)
+			complained = time.Now()
+		}
+		failures++
+		_ = sleep.For(ctx, min(time.Duration(failures)*200*time.Millisecond, 5*time.Second))
+	}
+}
+
+// serveOrRetire runs the member until it stops. One that keeps failing is
+// retired if the others can do without it, and otherwise tried again.
+func (s *seat) serveOrRetire(ctx context.Context, cl claim) error {
+	if s.damaged || s.crashes >= crashLimit || s.crashes > 0 && !s.c.seated(s.c.State()) {
+		if err := s.retire(ctx); err == nil {
+			return nil
+		}
+	}
+	began := time.Now()
+	err := s.serve(ctx, cl)
+	if err == nil {
+		return nil
+	}
+	if time.Since(began) > calmSpell {
+		s.crashes = 0
+	}
+	s.crashes++
+	s.brokenSince.CompareAndSwap(nil, new(time.Now()))
+	if s.crashes <= crashLimit {
+		s.c.log.Warn("this node's catalog member stopped", "reason", err)
+	}
+	s.damaged = errors.Is(err, member.ErrDamaged) || errors.Is(err, errBadValue) || errors.Is(err, errLeftOut)
+	return err
+}
+
+// retire has the others remove any member of this node, and deletes its files.
+func (s *seat) retire(ctx context.Context) error {
+	others, err := s.connectOthers(ctx)
+	if err != nil {
+		return err
+	}
+	defer others.Close()
+	ctx, cancel := context.WithTimeout(ctx, editTimeout)
+	defer cancel()
+	list, err := others.MemberList(ctx)
+	if err != nil {
+		return err
+	}
+	for _, m := range list.Members {
+		if !s.isMine(m) {
+			continue
+		}
+		if _, err := others.MemberRemove(ctx, m.ID); err != nil {
+			return err
+		}
+		s.c.log.Info("removed this node's old catalog member")
+	}
+	s.crashes, s.damaged = 0, false
+	return s.discard()
+}
+
+// rejoin makes this node a new learner, which votes only once it has caught up.
+func (s *seat) rejoin(ctx context.Context) error {
+	if err := s.retire(ctx); err != nil {
+		return err
+	}
+	others, err := s.connectOthers(ctx)
+	if err != nil {
+		return err
+	}
+	defer others.Close()
+	if !s.c.seated(others.state) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, editTimeout)
+	defer cancel()
+	added, err := others.MemberAddAsLearner(ctx, []string{s.peerURL()})
+	if err != nil {
+		return err
+	}
+	var peers []string
+	for _, m := range added.Members {
+		// Only this member's own name matters, and the others may have none yet.
+		name := fmt.Sprintf("@%x", m.ID)
+		if m.ID == added.Member.ID {
+			name = s.c.cfg.Name
+		}
+		peers = append(peers, name+"="+m.PeerURLs[0])
+	}
+	s.c.log.Info("joining the catalog as a learner")
+	return s.startOver(claim{Charter: others.state.Charter.ID, Peers: strings.Join(peers, ",")})
+}
+
+func (s *seat) connectOthers(ctx context.Context) (*conn, error) {
+	state := s.c.State()
+	me, _ := s.c.self(state)
+	return s.c.connect(ctx, state, me.ID)
+}
+
+func (s *seat) peerURL() string { return s.c.net.url(s.c.cfg.Advertise, etcdPeerPort) }
+
+// isMine knows a member by its name or, as it has none until it starts, its URL.
+func (s *seat) isMine(m *etcdserverpb.Member) bool {
+	return m.Name == s.c.cfg.Name || slices.Contains(m.PeerURLs, s.peerURL())
+}

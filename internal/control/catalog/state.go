@@ -1,0 +1,76 @@
+package catalog
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+)
+
+// State is all that the catalog holds: the map, and what only the control plane
+// needs. It is one value in etcd, on disk and on the wire, and is never changed
+// once shared.
+type State struct {
+	cluster.Map
+	// LastNode is the highest node id ever given out.
+	LastNode cluster.NodeID `json:"last_node"`
+	// Seats are the nodes that should run an etcd member.
+	Seats []cluster.NodeID `json:"seats"`
+	// Pins lists the shards that an operator placed by hand, and at which Revision.
+	Pins    map[uint32]uint64 `json:"pins,omitempty"`
+	Charter Charter           `json:"charter"`
+
+	encoded []byte
+}
+
+// Charter is how the etcd cluster began.
+type Charter struct {
+	ID string `json:"id"`
+	// Revision is that of the first State in it.
+	Revision uint64 `json:"revision"`
+	// Peers lists the first members as etcd wants them, and Tickets the only
+	// directories that may be those members.
+	Peers   string   `json:"peers"`
+	Tickets []string `json:"tickets"`
+}
+
+// Place sends a shard to the given nodes. It is for use inside an edit.
+func (s *State) Place(shard uint32, nodes []cluster.NodeID) {
+	if p := &s.Placements[shard]; !slices.Equal(p.Nodes, nodes) {
+		*p = cluster.Placement{Nodes: slices.Clone(nodes), Revision: p.Revision + 1}
+	}
+}
+
+// Seated reports whether a node should run an etcd member.
+func (s *State) Seated(id cluster.NodeID) bool { return slices.Contains(s.Seats, id) }
+
+// draft returns a copy to edit. It shares the lists of nodes inside placements,
+// which Place replaces whole.
+func (s *State) draft() *State {
+	d := *s
+	d.Nodes = slices.Clone(s.Nodes)
+	d.Placements = slices.Clone(s.Placements)
+	d.Seats = slices.Clone(s.Seats)
+	d.Pins = map[uint32]uint64{}
+	maps.Copy(d.Pins, s.Pins)
+	d.encoded = nil
+	return &d
+}
+
+func (s *State) seal() *State {
+	s.encoded = sealed.Encode(s)
+	return s
+}
+
+func decodeState(data []byte) (*State, error) {
+	s := &State{encoded: data}
+	if err := sealed.Decode(data, s); err != nil {
+		return nil, err
+	}
+	if s.ID == "" || len(s.Nodes) == 0 || len(s.Placements) != s.Shards || len(s.Founding) != s.Shards {
+		return nil, errors.New("the map is incomplete")
+	}
+	return s, nil
+}

@@ -1,0 +1,156 @@
+// Package placement decides where replicas should be. It is pure: the same
+// input gives the same plan, and nothing here does I/O or reads a clock.
+//
+// In order of importance: a shard's replicas are in different zones; nodes
+// hold even numbers of replicas; few replicas move; and each node shares its
+// shards with few peers.
+package placement
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// Found places the shards of a new cluster. Each list begins with the
+// preferred owner.
+//
+// Shards are dealt to as many copysets (groups of nodes) as there are nodes.
+// With 3 replicas each node is then in 3 copysets and has about 6 peers.
+func Found(nodes []cluster.Node, shards, replicas int) [][]cluster.NodeID {
+	replicas = min(replicas, len(nodes))
+	copysets := min(shards, len(nodes))
+	zoneSizes := map[string]int{}
+	for _, n := range nodes {
+		zoneSizes[n.Zone]++
+	}
+	perZone := zoneLimit(zoneSizes, replicas)
+	held := map[cluster.NodeID]int{}
+	owned := map[cluster.NodeID]int{}
+	met := map[pair]int{}
+
+	placed := make([][]cluster.NodeID, shards)
+	for c := range copysets {
+		// Ties go to the first node seen. Starting elsewhere on each pass keeps
+		// the same few from always being left over, to share every copyset.
+		start := c * replicas / len(nodes) * len(nodes) / replicas % len(nodes)
+		set := nextCopyset(slices.Concat(nodes[start:], nodes[:start]), replicas, perZone, held, met)
+		for shard := c; shard < shards; shard += copysets {
+			first := 0
+			for i, id := range set {
+				if owned[id] < owned[set[first]] {
+					first = i
+				}
+			}
+			owned[set[first]]++
+			placed[shard] = withFirst(set, first)
+		}
+	}
+	polish(nodes, placed, replicas)
+	for levelOwners(nodes, placed) {
+	}
+	return placed
+}
+
+// polish makes at once the changes that a balancer would start with, where the
+// numbers didn't divide evenly.
+func polish(nodes []cluster.Node, placed [][]cluster.NodeID, replicas int) {
+	v := View{Shards: make([]Shard, len(placed)), Replicas: replicas, MovesPerNode: len(placed)}
+	for _, n := range nodes {
+		v.Nodes = append(v.Nodes, Node{ID: n.ID, Zone: n.Zone})
+	}
+	for {
+		for i, set := range placed {
+			v.Shards[i] = Shard{Nodes: set, Owner: set[0]}
+		}
+		changes := Next(v)
+		if len(changes) == 0 {
+			return
+		}
+		for _, c := range changes {
+			placed[c.Shard] = c.Nodes
+		}
+	}
+}
+
+// nextCopyset picks the nodes that are in the fewest copysets so far and,
+// among those, the ones that have met each other least.
+func nextCopyset(nodes []cluster.Node, size, perZone int, held map[cluster.NodeID]int, met map[pair]int) []cluster.NodeID {
+	var set []cluster.NodeID
+	inZone := map[string]int{}
+	for len(set) < size {
+		var best cluster.Node
+		var bestCost [2]int
+		for _, n := range nodes {
+			if inZone[n.Zone] >= perZone || slices.Contains(set, n.ID) {
+				continue
+			}
+			cost := [2]int{held[n.ID], 0}
+			for _, other := range set {
+				cost[1] += met[pairOf(n.ID, other)]
+			}
+			if best.ID == 0 || slices.Compare(cost[:], bestCost[:]) < 0 {
+				best, bestCost = n, cost
+			}
+		}
+		for _, other := range set {
+			met[pairOf(best.ID, other)]++
+		}
+		set = append(set, best.ID)
+		held[best.ID]++
+		inZone[best.Zone]++
+	}
+	return set
+}
+
+// levelOwners passes ownership from nodes to others that own at least two
+// shards fewer, and reports whether it did. The balancer hands over only within
+// one shard, which is stuck where every neighbour is just one apart. Before
+// anything runs, a whole chain of hand-overs costs nothing.
+func levelOwners(nodes []cluster.Node, placed [][]cluster.NodeID) (changed bool) {
+	owns := map[cluster.NodeID][]int{}
+	for shard, set := range placed {
+		owns[set[0]] = append(owns[set[0]], shard)
+	}
+	fewest := len(placed)
+	for _, n := range nodes {
+		fewest = min(fewest, len(owns[n.ID]))
+	}
+	for _, n := range nodes {
+		if len(owns[n.ID]) < fewest+2 {
+			continue
+		}
+		to, reachedBy := nearestPoorer(n.ID, owns, placed)
+		for to != 0 && to != n.ID {
+			shard := reachedBy[to]
+			from := placed[shard][0]
+			placed[shard] = withFirst(placed[shard], slices.Index(placed[shard], to))
+			owns[from] = slices.DeleteFunc(owns[from], func(s int) bool { return s == shard })
+			owns[to] = append(owns[to], shard)
+			to, changed = from, true
+		}
+	}
+	return changed
+}
+
+// nearestPoorer searches from owners to their followers, for a node that owns
+// at least two shards fewer than start. It returns 0 if there is none.
+// reachedBy has the shard by which each node was found.
+func nearestPoorer(start cluster.NodeID, owns map[cluster.NodeID][]int, placed [][]cluster.NodeID) (poorer cluster.NodeID, reachedBy map[cluster.NodeID]int) {
+	reachedBy = map[cluster.NodeID]int{start: -1}
+	for queue := []cluster.NodeID{start}; len(queue) > 0; queue = queue[1:] {
+		for _, shard := range owns[queue[0]] {
+			for _, id := range placed[shard] {
+				if _, seen := reachedBy[id]; seen {
+					continue
+				}
+				reachedBy[id] = shard
+				if len(owns[id]) <= len(owns[start])-2 {
+					return id, reachedBy
+				}
+				queue = append(queue, id)
+			}
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,75 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+const (
+	// idleLoad is what a node's even number of shards weighs, in requests a
+	// second, when nobody uses them. So ownership is spread by count in a quiet
+	// cluster and by load in a busy one, with no switch between the two.
+	idleLoad = 2000
+	// loadSlack is how far a node's load may be from the mean. Measured load is
+	// noisy, so this is wider than the slack on counts.
+	loadSlack = 0.25
+	// smallLoad is too little to move other shards for, if one or two shards carry it.
+	smallLoad = 500
+	// handOversPerNode bounds the shards that a node gains or loses in one plan.
+	handOversPerNode = 16
+)
+
+// evenOwners changes preferred owners, among the replicas that shards already
+// have. A shard goes only across a gap of twice its weight, so the gap never
+// reverses and nothing invites it back.
+func (l *layout) evenOwners() {
+	var up []*holder
+	for _, h := range l.nodes {
+		if h.Status == Up {
+			up = append(up, h)
+		}
+	}
+	if len(up) == 0 {
+		return
+	}
+	base := idleLoad * float64(len(up)) / float64(len(l.Shards))
+	weights := map[cluster.NodeID]float64{}
+	heaviestFirst := make([]int, len(l.Shards))
+	var load float64
+	for i, s := range l.Shards {
+		weights[s.Nodes[0]] += base + s.Load
+		load += s.Load
+		heaviestFirst[i] = i
+	}
+	slices.SortStableFunc(heaviestFirst, func(a, b int) int { return cmp.Compare(l.Shards[b].Load, l.Shards[a].Load) })
+	meanLoad := load / float64(len(up))
+	mean := idleLoad + meanLoad
+	tolerance := slack*idleLoad + max(loadSlack*meanLoad, min(2*l.Shards[heaviestFirst[0]].Load, smallLoad))
+
+	handOvers := map[cluster.NodeID]int{}
+	for _, i := range heaviestFirst {
+		s := &l.Shards[i]
+		from := s.Nodes[0]
+		to := slices.MinFunc(s.Nodes, func(a, b cluster.NodeID) int { return cmp.Compare(weights[a], weights[b]) })
+		weight, gap := base+s.Load, weights[from]-weights[to]
+		switch {
+		case !s.free() || l.node(to).Status != Up:
+		case weights[from] <= mean+tolerance && weights[to] >= mean-tolerance:
+		case gap < 2*weight-1e-6 || gap < tolerance/2:
+		case max(handOvers[from], handOvers[to]) >= handOversPerNode:
+		default:
+			weights[from] -= weight
+			weights[to] += weight
+			handOvers[from]++
+			handOvers[to]++
+			l.place(i, withFirst(s.Nodes, slices.Index(s.Nodes, to)))
+		}
+	}
+}
+
+// withFirst returns a copy of nodes, turned so that it begins at index first.
+func withFirst(nodes []cluster.NodeID, first int) []cluster.NodeID {
+	return slices.Concat(nodes[first:], nodes[:first])
+}

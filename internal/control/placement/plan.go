@@ -1,0 +1,75 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// Status is what the planner may do with a node.
+type Status uint8
+
+const (
+	// Up nodes take their share.
+	Up Status = iota
+	// Down nodes are expected back: they keep what they have and get nothing new.
+	Down
+	// Leaving nodes lose all their replicas.
+	Leaving
+)
+
+// Node is a node as the planner sees it.
+type Node struct {
+	ID     cluster.NodeID
+	Zone   string
+	Status Status
+}
+
+// Shard is a shard as the planner sees it.
+type Shard struct {
+	// Nodes is its placement, the preferred owner first.
+	Nodes []cluster.NodeID
+	// Owner is zero if it has none. Only an owner can carry out a move.
+	Owner cluster.NodeID
+	// Moving is true until the shard has reached its placement. Arriving lists
+	// the nodes that it still has to be copied to.
+	Moving   bool
+	Arriving []cluster.NodeID
+	// Pinned shards were placed by hand, and move only off leaving nodes.
+	Pinned bool
+	// Load is in requests a second.
+	Load float64
+}
+
+// View is all that a plan is made from.
+type View struct {
+	Nodes    []Node
+	Shards   []Shard
+	Replicas int
+	// MovesPerNode bounds the copies that a node sends and receives at a time.
+	MovesPerNode int
+	// RepairOnly leaves uneven counts and loads as they are.
+	RepairOnly bool
+}
+
+// Change gives a shard a new placement, which differs from its last in one
+// node or only in order.
+type Change struct {
+	Shard uint32
+	Nodes []cluster.NodeID
+}
+
+// Next returns the changes to make now. Made again and again, with the moves
+// finishing in between, they come to an end at a good layout.
+func Next(v View) []Change {
+	l := newLayout(v)
+	waiting := l.repair()
+	// A node that is briefly down would skew everyone's share.
+	someDown := slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Status == Down })
+	if !waiting && !someDown && !v.RepairOnly {
+		if uneven := l.evenReplicas(); !uneven {
+			l.evenOwners()
+		}
+	}
+	return l.changes
+}

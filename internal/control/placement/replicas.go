@@ -1,0 +1,177 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// repair moves replicas off leaving nodes and out of crowded zones, and adds
+// those that are missing. It reports whether there was any such work.
+func (l *layout) repair() (work bool) {
+	for i := range l.Shards {
+		s := &l.Shards[i]
+		from, needed := l.defect(s)
+		if !needed {
+			continue
+		}
+		to := l.destination(s, from)
+		if to == nil {
+			continue
+		}
+		work = true
+		if l.hasRoom(s, to) {
+			l.move(i, from, to)
+		}
+	}
+	return work
+}
+
+// defect says whether a shard needs a new replica, and in whose place.
+func (l *layout) defect(s *Shard) (from cluster.NodeID, needed bool) {
+	if s.Owner == 0 {
+		return 0, false
+	}
+	for _, id := range s.Nodes {
+		// A move under way is left to finish, unless it is itself to a leaving node.
+		if l.node(id).Status == Leaving && (!s.Moving || !l.copying(s)) {
+			return id, true
+		}
+	}
+	if s.Moving {
+		return 0, false
+	}
+	if len(s.Nodes) < l.replicas {
+		return 0, true
+	}
+	if s.Pinned {
+		return 0, false
+	}
+	for _, id := range s.Nodes {
+		h := l.node(id)
+		crowded := l.inZone(s, h.Zone, 0) > l.perZone
+		if crowded && (from == 0 || h.excess() > l.node(from).excess()) {
+			from = id
+		}
+	}
+	return from, from != 0
+}
+
+// copying reports whether a shard is being copied to a node that will keep it.
+func (l *layout) copying(s *Shard) bool {
+	return slices.ContainsFunc(s.Arriving, func(id cluster.NodeID) bool { return l.node(id).Status == Up })
+}
+
+// destination picks the node to take the place of from. It may be a busy one:
+// waiting costs less than a replica that has to move twice.
+func (l *layout) destination(s *Shard, from cluster.NodeID) *holder {
+	var best *holder
+	var bestCost [4]float64
+	for _, to := range l.nodes {
+		if !l.fits(s, from, to) {
+			continue
+		}
+		cost := [4]float64{
+			float64(max(0, to.held+1-to.ceiling())),
+			bit(to.busy >= l.MovesPerNode),
+			float64(l.newPeers(s, from, to.ID)),
+			to.excess(),
+		}
+		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = to, cost
+		}
+	}
+	return best
+}
+
+// evenReplicas moves replicas from nodes over their share to nodes under it,
+// while either is out of bounds. It reports whether there was any such work.
+func (l *layout) evenReplicas() (work bool) {
+	if !slices.ContainsFunc(l.nodes, func(h *holder) bool { return h.tooFull() || h.tooEmpty() }) {
+		return false
+	}
+	emptiestFirst := slices.SortedStableFunc(slices.Values(l.nodes), func(a, b *holder) int {
+		return cmp.Compare(a.excess(), b.excess())
+	})
+	for _, allowed := range []func(from, to *holder) bool{direct, roundabout} {
+		for _, to := range emptiestFirst {
+			work = l.fill(to, allowed) || work
+		}
+		if work {
+			break
+		}
+	}
+	return work
+}
+
+// direct moves are never wasted: they take from over a share and give to under one.
+func direct(from, to *holder) bool {
+	return from.excess() > 0 && to.excess() < 0 && roundabout(from, to)
+}
+
+// roundabout moves are for when zones forbid all direct ones. Each lowers the
+// sum of squared excesses, so they too come to an end.
+func roundabout(from, to *holder) bool {
+	return (from.tooFull() || to.tooEmpty()) && from.excess()-to.excess() > 1+1e-6
+}
+
+// fill starts as many allowed moves to one node as there is room for, and
+// reports whether any is possible, now or once others have finished.
+func (l *layout) fill(to *holder, allowed func(from, to *holder) bool) (possible bool) {
+	for slices.ContainsFunc(l.nodes, func(from *holder) bool { return allowed(from, to) }) {
+		if to.busy >= l.MovesPerNode {
+			return true
+		}
+		best, bestFrom, bestCost := -1, cluster.NodeID(0), [4]float64{}
+		for i := range l.Shards {
+			s := &l.Shards[i]
+			if s.Owner == 0 || s.Pinned {
+				continue
+			}
+			for _, id := range s.Nodes {
+				from := l.node(id)
+				if !allowed(from, to) || !l.fits(s, id, to) {
+					continue
+				}
+				possible = true
+				if !s.free() {
+					continue
+				}
+				if cost := l.moveCost(s, from, to); best < 0 || slices.Compare(cost[:], bestCost[:]) < 0 {
+					best, bestFrom, bestCost = i, id, cost
+				}
+			}
+		}
+		if best < 0 || !l.hasRoom(&l.Shards[best], to) {
+			break
+		}
+		l.move(best, bestFrom, to)
+	}
+	return possible
+}
+
+// moveCost ranks moves to one node. The best brings it no new peer, can start
+// now, takes ownership along if that is due, and helps from to lose a peer.
+func (l *layout) moveCost(s *Shard, from, to *holder) [4]float64 {
+	inCommon := 0
+	for _, id := range s.Nodes {
+		if id != from.ID {
+			inCommon += l.shared[pairOf(id, from.ID)]
+		}
+	}
+	ownershipDue := to.owned*l.replicas <= to.held
+	return [4]float64{
+		float64(l.newPeers(s, from.ID, to.ID)),
+		bit(!l.hasRoom(s, to)),
+		bit(ownershipDue != (s.Nodes[0] == from.ID)),
+		float64(inCommon),
+	}
+}
+
+func bit(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

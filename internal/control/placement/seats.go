@@ -1,0 +1,40 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// Seats chooses count of the candidates to run the catalog, in as many zones
+// as possible. It prefers those that are seated already.
+func Seats(candidates []cluster.Node, seated []cluster.NodeID, count int) []cluster.NodeID {
+	var seats []cluster.NodeID
+	inZone := map[string]int{}
+	cost := func(n cluster.Node) int {
+		if slices.Contains(seated, n.ID) {
+			return 2 * inZone[n.Zone]
+		}
+		return 2*inZone[n.Zone] + 1
+	}
+	for len(seats) < min(count, len(candidates)) {
+		var best cluster.Node
+		for _, n := range candidates {
+			if !slices.Contains(seats, n.ID) && (best.ID == 0 || cost(n) < cost(best)) {
+				best = n
+			}
+		}
+		seats = append(seats, best.ID)
+		inZone[best.Zone]++
+	}
+	slices.Sort(seats)
+	return seats
+}
+
+// SeatCount is the size of catalog that survives as many failures as a shard.
+func SeatCount(replicas int) int {
+	if replicas >= 5 {
+		return 5
+	}
+	return 3
+}

@@ -1,0 +1,131 @@
+// Package revocation keeps the list of revoked tokens, and spreads it among the nodes.
+//
+// An entry is a name and a time: that name's tokens issued up to then are
+// revoked. Two lists merge by taking the later time for each name, in any order
+// and any number of times. So nodes need no agreement, and a token can be
+// revoked while the catalog is down.
+package revocation
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+)
+
+const (
+	// MaxNames is where a node stops taking new names from an operator. From
+	// other nodes it takes more, as they may have filled up at the same moment.
+	MaxNames  = 100_000
+	maxMerged = 2 * MaxNames
+)
+
+// ErrFull means that the list can't take another name.
+var ErrFull = errors.New("the list of revoked names is full: replace the key that signs tokens instead")
+
+// Entries gives, for each name, the second since 1970 up to which its tokens are revoked.
+type Entries map[string]int64
+
+// version is never changed once shared.
+type version struct {
+	entries Entries
+	// digest is the same for the same entries.
+	digest string
+}
+
+// List is one node's copy of the list.
+type List struct {
+	path    string
+	logger  *slog.Logger
+	current atomic.Pointer[version]
+	known   atomic.Bool
+
+	mu    sync.Mutex // held to change current, and to save it
+	saved *version
+}
+
+// Open reads the list at path. What a missing or damaged file held comes back from other nodes.
+func Open(path string, logger *slog.Logger) *List {
+	var entries Entries
+	if err := sealed.ReadJSON(path, &entries); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("can't read the list of revoked tokens; fetching it from other nodes", "error", err)
+	}
+	l := &List{path: path, logger: logger, saved: newVersion(entries)}
+	l.current.Store(l.saved)
+	return l
+}
+
+func newVersion(entries Entries) *version {
+	var sum uint64
+	for name, until := range entries {
+		sum += xxhash.Sum64String(name + "/" + strconv.FormatInt(until, 10))
+	}
+	return &version{entries: entries, digest: fmt.Sprintf(`"%x"`, sum)}
+}
+
+// Known reports whether the node has asked others for what it missed while it was away.
+func (l *List) Known() bool { return l.known.Load() }
+
+// Revoked reports whether a name's token that was issued at the given time is revoked.
+func (l *List) Revoked(name string, issued time.Time) bool {
+	until, listed := l.current.Load().entries[name]
+	return listed && issued.Unix() <= until
+}
+
+// Entries returns the list, which the caller must not change.
+func (l *List) Entries() Entries { return l.current.Load().entries }
+
+// merge adds news, drops the entries whose tokens have all expired, and saves
+// the result. If only the saving fails, the news holds all the same.
+func (l *List) merge(news Entries, limit int, now time.Time) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	oldest := now.Add(-token.MaxLifetime - token.MaxAhead).Unix()
+	entries := Entries{}
+	maps.Copy(entries, l.Entries())
+	maps.DeleteFunc(entries, func(_ string, until int64) bool { return until < oldest })
+
+	var full error
+	for name, until := range news {
+		before, listed := entries[name]
+		switch {
+		case until < oldest:
+		case !listed && len(entries) >= limit:
+			full = ErrFull
+		default:
+			entries[name] = max(before, until)
+		}
+	}
+	if !maps.Equal(entries, l.Entries()) {
+		l.current.Store(newVersion(entries))
+	}
+	return errors.Join(full, l.saveLocked())
+}
+
+func (l *List) save() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.saveLocked()
+}
+
+func (l *List) saveLocked() error {
+	current := l.current.Load()
+	if current == l.saved {
+		return nil
+	}
+	if err := sealed.WriteJSON(l.path, current.entries); err != nil {
+		return fmt.Errorf("saving the list of revoked tokens: %w", err)
+	}
+	l.saved = current
+	return nil
+}

@@ -1,0 +1,103 @@
+package revocation
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+func open(path string) *List { return Open(path, slog.New(slog.DiscardHandler)) }
+
+func newList(t *testing.T) *List { return open(filepath.Join(t.TempDir(), "revocations")) }
+
+func TestOrderDoesNotMatter(t *testing.T) {
+	now := time.Now()
+	early, late := Entries{"a": now.Unix() - 10, "b": now.Unix()}, Entries{"a": now.Unix()}
+	one, other := newList(t), newList(t)
+	for list, steps := range map[*List][]Entries{one: {early, late}, other: {late, early, early}} {
+		for _, news := range steps {
+			require.NoError(t, list.merge(news, MaxNames, now))
+		}
+		require.True(t, list.Revoked("a", now))
+		require.False(t, list.Revoked("a", now.Add(time.Second)))
+		require.False(t, list.Revoked("c", now))
+	}
+	require.Equal(t, one.current.Load(), other.current.Load())
+	require.Equal(t, one.current.Load(), open(one.path).current.Load())
+}
+
+func TestTheListIsBounded(t *testing.T) {
+	now, l, full := time.Now(), newList(t), Entries{}
+	for i := range MaxNames {
+		full["scanner-"+strconv.Itoa(i)] = now.Unix()
+	}
+	require.NoError(t, l.merge(full, MaxNames, now))
+	require.ErrorIs(t, l.merge(Entries{"new": now.Unix()}, MaxNames, now), ErrFull)
+
+	// An entry is kept for as long as a token from its time can last, and then makes room.
+	require.ErrorIs(t, l.merge(Entries{"new": now.Unix()}, MaxNames, now.Add(token.MaxLifetime)), ErrFull)
+	later := now.Add(token.MaxLifetime + time.Hour)
+	require.NoError(t, l.merge(Entries{"new": later.Unix(), "old": now.Unix()}, MaxNames, later))
+	require.Equal(t, Entries{"new": later.Unix()}, l.Entries())
+}
+
+func TestAFailedSaveIsReportedAndMadeUp(t *testing.T) {
+	now, dir := time.Now(), filepath.Join(t.TempDir(), "missing")
+	l := open(filepath.Join(dir, "revocations"))
+	require.Error(t, l.merge(Entries{"a": now.Unix()}, MaxNames, now))
+	require.True(t, l.Revoked("a", now))
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	require.NoError(t, l.save())
+	require.True(t, open(l.path).Revoked("a", now))
+}
+
+func TestANodeThatWasLeftOutLearns(t *testing.T) {
+	now := time.Now()
+	knowing := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }}
+	mux := http.NewServeMux()
+	knowing.Register(mux)
+	server := httptest.NewTLSServer(mux)
+	defer server.Close()
+	left := &Spreader{List: newList(t), Client: server.Client(), Others: func() []cluster.Node {
+		return []cluster.Node{{PeerAddr: server.Listener.Addr().String()}}
+	}}
+
+	_, err := knowing.Revoke(t.Context(), "before", now)
+	require.NoError(t, err)
+	require.False(t, left.List.Known())
+	left.CatchUp(t.Context())
+	require.True(t, left.List.Known())
+
+	_, err = knowing.Revoke(t.Context(), "after", now)
+	require.NoError(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		left.Run(ctx)
+		close(done)
+	}()
+	require.Eventually(t, func() bool { return len(left.List.Entries()) == 2 }, time.Minute, 10*time.Millisecond)
+	stop()
+	<-done
+}
+
+func TestAFastClockForgetsNoRevocation(t *testing.T) {
+	then := time.Now().Add(-2 * token.MaxLifetime)
+	for _, clusterTime := range []uint64{0, uint64(then.UnixMicro())} {
+		s := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }, ClusterTime: func() uint64 { return clusterTime }}
+		_, err := s.Revoke(t.Context(), "stolen", then)
+		require.NoError(t, err)
+		require.True(t, s.List.Revoked("stolen", then))
+	}
+}

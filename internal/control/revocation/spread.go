@@ -1,0 +1,161 @@
+package revocation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+)
+
+const (
+	peerPath = "/revocations"
+
+	pullEvery   = time.Second
+	callTimeout = 3 * time.Second
+	// A node that starts asks this many others, and waits this long for them.
+	catchUpNodes = 8
+	catchUpTime  = time.Second
+	maxPushes    = 64
+)
+
+// Spreader keeps a List in step with those of other nodes. News is pushed to
+// every node at once. One that missed it finds it by asking a random node every second.
+type Spreader struct {
+	List *List
+	// Others returns the other nodes, in a slice that is the caller's to change.
+	Others func() []cluster.Node
+	// Client reaches peer ports.
+	Client *http.Client
+	// ClusterTime, if set, returns microseconds since 1970, or 0 while that is unknown.
+	ClusterTime func() uint64
+}
+
+// now returns a time that has surely come. By a fast clock alone, the node would forget revocations that still matter.
+func (s *Spreader) now() time.Time {
+	if s.ClusterTime == nil {
+		return time.Now()
+	}
+	return time.UnixMicro(min(time.Now().UnixMicro(), int64(s.ClusterTime())))
+}
+
+// Register adds the handlers to the peer port.
+func (s *Spreader) Register(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+peerPath, func(w http.ResponseWriter, r *http.Request) {
+		if current := s.List.current.Load(); r.Header.Get("If-None-Match") == current.digest {
+			w.WriteHeader(http.StatusNotModified)
+		} else {
+			_, _ = w.Write(sealed.Encode(current.entries)) // The caller will ask again.
+		}
+	})
+	mux.HandleFunc("POST "+peerPath, func(w http.ResponseWriter, r *http.Request) {
+		if err := s.take(r.Body); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
+	})
+}
+
+func (s *Spreader) take(body io.Reader) error {
+	data, err := io.ReadAll(io.LimitReader(body, sealed.MaxSize))
+	if err != nil {
+		return err
+	}
+	var news Entries
+	if err := sealed.Decode(data, &news); err != nil {
+		return err
+	}
+	return s.List.merge(news, maxMerged, s.now())
+}
+
+// CatchUp asks for what the node missed while it was away. It does not insist:
+// tokens must work while other nodes are down.
+func (s *Spreader) CatchUp(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	s.pull(ctx, catchUpNodes)
+	s.List.known.Store(true)
+}
+
+// Run keeps the list in step until ctx ends.
+func (s *Spreader) Run(ctx context.Context) {
+	ticker := time.NewTicker(pullEvery)
+	defer ticker.Stop()
+	for failing := false; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		s.pull(ctx, 1)
+		err := s.List.save()
+		if err != nil && !failing {
+			s.List.logger.Warn("revocations hold, but a restart would need other nodes to recall them", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// pull merges the lists of some random nodes. What fails is left to a later pull.
+func (s *Spreader) pull(ctx context.Context, count int) {
+	others := s.Others()
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	var calls sync.WaitGroup
+	for _, node := range others[:min(count, len(others))] {
+		calls.Go(func() { _ = s.call(ctx, http.MethodGet, node, nil) })
+	}
+	calls.Wait()
+}
+
+// Revoke adds an entry on every node, and returns those that did not confirm that it is on their disk.
+func (s *Spreader) Revoke(ctx context.Context, name string, until time.Time) (missed []string, err error) {
+	news := Entries{name: until.Unix()}
+	if err := s.List.merge(news, MaxNames, s.now()); err != nil {
+		return nil, err
+	}
+	others, body := s.Others(), sealed.Encode(news)
+	missed = make([]string, len(others))
+	var calls errgroup.Group
+	calls.SetLimit(maxPushes)
+	for i, node := range others {
+		calls.Go(func() error {
+			if s.call(ctx, http.MethodPost, node, body) != nil {
+				missed[i] = node.Name
+			}
+			return nil
+		})
+	}
+	err = calls.Wait()
+	return slices.DeleteFunc(missed, func(name string) bool { return name == "" }), err
+}
+
+func (s *Spreader) call(ctx context.Context, method string, node cluster.Node, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+node.PeerAddr+peerPath, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("If-None-Match", s.List.current.Load().digest)
+	response, err := s.Client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch {
+	case response.StatusCode == http.StatusOK && method == http.MethodGet:
+		return s.take(response.Body)
+	case response.StatusCode == http.StatusOK, response.StatusCode == http.StatusNotModified:
+		return nil
+	default:
+		return fmt.Errorf("%s answered %s", node.Name, response.Status)
+	}
+}

@@ -1,0 +1,114 @@
+// Package survey asks every node for its report, and puts the answers together
+// into one picture of where shards really are. It needs no catalog.
+package survey
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// timeout is how long a node has to answer.
+const timeout = time.Second
+
+// Reporter asks one node for its report.
+type Reporter interface {
+	Report(context.Context, cluster.Node) (cluster.Report, error)
+}
+
+// Survey is what the nodes of one map said.
+type Survey struct {
+	Map *cluster.Map
+	// Reports lacks the nodes that did not answer.
+	Reports map[cluster.NodeID]cluster.Report
+	// Shards is indexed by shard.
+	Shards []Shard
+}
+
+// Shard is a shard as its owner sees it. Owner is zero if no node claims it.
+type Shard struct {
+	Owner cluster.NodeID
+	cluster.OwnedShard
+}
+
+// Take surveys the nodes of m.
+func Take(ctx context.Context, reporter Reporter, m *cluster.Map) *Survey {
+	s := &Survey{Map: m, Reports: map[cluster.NodeID]cluster.Report{}, Shards: make([]Shard, m.Shards)}
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(128)
+	for _, node := range m.Nodes {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			if report, err := reporter.Report(ctx, node); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				s.add(report)
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	return s
+}
+
+// add believes, of two nodes that claim a shard, the one with the later term.
+func (s *Survey) add(report cluster.Report) {
+	s.Reports[report.Node] = report
+	for _, owned := range report.Owned {
+		if int(owned.Shard) < len(s.Shards) && owned.Term >= s.Shards[owned.Shard].Term {
+			s.Shards[owned.Shard] = Shard{Owner: report.Node, OwnedShard: owned}
+		}
+	}
+}
+
+// Answered reports whether a node answered.
+func (s *Survey) Answered(id cluster.NodeID) bool {
+	_, ok := s.Reports[id]
+	return ok
+}
+
+// Settled reports whether a shard is where the map says that it should be.
+func (s *Survey) Settled(shard int) bool {
+	return s.Shards[shard].Settled && s.Shards[shard].Revision == s.Map.Placements[shard].Revision
+}
+
+// Arriving lists the nodes of a shard's placement that don't vote in it yet.
+func (s *Survey) Arriving(shard int) (nodes []cluster.NodeID) {
+	seen := s.Shards[shard]
+	for _, id := range s.Map.Placements[shard].Nodes {
+		if seen.Owner != 0 && (!slices.Contains(seen.Voters, id) || slices.Contains(seen.Learners, id)) {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
+}
+
+// Needed counts, for each node, the shards that it is placed in or still part of.
+func (s *Survey) Needed() map[cluster.NodeID]int {
+	needed := map[cluster.NodeID]int{}
+	for i, shard := range s.Shards {
+		nodes := slices.Concat(s.Map.Placements[i].Nodes, shard.Voters, shard.Learners)
+		slices.Sort(nodes)
+		for _, id := range slices.Compact(nodes) {
+			needed[id]++
+		}
+	}
+	return needed
+}
+
+// Ownerless counts the shards that no node claims.
+func (s *Survey) Ownerless() (count int) {
+	for _, shard := range s.Shards {
+		if shard.Owner == 0 {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,125 @@
+package core
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+const (
+	// checkpointInterval is the longest that applied entries wait for a checkpoint.
+	// A node that starts reads the log of up to two intervals, and applies one again.
+	checkpointInterval = 10 * time.Second
+	// While a snapshot is on its way, the log after it is kept up to this many times longer.
+	snapshotRetention = 4
+)
+
+// storeJobs runs checkpoints and replacements, one at a time. So a checkpoint
+// never meets a replica that is half replaced.
+type storeJobs struct {
+	running bool
+	queued  []replacement
+
+	// replayFrom is where recovery starts: at the checkpoint before the last. A
+	// restarted node can then still bring a follower that was only a moment behind
+	// up to date from its log, where it would otherwise send snapshots of everything.
+	replayFrom uint64
+
+	// These describe the last checkpoint.
+	restatedAt     uint64
+	at             time.Duration
+	entriesApplied uint64
+	restatedSize   uint64
+
+	// milestones has one for each checkpoint in the part of the log that is kept.
+	milestones []milestone
+	retainFrom uint64
+}
+
+// milestone says how many entries had been applied when the log reached a position.
+type milestone struct{ position, entriesApplied uint64 }
+
+func (c *Core) startStoreJob() {
+	switch jobs := &c.storeJobs; {
+	case jobs.running:
+	case c.round.beat && c.checkpointDue():
+		c.checkpoint()
+	case len(jobs.queued) > 0:
+		c.replace()
+	}
+}
+
+func (c *Core) checkpointDue() bool {
+	jobs, size := &c.storeJobs, c.config.CheckpointSize
+	if c.config.Store.Buffered() >= size || c.log.End()-jobs.restatedAt >= jobs.restatedSize+uint64(size) {
+		return true
+	}
+	return c.now.Mono-jobs.at >= checkpointInterval && c.entriesApplied() != jobs.entriesApplied
+}
+
+func (c *Core) entriesApplied() (sum uint64) {
+	for _, l := range c.lanes {
+		sum += l.shards.Stats.EntriesApplied
+	}
+	return sum
+}
+
+// checkpoint makes applied state durable in the store, so that recovery can
+// start from here. All that is not applied is logged again, so even a shard
+// that has been stuck for days pins no old part of the log.
+func (c *Core) checkpoint() {
+	jobs := &c.storeJobs
+	jobs.replayFrom, jobs.restatedAt = jobs.restatedAt, c.log.End()
+	checkpoint := state.Checkpoint{ReplayFrom: jobs.replayFrom}
+	c.batch.Note(c.peers.AppendMarks(nil, true))
+	for _, l := range c.lanes {
+		for _, s := range l.slots {
+			if s.replica != nil {
+				c.batch.Restate(s.replica.Log())
+				checkpoint.Summaries = append(checkpoint.Summaries, s.replica.Summary().Encode())
+			}
+		}
+	}
+	c.batch.Flush(c.log)
+	finish := c.config.Store.BeginCheckpoint(checkpoint)
+
+	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
+	jobs.milestones = append(jobs.milestones, milestone{jobs.restatedAt, jobs.entriesApplied})
+	jobs.restatedSize = c.log.End() - jobs.restatedAt
+	c.afterSync(func() { c.host.Go(finish, c.truncateLog) })
+}
+
+// retainFrom returns first, or a later position if the entries since are too many.
+// Each has a place in memory, and a log of small entries has millions.
+func (c *Core) retainFrom(first uint64) uint64 {
+	jobs, limit := &c.storeJobs, c.config.RetainedEntries
+	for len(jobs.milestones) > 1 {
+		oldest, next := jobs.milestones[0], jobs.milestones[1]
+		tooMany := limit > 0 && jobs.entriesApplied-oldest.entriesApplied > limit
+		if !tooMany && next.position > first {
+			break
+		}
+		jobs.milestones, jobs.retainFrom = jobs.milestones[1:], next.position
+	}
+	return max(first, jobs.retainFrom)
+}
+
+// truncateLog drops the part of the log that neither recovery nor a lagging follower is likely to need.
+func (c *Core) truncateLog() {
+	end, retained := c.log.End(), c.config.RetainedLog
+	first := min(c.storeJobs.replayFrom, c.retainFrom(end-min(end, retained)))
+	for _, position := range c.snapshots.sending {
+		if end-position <= snapshotRetention*retained {
+			first = min(first, position)
+		}
+	}
+	for _, l := range c.lanes {
+		l.shards.LogStart = max(l.shards.LogStart, first)
+		for _, s := range l.slots {
+			if s.replica != nil {
+				s.replica.Log().Trim(first)
+			}
+		}
+	}
+	c.host.Go(func() error { return c.log.DropBefore(first) }, func() { c.storeJobs.running = false })
+}

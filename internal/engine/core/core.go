@@ -1,0 +1,114 @@
+// Package core is one node as a deterministic state machine.
+//
+// It runs in rounds. A round takes all that has arrived since the last, works
+// through it shard by shard, and ends with one sync of the shared log and one
+// packet to each peer. A shard sees too few writes to batch them, so this
+// batching across shards is what makes a write cheap.
+//
+// The core has no goroutines, sockets or clocks. A Host supplies those: package
+// node in production, and package sim under test.
+//
+// Start with round.go. A round hands packets (receive.go) and calls to lanes
+// (lane.go), and a lane to its shards' slots (slot.go). The other files are what
+// the node does for all its shards together.
+package core
+
+import (
+	"log/slog"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/clock"
+	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/wal"
+)
+
+// Host does the core's waiting for it. Apart from Parallel, its methods return
+// at once. Each done function comes back in the Input of a later round.
+type Host interface {
+	// Send takes over a packet, which may be lost.
+	Send(to cluster.NodeID, packet []byte)
+	// Sync asks for the log to be synced. The result comes back as Input.Synced.
+	Sync()
+	// Go runs work that waits for the disk. If it fails, the node must stop.
+	Go(work func() error, done func())
+	// Load is Go for the reads that calls need. Thousands may wait, but never ahead of other work.
+	Load(read func() error, done func())
+	// SendSnapshot streams a snapshot to a node's ReceiveSnapshot, and closes it.
+	SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, done func(installed bool))
+	// Parallel calls work(0) to work(n-1), on up to width goroutines, and waits for them.
+	Parallel(n, width int, work func(i int))
+}
+
+// Config is what a core is made of.
+type Config struct {
+	Self cluster.NodeID
+	Map  *cluster.Map
+	Host Host
+
+	// Identity gains a run, whose nonce is Nonce. SaveIdentity makes it durable.
+	Identity     *identity.Identity
+	Nonce        uint64
+	SaveIdentity func(identity.Identity) error
+
+	Log        wal.Config
+	Store      state.Store
+	Checkpoint state.Checkpoint
+	Cache      owner.Cache
+	WarmUp     owner.WarmUp
+
+	// CheckpointSize is how much may be applied or logged between checkpoints.
+	// It bounds the store's buffers and the time that a restart takes.
+	CheckpointSize int64
+	// RetainedLog is how much log is kept for followers that have been away.
+	RetainedLog uint64
+	// RetainedEntries, if set, keeps less than that where entries are small.
+	RetainedEntries uint64
+
+	Logger *slog.Logger
+}
+
+// Core is one node. Its methods must be called from one goroutine at a time,
+// except where they say otherwise.
+type Core struct {
+	config Config
+	host   Host
+	layout *cluster.Map
+
+	now   clock.Now
+	clock *clock.Clock
+	peers *lease.Table
+	log   *wal.Log
+	// batch is for what the node logs as a whole.
+	batch raftlog.Batch
+
+	lanes    [wire.Lanes]*lane
+	outboxes [wire.Lanes]wire.Outbox
+	// slots is indexed by shard.
+	slots []*slot
+	// backlogs is indexed by node.
+	backlogs []backlog
+
+	round     round
+	standing  standing
+	syncs     syncs
+	storeJobs storeJobs
+	fetches   fetches
+	snapshots snapshots
+}
+
+// Close closes the log. The store is the caller's.
+func (c *Core) Close() error { return c.log.Close() }
+
+// Log returns the shared log, for the host to sync.
+func (c *Core) Log() *wal.Log { return c.log }
+
+// Now returns the time of the last round.
+func (c *Core) Now() clock.Now { return c.now }
+
+// Walls returns what most of the nodes' wall clocks showed at the last round, or 0.
+func (c *Core) Walls() uint64 { return c.clock.Walls(c.now.Mono) }

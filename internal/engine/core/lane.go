@@ -1,0 +1,276 @@
+package core
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/engine/route"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// lane is a share of the node's shards that one goroutine works on at a time.
+type lane struct {
+	core   *Core
+	slots  []*slot
+	shards shard.Env
+	routes route.Env
+
+	// The round's input.
+	sections []section
+	calls    []admitted
+	loaded   []load
+
+	// dirty has the slots that must be flushed.
+	dirty []*slot
+	// restless has the slots with short timers running. Others are polled only when leases change.
+	restless []*slot
+	// lingering has the slots whose entries wait for more writes, oldest first.
+	lingering []lingering
+	// unsynced waits for the log, oldest first.
+	unsynced []unsynced
+	// spare is a delivered list, kept for its memory.
+	spare []shard.Unsynced
+	// turn is set while one of the slots takes its turn on a full link.
+	turn turn
+	// wishes, loads and removals are left for the core.
+	wishes   []wish
+	loads    []load
+	removals []shard.Summary
+}
+
+type admitted struct {
+	slot *slot
+	call *call.Call
+}
+
+type lingering struct {
+	slot   *slot
+	opened time.Duration
+}
+
+// load is an owner's read of the store.
+type load struct {
+	slot *slot
+	read func(state.Reader) error
+	done func()
+}
+
+// unsynced has the responses that may go once the log is synced to end.
+type unsynced struct {
+	end       uint64
+	responses []shard.Unsynced
+}
+
+func (c *Core) makeLanes() {
+	for i := range c.lanes {
+		l := &lane{core: c}
+		l.shards = shard.Env{
+			Owners: owner.Env{
+				Now:    &c.now,
+				Policy: once.Policy{Window: c.layout.Window, KeepOutcomes: c.layout.KeepOutcomes},
+				Cache:  c.config.Cache,
+				WarmUp: c.config.WarmUp,
+				Load:   l.queueLoad,
+				Route:  c.route,
+			},
+			Peers:   c.peers,
+			Map:     c.layout,
+			Store:   c.config.Store,
+			Doubted: c.config.Identity.InDoubt,
+			Nonce:   c.config.Nonce,
+			Outbox:  &c.outboxes[i],
+
+			MayReplicate: func(shard uint32, to cluster.NodeID) bool { return l.mayUse(shard, to, entries) },
+		}
+		l.routes = route.Env{
+			Self:    c.config.Self,
+			Now:     &c.now,
+			Peers:   c.peers,
+			Map:     c.layout,
+			Outbox:  &c.outboxes[i],
+			FirstID: c.config.Nonce,
+
+			MayForward: func(shard uint32, to cluster.NodeID) bool { return l.mayUse(shard, to, forwards) },
+			HasRoom:    func(to cluster.NodeID) bool { return l.hasRoom(to, forwards) },
+		}
+		c.lanes[i] = l
+	}
+	for id := range uint32(c.layout.Shards) {
+		l := c.lanes[wire.LaneOf(id)]
+		s := &slot{lane: l, shard: id, router: route.New(&l.routes, id)}
+		l.slots = append(l.slots, s)
+		c.slots = append(c.slots, s)
+	}
+}
+
+func (l *lane) hasWork() bool {
+	return len(l.sections)+len(l.calls)+len(l.loaded)+len(l.dirty) > 0 || l.hasSynced() ||
+		l.ripeAt() <= l.core.now.Mono
+}
+
+// ripeAt returns when the oldest lingering entry must be proposed.
+func (l *lane) ripeAt() time.Duration {
+	if len(l.lingering) == 0 {
+		return math.MaxInt64
+	}
+	return l.lingering[0].opened + l.core.round.linger
+}
+
+func (l *lane) hasSynced() bool {
+	return len(l.unsynced) > 0 && l.unsynced[0].end <= l.core.syncs.synced
+}
+
+// estimateWork returns the lane's work, in units of about one call.
+func (l *lane) estimateWork() int {
+	const bytesPerUnit = 128
+	work := len(l.calls) + len(l.loaded) + len(l.dirty)
+	for _, s := range l.sections {
+		work += len(s.data) / bytesPerUnit
+	}
+	if l.hasSynced() {
+		work += len(l.unsynced[0].responses) / 2
+	}
+	if l.core.round.changed {
+		work += len(l.slots)
+	}
+	return work
+}
+
+// run is a lane's part of a round. What frees resources comes before what takes them.
+func (l *lane) run() {
+	c := l.core
+	l.shards.Map, l.routes.Map = c.layout, c.layout
+	l.shards.Caution, l.shards.Linger = c.standing.caution, c.round.linger
+	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
+	l.shards.Owners.Backlogged = c.round.backlogged
+
+	if c.round.beat || c.round.changed {
+		l.poll()
+	}
+	l.deliverSynced()
+	for _, s := range l.sections {
+		l.receive(s)
+	}
+	for _, load := range l.loaded {
+		load.slot.loading--
+		load.done()
+		load.slot.touch()
+	}
+	for _, a := range l.calls {
+		a.slot.router.Submit(a.call)
+		a.slot.touch()
+	}
+	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
+
+	l.touchRipe()
+	l.flush()
+}
+
+// touchRipe has the entries proposed that have waited long enough for more writes.
+func (l *lane) touchRipe() {
+	for l.ripeAt() <= l.core.now.Mono {
+		s := l.lingering[0].slot
+		l.lingering, s.lingers = l.lingering[1:], false
+		s.touch()
+	}
+}
+
+// flush has the touched slots act, and adds what they logged to the shared log.
+func (l *lane) flush() {
+	c := l.core
+	// Flushing one slot may touch it again.
+	for i := 0; i < len(l.dirty); i++ {
+		l.dirty[i].flush()
+	}
+	l.dirty = l.dirty[:0]
+	l.shards.Batch.Flush(c.log)
+	if responses := l.shards.Unsynced; len(responses) > 0 {
+		l.unsynced = append(l.unsynced, unsynced{end: c.log.End(), responses: responses})
+		l.shards.Unsynced, l.spare = l.spare, nil
+	}
+}
+
+// poll runs the timers. It comes first, so that an owner that has just woken
+// from a pause gives up its shards before it looks at what was queued for it.
+func (l *lane) poll() {
+	r := &l.core.round
+	due := l.restless
+	if r.changed {
+		due = l.slots
+	}
+	for _, s := range due {
+		s.poll(r.changed)
+	}
+	l.restless = slices.DeleteFunc(l.restless, func(s *slot) bool {
+		s.restless = s.hasTimers()
+		return !s.restless
+	})
+	for n := r.beats.count - r.beats.due; n < r.beats.count; n++ {
+		for i := n % beatsPerTick; i < len(l.slots); i += beatsPerTick {
+			l.slots[i].tick()
+		}
+	}
+}
+
+func (l *lane) deliverSynced() {
+	for l.hasSynced() {
+		for _, u := range l.unsynced[0].responses {
+			if u.Synced() {
+				l.core.slots[u.Replica.Summary().Shard].touch()
+			}
+		}
+		l.spare = emptied(l.unsynced[0].responses)
+		l.unsynced = slices.Delete(l.unsynced, 0, 1)
+	}
+}
+
+func (l *lane) queueLoad(shard uint32, read func(state.Reader) error, done func()) {
+	s := l.core.slots[shard]
+	s.loading++
+	l.loads = append(l.loads, load{slot: s, read: read, done: done})
+}
+
+// collect hands what a run left behind to the core. It runs between lanes' runs.
+func (l *lane) collect() error {
+	c := l.core
+	if loads := l.loads; len(loads) > 0 {
+		l.loads = nil
+		readAll := func() error {
+			for _, load := range loads {
+				if err := load.read(c.config.Store); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		c.host.Load(readAll, func() { l.loaded = append(l.loaded, loads...) })
+	}
+	l.collectWishes()
+	for _, tombstone := range l.removals {
+		c.queueReplacement(replacement{summary: tombstone})
+	}
+	for _, node := range l.routes.Suspects {
+		c.peers.Suspect(node)
+	}
+	l.routes.Suspects = l.routes.Suspects[:0]
+	c.clock.Logged(l.shards.Time)
+	c.snapshots.wishes = append(c.snapshots.wishes, l.shards.Wishes...)
+	c.standing.rewatch = c.standing.rewatch || l.shards.Regrouped
+	l.removals, l.shards.Wishes, l.shards.Regrouped = nil, nil, false
+	c.fetches.waiting = append(c.fetches.waiting, l.shards.Fetchers...)
+	l.shards.Fetchers = emptied(l.shards.Fetchers)
+	return l.shards.Err
+}
+
+// emptied returns s with no elements, and nothing kept alive by its array.
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}

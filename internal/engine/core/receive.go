@@ -1,0 +1,140 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/route"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+// Packet is a packet from a peer. The core keeps its bytes.
+type Packet struct {
+	From cluster.NodeID
+	Data []byte
+}
+
+// section is the part of a packet that is about this lane's shards.
+type section struct {
+	from    cluster.NodeID
+	data    []byte
+	trusted bool
+}
+
+// receive takes a packet's heartbeat, and queues its sections for their lanes.
+func (c *Core) receive(p Packet) error {
+	packet, err := wire.Unpack(p.Data)
+	if err != nil || p.From == c.config.Self {
+		c.warnMalformed(p.From, err)
+		return nil
+	}
+	receipt, err := c.peers.Receive(p.From, &packet.Heartbeat, c.now.Mono)
+	if err != nil {
+		return err
+	}
+	if receipt.Prompt || c.settlesForTime(receipt.Age) {
+		c.clock.Observe(p.From, packet.Heartbeat.Clock, c.now.Mono)
+	}
+	for i, data := range packet.Sections {
+		if len(data) > 0 {
+			l := c.lanes[i]
+			l.sections = append(l.sections, section{from: p.From, data: data, trusted: receipt.Trusted})
+		}
+	}
+	return nil
+}
+
+func (c *Core) warnMalformed(from cluster.NodeID, err error) {
+	c.config.Logger.Warn("dropped a packet that makes no sense", "from", from, "error", err)
+}
+
+// receive gives a section's messages to their slots.
+func (l *lane) receive(s section) {
+	c := l.core
+	var m wire.Message
+	for r := codec.NewReader(s.data); r.More(); {
+		err := wire.ReadMessage(&r, &m)
+		if err != nil || int(m.Shard) >= len(c.slots) || c.slots[m.Shard].lane != l {
+			c.warnMalformed(s.from, err)
+			return
+		}
+		c.slots[m.Shard].receive(s.from, s.trusted, &m)
+	}
+}
+
+// receive gives a message to the router or the replica.
+func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
+	s.touch()
+	switch m.Kind {
+	case wire.Forward:
+		s.router.Forwarded(from, m.ID, m.Request)
+	case wire.Reply:
+		s.router.Replied(from, m.ID, m.Response)
+	case wire.WhoOwns:
+		s.router.Asked(from)
+	case wire.Owner:
+		s.router.Told(from, route.Hint{Node: m.Node, Term: m.Term})
+	case wire.HowFar:
+		if trusted {
+			s.tellHowFar(from, m.ID)
+		}
+	case wire.StillLeads:
+		if replica := s.flushedReplica(); replica == nil || !replica.Reassure(membership.ReplicaID(m.ID)) {
+			s.lane.shards.Outbox.Send(from, &wire.Message{Kind: wire.LeadsNot, Shard: s.shard, ID: m.ID, Term: m.Term})
+		}
+	case wire.Raft:
+		if trusted && membership.ReplicaID(m.Raft.From).Node() == from {
+			s.step(&m.Raft)
+		}
+	default:
+		if trusted && s.replica != nil {
+			s.receiveFromReplica(from, m)
+		}
+	}
+}
+
+// step passes on a message from another replica. One for a replica that this
+// disk has held and knows nothing of proves that the disk went back in time.
+// That replica may have voted, so it can only be replaced, as on a lost disk.
+func (s *slot) step(m *wire.RaftMessage) {
+	env, to := &s.lane.shards, membership.ReplicaID(m.To)
+	if to > s.lastReplica && m.HeldBy == s.lane.core.config.Identity.Disk {
+		env.Err = cmp.Or(env.Err, fmt.Errorf("%w: it lacks replica %v of shard %d", identity.ErrStale, to, s.shard))
+	} else if s.replica != nil {
+		s.replica.Step(m)
+	}
+}
+
+func (s *slot) tellHowFar(to cluster.NodeID, id uint64) {
+	answer := wire.Message{Kind: wire.ThisFar, Shard: s.shard, ID: id}
+	if s.replica != nil {
+		answer.Term, answer.Last = s.replica.HowFar()
+	} else if s.lane.core.storeJobs.running {
+		// The replica may only be stopped for a snapshot. The question will come again.
+		return
+	}
+	s.lane.shards.Outbox.Send(to, &answer)
+}
+
+func (s *slot) receiveFromReplica(from cluster.NodeID, m *wire.Message) {
+	switch id := membership.ReplicaID(m.ID); m.Kind {
+	case wire.ThisFar:
+		if m.ID == s.lane.shards.Nonce {
+			s.replica.ToldHowFar(from, m.Term, m.Last)
+		}
+	case wire.LeadsNot:
+		s.flushedReplica().ToldLeadsNot(from, m.Term)
+	case wire.IsMember:
+		s.replica.AskedIfMember(id)
+	case wire.Removed:
+		// This is the only proof on which a replica is deleted. What the catalog says is not.
+		if id == s.replica.Summary().Replica {
+			s.lane.removals = append(s.lane.removals, shard.Tombstone(s.shard, id))
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// replacement swaps a replica for one made from a snapshot, or for a tombstone.
+type replacement struct {
+	summary shard.Summary
+	// data and reply are nil for a tombstone.
+	data  state.Staged
+	reply func(installed bool)
+	// log is the replica's own, if it is being replaced by a later state of itself.
+	log *raftlog.Log
+	// purge is set if the state that is replaced may hold records that expire.
+	purge bool
+}
+
+// ReceiveSnapshot takes a snapshot that has been staged. Reply gets true once
+// the replica durably holds at least the snapshot's state. The caller bounds
+// how many are waiting.
+func (c *Core) ReceiveSnapshot(summary shard.Summary, data state.Staged, reply func(installed bool)) {
+	r := replacement{summary: summary, data: data, reply: reply}
+	if int(summary.Shard) >= len(c.slots) || summary.IsTombstone() || c.standing.caution == shard.Holding {
+		c.decline(r, false)
+		return
+	}
+	c.queueReplacement(r)
+}
+
+func (c *Core) queueReplacement(r replacement) {
+	jobs := &c.storeJobs
+	same := func(queued replacement) bool { return queued.data == nil && queued.summary.Shard == r.summary.Shard }
+	if r.data != nil || !slices.ContainsFunc(jobs.queued, same) {
+		jobs.queued = append(jobs.queued, r)
+	}
+}
+
+// replace starts the queued replacements, at most one for each shard.
+func (c *Core) replace() {
+	jobs := &c.storeJobs
+	var batch, later []replacement
+	var swaps []state.Replacement
+	taken := make(map[uint32]bool)
+	for _, r := range jobs.queued {
+		switch {
+		case taken[r.summary.Shard] || c.slots[r.summary.Shard].loading > 0:
+			later = append(later, r)
+		case c.accept(&r):
+			taken[r.summary.Shard] = true
+			batch = append(batch, r)
+			swaps = append(swaps, state.Replacement{Summary: r.summary.Encode(), Data: r.data, Purge: r.purge})
+		}
+	}
+	jobs.queued = later
+	if len(batch) == 0 {
+		return
+	}
+	jobs.running = true
+	c.host.Go(func() error { return c.config.Store.Replace(swaps) }, func() {
+		jobs.running = false
+		for _, r := range batch {
+			c.replaced(r)
+		}
+	})
+}
+
+// accept decides whether r should go ahead, and if so stops the replica that it replaces.
+func (c *Core) accept(r *replacement) bool {
+	s, id := c.slots[r.summary.Shard], r.summary.Replica
+	exists := s.replica != nil && s.lastReplica == id
+	member, listed := r.summary.Group.Member(id)
+	ours := listed && id.Node() == c.config.Self && member.Disk == c.config.Identity.Disk
+
+	switch {
+	case r.data == nil:
+		if !exists {
+			return false
+		}
+	case ours && exists:
+		r.log = s.replica.Log()
+		if r.log.Contains(r.summary.Applied) || r.log.Hard.Commit >= r.summary.Applied.Index {
+			// The log may hold acknowledged entries beyond the snapshot, so it must stay.
+			c.decline(*r, true)
+			return false
+		}
+	case !ours || id <= s.lastReplica || member.Votes():
+		// A replica starts only once, and as a learner. Otherwise it could forget a vote.
+		c.decline(*r, false)
+		return false
+	}
+	if s.replica != nil {
+		r.purge = r.summary.Expiring || s.replica.Summary().Expiring
+		s.stop()
+	}
+	return true
+}
+
+func (c *Core) decline(r replacement, haveIt bool) {
+	discard := func() error {
+		r.data.Discard()
+		return nil
+	}
+	c.host.Go(discard, func() {
+		c.afterSync(func() { r.reply(haveIt) })
+	})
+}
+
+// replaced starts the new replica, whose state is now durable in the store.
+func (c *Core) replaced(r replacement) {
+	if r.summary.IsTombstone() {
+		return
+	}
+	log := r.log
+	if log == nil {
+		log = raftlog.New(r.summary.Shard, uint64(r.summary.Replica), r.summary.Applied)
+	}
+	log.Restart(r.summary.Applied)
+	c.slots[r.summary.Shard].start(r.summary, log)
+	c.afterSync(func() { r.reply(true) })
+}

@@ -1,0 +1,98 @@
+package core
+
+import (
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/route"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+)
+
+// Hint returns the latest owner of a shard that this node has heard of. Any goroutine may call it.
+func (c *Core) Hint(shard uint32) route.Hint { return c.slots[shard].router.Hint() }
+
+// Replica returns this node's replica of a shard, or nil. The caller must not change it.
+func (c *Core) Replica(shard uint32) *shard.Replica { return c.slots[shard].replica }
+
+// route answers a client's question about a shard that this node owns.
+func (c *Core) route(shard uint32) *api.Route {
+	name := func(id cluster.NodeID) string {
+		node, _ := c.layout.Node(id)
+		return node.Name
+	}
+	owned := c.slots[shard].replica.Describe()
+	route := &api.Route{Shard: shard, Owner: name(c.config.Self), Term: owned.Term}
+	for _, id := range owned.Voters {
+		route.Replicas = append(route.Replicas, name(id))
+	}
+	return route
+}
+
+// Report says what the node holds and owns.
+func (c *Core) Report() cluster.Report {
+	report := cluster.Report{Node: c.config.Self, Ready: c.Ready() == nil}
+	for _, l := range c.lanes {
+		report.Traffic.Duplicates += l.shards.Owners.Stats.Duplicates
+	}
+	for _, s := range c.slots {
+		if s.replica == nil {
+			continue
+		}
+		report.Replicas++
+		if s.replica.Owns() {
+			report.Owned = append(report.Owned, s.replica.Describe())
+		}
+	}
+	return report
+}
+
+// Stats are a node's figures. None is by shard or by client.
+type Stats struct {
+	// These count from the node's start.
+	Decided, Duplicates, HeadLoads, Finds      uint64
+	EntriesApplied, Elections, Reigns, Wakes   uint64
+	Forwards, Bounces, Parks, Merges, Searches uint64
+	SnapshotsSent, LogBytes                    uint64
+
+	// These are as of now.
+	Replicas, Owned, Remembered, Parked, Backlogged, SnapshotsWaiting uint64
+}
+
+// Stats returns the node's figures.
+func (c *Core) Stats() Stats {
+	stats := Stats{
+		SnapshotsSent:    c.snapshots.sent,
+		SnapshotsWaiting: uint64(len(c.snapshots.wishes) + len(c.snapshots.sending)),
+		LogBytes:         c.log.End(),
+	}
+	for _, l := range c.lanes {
+		owners, shards, routes := &l.shards.Owners.Stats, &l.shards.Stats, &l.routes.Stats
+		stats.Decided += owners.Decided
+		stats.Duplicates += owners.Duplicates
+		stats.HeadLoads += owners.HeadLoads
+		stats.Finds += owners.Finds
+		stats.EntriesApplied += shards.EntriesApplied
+		stats.Elections += shards.Elections
+		stats.Wakes += shards.Wakes
+		stats.Reigns += shards.Reigns
+		stats.Forwards += routes.Forwards
+		stats.Bounces += routes.Bounces
+		stats.Parks += routes.Parks
+		stats.Merges += routes.Merges
+		stats.Searches += routes.Searches
+	}
+	for _, s := range c.slots {
+		stats.Parked += uint64(s.router.Parked())
+		if s.waits[entries] || s.waits[forwards] {
+			stats.Backlogged++
+		}
+		if s.replica == nil {
+			continue
+		}
+		stats.Replicas++
+		if s.replica.Owns() {
+			stats.Owned++
+			stats.Remembered += uint64(s.replica.Remembered())
+		}
+	}
+	return stats
+}

@@ -1,0 +1,167 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// Input is all that has arrived since the last round.
+type Input struct {
+	// Mono is above 0, and never goes back. Wall is in microseconds since 1970.
+	Mono time.Duration
+	Wall uint64
+	// Linger is how long a busy shard's entry may wait for more writes to share its cost.
+	Linger time.Duration
+	// Backlogged means that clients have lately had to wait to get in.
+	Backlogged bool
+
+	// Calls must have passed Check, and have a key.
+	Calls   []*call.Call
+	Packets []Packet
+	// Gone lists nodes whose processes have ended, or whose machines have fallen silent.
+	Gone []cluster.NodeID
+	// Relinked lists nodes with a new connection, to or from this one.
+	Relinked []cluster.NodeID
+	// Synced is how far the log is known to be synced.
+	Synced uint64
+	// Done has the done functions of finished work, and anything else that must run between rounds.
+	Done []func()
+	// Map is the catalog's newest, or nil.
+	Map *cluster.Map
+}
+
+// round is what one round's steps pass to each other.
+type round struct {
+	beats      beats
+	linger     time.Duration
+	backlogged bool
+	// beat is set if timers are due, and changed if some node's standing is new.
+	beat, changed bool
+
+	busy []*lane
+	to   []cluster.NodeID
+}
+
+// Round runs one round. After an error the node must stop.
+func (c *Core) Round(in *Input) error {
+	c.now, c.round.linger = c.clock.At(in.Mono), in.Linger
+	c.round.backlogged = in.Backlogged
+	c.round.beat = c.round.beats.advance(in.Mono)
+	if in.Map != nil {
+		c.takeMap(in.Map)
+	}
+	c.noteSynced(in.Synced)
+	for _, done := range in.Done {
+		done()
+	}
+	for _, packet := range in.Packets {
+		if err := c.receive(packet); err != nil {
+			return err
+		}
+	}
+	for _, node := range in.Gone {
+		c.peers.Gone(node, in.Mono)
+	}
+	for _, node := range in.Relinked {
+		c.peers.Relinked(node, in.Mono)
+	}
+	c.updateStanding(in.Wall)
+	for _, call := range in.Calls {
+		c.admit(call)
+	}
+
+	if err := c.runLanes(); err != nil {
+		return err
+	}
+	if err := c.drainBacklogs(); err != nil {
+		return err
+	}
+
+	c.startFetches()
+	c.sendSnapshots()
+	c.startStoreJob()
+	c.requestSync()
+	c.sendPackets(in.Wall)
+	c.round.beats.schedule(c.resting())
+	return nil
+}
+
+// takeMap has the owners act on their new placements at once.
+func (c *Core) takeMap(next *cluster.Map) {
+	for _, s := range c.slots {
+		if s.replica != nil && next.Placements[s.shard].Revision != c.layout.Placements[s.shard].Revision {
+			s.replica.PlacedAnew()
+			s.touch()
+		}
+	}
+	c.layout, c.standing.rewatch = next, true
+}
+
+// NextRound returns when a round is due even if nothing arrives.
+func (c *Core) NextRound() time.Duration {
+	next := c.round.beats.next
+	for _, l := range c.lanes {
+		if l.hasWork() {
+			return c.now.Mono
+		}
+		next = min(next, l.ripeAt())
+	}
+	return next
+}
+
+// admit queues a client's call for its shard's lane.
+func (c *Core) admit(next *call.Call) {
+	if c.now.Cluster == 0 {
+		next.Refuse(api.Cause_NOT_SERVING, "this node is starting, and has not reached the others yet")
+		return
+	}
+	next.Deadline = c.now.Mono + call.Patience
+	s := c.slots[api.ShardOf(next.Request.Key(), len(c.slots))]
+	s.lane.calls = append(s.lane.calls, admitted{slot: s, call: next})
+}
+
+// runLanes works through the shards. Lanes share nothing that they change, so they run side by side.
+func (c *Core) runLanes() error {
+	r := &c.round
+	r.busy = r.busy[:0]
+	work := 0
+	for _, l := range c.lanes {
+		if r.beat || r.changed || l.hasWork() {
+			r.busy = append(r.busy, l)
+			work += l.estimateWork()
+		}
+	}
+	// Waking a goroutine costs about as much as a few calls, so each should get many.
+	const workPerGoroutine = 48
+	c.host.Parallel(len(r.busy), 1+work/workPerGoroutine, func(i int) { r.busy[i].run() })
+
+	for _, l := range r.busy {
+		if err := l.collect(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendPackets sends one packet to each node that has messages waiting or is due a heartbeat.
+func (c *Core) sendPackets(wall uint64) {
+	to := c.peers.Due(c.round.to[:0])
+	for i := range c.outboxes {
+		to = append(to, c.outboxes[i].To...)
+		c.outboxes[i].To = c.outboxes[i].To[:0]
+	}
+	slices.Sort(to)
+	for _, node := range slices.Compact(to) {
+		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
+		heartbeat.Clock = c.clock.Read(c.now.Mono, wall)
+		packet := wire.Pack(node, &heartbeat, &c.outboxes)
+		c.peers.Sent(node, len(packet))
+		c.host.Send(node, packet)
+	}
+	c.round.to = to
+}

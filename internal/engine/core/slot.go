@@ -1,0 +1,104 @@
+package core
+
+import (
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/route"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+)
+
+// slot is one shard on this node: always a router, and sometimes a replica.
+type slot struct {
+	lane  *lane
+	shard uint32
+	// These are set while the slot is in its lane's list of that name.
+	dirty, restless, lingers bool
+	// waits is set while the slot is in a backlog with that cargo.
+	waits [cargoes]bool
+
+	router  *route.Router
+	replica *shard.Replica
+	// loading counts the reads of the store under way. The shard's data must stay until they end.
+	loading int
+	// lastReplica is the latest that this disk has held. No earlier one may ever be made here.
+	lastReplica membership.ReplicaID
+}
+
+// start gives the slot a replica.
+func (s *slot) start(summary shard.Summary, log *raftlog.Log) {
+	env := &s.lane.shards
+	if len(log.Unapplied()) == 0 {
+		// The shared log may know nothing of this log yet.
+		env.Batch.Restate(log)
+	}
+	s.replica, s.lastReplica = shard.New(env, summary, log), summary.Replica
+	s.router.Local = s.replica
+	env.Regrouped = true
+	s.touch()
+}
+
+// stop takes the replica away, and routes its calls elsewhere.
+func (s *slot) stop() {
+	replica := s.replica
+	replica.Close()
+	s.replica, s.router.Local = nil, nil
+	s.router.Return(replica.TakeReturned())
+	s.lane.shards.Regrouped = true
+	s.touch()
+}
+
+// touch has the slot flushed before the lane's run ends.
+func (s *slot) touch() {
+	if !s.dirty {
+		s.dirty = true
+		s.lane.dirty = append(s.lane.dirty, s)
+	}
+}
+
+func (s *slot) flush() {
+	s.dirty = false
+	if replica := s.replica; replica != nil {
+		replica.Flush()
+		s.router.Return(replica.TakeReturned())
+		s.router.Update()
+		if replica.HasNewCalls() {
+			s.touch()
+		} else if opened, ok := replica.Lingering(); ok && !s.lingers {
+			s.lingers = true
+			s.lane.lingering = append(s.lane.lingering, lingering{slot: s, opened: opened})
+		}
+	}
+	if !s.restless && s.hasTimers() {
+		s.restless = true
+		s.lane.restless = append(s.lane.restless, s)
+	}
+}
+
+func (s *slot) hasTimers() bool {
+	return s.router.Busy() || s.replica != nil && s.replica.HasTimers()
+}
+
+func (s *slot) poll(changed bool) {
+	if replica := s.flushedReplica(); replica != nil {
+		replica.Poll(changed)
+	}
+	if s.router.Busy() {
+		s.router.Poll()
+	}
+	s.touch()
+}
+
+func (s *slot) tick() {
+	if replica := s.flushedReplica(); replica != nil {
+		replica.Tick()
+		s.touch()
+	}
+}
+
+// flushedReplica flushes the replica if need be. Its timers go by its role, which is known as of its last flush.
+func (s *slot) flushedReplica() *shard.Replica {
+	if s.replica != nil && s.dirty {
+		s.replica.Flush()
+	}
+	return s.replica
+}

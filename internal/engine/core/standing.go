@@ -1,0 +1,208 @@
+package core
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+)
+
+const (
+	// holdTime is how long a starting node waits for every peer's word on its
+	// disk, before it goes on with those that have answered.
+	holdTime = time.Second
+	// maxUnsynced bounds the log's bytes in memory.
+	maxUnsynced = 128 << 20
+	// maxCheckpointsBehind bounds the store's buffers, in checkpoints.
+	maxCheckpointsBehind = 3
+)
+
+// standing is how the node as a whole is doing.
+type standing struct {
+	started   time.Duration
+	caution   shard.Caution
+	congested bool
+	leaving   bool
+
+	// watched are the nodes that we share shards with.
+	watched []cluster.NodeID
+	rewatch bool
+
+	// awaited are the shards that were placed here when the node started, and have not caught up yet.
+	awaited []uint32
+}
+
+func (c *Core) startStanding() {
+	c.standing = standing{caution: shard.Holding}
+	for id, placement := range c.layout.Placements {
+		if slices.Contains(placement.Nodes, c.config.Self) {
+			c.standing.awaited = append(c.standing.awaited, uint32(id))
+		}
+	}
+	c.watch()
+}
+
+// updateStanding settles the node's clock, its trust in its disk, and its leases for this round.
+func (c *Core) updateStanding(wall uint64) {
+	s := &c.standing
+	if s.started == 0 {
+		s.started = c.now.Mono
+	}
+	waited := c.hasWaited()
+
+	if c.round.beat || c.now.Cluster == 0 {
+		heard := c.clock.Heard()
+		c.clock.Adjust(c.now.Mono, wall, heard >= len(s.watched) || waited && heard > 0)
+		c.now = c.clock.At(c.now.Mono)
+	}
+	if c.round.beat {
+		if s.rewatch {
+			c.watch()
+		}
+		c.checkCaughtUp()
+		c.liftDoubt()
+	}
+	before := s.caution
+	c.updateCaution(waited)
+
+	unsynced := c.log.End() - c.syncs.synced
+	s.congested = unsynced > maxUnsynced || c.config.Store.Buffered() > maxCheckpointsBehind*c.config.CheckpointSize
+
+	c.judgeDisk()
+	own := lease.Condition{
+		Fit:     s.caution != shard.Holding && !c.syncs.stalled,
+		Slow:    c.now.Mono < c.syncs.slowUntil,
+		Ready:   len(s.awaited) == 0,
+		Leaving: s.leaving,
+	}
+	c.round.changed = c.peers.Advance(c.now.Mono, own) || s.caution != before
+}
+
+// settlesForTime reports whether a late reading of the time will do. A node that has had no prompt one
+// would otherwise never serve among overloaded peers. Its time may then be behind, by under half the window's grace.
+func (c *Core) settlesForTime(age time.Duration) bool {
+	return c.now.Cluster == 0 && c.hasWaited() && age > 0 && age < min(lease.Duration, c.layout.Window/30)
+}
+
+func (c *Core) hasWaited() bool {
+	return c.standing.started != 0 && c.now.Mono-c.standing.started >= holdTime
+}
+
+func (c *Core) updateCaution(waited bool) {
+	s, id := &c.standing, c.config.Identity
+	if s.caution == shard.Trusting || c.now.Cluster == 0 {
+		return
+	}
+	switch vouched := c.peers.AllAnswered(); {
+	case vouched || waited && !id.InDoubt:
+		s.caution = shard.Trusting
+	case waited:
+		s.caution = shard.InDoubt
+	}
+}
+
+// liftDoubt clears the disk's name once every replica has made up for whatever it may have lost.
+func (c *Core) liftDoubt() {
+	id := c.config.Identity
+	inDoubt := func(s *slot) bool { return s.replica != nil && s.replica.InDoubt() }
+	if !id.InDoubt || !c.Trusted() || c.storeJobs.running || slices.ContainsFunc(c.slots, inDoubt) {
+		return
+	}
+	id.Clear()
+	for _, l := range c.lanes {
+		l.shards.Doubted = false
+	}
+	cleared := *id
+	c.afterSync(func() { c.host.Go(func() error { return c.config.SaveIdentity(cleared) }, func() {}) })
+}
+
+// watch works out which nodes we need heartbeats from.
+func (c *Core) watch() {
+	self := c.config.Self
+	peers := make(map[cluster.NodeID]bool)
+	for _, s := range c.slots {
+		placed := c.layout.Placements[s.shard].Nodes
+		if s.replica == nil && !slices.Contains(placed, self) {
+			continue
+		}
+		for _, node := range placed {
+			peers[node] = true
+		}
+		if s.replica != nil {
+			for _, m := range s.replica.Summary().Group.Members {
+				peers[m.ID.Node()] = true
+			}
+		}
+	}
+
+	// A node that shares no shard takes the time from some that hold one. Idle
+	// nodes that followed each other could keep a time of their own.
+	delete(peers, self)
+	for i := 0; i < len(c.slots) && len(peers) == 0; i++ {
+		for _, node := range c.layout.Placements[(int(self)+i)%len(c.slots)].Nodes {
+			peers[node] = true
+		}
+		delete(peers, self)
+	}
+
+	var watched []cluster.NodeID
+	for _, node := range c.layout.Nodes {
+		if peers[node.ID] {
+			watched = append(watched, node.ID)
+		}
+	}
+	c.standing.watched, c.standing.rewatch = watched, false
+	c.peers.Watch(watched)
+}
+
+func (c *Core) checkCaughtUp() {
+	c.standing.awaited = slices.DeleteFunc(c.standing.awaited, func(id uint32) bool {
+		replica := c.slots[id].replica
+		return replica != nil && replica.Ready() || !slices.Contains(c.layout.Placements[id].Nodes, c.config.Self)
+	})
+}
+
+// Why a node is not ready.
+var (
+	errStarting   = errors.New("waiting to hear from the other nodes")
+	errInDoubt    = errors.New("this disk may be an old copy: waiting for every peer's word on it")
+	errCatchingUp = errors.New("replicas are catching up, or their shards have no owner yet")
+	errIsolated   = errors.New("cut off from the other nodes")
+	errStalled    = errors.New("the disk has stopped syncing")
+	errLeaving    = errors.New("stopping")
+)
+
+// Ready returns nil if the node serves, and its replicas have caught up and vote.
+func (c *Core) Ready() error {
+	switch s := &c.standing; {
+	case s.leaving:
+		return errLeaving
+	case s.caution == shard.Holding:
+		return errStarting
+	case s.caution == shard.InDoubt:
+		return errInDoubt
+	case c.peers.Isolated():
+		return errIsolated
+	case c.syncs.stalled:
+		return errStalled
+	case len(s.awaited) > 0:
+		return errCatchingUp
+	}
+	return nil
+}
+
+// Trusted reports whether the node has found no reason to doubt its disk.
+func (c *Core) Trusted() bool { return c.standing.caution == shard.Trusting }
+
+// Leave makes the node hand its shards over and stand for no more.
+func (c *Core) Leave() { c.standing.leaving = true }
+
+// Left reports whether the node leads no shard that another node might take over.
+func (c *Core) Left() bool {
+	staying := func(node cluster.NodeID) bool { return c.peers.Live(node) && !c.peers.Condition(node).Leaving }
+	leads := func(s *slot) bool { return s.replica != nil && s.replica.Leads() }
+	return !slices.ContainsFunc(c.standing.watched, staying) || !slices.ContainsFunc(c.slots, leads)
+}

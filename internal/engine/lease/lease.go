@@ -1,0 +1,264 @@
+// Package lease tracks which nodes are live, from heartbeats between pairs of nodes.
+//
+// An owner holds its lease while it and a majority of its shard are
+// live. The lease says who may accept work and when a successor may stand. It
+// decides no answer: the Raft term is the fence, so a wrong guess here only costs time.
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+const (
+	// Interval is how often a node sends something to each peer that watches it.
+	Interval = 100 * time.Millisecond
+	// Duration is how long contact lasts, from when we sent the heartbeat that was
+	// echoed. Packets that sat in a queue therefore prove nothing.
+	Duration = time.Second
+	// promptEcho is the oldest echo that shows a peer to be keeping up, and its clock reading to be fresh.
+	promptEcho = 300 * time.Millisecond
+	// A node that has not been live for lostTime is lost. If the fault were in
+	// our own links, our other leases would have lapsed by then too.
+	lostTime = Duration
+	// maxLateness is how old echoes may get, while nodes are missing, before contact ends all the same.
+	maxLateness = 4 * Duration
+	// A suspect that echoes nothing for suspectTime is down. It is forgotten
+	// once nobody has had a use for it for suspectMemory.
+	suspectTime   = 500 * time.Millisecond
+	suspectMemory = 10 * time.Second
+)
+
+type peer struct {
+	id cluster.NodeID
+
+	// witnessed is the peer's latest mark. It moves to another boot only when
+	// that boot has seen it and lives up to it.
+	witnessed identity.Mark
+	unlogged  bool
+	// cleared is the peer's memory of us, once we have checked it.
+	cleared  identity.Mark
+	answered bool
+
+	// theirSent is the latest Sent from the witnessed boot, and echo their latest Echo.
+	theirSent, echo time.Duration
+	// echoedAt is when echo last moved on.
+	echoedAt   time.Duration
+	condition  Condition
+	goneAt     time.Duration
+	relinkedAt time.Duration
+
+	watched      bool
+	watchesUntil time.Duration
+	lastSent     time.Duration
+	// suspectedAt is set while we watch the peer only because an answer is overdue.
+	suspectedAt, suspectedUntil time.Duration
+	// owed is set when the peer needs to hear from us before the next heartbeat is due.
+	owed bool
+
+	inContact, live bool
+	// liveSince and liveUntil span the latest time that it was live.
+	liveSince, liveUntil time.Duration
+
+	window window
+}
+
+// Table is one node's view of its peers, and of itself.
+type Table struct {
+	identity *identity.Identity
+	self     *peer
+	peers    []*peer
+	byID     []*peer // with gaps
+	now      time.Duration
+	isolated bool
+	anyLost  bool
+	// anyBehind is set while this node or a watched one has yet to catch up.
+	anyBehind bool
+}
+
+// New returns the table of a node that has heard from nobody.
+func New(self cluster.NodeID, id *identity.Identity) *Table {
+	own := &peer{id: self, witnessed: id.Mark(0), answered: true, inContact: true}
+	return &Table{identity: id, self: own, byID: append(make([]*peer, self), own)}
+}
+
+func (t *Table) peer(id cluster.NodeID) *peer {
+	for len(t.byID) <= int(id) {
+		t.byID = append(t.byID, nil)
+	}
+	p := t.byID[id]
+	if p == nil {
+		p = &peer{id: id, window: newWindow()}
+		t.byID[id] = p
+		i, _ := slices.BinarySearchFunc(t.peers, id, func(p *peer, id cluster.NodeID) int { return cmp.Compare(p.id, id) })
+		t.peers = slices.Insert(t.peers, i, p)
+	}
+	return p
+}
+
+// Watch sets the nodes that we exchange heartbeats with even when idle.
+func (t *Table) Watch(nodes []cluster.NodeID) {
+	for _, p := range t.peers {
+		p.watched = false
+	}
+	for _, id := range nodes {
+		t.peer(id).watched = true
+	}
+}
+
+// Suspect watches a node until it echoes something sent from now on. Most nodes
+// that we forward to share no shard with us, and are not watched otherwise.
+func (t *Table) Suspect(id cluster.NodeID) {
+	p := t.peer(id)
+	if p.suspectedAt == 0 {
+		p.suspectedAt = t.now
+	}
+	p.suspectedUntil = t.now + suspectMemory
+}
+
+// Receipt says how far a packet may be believed.
+type Receipt struct {
+	// Trusted means that its sender's disk is not known to be stale, so its Raft messages count.
+	Trusted bool
+	// Prompt means that it was sent a moment ago.
+	Prompt bool
+	// Age is the most that it may be old, or 0 if that is not known.
+	Age time.Duration
+}
+
+// Receive takes a packet's heartbeat. An error proves that our own disk is stale.
+func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (Receipt, error) {
+	if err := t.identity.Check(h.Witnessed); err != nil {
+		return Receipt{}, err
+	}
+	p := t.peer(from)
+	knowsUs := h.Witnessed.SameBoot(t.self.witnessed)
+	if !knowsUs && (h.Witnessed != p.cleared || !p.answered) {
+		p.cleared, p.owed = h.Witnessed, true
+	}
+	p.answered = true
+	if h.Watching {
+		p.watchesUntil = now + Duration
+	}
+
+	if !h.Mark.SameBoot(p.witnessed) {
+		p.owed = p.owed || now-p.lastSent >= Interval/10 || h.Cleared == p.witnessed
+		if h.Cleared != p.witnessed {
+			return Receipt{}, nil
+		}
+		p.witnessed, p.unlogged = h.Mark, true
+		p.theirSent, p.echo, p.window = 0, 0, newWindow()
+	}
+	if h.Mark.Position > p.witnessed.Position {
+		p.witnessed.Position, p.unlogged = h.Mark.Position, true
+	}
+	if h.Sent > p.theirSent {
+		p.theirSent, p.condition = h.Sent, h.Condition
+	}
+	if !knowsUs || h.Echo == 0 {
+		return Receipt{Trusted: true}, nil
+	}
+	if p.echo == 0 {
+		// The peer is waiting for the same proof.
+		p.owed = true
+	}
+	if h.Echo > p.echo {
+		p.echo, p.echoedAt = h.Echo, now
+	}
+	p.window.heard(h.Sent, h.Echo, now)
+	age := now - h.Echo
+	return Receipt{Trusted: true, Prompt: age < promptEcho, Age: age}, nil
+}
+
+// Gone ends contact with a node whose process has ended, or whose machine has
+// fallen silent. Only an echo of something sent after now brings it back.
+func (t *Table) Gone(id cluster.NodeID, now time.Duration) {
+	t.peer(id).goneAt = now
+}
+
+// Relinked notes that earlier packets, to or from a node, may have been lost with their connection.
+func (t *Table) Relinked(id cluster.NodeID, now time.Duration) {
+	t.peer(id).relinkedAt = now
+}
+
+// Advance moves to a new moment, with our own condition. It reports whether any
+// node's standing changed.
+func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
+	t.now = now
+	if own != t.self.condition {
+		t.self.condition, changed = own, true
+		for _, p := range t.peers {
+			p.owed = p.owed || now < p.watchesUntil
+		}
+	}
+	t.self.setLive(own.Fit, now)
+
+	watching, heard := false, false
+	bearWith := t.anyLost || t.anyBehind
+	t.anyLost, t.anyBehind = false, !own.Ready
+	for _, p := range t.peers {
+		if p.echo >= p.suspectedAt || now >= p.suspectedUntil {
+			p.suspectedAt = 0
+		}
+		inContact := p.echo > p.goneAt && (now < p.echo+Duration || bearWith && p.onlyLate(now))
+		live := inContact && p.condition.Fit
+		changed = changed || inContact != p.inContact || live != p.live
+		p.inContact = inContact
+		p.setLive(live, now)
+		p.window.roundBegins(now)
+		watching = watching || p.watched
+		heard = heard || p.watched && inContact
+		t.anyLost = t.anyLost || p.watched && p.lost(now)
+		t.anyBehind = t.anyBehind || p.watched && !p.condition.Ready
+	}
+	t.isolated = watching && !heard
+	return changed
+}
+
+func (p *peer) setLive(live bool, now time.Duration) {
+	if live && !p.live {
+		p.liveSince = now
+	}
+	if live || p.live {
+		p.liveUntil = now
+	}
+	p.live = live
+}
+
+// onlyLate reports whether a peer's echoes are old, and yet have never stopped coming. It is
+// overloaded then, or its link is. While another is lost or catching up, nobody is likely to do better in its place.
+func (p *peer) onlyLate(now time.Duration) bool {
+	return p.inContact && now < p.echoedAt+Duration && now < p.echo+maxLateness
+}
+
+func (p *peer) lost(now time.Duration) bool { return now >= p.liveUntil+lostTime }
+
+// Due appends the peers that must be sent a packet now, even an empty one.
+func (t *Table) Due(nodes []cluster.NodeID) []cluster.NodeID {
+	for _, p := range t.peers {
+		regular := p.watched || p.suspectedAt != 0 || t.now < p.watchesUntil
+		if p.owed || regular && (p.lastSent == 0 || t.now.Truncate(Interval) > p.lastSent) {
+			nodes = append(nodes, p.id)
+		}
+	}
+	return nodes
+}
+
+// Heartbeat returns the heartbeat for a packet sent now, less its clock reading.
+func (t *Table) Heartbeat(to cluster.NodeID, synced uint64) Heartbeat {
+	p := t.peer(to)
+	p.lastSent, p.owed = t.now, false
+	return Heartbeat{
+		Mark:      t.identity.Mark(synced),
+		Witnessed: p.witnessed,
+		Cleared:   p.cleared,
+		Sent:      t.now,
+		Echo:      p.theirSent,
+		Watching:  p.watched || p.suspectedAt != 0,
+		Condition: t.self.condition,
+	}
+}

@@ -1,0 +1,182 @@
+package lease_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+type node struct {
+	*lease.Table
+	id     cluster.NodeID
+	disk   identity.Identity
+	synced uint64
+	own    lease.Condition
+}
+
+// pair is nodes 1 and 2, which watch each other.
+type pair struct {
+	*require.Assertions
+	a, b  *node
+	now   time.Duration
+	boots uint64
+}
+
+func newPair(t *testing.T) *pair {
+	p := &pair{Assertions: require.New(t), now: time.Minute}
+	p.a, p.b = &node{id: 1, disk: identity.Identity{Disk: 101}}, &node{id: 2, disk: identity.Identity{Disk: 102}}
+	p.boot(p.a)
+	p.boot(p.b)
+	return p
+}
+
+func (p *pair) boot(n *node) {
+	p.boots++
+	p.NoError(n.disk.Begin(p.boots, n.synced))
+	n.Table, n.own = lease.New(n.id, &n.disk), lease.Condition{Fit: true, Ready: true}
+	n.Watch([]cluster.NodeID{3 - n.id})
+	p.wait(0)
+}
+
+func (p *pair) wait(d time.Duration) {
+	p.now += d
+	for _, n := range []*node{p.a, p.b} {
+		if n.Table != nil {
+			n.Advance(p.now, n.own)
+		}
+	}
+}
+
+func (n *node) heartbeat() []byte {
+	h := n.Heartbeat(3-n.id, n.synced)
+	return h.Append(nil)
+}
+
+func (p *pair) deliver(to *node, packet []byte) (lease.Receipt, error) {
+	r := codec.NewReader(packet)
+	h := lease.ReadHeartbeat(&r)
+	p.NoError(r.Err())
+	defer p.wait(0)
+	return to.Receive(3-to.id, &h, p.now)
+}
+
+func (p *pair) send(from, to *node) lease.Receipt {
+	receipt, err := p.deliver(to, from.heartbeat())
+	p.NoError(err)
+	return receipt
+}
+
+func (p *pair) talk() {
+	for range 4 {
+		p.wait(time.Millisecond)
+		p.send(p.a, p.b)
+		p.send(p.b, p.a)
+	}
+}
+
+func livePair(t *testing.T) *pair {
+	p := newPair(t)
+	p.talk()
+	p.True(p.a.Live(2) && p.b.Live(1))
+	return p
+}
+
+func TestContactLapsesALeaseAfterTheEchoedHeartbeat(t *testing.T) {
+	p := livePair(t)
+	p.wait(lease.Duration - 1)
+	p.True(p.a.Live(2))
+	p.Equal(p.b.disk.Disk, p.a.Disk(2))
+
+	p.True(p.a.Advance(p.now+1, p.a.own), "the change must be reported")
+	p.True(p.a.Down(2) && p.a.Isolated())
+	p.Zero(p.a.Disk(2))
+	p.False(p.a.Down(3), "the silence of a node that is not watched tells nothing")
+}
+
+func TestOneWayCutEndsContactOnBothSides(t *testing.T) {
+	p := livePair(t)
+	for range lease.Duration / lease.Interval {
+		p.wait(lease.Interval)
+		p.send(p.a, p.b)
+	}
+	p.False(p.a.InContact(2))
+	p.False(p.b.InContact(1), "it hears its peer, and is not heard")
+}
+
+func TestQueuedHeartbeatDoesNotReviveASleeper(t *testing.T) {
+	p := livePair(t)
+	queued := p.b.heartbeat()
+	p.wait(20 * time.Second)
+	receipt, err := p.deliver(p.a, queued)
+	p.NoError(err)
+	p.False(receipt.Prompt || p.a.InContact(2))
+
+	p.talk()
+	p.True(p.a.Live(2))
+	p.False(p.a.LiveFor(2, time.Second))
+}
+
+func TestGoneEndsContactAtOnceDespiteLastWords(t *testing.T) {
+	p := livePair(t)
+	last := p.b.heartbeat()
+	p.a.Gone(2, p.now)
+	_, err := p.deliver(p.a, last)
+	p.NoError(err)
+	p.False(p.a.InContact(2))
+
+	p.boot(p.b)
+	p.talk()
+	p.True(p.a.Live(2))
+}
+
+func TestUnfitNodeIsInContactAndNotLive(t *testing.T) {
+	p := livePair(t)
+	overtaken := p.b.heartbeat()
+	p.b.own.Fit = false
+	p.talk()
+	_, err := p.deliver(p.a, overtaken)
+	p.NoError(err)
+	p.True(p.a.InContact(2))
+	p.False(p.a.Live(2) || p.b.Live(2))
+}
+
+func TestHeartbeatsAreDueOnceAnInterval(t *testing.T) {
+	p := livePair(t)
+	p.a.heartbeat()
+	p.Empty(p.a.Due(nil))
+	p.wait(lease.Interval)
+	p.Equal([]cluster.NodeID{2}, p.a.Due(nil))
+}
+
+func TestRestartedNodeIsTrustedOnlyOnceItHasMetItsMark(t *testing.T) {
+	p := livePair(t)
+	p.boot(p.b)
+	p.False(p.send(p.b, p.a).Trusted)
+	p.False(p.b.AllAnswered())
+	p.send(p.a, p.b)
+	p.True(p.b.AllAnswered())
+	p.True(p.send(p.b, p.a).Trusted)
+}
+
+func TestRollBackIsProvedByAWitnessThatHasItselfRestarted(t *testing.T) {
+	p := livePair(t)
+	p.b.synced = 900
+	p.talk()
+	marks := lease.Marks{}
+	p.NoError(marks.Replay(p.a.AppendMarks(nil, false)))
+	p.Empty(p.a.AppendMarks(nil, false), "nothing has changed since")
+	p.boot(p.a)
+	p.a.Restore(marks)
+
+	p.b.synced = 899
+	p.boot(p.b)
+	p.False(p.send(p.b, p.a).Trusted)
+	_, err := p.deliver(p.b, p.a.heartbeat())
+	p.ErrorIs(err, identity.ErrStale)
+}

@@ -1,0 +1,115 @@
+package lease
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+const (
+	// queueTime is how long our packets may queue on a full link. The rest of the
+	// lease is left for the way back, for lost packets and for slow rounds.
+	queueTime = 100 * time.Millisecond
+	// minWindow may be on its way whatever the link has carried lately.
+	minWindow = 4 << 10
+	// maxWindow is where a window starts, and stays until a link shows that it is full.
+	maxWindow = 16 << 20
+	// packetsPerWindow keeps a window from going in one packet. The peer's would
+	// too, and each link would stand idle while its echo came by the other.
+	packetsPerWindow = 4
+	// maxUnechoed bounds the packets that are told apart. Later ones are counted together.
+	maxUnechoed = 1024
+	// The rates of two clocks differ by less than one part in maxDrift.
+	maxDrift = 1000
+)
+
+// window is how many bytes may be on their way to a peer without making its echoes late.
+//
+// It answers only to the time that packets spend on the way there. A queue on the
+// way back is the peer's to cure. And slow rounds, at either end, mean that a
+// processor is short, which holding finished work back would only make worse.
+type window struct {
+	size int
+	// unechoed has the packets on their way, oldest first, and inFlight their bytes.
+	unechoed []sentPacket
+	inFlight int
+	// distance is the quickest round trip so far, which no queue is to blame for.
+	distance time.Duration
+	// lag turns the peer's clock into ours, plus the quickest way back. It is as of heardAt.
+	lag, heardAt time.Duration
+}
+
+type sentPacket struct {
+	// at is when its round began, and left when the next one did, or 0.
+	at, left time.Duration
+	// inFlight includes the packet's own size.
+	size, inFlight int
+}
+
+func newWindow() window { return window{size: maxWindow} }
+
+func (w *window) sent(size int, now time.Duration) {
+	w.inFlight += size
+	if len(w.unechoed) == maxUnechoed {
+		size += w.unechoed[maxUnechoed-1].size
+		w.unechoed = w.unechoed[:maxUnechoed-1]
+	}
+	w.unechoed = append(w.unechoed, sentPacket{at: now, size: size, inFlight: w.inFlight})
+}
+
+// roundBegins notes that the last round's packet has left.
+func (w *window) roundBegins(now time.Duration) {
+	if n := len(w.unechoed); n > 0 && w.unechoed[n-1].left == 0 {
+		w.unechoed[n-1].left = now
+	}
+}
+
+// heard takes a heartbeat's times. Packets up to the echoed one have arrived, or never will.
+func (w *window) heard(theirSent, echo, now time.Duration) {
+	if w.heardAt == 0 {
+		w.lag = now - theirSent
+	}
+	w.lag, w.heardAt = min(now-theirSent, w.lag+(now-w.heardAt)/maxDrift), now
+
+	count, size := 0, 0
+	for ; count < len(w.unechoed) && w.unechoed[count].at <= echo; count++ {
+		size += w.unechoed[count].size
+	}
+	if count == 0 {
+		return
+	}
+	echoed := w.unechoed[count-1]
+	w.unechoed = slices.Delete(w.unechoed, 0, count)
+	w.inFlight -= size
+	if trip := now - echoed.at; w.distance == 0 || trip < w.distance {
+		w.distance = min(trip, promptEcho)
+	}
+
+	// The next packet had been on its way for this long when the peer still lacked it.
+	var delay time.Duration
+	if len(w.unechoed) > 0 && w.unechoed[0].left != 0 {
+		delay = theirSent + w.lag - w.unechoed[0].left
+	}
+	if allowed := w.distance + queueTime; delay > allowed {
+		w.size = min(w.size, minWindow+int(float64(echoed.inFlight)*float64(allowed)/float64(delay)))
+	} else {
+		// Other pairs of nodes may share the link, so it grows by only half in a round trip.
+		w.size = min(w.size+size/2, maxWindow)
+	}
+}
+
+func (w *window) room() int { return min(w.size-w.inFlight, w.size/packetsPerWindow) }
+
+// Sent counts a packet that was headed by the latest Heartbeat for a node.
+func (t *Table) Sent(to cluster.NodeID, size int) { t.peer(to).window.sent(size, t.now) }
+
+// Room returns how large the next packet to a node should be at most, which may
+// be less than nothing. There is no bound until a node is lost: see AnyLost.
+func (t *Table) Room(to cluster.NodeID) int {
+	if !t.anyLost {
+		return math.MaxInt
+	}
+	return t.lookUp(to).window.room()
+}

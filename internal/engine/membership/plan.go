@@ -1,0 +1,161 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// Situation is what an owner knows when it plans its shard's next step.
+type Situation struct {
+	Group *Group
+	Owner ReplicaID
+	// Placement is the catalog's, as this node last heard it.
+	Placement cluster.Placement
+	// Disk returns the disk that a node runs on now, or 0 if the node is not live.
+	Disk func(cluster.NodeID) cluster.DiskID
+	// CaughtUp reports whether a member is live and has nearly all of the log.
+	CaughtUp func(Member) bool
+}
+
+// Step is what the owner should do next. The zero Step is to wait.
+type Step struct {
+	// Change is the group to propose.
+	Change *Group
+	// StepAside asks for another owner, because this one is next to leave.
+	StepAside bool
+	// Settled says that the shard is where it should be.
+	Settled bool
+}
+
+// Target returns the placement that the shard is heading for.
+func (s *Situation) Target() cluster.Placement {
+	if s.Placement.Revision < s.Group.Placement.Revision || len(s.Placement.Nodes) == 0 {
+		return s.Group.Placement
+	}
+	return s.Placement
+}
+
+// Wanted reports whether a member belongs to the target. One on a node that is
+// merely out of reach does: only a different disk shows that it is lost.
+func (s *Situation) Wanted(m Member) bool {
+	disk := s.Disk(m.ID.Node())
+	return slices.Contains(s.Target().Nodes, m.ID.Node()) && (disk == 0 || disk == m.Disk)
+}
+
+// Plan returns the next step. It depends only on the present situation, so any
+// owner can resume a move, or undo it if the placement has changed back.
+//
+// A replica joins as a learner, and takes a voter's seat only once it has caught up.
+func (s *Situation) Plan() Step {
+	if s.Group.Joint() {
+		return s.leaveJoint()
+	}
+	var surplus []Member
+	learning := false
+	for _, m := range s.Group.Members {
+		switch {
+		case m.Votes() && !s.Wanted(m):
+			surplus = append(surplus, m)
+		case !m.Votes() && !s.Wanted(m):
+			return s.change(func(g *Group) { g.remove(m.ID) })
+		case !m.Votes():
+			learning = true
+		}
+	}
+	for _, m := range s.Group.Members {
+		if !m.Votes() && s.CaughtUp(m) {
+			return s.promote(m, surplus)
+		}
+	}
+
+	missing := false
+	for _, node := range s.Target().Nodes {
+		seated := func(m Member) bool { return m.ID.Node() == node && s.Wanted(m) }
+		if slices.ContainsFunc(s.Group.Members, seated) {
+			continue
+		}
+		missing = true
+		if disk := s.Disk(node); disk != 0 {
+			return s.change(func(g *Group) { g.addLearner(node, disk) })
+		}
+	}
+
+	switch {
+	case missing || learning:
+		return Step{}
+	case len(surplus) == 0:
+		return Step{Settled: true}
+	case s.firstToGo(surplus) == s.Owner:
+		return Step{StepAside: true}
+	default:
+		return s.change(func(g *Group) { g.setRole(s.firstToGo(surplus), Outgoing) })
+	}
+}
+
+func (s *Situation) leaveJoint() Step {
+	if owner, _ := s.Group.Member(s.Owner); owner.Role == Outgoing {
+		return Step{StepAside: true}
+	}
+	return s.change(func(g *Group) {
+		for _, m := range s.Group.Members {
+			switch m.Role {
+			case Incoming:
+				g.setRole(m.ID, Voter)
+			case Outgoing:
+				g.remove(m.ID)
+			}
+		}
+	})
+}
+
+// promote swaps a learner for a surplus voter, if there is one. If that is the
+// owner, it steps aside when the group is joint.
+func (s *Situation) promote(learner Member, surplus []Member) Step {
+	return s.change(func(g *Group) {
+		g.setRole(learner.ID, Incoming)
+		if len(surplus) > 0 {
+			g.setRole(s.firstToGo(surplus), Outgoing)
+		}
+	})
+}
+
+// firstToGo prefers a voter that is of no use, and takes the owner last.
+func (s *Situation) firstToGo(surplus []Member) ReplicaID {
+	worth := func(m Member) int {
+		switch {
+		case m.ID == s.Owner:
+			return 2
+		case s.CaughtUp(m):
+			return 1
+		default:
+			return 0
+		}
+	}
+	return slices.MinFunc(surplus, func(a, b Member) int { return worth(a) - worth(b) }).ID
+}
+
+// change returns the step to an edited copy of the group, unless the members
+// that are up could not then decide alone.
+func (s *Situation) change(edit func(*Group)) Step {
+	next := &Group{Members: slices.Clone(s.Group.Members), LastSerial: s.Group.LastSerial, Placement: s.Target()}
+	edit(next)
+	if !next.HasMajority(func(m Member) bool { return s.Disk(m.ID.Node()) == m.Disk }) {
+		return Step{}
+	}
+	return Step{Change: next}
+}
+
+func (g *Group) addLearner(node cluster.NodeID, disk cluster.DiskID) {
+	g.LastSerial++
+	g.Members = append(g.Members, Member{ID: newReplicaID(g.LastSerial, node), Disk: disk, Role: Learner})
+}
+
+func (g *Group) remove(id ReplicaID) {
+	g.Members = slices.DeleteFunc(g.Members, func(m Member) bool { return m.ID == id })
+}
+
+func (g *Group) setRole(id ReplicaID, role Role) {
+	i := slices.IndexFunc(g.Members, func(m Member) bool { return m.ID == id })
+	g.Members[i].Role = role
+}

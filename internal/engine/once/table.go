@@ -1,0 +1,147 @@
+// Package once holds the rules that make a write apply exactly once.
+//
+// A request id is (client, seq), and seq is the time of the first send. So an
+// id carries its own age, which no retry can refresh. A shard's horizon rejects
+// the ids below it, and only their completion records are ever dropped. Both
+// compare the same two replicated numbers, so no clock can cause a second application.
+package once
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// Policy says how long ids and their outcomes last.
+type Policy struct {
+	Window       time.Duration
+	KeepOutcomes time.Duration
+}
+
+// grace is how far a client's idea of cluster time may be off, either way.
+func (p Policy) grace() uint64 {
+	return uint64(p.Window.Microseconds()) / 15
+}
+
+// Advance returns a shard's times as of cluster time now. None goes back,
+// whatever the clock or the policy was before.
+func (p Policy) Advance(t entry.Times, now uint64) entry.Times {
+	t.Time = max(t.Time, now)
+	t.Horizon = max(t.Horizon, minus(t.Time, uint64(p.Window.Microseconds())+p.grace()))
+	keptFrom := minus(t.Time, uint64(p.KeepOutcomes.Microseconds())+p.grace())
+	t.KeptFrom = max(t.KeptFrom, min(keptFrom, t.Horizon))
+	return t
+}
+
+func minus(a, b uint64) uint64 {
+	return a - min(a, b)
+}
+
+// Attempt is one copy of a write or of its cancel.
+type Attempt struct {
+	Client string
+	Seq    uint64
+	// After is 0 for a cancel, which waits for no predecessor.
+	After uint64
+}
+
+// AttemptOf returns the id in a write, cancel or look-up.
+func AttemptOf(request *api.Request) Attempt {
+	if w := request.GetWrite(); w != nil {
+		return Attempt{Client: w.Client, Seq: w.Seq, After: w.After}
+	}
+	id := request.GetCancel()
+	if id == nil {
+		id = request.GetOutcome()
+	}
+	return Attempt{Client: id.Client, Seq: id.Seq}
+}
+
+// Query returns what must be known of the client's records to judge a.
+func (a Attempt) Query(t entry.Times) state.Query {
+	query := state.Query{Client: a.Client, Seq: a.Seq, Since: a.Seq}
+	if a.hasPredecessor(t) {
+		query.Since = a.After
+	}
+	return query
+}
+
+// hasPredecessor is false once the predecessor has expired, as it can then never apply.
+func (a Attempt) hasPredecessor(t entry.Times) bool {
+	return a.After != 0 && a.After >= t.Horizon
+}
+
+// Verdict is a row of the table by which an owner decides an attempt.
+type Verdict int
+
+// The first row that fits decides.
+const (
+	// Expired: the seq is below the horizon.
+	Expired Verdict = iota + 1
+	// Recorded: the id has a completion record, which holds its answer.
+	Recorded
+	// Superseded: a later write of the client went first, so this one never can.
+	Superseded
+	// ClockAhead: the seq lies in the future.
+	ClockAhead
+	// Waiting: the predecessor has not been decided.
+	Waiting
+	// Fresh: evaluate it, and log its effect and its record in one entry.
+	Fresh
+)
+
+// Judge returns the row for a, given the answer to its query. An answer from
+// the first three rows is final, so it must wait until what it rests on has committed.
+func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
+	switch {
+	case a.Seq < t.Horizon:
+		return Expired
+	case found.Record != nil:
+		return Recorded
+	case found.Latest > a.Seq:
+		return Superseded
+	case a.Seq > t.Time+p.grace():
+		return ClockAhead
+	case a.hasPredecessor(t) && found.Latest < a.After:
+		return Waiting
+	default:
+		return Fresh
+	}
+}
+
+// Answer returns the answer for a row that needs nothing more to give one.
+func (v Verdict) Answer() *api.Answer {
+	switch v {
+	case Expired:
+		return &api.Answer{
+			Outcome: api.Outcome_EXPIRED,
+			Reason:  "the id is older than the window; the original may have applied, so look its outcome up",
+		}
+	case Superseded:
+		return api.Refusal(api.Cause_SUPERSEDED, "superseded: a later write of this client reached the shard first")
+	case ClockAhead:
+		return api.Refusal(api.Cause_CLOCK_AHEAD, "seq is ahead of cluster time: take new seqs from `now`")
+	case Waiting:
+		return api.Refusal(api.Cause_WAITING, "waiting for the write named in `after`: send that again, or cancel it")
+	}
+	panic("once: this row's answer depends on the write")
+}
+
+// LookUp says what became of an id, from applied state alone. The horizon must
+// be from before found was read, and keptFrom from after.
+func LookUp(seq uint64, found state.Found, horizon, keptFrom uint64) *api.Answer {
+	switch {
+	case seq < keptFrom:
+		return &api.Answer{Outcome: api.Outcome_EXPIRED, Reason: "the outcome of this id is no longer kept"}
+	case found.Record != nil:
+		return decodeAnswer(found.Record.Answer)
+	case found.Latest > seq:
+		return Superseded.Answer()
+	case seq < horizon:
+		return api.Refusal(api.Cause_NEVER_ARRIVED, "no copy of this write arrived within the window")
+	default:
+		return api.Refusal(api.Cause_STILL_OPEN, "the write has not applied, but a copy still could: retry it or cancel it")
+	}
+}

@@ -1,0 +1,92 @@
+package owner
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// A record expires by an erasure in the log, in an entry whose time has reached
+// the record's deadline. The owner logs one when a write or a read meets such a
+// record, or when its patrol finds it. Nothing else makes a record read as gone.
+
+const (
+	patrolPeriod = 5 * time.Second
+	// patrolPage bounds the records that a shard looks at in one tick.
+	patrolPage = 1024
+)
+
+// patrol walks through the deadlines that have passed, a page at a time.
+type patrol struct {
+	next    time.Duration
+	after   state.Deadline
+	reading bool
+}
+
+// eraseIfExpired returns the key's head, which get returned as was, for a write to build on.
+func (o *Owner) eraseIfExpired(key string, was head) head {
+	if !record.Marked(was.latest) || !record.Expired(was.latest, o.times().Time) {
+		return was
+	}
+	open := o.open()
+	open.changes = append(open.changes, change{key: key})
+	o.pending.add(&entry.Write{Key: codec.View(key)})
+	o.heads.change(key, was, nil)
+	erased, _ := o.heads.get(key)
+	return erased
+}
+
+// patrolDeadlines erases the expired records that nobody asks for.
+func (o *Owner) patrolDeadlines() {
+	p := &o.patrol
+	busy := o.env.Congested || o.pending.size > maxPendingSize/2 || len(o.heads.loading) >= patrolPage
+	if p.reading || o.env.Now.Mono < p.next || busy {
+		return
+	}
+	p.reading = true
+	after, now := p.after, o.times().Time
+	var due []state.Deadline
+	read := func(store state.Reader) (err error) {
+		due, err = store.Due(o.shard, after, now, patrolPage)
+		return err
+	}
+	o.load(read, func() {
+		*p = patrol{next: o.env.Now.Mono + patrolPeriod}
+		if len(due) == patrolPage {
+			*p = patrol{after: due[patrolPage-1]}
+		}
+		// The store's list is as old as its last checkpoint, so only the head can tell.
+		for _, d := range due {
+			if head, ok := o.heads.get(d.Key); ok {
+				o.eraseIfExpired(d.Key, head)
+			} else {
+				o.loadHead(d.Key, &task{})
+			}
+		}
+	})
+}
+
+// paging counts the pages of a record that are being read from the store, and
+// the erasures that have been applied to the record meanwhile.
+type paging struct{ pages, erasures int }
+
+// watchErasures returns a function to be called once, which reports whether the record has been erased since.
+func (o *Owner) watchErasures(key string) (erased func() bool) {
+	p := o.paging[key]
+	if p == nil {
+		p = &paging{}
+		o.paging[key] = p
+	}
+	p.pages++
+	before := p.erasures
+	return func() bool {
+		p.pages--
+		if p.pages == 0 {
+			delete(o.paging, key)
+		}
+		return p.erasures != before
+	}
+}

@@ -1,0 +1,63 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/once"
+)
+
+const (
+	// holdTime gives a client time to resend a lost predecessor unasked.
+	holdTime = time.Second
+	// maxHeld bounds the writes held for one client.
+	maxHeld = 1024
+)
+
+// hold keeps a write until its client's latest record changes, or for holdTime.
+func (o *Owner) hold(t *task, client once.ClientKey) {
+	held := o.held[client]
+	if len(held) == maxHeld {
+		o.answer(t, once.Waiting.Answer())
+		return
+	}
+	t.heldUntil = o.env.Now.Mono + holdTime
+	i, _ := slices.BinarySearchFunc(held, t.attempt().Seq, func(other *task, seq uint64) int {
+		return cmp.Compare(other.attempt().Seq, seq)
+	})
+	o.held[client] = slices.Insert(held, i, t)
+}
+
+// unhold takes t out of the held writes, if it is among them.
+func (o *Owner) unhold(t *task) {
+	if t.heldUntil == 0 {
+		return
+	}
+	t.heldUntil = 0
+	client := once.KeyOf(t.attempt().Client)
+	held := o.held[client]
+	i := slices.Index(held, t)
+	held = slices.Delete(held, i, i+1)
+	if len(held) > 0 {
+		o.held[client] = held
+	} else {
+		delete(o.held, client)
+	}
+}
+
+// releaseHeld decides, lowest seq first, the client's held writes that need
+// wait no longer. Each that is recorded releases its own successor.
+func (o *Owner) releaseHeld(client once.ClientKey) {
+	for len(o.held) > 0 {
+		held := o.held[client]
+		latest, _ := o.recent.Latest(client)
+		i := slices.IndexFunc(held, func(t *task) bool { return t.attempt().After <= latest.Seq })
+		if i < 0 {
+			return
+		}
+		t := held[i]
+		o.unhold(t)
+		o.decide(t)
+	}
+}

@@ -1,0 +1,195 @@
+// Package owner decides a shard's requests while this node owns the shard.
+//
+// An Owner works against applied state plus its own pending entries, and gives
+// a final answer only from what has committed. It lives for one reign: it
+// starts when everything in the log is applied, and all that it knows is thrown
+// away when it resigns. It does no I/O and reads no clock.
+package owner
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/clock"
+	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+const (
+	// maxCalls and maxPendingSize bound what one shard may hold of a node.
+	maxCalls       = 32 << 10
+	maxPendingSize = 32 << 20
+	// maxHeldTime bounds what all shards hold for a full link, as the writes of calls that time out stay.
+	maxHeldTime = 2 * call.Patience
+)
+
+// Env is what the owners on one goroutine share.
+type Env struct {
+	Now    *clock.Now
+	Policy once.Policy
+	Cache  Cache
+	WarmUp WarmUp
+	// Load runs read on another goroutine, and later done on this one.
+	Load func(shard uint32, read func(state.Reader) error, done func())
+	// Route describes an owned shard.
+	Route func(shard uint32) *api.Route
+	// Congested means that the disk is far behind, so new work is turned away.
+	Congested bool
+	// Backlogged means that clients have lately had to wait to get in.
+	Backlogged bool
+	Stats      Stats
+
+	reigns        uint64
+	warmUps       int
+	nextWarmUp    time.Duration
+	evaluator     record.Evaluator
+	fingerprinter once.Fingerprinter
+	scratch       []byte
+}
+
+// Stats count what owners have done.
+type Stats struct {
+	Decided    uint64
+	Duplicates uint64
+	HeadLoads  uint64
+	Finds      uint64
+}
+
+// Applied is the applied state that a reign starts from.
+type Applied struct {
+	Times entry.Times
+	// Highest is the highest seq that the shard has ever recorded.
+	Highest uint64
+	// Expiring is set once any record has had a time to live.
+	Expiring bool
+}
+
+// Owner is one reign over one shard.
+type Owner struct {
+	env   *Env
+	shard uint32
+
+	applied Applied
+	recent  once.Recent
+	heads   heads
+	pending pending
+	tasks   tasks
+	// held has the writes that wait for their predecessors, in order of seq.
+	held map[once.ClientKey][]*task
+	// unconfirmed has the reads that wait for a majority's word, in order of arrival.
+	unconfirmed []*task
+
+	patrol patrol
+	paging map[string]*paging
+
+	reach    reach
+	resigned bool
+}
+
+// New starts a reign. Every entry in the shard's log must be applied, and one
+// of them must be of the present term.
+func New(env *Env, shard uint32, applied Applied) *Owner {
+	env.reigns++
+	return &Owner{
+		env:     env,
+		shard:   shard,
+		applied: applied,
+		recent:  once.NewRecent(applied.Highest),
+		heads:   newHeads(env.Cache, shard, env.reigns),
+		held:    make(map[once.ClientKey][]*task),
+		paging:  make(map[string]*paging),
+		reach:   reach{swept: env.Now.Mono},
+	}
+}
+
+// Submit takes a call. The owner either answers it or returns it from Resign.
+func (o *Owner) Submit(c *call.Call) {
+	t := o.tasks.add(c)
+	if o.tasks.open > maxCalls || o.pending.size > maxPendingSize || o.env.Congested || o.heldTooLong() {
+		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the owner has too much work in progress"))
+		return
+	}
+	switch c.Request.Request.(type) {
+	case *api.Request_Write, *api.Request_Cancel:
+		o.decide(t)
+	default:
+		o.awaitConfirmation(t)
+	}
+}
+
+func (o *Owner) heldTooLong() bool {
+	p := &o.pending
+	return p.heldBack && o.env.Now.Mono-p.entries[p.proposed].opened > maxHeldTime
+}
+
+// Tick answers the calls that have waited too long, and lets old records go.
+func (o *Owner) Tick() {
+	now := *o.env.Now
+	for _, t := range o.tasks.unanswered() {
+		switch {
+		case t.heldUntil != 0 && now.Mono >= t.heldUntil:
+			o.unhold(t)
+			o.answer(t, once.Waiting.Answer())
+		case now.Mono >= t.call.Deadline:
+			o.unhold(t)
+			o.answer(t, api.Refusal(api.Cause_TIMED_OUT, "the owner could not settle the request in time"))
+		}
+	}
+	if span, due := o.reach.sweep(now.Mono); due {
+		o.recent.Sweep(now.Cluster-uint64(span.Microseconds()), o.pending.applied)
+	}
+	if o.holdsStaleRecords() {
+		o.LogTime()
+	}
+	if o.applied.Expiring {
+		o.patrolDeadlines()
+	}
+}
+
+// holdsStaleRecords reports whether an idle shard should log the time, which
+// alone lets its completion records leave the disk.
+func (o *Owner) holdsStaleRecords() bool {
+	if o.applied.Highest < o.applied.Times.KeptFrom || len(o.pending.entries) > 0 {
+		return false
+	}
+	policy := o.env.Policy
+	step := max(policy.Window, policy.KeepOutcomes) / 4
+	return o.times().KeptFrom-o.applied.Times.KeptFrom >= uint64(step.Microseconds())
+}
+
+// Remembered returns the number of clients whose latest record is in memory.
+func (o *Owner) Remembered() int { return o.recent.Len() }
+
+// Resign ends the reign and returns the calls still unanswered, in order of
+// arrival. Their writes may yet commit; the next owner will find their records.
+func (o *Owner) Resign() []*call.Call {
+	o.resigned = true
+	var calls []*call.Call
+	for _, t := range o.tasks.unanswered() {
+		calls = append(calls, t.call)
+	}
+	return calls
+}
+
+// load reads the store off this goroutine. The result is dropped if the reign has ended.
+func (o *Owner) load(read func(state.Reader) error, done func()) {
+	o.env.Load(o.shard, read, func() {
+		if !o.resigned {
+			done()
+		}
+	})
+}
+
+func (o *Owner) answer(t *task, answer *api.Answer) {
+	o.reply(t, answer.Response())
+}
+
+func (o *Owner) reply(t *task, response *api.Response) {
+	if c := o.tasks.finish(t); c != nil {
+		response.Now = o.env.Now.Cluster
+		c.Reply(response)
+	}
+}

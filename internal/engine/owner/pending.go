@@ -1,0 +1,196 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
+)
+
+const (
+	// fullEntrySize closes an entry, so that a busy shard's entries stay a modest size.
+	fullEntrySize = 128 << 10
+	// narrowEntrySize takes its place while entries wait for a link, so that no one of them fills it.
+	// Both must be more than an entry's times, or an entry would close in the middle of its first write.
+	narrowEntrySize = 16 << 10
+	// enoughWrites make an entry cheap enough that it need not linger for more.
+	enoughWrites = 16
+	// maxOpenTime is far longer than an entry lingers. Only a pause of the process makes one older.
+	maxOpenTime = 500 * time.Millisecond
+)
+
+// pendingEntry is a log entry that is not yet applied, with all that waits for it.
+type pendingEntry struct {
+	opened time.Duration
+	// stale is set when its times are too old to decide any more writes by.
+	stale   bool
+	times   entry.Times
+	highest uint64
+	data    []byte
+	changes []change
+	answers []*task
+	// retries are other copies of ids that this entry settles.
+	retries []*task
+	// reads arrived before the entry was proposed, so its commit confirms them.
+	reads []*task
+}
+
+// change is a record's new head, which is empty after an erasure.
+type change struct {
+	key  string
+	head []byte
+}
+
+// pending holds the owner's entries in log order. It numbers them from 1.
+type pending struct {
+	entries []*pendingEntry
+	// applied is the number of the last applied entry.
+	applied uint64
+	// proposed counts the entries at the front that Raft has accepted.
+	proposed int
+	size     int
+	// heldBack is set while an entry waits for room on a link.
+	heldBack bool
+	// spare is an applied entry, kept for its buffers.
+	spare *pendingEntry
+}
+
+func (p *pending) numbered(number uint64) *pendingEntry {
+	return p.entries[number-p.applied-1]
+}
+
+// open returns the entry that takes new writes, or nil.
+func (p *pending) open() *pendingEntry {
+	if len(p.entries) == p.proposed {
+		return nil
+	}
+	if last := p.entries[len(p.entries)-1]; len(last.data) < p.entrySize() && !last.stale {
+		return last
+	}
+	return nil
+}
+
+// entrySize returns the size at which an entry takes no more writes.
+func (p *pending) entrySize() int {
+	if p.heldBack {
+		return narrowEntrySize
+	}
+	return fullEntrySize
+}
+
+// add puts w into the last entry, and returns that entry's number.
+func (p *pending) add(w *entry.Write) uint64 {
+	last := p.entries[len(p.entries)-1]
+	before := len(last.data)
+	last.data = entry.AppendWrite(last.data, w)
+	last.highest = max(last.highest, w.Seq)
+	p.size += len(last.data) - before
+	return p.applied + uint64(len(p.entries))
+}
+
+// times returns the times that a write decided now is logged with.
+func (o *Owner) times() entry.Times {
+	if open := o.pending.open(); open != nil {
+		open.stale = o.env.Now.Mono-open.opened > maxOpenTime
+		if !open.stale {
+			return open.times
+		}
+	}
+	latest := o.applied.Times
+	if n := len(o.pending.entries); n > 0 {
+		latest = o.pending.entries[n-1].times
+	}
+	return o.env.Policy.Advance(latest, o.env.Now.Cluster)
+}
+
+// open returns the entry that takes new writes, and starts one if need be.
+func (o *Owner) open() *pendingEntry {
+	p := &o.pending
+	if open := p.open(); open != nil {
+		return open
+	}
+	open := p.spare
+	p.spare = nil
+	if open == nil {
+		open = &pendingEntry{}
+	}
+	open.opened, open.times = o.env.Now.Mono, o.times()
+	open.data = entry.AppendTimes(open.data, open.times)
+	p.entries = append(p.entries, open)
+	p.size += len(open.data)
+	return open
+}
+
+// LogTime makes sure that an entry is proposed, if only to carry the time.
+func (o *Owner) LogTime() { o.open() }
+
+// Lingering returns when the entry that waits for more writes was opened, if there is one.
+func (o *Owner) Lingering() (opened time.Duration, ok bool) {
+	// One that waits for a link goes in its turn.
+	if open := o.pending.open(); open != nil && !o.pending.heldBack {
+		return open.opened, true
+	}
+	return 0, false
+}
+
+// Propose offers the new entries to Raft, which must copy them, for as long as there
+// is room. The last may linger for more writes, which then share its cost. After an
+// error the pending state no longer matches the log, and the owner must resign.
+func (o *Owner) Propose(linger time.Duration, hasRoom func() bool, propose func(data []byte) error) error {
+	p := &o.pending
+	ripe := len(p.entries)
+	if open := p.open(); open != nil && o.env.Now.Mono < open.opened+linger && len(open.answers) < enoughWrites {
+		ripe--
+	}
+	p.heldBack = false
+	for ; p.proposed < ripe; p.proposed++ {
+		if !hasRoom() {
+			p.heldBack = true
+			break
+		}
+		if err := propose(p.entries[p.proposed].data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Applied tells the owner that the oldest entry it proposed is committed and
+// in the store. This is the only place where a write is first acknowledged.
+func (o *Owner) Applied() {
+	p := &o.pending
+	e := p.entries[0]
+	p.entries = slices.Delete(p.entries, 0, 1)
+	p.applied++
+	p.proposed--
+	p.size -= len(e.data)
+	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
+
+	for _, c := range e.changes {
+		o.heads.release(c.key, c.head)
+		o.applied.Expiring = o.applied.Expiring || record.Marked(c.head)
+		if len(c.head) == 0 && o.paging[c.key] != nil {
+			o.paging[c.key].erasures++
+		}
+	}
+	for _, t := range e.answers {
+		if !t.answered() {
+			o.answer(t, t.answer)
+		}
+	}
+	for _, t := range e.retries {
+		o.find(t)
+	}
+	for _, t := range e.reads {
+		o.read(t)
+	}
+
+	const maxSpareSize = 4 << 10
+	if cap(e.data) <= maxSpareSize {
+		clear(e.changes)
+		clear(e.answers)
+		*e = pendingEntry{data: e.data[:0], changes: e.changes[:0], answers: e.answers[:0]}
+		p.spare = e
+	}
+}

@@ -1,0 +1,143 @@
+package owner
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/record"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// A strong read waits until a majority has confirmed, after the read arrived,
+// that the owner's term is still the latest. Applied state then holds every
+// acknowledged write: earlier owners' were applied before the reign began, and
+// this owner acknowledges only what it has applied.
+
+// awaitConfirmation has a read confirmed by the open entry if there is one, which costs nothing.
+func (o *Owner) awaitConfirmation(t *task) {
+	if open := o.pending.open(); open != nil {
+		open.reads = append(open.reads, t)
+	} else {
+		o.unconfirmed = append(o.unconfirmed, t)
+	}
+}
+
+// HasNewReads reports whether reads have arrived since the last AskToConfirm.
+func (o *Owner) HasNewReads() bool {
+	return len(o.unconfirmed) > 0 && o.unconfirmed[len(o.unconfirmed)-1].confirmation == 0
+}
+
+// AskToConfirm makes the new reads wait for Confirmed with this number, which must rise from call to call.
+func (o *Owner) AskToConfirm(number uint64) {
+	for _, t := range slices.Backward(o.unconfirmed) {
+		if t.confirmation != 0 {
+			break
+		}
+		t.confirmation = number
+	}
+}
+
+// Confirmed serves the reads that waited for number, or for an earlier one.
+func (o *Owner) Confirmed(number uint64) {
+	served := 0
+	for _, t := range o.unconfirmed {
+		if !t.answered() && (t.confirmation == 0 || t.confirmation > number) {
+			break
+		}
+		o.read(t)
+		served++
+	}
+	o.unconfirmed = slices.Delete(o.unconfirmed, 0, served)
+}
+
+func (o *Owner) read(t *task) {
+	if t.answered() {
+		return
+	}
+	switch t.call.Request.Request.(type) {
+	case *api.Request_Outcome:
+		o.lookUp(t)
+	case *api.Request_Route:
+		o.reply(t, &api.Response{Response: &api.Response_Route{Route: o.env.Route(o.shard)}})
+	default:
+		o.readRecord(t)
+	}
+}
+
+// readRecord serves a record or a page of one of its histories.
+func (o *Owner) readRecord(t *task) {
+	request := t.call.Request
+	head, ok := o.heads.get(request.Key())
+	switch {
+	case !ok:
+		o.loadHead(request.Key(), t)
+	case record.Expired(head.applied, o.times().Time):
+		// Only this owner's clock says so, until the erasure has committed.
+		o.eraseIfExpired(request.Key(), head)
+		open := o.open()
+		open.reads = append(open.reads, t)
+	case len(head.applied) == 0:
+		o.reply(t, &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
+	case request.GetHistory() != nil:
+		o.readHistory(t, request.GetHistory(), head.applied)
+	default:
+		o.reply(t, &api.Response{Response: &api.Response_Record{Record: record.Read(head.applied)}})
+	}
+}
+
+func (o *Owner) readHistory(t *task, request *api.HistoryRequest, head []byte) {
+	page := &api.HistoryPage{}
+	response := &api.Response{Response: &api.Response_History{History: page}}
+	length := record.HistoryLength(head, request.Field)
+	first := max(request.From, 1)
+	if first > length {
+		o.reply(t, response)
+		return
+	}
+	limit := min(cmp.Or(request.Limit, api.DefaultPageEvents), api.MaxPageEvents)
+	last := min(length, first+uint64(limit)-1)
+	var missing error
+	read := func(store state.Reader) (err error) {
+		page.Events, err = store.Events(o.shard, request.Key, request.Field, first, last)
+		if errors.Is(err, state.ErrNoEvent) {
+			missing, err = err, nil
+		}
+		return err
+	}
+	erased := o.watchErasures(request.Key)
+	o.load(read, func() {
+		switch {
+		case erased():
+			o.read(t)
+		case missing != nil:
+			// Nothing excuses it, so it stops the node as any failed read does.
+			o.load(func(state.Reader) error { return missing }, func() {})
+		default:
+			if next := first + uint64(len(page.Events)); next <= length {
+				page.Next = next
+			}
+			o.reply(t, response)
+		}
+	})
+}
+
+// lookUp says what became of an id.
+func (o *Owner) lookUp(t *task) {
+	attempt, now, applied := t.attempt(), o.times(), o.applied.Times
+	passed := func(was, is uint64) bool { return was <= attempt.Seq && attempt.Seq < is }
+	switch {
+	case attempt.Seq < applied.KeptFrom:
+		o.answer(t, once.LookUp(attempt.Seq, state.Found{}, applied.Horizon, applied.KeptFrom))
+	case passed(applied.Horizon, now.Horizon) || passed(applied.KeptFrom, now.KeptFrom):
+		// Time has changed the answer, but that counts only once it is in the log.
+		open := o.open()
+		open.reads = append(open.reads, t)
+	default:
+		o.query(attempt.Query(applied), func(found state.Found) {
+			o.answer(t, once.LookUp(attempt.Seq, found, applied.Horizon, o.applied.Times.KeptFrom))
+		})
+	}
+}

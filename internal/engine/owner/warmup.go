@@ -1,0 +1,86 @@
+package owner
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// WarmUp says how a new owner fills the cache. It has no heads in memory, and reading them
+// one by one doubles the cost of a write just when a backlog waits. Read together they
+// cost far less. So once a shard proves busy, its owner caches those that were written last.
+type WarmUp struct {
+	// After is how many heads a reign loads one by one first.
+	After int
+	// Size is how many bytes of heads it then reads at once. With 0 it reads none.
+	Size int
+}
+
+const (
+	// maxWarmUps bounds those that the owners on one goroutine have under way.
+	maxWarmUps = 8
+	// warmUpGap lies between them unless there is a backlog. All at once would delay a new owner's first writes.
+	warmUpGap = 100 * time.Millisecond
+	// maxOvertaken bounds the keys that one warm-up must leave out. With more it is dropped.
+	maxOvertaken = 4 << 10
+)
+
+// warming is a reign's one reading of many heads.
+type warming struct {
+	loads int
+	begun bool
+	// overtaken has the keys whose heads were applied while the store was read. It is nil at other times.
+	overtaken map[string]bool
+}
+
+func (w *warming) overtake(key string) {
+	switch {
+	case w.overtaken == nil:
+	case len(w.overtaken) < maxOvertaken:
+		w.overtaken[key] = true
+	default:
+		w.overtaken = nil
+	}
+}
+
+// considerWarmUp is called for each head that is loaded alone.
+func (o *Owner) considerWarmUp() {
+	w, env := &o.heads.warming, o.env
+	w.loads++
+	if w.begun || w.loads < env.WarmUp.After || !env.mayWarmUp() {
+		return
+	}
+	w.begun, w.overtaken = true, make(map[string]bool)
+	env.warmUps++
+	env.nextWarmUp = env.Now.Mono + warmUpGap
+
+	var latest []state.Head
+	read := func(store state.Reader) (err error) {
+		latest, err = store.Latest(o.shard, env.WarmUp.Size)
+		return err
+	}
+	env.Load(o.shard, read, func() {
+		env.warmUps--
+		if !o.resigned {
+			o.heads.warm(latest)
+		}
+	})
+}
+
+func (env *Env) mayWarmUp() bool {
+	return env.WarmUp.Size > 0 && env.warmUps < maxWarmUps && (env.Backlogged || env.Now.Mono >= env.nextWarmUp)
+}
+
+// warm caches those of the heads that are known to be current still.
+func (h *heads) warm(latest []state.Head) {
+	overtaken := h.warming.overtaken
+	if overtaken == nil {
+		return
+	}
+	h.warming.overtaken = nil
+	for _, head := range latest {
+		if _, loading := h.loading[head.Key]; !loading && !overtaken[head.Key] {
+			h.cache.Set(h.keyInCache(head.Key), head.Value)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package owner
+
+import (
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// decide takes a write or a cancel as far as it can go now. Whatever the task
+// then waits for, it comes back here and is judged afresh.
+func (o *Owner) decide(t *task) {
+	if t.answered() {
+		return
+	}
+	attempt, times := t.attempt(), o.times()
+	client, query := once.KeyOf(attempt.Client), attempt.Query(times)
+
+	var found state.Found
+	if attempt.Seq >= times.Horizon {
+		var known bool
+		found, known = o.recall(t, client, query)
+		if !known {
+			return
+		}
+	}
+
+	switch verdict := o.env.Policy.Judge(attempt, times, found); verdict {
+	case once.Expired:
+		if attempt.Seq < o.applied.Times.Horizon {
+			o.answer(t, verdict.Answer())
+		} else {
+			// Only this owner's clock says so. The next owner's might not.
+			o.answerOnCommit(t, verdict.Answer())
+		}
+	case once.Recorded:
+		o.env.Stats.Duplicates++
+		o.answer(t, once.Replay(found.Record, o.env.fingerprinter.Of(t.call.Request)))
+	case once.Superseded, once.ClockAhead:
+		o.answer(t, verdict.Answer())
+	case once.Waiting:
+		o.hold(t, client)
+	case once.Fresh:
+		o.reach.note(query.Since, o.env.Now.Cluster)
+		o.evaluate(t, attempt, client)
+	}
+}
+
+// recall answers the query from memory, or from the task's read of the store.
+// If neither can, it makes the task wait and returns false.
+//
+// A record or a supersession comes only from the store, and so from committed
+// state. Memory only ever shows that an id is new.
+func (o *Owner) recall(t *task, client once.ClientKey, query state.Query) (found state.Found, known bool) {
+	if t.found != nil && (t.found.Record != nil || t.found.Latest > query.Seq) {
+		return *t.found, true
+	}
+	latest, inMemory := o.recent.Latest(client)
+	switch {
+	case inMemory && latest.Seq < query.Seq:
+		return state.Found{Latest: latest.Seq}, true
+	case inMemory && latest.Entry > o.pending.applied:
+		// The entry that settles this id is pending. It is in the store once applied.
+		pending := o.pending.numbered(latest.Entry)
+		pending.retries = append(pending.retries, t)
+	case inMemory:
+		o.find(t)
+	case o.recent.Covers(query.Since):
+		return state.Found{}, true
+	case t.found != nil && t.foundSweeps == o.recent.Sweeps():
+		// Had the client gained a record since that read, it would be in memory.
+		return *t.found, true
+	default:
+		o.find(t)
+	}
+	return state.Found{}, false
+}
+
+// find asks the store about the task's client, and then decides again.
+func (o *Owner) find(t *task) {
+	if t.answered() {
+		return
+	}
+	sweeps := o.recent.Sweeps()
+	o.query(t.attempt().Query(o.applied.Times), func(found state.Found) {
+		t.found, t.foundSweeps = &found, sweeps
+		o.decide(t)
+	})
+}
+
+func (o *Owner) query(query state.Query, done func(state.Found)) {
+	o.env.Stats.Finds++
+	var found state.Found
+	read := func(store state.Reader) (err error) {
+		found, err = store.Find(o.shard, query)
+		return err
+	}
+	o.load(read, func() { done(found) })
+}
+
+// evaluate puts a fresh write's effect and its completion record into the open entry.
+func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
+	request := t.call.Request
+	decided := entry.Write{Client: codec.View(attempt.Client), Seq: attempt.Seq}
+
+	var answer *api.Answer
+	if write := request.GetWrite(); write == nil {
+		answer = once.Cancelled()
+	} else if head, ok := o.heads.get(write.Key); ok {
+		answer = o.takeEffect(write, o.eraseIfExpired(write.Key, head), &decided)
+	} else {
+		o.loadHead(write.Key, t)
+		return
+	}
+
+	o.env.scratch = once.AppendAnswer(o.env.scratch[:0], answer)
+	decided.Completion = entry.Completion{Fingerprint: o.env.fingerprinter.Of(request), Answer: o.env.scratch}
+	o.answerOnCommit(t, answer)
+	number := o.pending.add(&decided)
+	o.recent.Add(client, once.Latest{Seq: attempt.Seq, Entry: number})
+	o.env.Stats.Decided++
+	o.releaseHeld(client)
+}
+
+// takeEffect evaluates a write on a head, and gives decided its effect unless a condition fails.
+func (o *Owner) takeEffect(write *api.WriteRequest, head head, decided *entry.Write) *api.Answer {
+	open := o.open()
+	effect, err := o.env.evaluator.Evaluate(head.latest, write.Ops, open.times.Time)
+	if err != nil {
+		return api.Refusal(api.Cause_CONDITION_FAILED, err.Error())
+	}
+	decided.Key, decided.Head, decided.Events = codec.View(write.Key), effect.Head, effect.Events
+	o.heads.change(write.Key, head, effect.Head)
+	open.changes = append(open.changes, change{key: write.Key, head: effect.Head})
+	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: effect.Results}
+}
+
+// answerOnCommit gives the answer when the open entry has been applied.
+func (o *Owner) answerOnCommit(t *task, answer *api.Answer) {
+	t.answer = answer
+	open := o.open()
+	open.answers = append(open.answers, t)
+}

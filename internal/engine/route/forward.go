@@ -1,0 +1,158 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+const (
+	// overdueTime without a reply starts a search for a newer owner. Most nodes
+	// that we forward to are not watched, so this is how their deaths show.
+	overdueTime = 200 * time.Millisecond
+	// resendTime without a reply suggests that a packet was lost. A broken
+	// link is a surer sign, and then an overdue call waits only for the new one.
+	resendTime = 1500 * time.Millisecond
+	// maxCalls bounds each of a shard's parked and forwarded calls.
+	maxCalls = 32 << 10
+)
+
+// flight is a forwarded call. Its call is nil once it has landed.
+type flight struct {
+	number uint64
+	call   *call.Call
+	to     cluster.NodeID
+	sent   time.Duration
+}
+
+// flights are listed by number, which is the order of forwarding.
+type flights struct {
+	list []flight
+	// open counts those that have not landed, and started all there ever were.
+	open    int
+	started uint64
+}
+
+// land ends a flight and returns its call.
+func (fs *flights) land(f *flight) *call.Call {
+	c := f.call
+	f.call = nil
+	fs.open--
+	return c
+}
+
+// trim drops the landed flights once they are most of the list. It cannot wait
+// for the oldest, which the owner may hold for a second while thousands pass it.
+func (fs *flights) trim() {
+	if len(fs.list) > 2*fs.open {
+		fs.list = slices.DeleteFunc(fs.list, func(f flight) bool { return f.call == nil })
+	}
+}
+
+func (r *Router) forward(c *call.Call, to cluster.NodeID) {
+	fs := &r.flights
+	if fs.open >= maxCalls {
+		r.refuse(c, api.Cause_OVERLOADED, "too many requests are on their way to the shard's owner")
+		return
+	}
+	r.env.Stats.Forwards++
+	fs.list = append(fs.list, flight{number: fs.started, call: c, to: to})
+	fs.open++
+	fs.started++
+	r.sendFlight(&fs.list[len(fs.list)-1])
+}
+
+func (r *Router) sendFlight(f *flight) {
+	f.sent = r.now()
+	r.send(f.to, wire.Message{Kind: wire.Forward, ID: r.env.FirstID + f.number, Request: f.call.Request})
+}
+
+// Replied takes the reply to a forwarded call.
+func (r *Router) Replied(from cluster.NodeID, id uint64, response *api.Response) {
+	i, listed := slices.BinarySearchFunc(r.flights.list, id-r.env.FirstID, func(f flight, number uint64) int {
+		return cmp.Compare(f.number, number)
+	})
+	if !listed || r.flights.list[i].call == nil {
+		return
+	}
+	learnt := r.learn(Hint{Node: cluster.NodeID(response.Hint.GetNode()), Term: response.Hint.GetTerm()})
+	if response.GetAnswer().GetCause() == api.Cause_NO_OWNER {
+		r.denied = !learnt
+		r.recall(func(f *flight) bool { return f.to == from })
+		return
+	}
+	r.reply(r.flights.land(&r.flights.list[i]), response)
+	r.flights.trim()
+	if learnt {
+		r.recallFlights()
+	}
+}
+
+// recallFlights takes back the calls that went to anyone but the hinted owner.
+func (r *Router) recallFlights() {
+	r.recall(func(f *flight) bool { return f.to != r.hint.Node })
+}
+
+// recall parks forwarded calls again, ahead of those that came after them. If a
+// copy did reach an owner, the next copy finds its completion record.
+func (r *Router) recall(lost func(*flight) bool) {
+	var calls []*call.Call
+	for i := range r.flights.list {
+		if f := &r.flights.list[i]; f.call != nil && lost(f) {
+			calls = append(calls, r.flights.land(f))
+		}
+	}
+	r.flights.trim()
+	r.Return(calls)
+}
+
+// pollFlights reports whether any flight is overdue.
+func (r *Router) pollFlights() (overdue bool) {
+	r.recall(func(f *flight) bool { return r.env.Peers.Down(f.to) || r.env.Peers.Isolated() })
+	for i := range r.flights.list {
+		f := &r.flights.list[i]
+		switch {
+		case f.call == nil:
+		case r.now() >= f.call.Deadline:
+			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
+		case r.now()-f.sent >= overdueTime:
+			overdue = true
+			maybeLost := r.now()-f.sent >= resendTime || r.env.Peers.RelinkedSince(f.to, f.sent)
+			if maybeLost && r.env.HasRoom(f.to) {
+				r.sendFlight(f)
+			}
+		}
+	}
+	r.flights.trim()
+	return overdue
+}
+
+// Forwarded takes a call that another node has forwarded.
+func (r *Router) Forwarded(from cluster.NodeID, id uint64, request *api.Request) {
+	v := &visitor{router: r, from: from, id: id}
+	v.call = call.Call{Request: request, Replier: v, Forwarded: true, Deadline: r.now() + call.Patience}
+	// The other node has checked it, but nothing that it sends may stop this one.
+	if refusal := request.Check(); refusal != nil || api.ShardOf(request.Key(), r.env.Map.Shards) != r.shard {
+		r.refuse(&v.call, api.Cause_NO_OWNER, "the forwarded request is not valid for this shard")
+		return
+	}
+	r.Submit(&v.call)
+}
+
+// visitor is a call from another node, and its way back.
+type visitor struct {
+	call   call.Call
+	router *Router
+	from   cluster.NodeID
+	id     uint64
+}
+
+func (v *visitor) Reply(response *api.Response) {
+	response.Hint = v.router.apiHint()
+	v.router.send(v.from, wire.Message{Kind: wire.Reply, ID: v.id, Response: response})
+}

@@ -1,0 +1,142 @@
+package route
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// maxCopies bounds the copies of a write that wait as one.
+const maxCopies = 128
+
+// parking holds calls in order of arrival while the shard has no owner.
+type parking struct {
+	calls []*call.Call
+	// writes finds a parked write by its id, so that a client that retries
+	// without pause adds nothing to what the next owner has to do.
+	writes map[writeID]*call.Call
+	// No call's deadline is before expiresAt. A backlog is polled often.
+	expiresAt time.Duration
+}
+
+type writeID struct {
+	client string
+	seq    uint64
+}
+
+func idOf(w *api.WriteRequest) writeID { return writeID{client: w.GetClient(), seq: w.GetSeq()} }
+
+// copies gives one response to a call and to its identical copies.
+type copies struct {
+	first  call.Replier
+	others []*call.Call
+}
+
+func (cs *copies) Reply(response *api.Response) {
+	for _, c := range cs.others {
+		c.Reply(response.CloneVT())
+	}
+	cs.first.Reply(response)
+}
+
+// Parked counts the calls that wait for an owner.
+func (r *Router) Parked() int { return len(r.parked.calls) }
+
+func (r *Router) park(c *call.Call) {
+	p := &r.parked
+	write := c.Request.GetWrite()
+	if write != nil && r.merge(c, p.writes[idOf(write)]) {
+		return
+	}
+	if len(p.calls) >= maxCalls {
+		r.refuse(c, api.Cause_OVERLOADED, "too many requests are waiting for the shard's owner")
+		return
+	}
+	r.env.Stats.Parks++
+	p.calls, p.expiresAt = append(p.calls, c), min(p.expiresAt, c.Deadline)
+	if write != nil {
+		if p.writes == nil {
+			p.writes = make(map[writeID]*call.Call)
+		}
+		p.writes[idOf(write)] = c
+	}
+}
+
+// merge reports whether c is a copy of the parked call, and has been dealt with as one.
+func (r *Router) merge(c, parked *call.Call) bool {
+	if parked == nil || parked.Forwarded != c.Forwarded || !parked.Request.GetWrite().EqualVT(c.Request.GetWrite()) {
+		return false
+	}
+	merged, ok := parked.Replier.(*copies)
+	if !ok {
+		merged = &copies{first: parked.Replier}
+		parked.Replier = merged
+	}
+	if len(merged.others) >= maxCopies {
+		r.refuse(c, api.Cause_OVERLOADED, "many copies of this write are already waiting for the shard's owner")
+		return true
+	}
+	r.env.Stats.Merges++
+	merged.others = append(merged.others, c)
+	return true
+}
+
+// Return takes back calls that were handed to an owner, and routes them afresh
+// ahead of any that came later.
+func (r *Router) Return(calls []*call.Call) {
+	if len(calls) > 0 {
+		r.parked.calls, r.parked.expiresAt = append(calls, r.parked.calls...), 0
+		r.release()
+	}
+}
+
+// release dispatches, in order, the parked calls that can go now.
+func (r *Router) release() {
+	// Update runs often, so don't walk a long queue while nothing can move.
+	owner, known := r.owner()
+	if !known && r.Local != nil && !r.Local.Owns() && !r.env.Peers.Isolated() {
+		return
+	}
+	if known && len(r.parked.calls) > 0 && !r.parked.calls[0].Forwarded && !r.env.MayForward(r.shard, owner) {
+		return
+	}
+	r.unpark(r.dispatch)
+}
+
+func (r *Router) expireParked() {
+	if r.now() < r.parked.expiresAt {
+		return
+	}
+	next := time.Duration(math.MaxInt64)
+	r.unpark(func(c *call.Call) bool {
+		if r.now() < c.Deadline {
+			next = min(next, c.Deadline)
+			return false
+		}
+		r.env.OwnerlessAt = r.now()
+		r.refuse(c, api.Cause_NO_OWNER, "the shard has no owner at present")
+		return true
+	})
+	r.parked.expiresAt = next
+}
+
+// unpark offers each parked call to take, and keeps those that it turns down.
+func (r *Router) unpark(take func(*call.Call) bool) {
+	p := &r.parked
+	p.calls = slices.DeleteFunc(p.calls, func(c *call.Call) bool {
+		id := idOf(c.Request.GetWrite()) // The request is gone once take has answered it.
+		if !take(c) {
+			return false
+		}
+		if p.writes[id] == c {
+			delete(p.writes, id)
+		}
+		return true
+	})
+	if len(p.calls) == 0 {
+		*p = parking{}
+	}
+}

@@ -1,0 +1,119 @@
+package route_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/clock"
+	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/route"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+// replica follows whom it is told to, and keeps the calls that it gets as the owner.
+type replica struct {
+	leader route.Hint
+	owns   bool
+	calls  []*call.Call
+}
+
+func (r *replica) Owns() bool                       { return r.owns }
+func (r *replica) Leader() (cluster.NodeID, uint64) { return r.leader.Node, r.leader.Term }
+
+func (r *replica) Submit(c *call.Call) bool {
+	if r.owns {
+		r.calls = append(r.calls, c)
+	}
+	return r.owns
+}
+
+// rig is node 1's router for a shard that is placed on nodes 2, 3 and 1.
+type rig struct {
+	*route.Router
+	*require.Assertions
+	replica   replica
+	env       route.Env
+	outboxes  [wire.Lanes]wire.Outbox
+	linksFull bool
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{Assertions: require.New(t)}
+	id := identity.New()
+	r.NoError(id.Begin(1, 0))
+	r.env = route.Env{
+		Self: 1, Now: &clock.Now{Mono: time.Minute}, Peers: lease.New(1, id), Outbox: &r.outboxes[0],
+		Map: &cluster.Map{Settings: cluster.Settings{Shards: 1}, Placements: []cluster.Placement{{Nodes: []cluster.NodeID{2, 3, 1}}}},
+	}
+	r.env.HasRoom = func(cluster.NodeID) bool { return !r.linksFull }
+	r.env.MayForward = func(uint32, cluster.NodeID) bool { return !r.linksFull }
+	r.Router = route.New(&r.env, 0)
+	r.Local = &r.replica
+	return r
+}
+
+func (r *rig) follow(node cluster.NodeID, term uint64) {
+	r.replica.leader, r.replica.owns = route.Hint{Node: node, Term: term}, node == r.env.Self
+	r.Update()
+}
+
+func (r *rig) wait(d time.Duration) {
+	for end := r.env.Now.Mono + d; r.env.Now.Mono < end; r.Poll() {
+		r.env.Now.Mono += 25 * time.Millisecond
+	}
+}
+
+// sent takes all that was sent to a node, and returns the messages of one kind.
+func (r *rig) sent(to cluster.NodeID, kind wire.Kind) (messages []wire.Message) {
+	packet, err := wire.Unpack(wire.Pack(to, &lease.Heartbeat{}, &r.outboxes))
+	r.NoError(err)
+	for section := codec.NewReader(packet.Sections[0]); section.More(); {
+		var m wire.Message
+		r.NoError(wire.ReadMessage(&section, &m))
+		if m.Kind == kind {
+			messages = append(messages, m)
+		}
+	}
+	return messages
+}
+
+// forwarded returns the seqs of the writes that were forwarded to a node.
+func (r *rig) forwarded(to cluster.NodeID) (seqs []uint64) {
+	for _, m := range r.sent(to, wire.Forward) {
+		seqs = append(seqs, m.Request.GetWrite().Seq-epoch)
+	}
+	return seqs
+}
+
+type replies []*api.Response
+
+func (rs *replies) Reply(response *api.Response) { *rs = append(*rs, response) }
+
+func (r *rig) submit(request *api.Request) *replies {
+	got := &replies{}
+	r.Submit(&call.Call{Request: request, Replier: got, Deadline: r.env.Now.Mono + call.Patience})
+	return got
+}
+
+// epoch makes small seqs valid.
+const epoch = 1_800_000_000_000_000
+
+func write(seq uint64, amount int64) *api.Request {
+	add := &api.Op{Op: &api.Op_Add{Add: &api.Add{Field: "n", Amount: amount}}}
+	return &api.Request{Request: &api.Request_Write{Write: &api.WriteRequest{Client: "c", Seq: epoch + seq, Key: "k", Ops: []*api.Op{add}}}}
+}
+
+func applied() *api.Response { return (&api.Answer{Outcome: api.Outcome_APPLIED}).Response() }
+
+func bounce(node uint32, term uint64) *api.Response {
+	response := api.Refusal(api.Cause_NO_OWNER, "not here").Response()
+	response.Hint = &api.Hint{Node: node, Term: term}
+	return response
+}

@@ -1,0 +1,191 @@
+// Package route gets each call to its shard's owner, wherever that is now.
+//
+// A call goes to the owner on this node, or is forwarded once. A forwarded call
+// is never forwarded again: it goes back with a hint. Hints are only ever
+// replaced by those of later terms, so ex-owners cannot bounce a call between
+// them. While there is no owner, calls are parked and one search runs for them
+// all, so that to clients a failover is a pause and no reason to retry.
+package route
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/clock"
+	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// Env is what the routers on one goroutine share.
+type Env struct {
+	Self   cluster.NodeID
+	Now    *clock.Now
+	Peers  *lease.Table
+	Map    *cluster.Map
+	Outbox *wire.Outbox
+	// FirstID is random, so that a reply meant for an earlier run of this node matches nothing.
+	FirstID uint64
+	// MayForward reports whether the link to a node has room for one more of a
+	// shard's calls. If not, the router is updated when it has.
+	MayForward func(shard uint32, to cluster.NodeID) bool
+	// HasRoom reports whether it has room for what can as well be left unsent.
+	HasRoom func(to cluster.NodeID) bool
+	// Suspects are left for the caller: owners that an answer is overdue from.
+	Suspects []cluster.NodeID
+	// OwnerlessAt is when a call was last refused for want of any owner within reach.
+	OwnerlessAt time.Duration
+	Stats       Stats
+}
+
+// Stats count what routers have done.
+type Stats struct {
+	Forwards, Bounces, Parks, Merges, Searches uint64
+}
+
+// Local is this node's replica of the shard.
+type Local interface {
+	// Owns reports whether the replica is the owner, and Submit takes the call if it is.
+	Owns() bool
+	Submit(*call.Call) bool
+	// Leader returns the Raft leader that the replica follows or is, or node 0.
+	Leader() (cluster.NodeID, uint64)
+}
+
+// Hint names an owner. Term 0 marks a guess.
+type Hint struct {
+	Node cluster.NodeID
+	Term uint64
+}
+
+// Router routes one shard's calls on one node.
+type Router struct {
+	env   *Env
+	shard uint32
+	// Local is nil if the node has no replica.
+	Local Local
+
+	hint Hint
+	// denied is set when the hinted node has itself said that it is not the owner.
+	denied bool
+	// shared is the hint, for other goroutines to read.
+	shared atomic.Uint64
+
+	parked  parking
+	flights flights
+	search  search
+}
+
+// New returns a router that knows of no owner.
+func New(env *Env, shard uint32) *Router {
+	return &Router{env: env, shard: shard}
+}
+
+// Hint returns the latest owner heard of, or the zero Hint. Any goroutine may call it.
+func (r *Router) Hint() Hint {
+	packed := r.shared.Load()
+	return Hint{Node: cluster.NodeID(packed), Term: packed >> 16}
+}
+
+// Submit takes a call, and sees to it that it is answered.
+func (r *Router) Submit(c *call.Call) {
+	// Calls that are parked go first, or a client's writes would overtake each other.
+	if len(r.parked.calls) > 0 || !r.dispatch(c) {
+		r.park(c)
+	}
+}
+
+// dispatch passes the call on or refuses it. It returns false if the call must wait.
+func (r *Router) dispatch(c *call.Call) bool {
+	if r.Local != nil && r.Local.Submit(c) {
+		return true
+	}
+	owner, known := r.owner()
+	switch {
+	case known && !c.Forwarded:
+		if !r.env.MayForward(r.shard, owner) {
+			return false
+		}
+		r.forward(c, owner)
+	case r.env.Peers.Isolated():
+		r.env.OwnerlessAt = r.now()
+		r.refuse(c, api.Cause_NO_OWNER, "this node is cut off from the others: try another")
+	case c.Forwarded && (known || r.Local == nil):
+		r.env.Stats.Bounces++
+		r.refuse(c, api.Cause_NO_OWNER, "this node does not own the shard")
+	default:
+		return false
+	}
+	return true
+}
+
+// owner returns another node that is worth forwarding to.
+func (r *Router) owner() (cluster.NodeID, bool) {
+	node := r.hint.Node
+	if r.hint.Term == 0 && r.Local == nil {
+		node = r.env.Map.Placements[r.shard].Nodes[0]
+	}
+	return node, node != 0 && node != r.env.Self && !r.denied && !r.env.Peers.Down(node)
+}
+
+// learn takes a hint if it is of a later term, and reports whether it was.
+func (r *Router) learn(hint Hint) bool {
+	if hint.Node == 0 || hint.Term <= r.hint.Term {
+		return false
+	}
+	r.hint, r.denied = hint, false
+	r.shared.Store(hint.Term<<16 | uint64(hint.Node))
+	return true
+}
+
+// Update moves on whatever was waiting for a change in the local replica or the hint.
+func (r *Router) Update() {
+	if r.Local != nil {
+		node, term := r.Local.Leader()
+		if r.learn(Hint{Node: node, Term: term}) {
+			r.recallFlights()
+		}
+	}
+	if len(r.parked.calls) > 0 {
+		r.release()
+	}
+}
+
+// Busy reports whether any call is parked or forwarded, so that Poll has work.
+func (r *Router) Busy() bool {
+	return len(r.parked.calls) > 0 || len(r.flights.list) > 0
+}
+
+// Poll drives the timers. It should be called every few tens of milliseconds while Busy.
+func (r *Router) Poll() {
+	overdue := r.pollFlights()
+	r.expireParked()
+	r.release()
+	r.pollSearch(overdue || len(r.parked.calls) > 0)
+}
+
+func (r *Router) now() time.Duration { return r.env.Now.Mono }
+
+func (r *Router) refuse(c *call.Call, cause api.Cause, reason string) {
+	r.reply(c, api.Refusal(cause, reason).Response())
+}
+
+// reply answers for another node, and so tells the caller where to go next time.
+func (r *Router) reply(c *call.Call, response *api.Response) {
+	response.Now, response.Hint = r.env.Now.Cluster, r.apiHint()
+	c.Reply(response)
+}
+
+func (r *Router) apiHint() *api.Hint {
+	if r.hint.Term == 0 {
+		return nil
+	}
+	return &api.Hint{Shard: r.shard, Node: uint32(r.hint.Node), Term: r.hint.Term}
+}
+
+func (r *Router) send(to cluster.NodeID, m wire.Message) {
+	m.Shard = r.shard
+	r.env.Outbox.Send(to, &m)
+}

@@ -1,0 +1,225 @@
+package route_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/route"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// Node 2 has forwarded a call here, and node 3 turns out to be the owner.
+func TestForwardedCallIsNeverForwardedAgain(t *testing.T) {
+	for name, story := range map[string]func(r *rig, arrive func()){
+		"the owner is known": func(r *rig, arrive func()) {
+			r.follow(3, 5)
+			arrive()
+		},
+		"there is no replica here": func(r *rig, arrive func()) {
+			r.Local = nil
+			r.Told(3, route.Hint{Node: 3, Term: 5})
+			arrive()
+		},
+		"it was parked": func(r *rig, arrive func()) {
+			arrive()
+			r.Equal(1, r.Parked())
+			r.follow(3, 5)
+		},
+		"the owner here resigned": func(r *rig, arrive func()) {
+			r.follow(1, 4)
+			arrive()
+			r.follow(3, 5)
+			r.Return(r.replica.calls)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			story(r, func() { r.Forwarded(2, 77, write(1, 1)) })
+			r.wait(2 * call.Patience)
+			r.Empty(r.forwarded(3))
+			back := r.sent(2, wire.Reply)
+			r.Len(back, 1)
+			r.EqualValues(77, back[0].ID)
+			r.True(back[0].Response.Hint.EqualVT(&api.Hint{Node: 3, Term: 5}))
+			r.Equal(api.Cause_NO_OWNER, back[0].Response.GetAnswer().Cause)
+			r.EqualValues(1, r.env.Stats.Bounces)
+		})
+	}
+}
+
+func TestCallFollowsANewerHint(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 5)
+	got := r.submit(write(1, 1))
+	first := r.sent(2, wire.Forward)[0]
+	r.Replied(2, first.ID, bounce(3, 6))
+	second := r.sent(3, wire.Forward)[0]
+	r.Empty(*got)
+
+	r.Replied(3, second.ID, applied())
+	r.Replied(3, second.ID, applied())
+	r.Replied(2, first.ID, applied())
+	r.Len(*got, 1)
+	r.Equal(api.Outcome_APPLIED, (*got)[0].GetAnswer().Outcome)
+	r.False(r.Busy())
+}
+
+func TestExOwnersCannotBounceACall(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 5)
+	r.submit(write(1, 1))
+	r.Replied(2, r.sent(2, wire.Forward)[0].ID, bounce(3, 4))
+	r.wait(time.Second)
+	r.Empty(append(r.forwarded(2), r.forwarded(3)...))
+	r.Equal(route.Hint{Node: 2, Term: 5}, r.Hint())
+
+	r.Told(2, route.Hint{Node: 2, Term: 5})
+	r.Equal([]uint64{1}, r.forwarded(2), "it is the owner after all")
+}
+
+func TestCallsKeepTheirOrderThroughAFailover(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 5)
+	r.submit(write(1, 1))
+	r.submit(write(2, 1))
+	r.Replied(2, r.sent(2, wire.Forward)[1].ID, bounce(2, 5))
+	r.submit(write(3, 1))
+	r.follow(3, 6)
+	r.Equal([]uint64{1, 2, 3}, r.forwarded(3))
+}
+
+func TestCallsThatAnOwnerGaveBackGoFirst(t *testing.T) {
+	r := newRig(t)
+	r.follow(1, 5)
+	r.submit(write(1, 1))
+	r.follow(0, 6)
+	r.submit(write(2, 1))
+	r.Return(r.replica.calls)
+	r.follow(3, 6)
+	r.Equal([]uint64{1, 2}, r.forwarded(3))
+}
+
+func TestOnlyIdenticalCopiesAreMerged(t *testing.T) {
+	r := newRig(t)
+	copied := write(1, 1)
+	copied.Tag = 9
+	first, second, reuse := r.submit(write(1, 1)), r.submit(copied), r.submit(write(1, 2))
+	r.follow(1, 5)
+	r.Len(r.replica.calls, 2)
+
+	r.replica.calls[0].Reply(applied())
+	r.Equal([]int{1, 1, 0}, []int{len(*first), len(*second), len(*reuse)})
+	r.Equal([]uint64{0, 9}, []uint64{(*first)[0].Tag, (*second)[0].Tag})
+}
+
+func TestOneSearchServesAllParkedCalls(t *testing.T) {
+	questions := func(calls uint64) int {
+		r := newRig(t)
+		for seq := range calls {
+			r.submit(write(1+seq, 1))
+		}
+		r.wait(time.Second)
+		return len(r.sent(2, wire.WhoOwns))
+	}
+	if one, many := questions(1), questions(5000); one == 0 || many != one {
+		t.Errorf("1 call caused %d questions, and 5,000 caused %d", one, many)
+	}
+}
+
+func TestCallsLostWithALinkGoAgainOnTheNext(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 5)
+	r.submit(write(1, 1))
+	r.submit(write(2, 1))
+	r.wait(600 * time.Millisecond)
+	r.Equal([]uint64{1, 2}, r.forwarded(2), "a slow owner gets no copies")
+
+	r.env.Peers.Relinked(2, r.env.Now.Mono)
+	r.submit(write(3, 1))
+	r.wait(600 * time.Millisecond)
+	r.Equal([]uint64{3, 1, 2}, r.forwarded(2))
+}
+
+func TestSearchesShareTheirPackets(t *testing.T) {
+	var times [3][]time.Duration
+	for i := range times {
+		r := newRig(t)
+		r.follow(2, 5)
+		r.wait(time.Duration(i) * 25 * time.Millisecond)
+		r.submit(write(1, 1))
+		for r.env.Now.Mono < time.Minute+time.Second {
+			if r.wait(25 * time.Millisecond); len(r.sent(3, wire.WhoOwns)) > 0 {
+				times[i] = append(times[i], r.env.Now.Mono)
+			}
+		}
+		r.NotEmpty(times[i])
+		r.Subset(times[0], times[i])
+	}
+}
+
+func TestEveryCallIsAnsweredByItsDeadline(t *testing.T) {
+	for name, owner := range map[string]cluster.NodeID{"parked": 0, "forwarded": 2} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.follow(owner, 5)
+			got := r.submit(write(1, 1))
+			r.wait(call.Patience - 25*time.Millisecond)
+			r.Empty(*got)
+			r.wait(25 * time.Millisecond)
+			r.Len(*got, 1)
+			r.Equal(api.Outcome_UNKNOWN, (*got)[0].GetAnswer().Outcome)
+			r.False(r.Busy())
+		})
+	}
+}
+
+func TestQueuesAreBounded(t *testing.T) {
+	for name, c := range map[string]struct {
+		owner       cluster.NodeID
+		step, limit uint64
+	}{"parked": {0, 1, 32 << 10}, "forwarded": {2, 1, 32 << 10}, "copies": {0, 0, 1 + 128}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.follow(c.owner, 5)
+			for i := range c.limit {
+				r.Empty(*r.submit(write(1+i*c.step, 1)))
+			}
+			got := r.submit(write(1+c.limit*c.step, 1))
+			r.Len(*got, 1)
+			r.Equal(api.Cause_OVERLOADED, (*got)[0].GetAnswer().Cause)
+		})
+	}
+}
+
+func TestIsolatedNodeSendsClientsElsewhere(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 5)
+	before := r.submit(write(1, 1))
+	r.env.Peers.Watch([]cluster.NodeID{2, 3})
+	r.env.Peers.Advance(r.env.Now.Mono, r.env.Peers.Condition(1))
+	r.Poll()
+	for _, got := range []*replies{before, r.submit(write(2, 1))} {
+		r.Len(*got, 1)
+		r.Equal(api.Cause_NO_OWNER, (*got)[0].GetAnswer().Cause)
+	}
+}
+
+func TestFullLinkGetsNoCallsCopiesOrOvertaking(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 1)
+	r.submit(write(1, 1))
+	r.Equal([]uint64{1}, r.forwarded(2))
+
+	r.linksFull = true
+	r.submit(write(2, 1))
+	r.wait(2 * time.Second)
+	r.Empty(r.forwarded(2))
+
+	r.linksFull = false
+	r.submit(write(3, 1))
+	r.wait(25 * time.Millisecond)
+	r.Equal([]uint64{1, 2, 3}, r.forwarded(2))
+}

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// Env is what the replicas on one goroutine share.
+type Env struct {
+	Owners owner.Env
+	Peers  *lease.Table
+	Map    *cluster.Map
+	Store  interface {
+		Apply(shard uint32, data []byte)
+	}
+	// LogStart is the lowest position of the shared log that may be read.
+	LogStart uint64
+	Caution  Caution
+	// Doubted is set while the disk may be an old copy. Nonce tells this run of the node from any other.
+	Doubted bool
+	Nonce   uint64
+	// Leaving is set when the node is about to stop.
+	Leaving bool
+	// Linger is how long an entry may wait for more writes.
+	Linger time.Duration
+	// MayReplicate reports whether the link to a node has room for one more of a
+	// shard's entries. If not, the replica is flushed when it has.
+	MayReplicate func(shard uint32, to cluster.NodeID) bool
+
+	// What follows is left for the caller.
+	Batch  raftlog.Batch
+	Outbox *wire.Outbox
+	// Unsynced must be handed back once everything in Batch so far is synced.
+	Unsynced []Unsynced
+	// Fetchers need old entries for a lagging member, and wait for PlanFetch.
+	Fetchers []*Replica
+	Wishes   []SnapshotWish
+	// Regrouped is set when a shard's members change.
+	Regrouped bool
+	// Time is the latest that any replica has applied.
+	Time uint64
+	// Err is the first failure that the node cannot carry on after.
+	Err   error
+	Stats Stats
+
+	// write is scratch space for reading entries.
+	write entry.Write
+}
+
+// Stats count what replicas have done.
+type Stats struct {
+	EntriesApplied uint64
+	// Elections counts the terms won, and Reigns the times that ownership began.
+	Elections, Reigns uint64
+	// Wakes counts the times that a steady replica needed the Raft library.
+	Wakes uint64
+}
+
+// Caution is how far a node that has just started trusts its own disk.
+type Caution uint8
+
+const (
+	// Trusting is the normal state.
+	Trusting Caution = iota
+	// InDoubt silences each replica until all its peers have answered.
+	InDoubt
+	// Holding silences all replicas.
+	Holding
+)

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/parcelwise/waybill/internal/engine/membership"
+)
+
+// A member that the log cannot bring up to date gets the shard's applied state
+// as a stream. Applied state is committed, so the receiver may take it from
+// anyone. It restarts its replica from it, as it would after a crash, and Raft
+// on the sender hears of this as an ordinary acknowledgement.
+
+// learnerTicks is how long a new leader gives a learner to answer, before it
+// takes the learner not to exist yet.
+const learnerTicks = 4
+
+// SnapshotWish asks the node to stream a shard to a member when it has room to.
+type SnapshotWish struct {
+	Replica *Replica
+	To      membership.ReplicaID
+}
+
+func (r *Replica) wishForSnapshots() {
+	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		absent := progress.IsLearner && progress.Match == 0 && r.reign.ticks >= learnerTicks
+		if absent || !r.log.Has(progress.Next, r.env.LogStart) {
+			m, _ := r.state.Group.Member(id)
+			r.wishForSnapshot(m)
+		}
+	})
+}
+
+func (r *Replica) wishForSnapshot(m membership.Member) {
+	if m.ID != r.state.Replica && r.isLive(m) && !slices.Contains(r.reign.sending, m.ID) {
+		r.reign.sending = append(r.reign.sending, m.ID)
+		r.env.Wishes = append(r.env.Wishes, SnapshotWish{Replica: r, To: m.ID})
+	}
+}
+
+// Urgent reports whether the shard has no majority without the member.
+func (w SnapshotWish) Urgent() bool { return w.Replica.needs(w.To) }
+
+// Summary returns the summary that goes with a snapshot taken now, or false if
+// none is needed any longer. Either way the caller must call Done.
+func (w SnapshotWish) Summary() (Summary, bool) {
+	r := w.Replica
+	m, member := r.state.Group.Member(w.To)
+	summary := r.state
+	summary.Replica = w.To
+	return summary, r.Leads() && slices.Contains(r.reign.sending, w.To) && member && r.mayCatchUp(m)
+}
+
+// Done reports how far the member's disk is now known to reach, or 0 after a
+// failure. The replica must be flushed afterwards.
+func (w SnapshotWish) Done(index uint64) {
+	r := w.Replica
+	if !r.Leads() {
+		return
+	}
+	r.reign.sending = slices.DeleteFunc(r.reign.sending, func(id membership.ReplicaID) bool { return id == w.To })
+	if index != 0 {
+		r.stepFrom(w.To, pb.MsgAppResp, index)
+		r.reign.move.briskUntil = r.now() + briskTime
+	}
+}

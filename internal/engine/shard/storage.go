@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+)
+
+// storage shows a replica's log to Raft.
+type storage struct {
+	*raftlog.Log
+	replica *Replica
+	// hard is the state that the library starts from.
+	hard raftlog.HardState
+}
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	hard := &pb.HardState{Term: &s.hard.Term, Vote: &s.hard.Vote, Commit: &s.hard.Commit}
+	return hard, s.replica.state.Group.ConfState(), nil
+}
+
+// Entries fails only for applied entries, which Raft wants only for a lagging
+// follower. It then asks for a snapshot and is refused, while they are fetched.
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+	r := s.replica
+	entries := s.Log.Entries(lo, hi, maxSize)
+	if len(entries) > 0 {
+		return entries, nil
+	}
+	if !r.wantsFetch {
+		r.wantsFetch = true
+		r.env.Fetchers = append(r.env.Fetchers, r)
+	}
+	return nil, raft.ErrCompacted
+}
+
+// Snapshot always refuses. Snapshots are streamed outside Raft: see snapshot.go.
+func (storage) Snapshot() (*pb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+// panicsOnly is Raft's logger. With thousands of groups its narration is noise.
+type panicsOnly struct{}
+
+func (panicsOnly) Debug(...any)                   {}
+func (panicsOnly) Debugf(string, ...any)          {}
+func (panicsOnly) Info(...any)                    {}
+func (panicsOnly) Infof(string, ...any)           {}
+func (panicsOnly) Warning(...any)                 {}
+func (panicsOnly) Warningf(string, ...any)        {}
+func (panicsOnly) Error(...any)                   {}
+func (panicsOnly) Errorf(string, ...any)          {}
+func (panicsOnly) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (panicsOnly) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
+func (panicsOnly) Panic(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (panicsOnly) Panicf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+const summaryVersion = 1
+
+// Summary is a replica's applied state, less its data. It is stored with the
+// data and travels with it in a snapshot.
+type Summary struct {
+	Shard   uint32
+	Replica membership.ReplicaID
+	Applied raftlog.EntryID
+	Times   entry.Times
+	// Highest is the highest seq ever recorded.
+	Highest uint64
+	Group   membership.Group
+	// Expiring is set once any record has had a time to live.
+	Expiring bool
+}
+
+// Founding returns the state that a founding member of a shard starts from.
+func Founding(shard uint32, group membership.Group, replica membership.ReplicaID) Summary {
+	return Summary{Shard: shard, Replica: replica, Applied: raftlog.EntryID{Index: 1, Term: 1}, Group: group}
+}
+
+// Tombstone returns what stays of a removed replica. It keeps a late snapshot
+// from bringing the replica back without its votes.
+func Tombstone(shard uint32, replica membership.ReplicaID) Summary {
+	return Summary{Shard: shard, Replica: replica}
+}
+
+// IsTombstone reports whether the summary is of a removed replica.
+func (s *Summary) IsTombstone() bool { return s.Applied.Index == 0 }
+
+// Encode returns the summary as the store keeps it.
+func (s *Summary) Encode() state.Summary {
+	buf := append(make([]byte, 0, 112), summaryVersion)
+	for _, n := range [...]uint64{
+		uint64(s.Shard), uint64(s.Replica), s.Applied.Index, s.Applied.Term,
+		s.Times.Time, s.Times.Horizon, s.Times.KeptFrom, s.Highest,
+	} {
+		buf = codec.AppendUint(buf, n)
+	}
+	buf = s.Group.Append(buf)
+	if s.Expiring {
+		buf = codec.AppendBool(buf, true)
+	}
+	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}
+}
+
+// DecodeSummary reads the Data of what Encode returned.
+func DecodeSummary(data []byte) (Summary, error) {
+	r := codec.NewReader(data)
+	if version := r.Uint(); version != summaryVersion {
+		return Summary{}, fmt.Errorf("a shard's summary has version %d, and this node reads %d", version, summaryVersion)
+	}
+	s := Summary{
+		Shard:   uint32(r.Uint()),
+		Replica: membership.ReplicaID(r.Uint()),
+		Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()},
+		Times:   entry.Times{Time: r.Uint(), Horizon: r.Uint(), KeptFrom: r.Uint()},
+		Highest: r.Uint(),
+		Group:   membership.ReadGroup(&r),
+	}
+	s.Expiring = r.More() && r.Uint() != 0
+	return s, r.Err()
+}

@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+)
+
+const (
+	// stagger separates candidates, so that the first usually wins alone.
+	stagger = 150 * time.Millisecond
+	// A candidate tries again after firstBackoff, and then ever more slowly, so
+	// that votes on slow disks have time to arrive.
+	firstBackoff = 300 * time.Millisecond
+	maxBackoff   = 2 * time.Second
+)
+
+// turn is when a replica with no leader stands for election.
+type turn struct {
+	// at is 0 if none is planned.
+	at      time.Duration
+	backoff time.Duration
+	// notBefore lets a replica that has our pre-vote go first.
+	notBefore time.Duration
+	// withdrawn is set when we give way to a rival, until we stand again.
+	withdrawn bool
+}
+
+// place is what sets one replica's tries apart from another's.
+type place struct {
+	rank    int
+	replica membership.ReplicaID
+	term    uint64
+}
+
+func (t *turn) planned() bool { return t.at != 0 }
+
+func (t *turn) cancel() { t.at = 0 }
+
+// plan sets the first try, after those of rank other replicas.
+func (t *turn) plan(now time.Duration, rank int) {
+	t.at, t.backoff = now+time.Duration(rank)*stagger, firstBackoff
+}
+
+func (t *turn) due(now time.Duration) bool { return now >= max(t.at, t.notBefore) }
+
+// take notes that the replica stands, and sets its next try.
+func (t *turn) take(now time.Duration, p place) {
+	t.backOff(now, p)
+	t.backoff, t.withdrawn = min(2*t.backoff, maxBackoff), false
+}
+
+// backOff puts the next try a whole back-off away. The jitter keeps it out of step with a rival that we give way
+// to, and that cannot win. Rank alone cannot: those that see different members or placements may have the same.
+func (t *turn) backOff(now time.Duration, p place) {
+	t.backoff = max(t.backoff, firstBackoff)
+	mixed := xxhash.Sum64(codec.AppendUint(codec.AppendUint(nil, p.replica), p.term))
+	jitter := time.Duration(mixed % uint64(t.backoff/2+1))
+	t.at = now + t.backoff + jitter + time.Duration(p.rank)*stagger/2
+}
+
+// bringForward makes the next try come no later than at.
+func (t *turn) bringForward(at time.Duration) { t.at = min(t.at, at) }
+
+// letGoFirst makes room for a rival. The wait is short, as that one may be unable to win.
+func (t *turn) letGoFirst(now time.Duration, withdraw bool) {
+	t.notBefore = now + stagger
+	t.withdrawn = t.withdrawn || withdraw
+}

@@ -1,0 +1,25 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/engine/membership"
+)
+
+func TestRivalsOfOneRankDoNotTryAgainInStep(t *testing.T) {
+	nextTry := func(replica membership.ReplicaID, term uint64) time.Duration {
+		var turn turn
+		turn.backOff(time.Second, place{replica: replica, term: term})
+		return turn.at
+	}
+	apart := 0
+	for term := range uint64(100) {
+		if (nextTry(1, term) - nextTry(2, term)).Abs() > firstBackoff/20 {
+			apart++
+		}
+	}
+	require.Greater(t, apart, 50)
+}

@@ -1,0 +1,74 @@
+package wire_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+)
+
+const peer = 2
+
+func pack(heartbeat *lease.Heartbeat, messages []wire.Message) []byte {
+	var outboxes [wire.Lanes]wire.Outbox
+	for _, m := range messages {
+		outboxes[wire.LaneOf(m.Shard)].Send(peer, &m)
+	}
+	return wire.Pack(peer, heartbeat, &outboxes)
+}
+
+func unpack(data []byte) (heartbeat lease.Heartbeat, messages []wire.Message, err error) {
+	packet, err := wire.Unpack(data)
+	for _, section := range packet.Sections {
+		for r := codec.NewReader(section); r.More() && err == nil; {
+			var m wire.Message
+			err = wire.ReadMessage(&r, &m)
+			messages = append(messages, m)
+		}
+	}
+	return packet.Heartbeat, messages, err
+}
+
+// No packet may panic the decoder, and whatever it accepts must survive being sent on.
+func FuzzPacket(f *testing.F) {
+	entry := raftlog.NewEntry(raftlog.EntryID{Index: 8, Term: 2}, pb.EntryNormal, []byte("data"))
+	for shard, m := range []wire.Message{
+		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgApp, Term: 2, Index: 7, Entries: []*pb.Entry{entry}}},
+		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgAppResp, Term: 2, Reject: true}},
+		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgHeartbeat, Term: 2, LeaderCommit: 9, HeldBy: 77}},
+		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgHeartbeatResp, Term: 2, Unwilling: true}},
+		{Kind: wire.Forward, ID: 5, Request: &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: "k"}}}},
+		{Kind: wire.Reply, ID: 5, Response: api.Refusal(api.Cause_NO_OWNER, "none").Response()},
+		{Kind: wire.WhoOwns},
+		{Kind: wire.Owner, Node: 3, Term: 4},
+		{Kind: wire.IsMember, ID: 6},
+		{Kind: wire.Removed, ID: 6},
+		{Kind: wire.HowFar, ID: 7},
+		{Kind: wire.ThisFar, ID: 7, Term: 3, Last: raftlog.EntryID{Index: 9, Term: 2}},
+		{Kind: wire.StillLeads, ID: 6, Term: 3},
+		{Kind: wire.LeadsNot, ID: 6, Term: 3},
+	} {
+		m.Shard = uint32(shard)
+		packet := pack(&lease.Heartbeat{Sent: 1, Watching: true}, []wire.Message{m, m})
+		_, messages, err := unpack(packet)
+		require.NoError(f, err)
+		require.Len(f, messages, 2)
+		f.Add(packet)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		heartbeat, messages, err := unpack(data)
+		if err != nil {
+			return
+		}
+		again, resent, err := unpack(pack(&heartbeat, messages))
+		require.NoError(t, err)
+		require.Equal(t, heartbeat, again)
+		require.Len(t, resent, len(messages))
+	})
+}

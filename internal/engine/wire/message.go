@@ -1,0 +1,114 @@
+// Package wire is the format of the packets between nodes.
+//
+// One packet carries all that a round has to say to a peer, for every shard:
+// a heartbeat, and then a section of messages for each lane that has any.
+package wire
+
+import (
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+)
+
+// Kind tells what a message is.
+type Kind uint8
+
+const (
+	// Raft is a message between two replicas.
+	Raft Kind = iota + 1
+	// Forward passes a client's Request to the owner, under an ID.
+	Forward
+	// Reply brings back the Response to the Forward with that ID.
+	Reply
+	// WhoOwns asks a replica's node for the shard's owner.
+	WhoOwns
+	// Owner names the owner's Node and Term.
+	Owner
+	// IsMember asks whether the replica with this ID still belongs to the shard.
+	IsMember
+	// Removed is the owner's word that the replica with this ID does not.
+	Removed
+	// HowFar is the question of a replica in doubt, under an ID.
+	HowFar
+	// ThisFar answers the HowFar with that ID, with a Term and a Last entry.
+	ThisFar
+	// StillLeads is the question of the follower with this ID to its leader of Term. Yes is a heartbeat.
+	StillLeads
+	// LeadsNot is the other answer, with the same ID and Term.
+	LeadsNot
+)
+
+// Message is one message about one shard. Its kind says which fields are set.
+type Message struct {
+	Kind  Kind
+	Shard uint32
+
+	Raft     RaftMessage
+	ID       uint64
+	Request  *api.Request
+	Response *api.Response
+	Node     cluster.NodeID
+	Term     uint64
+	Last     raftlog.EntryID
+}
+
+func appendMessage(buf []byte, m *Message) []byte {
+	buf = append(buf, byte(m.Kind))
+	buf = codec.AppendUint(buf, m.Shard)
+	switch m.Kind {
+	case Raft:
+		buf = appendRaft(buf, &m.Raft)
+	case Forward:
+		buf = appendAPI(codec.AppendFixed(buf, m.ID), m.Request)
+	case Reply:
+		buf = appendAPI(codec.AppendFixed(buf, m.ID), m.Response)
+	case Owner:
+		buf = codec.AppendUint(codec.AppendUint(buf, m.Node), m.Term)
+	case IsMember, Removed, HowFar:
+		buf = codec.AppendUint(buf, m.ID)
+	case ThisFar:
+		for _, n := range [...]uint64{m.ID, m.Term, m.Last.Index, m.Last.Term} {
+			buf = codec.AppendUint(buf, n)
+		}
+	case StillLeads, LeadsNot:
+		buf = codec.AppendUint(codec.AppendUint(buf, m.ID), m.Term)
+	}
+	return buf
+}
+
+func appendAPI(buf []byte, m api.Message) []byte {
+	return api.AppendMessage(codec.AppendUint(buf, m.SizeVT()), m)
+}
+
+// ReadMessage reads the next message of a section into m. The data of Raft
+// entries shares the section's bytes, and their list is reused by the next read into m.
+func ReadMessage(r *codec.Reader, m *Message) error {
+	*m = Message{Kind: Kind(r.Uint()), Shard: uint32(r.Uint()), Raft: RaftMessage{Entries: m.Raft.Entries[:0]}}
+	switch m.Kind {
+	case Raft:
+		readRaft(r, &m.Raft)
+	case Forward:
+		m.ID, m.Request = r.Fixed(), &api.Request{}
+		if m.Request.UnmarshalVT(r.Bytes()) != nil {
+			r.Fail()
+		}
+	case Reply:
+		m.ID, m.Response = r.Fixed(), &api.Response{}
+		if m.Response.UnmarshalVT(r.Bytes()) != nil {
+			r.Fail()
+		}
+	case WhoOwns:
+	case Owner:
+		m.Node, m.Term = cluster.NodeID(r.Uint()), r.Uint()
+	case IsMember, Removed, HowFar:
+		m.ID = r.Uint()
+	case ThisFar:
+		m.ID, m.Term, m.Last = r.Uint(), r.Uint(), raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}
+	case StillLeads, LeadsNot:
+		m.ID, m.Term = r.Uint(), r.Uint()
+	default:
+		r.Fail()
+	}
+	return r.Err()
+}

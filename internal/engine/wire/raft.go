@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+)
+
+// RaftMessage is a message between two replicas. It has the fields of the Raft
+// library's own, which would cost an allocation for each, and a few more.
+type RaftMessage struct {
+	Type           pb.MessageType
+	To, From, Term uint64
+
+	LogTerm, Index, Commit uint64
+	Reject                 bool
+	RejectHint             uint64
+	// Context is the number of a heartbeat and of its answer, or what the
+	// sender of a pre-vote or of its answer has applied.
+	Context []byte
+	Entries []*pb.Entry
+
+	// The library never sees the rest.
+
+	// LeaderCommit, in a heartbeat, is the leader's own commit index. Commit may lag behind it.
+	LeaderCommit uint64
+	// HeldBy, in a heartbeat, is the disk on which the addressee was once durable, or 0.
+	HeldBy cluster.DiskID
+	// Unwilling, in the answer to a heartbeat, says that the sender would refuse a hand-over.
+	Unwilling bool
+}
+
+// FromLibrary converts a message of the Raft library.
+func FromLibrary(m *pb.Message) RaftMessage {
+	return RaftMessage{
+		Type: m.GetType(), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(),
+		LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
+		Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
+		Context: m.Context, Entries: m.Entries,
+	}
+}
+
+// ToLibrary returns a copy that the Raft library may keep.
+func (m *RaftMessage) ToLibrary() *pb.Message {
+	kept := *m
+	return &pb.Message{
+		Type: &kept.Type, To: &kept.To, From: &kept.From, Term: &kept.Term,
+		LogTerm: &kept.LogTerm, Index: &kept.Index, Commit: &kept.Commit,
+		Reject: &kept.Reject, RejectHint: &kept.RejectHint,
+		Context: m.Context, Entries: slices.Clone(m.Entries),
+	}
+}
+
+func appendRaft(buf []byte, m *RaftMessage) []byte {
+	buf = codec.AppendUint(buf, m.Type)
+	for _, n := range [...]uint64{m.To, m.From, m.Term, m.LogTerm, m.Index, m.Commit} {
+		buf = codec.AppendUint(buf, n)
+	}
+	buf = codec.AppendBool(buf, m.Reject)
+	if m.Reject {
+		buf = codec.AppendUint(buf, m.RejectHint)
+	}
+	buf = codec.AppendBytes(buf, m.Context)
+	buf = codec.AppendUint(buf, len(m.Entries))
+	for _, e := range m.Entries {
+		buf = codec.AppendUint(buf, e.GetTerm())
+		buf = codec.AppendUint(buf, e.GetType())
+		buf = codec.AppendBytes(buf, e.Data)
+	}
+	switch m.Type {
+	case pb.MsgHeartbeat:
+		buf = codec.AppendUint(buf, m.LeaderCommit)
+		buf = codec.AppendUint(buf, m.HeldBy)
+	case pb.MsgHeartbeatResp:
+		buf = codec.AppendBool(buf, m.Unwilling)
+	}
+	return buf
+}
+
+// readRaft fills in m, which must be empty.
+func readRaft(r *codec.Reader, m *RaftMessage) {
+	m.Type, m.To, m.From, m.Term = pb.MessageType(r.Uint()), r.Uint(), r.Uint(), r.Uint()
+	m.LogTerm, m.Index, m.Commit = r.Uint(), r.Uint(), r.Uint()
+	m.Reject = r.Bool()
+	if m.Reject {
+		m.RejectHint = r.Uint()
+	}
+	if context := r.Bytes(); len(context) > 0 {
+		m.Context = context
+	}
+	for i := range uint64(r.Count()) {
+		id := raftlog.EntryID{Index: m.Index + 1 + i, Term: r.Uint()}
+		m.Entries = append(m.Entries, raftlog.NewEntry(id, pb.EntryType(r.Uint()), r.Bytes()))
+	}
+	switch m.Type {
+	case pb.MsgHeartbeat:
+		m.LeaderCommit, m.HeldBy = r.Uint(), cluster.DiskID(r.Uint())
+	case pb.MsgHeartbeatResp:
+		m.Unwilling = r.Bool()
+	}
+	if !travels(m.Type) || m.Term == 0 {
+		r.Fail()
+	}
+}
+
+// travels reports whether one replica may send another a message of this kind.
+// Proposals and reads are not forwarded by Raft, and snapshots have streams of their own.
+func travels(kind pb.MessageType) bool {
+	switch kind {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp,
+		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgTimeoutNow:
+		return true
+	}
+	return false
+}

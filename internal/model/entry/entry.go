@@ -1,0 +1,129 @@
+// Package entry is the format of a shard's log entries.
+//
+// An entry holds the shard's times and any number of decided writes. Each
+// write is its completion record together with its effect, so no log, store or
+// snapshot can hold one without the other.
+package entry
+
+import (
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+const version = 1
+
+// Times are a shard's replicated clocks, in microseconds. None ever goes back,
+// and KeptFrom <= Horizon <= Time.
+type Times struct {
+	// Time is the latest cluster time at which an owner decided anything.
+	Time uint64
+	// Horizon is the lowest seq that may still be applied.
+	Horizon uint64
+	// KeptFrom is the lowest seq whose completion record is sure to be kept.
+	KeptFrom uint64
+}
+
+// Completion is a completion record, less its id.
+type Completion struct {
+	// Fingerprint tells a retry from another write under the same id.
+	Fingerprint uint64
+	// Answer is what every retry is told, encoded by package once.
+	Answer []byte
+}
+
+// Write is one decided write.
+type Write struct {
+	Client []byte
+	Seq    uint64
+	Completion
+
+	// The effect. Key is empty if the write has none.
+	Key []byte
+	// Head replaces the record's head. It is encoded by package record.
+	Head   []byte
+	Events []Event
+}
+
+// Erases reports whether w has a key and nothing else. Such a write is the
+// owner's own: it removes an expired record with its histories, and has no completion record.
+func (w *Write) Erases() bool { return len(w.Client) == 0 && len(w.Head) == 0 && len(w.Key) > 0 }
+
+// Event is one addition to a history of the written record.
+type Event struct {
+	Field    []byte
+	Position uint64
+	Text     []byte
+}
+
+// AppendTimes starts an entry.
+func AppendTimes(buf []byte, t Times) []byte {
+	buf = append(buf, version)
+	buf = codec.AppendFixed(buf, t.Time)
+	buf = codec.AppendUint(buf, t.Time-t.Horizon)
+	return codec.AppendUint(buf, t.Horizon-t.KeptFrom)
+}
+
+// AppendWrite adds w to an entry.
+func AppendWrite(buf []byte, w *Write) []byte {
+	buf = codec.AppendBytes(buf, w.Client)
+	buf = codec.AppendFixed(buf, w.Seq)
+	buf = codec.AppendFixed(buf, w.Fingerprint)
+	buf = codec.AppendBytes(buf, w.Answer)
+	buf = codec.AppendBytes(buf, w.Key)
+	buf = codec.AppendBytes(buf, w.Head)
+	buf = codec.AppendUint(buf, len(w.Events))
+	for _, event := range w.Events {
+		buf = codec.AppendBytes(buf, event.Field)
+		buf = codec.AppendUint(buf, event.Position)
+		buf = codec.AppendBytes(buf, event.Text)
+	}
+	return buf
+}
+
+// Reader walks the writes of one entry.
+type Reader struct {
+	Times Times
+	codec codec.Reader
+}
+
+// Read starts reading the entry in data.
+func Read(data []byte) Reader {
+	r := Reader{codec: codec.NewReader(data)}
+	if r.codec.Uint() != version {
+		r.codec.Fail()
+	}
+	r.Times.Time = r.codec.Fixed()
+	r.Times.Horizon = r.Times.Time - r.codec.Uint()
+	r.Times.KeptFrom = r.Times.Horizon - r.codec.Uint()
+	return r
+}
+
+// ReadWrites starts reading writes that were taken out of their entries.
+func ReadWrites(writes []byte) Reader {
+	return Reader{codec: codec.NewReader(writes)}
+}
+
+// Len returns the number of bytes not yet read.
+func (r *Reader) Len() int { return r.codec.Len() }
+
+// Next reads the next write into w, whose Events it reuses and whose bytes
+// then share the entry's. It returns false at the end and on a fault.
+func (r *Reader) Next(w *Write) bool {
+	if !r.codec.More() {
+		return false
+	}
+	w.Client = r.codec.Bytes()
+	w.Seq = r.codec.Fixed()
+	w.Fingerprint = r.codec.Fixed()
+	w.Answer = r.codec.Bytes()
+	w.Key = r.codec.Bytes()
+	w.Head = r.codec.Bytes()
+	w.Events = w.Events[:0]
+	for range r.codec.Count() {
+		field, position, text := r.codec.Bytes(), r.codec.Uint(), r.codec.Bytes()
+		w.Events = append(w.Events, Event{Field: field, Position: position, Text: text})
+	}
+	return r.codec.Err() == nil
+}
+
+// Err reports whether the entry was malformed.
+func (r *Reader) Err() error { return r.codec.Err() }

@@ -1,0 +1,110 @@
+// Package identity lets a node find out that its disk is not what it was.
+//
+// Raft is only safe if a replica remembers its votes and the entries it has
+// acknowledged. A disk that was rolled back or cut short passes its own
+// checksums, so only others can tell. Each node therefore puts a mark on all
+// that it sends, its peers remember the latest, and they show it to the node
+// before they listen to it again after a restart.
+package identity
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// ErrStale is wrapped by errors that prove that this disk has lost synced data.
+var ErrStale = errors.New("the disk has lost data that it once held")
+
+// Boot is one run of a node. The random nonce tells apart two runs that both
+// started from the same copy of a disk.
+type Boot struct {
+	Count uint64 `json:"count"`
+	Nonce uint64 `json:"nonce"`
+}
+
+// Mark is a node's claim that its disk holds its log up to a position.
+type Mark struct {
+	Disk     cluster.DiskID
+	Boot     Boot
+	Position uint64
+}
+
+// SameBoot reports whether both marks come from the same run.
+func (m Mark) SameBoot(other Mark) bool {
+	return m.Disk == other.Disk && m.Boot == other.Boot
+}
+
+// Append appends the mark's encoding to buf.
+func (m Mark) Append(buf []byte) []byte {
+	buf = codec.AppendFixed(buf, uint64(m.Disk))
+	buf = codec.AppendUint(buf, m.Boot.Count)
+	buf = codec.AppendFixed(buf, m.Boot.Nonce)
+	return codec.AppendUint(buf, m.Position)
+}
+
+// ReadMark reads what Append wrote.
+func ReadMark(r *codec.Reader) Mark {
+	return Mark{Disk: cluster.DiskID(r.Fixed()), Boot: Boot{Count: r.Uint(), Nonce: r.Fixed()}, Position: r.Uint()}
+}
+
+// maxRuns bounds the history. A peer that was away for more restarts than this is no witness.
+const maxRuns = 256
+
+// Run is a boot, and where the log ended when it began.
+type Run struct {
+	Boot
+	Start uint64 `json:"start"`
+}
+
+// Identity is a disk's history.
+type Identity struct {
+	Disk cluster.DiskID `json:"disk"`
+	// Runs ends with the present one.
+	Runs []Run `json:"runs"`
+	// InDoubt is set when the disk may be an old copy. Its replicas then take
+	// no part until every one of their peers has had its say.
+	InDoubt bool `json:"in_doubt,omitempty"`
+}
+
+// Begin adds a run, whose log was found to end at logEnd.
+func (id *Identity) Begin(nonce, logEnd uint64) error {
+	run := Run{Boot: Boot{Count: 1, Nonce: nonce}, Start: logEnd}
+	if n := len(id.Runs); n > 0 {
+		last := id.Runs[n-1]
+		if logEnd < last.Start {
+			return fmt.Errorf("%w: the log ends at %d, and once reached %d", ErrStale, logEnd, last.Start)
+		}
+		run.Count = last.Count + 1
+	}
+	id.Runs = append(id.Runs[max(0, len(id.Runs)+1-maxRuns):], run)
+	return nil
+}
+
+// Clear ends the doubt, once the replicas have made up for all that the disk may
+// have lost. A mark of an earlier run that turns up later then proves nothing new.
+func (id *Identity) Clear() {
+	id.InDoubt, id.Runs = false, id.Runs[len(id.Runs)-1:]
+}
+
+// Mark returns the present run's mark for a synced position.
+func (id *Identity) Mark(position uint64) Mark {
+	return Mark{Disk: id.Disk, Boot: id.Runs[len(id.Runs)-1].Boot, Position: position}
+}
+
+// Check returns ErrStale if a peer remembers a mark that this disk does not live up to.
+func (id *Identity) Check(m Mark) error {
+	if m.Disk != id.Disk || m.Boot.Count < id.Runs[0].Count {
+		return nil
+	}
+	i := m.Boot.Count - id.Runs[0].Count
+	if i >= uint64(len(id.Runs)) || id.Runs[i].Boot != m.Boot {
+		return fmt.Errorf("%w: a peer saw boot %d, which this disk does not remember", ErrStale, m.Boot.Count)
+	}
+	if i+1 < uint64(len(id.Runs)) && m.Position > id.Runs[i+1].Start {
+		return fmt.Errorf("%w: a peer saw the log synced to %d, and it ended at %d", ErrStale, m.Position, id.Runs[i+1].Start)
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package identity_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+func TestCheck(t *testing.T) {
+	id := identity.New()
+	require.NoError(t, id.Begin(11, 0))
+	require.NoError(t, id.Begin(22, 500))
+	mark := func(count, nonce, position uint64) identity.Mark {
+		return identity.Mark{Disk: id.Disk, Boot: identity.Boot{Count: count, Nonce: nonce}, Position: position}
+	}
+	for _, c := range []struct {
+		name string
+		mark identity.Mark
+		want error
+	}{
+		{"a peer that remembers nothing", identity.Mark{}, nil},
+		{"an earlier disk", identity.Mark{Disk: id.Disk + 1, Boot: identity.Boot{Count: 9}}, nil},
+		{"the present run", id.Mark(9000), nil},
+		{"all that the last run left", mark(1, 11, 500), nil},
+		{"one byte more", mark(1, 11, 501), identity.ErrStale},
+		{"another run from the same copy", mark(2, 33, 0), identity.ErrStale},
+		{"a later run", mark(3, 44, 0), identity.ErrStale},
+	} {
+		require.ErrorIs(t, id.Check(c.mark), c.want, c.name)
+	}
+}
+
+func TestLogShorterThanAtTheLastStartIsStale(t *testing.T) {
+	id := identity.New()
+	require.NoError(t, id.Begin(1, 500))
+	require.ErrorIs(t, id.Begin(2, 499), identity.ErrStale)
+	require.NoError(t, id.Begin(2, 500))
+}
+
+func TestHistoryIsBounded(t *testing.T) {
+	id := identity.New()
+	var marks []identity.Mark
+	for run := range uint64(1000) {
+		require.NoError(t, id.Begin(run, 10*run))
+		marks = append(marks, id.Mark(10*run+10))
+	}
+	require.Len(t, id.Runs, 256)
+	for _, mark := range marks {
+		require.NoError(t, id.Check(mark))
+	}
+	oldestKept := marks[1000-256]
+	oldestKept.Position++
+	require.ErrorIs(t, id.Check(oldestKept), identity.ErrStale)
+}
+
+func saved(t *testing.T) (id *identity.Identity, path string, data []byte) {
+	id, path = identity.New(), filepath.Join(t.TempDir(), "identity")
+	require.NoError(t, id.Begin(7, 100))
+	require.NoError(t, identity.Save(path, *id))
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return id, path, data
+}
+
+func TestRenamedFileIsTrustedAndCopiedOneIsInDoubt(t *testing.T) {
+	id, path, data := saved(t)
+	require.NoError(t, os.Rename(path, path+".renamed"))
+	renamed, err := identity.Load(path + ".renamed")
+	require.NoError(t, err)
+	require.Equal(t, id, renamed)
+
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	copied, err := identity.Load(path)
+	require.NoError(t, err)
+	require.True(t, copied.InDoubt)
+
+	// Every start saves the identity. Doubt must outlast that, or a restart would clear it.
+	require.NoError(t, identity.Save(path, *copied))
+	again, err := identity.Load(path)
+	require.NoError(t, err)
+	require.True(t, again.InDoubt)
+}
+
+func TestDamageIsNeverTakenForAnotherIdentity(t *testing.T) {
+	id, path, data := saved(t)
+	for bit := range 8 * len(data) {
+		damaged := slices.Clone(data)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.Write(damaged)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+
+		// JSON ignores the case of a key, so some flips change nothing.
+		if loaded, err := identity.Load(path); err == nil {
+			require.Equal(t, id, loaded, "bit %d", bit)
+		} else {
+			require.ErrorIs(t, err, identity.ErrStale, "bit %d", bit)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+// Package state says what a node needs from the store that holds its shards'
+// applied state. Package store provides it on disk, and Memory for simulation.
+package state
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// ErrDamaged is wrapped by errors that mean the stored bytes cannot be trusted.
+var ErrDamaged = errors.New("the store is damaged")
+
+// ErrNoEvent is wrapped by the error for an event that does not exist.
+var ErrNoEvent = errors.New("no event")
+
+// Reader reads applied state. Its methods may wait for the disk, and may run on
+// any goroutine at any time. Each sees at least the entries applied before it was called.
+type Reader interface {
+	// Head returns the head of a record, or nil if the key was never written or was erased.
+	Head(shard uint32, key string) ([]byte, error)
+
+	// Latest returns the heads of some of a shard's records, each as Head would, and
+	// prefers those written last. It stops once it has read limit bytes of keys and heads.
+	Latest(shard uint32, limit int) ([]Head, error)
+
+	// Events returns the events of a history from position first to last, which
+	// all exist. It stops early once their texts come to api.MaxPageSize.
+	// If the record is erased meanwhile, it may return any events, or ErrNoEvent.
+	Events(shard uint32, key, field string, first, last uint64) ([]*api.Event, error)
+
+	// Find looks for a client's completion records, in one consistent view.
+	Find(shard uint32, query Query) (Found, error)
+
+	// Due returns, in order, up to limit deadlines that come after the given one
+	// and have passed by now. Unlike the others, it sees only durable state.
+	Due(shard uint32, after Deadline, now uint64, limit int) ([]Deadline, error)
+}
+
+// Head is a record's head, which is empty if the record was erased.
+type Head struct {
+	Key   string
+	Value []byte
+}
+
+// Deadline is when a record expires.
+type Deadline struct {
+	At  uint64
+	Key string
+}
+
+// Compare orders deadlines by time, and then by key.
+func (d Deadline) Compare(other Deadline) int {
+	return cmp.Or(cmp.Compare(d.At, other.At), cmp.Compare(d.Key, other.Key))
+}
+
+// Query asks what a shard has recorded of one client.
+type Query struct {
+	Client string
+	Seq    uint64
+	// Since is at most Seq. Records below it are of no interest.
+	Since uint64
+}
+
+// Found answers a Query. Within a shard, a client's records are applied in rising order of seq.
+type Found struct {
+	// Record is the completion record of the query's Seq, if there is one.
+	Record *entry.Completion
+	// Latest matters only without a Record. If the client has records above
+	// Seq, it is the seq of any of them. Otherwise it is the seq of any record
+	// from Since on, or 0 if there is none.
+	Latest uint64
+}
+
+// Summary is what a replica knows of its applied state, besides the data.
+type Summary struct {
+	Shard uint32
+	// KeptFrom lets the store drop the shard's completion records with a lower
+	// seq, once this summary is durable. It must not drop any other.
+	KeptFrom uint64
+	// Data belongs to package shard.
+	Data []byte
+}
+
+// Checkpoint is the durable part of a store.
+type Checkpoint struct {
+	// ReplayFrom is where in the node's log recovery starts.
+	ReplayFrom uint64
+	Summaries  []Summary
+}
+
+// Store holds the applied state of all the shards on a node.
+//
+// Applied entries become durable at the next checkpoint; until then the log
+// covers them. The caller runs one checkpoint or Replace at a time, to its end.
+type Store interface {
+	Reader
+
+	// Apply adds a committed, well-formed log entry to a shard. It does not keep
+	// data, and is expected not to wait for the disk. Calls for different
+	// shards may be concurrent.
+	Apply(shard uint32, data []byte)
+
+	// Buffered returns the bytes of memory that a checkpoint begun now would free.
+	Buffered() int64
+
+	// BeginCheckpoint marks the present state, while no Apply runs. The
+	// returned function makes that state durable together with c, while Applies
+	// go on. Shards that c leaves out keep the summaries they had.
+	BeginCheckpoint(c Checkpoint) (finish func() error)
+
+	// Export pins a shard's present state, while no Apply to that shard runs.
+	// It is quick; the reading happens in the snapshot's WriteTo.
+	Export(shard uint32) Snapshot
+
+	// Stage reads what a snapshot wrote, up to its end mark and no further, and
+	// keeps it aside on disk. Input that is cut short or corrupt gives an
+	// error, but not ErrDamaged. Stages may run concurrently with anything.
+	Stage(shard uint32, r io.Reader) (Staged, error)
+
+	// Replace durably swaps all of each shard's state, buffered or not, for its
+	// replacement. Each swap is atomic. No Apply to these shards runs meanwhile.
+	Replace(replacements []Replacement) error
+}
+
+// Snapshot is a pinned shard: its heads, histories and completion records.
+type Snapshot interface {
+	// WriteTo streams the shard in bounded memory, with a version and checksums.
+	io.WriterTo
+	io.Closer
+}
+
+// Staged is a received snapshot. Either Replace uses it up or Discard frees it.
+type Staged interface {
+	Discard()
+}
+
+// Replacement is a shard's new state. Without Data the shard becomes empty.
+type Replacement struct {
+	Summary Summary
+	Data    Staged
+	// Purge asks that the old state leaves the disk soon, even where it is a small
+	// part of a file, because it may hold records that expire.
+	Purge bool
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/model/entry"
+	fields "github.com/parcelwise/waybill/internal/model/record"
+)
+
+// A batch turns buffered writes into the tables of one epoch.
+type batch struct {
+	epoch   uint64
+	lists   *tableWriter
+	heads   headWriter
+	texts   *segmentWriter
+	records recordWriter
+	expiry  expiry
+
+	// pause, if set, is called every so often with about how many bytes of writes are done.
+	pause            func(done int)
+	worked, pausedAt int
+
+	// The slot being written, and its open pack of texts.
+	slot       slot
+	pack       []byte
+	packNumber uint64
+
+	// Scratch space.
+	sorters    sorters
+	write      entry.Write
+	events     []event
+	stretches  []stretch
+	key, value []byte
+}
+
+// newBatch is called in a new epoch, for about size bytes of writes. The batch must be ended.
+func (s *Store) newBatch(size int) (*batch, error) {
+	const smallWrite = 64
+	v, iter, err := s.pinned()
+	if err != nil {
+		return nil, err
+	}
+	b := &batch{
+		epoch:   s.epoch,
+		expiry:  expiry{view: v, disk: iter, garbage: s.newTableWriter(kindHole)},
+		lists:   s.newTableWriter(kindList),
+		heads:   s.newHeadWriter(s.newSegmentWriter(kindHeads, s.epoch, s.epoch), size/smallWrite),
+		texts:   s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
+		records: recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
+	}
+	b.heads.forMerging()
+	b.records.forMerging()
+	return b, nil
+}
+
+// add writes what one slot has buffered. Slots must come in rising order.
+func (b *batch) add(slot slot, chunks []chunk) {
+	b.sorters.reset()
+	for i, chunk := range chunks {
+		b.sorters.add(i, chunk, &b.write)
+		b.count(len(chunk.writes))
+	}
+	b.addInOrder(slot, chunks, &b.sorters.byKey, &b.sorters.byClient)
+}
+
+// addInOrder is add for writes whose orders are known.
+func (b *batch) addInOrder(slot slot, chunks []chunk, byKey, byClient order) {
+	b.slot, b.packNumber = slot, 0
+	w := &b.write
+	read := func(at place) {
+		chunk, offset := at.split()
+		b.count(readWrite(chunks[chunk].writes[offset:], w))
+	}
+
+	byClient.each(func(at place, _ bool) {
+		read(at)
+		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
+	})
+	var marked, erased bool
+	byKey.each(func(at place, last bool) {
+		read(at)
+		marked = marked || fields.Marked(w.Head)
+		if w.Erases() {
+			erased, b.events = true, b.events[:0]
+		}
+		for _, e := range w.Events {
+			b.events = append(b.events, event{e.Field, e.Position, w.Client, w.Seq, e.Text})
+		}
+		if last {
+			var before past
+			if marked || erased {
+				before = b.notePast(w.Key, w.Head, erased)
+			}
+			b.addHead(w.Key, w.Head, b.packEvents(), before)
+			marked, erased = false, false
+		}
+	})
+	b.endPack()
+	b.expiry.deadlines.flush(b.lists)
+}
+
+// count notes that add has read some bytes. It reads each write three times.
+func (b *batch) count(bytes int) {
+	const passes, betweenPauses = 3, 32 << 10
+	b.worked += bytes
+	if b.pause != nil && b.worked-b.pausedAt >= betweenPauses {
+		b.pausedAt = b.worked
+		b.pause(b.worked / passes)
+	}
+}
+
+// packEvents packs the events gathered for one key, and returns where they went.
+func (b *batch) packEvents() []stretch {
+	if len(b.events) > 1 {
+		slices.SortStableFunc(b.events, func(a, b event) int { return compareNames(a.field, b.field) })
+	}
+	b.stretches = b.stretches[:0]
+	for i := range b.events {
+		e := &b.events[i]
+		if len(b.pack) >= b.texts.sizes.pack {
+			b.endPack()
+		}
+		if n := len(b.stretches); n > 0 && b.extends(&b.stretches[n-1], e) {
+			b.stretches[n-1].count++
+		} else {
+			b.stretches = append(b.stretches, stretch{e.field, e.position, 1, b.epoch, b.packNumber, uint64(len(b.pack))})
+		}
+		b.pack = e.appendTo(b.pack)
+	}
+	b.events = b.events[:0]
+	return b.stretches
+}
+
+func (b *batch) extends(s *stretch, e *event) bool {
+	return s.pack == b.packNumber && s.last() != earlyEvents && s.last()+1 == e.position && bytes.Equal(s.field, e.field)
+}
+
+func (b *batch) endPack() {
+	if len(b.pack) > 0 {
+		b.key = textsKey(b.key[:0], b.epoch, b.slot, b.packNumber)
+		b.texts.set(b.key, b.pack)
+		b.texts.count(sample{b.slot, neverExpires}, len(b.pack))
+		b.pack = b.pack[:0]
+		b.packNumber++
+	}
+}
+
+func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
+	b.value = b.value[:0]
+	for i := range stretches {
+		if s := &stretches[i]; s.first <= earlyEvents {
+			b.value = s.appendTo(b.value)
+		}
+	}
+	if h := (head{b.slot, key, value, b.value, before.erased}); h.whole || !h.empty() {
+		b.heads.add(&h)
+	}
+	if before.lateEvents {
+		// The range spares the keys that are ingested with it.
+		b.lists.deleteRange(stretchBounds(b.slot, key))
+	}
+	for i := range stretches {
+		if s := &stretches[i]; s.first > earlyEvents {
+			b.key, b.value = stretchKey(b.key[:0], b.slot, key, s.field, s.last()), s.appendTo(b.value[:0])
+			b.lists.set(b.key, b.value)
+		}
+	}
+}
+
+// end adds the batch's segments to the view that will follow it, and returns its tables.
+func (b *batch) end(next *view) []*tableWriter {
+	b.heads.close()
+	next.heads = append(next.heads, b.heads.end()...)
+	b.records.flush()
+	next.records = append(next.records, b.records.end()...)
+	next.texts = append(next.texts, b.texts.end()...)
+	b.expiry.garbage.fail(b.expiry.disk.Close())
+	b.expiry.litter.flush(b.expiry.garbage)
+	return []*tableWriter{b.expiry.garbage, b.lists, b.heads.tableWriter, b.records.tableWriter, b.texts.tableWriter}
+}

@@ -1,0 +1,142 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// BeginCheckpoint implements state.Store.
+func (s *Store) BeginCheckpoint(c state.Checkpoint) func() error {
+	s.mu.Lock()
+	frozen := s.active.Swap(newTape())
+	s.frozen = frozen
+	s.mu.Unlock()
+
+	summaries := map[uint32]state.Summary{}
+	for _, summary := range c.Summaries {
+		summary.Data = slices.Clone(summary.Data)
+		summaries[summary.Shard] = summary
+	}
+	return func() error {
+		return s.inNewEpoch(func(next *view) error {
+			next.replayFrom = c.ReplayFrom
+			return s.checkpoint(frozen, next, summaries)
+		})
+	}
+}
+
+func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.Summary) error {
+	shards := frozen.shards()
+	for _, shard := range slices.Concat(shards, slices.Sorted(maps.Keys(summaries))) {
+		if _, ok := next.shards[shard]; !ok {
+			next.shards[shard] = tenancy{slot: s.slots.allocate()}
+		}
+	}
+	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(next.shards[a].slot, next.shards[b].slot) })
+
+	b, err := s.newBatch(int(frozen.size.Load()))
+	if err != nil {
+		return err
+	}
+	pace := pacer{time.Now()}
+	b.pause = func(done int) {
+		if pace.due(0) && s.hasTimeToRest(done) {
+			pace.rest()
+		}
+	}
+	var scratch []byte
+	for _, shard := range shards {
+		b.add(next.shards[shard].slot, frozen.backlog(shard).chunks(&scratch, s.sizes.gathered))
+	}
+	paths, err := closeTables(append(b.end(next), s.writeNotes(next, summaries))...)
+	if err != nil {
+		return err
+	}
+	err = s.exclusively(func() error { return s.commit(paths, next, func() { s.frozen = newTape() }) })
+	if err != nil {
+		return err
+	}
+	frozen.release()
+	return s.mark.advance(s.epoch)
+}
+
+// hasTimeToRest reports whether a checkpoint that has written so many bytes is
+// well ahead of the next, and no snapshot waits for it to end.
+func (s *Store) hasTimeToRest(done int) bool {
+	return s.Buffered() < int64(done)*2/3 && !s.slots.anyStaged()
+}
+
+// Replace implements state.Store. The slots that it leaves are tidied away later.
+func (s *Store) Replace(replacements []state.Replacement) error {
+	return s.inNewEpoch(func(next *view) error {
+		// The tidier must not look between a slot's claim and its commit, when nothing shows it to be in use.
+		return s.exclusively(func() error { return s.replace(replacements, next) })
+	})
+}
+
+func (s *Store) replace(replacements []state.Replacement, next *view) error {
+	summaries := map[uint32]state.Summary{}
+	var litter edits
+	purging := false
+	for _, replacement := range replacements {
+		shard := replacement.Summary.Shard
+		summaries[shard] = replacement.Summary
+		if old, ok := s.view.shards[shard]; ok && replacement.Purge {
+			s.litterSlot(&litter, old.slot)
+			purging = true
+		}
+		if replacement.Data == nil {
+			next.shards[shard] = tenancy{slot: s.slots.allocate()}
+			continue
+		}
+		data := replacement.Data.(*staged)
+		if err := s.slots.claim(data.slot); err != nil {
+			return err
+		}
+		next.shards[shard] = tenancy{slot: data.slot}
+	}
+	if purging {
+		litter.add(erasedHeadsKey(s.epoch), []byte{})
+	}
+	garbage := s.newTableWriter(kindHole)
+	litter.flush(garbage)
+	paths, err := closeTables(garbage, s.writeNotes(next, summaries))
+	if err != nil {
+		return err
+	}
+	err = s.commit(paths, next, func() {
+		for shard := range summaries {
+			s.active.Load().drop(shard)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	s.slots.vacated.Store(true)
+	return s.mark.advance(s.epoch)
+}
+
+// writeNotes writes what load needs to rebuild next, once next has taken in the summaries.
+func (s *Store) writeNotes(next *view, summaries map[uint32]state.Summary) *tableWriter {
+	w := s.newTableWriter(kindProgress)
+	progress := codec.AppendUint(codec.AppendUint(nil, s.epoch), s.slots.lastAllocated())
+	w.set([]byte{kindProgress}, codec.AppendUint(progress, next.replayFrom))
+	shards, before := slices.Sorted(maps.Keys(next.shards)), s.current()
+	for _, shard := range shards {
+		if slot := next.shards[shard].slot; slot != before.shards[shard].slot {
+			w.set(shardKey(kindSlot, shard), codec.AppendUint(nil, slot))
+		}
+	}
+	for _, shard := range shards {
+		if summary, ok := summaries[shard]; ok {
+			next.shards[shard] = tenancy{next.shards[shard].slot, summary.KeptFrom}
+			w.set(shardKey(kindSummary, shard), codec.AppendBytes(codec.AppendUint(nil, summary.KeptFrom), summary.Data))
+		}
+	}
+	return w
+}

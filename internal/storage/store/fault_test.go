@@ -1,0 +1,300 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// fill writes to every shard of a store and a model, and checkpoints both.
+func (w *writer) fill(s *Store, model *state.Memory, writes int) error {
+	checkpoint := state.Checkpoint{ReplayFrom: w.now}
+	for shard := range uint32(testShards) {
+		w.write(s, model, shard, writes)
+		checkpoint.Summaries = append(checkpoint.Summaries, state.Summary{Shard: shard, Data: fmt.Append(nil, w.now)})
+	}
+	return errors.Join(model.BeginCheckpoint(checkpoint)(), s.BeginCheckpoint(checkpoint)())
+}
+
+// filledDisk returns a closed store of some checkpoints, and its model.
+func filledDisk(t *testing.T, w *writer, checkpoints int) (*memDisk, *state.Memory) {
+	disk, model := newMemDisk(), state.NewMemory()
+	s, _ := mustOpen(t, testConfig(disk))
+	for range checkpoints {
+		require.NoError(t, w.fill(s, model, 2))
+	}
+	require.NoError(t, s.Close())
+	return disk, model
+}
+
+func readFile(t *testing.T, disk vfs.FS, name string) []byte {
+	file, err := disk.Open(disk.PathJoin(testDir, name))
+	require.NoError(t, err)
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	require.NoError(t, err)
+	return data
+}
+
+func flipBit(t *testing.T, disk vfs.FS, name string, bit int) {
+	data := readFile(t, disk, name)
+	data[bit/8] ^= 1 << (bit % 8)
+	writeFile(t, disk, name, data)
+}
+
+func writeFile(t *testing.T, disk vfs.FS, name string, data []byte) {
+	file, err := disk.Create(disk.PathJoin(testDir, name), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(data)
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func files(t *testing.T, disk vfs.FS) []string {
+	names, err := disk.List(testDir)
+	require.NoError(t, err)
+	var files []string
+	for _, name := range names {
+		if name != scratchDir {
+			files = append(files, name)
+		}
+	}
+	return files
+}
+
+// requireRightOrDamaged opens a disk that was tampered with, and reports whether the store noticed.
+func requireRightOrDamaged(t *testing.T, w *writer, disk vfs.FS, model *state.Memory, what string) bool {
+	s, checkpoint, err := Open(testConfig(disk))
+	if err == nil {
+		err = w.compareAll(s, checkpoint, model)
+		require.NoError(t, s.Close(), what)
+	}
+	if err != nil {
+		require.ErrorIs(t, err, state.ErrDamaged, what)
+	}
+	return err != nil
+}
+
+func TestFlippedBitIsHarmlessOrDamage(t *testing.T) {
+	t.Parallel()
+	w := newWriter(1)
+	original, model := filledDisk(t, w, 3)
+	noticed := 0
+	for _, name := range files(t, original) {
+		size, flips := len(readFile(t, original, name)), 100
+		if strings.HasSuffix(name, ".sst") {
+			flips = 10
+		}
+		for range min(size, flips/thinning) {
+			disk, bit := original.CrashClone(vfs.CrashCloneCfg{}), w.random.IntN(8*size)
+			flipBit(t, disk, name, bit)
+			if requireRightOrDamaged(t, w, disk, model, fmt.Sprintf("%s, bit %d", name, bit)) {
+				noticed++
+			}
+		}
+	}
+	require.Greater(t, noticed, 100/thinning)
+}
+
+func TestLostOrShortFileIsHarmlessOrDamage(t *testing.T) {
+	t.Parallel()
+	w := newWriter(2)
+	original, model := filledDisk(t, w, 3)
+	for _, name := range files(t, original) {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, disk.Remove(disk.PathJoin(testDir, name)))
+		noticed := requireRightOrDamaged(t, w, disk, model, name)
+		require.True(t, noticed || !strings.HasSuffix(name, ".sst"), name)
+
+		disk, data := original.CrashClone(vfs.CrashCloneCfg{}), readFile(t, original, name)
+		writeFile(t, disk, name, data[:len(data)/2])
+		noticed = requireRightOrDamaged(t, w, disk, model, name)
+		require.True(t, noticed || !strings.HasSuffix(name, ".sst"), name)
+	}
+}
+
+func TestDamageIsFoundWithoutReads(t *testing.T) {
+	t.Parallel()
+	original, _ := filledDisk(t, newWriter(3), 2)
+	for _, name := range files(t, original) {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
+		disk, failed := original.CrashClone(vfs.CrashCloneCfg{}), make(chan error, 1)
+		flipBit(t, disk, name, 80)
+		config := testConfig(disk)
+		config.OnFailure = func(err error) { failed <- err }
+		s, _, err := Open(config)
+		if err == nil {
+			err = await(t, failed)
+			require.ErrorIs(t, s.BeginCheckpoint(state.Checkpoint{})(), state.ErrDamaged)
+			require.NoError(t, s.Close())
+		}
+		require.ErrorIs(t, err, state.ErrDamaged, name)
+	}
+}
+
+// A node says that it is ready once its store is checked, so by then no damage may lie in wait.
+func TestCheckedStoreHidesNoDamage(t *testing.T) {
+	t.Parallel()
+	w := newWriter(6)
+	original, model := filledDisk(t, w, 3)
+	passes := func(disk vfs.FS, what string) bool {
+		s, checkpoint, err := Open(testConfig(disk))
+		if err != nil {
+			return false
+		}
+		defer s.Close()
+		ended := func() bool { return s.Checked() || s.failure.check() != nil }
+		require.Eventually(t, ended, time.Minute, time.Millisecond, what)
+		if !s.Checked() {
+			return false
+		}
+		require.NoError(t, w.compareAll(s, checkpoint, model), what)
+		return true
+	}
+	require.True(t, passes(original.CrashClone(vfs.CrashCloneCfg{}), "no damage"))
+	for _, name := range files(t, original) {
+		for i := 0; i < 10 && strings.HasSuffix(name, ".sst"); i += thinning {
+			disk, bit := original.CrashClone(vfs.CrashCloneCfg{}), w.random.IntN(8*len(readFile(t, original, name)))
+			flipBit(t, disk, name, bit)
+			passes(disk, fmt.Sprintf("%s, bit %d", name, bit))
+		}
+	}
+}
+
+func TestTheFirstScrubYieldsToClientsButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(Store)
+		limiter := rate.NewLimiter(hurriedBytesPerSecond, scrubBurst)
+		s.SetBacklogged(true)
+		go s.scrubbing.hurry(t.Context(), limiter)
+
+		time.Sleep(longestYield - time.Second)
+		require.EqualValues(t, scrubBytesPerSecond, limiter.Limit())
+		time.Sleep(hurryTime)
+		require.EqualValues(t, hurriedBytesPerSecond, limiter.Limit())
+		require.False(t, s.scrubbing.calm.Load(), "time spent yielding does not count as checking")
+		time.Sleep(2 * time.Second)
+		require.EqualValues(t, scrubBytesPerSecond, limiter.Limit())
+		require.True(t, s.scrubbing.calm.Load())
+	})
+}
+
+func TestStoreIsNotCheckedBeforeItsTablesAreRead(t *testing.T) {
+	t.Parallel()
+	disk, _ := filledDisk(t, newWriter(7), 2)
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(testConfig(disk))
+		_, err := s.open()
+		require.NoError(t, err)
+		slow := make(chan struct{})
+		s.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error { <-slow; return nil }))
+		ctx, stop := context.WithCancel(t.Context())
+		s.stop = stop
+		s.background.Go(func() { s.keepScrubbing(ctx) })
+
+		time.Sleep(hurryTime - time.Millisecond)
+		require.False(t, s.Checked())
+		time.Sleep(time.Second)
+		require.True(t, s.Checked(), "a large store must not keep its node unready for hours")
+		require.Positive(t, s.Stats().UncheckedBytes)
+		close(slow)
+		time.Sleep(time.Minute)
+		require.Zero(t, s.Stats().UncheckedBytes)
+		require.NoError(t, s.Close())
+	})
+}
+
+func await(t *testing.T, failed <-chan error) error {
+	select {
+	case err := <-failed:
+		return err
+	case <-time.After(time.Minute):
+		require.FailNow(t, "OnFailure was not called")
+		return nil
+	}
+}
+
+func TestOtherFormatIsRefused(t *testing.T) {
+	disk, _ := filledDisk(t, newWriter(4), 0)
+	require.NoError(t, disk.Rename("store/waybill-format-3-epoch-0", "store/waybill-format-4-epoch-0"))
+	_, _, err := Open(testConfig(disk))
+	require.ErrorContains(t, err, "its format is 4")
+	require.NotErrorIs(t, err, state.ErrDamaged)
+}
+
+// TestFailingDisk fails each write to the disk in turn, once or from then on.
+// The store must not hang, panic or claim damage, and must keep what it confirmed.
+func TestFailingDisk(t *testing.T) {
+	t.Parallel()
+	for _, lasting := range []bool{false, true} {
+		for failAt := int64(1); runOnFailingDisk(t, failAt, lasting); {
+			failAt += thinning
+		}
+	}
+}
+
+// runOnFailingDisk reports whether the run got as far as the failure.
+func runOnFailingDisk(t *testing.T, failAt int64, lasting bool) bool {
+	var ops atomic.Int64
+	disk := newMemDisk()
+	config := testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
+			return nil
+		}
+		if n := ops.Add(1); n == failAt || (lasting && n > failAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	failed := make(chan error, 1)
+	config.OnFailure = func(err error) { failed <- err }
+	what := fmt.Sprintf("operation %d, lasting %t", failAt, lasting)
+
+	w, model := newWriter(5), state.NewMemory()
+	confirmed, _ := model.Crash()
+	s, _, err := Open(config)
+	steps := []func() error{
+		func() error { return w.fill(s, model, 1) },
+		func() error {
+			summary := state.Summary{Shard: 1, Data: []byte("copied")}
+			return errors.Join(copyShard(model, 0, summary), copyShard(s, 0, summary))
+		},
+		func() error { return w.fill(s, model, 1) },
+	}
+	for i := 0; err == nil && i < len(steps); i++ {
+		if err = steps[i](); err == nil {
+			confirmed, _ = model.Crash()
+		}
+	}
+	require.NotErrorIs(t, err, state.ErrDamaged, what)
+	if s != nil {
+		if s.failure.check() != nil {
+			require.NotErrorIs(t, await(t, failed), state.ErrDamaged, what)
+		}
+		_ = s.Close() // It may fail too.
+	}
+
+	after, checkpoint := mustOpen(t, testConfig(disk.CrashClone(vfs.CrashCloneCfg{})))
+	defer after.Close()
+	if _, attempted := model.Crash(); reflect.DeepEqual(attempted, checkpoint) {
+		confirmed = model
+	}
+	require.NoError(t, w.compareAll(after, checkpoint, confirmed), what)
+	return ops.Load() >= failAt
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// Find implements state.Reader. It relies on each client's records being applied
+// in rising order, so that they also rise from segment to segment to buffer.
+func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err error) {
+	r, err := s.read(shard)
+	if err != nil {
+		return found, err
+	}
+	defer r.finish(&err)
+
+	latest := r.latestInBuffers(query.Client)
+	if latest != 0 && latest < query.Seq {
+		if latest >= query.Since {
+			found.Latest = latest
+		}
+		return found, nil
+	}
+	if latest != 0 {
+		for _, b := range r.backlogs {
+			if record := b.record(query.Client, query.Seq); record != nil {
+				return state.Found{Record: record}, nil
+			}
+		}
+	}
+
+	first, err := r.firstOnDisk(query.Client, query.Seq)
+	if err == nil && first == nil && latest == 0 && query.Since < query.Seq {
+		first, err = r.firstOnDisk(query.Client, query.Since)
+	}
+	switch {
+	case first == nil:
+		found.Latest = latest
+	case first.seq == query.Seq:
+		found.Record = &entry.Completion{Fingerprint: first.Fingerprint, Answer: bytes.Clone(first.Answer)}
+	default:
+		found.Latest = first.seq
+	}
+	return found, err
+}
+
+func (r *reading) latestInBuffers(client string) uint64 {
+	for _, b := range r.backlogs {
+		if seq := b.latest(client); seq != 0 {
+			return seq
+		}
+	}
+	return 0
+}
+
+// firstOnDisk returns a client's first record from seq on, or nil. It seeks once
+// in each segment that is recent enough, and tidying keeps those few.
+func (r *reading) firstOnDisk(client string, seq uint64) (*record, error) {
+	cursor := newRecordCursor(r.iter)
+	target := &record{slot: r.slot, client: []byte(client), seq: seq}
+	for _, segment := range r.view.records {
+		if segment.maxSeq < seq {
+			continue
+		}
+		if cursor.seek(segment, target) && cursor.slot == r.slot && string(cursor.client) == client {
+			return &cursor.record, nil
+		}
+		if err := cursor.err(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}

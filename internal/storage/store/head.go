@@ -1,0 +1,191 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// A head is what one segment knows of a record. The newest has the record's
+// present value, and the stretches of all of them add up. So a write to a record
+// with short histories costs one head, and no checkpoint has to read what came before.
+type head struct {
+	slot slot
+	key  []byte
+	// value is empty once the record is erased.
+	value []byte
+	// stretches say where early events are.
+	stretches []byte
+	// whole means that the record's older heads no longer count.
+	whole bool
+}
+
+func (h *head) compare(other *head) int {
+	if h.slot != other.slot {
+		return cmp.Compare(h.slot, other.slot)
+	}
+	return compareNames(h.key, other.key)
+}
+
+func (h *head) empty() bool { return len(h.value) == 0 && len(h.stretches) == 0 }
+
+// copyFrom makes h a copy of other, in h's own buffers.
+func (h *head) copyFrom(other *head) {
+	h.slot, h.whole = other.slot, other.whole
+	h.key = append(h.key[:0], other.key...)
+	h.value = append(h.value[:0], other.value...)
+	h.stretches = append(h.stretches[:0], other.stretches...)
+}
+
+func (h *head) addOlder(older *head) {
+	if !h.whole {
+		h.stretches = append(h.stretches, older.stretches...)
+		h.whole = older.whole
+	}
+}
+
+// Head implements state.Reader.
+func (s *Store) Head(shard uint32, key string) (value []byte, err error) {
+	var segments []*segment
+	r, err := s.readIf(shard, func(v *view, slot slot) bool {
+		segments = v.mayHave(slot, codec.View(key))
+		return len(segments) > 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer r.finish(&err)
+	for _, b := range r.backlogs {
+		if value := b.head(key); len(value) > 0 {
+			return value, nil
+		} else if erased := value != nil; erased {
+			return nil, nil
+		}
+	}
+	c, target := newHeadCursor(r.iter), &head{slot: r.slot, key: codec.View(key)}
+	for _, segment := range segments {
+		if c.find(segment, target) {
+			return append([]byte(nil), c.value...), nil
+		}
+		if err := c.err(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// mayHave returns the segments whose filters admit a key, newest first.
+func (v *view) mayHave(slot slot, key []byte) (segments []*segment) {
+	hash := filterHash(slot, key)
+	for _, segment := range slices.Backward(v.heads) {
+		if segment.filter.Load().admits(hash) {
+			segments = append(segments, segment)
+		}
+	}
+	return segments
+}
+
+// gatherHead adds up a record's heads. The result is empty if there is no such record.
+func (v *view) gatherHead(iter *pebble.Iterator, slot slot, key []byte) (sum head, err error) {
+	c, target := newHeadCursor(iter), &head{slot: slot, key: key}
+	for _, segment := range v.mayHave(slot, key) {
+		switch {
+		case !c.find(segment, target):
+			err = c.err()
+		case sum.key == nil:
+			sum.copyFrom(&c.head)
+		default:
+			sum.addOlder(&c.head)
+		}
+		if err != nil || sum.whole {
+			break
+		}
+	}
+	return sum, err
+}
+
+// headWriter packs heads that come in order of slot and key.
+type headWriter struct {
+	*segmentWriter
+	filter    filterBuilder
+	pack, key []byte
+	// last is the slot of the open pack, and its last key.
+	last head
+}
+
+// newHeadWriter takes a generous guess at the number of heads. The filter shrinks to fit in the end.
+func (s *Store) newHeadWriter(out *segmentWriter, heads int) headWriter {
+	return headWriter{segmentWriter: out, filter: filterBuilder{words: make(filter, min(filterWords(heads), s.maxFilterWords()))}}
+}
+
+func (w *headWriter) add(h *head) {
+	if h.slot != w.last.slot || len(w.pack) >= w.sizes.pack {
+		w.flush()
+	}
+	before := len(w.pack)
+	w.pack = codec.AppendBytes(w.pack, h.key)
+	w.last.slot, w.last.key = h.slot, w.pack[len(w.pack)-len(h.key):]
+	w.pack = codec.AppendBytes(codec.AppendBytes(w.pack, h.value), h.stretches)
+	w.pack = codec.AppendBool(w.pack, h.whole)
+	w.count(sample{h.slot, neverExpires}, len(w.pack)-before)
+	w.filter.add(filterHash(h.slot, h.key))
+}
+
+func (w *headWriter) flush() {
+	if len(w.pack) > 0 {
+		w.key = headsKey(w.key[:0], w.segment.last, w.last.slot, w.last.key)
+		w.set(w.key, w.pack)
+		w.pack = w.pack[:0]
+	}
+}
+
+// close writes the last pack and the filter.
+func (w *headWriter) close() {
+	w.flush()
+	if w.segment.size > 0 {
+		w.setFilter(w.filter.finish(w.segment.items))
+	}
+}
+
+// headCursor walks the heads of a segment. The present head's bytes are good until the cursor moves.
+type headCursor struct {
+	head
+	packCursor
+	// epoch is the segment's last.
+	epoch uint64
+}
+
+func newHeadCursor(iter *pebble.Iterator) *headCursor {
+	return &headCursor{packCursor: packCursor{iter: iter}}
+}
+
+// seek moves to the first head at or after target, and reports whether the segment has one.
+func (c *headCursor) seek(s *segment, target *head) bool {
+	c.epoch = s.last
+	if !c.seekPack(headsKey(nil, s.last, target.slot, target.key)) {
+		return false
+	}
+	for c.next() {
+		if c.compare(target) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *headCursor) find(s *segment, target *head) bool {
+	return c.seek(s, target) && c.slot == target.slot && bytes.Equal(c.key, target.key)
+}
+
+func (c *headCursor) next() bool {
+	if !c.more() {
+		return false
+	}
+	c.slot = c.packSlot
+	c.key, c.value, c.stretches, c.whole = c.pack.Bytes(), c.pack.Bytes(), c.pack.Bytes(), c.pack.Bool()
+	return c.pack.Err() == nil
+}

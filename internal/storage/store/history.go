@@ -1,0 +1,228 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// earlyEvents is how many events of each history are listed with the head. It
+// bounds the head's value, and is part of the disk format.
+const earlyEvents = 32
+
+// A stretch says where some consecutive events of a history are: side by side
+// in one pack of texts. Its events are either all early or all late.
+type stretch struct {
+	field        []byte
+	first, count uint64
+
+	epoch, pack, offset uint64
+}
+
+func (s *stretch) last() uint64 { return s.first + s.count - 1 }
+
+func (s *stretch) appendTo(buf []byte) []byte {
+	buf = codec.AppendBytes(buf, s.field)
+	for _, n := range [...]uint64{s.first, s.count, s.epoch, s.pack, s.offset} {
+		buf = codec.AppendUint(buf, n)
+	}
+	return buf
+}
+
+// parseStretches returns stretches in order of field and position, reusing list.
+func parseStretches(list []stretch, data []byte) ([]stretch, error) {
+	list = list[:0]
+	r := codec.NewReader(data)
+	for r.More() {
+		list = append(list, stretch{r.Bytes(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()})
+	}
+	if r.Err() != nil {
+		return nil, damaged("a list of events: %v", r.Err())
+	}
+	slices.SortFunc(list, func(a, b stretch) int {
+		return cmp.Or(compareNames(a.field, b.field), cmp.Compare(a.first, b.first))
+	})
+	return list, nil
+}
+
+// event is an event together with the id of its write.
+type event struct {
+	field    []byte
+	position uint64
+	client   []byte
+	seq      uint64
+	text     []byte
+}
+
+// appendTo adds the event to a pack of texts.
+func (e *event) appendTo(pack []byte) []byte {
+	return codec.AppendBytes(codec.AppendFixed(codec.AppendBytes(pack, e.client), e.seq), e.text)
+}
+
+// maxOpenPacks is in bytes, and enough for about a thousand epochs.
+const maxOpenPacks = 4 << 20
+
+// textReader fetches the events of stretches, with an iterator of its own.
+type textReader struct {
+	iter *pebble.Iterator
+	slot slot
+	key  []byte
+	// open, if set, keeps the last pack read of each epoch, while there is room.
+	open map[uint64]openPack
+	room int
+}
+
+type openPack struct {
+	number uint64
+	texts  []byte
+}
+
+// keepPacksOpen suits a reader that goes through the records in order of key. Each epoch's
+// packs are in that order too, so it then reads each pack once, and not once for each event.
+func (t *textReader) keepPacksOpen() {
+	t.open, t.room = make(map[uint64]openPack), maxOpenPacks
+}
+
+func (r *reading) texts() (*textReader, error) {
+	iter, err := r.iter.Clone(pebble.CloneOptions{})
+	return &textReader{iter: iter, slot: r.slot}, err
+}
+
+func (t *textReader) fetch(s stretch, visit func(event)) error {
+	t.key = textsKey(t.key[:0], s.epoch, t.slot, s.pack)
+	texts, found := t.pack(s)
+	if !found || s.offset > uint64(len(texts)) {
+		return cmp.Or(t.iter.Error(), damaged("the texts at %q are missing", t.key))
+	}
+	r := codec.NewReader(texts[s.offset:])
+	for position := s.first; position-s.first < s.count; position++ {
+		e := event{s.field, position, r.Bytes(), r.Fixed(), r.Bytes()}
+		if r.Err() != nil {
+			return damaged("the texts at %q: %v", t.key, r.Err())
+		}
+		visit(e)
+	}
+	return nil
+}
+
+// pack returns the pack at t.key, which holds s. It is good until the next call.
+func (t *textReader) pack(s stretch) (texts []byte, found bool) {
+	last, isOpen := t.open[s.epoch]
+	if isOpen && last.number == s.pack {
+		return last.texts, true
+	}
+	if !t.iter.SeekPrefixGE(t.key) {
+		return nil, false
+	}
+	texts = t.iter.Value()
+	if growth := len(texts) - len(last.texts); t.open != nil && growth <= t.room {
+		t.open[s.epoch], t.room = openPack{s.pack, bytes.Clone(texts)}, t.room-growth
+	}
+	return texts, true
+}
+
+// A page collects the events from next to last, while there is room.
+type page struct {
+	key, field string
+	next, last uint64
+	events     []*api.Event
+	size       int
+}
+
+func (p *page) full() bool { return p.next > p.last || p.size >= api.MaxPageSize }
+
+func (p *page) add(event *api.Event) {
+	p.events = append(p.events, event)
+	p.size += len(event.Event)
+	p.next++
+}
+
+// Events implements state.Reader.
+func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ []*api.Event, err error) {
+	r, err := s.read(shard)
+	if err != nil {
+		return nil, err
+	}
+	defer r.finish(&err)
+	p := &page{key: key, field: field, next: first, last: last}
+	// The disk has the older events, so a page that starts in the buffers ends there.
+	r.fillFromBuffers(p)
+	if !p.full() {
+		if err := r.fillFromDisk(p); err != nil {
+			return nil, err
+		}
+		r.fillFromBuffers(p)
+	}
+	if !p.full() {
+		return nil, fmt.Errorf("history %q of %q has %w %d", field, key, state.ErrNoEvent, p.next)
+	}
+	return p.events, nil
+}
+
+// fillFromBuffers takes the newest event at each position. An older one is of a record since erased.
+func (r *reading) fillFromBuffers(p *page) {
+	for !p.full() {
+		var event *api.Event
+		for i := 0; event == nil && i < len(r.backlogs); i++ {
+			event = r.backlogs[i].event(p.key, p.field, p.next)
+		}
+		if event == nil {
+			return
+		}
+		p.add(event)
+	}
+}
+
+func (r *reading) fillFromDisk(p *page) (err error) {
+	texts, err := r.texts()
+	if err != nil {
+		return err
+	}
+	defer finish(texts.iter, &err)
+	if p.next <= earlyEvents {
+		head, err := r.view.gatherHead(r.iter, r.slot, codec.View(p.key))
+		if err != nil {
+			return err
+		}
+		if err := p.fill(texts, head.stretches); err != nil || p.full() || p.next <= earlyEvents {
+			return err
+		}
+	}
+	start := stretchKey(nil, r.slot, p.key, p.field, p.next)
+	history := start[:len(start)-8]
+	for r.iter.SeekGE(start); r.iter.Valid() && bytes.HasPrefix(r.iter.Key(), history); r.iter.Next() {
+		if err := p.fill(texts, r.iter.Value()); err != nil || p.full() {
+			return err
+		}
+	}
+	return r.iter.Error()
+}
+
+// fill adds the events that the page wants from a list of stretches.
+func (p *page) fill(texts *textReader, stretches []byte) error {
+	list, err := parseStretches(nil, stretches)
+	if err != nil {
+		return err
+	}
+	for _, s := range list {
+		if p.full() || string(s.field) != p.field || s.last() < p.next {
+			continue
+		}
+		err := texts.fetch(s, func(e event) {
+			if e.position == p.next && !p.full() {
+				p.add(&api.Event{Position: e.position, Event: string(e.text), Client: string(e.client), Seq: e.seq})
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

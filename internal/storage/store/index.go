@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"hash/maphash"
+	"iter"
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// A buffer has an index for each way of reading it. An index catches up only
+// when it is used, so followers pay for none, and owners seldom for more than one.
+type indexKind int
+
+const (
+	byKey indexKind = iota
+	byEvent
+	byClient
+	byID
+	indexKinds
+)
+
+// indexEntrySize is about what an entry takes in a Go map.
+const indexEntrySize = 32
+
+// An index maps a hash to the last write that has it, among a buffer's first entries.
+type index struct {
+	last    map[uint64]place
+	entries int
+}
+
+var indexSeed = maphash.MakeSeed()
+
+func hashBytes(b []byte) uint64 { return maphash.Bytes(indexSeed, b) }
+
+func hashString(s string) uint64 { return maphash.String(indexSeed, s) }
+
+func mix(hash, more uint64) uint64 { return hash*0x9e3779b97f4a7c15 + more }
+
+// walk reads into w each write of some entries, and yields its place.
+func (b blocks) walk(entries []extent, w *entry.Write) iter.Seq[place] {
+	return func(yield func(place) bool) {
+		for batch := range slices.Chunk(entries, prefetchBatch) {
+			b.prefetch(batch)
+			for _, e := range batch {
+				for at := range walk(placeOf(int(e.block), int(e.offset)), b.writes(e), w) {
+					if !yield(at) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// catchUp returns an index that covers the backlog. The caller holds b.indexing.
+func (b backlog) catchUp(kind indexKind) *index {
+	ix, w := &b.indexes[kind], &b.scratch
+	if ix.entries == len(b.entries) {
+		return ix
+	}
+	if ix.last == nil {
+		ix.last = map[uint64]place{}
+	}
+	before := len(ix.last)
+	for at := range b.blocks.walk(b.entries[ix.entries:], w) {
+		switch kind {
+		case byKey:
+			ix.last[hashBytes(w.Key)] = at
+		case byEvent:
+			for _, event := range w.Events {
+				ix.last[mix(mix(hashBytes(w.Key), hashBytes(event.Field)), event.Position)] = at
+			}
+		case byClient:
+			ix.last[hashBytes(w.Client)] = at
+		case byID:
+			ix.last[mix(hashBytes(w.Client), w.Seq)] = at
+		}
+	}
+	ix.entries = len(b.entries)
+	b.tape.size.Add(int64(len(ix.last)-before) * indexEntrySize)
+	return ix
+}
+
+// search calls visit with every write that may be the last one with the hash, in
+// order. Visit reports whether the write is a true match.
+func (b backlog) search(kind indexKind, hash uint64, visit func(*entry.Write) bool) {
+	b.indexing.Lock()
+	defer b.indexing.Unlock()
+	if len(b.entries) > len(b.seen.entries) {
+		b.seen = b
+	}
+	b = b.seen
+	at, ok := b.catchUp(kind).last[hash]
+	if !ok {
+		return
+	}
+	readWrite(b.blocks.from(at), &b.scratch)
+	if visit(&b.scratch) {
+		return
+	}
+	// Hashes collided, which is too rare to be worth more than a walk.
+	for range b.blocks.walk(b.entries, &b.scratch) {
+		visit(&b.scratch)
+	}
+}
+
+// head returns nil if the backlog has no write to key.
+func (b backlog) head(key string) (head []byte) {
+	b.search(byKey, hashString(key), func(w *entry.Write) bool {
+		if len(w.Key) == 0 || string(w.Key) != key {
+			return false
+		}
+		head = append([]byte{}, w.Head...)
+		return true
+	})
+	return head
+}
+
+func (b backlog) event(key, field string, position uint64) (found *api.Event) {
+	b.search(byEvent, mix(mix(hashString(key), hashString(field)), position), func(w *entry.Write) bool {
+		for _, event := range w.Events {
+			if event.Position == position && string(event.Field) == field && string(w.Key) == key {
+				found = &api.Event{Position: position, Event: string(event.Text), Client: string(w.Client), Seq: w.Seq}
+				return true
+			}
+		}
+		return false
+	})
+	return found
+}
+
+// latest returns a client's highest seq in the backlog, or 0.
+func (b backlog) latest(client string) (seq uint64) {
+	b.search(byClient, hashString(client), func(w *entry.Write) bool {
+		if string(w.Client) != client {
+			return false
+		}
+		seq = w.Seq
+		return true
+	})
+	return seq
+}
+
+func (b backlog) record(client string, seq uint64) (found *entry.Completion) {
+	b.search(byID, mix(hashString(client), seq), func(w *entry.Write) bool {
+		if w.Seq != seq || string(w.Client) != client {
+			return false
+		}
+		found = &entry.Completion{Fingerprint: w.Fingerprint, Answer: bytes.Clone(w.Answer)}
+		return true
+	})
+	return found
+}

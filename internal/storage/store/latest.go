@@ -1,0 +1,65 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// Latest implements state.Reader. It goes from new to old, so the first head
+// that it meets of a record is the present one, wherever it then has to stop.
+func (s *Store) Latest(shard uint32, limit int) (_ []state.Head, err error) {
+	r, err := s.read(shard)
+	if err != nil {
+		return nil, err
+	}
+	defer r.finish(&err)
+	l := latest{left: limit, seen: make(map[string]bool)}
+	for _, b := range r.backlogs {
+		l.addBacklog(b)
+	}
+	c := newHeadCursor(r.iter)
+	for _, segment := range slices.Backward(r.view.heads) {
+		if l.left <= 0 {
+			break
+		}
+		for ok := c.seek(segment, &head{slot: r.slot}); ok && c.slot == r.slot && l.left > 0; ok = c.next() {
+			l.add(c.key, c.value)
+		}
+		if err := c.err(); err != nil {
+			return nil, err
+		}
+	}
+	return l.heads, nil
+}
+
+// latest collects the first head that it is given of each record.
+type latest struct {
+	heads []state.Head
+	seen  map[string]bool
+	// left is how many more bytes of keys and heads may be looked at.
+	left int
+}
+
+func (l *latest) add(key, value []byte) {
+	l.left -= len(key) + len(value)
+	if !l.seen[string(key)] {
+		h := state.Head{Key: string(key), Value: bytes.Clone(value)}
+		l.heads, l.seen[h.Key] = append(l.heads, h), true
+	}
+}
+
+func (l *latest) addBacklog(b backlog) {
+	var w entry.Write
+	var places []place
+	for i := len(b.entries) - 1; i >= 0 && l.left > 0; i-- {
+		places = slices.AppendSeq(places[:0], b.blocks.walk(b.entries[i:i+1], &w))
+		for _, at := range slices.Backward(places) {
+			if readWrite(b.blocks.from(at), &w); len(w.Key) > 0 && l.left > 0 {
+				l.add(w.Key, w.Head)
+			}
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/durable"
+)
+
+const (
+	formatVersion = 3
+
+	markPrefix = "waybill-"
+	markFormat = markPrefix + "format-%d-epoch-%d"
+)
+
+// The mark is an empty file whose name has the disk format's version and an
+// epoch that the database has reached. Pebble takes damage to its manifest for
+// a torn write and quietly opens an older state; the mark shows that it did.
+type mark struct {
+	fs    vfs.FS
+	dir   string
+	epoch uint64
+}
+
+// openMark reads the mark, or makes one in a directory without a database.
+func openMark(fs vfs.FS, dir string) (*mark, error) {
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	m := &mark{fs: fs, dir: dir}
+	found := false
+	for _, name := range names {
+		var version int
+		var epoch uint64
+		if _, err := fmt.Sscanf(name, markFormat, &version, &epoch); err != nil {
+			continue
+		}
+		if version != formatVersion {
+			return nil, fmt.Errorf("its format is %d, and this program reads only %d", version, formatVersion)
+		}
+		m.epoch, found = max(m.epoch, epoch), true
+	}
+	if found {
+		return m, nil
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST") }) {
+		return nil, damaged("there is a database, but no file named %s*", markPrefix)
+	}
+	file, err := fs.Create(m.path(0), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return m, errors.Join(file.Sync(), file.Close(), durable.SyncOn(fs, dir))
+}
+
+func (m *mark) path(epoch uint64) string {
+	return m.fs.PathJoin(m.dir, fmt.Sprintf(markFormat, formatVersion, epoch))
+}
+
+// advance follows a commit that the store's caller is about to rely on.
+func (m *mark) advance(epoch uint64) error {
+	if err := m.fs.Rename(m.path(m.epoch), m.path(epoch)); err != nil {
+		return err
+	}
+	m.epoch = epoch
+	return durable.SyncOn(m.fs, m.dir)
+}

@@ -1,0 +1,255 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// TestAgreesWithMemory runs random calls on a store and on the model, with
+// crashes between any two operations on the disk, also during tidying.
+func TestAgreesWithMemory(t *testing.T) { agreeWithMemory(t, false) }
+
+func TestAgreesWithMemoryWhileRecordsExpire(t *testing.T) { agreeWithMemory(t, true) }
+
+func agreeWithMemory(t *testing.T, expiring bool) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		m := &machine{writer: newWriter(rapid.Uint64().Draw(t, "seed")), model: state.NewMemory()}
+		m.expiring = expiring
+		m.start(t, newMemDisk())
+		defer func() { m.close(t) }()
+		t.Repeat(map[string]func(*rapid.T){
+			"apply":            m.apply,
+			"apply more":       m.apply,
+			"read":             m.read,
+			"begin checkpoint": m.beginCheckpoint,
+			"end checkpoint":   m.endCheckpoint,
+			"many checkpoints": m.manyCheckpoints,
+			"export":           m.export,
+			"stage":            m.stage,
+			"discard":          m.discard,
+			"replace":          m.replace,
+			"plan crash":       m.planCrash,
+			"crash":            m.crash,
+		})
+		for shard := range uint32(testShards) {
+			require.NoError(t, m.compare(m.store, m.model, shard, m.keptFrom[shard]))
+		}
+	})
+}
+
+type machine struct {
+	*writer
+	disk     *crashingDisk
+	store    *Store
+	model    *state.Memory
+	keptFrom [testShards]uint64
+	// durable has the one or two states that a restart from the next crash may find.
+	durable []*state.Memory
+
+	finish   []func() error
+	exported *transfer[state.Snapshot]
+	staged   *transfer[state.Staged]
+}
+
+// A transfer is a shard on its way, in the store and in the model.
+type transfer[T any] struct {
+	store, model T
+	keptFrom     uint64
+}
+
+// crashingDisk takes the image that a crash would leave, just before a planned operation.
+type crashingDisk struct {
+	*memDisk
+	mu        sync.Mutex
+	countdown int
+	config    vfs.CrashCloneCfg
+	image     *memDisk
+}
+
+func (d *crashingDisk) beforeOp(op errorfs.Op) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && d.image == nil {
+		if d.countdown--; d.countdown == 0 {
+			d.image = d.CrashClone(d.config)
+		}
+	}
+	return nil
+}
+
+func (m *machine) start(t *rapid.T, disk *memDisk) (checkpoint state.Checkpoint) {
+	m.disk = &crashingDisk{memDisk: disk}
+	m.store, checkpoint = mustOpen(t, testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(m.disk.beforeOp))))
+	m.keptFrom = keptFroms(checkpoint)
+	m.noteDurable()
+	return checkpoint
+}
+
+func (m *machine) noteDurable() {
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	durable, _ := m.model.Crash()
+	switch {
+	case m.disk.image == nil:
+		m.durable = []*state.Memory{durable}
+	case len(m.durable) == 1:
+		// The crash may have come before or after the commit of the call that has just ended.
+		m.durable = append(m.durable, durable)
+	}
+}
+
+func (m *machine) close(t *rapid.T) {
+	if m.exported != nil {
+		require.NoError(t, m.exported.store.Close())
+	}
+	m.finish, m.exported, m.staged = nil, nil, nil
+	if s := m.store; s != nil {
+		m.store = nil
+		require.NoError(t, s.failure.check())
+		require.NoError(t, s.Close())
+	}
+}
+
+func drawShard(t *rapid.T) uint32 { return rapid.Uint32Range(0, testShards-1).Draw(t, "shard") }
+
+func (m *machine) apply(t *rapid.T) {
+	m.write(m.store, m.model, drawShard(t), rapid.IntRange(0, 12).Draw(t, "writes"))
+}
+
+func (m *machine) read(t *rapid.T) {
+	shard := drawShard(t)
+	require.NoError(t, m.compare(m.store, m.model, shard, m.keptFrom[shard]))
+}
+
+func (m *machine) summary(shard uint32) state.Summary {
+	m.now++
+	return state.Summary{Shard: shard, KeptFrom: m.keptFrom[shard], Data: fmt.Append(nil, m.now)}
+}
+
+func (m *machine) beginCheckpoint(t *rapid.T) {
+	m.endCheckpoint(t)
+	m.now++
+	checkpoint := state.Checkpoint{ReplayFrom: m.now}
+	for shard := range uint32(testShards) {
+		if m.random.IntN(8) == 0 {
+			m.keptFrom[shard] = max(m.keptFrom[shard], m.random.Uint64N(m.now/2))
+		}
+		if m.random.IntN(4) > 0 || m.keptFrom[shard] > 0 {
+			checkpoint.Summaries = append(checkpoint.Summaries, m.summary(shard))
+		}
+	}
+	m.finish = []func() error{m.store.BeginCheckpoint(checkpoint), m.model.BeginCheckpoint(checkpoint)}
+}
+
+func (m *machine) endCheckpoint(t *rapid.T) {
+	if m.finish != nil {
+		require.NoError(t, m.finish[0]())
+		require.NoError(t, m.finish[1]())
+		m.finish = nil
+		m.noteDurable()
+	}
+}
+
+// manyCheckpoints makes enough segments and sublevels for merges and compactions.
+func (m *machine) manyCheckpoints(t *rapid.T) {
+	for range rapid.IntRange(1, fanIn).Draw(t, "checkpoints") {
+		m.write(m.store, m.model, m.random.Uint32N(testShards), 2)
+		m.beginCheckpoint(t)
+	}
+}
+
+func (m *machine) export(t *rapid.T) {
+	if shard := drawShard(t); m.exported == nil {
+		m.exported = &transfer[state.Snapshot]{m.store.Export(shard), m.model.Export(shard), m.keptFrom[shard]}
+	}
+}
+
+func (m *machine) stage(t *rapid.T) {
+	m.export(t)
+	m.discard(t)
+	move := func(snapshot state.Snapshot, to state.Store) state.Staged {
+		var stream bytes.Buffer
+		n, err := snapshot.WriteTo(&stream)
+		require.NoError(t, err)
+		require.EqualValues(t, stream.Len(), n)
+		require.NoError(t, snapshot.Close())
+		stream.WriteString("what follows")
+		staged, err := to.Stage(0, &stream)
+		require.NoError(t, err)
+		require.Equal(t, "what follows", stream.String())
+		return staged
+	}
+	from := m.exported
+	m.exported = nil
+	m.staged = &transfer[state.Staged]{move(from.store, m.store), move(from.model, m.model), from.keptFrom}
+}
+
+func (m *machine) discard(*rapid.T) {
+	if m.staged != nil {
+		m.staged.store.Discard()
+		m.staged = nil
+	}
+}
+
+// replace gives a shard what is staged, if anything, and may empty another.
+func (m *machine) replace(t *rapid.T) {
+	if m.staged == nil && rapid.Bool().Draw(t, "with data") {
+		m.stage(t)
+	}
+	m.endCheckpoint(t)
+	shard, data := drawShard(t), m.staged
+	if m.staged = nil; data == nil {
+		data = &transfer[state.Staged]{}
+	}
+	m.keptFrom[shard] = data.keptFrom
+	summary := m.summary(shard)
+	var others []state.Replacement
+	if other := drawShard(t); other != shard && m.random.IntN(4) == 0 {
+		others = append(others, state.Replacement{Summary: m.summary(other)})
+	}
+	require.NoError(t, m.store.Replace(append(others, state.Replacement{Summary: summary, Data: data.store, Purge: m.expiring})))
+	require.NoError(t, m.model.Replace(append(others, state.Replacement{Summary: summary, Data: data.model})))
+	m.noteDurable()
+}
+
+func (m *machine) planCrash(t *rapid.T) {
+	countdown := rapid.IntRange(1, 200).Draw(t, "operations")
+	unsynced := rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "unsynced percent")
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	m.disk.countdown = countdown
+	m.disk.config = vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: rand.New(rand.NewPCG(m.random.Uint64(), 0))}
+}
+
+// crash restarts from the planned crash if it has come, and otherwise from one now.
+func (m *machine) crash(t *rapid.T) {
+	m.disk.mu.Lock()
+	if m.disk.image == nil {
+		m.disk.image = m.disk.CrashClone(m.disk.config)
+	}
+	m.disk.mu.Unlock()
+	m.close(t)
+
+	candidates := m.durable
+	checkpoint := m.start(t, m.disk.image)
+	for _, candidate := range candidates {
+		var want state.Checkpoint
+		if m.model, want = candidate.Crash(); reflect.DeepEqual(want, checkpoint) {
+			break
+		}
+	}
+	m.noteDurable()
+	require.NoError(t, m.compareAll(m.store, checkpoint, m.model))
+}

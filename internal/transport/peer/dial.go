@@ -1,0 +1,105 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+const (
+	dialTimeout = time.Second
+	minRedial   = 20 * time.Millisecond
+	maxRedial   = 250 * time.Millisecond
+)
+
+// dial opens a connection to a node and shakes hands on it.
+func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, idle time.Duration) (*idleConn, error) {
+	address, known := l.config.Address(to)
+	if !known {
+		return nil, fmt.Errorf("node %d has no known address", to)
+	}
+	conn, err := l.connect(ctx, address)
+	if err != nil {
+		return nil, fmt.Errorf("node %d: %w", to, err)
+	}
+	if l.config.TLS != nil {
+		conn = tls.Client(conn, l.tlsFor(address))
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { abort(conn) })
+	in, err := l.greet(conn, address, path, to)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if secure, ok := conn.(*tls.Conn); ok && err == nil {
+		err = l.config.Vouch(to, secure.ConnectionState())
+	}
+	if err != nil {
+		abort(conn)
+		return nil, fmt.Errorf("node %d at %s: handshake: %w", to, address, err)
+	}
+	return &idleConn{Conn: conn, in: in, limit: idle}, nil
+}
+
+func (l *Links) tlsFor(address string) *tls.Config {
+	config := l.config.TLS.Clone()
+	config.NextProtos = []string{"http/1.1"} // HTTP/2 has no upgrades
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return config
+}
+
+// connect opens a TCP connection. The kernel waits a second before it repeats
+// a lost SYN, which is too long to notice that a cut has healed. So while there
+// is no answer, more attempts start beside the first. The second comes early: a
+// port that is just closing may drop a SYN, and that is the dial that tells of a death.
+func (l *Links) connect(ctx context.Context, address string) (net.Conn, error) {
+	var dialer net.Dialer
+	if l.config.LocalIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: l.config.LocalIP}
+	}
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	first, decided := make(chan result), make(chan struct{})
+	var attempts sync.WaitGroup
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer attempts.Wait()
+	defer cancel()
+	defer close(decided)
+
+	for gap := minRedial; ; gap = maxRedial {
+		attempts.Go(func() {
+			conn, err := dialer.DialContext(ctx, "tcp", address)
+			select {
+			case first <- result{conn, err}:
+			case <-decided:
+				if err == nil {
+					abort(conn)
+				}
+			}
+		})
+		select {
+		case r := <-first:
+			return r.conn, r.err
+		case <-time.After(gap):
+		}
+	}
+}
+
+// refused reports whether a dial failed because the machine is there and
+// nothing on it listens, or what listened ended during the handshake.
+func refused(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET)
+}

@@ -1,0 +1,110 @@
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// The dialer sends a GET that says who it is and whom it wants, and then
+// nothing more until it has the answer: 101, or an error in plain words.
+const (
+	protocol    = "waybill-peer/1"
+	packetsPath = "/peer/packets"
+	streamPath  = "/peer/stream"
+
+	handshakeTimeout = 2 * time.Second
+	maxAnswer        = 4 << 10
+)
+
+// errRejected means that something answered, but would not be the peer.
+var errRejected = errors.New("the handshake was rejected")
+
+// greet is the dialer's half. It returns the reader for what follows.
+func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (io.Reader, error) {
+	query := url.Values{
+		"cluster": {l.config.Cluster},
+		"from":    {strconv.Itoa(int(l.config.Self))},
+		"to":      {strconv.Itoa(int(to))},
+	}
+	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n",
+		path, query.Encode(), address, protocol)
+	if err != nil {
+		return nil, err
+	}
+	in := bufio.NewReaderSize(io.LimitReader(conn, maxAnswer), 256)
+	if _, err := in.Peek(1); err != nil {
+		return nil, err // ReadResponse would blur the cause
+	}
+	answer, err := http.ReadResponse(in, nil)
+	if err != nil {
+		return nil, err
+	}
+	if answer.StatusCode != http.StatusSwitchingProtocols {
+		reason, _ := io.ReadAll(answer.Body)
+		return nil, fmt.Errorf("%w: %s: %s", errRejected, answer.Status, bytes.TrimSpace(reason))
+	}
+	if spoken := answer.Header.Get("Upgrade"); spoken != protocol {
+		return nil, fmt.Errorf("%w: it speaks %q, not %q", errRejected, spoken, protocol)
+	}
+	early, _ := in.Peek(in.Buffered())
+	return io.MultiReader(bytes.NewReader(early), conn), nil
+}
+
+// identify returns the node that made a request, or why it is not welcome.
+func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
+	query := r.URL.Query()
+	from, err := strconv.ParseUint(query.Get("from"), 10, 16)
+	switch spoken := r.Header.Get("Upgrade"); {
+	case l.config.TLS != nil && r.TLS == nil:
+		return 0, errors.New("this node requires TLS")
+	case !strings.EqualFold(spoken, protocol):
+		return 0, fmt.Errorf("this node speaks %q, not %.40q", protocol, spoken)
+	case query.Get("cluster") != l.config.Cluster:
+		return 0, fmt.Errorf("this node belongs to cluster %q, not %.80q", l.config.Cluster, query.Get("cluster"))
+	case query.Get("to") != strconv.Itoa(int(l.config.Self)):
+		return 0, fmt.Errorf("this is node %d, not node %.10q", l.config.Self, query.Get("to"))
+	case err != nil || from == 0:
+		return 0, fmt.Errorf("%.10q is not a node id", query.Get("from"))
+	case l.config.TLS != nil:
+		return cluster.NodeID(from), l.config.Vouch(cluster.NodeID(from), *r.TLS)
+	}
+	return cluster.NodeID(from), nil
+}
+
+// admit checks a request and takes its connection from the HTTP server, or
+// else answers with an error.
+func (l *Links) admit(w http.ResponseWriter, r *http.Request) (from cluster.NodeID, conn net.Conn, ok bool) {
+	from, err := l.identify(r)
+	if err != nil {
+		l.warn("rejected a peer's handshake", "remote", r.RemoteAddr, "error", err)
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return 0, nil, false
+	}
+	if l.ctx.Err() != nil {
+		http.Error(w, "this node is shutting down", http.StatusServiceUnavailable)
+		return 0, nil, false
+	}
+	conn, _, err = http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, "can't upgrade this connection: "+err.Error(), http.StatusInternalServerError)
+		return 0, nil, false
+	}
+	return from, conn, true
+}
+
+// welcome completes the handshake of an admitted connection.
+func welcome(conn io.Writer) error {
+	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+	return err
+}

@@ -1,0 +1,121 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+func TestHandshakeSaysWhatIsWrong(t *testing.T) {
+	var w network
+	var log bytes.Buffer
+	a := w.start(t, 1)
+	b := w.start(t, 2, func(n *node) { n.config.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
+	stranger := w.start(t, 4, func(n *node) { n.config.Cluster = "other" })
+	w.addresses.Store(cluster.NodeID(3), b.server.Listener.Addr().String())
+
+	_, err := stranger.OpenStream(context.Background(), 2)
+	require.ErrorContains(t, err, `belongs to cluster "test", not "other"`)
+	_, err = a.OpenStream(context.Background(), 9)
+	require.ErrorContains(t, err, "node 9 has no known address")
+
+	request, err := http.NewRequest("GET", b.server.URL+packetsPath+"?cluster=test&from=1&to=2", nil)
+	require.NoError(t, err)
+	request.Header.Set("Upgrade", "waybill-peer/2")
+	answer, err := b.server.Client().Do(request)
+	require.NoError(t, err)
+	defer answer.Body.Close()
+	reason, err := io.ReadAll(answer.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(reason), `speaks "waybill-peer/1", not "waybill-peer/2"`)
+
+	const tries = 200
+	for range tries {
+		_, err = a.OpenStream(context.Background(), 3)
+		require.ErrorContains(t, err, `this is node 2, not node "3"`)
+	}
+	b.stop()
+	require.Contains(t, log.String(), "this is node 2")
+	require.Less(t, strings.Count(log.String(), "\n"), tries/4)
+}
+
+func withTLS(n *node) {
+	n.server.EnableHTTP2 = true
+	n.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelInfo)
+	n.server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	n.server.StartTLS()
+	n.config.TLS = n.server.Client().Transport.(*http.Transport).TLSClientConfig
+	n.config.Vouch = func(cluster.NodeID, tls.ConnectionState) error { return nil }
+}
+
+func TestBothEndsMustBeVouchedFor(t *testing.T) {
+	var w network
+	doubting := func(n *node) {
+		withTLS(n)
+		n.config.Vouch = func(id cluster.NodeID, _ tls.ConnectionState) error { return fmt.Errorf("not node %d", id) }
+	}
+	a, b := w.start(t, 1, withTLS), w.start(t, 2, doubting)
+	_, err := a.OpenStream(context.Background(), 2)
+	require.ErrorContains(t, err, "not node 1")
+	_, err = b.OpenStream(context.Background(), 1)
+	require.ErrorContains(t, err, "not node 1")
+}
+
+func TestTLS(t *testing.T) {
+	var w network
+	a, b, plain := w.start(t, 1, withTLS), w.start(t, 2, withTLS), w.start(t, 3)
+	link(t, a, b)
+	conn, err := a.OpenStream(context.Background(), 2)
+	require.NoError(t, err)
+	_, err = io.ReadFull(conn, make([]byte, 1))
+	require.NoError(t, err)
+
+	_, err = plain.OpenStream(context.Background(), 2)
+	require.Error(t, err)
+	w.start(t, 4, func(n *node) { n.config.TLS = a.config.TLS })
+	_, err = plain.OpenStream(context.Background(), 4)
+	require.ErrorContains(t, err, "requires TLS")
+
+	b.stop()
+	require.EqualValues(t, 2, await(t, a.gone))
+}
+
+func TestDialsFromLocalIP(t *testing.T) {
+	probe, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Skip("this machine has only one loopback address")
+	}
+	probe.Close()
+	var w network
+	a := w.start(t, 1, func(n *node) { n.config.LocalIP = net.ParseIP("127.0.0.2") })
+	w.start(t, 2)
+	conn, err := a.OpenStream(context.Background(), 2)
+	require.NoError(t, err)
+	require.Equal(t, "127.0.0.2", conn.LocalAddr().(*net.TCPAddr).IP.String())
+}
+
+func TestBadPacketBreaksItsLink(t *testing.T) {
+	var w network
+	a, b := w.start(t, 1), w.start(t, 2)
+	conn, err := a.dial(context.Background(), 2, packetsPath, patience)
+	require.NoError(t, err)
+	defer conn.Close()
+	frame := framed([]byte("collected $40"))
+	frame[len(frame)-2] = '9'
+	_, err = conn.Write(frame)
+	require.NoError(t, err)
+	_, err = conn.Read(make([]byte, 1))
+	require.Error(t, err)
+	require.Equal(t, Stats{BadPackets: 1}, b.Stats())
+}

@@ -1,0 +1,70 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// maxStreams bounds the streams that a node serves at once.
+const maxStreams = 256
+
+// OpenStream opens a connection of its own to a node's Handler.Stream. ctx
+// bounds only the opening. At both ends, a read or write that makes no progress
+// for 30 seconds fails, whatever deadline is set; and the connection has a
+// CloseWrite method. The caller closes it.
+func (l *Links) OpenStream(ctx context.Context, to cluster.NodeID) (net.Conn, error) {
+	if l.ctx.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	conn, err := l.dial(ctx, to, streamPath, l.streamIdle)
+	if err != nil {
+		return nil, err
+	}
+	return l.newStream(conn), nil
+}
+
+func (l *Links) acceptStream(w http.ResponseWriter, r *http.Request) {
+	select {
+	case l.streams <- struct{}{}:
+	default:
+		http.Error(w, "this node serves too many streams", http.StatusServiceUnavailable)
+		return
+	}
+	from, raw, ok := l.admit(w, r)
+	if !ok {
+		<-l.streams
+		return
+	}
+	conn := l.newStream(&idleConn{Conn: raw, in: raw, limit: l.streamIdle})
+	finish := func() {
+		conn.Close()
+		<-l.streams
+	}
+	started := l.spawn(func() {
+		defer finish()
+		if welcome(conn) == nil {
+			l.config.Handler.Stream(from, conn)
+		}
+	})
+	if !started {
+		finish()
+	}
+}
+
+// stream is a connection that Links.Close breaks.
+type stream struct {
+	*idleConn
+	forget func() bool
+}
+
+func (l *Links) newStream(conn *idleConn) *stream {
+	return &stream{conn, context.AfterFunc(l.ctx, func() { abort(conn.Conn) })}
+}
+
+func (s *stream) Close() error {
+	s.forget()
+	return s.idleConn.Close()
+}

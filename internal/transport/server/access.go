@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/transport/lobby"
+)
+
+const (
+	// maxStrangers bounds the connections that have shown no good token yet.
+	maxStrangers = 4096
+	// maxStrangerBytes holds a handshake and the largest headers, with the rest of their last TLS record.
+	maxStrangerBytes = 48 << 10
+	// handshakesPerCore, in a second, take about a third of it.
+	handshakesPerCore = 1000
+)
+
+// pass is what the server knows of the client on one connection. Only the
+// goroutine that reads the connection changes it, except under HTTP/2: see http2.go.
+type pass struct {
+	conn net.Conn
+	// These are nil until a good token is shown, and always if tokens are off.
+	grant   *token.Grant
+	account *account
+	// header is the one that gave grant, so that its signature is checked only once.
+	header string
+	shared *shared
+}
+
+type passKey struct{}
+
+func passOf(r *http.Request) *pass { return r.Context().Value(passKey{}).(*pass) }
+
+// welcome gives a new connection its pass.
+func (s *Server) welcome(ctx context.Context, conn net.Conn) context.Context {
+	p := &pass{conn: conn, shared: &shared{}}
+	s.passes.Store(conn, p)
+	return context.WithValue(ctx, passKey{}, p)
+}
+
+// farewell is called once for each connection, when it has closed.
+func (s *Server) farewell(conn net.Conn) {
+	s.connections.Add(-1)
+	if p, ok := s.passes.LoadAndDelete(conn); ok {
+		p.(*pass).end()
+	}
+}
+
+// isPublic is true of what tells a stranger nothing about the data.
+func isPublic(r *http.Request) bool {
+	return r.URL.Path == "/readyz" || r.URL.Path == "/" || r.URL.Path == healthCheckPath
+}
+
+// guard lets only good tokens through to next. A stranger gets one answer for
+// each handshake, so the lobby's bound on handshakes is one on all its work.
+func (s *Server) guard(next http.Handler) http.Handler {
+	if s.tokens == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r, refusal := s.admitRequest(r)
+		switch {
+		case refusal != nil:
+			w.Header().Set("Connection", "close")
+		case r.URL.Path == "/metrics":
+			time.Sleep(passOf(r).account.pay(metricsChores))
+		default:
+			time.Sleep(passOf(r).account.pay(1))
+		}
+		if refusal == nil || isPublic(r) {
+			next.ServeHTTP(w, r)
+			return
+		}
+		if isRPC(r) {
+			s.rpc.turnAway(w, r, refusal)
+			return
+		}
+		if refusal.Cause == api.Cause_UNAUTHENTICATED {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+		}
+		s.turnAway(w, refusal)
+	})
+}
+
+// admit checks a request's token, and counts its connection as that client's.
+func (s *Server) admit(p *pass, header string) *api.Answer {
+	if p.grant != nil && header == p.header {
+		return s.tokens.Lapsed(p.grant, time.Now())
+	}
+	scheme, text, _ := strings.Cut(header, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		text = ""
+	}
+	grant, refusal := s.tokens.Check(text, time.Now())
+	if refusal != nil {
+		return refusal
+	}
+	p.account.leave()
+	p.account = s.accounts.join(grant)
+	if p.account == nil {
+		p.grant = nil
+		return overloaded(fmt.Sprintf("%s has its %d connections to this node open", grant.Name, grant.Clients*connectionsPerClient))
+	}
+	p.grant, p.header = grant, header
+	lobby.Admit(p.conn)
+	return nil
+}
+
+// forAdmins lets only the role admin through to next.
+func (s *Server) forAdmins(next http.Handler) http.Handler {
+	if s.tokens == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refusal := passOf(r).grant.Needs(token.Admin); refusal != nil {
+			s.turnAway(w, refusal)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (s *Server) turnAway(w http.ResponseWriter, refusal *api.Answer) {
+	writeResponse(w, s.conclude(kindOther, s.stamp(refusal.Response())))
+}
+
+// forbids returns the refusal if the client may not make a request.
+func (p *pass) forbids(request *api.Request) *api.Answer {
+	if p.grant == nil {
+		return nil
+	}
+	return p.grant.Forbids(request)
+}
+
+// watchToken ends a stream whose token has expired or been revoked. The
+// requests that it has open are answered first.
+func (st *stream) watchToken(now time.Time) {
+	switch {
+	case st.pass.grant == nil:
+	case st.lapsed.Load() == nil:
+		if refusal := st.server.tokens.Lapsed(st.pass.grant, now); refusal != nil {
+			st.lapsed.Store(refusal)
+			st.notify(refusal)
+			st.server.metrics.dropped(droppedLapsed)
+		}
+	case st.open.Load() == 0:
+		st.failed.Store(true)
+	}
+}

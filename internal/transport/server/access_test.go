@@ -1,0 +1,216 @@
+package server
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// issuer makes a rig's tokens, and can revoke them all.
+type issuer struct {
+	key     ed25519.PrivateKey
+	revoked atomic.Bool
+}
+
+func (*issuer) Known() bool                      { return true }
+func (i *issuer) Revoked(string, time.Time) bool { return i.revoked.Load() }
+
+// eachGuarded runs a test on a server with TLS and tokens, both polled and pumped.
+func eachGuarded(t *testing.T, test func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer)) {
+	for _, via := range transports {
+		if !via.secure {
+			continue
+		}
+		t.Run(via.name, func(t *testing.T) {
+			public, key, _ := ed25519.GenerateKey(nil)
+			i := &issuer{key: key}
+			via.tokens = &token.Checker{Keys: func() []ed25519.PublicKey { return []ed25519.PublicKey{public} }, Revocations: i}
+			test(t, func(submit func(*call.Call)) *rig { return startRig(t, via, submit) }, i)
+		})
+	}
+}
+
+// as makes the rig's next connections those of a client.
+func (r *rig) as(i *issuer, name string) *rig {
+	text, err := token.Issue(i.key, token.Claims{Name: name, Role: token.Write, Issued: time.Now(), Expires: time.Now().Add(time.Hour)})
+	require.NoError(r.t, err)
+	r.header = "Authorization: Bearer " + text + "\r\n"
+	return r
+}
+
+func writeAs(name string, tag uint64, key string) *api.Request {
+	request := write(tag, key)
+	request.GetWrite().Client = name
+	return request
+}
+
+// once sends one request on a connection of its own, and reads until the server hangs up.
+func (r *rig) once(path string) string {
+	conn, err := tls.Dial("tcp", r.address, r.tls)
+	require.NoError(r.t, err)
+	defer conn.Close()
+	require.NoError(r.t, conn.SetDeadline(time.Now().Add(eventually)))
+	_, err = io.WriteString(conn, "GET "+path+" HTTP/1.1\r\nHost: node\r\n"+r.header+"\r\n")
+	require.NoError(r.t, err)
+	answer, err := io.ReadAll(conn)
+	require.NoError(r.t, err)
+	return string(answer)
+}
+
+func TestAStrangerGetsOneAnswerForEachHandshake(t *testing.T) {
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, _ *issuer) {
+		r := start(apply)
+		require.Contains(t, r.once("/readyz"), http.StatusText(http.StatusOK))
+		require.Contains(t, r.once("/v1/time"), "UNAUTHENTICATED")
+	})
+}
+
+func TestAStartingNodeTurnsAwayWithTheTime(t *testing.T) {
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, _ *issuer) {
+		r := start(apply)
+		r.backend.starting.Store(true)
+		require.Contains(t, r.once("/v1/outcome"), `"now":"`)
+	})
+}
+
+func TestARevokedStreamIsAnsweredAndEnded(t *testing.T) {
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
+		calls := make(chan *call.Call, 2)
+		p := start(func(c *call.Call) { calls <- c }).as(i, "a").dial(writeAs("a", 1, "k"))
+		open := <-calls
+		i.revoked.Store(true)
+		require.Equal(t, api.Cause_UNAUTHENTICATED, p.receive().GetAnswer().GetCause())
+		p.send(writeAs("a", 2, "k"))
+		require.Equal(t, api.Cause_UNAUTHENTICATED, p.receiveAnswer().GetAnswer().GetCause())
+		require.Empty(t, calls)
+
+		apply(open)
+		require.Equal(t, api.Outcome_APPLIED, p.receiveAnswer().GetAnswer().GetOutcome())
+		_, err := p.read()
+		require.ErrorIs(t, err, io.EOF)
+	})
+}
+
+func TestMoreConnectionsGainAClientNothing(t *testing.T) {
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
+		const each = maxPerStream / 8
+		held := make(chan *call.Call, connectionsPerClient*each)
+		r := start(func(c *call.Call) {
+			if c.Request.GetWrite().Client == "flood" {
+				held <- c
+			} else {
+				apply(c)
+			}
+		}).as(i, "flood")
+		var flood []*peer
+		for range connectionsPerClient {
+			flood = append(flood, r.dial())
+		}
+		require.Contains(t, r.once("/v1/time"), "flood has its 16 connections")
+
+		for _, p := range flood {
+			for tag := range uint64(each) {
+				p.send(writeAs("flood", tag+1, strconv.Itoa(int(tag))))
+			}
+			p.send(ping(each + 1))
+			for p.receiveAnswer().Tag <= each {
+			}
+		}
+		require.LessOrEqual(t, len(held), maxPerStream)
+		r.eachStream(func(st *stream) { require.Equal(t, 1, st.turnSize()) })
+
+		// Hanging up frees its connections, and not its open work.
+		for _, p := range flood {
+			p.conn.Close()
+		}
+		r.await("the connections are gone", func() bool { return r.connections.Load() == 0 })
+		require.Equal(t, api.Cause_OVERLOADED, r.dial(writeAs("flood", 1, "0")).receiveAnswer().GetAnswer().GetCause())
+		require.Equal(t, api.Outcome_APPLIED, r.as(i, "b").dial(writeAs("b", 1, "0")).receiveAnswer().GetAnswer().GetOutcome())
+		for len(held) > 0 {
+			apply(<-held)
+		}
+	})
+}
+
+func TestChoresAreRationed(t *testing.T) {
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
+		began, p := time.Now(), start(apply).as(i, "a").dial()
+		for range choresPerClient * 3 / 2 {
+			p.send(ping(1))
+			p.receiveAnswer()
+		}
+		require.Greater(t, time.Since(began), 400*time.Millisecond)
+	})
+}
+
+func TestSilentStrangersCannotKeepClientsOut(t *testing.T) {
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
+		r := start(apply).as(i, "a")
+		before := r.dial()
+		elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
+		size := min(maxStrangers, r.maxConnections/4)
+		for range size + 50 {
+			conn, err := elsewhere.Dial("tcp", r.address)
+			if errors.Is(err, syscall.EADDRNOTAVAIL) {
+				t.Skip("this machine has only one loopback address")
+			}
+			require.NoError(t, err)
+			defer conn.Close()
+		}
+		r.await("the lobby drops some", func() bool {
+			var drops dto.Metric
+			return r.metrics.drops.WithLabelValues(droppedStranger).Write(&drops) == nil && drops.GetCounter().GetValue() >= 50
+		})
+		for _, p := range []*peer{before, r.dial()} {
+			p.send(writeAs("a", 1, "k"))
+			require.Equal(t, api.Outcome_APPLIED, p.receiveAnswer().GetAnswer().GetOutcome())
+		}
+	})
+}
+
+func TestAStrangersPingsComeToAnEnd(t *testing.T) {
+	t.Parallel()
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, _ *issuer) {
+		t.Parallel()
+		r := start(apply)
+		config := r.tls.Clone()
+		config.NextProtos = []string{"h2"}
+		conn, err := tls.Dial("tcp", r.address, config)
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+		_, err = io.WriteString(conn, http2.ClientPreface)
+		require.NoError(t, err)
+		frames := http2.NewFramer(conn, conn)
+		require.NoError(t, frames.WriteSettings())
+
+		const pingSize = 17
+		answered := 0
+		for frames.WritePing(false, [8]byte{}) == nil {
+			if _, err = frames.ReadFrame(); err != nil {
+				break
+			}
+			answered++
+			require.Less(t, answered, maxStrangerBytes/pingSize)
+		}
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Greater(t, answered, 10)
+	})
+}

@@ -1,0 +1,115 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/parcelwise/waybill/internal/auth/token"
+)
+
+// connectionsPerClient is few enough that one client's requests and answers
+// can't fill maxBuffered, and that each still has a frame of the client's turn.
+const connectionsPerClient = 16
+
+// A chore is work that the gate does not hold back: a ping, a refusal, an HTTP
+// request. A client that asks for more than this many a second is made to wait.
+const (
+	choresPerClient = 5000
+	mapChores       = 20
+	metricsChores   = 500
+)
+
+// account is what all the connections of one token name share, so that a client
+// gains nothing by opening more. Without tokens it is nil, and each connection
+// counts as a client.
+type account struct {
+	// open is its work at the gate.
+	open        atomic.Int64
+	chores      *rate.Limiter
+	connections atomic.Int64
+}
+
+type accounts struct {
+	mu     sync.Mutex
+	byName map[string]*account
+}
+
+// join counts one more connection, or returns nil if the name has all that it may.
+func (as *accounts) join(grant *token.Grant) *account {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	a, chores := as.byName[grant.Name], grant.Clients*choresPerClient
+	if a == nil {
+		a = &account{chores: rate.NewLimiter(rate.Limit(chores), chores)}
+		as.byName[grant.Name] = a
+	}
+	if int(a.connections.Load()) >= grant.Clients*connectionsPerClient {
+		return nil
+	}
+	a.connections.Add(1)
+	if chores != a.chores.Burst() { // The name has a new token, for another number of clients.
+		a.chores.SetLimit(rate.Limit(chores))
+		a.chores.SetBurst(chores)
+	}
+	return a
+}
+
+func (a *account) leave() {
+	if a != nil {
+		a.connections.Add(-1)
+	}
+}
+
+// sweep drops the accounts that owe nothing. Hanging up must not clear a debt.
+func (as *accounts) sweep() {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	for name, a := range as.byName {
+		if a.connections.Load() == 0 && a.open.Load() == 0 && a.chores.Tokens() >= float64(a.chores.Burst()) {
+			delete(as.byName, name)
+		}
+	}
+}
+
+// pay returns how long the client must wait for having asked for so many chores.
+func (a *account) pay(chores int) time.Duration {
+	if a == nil || chores == 0 {
+		return 0
+	}
+	return a.chores.ReserveN(time.Now(), chores).Delay()
+}
+
+func (st *stream) payForChores() (rest time.Duration) {
+	rest, st.chores = st.pass.account.pay(st.chores), 0
+	return rest
+}
+
+// turnSize shares one turn's frames among the connections of a client.
+func (st *stream) turnSize() int {
+	if a := st.pass.account; a != nil {
+		return min(max(turnFrames*st.pass.grant.Clients/int(a.connections.Load()), 1), turnFrames)
+	}
+	return turnFrames
+}
+
+// mine returns the open work that the gate holds against the stream.
+func (st *stream) mine() int64 {
+	return max(st.open.Load(), st.pass.openWork())
+}
+
+// openWork returns one client's part of the work that is open under the pass's name.
+func (p *pass) openWork() int64 {
+	if p.account == nil {
+		return 0
+	}
+	return p.account.open.Load() / int64(p.grant.Clients)
+}
+
+func (a *account) countOpen(units int64) {
+	if a != nil {
+		a.open.Add(units)
+	}
+}

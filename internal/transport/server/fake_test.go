@@ -1,0 +1,252 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+func TestMain(m *testing.M) {
+	if plan := os.Getenv(clientPlanVariable); plan != "" {
+		runClients(plan)
+		return
+	}
+	goleak.VerifyTestMain(m)
+}
+
+const (
+	testNow    = 1_799_070_000_000_000
+	testShards = 64
+	// eventually bounds a wait for something that must happen.
+	eventually = 30 * time.Second
+)
+
+// fakeBackend gives every call to submit.
+type fakeBackend struct {
+	submit   func(*call.Call)
+	starting atomic.Bool
+	gather   atomic.Int64
+}
+
+func (b *fakeBackend) Submit(c *call.Call) { b.submit(c) }
+
+func (b *fakeBackend) Now() uint64 {
+	if b.starting.Load() {
+		return 0
+	}
+	return testNow
+}
+
+func (b *fakeBackend) Ready() error {
+	if b.starting.Load() {
+		return errors.New("still starting")
+	}
+	return nil
+}
+
+func (b *fakeBackend) Map(bool) *api.ShardMap {
+	if b.starting.Load() {
+		return nil
+	}
+	return &api.ShardMap{Shards: testShards}
+}
+
+func reply(c *call.Call, response *api.Response) {
+	response.Now = testNow
+	c.Reply(response)
+}
+
+func apply(c *call.Call) { reply(c, (&api.Answer{Outcome: api.Outcome_APPLIED}).Response()) }
+
+func write(tag uint64, key string) *api.Request {
+	add := &api.Op{Op: &api.Op_Add{Add: &api.Add{Field: "bags", Amount: 1}}}
+	body := &api.WriteRequest{Client: "scanner-17", Seq: testNow + tag, Key: key, Ops: []*api.Op{add}}
+	return &api.Request{Tag: tag, Request: &api.Request_Write{Write: body}}
+}
+
+func ping(tag uint64) *api.Request {
+	return &api.Request{Tag: tag, Request: &api.Request_Ping{Ping: &api.Empty{}}}
+}
+
+// transport is one way in which a stream can be carried.
+type transport struct {
+	name   string
+	secure bool
+	pumped bool // and not polled, even on Linux
+	tokens *token.Checker
+}
+
+var transports = []transport{
+	{name: "tcp"},
+	{name: "tls", secure: true},
+	{name: "tcp-pump", pumped: true},
+	{name: "tls-pump", secure: true, pumped: true},
+}
+
+// opaqueListener hides that its connections are TCP, so that they get pumps.
+type opaqueListener struct{ net.Listener }
+
+func (l opaqueListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return struct{ net.Conn }{conn}, err
+}
+
+func eachTransport(t *testing.T, test func(*testing.T, transport)) {
+	for _, via := range transports {
+		t.Run(via.name, func(t *testing.T) {
+			t.Parallel()
+			test(t, via)
+		})
+	}
+}
+
+// rig is a running server with a fake backend.
+type rig struct {
+	*Server
+	t       testing.TB
+	backend *fakeBackend
+	address string
+	tls     *tls.Config // the client's
+	header  string      // a line to add to each upgrade
+}
+
+func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	r := &rig{t: t, backend: &fakeBackend{submit: submit}, address: listener.Addr().String()}
+	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
+	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens}
+	config.Gather = func() time.Duration { return time.Duration(r.backend.gather.Load()) }
+	if via.secure {
+		config.TLS, r.tls = testCertificate()
+	}
+	if via.pumped {
+		listener = opaqueListener{listener}
+	}
+	r.Server = New(config)
+	served := make(chan error, 1)
+	go func() { served <- r.Serve(listener) }()
+	t.Cleanup(func() {
+		r.stopNow()
+		require.NoError(t, <-served)
+		r.await("connections are all forgotten", func() bool { return r.connections.Load() == 0 })
+		r.await("buffers are all given back", func() bool { return r.buffered.Load() == 0 })
+		require.Zero(t, r.gate.waiting.Load())
+	})
+	r.await("the gate knows the shards", func() bool { return len(*r.gate.shards.Load()) == testShards })
+	return r
+}
+
+// testCertificate borrows the one that httptest has for loopback.
+func testCertificate() (server, client *tls.Config) {
+	lender := httptest.NewTLSServer(nil)
+	defer lender.Close()
+	return lender.TLS, lender.Client().Transport.(*http.Transport).TLSClientConfig
+}
+
+func (r *rig) stopNow() {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = r.Shutdown(ctx)
+}
+
+func (r *rig) await(what string, condition func() bool) {
+	r.t.Helper()
+	require.Eventually(r.t, condition, eventually, time.Millisecond, what)
+}
+
+// peer is the client's end of a stream.
+type peer struct {
+	t      testing.TB
+	conn   net.Conn
+	reader *bufio.Reader
+}
+
+// dial opens a stream, and sends the early requests along with the upgrade.
+func (r *rig) dial(early ...*api.Request) *peer {
+	conn, err := net.Dial("tcp", r.address)
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { conn.Close() })
+	require.NoError(r.t, conn.SetDeadline(time.Now().Add(2*eventually)))
+	p := &peer{t: r.t, conn: conn}
+	if r.tls != nil {
+		config := r.tls.Clone()
+		config.ServerName = "127.0.0.1"
+		p.conn = tls.Client(conn, config)
+	}
+	p.reader = bufio.NewReaderSize(p.conn, 256)
+	p.sendBytes(append([]byte(strings.TrimSuffix(upgradeRequest, "\r\n")+r.header+"\r\n"), frames(early...)...))
+	response, err := http.ReadResponse(p.reader, nil)
+	require.NoError(r.t, err)
+	require.Equal(r.t, http.StatusSwitchingProtocols, response.StatusCode)
+	return p
+}
+
+const upgradeRequest = "GET " + api.StreamPath + " HTTP/1.1\r\nHost: node\r\n" +
+	"Connection: Upgrade\r\nUpgrade: " + api.StreamProtocol + "\r\n\r\n"
+
+func frames(requests ...*api.Request) (encoded []byte) {
+	for _, request := range requests {
+		encoded = api.AppendFrame(encoded, request)
+	}
+	return encoded
+}
+
+func (p *peer) send(requests ...*api.Request) { p.sendBytes(frames(requests...)) }
+
+func (p *peer) sendBytes(data []byte) {
+	_, err := p.conn.Write(data)
+	require.NoError(p.t, err)
+}
+
+func (p *peer) read() (*api.Response, error) {
+	header, err := p.reader.Peek(api.FrameHeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	frame := make([]byte, api.FrameHeaderSize+binary.LittleEndian.Uint32(header))
+	if _, err := io.ReadFull(p.reader, frame); err != nil {
+		return nil, err
+	}
+	message, _, err := api.CutFrame(frame)
+	if err != nil {
+		return nil, err
+	}
+	response := &api.Response{}
+	return response, response.UnmarshalVT(message)
+}
+
+func (p *peer) receive() *api.Response {
+	p.t.Helper()
+	response, err := p.read()
+	require.NoError(p.t, err)
+	return response
+}
+
+// receiveAnswer skips notices.
+func (p *peer) receiveAnswer() *api.Response {
+	p.t.Helper()
+	for {
+		if response := p.receive(); response.Tag != 0 {
+			return response
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+func TestAReplyWaitsOnlyForCompanyAndOnlyAsAllowed(t *testing.T) {
+	calls := make(chan *call.Call, 2)
+	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })
+	r.backend.gather.Store(int64(time.Hour))
+	p := r.dial(write(1, "k"))
+	apply(<-calls)
+	require.EqualValues(t, (45 * time.Minute).Microseconds(), p.receive().GatherMicros)
+
+	p.send(write(2, "k"), write(3, "k"))
+	second, third := <-calls, <-calls
+	apply(second)
+	require.NoError(t, p.conn.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	_, err := p.read()
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	require.NoError(t, p.conn.SetReadDeadline(time.Now().Add(eventually)))
+	r.backend.gather.Store(0)
+	require.EqualValues(t, 2, p.receive().Tag)
+	apply(third)
+	require.Zero(t, p.receive().GatherMicros)
+}
+
+func TestASwampedNodeHoldsACrudeClientsReplyButNotForEver(t *testing.T) {
+	calls := make(chan *call.Call, 2)
+	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })
+	r.window.Store(int64(time.Minute))
+	// The node remembers writes from the first repeat on, so it takes the third for a copy.
+	p := r.dial(write(1, "k"), write(1, "k"), write(1, "k"))
+	first, second := <-calls, <-calls
+	r.gate.waiting.Add(1)
+	defer r.gate.waiting.Add(-1)
+	require.Eventually(t, r.gate.swamped.Load, eventually, reviewInterval)
+
+	began := time.Now()
+	apply(first)
+	require.EqualValues(t, 1, p.receive().Tag)
+	require.GreaterOrEqual(t, time.Since(began), swampedPatience/2)
+	apply(second)
+}

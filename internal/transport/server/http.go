@@ -1,0 +1,248 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/console"
+)
+
+// endpoint is one path of the HTTP/JSON API that leads to the backend.
+type endpoint struct {
+	method, path string
+	kind         kind
+	decode       func(input []byte) (*api.Request, error) // from a POST's body or a GET's query
+}
+
+var endpoints = []endpoint{
+	{http.MethodPost, "/v1/write", kindWrite, decodeWrite},
+	{http.MethodPost, "/v1/cancel", kindCancel, decodeCancel},
+	{http.MethodGet, "/v1/outcome", kindOutcome, decodeOutcome},
+	{http.MethodGet, "/v1/record", kindRead, decodeRecord},
+	{http.MethodGet, "/v1/history", kindRead, decodeHistory},
+	{http.MethodGet, "/v1/route", kindRead, decodeRoute},
+}
+
+func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	s.door = &door{Server: s}
+	for _, e := range endpoints {
+		mux.HandleFunc(e.path, func(w http.ResponseWriter, r *http.Request) {
+			response := s.door.answer(w, r, e)
+			writeResponse(w, s.conclude(e.kind, response))
+		})
+	}
+	mux.HandleFunc("GET "+api.StreamPath, s.serveUpgrade)
+	mux.HandleFunc("GET /v1/time", s.serveTime)
+	mux.HandleFunc("GET "+openAPIPath, serveOpenAPI)
+	mux.HandleFunc("GET /readyz", s.serveReady)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	mux.Handle("GET /{$}", console.Handler())
+	if extra != nil {
+		mux.Handle("/v1/admin/", s.forAdmins(extra))
+		mux.Handle("/debug/", s.forAdmins(extra))
+	}
+	return mux
+}
+
+// door leads HTTP and gRPC requests to the backend.
+type door struct {
+	*Server
+	inside atomic.Int64
+}
+
+func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.Response {
+	if r.Method != e.method {
+		w.Header().Set("Allow", e.method)
+		return d.refusal(api.Cause_MALFORMED, fmt.Sprintf("%s takes a %s", e.path, e.method))
+	}
+	p := &pass{}
+	if d.tokens != nil {
+		p = passOf(r)
+	}
+	return d.lead(p, e.kind, func() (*api.Request, int, *api.Answer) { return d.read(w, r, e) })
+}
+
+// lead takes a request through the gate to the backend, and waits for the
+// response. Read returns the checked request and its size, or the refusal.
+func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer)) *api.Response {
+	// The refusal comes before decoding, which is most of the cost. Streams can
+	// keep the gate busy for ever, so a quarter of the limit is HTTP's in any case.
+	inside := d.inside.Add(1)
+	defer d.inside.Add(-1)
+	if inside > d.gate.limit.Load()/4 && d.gate.busy() {
+		return d.stamp(overloaded("this node is overloaded").Response())
+	}
+
+	request, size, refusal := read()
+	if refusal == nil {
+		refusal = p.forbids(request)
+	}
+	if refusal != nil {
+		return d.stamp(refusal.Response())
+	}
+	ticket, refusal := d.gate.enter(request, size, p.openWork())
+	if refusal != nil {
+		return d.stamp(refusal.Response())
+	}
+	p.account.countOpen(ticket.units)
+	c := &httpCall{gate: d.gate, account: p.account, ticket: ticket, reply: make(chan *api.Response, 1)}
+	c.call = call.Call{Request: request, Replier: c}
+	started := time.Now()
+	defer func() { d.metrics.waited(k, time.Since(started)) }()
+	d.backend.Submit(&c.call)
+
+	timeout := time.NewTimer(answerTimeout)
+	defer timeout.Stop()
+	select {
+	case response := <-c.reply:
+		return response
+	case <-timeout.C:
+		return d.refusal(api.Cause_TIMED_OUT, "this node got no answer in time: retry the same id, perhaps on another node")
+	case <-d.stopped:
+		return d.refusal(api.Cause_NOT_SERVING, "this node has stopped: retry the same id on another")
+	}
+}
+
+// httpCall keeps its ticket until the backend replies, even if the client has
+// been answered: until then the backend holds the request.
+type httpCall struct {
+	call    call.Call
+	gate    *gate
+	account *account
+	ticket  ticket
+	reply   chan *api.Response
+}
+
+func (c *httpCall) Reply(response *api.Response) {
+	c.gate.leave(c.ticket, response)
+	c.account.countOpen(-c.ticket.units)
+	c.reply <- response
+}
+
+// conclude gives a response the time, if it lacks that, and counts it.
+func (s *Server) conclude(k kind, response *api.Response) *api.Response {
+	if response.Now == 0 {
+		response.Now = s.awaitTime()
+	}
+	s.metrics.answered(k, response)
+	return response
+}
+
+// awaitTime is for a node that has just started, as every answer must carry the
+// time. Clients stamp ids from it, so the wall clock is the last resort.
+func (s *Server) awaitTime() uint64 {
+	const limit, step = 2 * time.Second, 10 * time.Millisecond
+	for range limit / step {
+		if now := s.backend.Now(); now != 0 {
+			return now
+		}
+		time.Sleep(step)
+	}
+	return uint64(time.Now().UnixMicro())
+}
+
+func (s *Server) serveTime(w http.ResponseWriter, _ *http.Request) {
+	if now := s.backend.Now(); now != 0 {
+		writeJSON(w, http.StatusOK, &api.Time{Now: now})
+		return
+	}
+	writeResponse(w, s.refusal(api.Cause_NOT_SERVING, "this node does not know the cluster's time yet"))
+}
+
+func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if err := s.ready(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	} else {
+		io.WriteString(w, "ready\n")
+	}
+}
+
+func (s *Server) ready() error {
+	if s.gate.closed.Load() {
+		return errors.New("stopping")
+	}
+	return s.backend.Ready()
+}
+
+func writeResponse(w http.ResponseWriter, response *api.Response) {
+	switch body := response.Response.(type) {
+	case *api.Response_Answer:
+		// The backend may share one answer among the copies of a write.
+		answer := proto.CloneOf(body.Answer)
+		answer.Now = response.Now
+		if answer.Outcome == api.Outcome_UNKNOWN {
+			w.Header().Set("Retry-After", "1")
+		}
+		writeJSON(w, statusOf(answer), answer)
+	case *api.Response_Record:
+		writeJSON(w, http.StatusOK, body.Record)
+	case *api.Response_History:
+		writeJSON(w, http.StatusOK, body.History)
+	case *api.Response_Route:
+		writeJSON(w, http.StatusOK, body.Route)
+	case *api.Response_NotFound:
+		writeJSON(w, http.StatusNotFound, &api.Answer{Reason: "this key was never written", Now: response.Now})
+	default:
+		http.Error(w, "the node gave an answer of an unknown kind", http.StatusInternalServerError)
+	}
+}
+
+func statusOf(answer *api.Answer) int {
+	switch answer.Outcome {
+	case api.Outcome_APPLIED:
+		return http.StatusOK
+	case api.Outcome_NOT_APPLIED:
+		return http.StatusConflict
+	case api.Outcome_EXPIRED:
+		return http.StatusGone
+	case api.Outcome_INVALID:
+		switch answer.Cause {
+		case api.Cause_UNAUTHENTICATED:
+			return http.StatusUnauthorized
+		case api.Cause_FORBIDDEN:
+			return http.StatusForbidden
+		case api.Cause_TOO_LARGE:
+			return http.StatusRequestEntityTooLarge
+		case api.Cause_ID_REUSED:
+			return http.StatusUnprocessableEntity
+		}
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}
+
+func writeJSON(w http.ResponseWriter, status int, message proto.Message) {
+	// Shard 0 is a shard like any other, and should be seen.
+	_, isRoute := message.(*api.Route)
+	loose, err := protojson.MarshalOptions{EmitDefaultValues: isRoute}.Marshal(message)
+	var body bytes.Buffer
+	if err == nil {
+		err = json.Compact(&body, loose) // protojson varies its spaces on purpose.
+	}
+	if err != nil {
+		http.Error(w, "encoding the answer: "+err.Error(), http.StatusInternalServerError)
+		return
+	}
+	body.WriteByte('\n')
+
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	// If either call fails the client is gone, and nobody is left to tell.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(clientTimeout))
+	w.WriteHeader(status)
+	_, _ = w.Write(body.Bytes())
+}

@@ -1,0 +1,127 @@
+package server
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// kind sorts requests for the metrics.
+type kind uint8
+
+const (
+	kindWrite kind = iota
+	kindCancel
+	kindOutcome
+	kindRead
+	kindOther // Whatever could not be decoded, or has no key.
+	kinds
+)
+
+var kindNames = [kinds]string{"write", "cancel", "outcome", "read", "other"}
+
+func kindOf(request *api.Request) kind {
+	switch request.GetRequest().(type) {
+	case *api.Request_Write:
+		return kindWrite
+	case *api.Request_Cancel:
+		return kindCancel
+	case *api.Request_Outcome:
+		return kindOutcome
+	case *api.Request_Record, *api.Request_History, *api.Request_Route:
+		return kindRead
+	}
+	return kindOther
+}
+
+// The reasons for which the server hangs up on a client.
+const (
+	droppedTooMany    = "too_many_connections"
+	droppedBadFrame   = "bad_frame"
+	droppedNotReading = "not_reading"
+	droppedUnfinished = "unfinished_frame"
+	droppedNoMemory   = "no_memory"
+	droppedStranger   = "too_many_strangers"
+	droppedFlooding   = "too_many_copies"
+	droppedLapsed     = "token_lapsed"
+)
+
+var droppedReasons = []string{
+	droppedTooMany, droppedBadFrame, droppedNotReading, droppedUnfinished, droppedNoMemory, droppedStranger, droppedLapsed, droppedFlooding,
+}
+
+// metrics holds each series that the hot path needs, so that it never looks up labels.
+type metrics struct {
+	answers [kinds][api.Outcome_INVALID + 1]prometheus.Counter
+	latency [kinds]prometheus.Observer
+	causes  *prometheus.CounterVec
+	drops   *prometheus.CounterVec
+}
+
+func newMetrics(registry *prometheus.Registry, s *Server) *metrics {
+	prefixed := prometheus.WrapRegistererWithPrefix("waybill_", registry)
+	prefixed.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	factory := promauto.With(prefixed)
+	counters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
+	gauge := func(name, help string, value func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+
+	gauge("client_connections", "Open connections from clients.", s.connections.Load)
+	gauge("client_buffered_bytes", "Bytes held in large requests and unsent answers.", s.buffered.Load)
+	gauge("client_streams_held", "Streams that are not being read because the node is overloaded.", s.gate.waiting.Load)
+	gauge("client_work_open", "Requests that await an answer. Each KiB of a request counts as one more.", s.gate.open.Load)
+	gauge("client_work_pressure", "The open work that is not for a stalled or hot shard.", s.gate.pressure)
+	gauge("client_work_limit", "The pressure at which clients are held back.", s.gate.limit.Load)
+
+	m := &metrics{
+		causes: counters("refusals_total", "Answers other than APPLIED, by cause.", "cause"),
+		drops:  counters("client_dropped_total", "Connections that the node hung up on.", "reason"),
+	}
+	// A series that appears with its first event would hide that event from rate().
+	for number, cause := range api.Cause_name {
+		if number != 0 {
+			m.causes.WithLabelValues(cause)
+		}
+	}
+	for _, reason := range droppedReasons {
+		m.drops.WithLabelValues(reason)
+	}
+	answers := counters("answers_total", "Answers to clients. A read that was served has the outcome OK.", "kind", "outcome")
+	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "answer_seconds",
+		Help:    "Time from taking in a request to having its answer.",
+		Buckets: cluster.LatencyBounds,
+	}, []string{"kind"})
+	for k, name := range kindNames {
+		m.latency[k] = latency.WithLabelValues(name)
+		m.answers[k][0] = answers.WithLabelValues(name, "OK")
+		for outcome := api.Outcome_APPLIED; outcome <= api.Outcome_INVALID; outcome++ {
+			m.answers[k][outcome] = answers.WithLabelValues(name, outcome.String())
+		}
+	}
+	return m
+}
+
+// answered counts any answer, whether the backend or the server gave it.
+func (m *metrics) answered(k kind, response *api.Response) {
+	answer := response.GetAnswer()
+	// A later version of another node may know more outcomes.
+	if outcome := uint(answer.GetOutcome()); outcome < uint(len(m.answers[k])) {
+		m.answers[k][outcome].Inc()
+	}
+	if cause := answer.GetCause(); cause != api.Cause_CAUSE_UNSPECIFIED {
+		m.causes.WithLabelValues(cause.String()).Inc()
+	}
+}
+
+func (m *metrics) waited(k kind, wait time.Duration) { m.latency[k].Observe(wait.Seconds()) }
+
+func (m *metrics) dropped(reason string) { m.drops.WithLabelValues(reason).Inc() }

@@ -1,0 +1,226 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/lobby"
+)
+
+// Backend is the node behind the port. Its methods are called from many goroutines, and none may block.
+type Backend interface {
+	// Submit takes a checked request that has a key. The call gets exactly one
+	// reply, within about call.Patience unless the node is stuck or stopping.
+	// The backend sets the response's Now, Tag and Hint.
+	Submit(*call.Call)
+	// Now returns cluster time, or 0 while that is unknown.
+	Now() uint64
+	// Ready says why /readyz should fail, or returns nil.
+	Ready() error
+	// Map returns nil while the map is unknown. The server does not change the result.
+	Map(owners bool) *api.ShardMap
+}
+
+// Config is what a Server needs. Only Backend is required.
+type Config struct {
+	Backend Backend
+	// Gather says how long a request and its reply may wait in all to share packets: see gather.go.
+	Gather func() time.Duration
+	// Strained, if set, reports whether the node is short of processors: see gate.review.
+	Strained func() bool
+	Logger   *slog.Logger
+	// Registry is shown at /metrics. The server adds its own figures and those of the process.
+	Registry *prometheus.Registry
+	// Extra serves /v1/admin/ and /debug/.
+	Extra http.Handler
+	// TLS, if set, secures every connection. A listener that does TLS itself
+	// works too, but its streams cost more: see poller_linux.go.
+	TLS *tls.Config
+	// Tokens, if set, decides who may do what: see access.go.
+	Tokens *token.Checker
+	// WaitingMemory, if set, bounds the bytes of the calls that wait for stalled or hot shards.
+	// It bounds those of the writes that are remembered for their copies too.
+	WaitingMemory int64
+}
+
+const (
+	// answerTimeout is how long the server waits for a backend that does not keep its word.
+	answerTimeout = call.Patience + 500*time.Millisecond
+	// clientTimeout is how long a client may leave answers unread, or a large frame unfinished.
+	clientTimeout = 10 * time.Second
+	// maxBuffered bounds the bytes held for all clients together, in large
+	// requests that are still arriving and in answers that are not yet sent.
+	maxBuffered = 128 << 20
+)
+
+// Server serves clients on any number of listeners.
+type Server struct {
+	backend  Backend
+	gather   gather
+	metrics  *metrics
+	gate     *gate
+	strained func() bool
+	door     *door
+	rpc      *rpcService
+	http     *http.Server
+	tls      *tls.Config
+	pollers  pollers
+
+	tokens   *token.Checker
+	passes   sync.Map // by net.Conn
+	accounts accounts
+
+	// window is the cluster's, as a time.Duration, or 0 until it is known.
+	window atomic.Int64
+
+	connections    atomic.Int64
+	maxConnections int64
+	buffered       atomic.Int64
+	// vacancies is how many more writes the streams may remember: see copies.go.
+	vacancies atomic.Int64
+	// turn is held by the pump whose turn it is. The others queue for it.
+	turn chan struct{}
+
+	mu       sync.Mutex
+	streams  map[*stream]struct{} // nil once the server has stopped
+	stopped  chan struct{}
+	routines sync.WaitGroup
+}
+
+// New returns a Server, which runs until Shutdown.
+func New(config Config) *Server {
+	s := &Server{
+		backend:        config.Backend,
+		gather:         config.Gather,
+		strained:       config.Strained,
+		gate:           newGate(),
+		tls:            withProtocols(config.TLS),
+		tokens:         config.Tokens,
+		accounts:       accounts{byName: map[string]*account{}},
+		maxConnections: connectionLimit(),
+		turn:           make(chan struct{}, 1),
+		streams:        map[*stream]struct{}{},
+		stopped:        make(chan struct{}),
+	}
+	s.vacancies.Store(allOriginals)
+	if config.WaitingMemory > 0 {
+		s.vacancies.Store(min(config.WaitingMemory/originalMemory, allOriginals))
+		s.gate.roomAside = min(config.WaitingMemory/unitMemory, maxAside)
+	}
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	registry := cmp.Or(config.Registry, prometheus.NewRegistry())
+	s.metrics = newMetrics(registry, s)
+	s.rpc = newRPCService(s)
+	s.http = &http.Server{
+		Handler:           s.guard(s.splitByProtocol(s.routes(registry, config.Extra))),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ConnContext:       s.welcome,
+		ConnState:         s.countConnection,
+		ErrorLog:          lobby.ErrorLog(logger),
+	}
+	allowHTTP2(s.http)
+	if err := s.pollers.start(s); err != nil {
+		logger.Warn("streams will cost more than they should", "err", err)
+	}
+	s.routines.Go(s.keepHouse)
+	return s
+}
+
+// Serve accepts clients until Shutdown, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	listener = pollable(listener)
+	if s.tls != nil {
+		config := lobby.Config{
+			TLS:                 s.tls,
+			Size:                int(min(maxStrangers, s.maxConnections/4)),
+			HandshakesPerSecond: handshakesPerCore * runtime.GOMAXPROCS(0),
+			OnDrop:              func() { s.metrics.dropped(droppedStranger) },
+		}
+		if s.tokens != nil {
+			config.MaxBytes = maxStrangerBytes
+		}
+		listener = lobby.New(listener, config)
+	}
+	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown refuses new requests, gives those in flight until ctx ends to be
+// answered, and closes every connection. It never takes much over call.Patience.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.gate.close()
+	patient, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	// Neither failure matters: a broken connection means UNKNOWN, which is true.
+	_ = s.http.Shutdown(patient)
+	_ = s.http.Close()
+	for patient.Err() == nil && s.owesAnswers() {
+		time.Sleep(5 * time.Millisecond)
+	}
+
+	s.mu.Lock()
+	if s.streams != nil {
+		close(s.stopped)
+	}
+	for st := range s.streams {
+		st.hangUp()
+	}
+	s.streams = nil
+	s.mu.Unlock()
+	s.routines.Wait()
+	return ctx.Err()
+}
+
+// keepHouse does the periodic work, so that no request or connection needs a timer for it.
+func (s *Server) keepHouse() {
+	review, watch := time.NewTicker(reviewInterval), time.NewTicker(watchInterval)
+	defer review.Stop()
+	defer watch.Stop()
+	for knowsShards := false; ; {
+		if !knowsShards {
+			if m := s.backend.Map(false); m.GetShards() > 0 {
+				s.gate.setShards(int(m.Shards))
+				s.window.Store(int64(time.Duration(m.WindowMicros) * time.Microsecond))
+				knowsShards = true
+			}
+		}
+		select {
+		case <-review.C:
+			s.gate.review(s.strained != nil && s.strained())
+		case now := <-watch.C:
+			s.eachStream(func(st *stream) { st.watch(now) })
+			s.accounts.sweep()
+		case <-s.stopped:
+			return
+		}
+	}
+}
+
+// refusal returns an answer that the server gives without asking the backend.
+func (s *Server) refusal(cause api.Cause, reason string) *api.Response {
+	return s.stamp(api.Refusal(cause, reason).Response())
+}
+
+func (s *Server) stamp(response *api.Response) *api.Response {
+	response.Now = s.backend.Now()
+	return response
+}

@@ -1,0 +1,169 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// stream is the protocol of one upgraded connection, without the I/O. One
+// goroutine at a time gives it input. Replies come from any.
+type stream struct {
+	server  *Server
+	pass    *pass
+	lapsed  atomic.Pointer[api.Answer] // why its token no longer holds
+	hangUp  func()                     // ends the connection, from any goroutine
+	in      inbox
+	out     outbox
+	open    atomic.Int64  // its work at the gate
+	owed    *atomic.Int64 // if set, the sum of open over all streams of a poller
+	replies *replies      // its poller's, if it has one
+	held    atomic.Bool   // it has requests, and waits for a turn
+	behind  atomic.Bool   // its last turn left input
+	failed  atomic.Bool   // it takes no more input
+	turns   atomic.Int64
+	excess  int  // copies beyond fairCopies, since it was last read to its end
+	crude   bool // its last turn met copies
+	chores  int  // not yet paid for
+	seen    sighting
+	copies  copies
+}
+
+func newStream(server *Server, pass *pass, early []byte, wake, hangUp func()) *stream {
+	st := &stream{server: server, pass: pass, hangUp: hangUp}
+	st.in.start(&server.buffered, early)
+	st.copies.vacancies = &server.vacancies
+	st.out.buffered, st.out.wake = &server.buffered, wake
+	return st
+}
+
+// end is the last call by the goroutine that gives the stream its input.
+func (st *stream) end() {
+	st.hold(false)
+	st.in.close()
+	st.out.close()
+	st.copies.close()
+	st.server.forget(st)
+}
+
+// room returns space for the next read. If there is none, the stream is failing.
+func (st *stream) room(bulk bool) []byte {
+	room, err := st.in.room(bulk)
+	if err != nil {
+		st.fail(droppedNoMemory, overloaded(err.Error()))
+	}
+	return room
+}
+
+// fail tells the client why its stream ends, and leaves hanging up to watch.
+// Closing a socket that has unread input resets it, and the notice could be lost.
+func (st *stream) fail(reason string, notice *api.Answer) {
+	st.server.metrics.dropped(reason)
+	st.notify(notice)
+	st.in.close()
+	st.failed.Store(true)
+}
+
+func (st *stream) handle(message []byte, now time.Time) {
+	c := spareCalls.Get().(*streamCall)
+	if !st.admit(c, message, now) {
+		c.recycle()
+		return
+	}
+	st.server.backend.Submit(&c.call)
+}
+
+// admit makes c the call for message, or else answers it and returns false.
+func (st *stream) admit(c *streamCall, message []byte, now time.Time) bool {
+	server := st.server
+	request, err := c.decoder.Decode(message)
+	if err != nil {
+		st.refuse(request, malformed(fmt.Errorf("the frame does not hold a Request: %w", err)))
+		return false
+	}
+	if refusal := cmp.Or(st.lapsed.Load(), request.Check(), st.pass.forbids(request)); refusal != nil {
+		st.refuse(request, refusal)
+		return false
+	}
+	switch body := request.Request.(type) {
+	case *api.Request_Ping:
+		st.chores++
+		st.send(server.stamp(&api.Response{Tag: request.Tag}))
+	case *api.Request_Map:
+		st.chores += mapChores
+		st.sendMap(request, body.Map.GetOwners())
+	default:
+		ticket, refusal := server.gate.enter(request, len(message), st.mine())
+		if refusal != nil {
+			st.refuse(request, refusal)
+			return false
+		}
+		st.countOpen(ticket.units)
+		c.stream, c.replies = st, st.replies
+		c.started, c.ticket, c.kind = now, ticket, kindOf(request)
+		if write := request.GetWrite(); write != nil {
+			c.original = st.copies.note(message, write.Seq, time.Duration(server.window.Load()), now)
+		}
+		c.call = call.Call{Request: request, Replier: c}
+		return true
+	}
+	return false
+}
+
+func (st *stream) sendMap(request *api.Request, owners bool) {
+	shardMap := st.server.backend.Map(owners)
+	if shardMap == nil {
+		st.refuse(request, api.Refusal(api.Cause_NOT_SERVING, "this node does not know the cluster yet: use another"))
+		return
+	}
+	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))
+}
+
+func (st *stream) countOpen(units int64) {
+	st.open.Add(units)
+	if st.owed != nil {
+		st.owed.Add(units)
+	}
+	st.pass.account.countOpen(units)
+}
+
+func (st *stream) refuse(request *api.Request, refusal *api.Answer) {
+	st.chores++
+	response := st.server.stamp(refusal.Response())
+	response.Tag = request.Tag
+	st.server.metrics.answered(kindOf(request), response)
+	st.send(response)
+}
+
+// notify tells the client something about the stream as a whole, under tag 0.
+func (st *stream) notify(notice *api.Answer) { st.send(st.server.stamp(notice.Response())) }
+
+func (st *stream) send(response *api.Response) {
+	response.GatherMicros = st.server.gather.micros()
+	if !st.out.add(response) {
+		// UNKNOWN is true of any request, and far smaller than the answer.
+		instead := overloaded("too many answers are waiting to be sent").Response()
+		instead.Tag, instead.Now = response.Tag, response.Now
+		st.out.add(instead)
+	}
+}
+
+// hold marks the stream as waiting for a turn, or as no longer waiting.
+func (st *stream) hold(held bool) {
+	if st.held.Swap(held) == held {
+		return
+	}
+	if held {
+		st.server.gate.waiting.Add(1)
+	} else {
+		st.server.gate.waiting.Add(-1)
+	}
+}
+
+func (st *stream) owesAnswers() bool {
+	return st.open.Load() > 0 || st.held.Load() || st.out.unsent.Load() > 0
+}

@@ -1,0 +1,188 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/sleep"
+)
+
+// stopTimeout is how long a node gets to stop by itself before it is killed.
+const stopTimeout = 20 * time.Second
+
+// Node is one node of a cluster, through all its restarts.
+type Node struct {
+	Spec
+	// Argv starts the node, also on an empty or old Dir.
+	Argv []string
+
+	cluster *Cluster
+	mu      sync.Mutex
+	process *process // the latest, or nil before the first start
+}
+
+func (n *Node) latest() *process {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process
+}
+
+// PID returns the id of the node's latest process.
+func (n *Node) PID() int {
+	if p := n.latest(); p != nil {
+		return p.cmd.Process.Pid
+	}
+	return 0
+}
+
+// Running reports whether the node has a process, paused or not.
+func (n *Node) Running() bool {
+	p := n.latest()
+	return p != nil && !p.hasExited()
+}
+
+// Crashed returns an error with the end of the log if the node's latest process
+// ended without being told to, and nil otherwise.
+func (n *Node) Crashed() error {
+	p := n.latest()
+	if p == nil || !p.hasExited() || p.dismissed.Load() {
+		return nil
+	}
+	return fmt.Errorf("%s has died (%v)%s", n.Name, p.cmd.ProcessState, n.logTail())
+}
+
+func (n *Node) meantToServe() bool {
+	p := n.latest()
+	return p != nil && !p.dismissed.Load() && !p.paused.Load()
+}
+
+// Kill ends the node as `kill -9` does, and returns once it is gone.
+func (n *Node) Kill() {
+	if p := n.latest(); p != nil {
+		p.kill()
+	}
+}
+
+// Stop asks the node to stop, and returns once it has. It reports an unclean stop.
+func (n *Node) Stop() error {
+	p := n.latest()
+	if p == nil || p.hasExited() {
+		return nil
+	}
+	p.dismissed.Store(true)
+	// These fail only if the process has just ended, which the wait below sees.
+	_ = p.cmd.Process.Signal(syscall.SIGTERM)
+	_ = p.cmd.Process.Signal(syscall.SIGCONT)
+	select {
+	case <-p.exited:
+		// A node that has only just started has no handler for the signal yet.
+		if p.cmd.ProcessState.Success() || p.endedBy(syscall.SIGTERM) {
+			return nil
+		}
+		return fmt.Errorf("%s stopped badly (%v)%s", n.Name, p.cmd.ProcessState, n.logTail())
+	case <-time.After(stopTimeout):
+		p.kill()
+		return fmt.Errorf("%s did not stop within %v, and was killed%s", n.Name, stopTimeout, n.logTail())
+	}
+}
+
+// Pause freezes the node. Its sockets stay open, and the kernel goes on filling them.
+func (n *Node) Pause() error { return n.setPaused(true, syscall.SIGSTOP) }
+
+// Resume wakes a paused node.
+func (n *Node) Resume() error { return n.setPaused(false, syscall.SIGCONT) }
+
+func (n *Node) setPaused(paused bool, signal syscall.Signal) error {
+	p := n.latest()
+	if p == nil || p.hasExited() {
+		return fmt.Errorf("%s is not running", n.Name)
+	}
+	p.paused.Store(paused)
+	return p.cmd.Process.Signal(signal)
+}
+
+// Restart starts the node again, after killing it if it still runs. It does not
+// wait for the node to be ready, since that may take other nodes: see WaitReady.
+func (n *Node) Restart() error {
+	if err := n.replaceProcess(); err != nil {
+		return fmt.Errorf("starting %s: %w", n.Name, err)
+	}
+	return n.cluster.writeManifest()
+}
+
+func (n *Node) replaceProcess() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process != nil {
+		n.process.kill()
+	}
+	p, err := startProcess(n.Argv, n.Env, n.Log, func(err error) {
+		if onExit := n.cluster.config.OnExit; onExit != nil {
+			onExit(n, err)
+		}
+	})
+	if err == nil {
+		n.process = p
+	}
+	return err
+}
+
+// WaitReady waits until the node's /readyz gives 200. It fails early if the node dies.
+func (n *Node) WaitReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, n.cluster.config.ReadyTimeout)
+	defer cancel()
+	var why error
+	for {
+		err := n.ready(ctx)
+		if err == nil {
+			return nil
+		}
+		if why == nil || ctx.Err() == nil {
+			why = err
+		}
+		if err := n.Crashed(); err != nil {
+			return err
+		}
+		if err := sleep.For(ctx, 25*time.Millisecond); err != nil {
+			return fmt.Errorf("%s is not ready (%v): %w%s", n.Name, why, err, n.logTail())
+		}
+	}
+}
+
+func (n *Node) ready(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	// The prober uses no proxy and keeps no connection.
+	prober := &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.cluster.TLS()}}
+	response, err := prober.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		return fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(body)))
+	}
+	return nil
+}
+
+// logTail returns the end of the node's log, to go at the end of an error.
+func (n *Node) logTail() string {
+	file, err := os.Open(n.Log)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	_, _ = file.Seek(-4<<10, io.SeekEnd) // A shorter log is read from its start.
+	tail, _ := io.ReadAll(file)
+	return fmt.Sprintf("\nThe end of %s:\n%s", n.Log, strings.TrimSpace(string(tail)))
+}

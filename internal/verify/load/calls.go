@@ -1,0 +1,106 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/verify/load/ledger"
+	"github.com/parcelwise/waybill/internal/verify/load/meter"
+	"github.com/parcelwise/waybill/internal/verify/trace"
+)
+
+// span is a call's time with the library. A write's seq was stamped within it.
+type span struct {
+	began, ended time.Duration
+}
+
+// write hands w to the library, which retries until the client is closed.
+func (s *seat) write(m *member, a arrival, w ledger.Write) {
+	r := s.run
+	key, ops, began := r.ledger.Key(w.Target), r.ledger.Ops(w), r.now()
+	done := func(receipt client.Receipt, err error) {
+		call := span{began, r.now()}
+		if r.trace != nil && receipt.ID.Seq != 0 {
+			s.record(a, call, receipt.Attempts, writeRequest(receipt.ID, ops), answerResponse(receipt, err))
+		}
+		s.endWrite(m, a, w, call, receipt, err)
+	}
+	if err := m.client.WriteAsync(context.Background(), key, ops, done); err != nil {
+		done(client.Receipt{}, err)
+	}
+}
+
+func (s *seat) endWrite(m *member, a arrival, w ledger.Write, call span, receipt client.Receipt, err error) {
+	r := s.run
+	wait := call.ended - a.due()
+	if err == nil {
+		r.ledger.Applied(w, receipt.ID, receipt.Results)
+	} else if !r.failed(w, call, receipt.ID, err) {
+		wait = meter.Never
+	}
+	r.meter.Record(s.group(a), a.due(), wait, err == nil)
+
+	s.mu.Lock()
+	s.counts.count(s.bad, receipt.Attempts, err)
+	if err == nil {
+		s.last, s.wrote = w.Target, true
+		r.ledger.CheckOrder(&m.order, w, receipt.ID, receipt.Results)
+		r.retries.offer(w, call, receipt, s.random)
+	}
+	s.endAndUnlock(m)
+}
+
+// failed judges a write that was not acknowledged, and reports whether its
+// client learned its outcome.
+//
+// The load's conditions always hold, it cancels nothing, and the library keeps
+// its writes in order. So only a write that outlived the window may be refused.
+func (r *run) failed(w ledger.Write, call span, id client.ID, err error) (known bool) {
+	inWindow := call.ended-call.began < r.cluster.window
+	refused := errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrExpired)
+	if refused && inWindow || errors.Is(err, client.ErrInvalid) {
+		r.findings.Add(ledger.WrongRefusal, "%s, write %s %d, after %v: %v",
+			r.ledger.Key(w.Target), id.Client, id.Seq, call.ended-call.began, err)
+	}
+	if errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrExpired) {
+		r.doubts.add(w, id)
+		return false
+	}
+	r.ledger.NotApplied(w)
+	return errors.Is(err, client.ErrNotApplied)
+}
+
+func (s *seat) read(m *member, a arrival, target ledger.Target) {
+	r := s.run
+	key, read, began := r.ledger.Key(target), r.ledger.BeginRead(target), r.now()
+	done := func(record *api.Record, err error) {
+		call := span{began, r.now()}
+		if r.trace != nil {
+			s.record(a, call, 0, recordRequest(key), recordResponse(record, err))
+		}
+		wait := meter.Never
+		if err == nil || errors.Is(err, client.ErrNotFound) {
+			r.ledger.EndRead(read, record)
+			wait = call.ended - a.due()
+		} else if errors.Is(err, client.ErrInvalid) {
+			r.findings.Add(ledger.WrongRefusal, "a read of %s: %v", key, err)
+		}
+		r.meter.Record(s.group(a), a.due(), wait, false)
+		s.mu.Lock()
+		s.endAndUnlock(m)
+	}
+	if err := m.client.GetAsync(context.Background(), key, done); err != nil {
+		done(nil, err)
+	}
+}
+
+func (s *seat) record(a arrival, call span, attempts int, request *api.Request, response *api.Response) {
+	zero := s.run.zero
+	s.run.trace.Record(trace.Exchange{
+		Kind: trace.Call, Due: zero.Add(a.due()), Sent: zero.Add(call.began), Received: zero.Add(call.ended),
+		BadLink: s.bad, Attempts: attempts, Request: request, Response: response,
+	})
+}

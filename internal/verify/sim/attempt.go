@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// The fields of every record.
+const (
+	counterField = "n"
+	stateField   = "s"
+	historyField = "h"
+)
+
+type writeID struct {
+	client string
+	seq    uint64
+}
+
+func idOf(w *api.WriteRequest) writeID { return writeID{client: w.Client, seq: w.Seq} }
+
+func (id writeID) String() string { return fmt.Sprintf("%s/%d", id.client, int64(id.seq-epoch)) }
+
+// write is one request id, and all that has been said and done about it.
+type write struct {
+	request *api.WriteRequest
+	stamp   stamp
+	// cancelled is set once a cancel has been sent, and toldExpired once its client has heard EXPIRED.
+	cancelled, toldExpired bool
+	// orphaned is set if its client gave up on its predecessor, and so must cancel it.
+	orphaned bool
+
+	// final is the first APPLIED or NOT_APPLIED that any node gave, and expired is set by the first EXPIRED.
+	final   *api.Answer
+	expired bool
+	// recorded is its completion record in the ledger, or nil.
+	recorded *recorded
+}
+
+func (w *world) newWrite(request *api.WriteRequest) *write {
+	wr := &write{request: request, stamp: w.stamp(request.Seq)}
+	w.writes[idOf(request)] = wr
+	return wr
+}
+
+func (wr *write) String() string { return idOf(wr.request).String() }
+
+func (wr *write) id() *api.WriteID {
+	return &api.WriteID{Client: wr.request.Client, Seq: wr.request.Seq, Key: wr.request.Key}
+}
+
+func (wr *write) copy() *api.Request {
+	return &api.Request{Request: &api.Request_Write{Write: wr.request}}
+}
+
+func (wr *write) cancel() *api.Request {
+	return &api.Request{Request: &api.Request_Cancel{Cancel: wr.id()}}
+}
+
+func (wr *write) lookUp() *api.Request {
+	return &api.Request{Request: &api.Request_Outcome{Outcome: wr.id()}}
+}
+
+// reuse returns another write under the same id.
+func (wr *write) reuse() *api.Request {
+	other := wr.request.CloneVT()
+	other.Ops[0].GetAppend().Event = "reused"
+	return &api.Request{Request: &api.Request_Write{Write: other}}
+}
+
+func recordRequest(key string) *api.Request {
+	return &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: key}}}
+}
+
+// attempt is one copy of a request that has reached a node. Its tag is its place in world.attempts.
+type attempt struct {
+	request *api.Request
+	// call is the node's until it replies.
+	call *call.Call
+	// write is nil for a read.
+	write   *write
+	process *process
+	arrived time.Duration
+	// floor is how many of the shard's writes had been shown to clients by then.
+	floor int
+	// shardTime is how far the shard's time had come by then.
+	shardTime uint64
+	// tooOld is set if the id was plainly past its window by then.
+	tooOld bool
+
+	response *api.Response
+	then     func(*api.Response)
+}
+
+// transmit sends a request to any node over the bad network, and calls then for each response that gets back.
+func (w *world) transmit(request *api.Request, wr *write, then func(*api.Response)) {
+	m := w.anyMember()
+	w.carry(func() {
+		w.submit(m, request, wr, func(response *api.Response) {
+			w.carry(func() { then(response) })
+		})
+	})
+}
+
+// submit gives a request to a node. It returns nil if the node is down.
+func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*api.Response)) *attempt {
+	p := m.process
+	if p == nil {
+		return nil
+	}
+	a := &attempt{request: request, write: wr, process: p, arrived: w.now, floor: w.ledgerOf(request.Key()).shown, then: then}
+	a.shardTime = w.ledgerOf(request.Key()).last.times.Time
+	if wr != nil {
+		wr.cancelled = wr.cancelled || request.GetCancel() != nil
+		a.tooOld = w.tooOld(wr)
+	}
+	sent := request.CloneVT()
+	sent.Tag = uint64(len(w.attempts))
+	w.attempts = append(w.attempts, a)
+	if refusal := sent.Check(); refusal != nil {
+		panic(refusal.Reason)
+	}
+	if w.log != nil {
+		w.logf("%v gets #%d: %v", m, sent.Tag, a)
+	}
+	a.call = &call.Call{Request: sent, Replier: a}
+	p.input.Calls = append(p.input.Calls, a.call)
+	p.wake()
+	return a
+}
+
+func (w *world) submitWrite(m *machine, wr *write) *attempt { return w.submit(m, wr.copy(), wr, nil) }
+
+// Reply checks a response at the moment that the node gives it.
+func (a *attempt) Reply(response *api.Response) {
+	w := a.process.world
+	if w.log != nil {
+		w.logf("%v answers #%d: %v: %v", a.process.machine, response.Tag, a, response.Response)
+	}
+	w.addToDigest(api.AppendMessage(nil, response))
+	w.checkReply(a, response)
+	a.response = response
+	if a.write != nil {
+		w.checkAnswer(a, response.GetAnswer())
+	} else {
+		w.checkRead(a, response)
+	}
+	if a.then != nil {
+		a.then(response)
+	}
+	spoil(a.call)
+}
+
+// spoil wipes an answered call, as the server would by using it again, so that any later use shows.
+func spoil(c *call.Call) {
+	if write := c.Request.GetWrite(); write != nil {
+		for _, op := range write.Ops {
+			*op = api.Op{}
+		}
+		*write = api.WriteRequest{}
+	}
+	*c.Request = api.Request{}
+	*c = call.Call{}
+}
+
+// reuses reports whether the attempt has other content than its id's write.
+func (a *attempt) reuses() bool {
+	return a.request.GetWrite() != nil && a.request.GetWrite() != a.write.request
+}
+
+func (a *attempt) String() string {
+	switch r := a.request; {
+	case a.write == nil:
+		return fmt.Sprintf("read of %s", r.Key())
+	case a.reuses():
+		return fmt.Sprintf("reuse of %v", a.write)
+	case r.GetCancel() != nil:
+		return fmt.Sprintf("cancel of %v", a.write)
+	case r.GetOutcome() != nil:
+		return fmt.Sprintf("look-up of %v", a.write)
+	default:
+		return fmt.Sprintf("write %v to %s", a.write, r.Key())
+	}
+}

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+const logDir = "log"
+
+var errDisk = errors.New("the simulated disk has failed")
+
+// image is all that a node finds when it starts.
+type image struct {
+	identity identity.Identity
+	files    *vfs.MemFS
+	store    *state.Memory
+}
+
+// clone returns what a crash would leave. A killed process loses nothing that
+// it wrote, and a power cut all that was not synced. Shares in between would
+// depend on the order of a map, so files tears writes instead.
+func (i image) clone(d dice, keepUnsynced bool) image {
+	config := vfs.CrashCloneCfg{RNG: newDice(d.Uint64()).Rand}
+	if keepUnsynced {
+		config.UnsyncedDataPercent = 100
+	}
+	store, _ := i.store.Crash()
+	return image{identity: cloneIdentity(i.identity), files: i.files.CrashClone(config), store: store}
+}
+
+func cloneIdentity(id identity.Identity) identity.Identity {
+	id.Runs = slices.Clone(id.Runs)
+	return id
+}
+
+// disk is one life of a machine's directory.
+type disk struct {
+	image
+	id   cluster.DiskID
+	dice dice
+	// backup is an earlier image, to roll back to.
+	backup *image
+	// harmed is set once the simulator has damaged the disk, and gone once no machine has it.
+	harmed, gone bool
+
+	// fuse counts the changes left before all of them fail. It is negative for never.
+	fuse int
+
+	// synced has all bytes that the log ever synced, and installed the latest
+	// entry of each shard that came in a snapshot. They are for the checkers.
+	synced, unsynced []byte
+	installed        map[uint32]uint64
+}
+
+func (w *world) newDisk() *disk {
+	id := cluster.DiskID(len(w.disks) + 1)
+	d := &disk{
+		image:     image{identity: identity.Identity{Disk: id}, files: vfs.NewCrashableMem(), store: state.NewMemory()},
+		id:        id,
+		dice:      w.dice,
+		fuse:      -1,
+		installed: make(map[uint32]uint64),
+	}
+	w.disks[id] = d
+	return d
+}
+
+func (d *disk) crash(keepUnsynced bool) {
+	d.image, d.fuse = d.clone(d.dice, keepUnsynced), -1
+	if keepUnsynced {
+		d.noteSync()
+	}
+	d.unsynced = nil
+}
+
+func (d *disk) noteSync() {
+	d.synced = append(d.synced, d.unsynced...)
+	d.unsynced = d.unsynced[:0]
+}
+
+// hasSynced reports whether an entry was ever durable here. It goes by the
+// bytes that reached the file system, and not by what the node believes.
+func (d *disk) hasSynced(shard uint32, e *loggedEntry) bool {
+	const recent = 4096
+	return bytes.Contains(d.synced[max(0, len(d.synced)-recent):], e.data) ||
+		d.installed[shard] >= e.index || bytes.Contains(d.synced, e.data)
+}
+
+// change fails if the fuse has blown.
+func (d *disk) change() error {
+	if d.fuse == 0 {
+		return errDisk
+	}
+	if d.fuse > 0 {
+		d.fuse--
+	}
+	return nil
+}
+
+// mount returns the file system for one run of the node.
+func (d *disk) mount() vfs.FS {
+	failing := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
+			return nil
+		}
+		return d.change()
+	})
+	return errorfs.Wrap(files{FS: d.files, disk: d}, failing)
+}
+
+// files watches the log's segments being written.
+type files struct {
+	vfs.FS
+	disk *disk
+}
+
+func (fs files) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	opened, err := fs.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return file{File: opened, disk: fs.disk}, nil
+}
+
+type file struct {
+	vfs.File
+	disk *disk
+}
+
+// WriteAt may tear the last write before the disk fails. A segment's header lies in one sector, and cannot tear.
+func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	if d := f.disk; d.fuse == 0 && offset > 0 && d.dice.chance(0.7) {
+		n, _ := f.File.WriteAt(p[:d.dice.IntN(len(p))], offset)
+		return n, errDisk
+	}
+	f.disk.unsynced = append(f.disk.unsynced, p...)
+	return f.File.WriteAt(p, offset)
+}
+
+func (f file) SyncData() error {
+	f.disk.noteSync()
+	return f.File.SyncData()
+}

@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/storage/wal"
+)
+
+// The faults in this file lose data that was synced. Waybill promises to
+// survive that on a minority, and, where the disk itself shows no sign of it,
+// only if the node can reach a witness. They stay inside that promise.
+
+// testimonyTime is within the second for which a starting node waits for its peers.
+const testimonyTime = 800 * time.Millisecond
+
+// mayHarm reports whether the harmed disks would still be a minority of any shard with m's among them.
+func (w *world) mayHarm(m *machine) bool {
+	harmed := 1
+	for _, d := range w.disks {
+		if d != m.disk && d.harmed && (!d.gone || w.holdsSeat(d)) {
+			harmed++
+		}
+	}
+	return harmed <= (w.shape.replicas-1)/2
+}
+
+// holdsSeat reports whether some shard has had the disk since its owner last
+// called it settled. That is the word on which an operator would go on.
+func (w *world) holdsSeat(d *disk) bool {
+	for _, l := range w.ledgers {
+		if owner := w.owner(l.shard); owner != nil {
+			replica := owner.process.core.Replica(l.shard)
+			if replica.Describe().Settled && sameMembers(&replica.Summary().Group, l.group()) {
+				l.settled = len(l.groups) - 1
+			}
+		}
+		for _, era := range l.groups[l.settled:] {
+			if slices.ContainsFunc(era.group.Members, func(m membership.Member) bool { return l.disks[m.ID] == d.id }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// backUp takes images of some disks, to roll back to.
+func (w *world) backUp() {
+	wanted := slices.Contains(w.shape.faults, "old-copy") || slices.Contains(w.shape.faults, "old-blocks")
+	if m := w.anyMember(); wanted && !w.calm {
+		m.backUp()
+	}
+}
+
+func (m *machine) backUp() {
+	m.disk.backup = new(m.disk.clone(m.world.dice, false))
+}
+
+func (w *world) emptyDisk(m *machine) {
+	if w.mayHarm(m) {
+		w.reach(DiskEmptied)
+		m.restart(w.anyEnding(), w.outage())
+		m.disk.harmed = true
+		m.replaceDisk()
+	}
+}
+
+// restoreCopy puts back a copy of the node's directory. The node can tell that
+// its files are copies, so it needs no witness at hand.
+func (w *world) restoreCopy(m *machine) {
+	if d := m.disk; d.backup != nil && w.mayHarm(m) {
+		w.reach(CopyRestored)
+		m.restart(w.anyEnding(), w.outage())
+		d.image, d.harmed = d.backup.clone(w.dice, false), true
+		d.identity.InDoubt = true
+	}
+}
+
+// leaveLoneHolder is the worst case for an old disk, which chance would seldom
+// build. Writes commit on a bare majority. Then one of its disks goes back, and
+// the rest of it goes down, just as the replicas that missed the writes return.
+func (w *world) leaveLoneHolder(*machine) {
+	shard := uint32(w.dice.IntN(w.shape.shards))
+	owner := w.owner(shard)
+	if owner == nil || w.shape.replicas == 1 {
+		return
+	}
+	var others []*machine
+	for _, id := range w.shuffledNodes() {
+		if id != owner.id && slices.Contains(w.layout().Placements[shard].Nodes, id) {
+			others = append(others, w.machine(id))
+		}
+	}
+	holders := append([]*machine{owner}, others[:w.shape.replicas/2]...)
+	span, victim := w.dice.upTo(4*time.Second), pick(w.dice, holders...)
+	for _, m := range others[w.shape.replicas/2:] {
+		w.isolate(m, span)
+	}
+	victim.backUp()
+	disk, backup := victim.disk, victim.disk.backup
+	c := w.newClient()
+	c.offset = int64(owner.process.clusterTime()) - w.now.Microseconds()
+	w.submitWrite(owner, c.draft(w.keys[shard]))
+
+	w.after(span, func() {
+		if w.calm || victim.disk != disk || !victim.member {
+			return
+		}
+		disk.backup = backup
+		pick(w.dice, w.restoreCopy, w.restoreCopy, w.restoreBlocks, w.emptyDisk)(victim)
+		for _, m := range holders {
+			m.restart(w.anyEnding(), w.outage())
+		}
+	})
+}
+
+// restoreBlocks rolls the disk back beneath the file system, which leaves no trace.
+func (w *world) restoreBlocks(m *machine) {
+	if backup := m.disk.backup; backup != nil && w.swapWitnessed(m, backup.clone(w.dice, false)) {
+		w.reach(BlocksRestored)
+	}
+}
+
+// spoilFile cuts one of the log's files short, or flips a bit in it.
+func (w *world) spoilFile(m *machine) {
+	spoilt := m.disk.clone(w.dice, false)
+	names, _ := spoilt.files.List(logDir) // A disk that never ran has no files.
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	if len(names) == 0 {
+		return
+	}
+	slices.Sort(names)
+	rewrite(spoilt.files, spoilt.files.PathJoin(logDir, pick(w.dice, names...)), func(data []byte) []byte {
+		if len(data) == 0 {
+			return data
+		}
+		at := w.dice.IntN(len(data))
+		data[at] ^= 1 << w.dice.IntN(8)
+		return pick(w.dice, data, data[:at])
+	})
+	if w.swapWitnessed(m, spoilt) {
+		w.reach(FileSpoilt)
+	}
+}
+
+func rewrite(fs *vfs.MemFS, path string, change func([]byte) []byte) {
+	old, err := fs.Open(path)
+	must(err)
+	data, err := io.ReadAll(old)
+	must(err)
+	changed, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	must(err)
+	_, err = changed.Write(change(data))
+	must(err)
+	must(changed.Sync())
+	dir, err := fs.OpenDir(logDir)
+	must(err)
+	must(dir.Sync())
+}
+
+// swapWitnessed restarts m on a worse image, if the log's own checks or a peer can show that it is.
+func (w *world) swapWitnessed(m *machine, worse image) bool {
+	if !w.mayHarm(m) {
+		return false
+	}
+	_, checkpoint := worse.store.Crash()
+	config := wal.Config{FS: worse.clone(w.dice, false).files, Dir: logDir}
+	log, err := wal.Open(config, checkpoint.ReplayFrom, func(uint64, []byte) error { return nil })
+	var testimony *core.Packet
+	if err == nil {
+		testimony = w.witness(m, worse, log.End())
+		if testimony == nil {
+			return false
+		}
+	}
+	m.restart(w.anyEnding(), w.outage())
+	m.disk.image, m.disk.harmed, m.testimony = worse, true, testimony
+	return true
+}
+
+// witness returns a packet in which a peer remembers more of m than an image
+// holds. To make that peer reachable whatever else goes wrong, the packet is
+// delivered soon after each start of m, and ahead of any other news of the peer.
+func (w *world) witness(m *machine, of image, logEnd uint64) *core.Packet {
+	var boots uint64
+	if runs := of.identity.Runs; len(runs) > 0 {
+		boots = runs[len(runs)-1].Count
+	}
+	for _, id := range w.shuffledNodes() {
+		data := w.network[id][m.id].last
+		packet, err := wire.Unpack(data)
+		if err != nil {
+			continue
+		}
+		mark := packet.Heartbeat.Witnessed
+		if mark.Disk == m.disk.id && (mark.Boot.Count > boots || mark.Boot.Count == boots && mark.Position > logEnd) && w.shareShard(m, w.machine(id)) {
+			return &core.Packet{From: id, Data: data}
+		}
+	}
+	return nil
+}
+
+func (w *world) shareShard(a, b *machine) bool {
+	for _, placement := range w.layout().Placements {
+		if slices.Contains(placement.Nodes, a.id) && slices.Contains(placement.Nodes, b.id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *process) testify() {
+	if testimony := p.machine.testimony; testimony != nil {
+		p.input.Packets = append(p.input.Packets, *testimony)
+		p.wake()
+	}
+}

@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// Send implements core.Host.
+func (p *process) Send(to cluster.NodeID, packet []byte) {
+	p.world.send(p.machine, p.world.machine(to), packet)
+}
+
+// Parallel implements core.Host. Lanes share nothing, so any order must do.
+func (p *process) Parallel(n, _ int, work func(i int)) {
+	if n == 0 {
+		return
+	}
+	first := p.world.dice.IntN(2 * n)
+	for i := range n {
+		if first < n {
+			work((first + i) % n)
+		} else {
+			work((first - i) % n)
+		}
+	}
+}
+
+// onDisk runs do after delay and the time that the disk takes, and not while it is stalled.
+func (p *process) onDisk(delay time.Duration, do func()) {
+	w := p.world
+	delay += w.dice.between(0, w.shape.diskLatency/2)
+	if !w.calm && w.dice.chance(w.shape.slowWork) {
+		delay += w.dice.upTo(3 * time.Second)
+	}
+	var try func()
+	try = func() {
+		if stall := p.machine.stalledUntil - w.now; stall > 0 {
+			p.after(min(stall, time.Second)+w.dice.between(0, w.shape.diskLatency), try)
+		} else {
+			do()
+		}
+	}
+	p.after(delay, try)
+}
+
+// Go implements core.Host. The work takes effect some time before the core hears of it.
+func (p *process) Go(work func() error, done func()) {
+	p.onDisk(p.machine.workDelay+p.world.lateWork(), func() {
+		if err := work(); err != nil {
+			p.machine.fail(err)
+			return
+		}
+		p.onDisk(p.world.lateWork(), func() { p.between(done) })
+	})
+}
+
+// Load implements core.Host.
+func (p *process) Load(read func() error, done func()) { p.Go(read, done) }
+
+func (w *world) lateWork() time.Duration {
+	if w.calm || !w.dice.chance(w.shape.lateWork) {
+		return 0
+	}
+	return w.dice.between(0, 3*time.Second)
+}
+
+// Sync implements core.Host.
+func (p *process) Sync() {
+	if p.syncing {
+		p.syncWanted = true
+		return
+	}
+	p.syncing = true
+	p.onDisk(0, func() {
+		p.syncWanted = false
+		synced, err := p.core.Log().Sync()
+		if err != nil {
+			p.machine.fail(err)
+			return
+		}
+		p.onDisk(0, func() {
+			p.input.Synced, p.syncing = synced, false
+			p.wake()
+			if p.syncWanted {
+				p.Sync()
+			}
+		})
+	})
+}
+
+// SendSnapshot implements core.Host. A snapshot may arrive long after its
+// sender has given up on it, or has died.
+func (p *process) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, done func(bool)) {
+	w, receiver := p.world, p.world.machine(to)
+	finished := false
+	finish := func(installed bool) {
+		if !finished {
+			finished = true
+			p.after(w.delay(), func() { p.between(func() { done(installed) }) })
+		}
+	}
+	fails := func() bool {
+		cut := w.network.isCut(p.machine, receiver) || w.network.isCut(receiver, p.machine)
+		return cut || !w.calm && w.dice.chance(w.shape.snapshotFailure/2)
+	}
+	delay := w.delay()
+	if !w.calm && w.dice.chance(w.shape.snapshotFailure) {
+		delay += w.dice.upTo(10 * time.Second)
+		w.after(w.dice.between(0, 2*delay), func() { finish(false) })
+	}
+	w.after(delay, func() {
+		if receiver.process == nil || fails() {
+			w.reach(SnapshotFailed)
+			finish(false)
+			return
+		}
+		receiver.process.receiveSnapshot(summary, snapshot, func(installed bool) { finish(installed && !fails()) })
+	})
+}
+
+func (p *process) receiveSnapshot(stored state.Summary, snapshot state.Snapshot, reply func(bool)) {
+	w := p.world
+	var stream bytes.Buffer
+	_, err := snapshot.WriteTo(&stream)
+	must(err)
+	staged, err := p.machine.disk.store.Stage(stored.Shard, &stream)
+	must(err)
+	summary, err := shard.DecodeSummary(stored.Data)
+	must(err)
+
+	w.logf("%v receives shard %d at entry %d for replica %v", p.machine, summary.Shard, summary.Applied.Index, summary.Replica)
+	p.atEnd = append(p.atEnd, func() { reply(false) })
+	p.between(func() {
+		p.core.ReceiveSnapshot(summary, staged, func(installed bool) {
+			if !installed {
+				w.reach(SnapshotDeclined)
+			}
+			reply(installed)
+		})
+	})
+}
+
+// watchedStore shows the checkers what a node puts into its store.
+type watchedStore struct {
+	*state.Memory
+	process *process
+}
+
+func (s watchedStore) Apply(shard uint32, data []byte) {
+	p := s.process
+	p.world.applied(p.machine, p.core.Replica(shard).Summary(), data)
+	s.Memory.Apply(shard, data)
+}
+
+func (s watchedStore) BeginCheckpoint(c state.Checkpoint) func() error {
+	finish := s.Memory.BeginCheckpoint(c)
+	return func() error {
+		if err := s.process.machine.disk.change(); err != nil {
+			return err
+		}
+		s.process.world.reach(Checkpointed)
+		return finish()
+	}
+}
+
+func (s watchedStore) Replace(replacements []state.Replacement) error {
+	w, m := s.process.world, s.process.machine
+	for _, r := range replacements {
+		if err := m.disk.change(); err != nil {
+			return err
+		}
+		must(s.Memory.Replace([]state.Replacement{r}))
+		summary, err := shard.DecodeSummary(r.Summary.Data)
+		must(err)
+		w.logf("%v replaces shard %d with replica %v at entry %d", m, summary.Shard, summary.Replica, summary.Applied.Index)
+		m.disk.installed[summary.Shard] = max(m.disk.installed[summary.Shard], summary.Applied.Index)
+		if summary.IsTombstone() {
+			w.reach(ReplicaDeleted)
+		} else {
+			w.reach(SnapshotInstalled)
+		}
+	}
+	w.ambush(m)
+	return nil
+}
+
+// complaints is a core's log. No simulated packet is malformed, so it has nothing to warn of.
+type complaints struct{ machine *machine }
+
+func (complaints) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
+func (c complaints) WithAttrs([]slog.Attr) slog.Handler             { return c }
+func (c complaints) WithGroup(string) slog.Handler                  { return c }
+
+func (c complaints) Handle(_ context.Context, record slog.Record) error {
+	c.machine.world.violate(NoPanic, "%v warns: %s", c.machine, record.Message)
+	return nil
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

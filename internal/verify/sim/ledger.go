@@ -1,0 +1,260 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// ledger is the truth about one shard: its entries, as the first replica to
+// apply each one applied it. It works out every result for itself, from the
+// clients' requests, and shares no code with the owner for that.
+type ledger struct {
+	shard   uint32
+	entries map[uint64]*loggedEntry
+	last    *loggedEntry
+	// groups has each membership that the shard has had, oldest first.
+	groups []era
+	// settled is the latest of them that an owner has called settled.
+	settled int
+	// disks has the disk that each replica was made for.
+	disks map[membership.ReplicaID]cluster.DiskID
+	// leaders has who led each term.
+	leaders map[uint64]leader
+
+	// written counts the completion records and erasures. The first shown of them are known to clients.
+	written, shown int
+	records        map[string]*model
+	// latest is the highest recorded seq of each client.
+	latest map[string]uint64
+}
+
+// leader is a replica in one run of its node. Even the same replica may not lead a term again after a restart.
+type leader struct {
+	replica membership.ReplicaID
+	process *process
+}
+
+// era is a membership, and the first entry by which it was seen to be applied.
+type era struct {
+	from  uint64
+	group membership.Group
+}
+
+type loggedEntry struct {
+	index, term uint64
+	data        []byte
+	times       entry.Times
+	// deciders are the groups under which the entry may have committed.
+	deciders []membership.Group
+}
+
+// recorded is a completion record.
+type recorded struct {
+	entry *loggedEntry
+	// position counts the shard's records from 1.
+	position int
+	answer   *api.Answer
+}
+
+// model is a record, with one event for each write that it has had.
+type model struct {
+	events []change
+	// began and ended are the positions of the erasures before and after it, or 0.
+	began, ended int
+	// earlier is the record that the key had before.
+	earlier *model
+}
+
+type change struct {
+	write *write
+	// state is the record's after the write, if moved says that it has one.
+	state     string
+	moved     bool
+	expiresAt uint64
+}
+
+func newLedger(shard uint32, founders membership.Group) *ledger {
+	l := &ledger{
+		shard:   shard,
+		entries: make(map[uint64]*loggedEntry),
+		last:    &loggedEntry{},
+		disks:   make(map[membership.ReplicaID]cluster.DiskID),
+		leaders: make(map[uint64]leader),
+		records: make(map[string]*model),
+		latest:  make(map[string]uint64),
+	}
+	l.regroup(0, founders)
+	return l
+}
+
+func (l *ledger) regroup(from uint64, group membership.Group) {
+	l.groups = append(l.groups, era{from: from, group: group})
+	for _, m := range group.Members {
+		if l.disks[m.ID] == 0 {
+			l.disks[m.ID] = m.Disk
+		}
+	}
+}
+
+// sameMembers leaves disks to checkDisks.
+func sameMembers(a, b *membership.Group) bool {
+	return slices.EqualFunc(a.Members, b.Members, func(a, b membership.Member) bool { return a.ID == b.ID && a.Role == b.Role })
+}
+
+func (w *world) ledgerOf(key string) *ledger { return w.ledgers[api.ShardOf(key, w.shape.shards)] }
+
+func (l *ledger) group() *membership.Group { return &l.groups[len(l.groups)-1].group }
+
+func (l *ledger) record(key string) *model {
+	if l.records[key] == nil {
+		l.records[key] = &model{}
+	}
+	return l.records[key]
+}
+
+// applied takes an entry that a replica is putting into its store.
+func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
+	l, id := w.ledgers[replica.Shard], replica.Applied
+	if id.Index <= l.last.index {
+		if known := l.entries[id.Index]; known == nil || known.term != id.Term || !bytes.Equal(known.data, data) {
+			w.violate(SameEntries, "%v applies another entry %d of shard %d than was applied before", m, id.Index, l.shard)
+		}
+		return
+	}
+	w.noteGroup(m, replica)
+	reader := entry.Read(data)
+	e := &loggedEntry{index: id.Index, term: id.Term, data: slices.Clone(data), times: reader.Times}
+	// Raft counts votes by the last change that it has applied, which may be one behind the entry's place.
+	for _, era := range l.groups[max(0, len(l.groups)-2):] {
+		e.deciders = append(e.deciders, era.group)
+	}
+	if was, is := l.last.times, e.times; is.Time < was.Time || is.Horizon < was.Horizon || is.KeptFrom < was.KeptFrom {
+		w.violate(TrueRefusals, "the times of shard %d go back from %+v to %+v", l.shard, was, is)
+	}
+	l.entries[e.index], l.last = e, e
+
+	var logged entry.Write
+	for reader.Next(&logged) {
+		if len(logged.Client) == 0 {
+			w.recordErasure(l, e, string(logged.Key))
+		} else {
+			w.recordWrite(l, e, &logged)
+		}
+	}
+}
+
+func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
+	wr := w.writes[writeID{client: string(logged.Client), seq: logged.Seq}]
+	answer := &api.Answer{}
+	must(answer.UnmarshalVT(logged.Answer))
+	if w.log != nil {
+		w.logf("shard %d entry %d records %v: %v", l.shard, e.index, wr, answer)
+	}
+	w.checkOnce(wr, answer)
+	w.checkOrder(l, e, wr, answer)
+
+	l.written++
+	l.latest[wr.request.Client] = wr.request.Seq
+	wr.recorded = &recorded{entry: e, position: l.written, answer: answer}
+	if answer.Cause == api.Cause_CANCELLED && wr.cancelled && len(logged.Key) == 0 {
+		return
+	}
+	if l.record(wr.request.Key).expired(e.times.Time) {
+		w.violate(OnTime, "%v is decided on a record that has expired", wr)
+	}
+	expected := l.record(wr.request.Key).evaluate(wr, e.times.Time)
+	if !agree(answer, expected) || answer.Cause != expected.Cause || (len(logged.Key) > 0) != (answer.Outcome == api.Outcome_APPLIED) {
+		w.violate(RightResults, "%v is recorded as %v, and should be %v", wr, answer, expected)
+	}
+}
+
+func (w *world) checkOnce(wr *write, answer *api.Answer) {
+	switch {
+	case wr.recorded != nil:
+		w.violate(AtMostOnce, "%v is decided again, after entry %d", wr, wr.recorded.entry.index)
+	case wr.expired:
+		w.violate(TrueRefusals, "%v is decided after it was called expired", wr)
+	case wr.final != nil && answer.Outcome == api.Outcome_APPLIED:
+		w.violate(TrueRefusals, "%v applies after it was answered with %v", wr, wr.final)
+	}
+}
+
+// checkOrder allows a write to pass its predecessor only if that has expired. A cancel need not wait.
+func (w *world) checkOrder(l *ledger, e *loggedEntry, wr *write, answer *api.Answer) {
+	latest, after := l.latest[wr.request.Client], wr.request.After
+	switch {
+	case latest > wr.request.Seq:
+		w.violate(IssueOrder, "%v is decided after a later write of its client", wr)
+	case latest < after && after >= e.times.Horizon && answer.Cause != api.Cause_CANCELLED:
+		w.violate(IssueOrder, "%v is decided before the write that it follows", wr)
+	}
+}
+
+// evaluate applies a write that draft made, unless its condition fails.
+func (m *model) evaluate(wr *write, now uint64) *api.Answer {
+	next := change{write: wr, expiresAt: m.expiresAt()}
+	if n := len(m.events); n > 0 {
+		next.state, next.moved = m.events[n-1].state, m.events[n-1].moved
+	}
+	count := len(m.events) + 1
+	results := []*api.Result{
+		{Result: &api.Result_Position{Position: uint64(count)}},
+		{Result: &api.Result_Total{Total: int64(count)}},
+	}
+	for _, op := range wr.request.Ops {
+		add, move := op.GetAdd(), op.GetMove()
+		if add != nil && add.Max != nil && int64(count) > *add.Max || move != nil && move.From != next.state {
+			return &api.Answer{Outcome: api.Outcome_NOT_APPLIED, Cause: api.Cause_CONDITION_FAILED}
+		}
+		if move != nil {
+			next.state, next.moved = move.To, true
+			results = append(results, &api.Result{Result: &api.Result_State{State: move.To}})
+		}
+		if expire := op.GetExpire(); expire != nil {
+			next.expiresAt = 0
+			if expire.TtlSeconds > 0 {
+				next.expiresAt = now + uint64(expire.TtlSeconds)*1e6
+			}
+			results = append(results, &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: next.expiresAt}})
+		}
+	}
+	m.events = append(m.events, next)
+	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: results}
+}
+
+// after returns the record as it was after count writes, of which it must have had at least one.
+func (m *model) after(count int) *api.Record {
+	record := &api.Record{
+		Counters:  map[string]int64{counterField: int64(count)},
+		Histories: map[string]uint64{historyField: uint64(count)},
+		ExpiresAt: m.events[count-1].expiresAt,
+	}
+	if last := m.events[count-1]; last.moved {
+		record.States = map[string]string{stateField: last.state}
+	}
+	return record
+}
+
+func (m *model) event(position uint64) *api.Event {
+	wr := m.events[position-1].write
+	return &api.Event{Position: position, Event: wr.String(), Client: wr.request.Client, Seq: wr.request.Seq}
+}
+
+func agree(a, b *api.Answer) bool {
+	return a.Outcome == b.Outcome && slices.EqualFunc(a.Results, b.Results, (*api.Result).EqualVT)
+}
+
+func describe(g *membership.Group) string {
+	var members []string
+	for _, m := range g.Members {
+		members = append(members, fmt.Sprintf("%v:d%d%s", m.ID, m.Disk, [...]string{"(learner)", "", "(in)", "(out)"}[m.Role]))
+	}
+	return fmt.Sprint(members)
+}

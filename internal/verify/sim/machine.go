@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/wal"
+)
+
+// epoch is the true time at which every run starts, in microseconds since 1970.
+const epoch = 1_800_000_000_000_000
+
+// machine is where a node runs. It outlasts the node's processes and disks.
+type machine struct {
+	world *world
+	id    cluster.NodeID
+	disk  *disk
+	// process is nil while the node is down.
+	process *process
+	// member is set while the catalog lists the node.
+	member, destroyed bool
+	// layout is the catalog as the node last saw it.
+	layout *cluster.Map
+
+	// rate is how fast its clocks run, and step how far its wall clock has been set off.
+	rate float64
+	step time.Duration
+	// timelessAt is when the node last ran a round without cluster time.
+	timelessAt time.Duration
+
+	stalledUntil time.Duration
+	// workDelay holds up the work that the node starts, but not its syncs.
+	workDelay time.Duration
+	// testimony is a peer's packet that proves the disk stale. See witness.
+	testimony *core.Packet
+}
+
+func (m *machine) String() string { return fmt.Sprintf("n%d", m.id) }
+
+func (m *machine) wall() uint64 {
+	elapsed := time.Duration(float64(m.world.now) * m.rate)
+	return uint64(epoch + (elapsed + m.step).Microseconds())
+}
+
+// start starts the node, unless it runs or is no member.
+func (m *machine) start() {
+	w, d := m.world, m.disk
+	if m.process != nil || !m.member {
+		return
+	}
+	if w.calm || m.layout == nil || m.testimony != nil || w.dice.chance(0.7) {
+		m.layout = w.layout()
+	}
+	w.logf("%v starts on disk %d", m, d.id)
+	p := newProcess(m)
+	id := cloneIdentity(d.identity)
+	var checkpoint state.Checkpoint
+	d.store, checkpoint = d.store.Crash()
+
+	var err error
+	p.core, err = core.Open(core.Config{
+		Self:     m.id,
+		Map:      m.layout,
+		Host:     p,
+		Identity: &id,
+		Nonce:    w.dice.Uint64(),
+		SaveIdentity: func(id identity.Identity) error {
+			d.identity = cloneIdentity(id)
+			return d.change()
+		},
+		Log:            wal.Config{FS: d.mount(), Dir: logDir, SegmentSize: w.shape.segmentSize},
+		Store:          watchedStore{Memory: d.store, process: p},
+		Checkpoint:     checkpoint,
+		Cache:          &cache{world: w, heads: make(map[string][]byte)},
+		WarmUp:         owner.WarmUp{After: 1, Size: 1 << 20},
+		CheckpointSize: w.shape.checkpointSize,
+		RetainedLog:    w.shape.retainedLog,
+		Logger:         slog.New(complaints{machine: m}),
+	})
+	m.process = p
+	if err != nil {
+		w.reach(FailedInRecovery)
+		m.fail(err)
+		return
+	}
+	if id.InDoubt {
+		w.reach(StartedInDoubt)
+	}
+	if m.testimony != nil {
+		p.after(w.dice.between(0, testimonyTime), p.testify)
+	}
+	w.after(w.dice.upTo(3*time.Second), m.refreshLayout)
+}
+
+// ending is a way for a process to end.
+type ending struct {
+	// noticed tells the peers at once, as a reset connection does.
+	noticed      bool
+	keepUnsynced bool
+}
+
+var (
+	killed   = ending{noticed: true, keepUnsynced: true}
+	powerCut = ending{}
+)
+
+func (w *world) anyEnding() ending {
+	return ending{noticed: w.dice.chance(0.5), keepUnsynced: w.dice.chance(0.4)}
+}
+
+// stop ends the node's process, if it has one.
+func (m *machine) stop(how ending) {
+	w, p := m.world, m.process
+	if p == nil {
+		return
+	}
+	w.logf("%v stops: %+v", m, how)
+	w.frontier()
+	m.process = nil
+	p.end()
+	m.disk.crash(how.keepUnsynced)
+	if !how.noticed {
+		return
+	}
+	for _, other := range w.machines {
+		if peer := other.process; peer != nil && !w.network.isCut(m, other) {
+			peer.after(w.delay(), func() {
+				peer.input.Gone = append(peer.input.Gone, m.id)
+				peer.wake()
+			})
+		}
+	}
+}
+
+// restart ends the node's process, and starts another after down.
+func (m *machine) restart(how ending, down time.Duration) {
+	m.stop(how)
+	m.world.after(down, m.start)
+}
+
+// fail reacts to an error as package node does: the process ends, and if the
+// disk cannot be trusted, the next one starts on an empty directory.
+func (m *machine) fail(err error) {
+	w := m.world
+	w.logf("%v fails: %v", m, err)
+	stale := errors.Is(err, identity.ErrStale) || errors.Is(err, wal.ErrDamaged) || errors.Is(err, state.ErrDamaged)
+	w.checkFailure(m, err, stale)
+	m.restart(w.anyEnding(), w.dice.upTo(time.Second))
+	if stale {
+		w.reach(FoundStale)
+		m.replaceDisk()
+	} else {
+		w.reach(DiskFailed)
+	}
+}
+
+func (m *machine) replaceDisk() {
+	m.disk.gone = true
+	m.disk, m.testimony = m.world.newDisk(), nil
+}
+
+// cache is a small cache of heads that forgets at random.
+type cache struct {
+	world *world
+	heads map[string][]byte
+}
+
+func (c *cache) Get(dst, key []byte) ([]byte, bool) {
+	if c.world.dice.chance(c.world.shape.forgetting) {
+		delete(c.heads, string(key))
+	}
+	head, ok := c.heads[string(key)]
+	return append(dst, head...), ok
+}
+
+func (c *cache) Set(key, value []byte) { c.heads[string(key)] = append([]byte(nil), value...) }

@@ -1,0 +1,335 @@
+package sim
+
+// plantedBug is one wrong edit to the production code, and the check that must catch it.
+type plantedBug struct {
+	name string
+	// file is under internal, and holds old exactly once.
+	file, old, new string
+	breaks         Property
+	// script names the test that must catch it. Without one, the seeds must.
+	script string
+	// expiring bugs are hunted with the seeds whose records expire.
+	expiring bool
+}
+
+var plantedBugs = []plantedBug{
+	{
+		name: "expiry-shown-before-commit", breaks: StrongReads, expiring: true,
+		file: "engine/owner/read.go",
+		old:  "o.eraseIfExpired(request.Key(), head)", new: "o.reply(t, &api.Response{Response: &api.Response_NotFound{}})",
+	},
+	{
+		name: "expiry-by-the-owners-clock", breaks: OnTime, expiring: true,
+		file: "engine/owner/expiry.go",
+		old:  "record.Expired(was.latest, o.times().Time)", new: "record.Expired(was.latest, o.env.Now.Cluster)",
+	},
+	{
+		name: "expiry-skipped-by-a-write", breaks: OnTime, expiring: true,
+		file: "engine/owner/write.go",
+		old:  "o.eraseIfExpired(write.Key, head)", new: "head",
+	},
+	{
+		name: "expiry-races-a-page", breaks: StrongReads, expiring: true,
+		file: "engine/owner/expiry.go",
+		old:  "return p.erasures != before", new: "return p.erasures < before",
+	},
+	{
+		name: "expiry-forgotten-by-a-new-owner", breaks: Liveness, expiring: true,
+		file: "engine/shard/reign.go",
+		old:  "Expiring: r.state.Expiring", new: "Expiring: false",
+	},
+	{
+		name: "no-record-written", breaks: AtMostOnce,
+		file: "storage/state/memory_shard.go",
+		old:  "s.records[client] = append(records, memoryRecord{w.Seq, w.Completion})", new: "",
+	},
+	{
+		name: "record-dropped-early", breaks: AtMostOnce,
+		file: "engine/shard/summary.go",
+		old:  "KeptFrom: s.Times.KeptFrom, Data", new: "KeptFrom: s.Times.Time, Data",
+	},
+	{
+		name: "floor-not-raised", breaks: AtMostOnce,
+		file: "engine/once/recent.go",
+		old:  "r.floor = max(r.floor, latest.Seq)", new: "",
+	},
+	{
+		name: "new-owner-has-no-floor", breaks: AtMostOnce,
+		file: "engine/once/recent.go",
+		old:  "floor: highest", new: "floor: 0",
+	},
+	{
+		name: "old-read-of-the-store-trusted", breaks: AtMostOnce,
+		file: "engine/owner/write.go",
+		old:  "t.found != nil && t.foundSweeps == o.recent.Sweeps()", new: "t.found != nil",
+	},
+	{
+		name: "answer-before-commit", breaks: SyncedOnMajority,
+		file: "engine/owner/write.go",
+		old:  "t.answer = answer", new: "o.answer(t, answer)",
+	},
+	{
+		name: "no-fsync", breaks: SyncedOnMajority,
+		file: "storage/wal/writer.go",
+		old:  "return w.file.SyncData()", new: "return nil",
+	},
+	{
+		name: "acknowledged-before-sync", breaks: SyncedOnMajority,
+		file: "engine/core/lane.go",
+		old:  "l.unsynced[0].end <= l.core.syncs.synced", new: "true",
+	},
+	{
+		name: "read-without-majority", breaks: StrongReads,
+		file: "engine/owner/owner.go",
+		old:  "o.awaitConfirmation(t)", new: "o.read(t)",
+	},
+	{
+		name: "read-of-pending-state", breaks: StrongReads,
+		file: "engine/owner/read.go",
+		old:  "record.Read(head.applied)", new: "record.Read(head.latest)",
+	},
+	{
+		name: "owner-before-own-entry", breaks: StrongReads,
+		file: "engine/shard/reign.go",
+		old:  "applied != r.log.Last() || applied.Term != r.log.Hard.Term || ", new: "",
+	},
+	{
+		name: "heads-of-an-earlier-reign", breaks: RightResults,
+		file: "engine/owner/owner.go",
+		old:  "env.reigns++", new: "",
+	},
+	{
+		name: "issue-order-ignored", breaks: IssueOrder,
+		file: "engine/once/table.go",
+		old:  "a.hasPredecessor(t) && found.Latest < a.After", new: "false",
+	},
+	{
+		name: "superseded-write-applied", breaks: IssueOrder,
+		file: "engine/once/table.go",
+		old:  "found.Latest > a.Seq", new: "false",
+	},
+	{
+		name: "open-id-called-not-applied", breaks: TrueRefusals,
+		file: "engine/once/table.go",
+		old:  "api.Cause_STILL_OPEN", new: "api.Cause_NEVER_ARRIVED",
+	},
+	{
+		name: "expired-before-logged", breaks: TrueRefusals,
+		file: "engine/owner/write.go",
+		old:  "attempt.Seq < o.applied.Times.Horizon", new: "true",
+	},
+	{
+		name: "fingerprint-ignored", breaks: AnswersAgree,
+		file: "engine/once/completion.go",
+		old:  "fingerprint != record.Fingerprint &&", new: "false &&",
+	},
+	{
+		name: "time-follows-the-wall-clock", breaks: FullWindow,
+		file: "engine/clock/clock.go",
+		old:  "min(max(gap, -limit), limit)", new: "max(gap, -limit)",
+	},
+	{
+		name: "retries-never-expire", breaks: FullWindow,
+		file: "engine/once/table.go",
+		old:  "uint64(p.Window.Microseconds())+p.grace()", new: "2*uint64(p.Window.Microseconds())",
+	},
+	{
+		name: "vote-not-logged", breaks: OneOwner,
+		file: "engine/raftlog/batch.go",
+		old:  "l.Hard.Vote)", new: "uint64(0))",
+	},
+	{
+		name: "wiped-node-votes", breaks: SameEntries,
+		file: "engine/core/open.go",
+		old:  "group.On(config.Self, config.Identity.Disk)", new: "group.On(config.Self, c.layout.Nodes[min(int(config.Self), len(c.layout.Nodes))-1].FoundingDisk)",
+	},
+	{
+		name: "marks-ignored", breaks: SameEntries,
+		file: "storage/identity/identity.go",
+		old:  "if m.Disk != id.Disk ||", new: "if true ||",
+	},
+	{
+		name: "doubt-ignored", breaks: SameEntries,
+		file: "engine/core/open.go",
+		old:  "c.makeLanes()", new: "config.Identity.InDoubt = false; c.makeLanes()",
+	},
+	{
+		name: "mark-ahead-of-the-disk", breaks: HealthyDisks,
+		file: "engine/core/round.go",
+		old:  "node, c.syncs.synced)", new: "node, c.log.End())",
+	},
+	{
+		name: "snapshot-without-records", breaks: NothingLost,
+		file: "storage/state/memory_snapshot.go",
+		old:  "return memoryStaged{shard}, nil", new: "clear(shard.records); return memoryStaged{shard}, nil",
+	},
+	{
+		name: "forwarded-again", breaks: OneForward,
+		file: "engine/route/router.go",
+		old:  "case known && !c.Forwarded:", new: "case known:",
+	},
+	{
+		name: "calls-dropped-at-resignation", breaks: OneReply,
+		file: "engine/shard/reign.go",
+		old:  "r.calls.returned = append(r.calls.returned, r.owner.Resign()...)", new: "r.owner.Resign()",
+	},
+	{
+		name: "removed-replica-never-asks", breaks: Liveness,
+		file: "engine/shard/election.go",
+		old:  "\t\tr.askIfMember()", new: "",
+	},
+
+	// These are in the steady replica, and in its waking.
+	{
+		name: "steady-commit-without-followers", breaks: SameEntries,
+		file: "engine/shard/steady_lead.go",
+		old:  "if l.needed == 0 {", new: "if true {",
+	},
+	{
+		name: "steady-commit-before-own-sync", breaks: SameEntries,
+		file: "engine/shard/steady.go",
+		old:  "return min(commit, r.steady.synced)", new: "return min(commit, r.log.Last().Index)",
+	},
+	{
+		name: "steady-follower-takes-any-append", breaks: NoPanic,
+		file: "engine/shard/steady.go",
+		old:  " || m.Index != last.Index || m.LogTerm != last.Term", new: " || m.Index < last.Index",
+	},
+	{
+		name: "woken-before-the-sync", breaks: SameEntries,
+		file: "engine/shard/wake.go",
+		old:  "case !r.awaitsSync():", new: "case true:",
+	},
+	{
+		name: "change-of-members-dropped-on-waking", breaks: Liveness,
+		file: "engine/shard/wake.go",
+		old:  "return r.state.Applied.Index >= min(r.waking.last, r.log.Last().Index)", new: "return true",
+	},
+	{
+		name: "read-confirmed-by-an-old-answer", breaks: StrongReads, script: "TestReadAtAnOwnerThatWasReplacedUnawares",
+		file: "engine/shard/confirm.go",
+		old:  "c.of(m.ID).number >= number", new: "c.of(m.ID).number > 0",
+	},
+
+	// These put back bugs that the simulator found. See journal/bugs.md.
+	{
+		name: "time-stays-behind-the-log", breaks: Liveness, script: "TestColdStartBehindTheLog",
+		file: "engine/clock/clock.go",
+		old:  "c.logged = max(c.logged, time)", new: "c.logged = 0",
+	},
+	{
+		name: "witness-taken-at-its-word", breaks: SameEntries, script: "TestForgetfulWitness",
+		file: "engine/core/lane.go",
+		old:  "Doubted: c.config.Identity.InDoubt", new: "Doubted: false",
+	},
+	{
+		name: "settled-too-soon", breaks: Liveness, script: "TestSettledSurvivesAnotherLoss",
+		file: "engine/shard/reign.go",
+		old:  " && !r.reign.move.unannounced", new: "",
+	},
+	{
+		name: "votes-asked-before-sync", breaks: OneOwner, script: "TestCandidateForgetsItsTerm",
+		file: "engine/shard/library.go",
+		old:  "case pb.MsgVote:", new: "case pb.MsgSnap:",
+	},
+	{
+		name: "early-death-casts-doubt", breaks: HealthyDisks, script: "TestDeathBeforeTheFirstSyncCastsNoDoubt",
+		file: "engine/core/open.go",
+		old:  "_, err := c.log.Sync()", new: "var err error",
+	},
+	{
+		name: "beats-drift", breaks: OneReply, script: "TestSlowRoundsDoNotStretchTicks",
+		file: "engine/core/beat.go",
+		old:  "now >= b.next {\n\t\tgrid := now.Truncate(beat)", new: "now >= max(b.next, b.last+beat) {\n\t\tgrid := now",
+	},
+	{
+		name: "rest-stretches-beats", breaks: OneReply, script: "TestSlowRoundsDoNotStretchTicks",
+		file: "engine/core/beat.go",
+		old:  "int(min(max(grid-b.last, beat), restingBeat) / beat)", new: "1",
+	},
+	{
+		name: "stalled-disk-props-up-an-owner", breaks: Liveness, script: "TestFollowerLetsGoOfALeaderWithoutLease",
+		file: "engine/shard/reign.go",
+		old:  "HasMajority(r.isLive)", new: "HasMajority(func(m membership.Member) bool { return r.env.Peers.InContact(m.ID.Node()) })",
+	},
+	{
+		name: "leader-forgotten-on-one-side", breaks: Liveness, script: "TestLeaderForgottenAndHeardInOneRound",
+		file: "engine/shard/election.go",
+		old:  "r.Flush()", new: "r.leader = 0",
+	},
+	{
+		name: "voter-stands-at-once", breaks: Liveness, script: "TestNewsOfADeathAtAnyDelay",
+		file: "engine/shard/turn.go",
+		old:  "t.notBefore = now + stagger", new: "",
+	},
+	{
+		name: "no-rival-withdraws", breaks: Liveness, script: "TestOneOfTwoRivalsWithdraws",
+		file: "engine/shard/turn.go",
+		old:  "t.withdrawn || withdraw", new: "false",
+	},
+	{
+		name: "split-vote-waits-out-its-backoff", breaks: Liveness, script: "TestSplitVoteIsSoonRepeated",
+		file: "engine/shard/vote.go",
+		old:  "case r.splitsOurVote(m) &&", new: "case false &&",
+	},
+	{
+		name: "commit-not-learnt-from-a-refusal", breaks: Liveness, script: "TestOnlyTheRemovedReplicaKnows",
+		file: "engine/shard/vote.go",
+		old:  "r.learnCommit(answer)", new: "",
+	},
+	{
+		name: "idle-nodes-follow-each-other", breaks: Liveness, script: "TestIdleNodesTakeTheOwnersTime",
+		file: "engine/core/standing.go",
+		old:  "c.layout.Placements[(int(self)+i)%len(c.slots)].Nodes", new: "[]cluster.NodeID{5, 6, 7}",
+	},
+	{
+		name: "entry-open-through-a-pause", breaks: FullWindow, script: "TestEntryLingersThroughAPause",
+		file: "engine/owner/pending.go",
+		old:  "open.opened > maxOpenTime", new: "open.opened < 0",
+	},
+	{
+		name: "forgotten-replica-keeps-its-seat", breaks: Liveness, script: "TestDiskForgetsAWholeReplica",
+		file: "engine/core/receive.go",
+		old:  "to > s.lastReplica &&", new: "false &&",
+	},
+	{
+		name: "leader-without-a-lease-is-believed", breaks: Liveness, script: "TestFollowerLetsGoOfALeaderWithoutLease",
+		file: "engine/shard/vote.go",
+		old:  "r.now()\n\t\t\tr.askLeader()", new: "r.now()",
+	},
+	{
+		name: "lost-heartbeat-deposes", breaks: Liveness, script: "TestQuietShardOutlastsALostHeartbeat",
+		file: "engine/shard/election.go",
+		old:  "silentTicks >= askTicks", new: "silentTicks < 0",
+	},
+	{
+		name: "promotion-not-learnt-from-a-candidate", breaks: Liveness, script: "TestOnlyTheOthersKnowOfAPromotion",
+		file: "engine/shard/vote.go",
+		old:  "r.learnCommit(m)", new: "",
+	},
+	{
+		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestLateWitnessOfAMendedDisk",
+		file: "storage/identity/identity.go",
+		old:  "false, id.Runs[len(id.Runs)-1:]", new: "false, id.Runs",
+	},
+	{
+		name: "waits-for-entries-that-were-cut-off", breaks: Liveness, script: "TestMembersChangeAfterALogWasCutShort",
+		file: "engine/shard/wake.go",
+		old:  "min(r.waking.last, r.log.Last().Index)", new: "r.waking.last",
+	},
+	{
+		name: "even-camps-keep-their-times", breaks: Liveness, script: "TestEvenCampsAgreeOnTheTime",
+		file: "engine/clock/clock.go",
+		old:  "lowerMedian(append(peers, c.offset))", new: "nearestMedian(append(peers, c.offset), c.offset)",
+	},
+	{
+		name: "stalled-follower-wakes-the-library", breaks: Liveness, script: "TestOwnerStaysSteadyBesideAStalledDisk",
+		file: "engine/shard/steady.go",
+		old:  "|| stalled", new: "|| stalled && false",
+	},
+	{
+		name: "warm-up-brings-back-an-old-head", breaks: RightResults,
+		file: "engine/owner/warmup.go",
+		old:  "!loading && !overtaken[head.Key]", new: "!loading",
+	},
+}

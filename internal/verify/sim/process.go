@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/core"
+)
+
+// process is one run of a node. It drives the core's rounds, and is its Host.
+type process struct {
+	world   *world
+	machine *machine
+	core    *core.Core
+	started time.Duration
+	ended   bool
+
+	input core.Input
+	// roundAt is when the next round runs. It is never before earliest.
+	roundAt, earliest time.Duration
+	// pausedUntil is the end of the latest pause.
+	pausedUntil time.Duration
+
+	syncing, syncWanted bool
+	// atEnd has what must happen if the process ends.
+	atEnd []func()
+
+	// These are what the checkers saw after the last round.
+	knowsTime bool
+	seen      []sighting
+}
+
+func newProcess(m *machine) *process {
+	w := m.world
+	return &process{world: w, machine: m, started: w.now, roundAt: w.now, seen: make([]sighting, w.shape.shards)}
+}
+
+// after runs do once delay has passed, unless the process has ended by then.
+func (p *process) after(delay time.Duration, do func()) {
+	p.world.after(delay, func() {
+		if !p.ended {
+			do()
+		}
+	})
+}
+
+func (p *process) end() {
+	p.ended = true
+	for _, do := range p.atEnd {
+		do()
+	}
+	if p.core != nil {
+		p.world.reachByStats(p.core.Stats())
+	}
+}
+
+func (p *process) mono() time.Duration {
+	return time.Millisecond + time.Duration(float64(p.world.now-p.started)*p.machine.rate)
+}
+
+// clusterTime returns what the node would say the time is, or 0.
+func (p *process) clusterTime() uint64 {
+	now := p.core.Now()
+	if now.Cluster == 0 {
+		return 0
+	}
+	return now.Cluster + uint64((p.mono() - now.Mono).Microseconds())
+}
+
+// wake asks for a round, as there is new input.
+func (p *process) wake() {
+	p.roundAt = min(p.roundAt, max(p.world.now, p.earliest))
+}
+
+// between runs do between two rounds.
+func (p *process) between(do func()) {
+	p.input.Done = append(p.input.Done, do)
+	p.wake()
+}
+
+// pause stops the rounds. Input piles up meanwhile, as it would in sockets.
+func (p *process) pause(d time.Duration) {
+	w := p.world
+	w.logf("%v pauses for %v", p.machine, d)
+	p.pausedUntil = max(p.pausedUntil, w.now+d)
+	p.earliest = max(p.earliest, p.pausedUntil)
+	p.roundAt = p.earliest
+}
+
+func (p *process) round() {
+	w, in := p.world, p.input
+	p.input = core.Input{}
+	if w.now == p.pausedUntil && w.dice.chance(0.5) {
+		// A process that wakes may read its clients' sockets before its peers'.
+		p.input.Packets, in.Packets = in.Packets, nil
+	}
+	// The round may log this time, and then give it up for its peers'.
+	w.time.highest = max(w.time.highest, p.clusterTime())
+	in.Mono, in.Wall = p.mono(), p.machine.wall()
+	in.Linger = w.dice.between(w.shape.linger/2, w.shape.linger)
+	in.Backlogged = w.shape.pace >= backloggedPace
+	if err := p.core.Round(&in); err != nil {
+		p.machine.fail(err)
+		return
+	}
+	due := time.Duration(float64(p.core.NextRound()-in.Mono)/p.machine.rate) + time.Microsecond
+	p.earliest = w.now + w.shape.pace
+	p.roundAt = max(w.now+due, p.earliest)
+	if len(p.input.Packets) > 0 {
+		p.wake()
+	}
+	w.inspect(p)
+}

@@ -1,0 +1,224 @@
+// Package sim runs whole clusters on one goroutine, under faults that a seed picks.
+//
+// The cores, Raft and the shared log are the production code. The network,
+// the disks, the clocks, the catalog and the clients are simulated. A run has
+// two parts: faults, during which every promise is checked as it is made, and
+// then calm, in which the cluster must mend itself. A seed replays exactly.
+package sim
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// Result is what a run came to.
+type Result struct {
+	// Failure is the first promise that was broken, or nil.
+	Failure *Failure
+	// Digest covers every packet and reply, and when it was sent.
+	Digest uint64
+	// Reached counts the rare things that happened.
+	Reached map[Mark]int
+	// Elapsed is in simulated time.
+	Elapsed time.Duration
+}
+
+// ExpiringSeeds is the first of the seeds whose clients give records a time to live.
+const ExpiringSeeds = 1_000_000_000_000_000_000
+
+// CrowdedSeeds is the first of the seeds that also slow links down, when a node is away.
+const CrowdedSeeds = 2 * ExpiringSeeds
+
+// Run runs one seed. If log is not nil, it tells the story there.
+func Run(seed uint64, log io.Writer) Result {
+	dice := newDice(seed)
+	shape := drawShape(dice)
+	if seed >= ExpiringSeeds {
+		shape.expiry = pick(dice, 0.05, 0.2, 0.6)
+	}
+	if seed >= CrowdedSeeds {
+		shape.faults = append(shape.faults, slices.Repeat([]string{"crowd"}, 1+len(shape.faults)/4)...)
+		shape.think /= 4
+	}
+	return newWorld(shape, dice, log).play(func(w *world) {
+		w.startClients()
+		w.startFaults()
+		w.runFor(w.shape.faultTime)
+		w.runUntil(func() bool { return w.now >= w.zombieUntil })
+		w.settle()
+		if w.shape.lameMinority {
+			w.outlastMinority()
+			w.settle()
+		}
+	})
+}
+
+// world is a cluster, its clients and the checkers that watch them.
+type world struct {
+	shape shape
+	dice  dice
+	log   io.Writer
+
+	now    time.Duration
+	agenda agenda
+	// calm is set once the faults have stopped.
+	calm        bool
+	zombieUntil time.Duration
+
+	machines []*machine
+	disks    map[cluster.DiskID]*disk
+	network  network
+	// layouts has every version of the catalog, oldest first.
+	layouts []*cluster.Map
+
+	keys     []string
+	clients  []*client
+	writes   map[writeID]*write
+	attempts []*attempt
+	// overdueFrom is the oldest attempt that may still be owed a reply.
+	overdueFrom int
+
+	ledgers []*ledger
+	time    timeline
+
+	digest  *xxhash.Digest
+	reached map[Mark]int
+	failure *Failure
+}
+
+func newWorld(shape shape, dice dice, log io.Writer) *world {
+	return &world{
+		shape:   shape,
+		dice:    dice,
+		log:     log,
+		disks:   make(map[cluster.DiskID]*disk),
+		writes:  make(map[writeID]*write),
+		digest:  xxhash.New(),
+		reached: make(map[Mark]int),
+	}
+}
+
+// play founds the cluster and runs a story on it, up to the first failure.
+func (w *world) play(story func(*world)) (result Result) {
+	defer func() {
+		if cause := recover(); cause != nil && w.failure == nil {
+			w.failure = &Failure{Property: NoPanic, At: w.now, Detail: fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+		}
+		result = Result{Failure: w.failure, Digest: w.digest.Sum64(), Reached: w.reached, Elapsed: w.now}
+	}()
+	w.logf("%+v", w.shape)
+	w.found()
+	w.every(time.Second/2, w.checkOverdue)
+	story(w)
+	return result
+}
+
+func (w *world) logf(format string, args ...any) {
+	if w.log != nil {
+		fmt.Fprintf(w.log, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) addToDigest(data []byte) {
+	var at [8]byte
+	binary.LittleEndian.PutUint64(at[:], uint64(w.now))
+	_, _ = w.digest.Write(at[:]) // A digest takes everything.
+	_, _ = w.digest.Write(data)
+}
+
+// after runs do once delay has passed.
+func (w *world) after(delay time.Duration, do func()) {
+	w.agenda.added++
+	heap.Push(&w.agenda, &event{at: w.now + delay, order: w.agenda.added, do: do})
+}
+
+func (w *world) every(period time.Duration, do func()) {
+	w.after(period, func() {
+		do()
+		w.every(period, do)
+	})
+}
+
+// step runs the next event, or the next round of some node.
+func (w *world) step() {
+	at := w.agenda.events[0].at
+	var next *process
+	for _, m := range w.machines {
+		if p := m.process; p != nil && p.roundAt < at {
+			at, next = p.roundAt, p
+		}
+	}
+	w.now = at
+	if next != nil {
+		next.round()
+	} else {
+		heap.Pop(&w.agenda).(*event).do()
+	}
+}
+
+func (w *world) runFor(d time.Duration) {
+	over := false
+	w.after(d, func() { over = true })
+	w.runUntil(func() bool { return over })
+}
+
+func (w *world) runUntil(done func() bool) {
+	for !done() {
+		w.step()
+	}
+}
+
+type event struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+// agenda is a heap of events. Those for one moment run in the order they were added.
+type agenda struct {
+	events []*event
+	added  uint64
+}
+
+func (a *agenda) Len() int      { return len(a.events) }
+func (a *agenda) Swap(i, j int) { a.events[i], a.events[j] = a.events[j], a.events[i] }
+func (a *agenda) Push(e any)    { a.events = append(a.events, e.(*event)) }
+
+func (a *agenda) Less(i, j int) bool {
+	x, y := a.events[i], a.events[j]
+	return x.at < y.at || x.at == y.at && x.order < y.order
+}
+
+func (a *agenda) Pop() any {
+	last := a.events[len(a.events)-1]
+	a.events = a.events[:len(a.events)-1]
+	return last
+}
+
+// dice is a run's only source of chance.
+type dice struct{ *rand.Rand }
+
+func newDice(seed uint64) dice { return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c))} }
+
+func (d dice) chance(p float64) bool { return p > 0 && d.Float64() < p }
+
+func (d dice) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(d.Int64N(int64(high-low)+1))
+}
+
+// upTo is mostly far below limit, so that short and long spans both come up.
+func (d dice) upTo(limit time.Duration) time.Duration {
+	return d.between(0, limit>>d.IntN(6))
+}
+
+func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }
