@@ -1,40 +1,41 @@
 # The journal
 
-One page for each design decision: the problem, the options with their figures, the choice, and what failed.
-A page tells how things stood when it was written. The [docs](../docs) say what is true today.
+One page for each design decision. A page opens with the problem, the options, the choice and the number that decided it, and goes on to what failed and what we guessed wrong.
+It tells how things stood when it was written. The [docs](../docs) say what is true today, and [the glossary](../docs/glossary.md) explains the words, with the older ones that these pages use.
 
-| Exactly once | |
-|---|---|
-| [The request id](request-id.md) | Why `seq` is a time |
-| [Completion records](completion-records.md) | Keeping them for the whole window, and what that costs |
-| [Retention](retention.md) | The log erases, and the store purges |
+## Ten to read first
+
+1. [The request id](request-id.md). Why an id holds the time of its first send.
+2. [Completion records](completion-records.md). Why every answer is kept for the whole window.
+3. [Effects or commands](effects-or-commands.md). What a log entry holds. Both were built.
+4. [The shared log](shared-log.md). One sync for 2,000 shards.
+5. [The store](store.md). From 24 µs a write to 3, by not giving Pebble a key for each thing.
+6. [Raft's fast path](steady-replicas.md). The ordinary case without the library, and the library for all else.
+7. [Failover](failover.md). Heartbeats between nodes, and elections that do not collide.
+8. [Old and empty disks](old-disks.md). What Raft assumes, and operators break.
+9. [Retry storms](storms.md). Why a request waits at a node and is not refused.
+10. [The simulator](simulator.md). What it takes as the truth, and what made it find bugs.
+
+## The rest
 
 | A node | |
 |---|---|
-| [The shared log](shared-log.md) | One sync for all shards |
-| [The store](store.md) | Buffered, sorted and packed |
-| [Heads](heads.md) | Packed, and merged in tiers |
-| [Memory](memory.md) | Waiting for it, and keeping to a budget |
-| [Effects or commands](effects-or-commands.md) | What an entry holds |
-| [Links between nodes](peer-links.md) | Telling a death from a cut |
-| [Steady replicas](steady-replicas.md) | Raft's ordinary case, without the library |
 | [Speed](speed.md) | Each bottleneck in turn |
-| [A hot shard](hot-shard.md) | Why the others waited: fresh pages, a checkpoint, and pacing |
+| [Memory](memory.md) | Waiting for it, and keeping to a budget |
+| [A hot shard](hot-shard.md) | Why the others waited |
+| [Retention](retention.md) | The log erases, and the store purges |
+| [Links between nodes](peer-links.md) | Telling a death from a cut |
+
+| Load and failure | |
+|---|---|
+| [The longest waits](waits.md) | Five that missed their limits, and why |
+| [Coming out of an outage](outages.md) | Capacity that was there, and wasted |
+| [Full links](full-links.md) | Overload with no replica to spare |
+| [When all disks are slow](slow-disks.md) | Slow was taken for dead |
+| [The fleet](fleet.md) | What only scale showed |
 
 | The cluster | |
 |---|---|
-| [Leases](leases.md) | How long, and what deposes a live owner |
-| [Elections](elections.md) | Keeping two replicas from standing at once |
-| [Full links and short processors](full-links.md) | Overload with no replica to spare |
-| [The longest waits](waits.md) | Five that missed their limits, and why |
-| [Coming out of an outage](outages.md) | Why the oldest writes came last |
-| [What a cluster spends as it comes back](coming-back.md) | Fresh memory, pings, and followers that answer late |
-| [When a page of memory stops a node](slow-pages.md) | Huge pages on a host that is short of memory |
-| [When all disks are slow](slow-disks.md) | Leases that ended in vain, and a hand-over that failed for ever |
-| [Working off a backlog](backlog.md) | One cold node did it all, and how an empty disk fills sooner |
-| [Retry storms](storms.md) | Parking, merging and one forward |
-| [Overload that feeds itself](overload.md) | Four costs that grew with the wait, and hanging up on copies |
-| [Old and empty disks](old-disks.md) | Four layers, and the case that is left |
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
 | [Placement](placement.md) | Where replicas go |
 | [Security](security.md) | TLS, tokens and strangers |
@@ -49,10 +50,16 @@ A page tells how things stood when it was written. The [docs](../docs) say what 
 
 | Proof and measurement | |
 |---|---|
-| [The simulator](simulator.md) | What it takes as the truth |
-| [Bugs found](bugs.md) | Each as it showed, and what mended it |
 | [The auditor](auditor.md) | Judging a run from outside |
 | [Faults in drills](drill-faults.md) | Making them with no hook in the program |
 | [The load generator](load-generator.md) | Checking every answer without keeping it |
-| [The fleet](fleet.md) | What only scale showed |
 | [Comparing with peers](comparing-with-peers.md) | Each at its best |
+
+## Diaries of runs
+
+Every figure and failure, with its commit and command: [speed on one machine](runs/one-machine.md), [faults on one machine](runs/faults.md), [the fleet](runs/fleet.md) and [audits](runs/audits.md).
+They compare with a *baseline*, which is the first working version: commit e4eaa77.
+
+## Bugs
+
+- [Bugs found by the simulator and by drills](bugs.md)

@@ -1,5 +1,8 @@
 # Auditing a run from outside
 
+To check the promises from outside, we record what clients sent and got back, and look for an order of the writes that explains it. A general search (Porcupine) can't do that for 150 million writes.
+But each result tells what its write found, so sorting by result gives the only possible order. The auditor does that for every key, and keeps Porcupine as a second opinion on a sample.
+
 ## The problem
 
 The promises are about what clients see, so the check has to work from what clients saw, and be written by someone who knows only the promises. A run at 250,000 writes a second makes 150 million writes in ten minutes. Searching for a linearization is exponential at worst, and its memory grows with the square of a key's history, so it can't be the only check.

@@ -1,5 +1,8 @@
 # Bugs found
 
+This is a catalogue, not a decision: each bug as it showed, its cause, and its mend. The first half came from the simulator, and the first two there are the gravest, as they could lose a confirmed write.
+The second half came from real processes. Many showed in fewer than one seed in 5,000, which is why we run 100,000 and not the 300 of an ordinary test.
+
 Each real bug, as it showed, and what mended it.
 
 ## By the simulator
@@ -213,7 +216,7 @@ A leader without a lease still sends no heartbeats, but undoing that is now harm
 
 ### One lost heartbeat deposed the owner of a quiet shard
 
-This was known, and is told in [leases.md](leases.md#a-wrong-guess). `6cd760b`, `TestQuietShardOutlastsALostHeartbeat`.
+This was known, and is told in [the page on leases](failover.md#a-wrong-guess). `6cd760b`, `TestQuietShardOutlastsALostHeartbeat`.
 
 ### A learner that had been promoted unawares stopped the shard for good
 
@@ -393,7 +396,7 @@ Those were the shards where it was the first in turn to stand. The other survivo
 moment, so each voted for itself, and both backed off. A replica now lets a candidate that has stood already go first, if that one can win.
 
 That is only a part of it. The audit's repeat varied the delay: from 250 to 475 ms no run is slow any more, where 170 of 400 were. But 24 of 200 still are
-from 125 to 225 ms, and 24 of 320 from 525 to 700 ms, by up to 0.9 s. [Elections](elections.md) has the rest, and why the news was late.
+from 125 to 225 ms, and 24 of 320 from 525 to 700 ms, by up to 0.9 s. [Elections](failover.md#elections) has the rest, and why the news was late.
 
 ## The log could lose its first records
 
@@ -407,7 +410,7 @@ went unreported, which two tests rightly refused. Marks of the old form still co
 
 ## A backlog was left to one cold node
 
-After an outage at half the best rate, an independent audit saw writes wait 19 s more. No answer was wrong. [Working off a backlog](backlog.md) has the four causes, and two smaller bugs
+After an outage at half the best rate, an independent audit saw writes wait 19 s more. No answer was wrong. [Working off a backlog](outages.md#second-working-off-the-backlog) has the four causes, and two smaller bugs
 that were found on the way: a node that died when it failed while being profiled, and a damaged disk that was too full to be repaired.
 
 ## A node that missed surveys looked idle
@@ -419,12 +422,12 @@ A unit test shows the fault and the mend. That it caused this one move is likely
 ## Unread streams could spend the kernel's memory
 
 Under a long overload, an independent audit saw all three nodes lose their leases for up to a second. No answer was wrong. Every queue of ours had a bound, but the kernel's
-buffers behind them did not. [Overload that feeds itself](overload.md#the-kernels-queue-had-no-bound) has that, and a leak that the same work brought in and lost again.
+buffers behind them did not. [Overload that feeds itself](storms.md#the-kernels-queue-had-no-bound) has that, and a leak that the same work brought in and lost again.
 
 ## The search for damage starved a backlog
 
 A node that starts reads its store at 256 MiB a second for 10 s. After a loss of power the backlog needs the same cold disk, and on a slow host an independent audit saw writes wait 9.4 s beyond an outage of 2.
-[Working off a backlog](backlog.md#the-same-drill-on-a-slower-host) has that, and four smaller costs that together broke the 10 s.
+[Working off a backlog](outages.md#the-same-drill-on-a-slower-host) has that, and four smaller costs that together broke the 10 s.
 
 ## A client could not connect over a slow round trip
 

@@ -1,5 +1,9 @@
 # The client protocol, and what a message costs
 
+A node has about 8,000 client connections, most with one small request at a time, so the transport alone could cost more than the write. We measured gRPC (73 µs a request), HTTP with JSON (61), WebSocket, and
+plain frames on TCP (32). The Go library uses plain frames, and a node serves them from a loop that polls all sockets once a millisecond, not from a goroutine each: 13.5 µs against 20.
+Under overload a node stops reading and does not refuse, which served 29,000 requests a second against 19,500.
+
 ## The problem
 
 A node has about 8,000 client connections, and most carry one small request at a time. The
@@ -181,7 +185,7 @@ upgrade. Clients behind such a proxy have HTTP/JSON.
 
 ## Overload: hold back, or refuse
 
-The design said to refuse at the door. But a refusal needs the same read, decode and write as an
+The first design said to refuse at the door. But a refusal needs the same read, decode and write as an
 answer. `BenchmarkOverload` gives the server and a backend that takes 25 µs a call one core, on
 which they serve 30,000 a second, and offers 90,000. Two runs each:
 

@@ -1,5 +1,8 @@
 # Comparing with peers
 
+A claim to be faster means little unless each peer is at its best. We searched the settings of PostgreSQL, etcd and NATS JetStream for the same job, and let a free gateway batch their writes.
+That changed who the rival is: PostgreSQL went from 13,000 writes a second to over 170,000, while NATS and etcd stayed near 60,000.
+
 ## The problem
 
 Waybill is meant to be 2.5 times as fast as the best durable peer. That means

@@ -1,5 +1,9 @@
 # Keeping or freeing completion records
 
+A completion record is the stored answer to a write, which a retry gets in place of a second effect. We could free each one when its client confirms the answer,
+as RIFL does, or keep all of them for the 15 minutes that are promised. We keep them all, on disk, and drop them in bulk. Freeing would save a half to nine tenths of
+225 million records, but a copy that the network delivers late would no longer get its answer, and every write would cost a deletion on three replicas.
+
 ## The problem
 
 RIFL frees a completion record when the client acknowledges its answer, and a Raft session

@@ -1,5 +1,8 @@
 # The console, and the static program
 
+The console is a web page that shows the whole cluster's rate and latency, and must add nothing to a write. The browser could ask every node, each node could keep a history, or one node could pass on the counters that the balancer already collects.
+We chose the last. With 120 nodes that answer is 48 kB, and takes under 30 ms. The page ends with what building without cgo costs, which was too little to measure.
+
 ## Where the cluster's rate comes from
 
 The console must show the rate and latency of all nodes, and add nothing to a write.

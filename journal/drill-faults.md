@@ -1,5 +1,8 @@
 # Making faults from outside the binary
 
+A *drill* runs real processes under load and faults. Those could come from hooks in the program, or from the kernel. We chose the kernel (firewall rules, a filter on `fsync`, file systems on loop devices), so the program that is tested is the one that ships.
+Of twelve bugs planted in the real program, drills first caught nine. Each miss led to a new kind of fault or probe, and now they catch all twelve.
+
 ## The problem
 
 A fault hook in the server is a way to lose data in production, and a test through a hook tests the hook's idea of the fault. The drill had to cut links, stall and fail syncs, fill disks and drop unsynced data with the shipped program unchanged, and mostly without root.

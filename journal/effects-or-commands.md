@@ -1,5 +1,8 @@
 # Logging effects, or logging commands
 
+A log entry can hold a write's result, which followers store blindly, or the request, which each replica works out again. We built both, and kept results ("effects").
+Requests make the log 15% smaller, but cause three times the reads of the store, and cost 110 µs of CPU a write against 100, or up to 60% more when records are not cached.
+
 ## The problem
 
 An entry can say what a write did, or what it asked for.

@@ -1,7 +1,10 @@
 # What only scale showed
 
+On 120 small machines, Waybill met troubles that one large machine had never shown. Two thirds of the CPU went to the kernel and the network, some machine was always stalling, and clients misjudged many silent links at once.
+Each section is one such trouble, with its options and its mend. The worst was a lost zone with no capacity to spare, where writes waited 43 s. No answer was wrong.
+
 The figures are from two-core virtual machines whose traffic goes through tunnels on their own cores.
-[The fleet's page](../docs/operators/fleet.md) has the results and the commands.
+[The fleet's page](runs/fleet.md) has the results and the commands.
 
 ## Most of the CPU was not ours
 
@@ -129,7 +132,7 @@ gives all its calls back, regains the lease when the link has drained, and sends
 The rate falls from 3,500 once writes are 4 s late, probably because clients then try the other node, which forwards them over the same link.
 An overloaded cluster still makes writes wait for as long as the overload lasts. **The fleet has not been run with this fix**, so we don't know that it was the only cause there.
 
-**It is not enough.** [An independent audit](../docs/audit.md#findings) then slowed the link between two zones while the third was cut off, with 2,000 shards, and the leases
+**It is not enough.** [An independent audit](runs/audits.md#findings) then slowed the link between two zones while the third was cut off, with 2,000 shards, and the leases
 flapped as before. Each shard may always have about 1 KiB on its way, and 2,000 of those are more than a second of that link. [One window for each pair of nodes](full-links.md) has taken its place.
 
 To make the simulator meet the window, we shrank it to 32 bytes, and got wrong answers at once: an entry was full before its first write, which then

@@ -1,8 +1,12 @@
 # Full links and short processors
 
+With one zone lost, a shard needs both of its other replicas. If the link between those is too slow, heartbeats queue behind the data, the nodes take each other for dead, and almost nothing gets through.
+We weighed a separate path for heartbeats, a limit on bytes in flight for each shard, and one for each pair of nodes. We chose the last, sized to 100 ms of what the link carries.
+Over a link of 10 Mbit/s, that took about 1,100 writes a second to over 7,000, and no owner lost its lease. A *reign* here is one spell of one owner, and an *echo* is the acknowledgement of a heartbeat.
+
 ## The problem
 
-A shard that has lost a replica needs both of the others. [An independent audit](../docs/audit.md#findings) cut one zone off, and gave the other two a link of
+A shard that has lost a replica needs both of the others. [An independent audit](runs/audits.md#findings) cut one zone off, and gave the other two a link of
 10 Mbit/s, about half of what the load needed. Leases flapped, almost nothing got through, and writes waited 13.8 s for a link that was slow for 6.
 [A window for each shard](fleet.md#a-lost-zone-with-no-room-to-spare) had cured that at 64 shards, and did not at 2,000.
 

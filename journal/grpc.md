@@ -1,5 +1,8 @@
 # gRPC on the client port
 
+Many languages have gRPC and no Waybill library, so nodes serve gRPC on their HTTP port. The question was whether a write's outcome should be a gRPC status, as is the custom, or a field of the answer.
+We chose the field, because every status is widely read as "it did not run", which may be false of a retry. No figure decided it. The rest of the page is about the bounds that HTTP/2 would have broken.
+
 ## The problem
 
 gRPC had to share a port, tokens and limits with a server that was built on two facts of HTTP/1.1: a

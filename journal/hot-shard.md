@@ -1,11 +1,15 @@
 # What a hot shard did to the others
 
+One counter that took 105,000 writes a second raised the other shards' p99 from 13 ms to between 19 and 44. We tried capping a shard's share of the node's work, which gained too little to keep.
+The real causes were elsewhere: the first touch of fresh memory, one large copy in each checkpoint, and a batching delay that began too early. With those mended the others' p99 was 14 to 17 ms on a light background,
+and a hot shard needs no special case.
+
 Beside one counter that took 105,000 writes a second, the other shards' p99 went from 13.0 to 19.4 ms,
 and to 44 ms on a background of 90,000. We expected the hot lane to make every round long. **That was wrong.**
 Its rounds took 0.5 ms against 0.25, and the others' median wait even fell a little.
 
 The figures here are single runs of 12 to 15 s on a shared Xeon, with execution traces from `/debug/pprof/trace`.
-The alternating runs are in [bench/results](../bench/results/README.md#a-hot-shard-and-later-pacing).
+The alternating runs are in [the runs on one machine](runs/one-machine.md#a-hot-shard-and-later-pacing).
 
     bench/trial 20000 15s --hot-rate 105000
     bench/trial 90000 15s --hot-rate 105000
@@ -67,7 +71,7 @@ It may trim the catching up after a stall, but the ranges overlap, and it puts o
 
 ## Growing and shrinking
 
-New nodes grow their heaps under load, so fresh pages should cost them most, and the same changes [lowered that run's p99](../bench/results/faults.md#growing-and-shrinking) in most pairs.
+New nodes grow their heaps under load, so fresh pages should cost them most, and the same changes [lowered that run's p99](runs/faults.md#growing-and-shrinking) in most pairs.
 In the one run that we profiled, sending snapshots took 9% of an old node's CPU and taking them 6% of a new one's. Ordinary seconds of moves had a p99 of 15 to 64 ms.
 The two worst, at over 160, fell on the generator's collections. With 12 nodes a hub server's requests share fewer packets, and the generator comes close to the 6 threads that the command allows it.
 

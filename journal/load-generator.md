@@ -1,5 +1,8 @@
 # The load generator
 
+The load generator must check every answer, and half an hour of the fleet's load is 450 million writes. Keeping them would not fit in memory, so it keeps 8 bytes for each parcel and each counter,
+built so that a lost or doubled write can't cancel out. The second part is about the generator's own garbage collector, which put 15 ms into the p99 that it was measuring.
+
 ## Checking every answer without keeping it
 
 Half an hour at 250,000 writes a second is 450 million writes. A list of them

@@ -1,6 +1,12 @@
 # Memory: waiting for it, and keeping to a budget
 
-## The problem
+With 2,000 shards, nearly every write finds its shard's memory cold, and waiting for memory took a large share of the CPU. We replaced a library's cache with our own (584 ns against 989), and asked Linux for
+huge pages, which saved 13% of a warm node's CPU. That gain had a price: on a host that was short of memory, getting one huge page stopped a whole node for up to 2.4 s.
+This page also tells how a node was made to keep to its `--memory`.
+
+## Caches, pages and the budget
+
+### The problem
 
 At 150,000 writes a second a node spent 8% of its CPU in three tables: the head cache, the
 owners' memory of clients, and the buffers' indexes. The hot lines were plain loads. A shard
@@ -9,7 +15,7 @@ our virtual Xeon one miss cost 300 to 500 ns. Small budgets were also passed by 
 
 All figures are from single runs on a shared 32-core Xeon, with other work on its other cores.
 
-## The head cache
+### The head cache
 
 fastcache looks in a Go map, then in a list of chunks, then at the entry. It also appends at
 every `Set`, so one busy counter pushes everything else out. We wrote package `cache` (5e6aa12):
@@ -27,7 +33,7 @@ build them: heads run from a few bytes to 25 KB, so they would need a second cac
 
 `once.Recent` went from a Go map to linear probing in the same commit: 1.7 s to 1.0.
 
-## Huge pages
+### Huge pages
 
 The cache's two misses still took 700 ns. The benchmark blamed small pages for only 15% of that
 (545 ns against 467), and [an earlier try](speed.md) on another processor had found nothing, so
@@ -47,13 +53,13 @@ kernel, and frees them. A test tells if a new Go breaks that. The price is that 
 has 40 to 70 MiB more resident, and that a page's first touch can pause a thread for over 4 ms, so
 pages are now [made resident ahead](hot-shard.md). Systems set to `always` had this gain already, and those set to `never` get none.
 
-## Garbage
+### Garbage
 
 The tape was the largest single source, at 8.6% of all bytes allocated. Its blocks are now reused
 once the last reader lets go (c3019f3). That first made `Apply` slower: Go's clearing of a new block
 had been bringing it into the cache in one sweep. Clearing a reused one took `Apply` from 0.24 back to 0.18 µs.
 
-## The budget
+### The budget
 
 The old split left an eighth for all that is neither heap nor cache. But the program and the
 catalog take about 80 MiB whatever the budget is, and a block cache of 256 MiB held about 340 in
@@ -65,7 +71,7 @@ half times its size, and a tenth is left unused.
 With `--memory 512MiB` and six times the cgroup's 768 MiB on disk, the standard load ran at 150,000 a second
 with a p99 of 44 ms, in 404 to 466 MiB (before the huge pages). But that load hardly reads old data.
 
-## Cold heads, and a collapse
+### Cold heads, and a collapse
 
 `COLD_RATE=150000 bench/small-memory` adds to ten million counters at random, so most writes must load their
 head. It ran well for a minute and then fell to 40,000 a second, with 26 collections a second.
@@ -84,10 +90,59 @@ final read of the counters, and its heads, about 300 MiB a node, may have been m
 
 One node had reached 525 MiB while reading cold heads on many threads, so malloc is now kept to one arena. We did not measure that alone.
 
-## Where it ended
+### Where it ended
 
     waybill bench --rate 200000 --duration 95s --server-cpus 10-21 --load-cpus 22-31
 
 At 8b87cde that had a p99 of 45.5 ms, at 40.2 µs a write and 1,584 MiB of a budget of 2,048. The rest of the node
 had changed too. By the profiles, the store and these tables took about 10 µs of each write, down from 15.
 Checkpoints and merges are 3 µs each, and are now mostly sorting, parsing and compressing.
+
+## When a page of memory stops a node
+
+### The problem
+
+`TestReadme` failed twice with `NO_OWNER`, just after its cluster had said that it was ready. In the second failure, the owner had been killed as the README says,
+and 0.8 s later one survivor said that it was cut off. A lease lasts a second, so the other survivor had been silent since about the moment of "Ready".
+
+**Our first guess was wrong.** That is when a node logs "ready", from the goroutine that runs its rounds, so we blamed a slow write to its log file.
+We sampled the kernel stack of every node's threads that stayed blocked for over 0.3 s, while the tests ran. None was writing a log line.
+About half were in a sync, which stops no round. The rest were waiting for the process's lock on its memory map, for up to 3 s.
+
+A node [makes huge pages resident ahead of their use](hot-shard.md), on a goroutine of their own, so that no write waits for one. But the kernel holds that lock for reading meanwhile.
+The next `mmap` waits to write, and every later page fault in a system call waits behind it. That is harmless at 4 ms a page. This machine's host had become short of memory:
+
+| Making 2 MiB resident, in ms | Median | Worst |
+|---|--:|--:|
+| Small pages, six processes at once | 1.3 | 9 |
+| A huge page, one process | 5.8 | 82 |
+| Six at once | 7 to 34 | 231 |
+| 48 at once | 0.2 to 9 | 742 |
+
+Most of that shows as the thread's own processor time, which tells it from a wait for a processor.
+
+### The options
+
+A script started 24 `waybill dev` clusters side by side, over and over for 20 s, and read from each node for 1.5 s after "Ready". The options took turns.
+
+| | Starts | The slowest start | The longest read | Starts with a read over 0.5 s |
+|---|--:|--:|--:|--:|
+| As it was (`ae0d34b`) | 837 | 8.9 s | 2.37 s | 25 |
+| No huge pages at all | 267 | 2.7 s | 0.18 s | 0 |
+| **None for 10 minutes, once one has cost 20 ms** | 529 | 3.7 s | 0.64 s | 1 |
+
+Doing without would cost a healthy machine [13% more CPU](#huge-pages). We did not build two others:
+
+- **Touching the page from Go.** That takes a narrower lock, but a collection could not stop that goroutine, and would stop all the others while it waited.
+- **Small pages until a node is busy.** That moves the stall to the moment when it is.
+
+The gain is not only at the start. `bench/trial 160000 10s` carried 166,000 writes a second on that host, and `ae0d34b` 99,000 just after. With no huge pages it had carried 164,000, against 83,000.
+Another run of `ae0d34b` carried 150,000, as the host comes and goes. All five had a p99 of over 0.5 s: it was short of processors too.
+
+### The price, and what is left
+
+- The first slow page still stops the node, once in 10 minutes. In the worst case above, that is within a lease.
+- One slow page on a healthy machine leaves whatever the node touches in the next 10 minutes in small pages, until the kernel has merged them.
+- Only the pages that we touch ahead are timed. Those that the kernel merges by itself are not.
+- We have no figure for the CPU that this costs a busy node whose host is only now and then slow. It is a suspect in [the audit's failed `outage`](runs/audits.md#findings).
+- The README's own failure never came again on demand, in 709 starts that followed its steps. So this cause fits the evidence, and is not proven. The test is unchanged.

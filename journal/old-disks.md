@@ -1,5 +1,8 @@
 # Old and empty disks
 
+Raft is safe only if a replica remembers what it promised, yet operators replace disks and restore old copies. We weighed treating every restart as suspect, which stops shards whenever one machine is dead and another restarts.
+We chose four cheaper checks, with which a node and its peers notice a disk that has gone back in time. With all four, none of 5,000 simulated runs gave a wrong answer. Without any one, at least 8 did.
+
 ## The problem
 
 Raft is safe only if a replica remembers its votes and what it acknowledged. Operators replace disks and restore

@@ -1,5 +1,8 @@
 # Links between nodes
 
+A link between nodes must tell a dead process from a cut network and from a slow receiver, as each needs another response. We compared leaving it to TCP, Linux's `TCP_USER_TIMEOUT`, and watching the kernel's own state of the connection.
+We chose the last. Traffic flows again 0.17 s after a cut heals, against 1.5 s with TCP alone, and unlike the socket option it does not drop a receiver that is only slow.
+
 ## The problem
 
 Raft repairs lost packets, so a link need not be reliable. It must be cheap, and
@@ -35,7 +38,7 @@ an answer, and resets the connection after half a second plus four round trips.
 Giving up is only half of it. A lost SYN is repeated after a second, so one dial
 at a time leaves the link dead for up to that long. A new attempt now starts
 every 250 ms beside those still waiting. The second comes after 20 ms, since
-[a dying process can drop a SYN](elections.md#why-the-news-was-late).
+[a dying process can drop a SYN](failover.md#why-the-news-was-late).
 
 **A wrong guess.** The first watchdog took one unanswered window probe for
 silence, and dropped a healthy, blocked receiver after 1.4 s. The kernel's

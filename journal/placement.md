@@ -1,5 +1,8 @@
 # Where replicas go
 
+A shard stops when two of its three nodes are down, so the choice of which nodes share shards decides how often that happens. We compared random placement, fixed triples, and overlapping small groups (*copysets*).
+We chose copysets. On 120 nodes, two failures stop some shard in 5% of cases against 48% for random placement, and each node has 6 peers and not 57, so its packets are fuller.
+
 ## Random against copysets
 
 A shard stops when two of its three nodes are down. So every pair of nodes that

@@ -1,5 +1,9 @@
 # The request id
 
+A shard must tell a new write from a retry, and a retry from one so old that its record is gone. We weighed random ids, Raft's sessions, RIFL's leases,
+and an id that holds the time of its first send. We chose the time: an old retry then shows its own age, and no client has to register.
+What decided it was a count: sessions would number about 103 million at Parcelwise's load, and up to 45% of writes would have to open one first.
+
 ## The problem
 
 An id must let a shard do three things: recognise a retry, keep a client's writes in

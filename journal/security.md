@@ -1,5 +1,9 @@
 # Security
 
+Whoever can write under a scanner's id can steal or cancel its writes, so access control is part of exactly-once. Nodes show each other certificates, and clients show signed tokens that name them.
+We measured the kinds of key, and what a flood of connections does. A new connection costs a node about half a millisecond, and resuming TLS sessions saves nothing, so nodes ration handshakes:
+beside 5,000 silent connections a scanner's write took 3 ms, where it had taken 400. The *lobby* here is that limiter.
+
 ## The problem
 
 Scanners connect over networks that nobody trusts, and they get lost. Whoever can send a write under a

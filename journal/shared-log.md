@@ -1,5 +1,8 @@
 # The shared log
 
+A node holds up to 2,000 Raft logs, and can't afford a sync for each, so they share one file. We compared keeping it in Pebble with plain files, and then eight ways of writing those.
+We chose plain files, reused and written with direct I/O. An entry costs 1 µs of CPU there against 7 to 9 in Pebble, and a sync of 60 kB costs 54 µs against 140 for a plain append.
+
 ## The problem
 
 All of a node's shards write to one log, so that one sync serves them all. A

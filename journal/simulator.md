@@ -1,5 +1,8 @@
 # The simulator: what it takes as the truth, and what made it find things
 
+The simulator runs a whole cluster in one goroutine, under faults that a seed picks. It could judge a run from outside, as a client would, or from inside, by watching what replicas apply. We chose inside, where each check is a look-up
+and fails at the moment of the wrong answer. A seed then costs 29 ms. The main lesson: random faults found only four bugs, and the other thirteen came after we planted bugs on purpose and asked why some got away.
+
 The core was written as a deterministic state machine so that it could be simulated. The questions left were
 how to judge a run, how to make runs cheap, and how to know that passing means anything.
 [The page on it](../docs/contributors/simulator.md) says how it works, and [bugs.md](bugs.md) what it found.

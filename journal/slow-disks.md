@@ -1,8 +1,12 @@
 # When all disks are slow
 
+A slow disk should only make writes slow. But when most disks took about a second to sync, shards stopped altogether, because every fixed time-out took slow for dead.
+We could let time-outs follow measured sync times, or have nodes flag themselves as slow and give such nodes longer. We built the flag. With syncs of up to 1.5 s, the longest simulated wait went from 28 s to 2.6.
+A *hand-over* here is Raft's leadership transfer.
+
 ## The problem
 
-Drills on a starved machine had [waited for minutes](coming-back.md#what-the-audit-found), and we had put that down to processors, twice. Then we counted one drill's answers by the second.
+Drills on a starved machine had [waited for minutes](outages.md#what-the-audit-found), and we had put that down to processors, twice. Then we counted one drill's answers by the second.
 For five seconds it answered almost nothing, while the drills beside it went on. Its nodes' logs showed all four saying, in turn, that their disks had stopped syncing.
 The worst drill of the last audit had 189 such lines.
 
@@ -41,7 +45,7 @@ These are simulated waits, as the median and the longest of 3,000 writes, with e
 | Raft's timers unchanged | 0.9, 2.3 s; 0 | 1.9, 6.8 s; 0 | 1.2, 9.2 s; 30 |
 
 The lasting back-off gains little here. We kept it because it ends that loop whatever made the successor late, but no test fails without it alone.
-[The audit](../docs/audit.md) has the figures for real processes.
+[The audit](runs/audits.md) has the figures for real processes.
 
 We did not build a limit that follows each node's own recent syncs. One slow disk among quick ones would then keep its shards, and slow all their writes.
 

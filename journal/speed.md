@@ -1,7 +1,11 @@
 # Speed: each bottleneck in turn
 
+The first working version cost about 240 µs of CPU a write, and passed 37,500 writes a second on 12 cores. This page follows the bottleneck from there, in order: the store, a goroutine for each connection,
+Raft's cost for each entry, and memory. Each step names what was tried and links to its own page. It ends at 35 to 50 µs and about 220,000 a second, with clients' packets as the largest cost.
+A *round* is one pass of a node over all its shards, and an entry *lingers* when it is held back so that more writes can join it.
+
 The number is acknowledged writes a second on 12 cores, with p99 at or under 50 ms. The
-final figures, with their commands, are in [bench/results](../bench/results/README.md).
+final figures, with their commands, are in [the runs on one machine](runs/one-machine.md).
 The figures here are the working ones that decided things: single runs of 15 to 24 s of
 `waybill bench --rate R --server-cpus 0-11`, with profiles from `/debug/pprof/profile`.
 "Busy" means a shared 32-core Xeon, where only CPU a write means anything. "Idle" means a
@@ -21,7 +25,7 @@ between nodes in place of quick heartbeats between replicas.
 
 ## 1. The store: 158 µs a write
 
-The commit tagged `baseline` is e4eaa77. On the idle machine it passes at 37,500 writes a second, with 240 to 249 µs
+The *baseline*, the first working version, is commit e4eaa77. On the idle machine it passes at 37,500 writes a second, with 240 to 249 µs
 a write and 470 MiB a node; a03dec3 passes at 120,000, with 77 µs and about 1,000 MiB.
 
 At the baseline, 60,000 a second, busy: Pebble's memtable took 24% of a node's CPU
@@ -108,7 +112,7 @@ passed for 15 s failed over minutes. Each part has its own page:
 | Change | Gain, in µs a write |
 |---|--:|
 | [Replicas do without the Raft library](steady-replicas.md) in the ordinary case, and entries linger half as long | about 12 |
-| [Heads leave Pebble's compactions](heads.md), and [the caches wait less for memory](memory.md) | about 5 |
+| [Heads leave Pebble's compactions](store.md#heads-packed-and-merged-in-tiers), and [the caches wait less for memory](memory.md) | about 5 |
 | [Huge pages](memory.md#huge-pages) | about 5 |
 | [Requests are decoded in place, and share packets](client-protocol.md) | 1 to 3 |
 

@@ -1,5 +1,9 @@
 # Steady replicas: Raft's ordinary case, without the library
 
+With 2,000 Raft groups, etcd's Raft library cost about 37 µs for each entry, a quarter of all CPU. We could merge groups, write a Raft of our own, or handle only the ordinary case
+ourselves and fall back to the library for the rest. We built the last: a **fast path** for one leader, fixed members and appends in order. A write went from 64 to 52 µs.
+This page calls a replica on the fast path *steady*, and falling back *waking*.
+
 ## The problem
 
 A shard sees about 100 writes a second, so most entries hold one write. The Raft library

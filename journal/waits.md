@@ -1,5 +1,9 @@
 # The longest waits
 
+Five kinds of fault made writes wait longer than their limits: a rolling restart, a lost zone, a partial cut, a node's return, and a full cut. We traced each, and most of our guesses were wrong.
+Two were the client's choice of node, one was a node that did not watch the owners that it forwarded to, and one was the backlog after the election. One we could not reproduce.
+On 30 nodes the longest of those that we repeated went from 3.5 s to 1.5.
+
 Five waits had missed their limits, and nobody knew why. We had a guess for most, and most guesses were wrong.
 Unless said otherwise the figures are single runs, before at `a1ee5a6`, on a machine that had much other work.
 
@@ -39,7 +43,7 @@ lease, and 5,000 clients would reconnect for nothing. Passing the call on throug
 ## A node's return: not reproduced
 
 We blamed 900 handshakes and all shards coming back at once, and meant to hand them back one by one. But on 12 nodes of one core each, with TLS,
-900 hub servers and a hot shard, a return cost 0.11 s. In the fleet's [record](../bench/fleet/results/last-fixes/seconds.csv)
+900 hub servers and a hot shard, a return cost 0.11 s. In the fleet's [record](runs/fleet/last-fixes/seconds.csv)
 the seconds after the return have a normal p99, and a few lone waits of 1.5 s: the mark of a partial cut, not of overload. That return followed
 a cut, and tunnels were known to come back late. So it was probably the wait above. That is an inference, and the hand-back is unchanged.
 
@@ -52,7 +56,7 @@ a cut, and tunnels were known to come back late. So it was probably the wait abo
 | One node is cut off from four | 2.18 s | 1.54 s |
 | A zone is cut off | 3.48 s | 1.12 s |
 
-On [twelve separate machines](../bench/fleet/results/twelve-again/audit.txt) the four took 1.20 s (frozen first), 0.20 s, 1.02 s and 1.14 s. On [120 slower ones](fleet.md#the-second-fleet) they took 1.45 s, 2.34 s, 1.24 s and 43 s.
+On [twelve separate machines](runs/fleet/twelve-again/audit.txt) the four took 1.20 s (frozen first), 0.20 s, 1.02 s and 1.14 s. On [120 slower ones](fleet.md#the-second-fleet) they took 1.45 s, 2.34 s, 1.24 s and 43 s.
 
 ## A two-way cut: the backlog
 
@@ -60,7 +64,7 @@ We looked for a slow election, and logged every change of role in ten cuts at 90
 about 0.1 s after the lease. The rest of the wait, up to 0.8 s, was two nodes working off what had piled up meanwhile. So the wait
 is a multiple of the lease, and only finding out sooner helps.
 
-A shorter lease would depose owners that are only slow: see [leases](leases.md). But a paused or overloaded process still has a kernel that
+A shorter lease would depose owners that are only slow: see [leases](failover.md). But a paused or overloaded process still has a kernel that
 acknowledges packets, and a machine that is cut off or dead has not. Links already gave up after half a second of such silence. Now they dial once
 more, and if that too gets no answer in 0.1 s, the lease ends (`53b4388`). Pauses keep their whole second.
 

@@ -1,9 +1,19 @@
 # Faults and long runs on one machine
 
+A diary of drills and long runs on one large machine. With room to spare, a crash cost 0.2 s and a silent fault under 1.5 s, and memory stayed level.
+
+## At 15bf6d6
+
+An outside review ran each drill once on a quiet machine, at 85,000 writes a second (22,000 on 3 cores for the two overloads). `failover`, `storm`, `zombie`, `overload` and `crude` met every target.
+`disks --seed 88002` failed: its repairs took 11, 18, 34, 48 and 62 s as the data grew, the sixth passed 90 s at about 30 million writes, and two writes waited over 10 s.
+`outage --seed 50328` passed three times, 6.5 to 7.0 s beyond the outage, in turn with 8eec929 (7.6 to 8.3 s). So [the failure that an audit had seen](audits.md#findings) was no regression.
+
+## Earlier
+
 Three nodes on 12 cores of a 32-core Xeon virtual machine, with 2,000 shards and 6,000
 clients. Light work ran on its other cores. The machine passes at about 220,000 writes a second,
 so 110,000 is half of that. Each figure is one run, at a9c831f unless another commit is named.
-[The audit](../../docs/audit.md) has later runs of the scenarios, and what they missed.
+[The audit](audits.md) has later runs of the scenarios, and what they missed.
 None on this page had a wrong answer, and each drill's audit kept all its promises.
 
     FULL="--rate 110000 --shards 2000 --clients 6000 --window 1m --node-cpus 10-21 --load-cpus 22-31"
@@ -25,7 +35,7 @@ None on this page had a wrong answer, and each drill's audit kept all its promis
 | A cut of only the connections that the node makes | 2 s | 1.31 s |
 | A stalled disk | 2 s | 1.16 s |
 
-![Waits during that run](failover.svg)
+![Waits during that run](one-machine/failover.svg)
 
 Two nodes can barely carry this rate with a backlog, so after a silent fault p99 stayed over 71 ms for up to 5.6 s.
 A run at 5,000 a second with `--seed 7116`, beside other work, once waited 1.04 s after the kill: the disk that all three nodes share had stalled.
@@ -50,18 +60,18 @@ At 6e2c4a8: nine nodes, 16,000 writes a second, one zone cut off (then from clie
 No owner lost its lease, 7,900 writes a second got through, and the backlog was gone a second later. The longest wait was 6.6 s.
 
 With the nodes squeezed onto two cores instead, they applied 42,000 of 80,000 writes a second and kept their leases. **On one core they applied 3,400 and 12,500
-of 30,000 in two runs**, and some leases lapsed in the first. [The journal](../../journal/full-links.md) has the commands.
+of 30,000 in two runs**, and some leases lapsed in the first. [The journal](../full-links.md) has the commands.
 
 ## Clocks, on twelve machines
 
-Twelve two-core virtual machines in 3 zones, with TLS and tokens, at 24,000 writes a second ([the commands](../../docs/operators/fleet.md#run-it-yourself)).
+Twelve two-core virtual machines in 3 zones, with TLS and tokens, at 24,000 writes a second ([the commands](../../bench/fleet/README.md)).
 With `date -s`, one node's wall clock was set an hour ahead and one load machine's a day ahead. After 15 s they were set as far behind,
 for 27 s, during which all scanners reconnected.
 
 | | Longest wait, ahead | Behind | Writes refused |
 |---|--:|--:|--:|
-| [At e20e0fc](../fleet/results/twelve-again/audit.txt) | 0.08 s | 0.97 s | **192**: the slow node took a new token for one from the future |
-| [With that fixed](../fleet/results/twelve-again/clocks-audit.txt), 9450248 | 0.07 s | 0.12 s | 0 of 1,733,875 |
+| [At e20e0fc](fleet/twelve-again/audit.txt) | 0.08 s | 0.97 s | **192**: the slow node took a new token for one from the future |
+| [With that fixed](fleet/twelve-again/clocks-audit.txt), 9450248 | 0.07 s | 0.12 s | 0 of 1,733,875 |
 
 Both audits kept all the promises that they exercised.
 
@@ -72,9 +82,9 @@ Both audits kept all the promises that they exercised.
 | `waybill drill --scenario storm $FULL` | 1.06 attempts a stranded write, and 2 at most. Other shards' p99 was 30 ms. Latency was normal 52 ms after the new owner started. |
 | `waybill bench --rate 660000 --crude 1 --server-cpus 10-21 --load-cpus 0-9,22-31` | 281,000 a second applied, in 1.5 GiB a node, with 9.5 attempts a write. The generator filled its 20 cores and ran up to 16 s late. |
 
-That `bench` run had `--duration 20s --window 1m`. To keep the generator from limiting the storm, [the audit](../../docs/audit.md#the-runs) gives the nodes only 3 cores, which pass at 55,000 a second.
+That `bench` run had `--duration 20s --window 1m`. To keep the generator from limiting the storm, [the audit](audits.md#the-runs) gives the nodes only 3 cores, which pass at 55,000 a second.
 At 488f306, with three times that offered by crude clients, two runs applied 101 and 102% of it and no shard changed its term.
-[The journal](../../journal/overload.md) has the earlier figures, which missed 80%.
+[The journal](../storms.md#overload-that-feeds-itself) has the earlier figures, which missed 80%.
 
 ## Ten minutes, and ten windows
 
@@ -113,13 +123,13 @@ copied 4,425 replicas, leaving 477 to 525 on each. Shrinking to 6 took 41 s and 
 leaving 997 to 1,003. Exactly even would take 4,500 and 3,000. Over the whole run p99 was 79 ms,
 and the longest wait on a clean link 0.41 s.
 
-[With brisker moves](../../journal/waits.md), on 22 cores and for 85 s, growing took 30 s and shrinking 15 s. p99 was 44 ms and the longest wait 0.20 s.
+[With brisker moves](../waits.md), on 22 cores and for 85 s, growing took 30 s and shrinking 15 s. p99 was 44 ms and the longest wait 0.20 s.
 Two earlier runs, with 8 moves at a time and a disk that other work kept saturated, had a p99 of 168 and 195 ms.
 
 At b00e9f7, `bench/grow-and-shrink 110000 85s` on all 32 cores grew in 31 s and shrank in 14 s, copying 4,425 and 2,947 replicas.
 **p99 was 100.2 ms, against a target of 100**, and the longest wait 0.35 s.
 
-After [the work on the tail](../../journal/hot-shard.md), `GOMAXPROCS=6 bench/grow-and-shrink 110000 85s` is better in most pairs, but **has no margin**.
+After [the work on the tail](../hot-shard.md), `GOMAXPROCS=6 bench/grow-and-shrink 110000 85s` is better in most pairs, but **has no margin**.
 The two commits ran alternately. No answer was wrong in any run.
 
 | p99 in ms | 15579f1 | 531ab96 |

@@ -1,4 +1,21 @@
-# Results
+# Runs on one machine
+
+A diary of the measurements of speed on one large machine, the newest first. The *baseline* is the first working version, commit e4eaa77.
+A write went from about 240 µs of CPU there to about 50, and the best rate from about 40,000 a second to about 200,000. Batched PostgreSQL stayed a little ahead.
+
+## At 15bf6d6
+
+An outside review ran `bench/compare` on a quiet 32-core machine, with three trials a system, three times in turn with the baseline. Searches this short are coarse.
+
+| Best rate at p99 ≤ 50 ms | Run 1 | Run 2 | Run 3 | CPU µs a write, near 200,000 |
+|---|--:|--:|--:|--:|
+| Waybill | 158,000 | 208,000 | 110,000 | 49 to 53 |
+| PostgreSQL, fed batches | 201,000 | 241,000 | 201,000 | 42 to 46 |
+| NATS JetStream | 79,000 | 86,000 | 42,000 | |
+| The baseline | 40,000 | 40,000 | 50,000 | |
+| Seconds that the cores waited for their host | 113 | 2 | 48 | |
+
+## Up to 8eec929
 
 Measured on 32-core AMD EPYC virtual machines: 3 nodes and 2,000 shards on cores 0-11, and the load on the rest.
 No run gave a wrong answer. Every run of this series is here, except a warm-up of 3 s on each of three fresh machines.
@@ -30,13 +47,13 @@ The host was faster in this half hour than it had been two hours before, for the
 
     bench/compare --json --trials 4 --budget 8m --start waybill=180000,postgres=215000,nats=75000,etcd=39000
 
-[Its trials](trials.txt) ([plot](latency.svg)) gave Waybill 259,382 writes a second, PostgreSQL 309,742, NATS JetStream 108,000 and etcd 56,020. Each failed at a fifth more, and no search was finished.
+[Its trials](one-machine/trials.txt) ([plot](one-machine/latency.svg)) gave Waybill 259,382 writes a second, PostgreSQL 309,742, NATS JetStream 108,000 and etcd 56,020. Each failed at a fifth more, and no search was finished.
 
-Three times in turn, `bench/best 40000 2 10s` ran with the tag `baseline`, and `bench/best 178571 2 10s` with 8eec929. Neither reached a rate that fails.
+Three times in turn, `bench/best 40000 2 10s` ran with the baseline, and `bench/best 178571 2 10s` with 8eec929. Neither reached a rate that fails.
 
 | | p99 | p99.9 | CPU |
 |---|---|---|---|
-| `baseline` at 44,800 | 20.0, 20.7, 21.1 | 34.3, 36.3, 38.5 | 204, 210, 197 |
+| The baseline at 44,800 | 20.0, 20.7, 21.1 | 34.3, 36.3, 38.5 | 204, 210, 197 |
 | 8eec929 at 199,999 | 19.9, 17.8, 24.8 | 28.0, 27.0, 33.1 | 43, 43, 46 |
 
 | `bench/trial`, one run each | p50 | p99 | p99.9 | Max | CPU | Memory |
@@ -56,14 +73,14 @@ These ran on a 32-core Xeon virtual machine, where a write costs less than on th
 |---|---|---|---|--:|
 | `200000 10m --window 1m --churn 50` | 30.2 | 74.0 | 44.6 | 1,329; 1,413 at the peak |
 | `220000 15s` | 46.9, 35.3, 34.3 | 92.9, 66.4, 65.1 | 39 to 41 | 1,055 |
-| `44800 15s`, with the tag `baseline` | 23.7, 23.2, 20.3 | 37.4, 41.4, 31.1 | 204 to 210 | 464 |
+| `44800 15s`, with the baseline | 23.7, 23.2, 20.3 | 37.4, 41.4, 31.1 | 204 to 210 | 464 |
 | `100000 20s` | 12.4 | 20.4 | 53.0 | 1,027 |
 
 No higher rate was tried for either. In the ten minutes no shard changed its owner or term, and the longest wait was 0.32 s.
 
 ## At 488f306
 
-488f306 alternated with the tag `baseline`:
+488f306 alternated with the baseline:
 
     WAYBILL=../baseline/bin/waybill bench/best 40000 2 15s
     bench/best 178571 2 15s
@@ -86,15 +103,15 @@ That is 4 to 5 times the rate, though four of the six searches ended without fin
 | `370000 15s --scanners 0 --hubs 64 --bad-links 0 --reads 0` | 47.6 | **426** | 467 | 524 | 28.1 | 1,058 | 21 |
 
 The last row was then run alternately with 4893a6e, whose p99 was 469, 64.8 and 70.8. That of 488f306 was 45.6, 63.6 and 34.4.
-[The journal](../../journal/overload.md#memory-that-would-not-level-off) has such runs of the standard load, where a node needs about 340 MiB less than it did.
+[The journal](../storms.md#memory-that-would-not-level-off) has such runs of the standard load, where a node needs about 340 MiB less than it did.
 
     bench/compare --json --trials 4 --budget 8m --start waybill=190000,postgres=230000,nats=72000,etcd=40000
 
-[Its trials](trials-488f306.txt) (30 s waited) gave Waybill 190,186 writes a second, PostgreSQL 210,760, NATS JetStream 75,328 and etcd 38,278.
+[Its trials](one-machine/trials-488f306.txt) (30 s waited) gave Waybill 190,186 writes a second, PostgreSQL 210,760, NATS JetStream 75,328 and etcd 38,278.
 
 ## At 3ef2e05 and 3fe590b
 
-3ef2e05 differs from 3fe590b only in the name of one file of the log, and a check when it is opened. Each alternated with the tag `baseline`:
+3ef2e05 differs from 3fe590b only in the name of one file of the log, and a check when it is opened. Each alternated with the baseline:
 
     WAYBILL=../baseline/bin/waybill bench/best 40000 2 15s      # from 44800 beside 3fe590b
     bench/best 178571 2 15s                                     # from 200000 at 3fe590b
@@ -128,7 +145,7 @@ With 64 clients, 3fe590b passed 330,000 and 369,600. **Below the best rate a wri
 
     bench/compare --json --trials 4 --budget 8m --start waybill=185000,postgres=215000,nats=80000,etcd=40000
 
-| Writes/s | [At 3ef2e05](trials-3ef2e05.txt), 36 s waited | [At 3fe590b](trials-3fe590b.txt), 8 s waited |
+| Writes/s | [At 3ef2e05](one-machine/trials-3ef2e05.txt), 36 s waited | [At 3fe590b](one-machine/trials-3fe590b.txt), 8 s waited |
 |---|--:|--:|
 | Waybill | 185,021 | 191,523 |
 | PostgreSQL, in batches of up to 500 | 247,037 | 229,545 |
@@ -140,7 +157,7 @@ At 3fe590b, `COLD_RATE=140000 bench/small-memory 140000` gave a p99 of 34.2 for 
 ## A hot shard, and later pacing
 
 15579f1 and 531ab96 ran alternately, three times each. The tables below this one are all from before
-[these changes](../../journal/hot-shard.md). Each cell has the three runs' p99, in order.
+[these changes](../hot-shard.md). Each cell has the three runs' p99, in order.
 
 | `bench/trial` | 15579f1 | 531ab96 | CPU at 15579f1 | CPU at 531ab96 |
 |---|---|---|--:|--:|
@@ -159,7 +176,7 @@ On a shared Xeon, where a write costs less, one run of `250000 75s` at 531ab96 h
 
 ## Against the baseline
 
-The tag `baseline` is e4eaa77. Build it elsewhere. The two ran alternately, in this order:
+Build the baseline, e4eaa77, elsewhere. The two ran alternately, in this order:
 
     WAYBILL=../baseline/bin/waybill bench/best 40000 2 15s
     bench/best 200000 2 15s
@@ -183,7 +200,7 @@ nothing passed. The baseline had a p99 of 57 to 1,119 at 31,887 to 40,000 writes
 
     bench/compare --json --trials 4 --budget 8m --start waybill=190000,postgres=216000,nats=55000,etcd=42000
 
-| System | [At 9ce6f5e](trials-9ce6f5e.txt), 10 s waited | p99 | CPU | [At 8df7807](trials-crowded.txt), 273 s waited |
+| System | [At 9ce6f5e](one-machine/trials-9ce6f5e.txt), 10 s waited | p99 | CPU | [At 8df7807](one-machine/trials-crowded.txt), 273 s waited |
 |---|--:|--:|--:|--:|
 | Waybill | 217,992 | 46.2 | 48 | 131,863 |
 | PostgreSQL, in batches of up to 500 | 188,749 | 42.0 | 50 | 236,482 |
@@ -192,7 +209,7 @@ nothing passed. The baseline had a p99 of 57 to 1,119 at 31,887 to 40,000 writes
 
 Waybill and batched PostgreSQL each won one of these two runs.
 NATS's search at 9ce6f5e ran out of trials, so its best may be higher; overloaded, it did 119,050. The run at 8df7807 had
-five trials each. [The jobs differ.](../README.md)
+five trials each. [The jobs differ.](../../bench/README.md)
 
 **Fed as the peers are,** by 64 clients with no bad links and no reads, Waybill passed every rate that was tried (a9c831f,
 6 s waited): 260,000 to 365,281, at p99 33 to 36. The last cost 25.6 µs a write.
