@@ -8,7 +8,7 @@ import (
 // Heartbeats share a link with all else. A node that sends more than the link
 // carries loses its leases, and if no other replica can take over, it gets them
 // back only to send the whole backlog again. So once a node is lost, what a link
-// has no room for (lease.Table.Room) stays with its shard, and the shard waits its turn.
+// has no room for (liveness.Table.Room) stays with its shard, and the shard waits its turn.
 
 const (
 	// minTurn is what a shard may begin to send in one turn, however many wait.

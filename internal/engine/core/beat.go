@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
 
@@ -13,7 +13,7 @@ const (
 	// beatsPerTick spreads the shards' ticks evenly over time.
 	beatsPerTick = int(shard.TickInterval / beat)
 	// A node at rest wakes only for its heartbeats, and takes several beats at once.
-	restingBeat = lease.Interval
+	restingBeat = timeout.Heartbeat
 )
 
 // beats keep to a grid, or slow rounds would stretch every timer that counts them.

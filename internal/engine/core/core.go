@@ -18,7 +18,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/clock"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -81,7 +81,7 @@ type Core struct {
 
 	now   clock.Now
 	clock *clock.Clock
-	peers *lease.Table
+	peers *liveness.Table
 	log   *wal.Log
 	// batch is for what the node logs as a whole.
 	batch raftlog.Batch

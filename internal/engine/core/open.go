@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/parcelwise/waybill/internal/engine/clock"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -15,7 +15,7 @@ import (
 
 // Open recovers a node from its store's checkpoint and the log after it.
 func Open(config Config) (*Core, error) {
-	marks := lease.Marks{}
+	marks := liveness.Marks{}
 	recovery := raftlog.NewRecovery(marks.Replay)
 	log, err := wal.Open(config.Log, config.Checkpoint.ReplayFrom, recovery.Replay)
 	if err != nil {
@@ -29,7 +29,7 @@ func Open(config Config) (*Core, error) {
 	return c, nil
 }
 
-func (c *Core) recover(recovery *raftlog.Recovery, marks lease.Marks) error {
+func (c *Core) recover(recovery *raftlog.Recovery, marks liveness.Marks) error {
 	config := &c.config
 	if len(config.Identity.Runs) == 0 && c.log.End() == 0 {
 		if err := c.found(); err != nil {
@@ -46,7 +46,7 @@ func (c *Core) recover(recovery *raftlog.Recovery, marks lease.Marks) error {
 
 	c.syncs = syncs{synced: end, requested: end}
 	c.storeJobs.restatedAt = config.Checkpoint.ReplayFrom
-	c.peers = lease.New(config.Self, config.Identity)
+	c.peers = liveness.New(config.Self, config.Identity)
 	c.peers.Restore(marks)
 	c.makeLanes()
 

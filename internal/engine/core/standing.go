@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
 
@@ -72,7 +73,7 @@ func (c *Core) updateStanding(wall uint64) {
 	s.congested = unsynced > maxUnsynced || c.config.Store.Buffered() > maxCheckpointsBehind*c.config.CheckpointSize
 
 	c.judgeDisk()
-	own := lease.Condition{
+	own := liveness.Condition{
 		Fit:     s.caution != shard.Holding && !c.syncs.stalled,
 		Slow:    c.now.Mono < c.syncs.slowUntil,
 		Ready:   len(s.awaited) == 0,
@@ -84,7 +85,7 @@ func (c *Core) updateStanding(wall uint64) {
 // settlesForTime reports whether a late reading of the time will do. A node that has had no prompt one
 // would otherwise never serve among overloaded peers. Its time may then be behind, by under half the window's grace.
 func (c *Core) settlesForTime(age time.Duration) bool {
-	return c.now.Cluster == 0 && c.hasWaited() && age > 0 && age < min(lease.Duration, c.layout.Window/30)
+	return c.now.Cluster == 0 && c.hasWaited() && age > 0 && age < min(timeout.Contact, c.layout.Window/30)
 }
 
 func (c *Core) hasWaited() bool {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
@@ -41,7 +41,7 @@ func FuzzRecovery(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, record []byte, index, term uint64) {
 		applied := raftlog.EntryID{Index: index, Term: term}
-		recovery := raftlog.NewRecovery(lease.Marks{}.Replay)
+		recovery := raftlog.NewRecovery(liveness.Marks{}.Replay)
 		var log *raftlog.Log
 		err := recovery.Replay(0, record)
 		if err == nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/clock"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -49,7 +49,7 @@ func newRig(t *testing.T) *rig {
 	id := identity.New()
 	r.NoError(id.Begin(1, 0))
 	r.env = route.Env{
-		Self: 1, Now: &clock.Now{Mono: time.Minute}, Peers: lease.New(1, id), Outbox: &r.outboxes[0],
+		Self: 1, Now: &clock.Now{Mono: time.Minute}, Peers: liveness.New(1, id), Outbox: &r.outboxes[0],
 		Map: &cluster.Map{Settings: cluster.Settings{Shards: 1}, Placements: []cluster.Placement{{Nodes: []cluster.NodeID{2, 3, 1}}}},
 	}
 	r.env.HasRoom = func(cluster.NodeID) bool { return !r.linksFull }
@@ -72,7 +72,7 @@ func (r *rig) wait(d time.Duration) {
 
 // sent takes all that was sent to a node, and returns the messages of one kind.
 func (r *rig) sent(to cluster.NodeID, kind wire.Kind) (messages []wire.Message) {
-	packet, err := wire.Unpack(wire.Pack(to, &lease.Heartbeat{}, &r.outboxes))
+	packet, err := wire.Unpack(wire.Pack(to, &liveness.Heartbeat{}, &r.outboxes))
 	r.NoError(err)
 	for section := codec.NewReader(packet.Sections[0]); section.More(); {
 		var m wire.Message

@@ -14,7 +14,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/clock"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -23,7 +23,7 @@ import (
 type Env struct {
 	Self   cluster.NodeID
 	Now    *clock.Now
-	Peers  *lease.Table
+	Peers  *liveness.Table
 	Map    *cluster.Map
 	Outbox *wire.Outbox
 	// FirstID is random, so that a reply meant for an earlier run of this node matches nothing.

@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
@@ -85,7 +85,7 @@ func (r *Replica) pollElection() {
 	}
 	if early := e.early; early != nil {
 		e.early = nil
-		if r.now()-e.earlyAt < lease.Duration {
+		if r.now()-e.earlyAt < timeout.Contact {
 			r.stepElection(early)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -14,7 +14,7 @@ import (
 // Env is what the replicas on one goroutine share.
 type Env struct {
 	Owners owner.Env
-	Peers  *lease.Table
+	Peers  *liveness.Table
 	Map    *cluster.Map
 	Store  interface {
 		Apply(shard uint32, data []byte)

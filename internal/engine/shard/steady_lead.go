@@ -162,7 +162,7 @@ func (l *steadyLead) reached() uint64 {
 // The library could do nothing for it, and would cost processors that may be short already.
 func (r *Replica) onlyBehind(f follower) bool {
 	peers, node := r.env.Peers, f.id.Node()
-	return r.sparesLinks() && peers.Live(node) && !peers.Echoed(node, r.steady.lead.tickedAt+TickInterval/2)
+	return r.sparesLinks() && peers.Live(node) && !peers.Acked(node, r.steady.lead.tickedAt+TickInterval/2)
 }
 
 // tickSteadyLead sends heartbeats. It returns false if anything has gone a whole tick unanswered.

@@ -8,14 +8,14 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
 const peer = 2
 
-func pack(heartbeat *lease.Heartbeat, messages []wire.Message) []byte {
+func pack(heartbeat *liveness.Heartbeat, messages []wire.Message) []byte {
 	var outboxes [wire.Lanes]wire.Outbox
 	for _, m := range messages {
 		outboxes[wire.LaneOf(m.Shard)].Send(peer, &m)
@@ -23,7 +23,7 @@ func pack(heartbeat *lease.Heartbeat, messages []wire.Message) []byte {
 	return wire.Pack(peer, heartbeat, &outboxes)
 }
 
-func unpack(data []byte) (heartbeat lease.Heartbeat, messages []wire.Message, err error) {
+func unpack(data []byte) (heartbeat liveness.Heartbeat, messages []wire.Message, err error) {
 	packet, err := wire.Unpack(data)
 	for _, section := range packet.Sections {
 		for r := codec.NewReader(section); r.More() && err == nil; {
@@ -55,7 +55,7 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.LeadsNot, ID: 6, Term: 3},
 	} {
 		m.Shard = uint32(shard)
-		packet := pack(&lease.Heartbeat{Sent: 1, Watching: true}, []wire.Message{m, m})
+		packet := pack(&liveness.Heartbeat{Sent: 1, Watching: true}, []wire.Message{m, m})
 		_, messages, err := unpack(packet)
 		require.NoError(f, err)
 		require.Len(f, messages, 2)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 )
 
 const version = 2
@@ -61,7 +61,7 @@ func (o *Outbox) section(to cluster.NodeID) []byte {
 }
 
 // Pack returns a new packet for a node, and takes its messages out of the outboxes.
-func Pack(to cluster.NodeID, heartbeat *lease.Heartbeat, outboxes *[Lanes]Outbox) []byte {
+func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes *[Lanes]Outbox) []byte {
 	size := headerRoom
 	for lane := range outboxes {
 		if n := len(outboxes[lane].section(to)); n > 0 {
@@ -86,7 +86,7 @@ func Pack(to cluster.NodeID, heartbeat *lease.Heartbeat, outboxes *[Lanes]Outbox
 
 // Packet is a packet taken apart. Its sections share the packet's bytes.
 type Packet struct {
-	Heartbeat lease.Heartbeat
+	Heartbeat liveness.Heartbeat
 	Sections  [Lanes][]byte
 }
 
@@ -96,7 +96,7 @@ func Unpack(data []byte) (Packet, error) {
 	if got := r.Uint(); got != version {
 		return Packet{}, fmt.Errorf("a packet has version %d, and this node speaks %d", got, version)
 	}
-	packet := Packet{Heartbeat: lease.ReadHeartbeat(&r)}
+	packet := Packet{Heartbeat: liveness.ReadHeartbeat(&r)}
 	for r.More() {
 		lane := r.Uint()
 		if lane >= Lanes {

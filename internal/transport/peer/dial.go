@@ -11,12 +11,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-)
-
-const (
-	dialTimeout = time.Second
-	minRedial   = 20 * time.Millisecond
-	maxRedial   = 250 * time.Millisecond
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // dial opens a connection to a node and shakes hands on it.
@@ -33,7 +28,7 @@ func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, idle t
 		conn = tls.Client(conn, l.tlsFor(address))
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout.Dial)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { abort(conn) })
 	in, err := l.greet(conn, address, path, to)
@@ -74,12 +69,12 @@ func (l *Links) connect(ctx context.Context, address string) (net.Conn, error) {
 	}
 	first, decided := make(chan result), make(chan struct{})
 	var attempts sync.WaitGroup
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout.Dial)
 	defer attempts.Wait()
 	defer cancel()
 	defer close(decided)
 
-	for gap := minRedial; ; gap = maxRedial {
+	for gap := timeout.MinRedial; ; gap = timeout.MaxRedial {
 		attempts.Go(func() {
 			conn, err := dialer.DialContext(ctx, "tcp", address)
 			select {

@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
@@ -22,9 +21,7 @@ const (
 	protocol    = "waybill-peer/1"
 	packetsPath = "/peer/packets"
 	streamPath  = "/peer/stream"
-
-	handshakeTimeout = 2 * time.Second
-	maxAnswer        = 4 << 10
+	maxAnswer   = 4 << 10
 )
 
 // errRejected means that something answered, but would not be the peer.

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // Handler is told what other nodes do. Its methods are called concurrently.
@@ -90,7 +91,7 @@ func New(config Config) *Links {
 	l := &Links{
 		config:      config,
 		unusedAfter: time.Minute,
-		streamIdle:  30 * time.Second,
+		streamIdle:  timeout.Stuck,
 		streams:     make(chan struct{}, maxStreams),
 		warnings:    rate.NewLimiter(rate.Every(5*time.Second), 10),
 	}

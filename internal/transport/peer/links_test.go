@@ -19,6 +19,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 const patience = 30 * time.Second
@@ -286,7 +287,7 @@ func TestSlowReceiverKeepsItsLink(t *testing.T) {
 	link(t, a, b)
 	var accepted []uint64
 	// The receiver takes nothing for several times the silence allowed.
-	for number, end := uint64(0), time.Now().Add(4*maxSilence); time.Now().Before(end) || a.Stats().DroppedFull == 0; number++ {
+	for number, end := uint64(0), time.Now().Add(4*timeout.Silence); time.Now().Before(end) || a.Stats().DroppedFull == 0; number++ {
 		dropped := a.Stats().DroppedFull
 		a.Send(2, numberedPacket(number, 200<<10))
 		if a.Stats().DroppedFull == dropped {
@@ -326,7 +327,7 @@ func TestSlowReceiverKeepsItsLinkUnderATrickle(t *testing.T) {
 	a, b := w.start(t, 1), w.start(t, 2)
 	link(t, a, b)
 	var sent uint64
-	for end := time.Now().Add(6 * maxSilence); time.Now().Before(end); sent++ {
+	for end := time.Now().Add(6 * timeout.Silence); time.Now().Before(end); sent++ {
 		a.Send(2, numberedPacket(sent, 200))
 		time.Sleep(100 * time.Microsecond)
 	}

@@ -7,12 +7,10 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 const (
-	// writeIdle is how long a receiver may take nothing and keep its link.
-	writeIdle = 30 * time.Second
-
 	// complaintGap is the least time between two warnings about one node.
 	complaintGap = time.Minute
 	// startGrace is how long a node that was never reached may be taken to be starting.
@@ -88,7 +86,7 @@ func (o *outbound) run() {
 	}
 	for failures := 0; o.wanted(); failures++ {
 		began := time.Now()
-		conn, err := l.dial(l.ctx, o.node, packetsPath, writeIdle)
+		conn, err := l.dial(l.ctx, o.node, packetsPath, timeout.Stuck)
 		o.dropStale()
 		if err != nil {
 			o.failed(err)
@@ -97,7 +95,7 @@ func (o *outbound) run() {
 			l.counters.connects.Add(1)
 			l.config.Handler.Relinked(o.node)
 			o.setSuspect(o.serve(conn) != errGoodbye)
-			if time.Since(began) > maxRedial {
+			if time.Since(began) > timeout.MaxRedial {
 				failures = 0
 			}
 		}
@@ -112,7 +110,7 @@ func redialGap(failures int) time.Duration {
 	if failures < 2 {
 		return 0
 	}
-	return min(minRedial<<min(failures-2, 10), maxRedial)
+	return min(timeout.MinRedial<<min(failures-2, 10), timeout.MaxRedial)
 }
 
 // wanted reports whether to dial again. If not, the goroutine must end.
@@ -146,7 +144,7 @@ func (o *outbound) confirm(s silence) {
 	if !known {
 		return
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, lastCall+2*s.roundTrip)
+	ctx, cancel := context.WithTimeout(l.ctx, timeout.LastCall+2*s.roundTrip)
 	defer cancel()
 	if conn, err := l.connect(ctx, address); err == nil {
 		abort(conn)

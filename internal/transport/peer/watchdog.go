@@ -4,21 +4,11 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-const (
-	watchInterval = 100 * time.Millisecond
-
-	// maxSilence, plus a few round trips, is how long the other machine may
-	// owe an acknowledgement. It leaves TCP time for one retransmission.
-	maxSilence = 500 * time.Millisecond
-	// maxProbeGap is as rarely as TCP may ask a full receiver for room. If its
-	// word that it has room is lost, the link is dead until the next probe.
-	maxProbeGap = 2 * time.Second
-	// lastCall, plus two round trips, is how long a machine that fell silent has to
-	// answer a dial. That tells it from one connection's run of bad luck.
-	lastCall = 100 * time.Millisecond
-)
+const watchInterval = timeout.Heartbeat
 
 // silence is why the watchdog gave a connection up.
 type silence struct{ roundTrip time.Duration }
@@ -83,14 +73,14 @@ func (w *watchdog) check() {
 		return
 	}
 	switch {
-	case min(time.Since(w.armedAt), state.sinceAck) >= maxProbeGap+4*state.roundTrip:
+	case min(time.Since(w.armedAt), state.sinceAck) >= timeout.Dial+4*state.roundTrip:
 		w.giveUp(silence{state.roundTrip})
 		return
 	case !state.owed:
 		w.owedSince = time.Time{}
 	case w.owedSince.IsZero():
 		w.owedSince = time.Now()
-	case min(time.Since(w.owedSince), state.sinceAck) >= maxSilence+4*state.roundTrip:
+	case min(time.Since(w.owedSince), state.sinceAck) >= timeout.Silence+4*state.roundTrip:
 		w.giveUp(silence{state.roundTrip})
 		return
 	}

@@ -31,7 +31,7 @@ type option struct {
 }
 
 const (
-	shippedLease = "Duration = time.Second"
+	shippedLease = "Contact = time.Second"
 	afterBegin   = "c.makeLanes()"
 
 	skipsSlow                = " && !peers.Condition(preferred).Slow"
@@ -41,9 +41,8 @@ const (
 
 var options = []option{
 	{topic: "leases", name: "shipped"},
-	{"leases", "half-a-second", "engine/lease/lease.go", []string{shippedLease, "Duration = time.Second / 2"}},
-	{"leases", "two-seconds", "engine/lease/lease.go", []string{shippedLease, "Duration = 2 * time.Second"}},
-	{"leases", "only-fallback-timers", "engine/lease/lease.go", []string{shippedLease, "Duration = time.Hour", "t.peer(id).goneAt = now", ""}},
+	{"leases", "half-a-second", "base/timeout/timeout.go", []string{shippedLease, "Contact = time.Second / 2"}},
+	{"leases", "two-seconds", "base/timeout/timeout.go", []string{shippedLease, "Contact = 2 * time.Second"}},
 	{"leases", "early-pre-vote-dropped", "engine/shard/vote.go", []string{"e.early, e.earlyAt = m, r.now()", ""}},
 	{"leases", "quiet-shards-at-full-speed", "engine/shard/reign.go", []string{"reign.quietTicks%2 == 0", "true"}},
 	{"leases", "fallback-after-ten-ticks", "engine/shard/election.go", []string{"forgetTicks = 7", "forgetTicks = 10", "fallbackTicks = 9", "fallbackTicks = 10"}},

@@ -9,8 +9,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/core"
-	"github.com/parcelwise/waybill/internal/engine/lease"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -414,7 +414,7 @@ func TestLateWitnessOfAMendedDisk(t *testing.T) {
 		s.apply(witness)
 		// The next packet shows the victim's latest mark, which the witness has not logged.
 		witness.stall(forGood)
-		s.runFor(2 * lease.Interval)
+		s.runFor(2 * timeout.Heartbeat)
 		late := core.Packet{From: witness.id, Data: s.network[witness.id][victim.id].last}
 		witness.stop(powerCut)
 		witness.stalledUntil = 0

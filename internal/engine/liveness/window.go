@@ -1,4 +1,4 @@
-package lease
+package liveness
 
 import (
 	"math"
@@ -17,23 +17,23 @@ const (
 	// maxWindow is where a window starts, and stays until a link shows that it is full.
 	maxWindow = 16 << 20
 	// packetsPerWindow keeps a window from going in one packet. The peer's would
-	// too, and each link would stand idle while its echo came by the other.
+	// too, and each link would stand idle while its acknowledgement came by the other.
 	packetsPerWindow = 4
-	// maxUnechoed bounds the packets that are told apart. Later ones are counted together.
-	maxUnechoed = 1024
+	// maxUnacked bounds the packets that are told apart. Later ones are counted together.
+	maxUnacked = 1024
 	// The rates of two clocks differ by less than one part in maxDrift.
 	maxDrift = 1000
 )
 
-// window is how many bytes may be on their way to a peer without making its echoes late.
+// window is how many bytes may be on their way to a peer without making its acknowledgements late.
 //
 // It answers only to the time that packets spend on the way there. A queue on the
 // way back is the peer's to cure. And slow rounds, at either end, mean that a
 // processor is short, which holding finished work back would only make worse.
 type window struct {
 	size int
-	// unechoed has the packets on their way, oldest first, and inFlight their bytes.
-	unechoed []sentPacket
+	// unacked has the packets on their way, oldest first, and inFlight their bytes.
+	unacked  []sentPacket
 	inFlight int
 	// distance is the quickest round trip so far, which no queue is to blame for.
 	distance time.Duration
@@ -52,48 +52,48 @@ func newWindow() window { return window{size: maxWindow} }
 
 func (w *window) sent(size int, now time.Duration) {
 	w.inFlight += size
-	if len(w.unechoed) == maxUnechoed {
-		size += w.unechoed[maxUnechoed-1].size
-		w.unechoed = w.unechoed[:maxUnechoed-1]
+	if len(w.unacked) == maxUnacked {
+		size += w.unacked[maxUnacked-1].size
+		w.unacked = w.unacked[:maxUnacked-1]
 	}
-	w.unechoed = append(w.unechoed, sentPacket{at: now, size: size, inFlight: w.inFlight})
+	w.unacked = append(w.unacked, sentPacket{at: now, size: size, inFlight: w.inFlight})
 }
 
 // roundBegins notes that the last round's packet has left.
 func (w *window) roundBegins(now time.Duration) {
-	if n := len(w.unechoed); n > 0 && w.unechoed[n-1].left == 0 {
-		w.unechoed[n-1].left = now
+	if n := len(w.unacked); n > 0 && w.unacked[n-1].left == 0 {
+		w.unacked[n-1].left = now
 	}
 }
 
-// heard takes a heartbeat's times. Packets up to the echoed one have arrived, or never will.
-func (w *window) heard(theirSent, echo, now time.Duration) {
+// heard takes a heartbeat's times. Packets up to the acknowledged one have arrived, or never will.
+func (w *window) heard(theirSent, ack, now time.Duration) {
 	if w.heardAt == 0 {
 		w.lag = now - theirSent
 	}
 	w.lag, w.heardAt = min(now-theirSent, w.lag+(now-w.heardAt)/maxDrift), now
 
 	count, size := 0, 0
-	for ; count < len(w.unechoed) && w.unechoed[count].at <= echo; count++ {
-		size += w.unechoed[count].size
+	for ; count < len(w.unacked) && w.unacked[count].at <= ack; count++ {
+		size += w.unacked[count].size
 	}
 	if count == 0 {
 		return
 	}
-	echoed := w.unechoed[count-1]
-	w.unechoed = slices.Delete(w.unechoed, 0, count)
+	acked := w.unacked[count-1]
+	w.unacked = slices.Delete(w.unacked, 0, count)
 	w.inFlight -= size
-	if trip := now - echoed.at; w.distance == 0 || trip < w.distance {
-		w.distance = min(trip, promptEcho)
+	if trip := now - acked.at; w.distance == 0 || trip < w.distance {
+		w.distance = min(trip, promptAck)
 	}
 
 	// The next packet had been on its way for this long when the peer still lacked it.
 	var delay time.Duration
-	if len(w.unechoed) > 0 && w.unechoed[0].left != 0 {
-		delay = theirSent + w.lag - w.unechoed[0].left
+	if len(w.unacked) > 0 && w.unacked[0].left != 0 {
+		delay = theirSent + w.lag - w.unacked[0].left
 	}
 	if allowed := w.distance + queueTime; delay > allowed {
-		w.size = min(w.size, minWindow+int(float64(echoed.inFlight)*float64(allowed)/float64(delay)))
+		w.size = min(w.size, minWindow+int(float64(acked.inFlight)*float64(allowed)/float64(delay)))
 	} else {
 		// Other pairs of nodes may share the link, so it grows by only half in a round trip.
 		w.size = min(w.size+size/2, maxWindow)

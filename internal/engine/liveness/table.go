@@ -1,9 +1,9 @@
-// Package lease tracks which nodes are live, from heartbeats between pairs of nodes.
+// Package liveness tracks which nodes are live, from heartbeats between pairs of nodes.
 //
 // An owner holds its lease while it and a majority of its shard are
 // live. The lease says who may accept work and when a successor may stand. It
 // decides no answer: the Raft term is the fence, so a wrong guess here only costs time.
-package lease
+package liveness
 
 import (
 	"cmp"
@@ -11,23 +11,19 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 const (
-	// Interval is how often a node sends something to each peer that watches it.
-	Interval = 100 * time.Millisecond
-	// Duration is how long contact lasts, from when we sent the heartbeat that was
-	// echoed. Packets that sat in a queue therefore prove nothing.
-	Duration = time.Second
-	// promptEcho is the oldest echo that shows a peer to be keeping up, and its clock reading to be fresh.
-	promptEcho = 300 * time.Millisecond
+	// promptAck is the oldest acknowledgement that shows a peer to be keeping up, and its clock reading to be fresh.
+	promptAck = 300 * time.Millisecond
 	// A node that has not been live for lostTime is lost. If the fault were in
 	// our own links, our other leases would have lapsed by then too.
-	lostTime = Duration
-	// maxLateness is how old echoes may get, while nodes are missing, before contact ends all the same.
-	maxLateness = 4 * Duration
-	// A suspect that echoes nothing for suspectTime is down. It is forgotten
+	lostTime = timeout.Contact
+	// maxLateness is how old acknowledgements may get, while nodes are missing, before contact ends all the same.
+	maxLateness = 4 * timeout.Contact
+	// A suspect that acknowledges nothing for suspectTime is down. It is forgotten
 	// once nobody has had a use for it for suspectMemory.
 	suspectTime   = 500 * time.Millisecond
 	suspectMemory = 10 * time.Second
@@ -44,10 +40,10 @@ type peer struct {
 	cleared  identity.Mark
 	answered bool
 
-	// theirSent is the latest Sent from the witnessed boot, and echo their latest Echo.
-	theirSent, echo time.Duration
-	// echoedAt is when echo last moved on.
-	echoedAt   time.Duration
+	// theirSent is the latest Sent from the witnessed boot, and ack their latest Ack.
+	theirSent, ack time.Duration
+	// ackedAt is when ack last moved on.
+	ackedAt    time.Duration
 	condition  Condition
 	goneAt     time.Duration
 	relinkedAt time.Duration
@@ -110,7 +106,7 @@ func (t *Table) Watch(nodes []cluster.NodeID) {
 	}
 }
 
-// Suspect watches a node until it echoes something sent from now on. Most nodes
+// Suspect watches a node until it acknowledges something sent from now on. Most nodes
 // that we forward to share no shard with us, and are not watched otherwise.
 func (t *Table) Suspect(id cluster.NodeID) {
 	p := t.peer(id)
@@ -142,16 +138,16 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 	}
 	p.answered = true
 	if h.Watching {
-		p.watchesUntil = now + Duration
+		p.watchesUntil = now + timeout.Contact
 	}
 
 	if !h.Mark.SameBoot(p.witnessed) {
-		p.owed = p.owed || now-p.lastSent >= Interval/10 || h.Cleared == p.witnessed
+		p.owed = p.owed || now-p.lastSent >= timeout.Heartbeat/10 || h.Cleared == p.witnessed
 		if h.Cleared != p.witnessed {
 			return Receipt{}, nil
 		}
 		p.witnessed, p.unlogged = h.Mark, true
-		p.theirSent, p.echo, p.window = 0, 0, newWindow()
+		p.theirSent, p.ack, p.window = 0, 0, newWindow()
 	}
 	if h.Mark.Position > p.witnessed.Position {
 		p.witnessed.Position, p.unlogged = h.Mark.Position, true
@@ -159,23 +155,23 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 	if h.Sent > p.theirSent {
 		p.theirSent, p.condition = h.Sent, h.Condition
 	}
-	if !knowsUs || h.Echo == 0 {
+	if !knowsUs || h.Ack == 0 {
 		return Receipt{Trusted: true}, nil
 	}
-	if p.echo == 0 {
+	if p.ack == 0 {
 		// The peer is waiting for the same proof.
 		p.owed = true
 	}
-	if h.Echo > p.echo {
-		p.echo, p.echoedAt = h.Echo, now
+	if h.Ack > p.ack {
+		p.ack, p.ackedAt = h.Ack, now
 	}
-	p.window.heard(h.Sent, h.Echo, now)
-	age := now - h.Echo
-	return Receipt{Trusted: true, Prompt: age < promptEcho, Age: age}, nil
+	p.window.heard(h.Sent, h.Ack, now)
+	age := now - h.Ack
+	return Receipt{Trusted: true, Prompt: age < promptAck, Age: age}, nil
 }
 
 // Gone ends contact with a node whose process has ended, or whose machine has
-// fallen silent. Only an echo of something sent after now brings it back.
+// fallen silent. Only an acknowledgement of something sent after now brings it back.
 func (t *Table) Gone(id cluster.NodeID, now time.Duration) {
 	t.peer(id).goneAt = now
 }
@@ -201,10 +197,10 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 	bearWith := t.anyLost || t.anyBehind
 	t.anyLost, t.anyBehind = false, !own.Ready
 	for _, p := range t.peers {
-		if p.echo >= p.suspectedAt || now >= p.suspectedUntil {
+		if p.ack >= p.suspectedAt || now >= p.suspectedUntil {
 			p.suspectedAt = 0
 		}
-		inContact := p.echo > p.goneAt && (now < p.echo+Duration || bearWith && p.onlyLate(now))
+		inContact := p.ack > p.goneAt && (now < p.ack+timeout.Contact || bearWith && p.onlyLate(now))
 		live := inContact && p.condition.Fit
 		changed = changed || inContact != p.inContact || live != p.live
 		p.inContact = inContact
@@ -229,10 +225,10 @@ func (p *peer) setLive(live bool, now time.Duration) {
 	p.live = live
 }
 
-// onlyLate reports whether a peer's echoes are old, and yet have never stopped coming. It is
+// onlyLate reports whether a peer's acknowledgements are old, and yet have never stopped coming. It is
 // overloaded then, or its link is. While another is lost or catching up, nobody is likely to do better in its place.
 func (p *peer) onlyLate(now time.Duration) bool {
-	return p.inContact && now < p.echoedAt+Duration && now < p.echo+maxLateness
+	return p.inContact && now < p.ackedAt+timeout.Contact && now < p.ack+maxLateness
 }
 
 func (p *peer) lost(now time.Duration) bool { return now >= p.liveUntil+lostTime }
@@ -241,7 +237,7 @@ func (p *peer) lost(now time.Duration) bool { return now >= p.liveUntil+lostTime
 func (t *Table) Due(nodes []cluster.NodeID) []cluster.NodeID {
 	for _, p := range t.peers {
 		regular := p.watched || p.suspectedAt != 0 || t.now < p.watchesUntil
-		if p.owed || regular && (p.lastSent == 0 || t.now.Truncate(Interval) > p.lastSent) {
+		if p.owed || regular && (p.lastSent == 0 || t.now.Truncate(timeout.Heartbeat) > p.lastSent) {
 			nodes = append(nodes, p.id)
 		}
 	}
@@ -257,7 +253,7 @@ func (t *Table) Heartbeat(to cluster.NodeID, synced uint64) Heartbeat {
 		Witnessed: p.witnessed,
 		Cleared:   p.cleared,
 		Sent:      t.now,
-		Echo:      p.theirSent,
+		Ack:       p.theirSent,
 		Watching:  p.watched || p.suspectedAt != 0,
 		Condition: t.self.condition,
 	}

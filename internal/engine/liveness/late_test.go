@@ -1,11 +1,11 @@
-package lease_test
+package liveness_test
 
 import (
 	"testing"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // talkLate runs for a while, with a's packets queueing ever longer, up to a limit.
@@ -13,10 +13,10 @@ import (
 func (p *pair) talkLate(d, limit time.Duration) bool {
 	var queue [][]byte
 	lasted := true
-	for beat := range d / lease.Interval {
-		p.wait(lease.Interval)
+	for beat := range d / timeout.Heartbeat {
+		p.wait(timeout.Heartbeat)
 		queue = append(queue, p.a.heartbeat())
-		if beat%2 == 0 || time.Duration(len(queue))*lease.Interval > limit {
+		if beat%2 == 0 || time.Duration(len(queue))*timeout.Heartbeat > limit {
 			_, err := p.deliver(p.b, queue[0])
 			p.NoError(err)
 			queue = queue[1:]
@@ -35,28 +35,28 @@ func pairWithoutTheThird(t *testing.T) *pair {
 	return p
 }
 
-func TestLateEchoesEndContactWhileOthersCanTakeOver(t *testing.T) {
+func TestLateAcksEndContactWhileOthersCanTakeOver(t *testing.T) {
 	p := livePair(t)
 	p.False(p.talkLate(10*time.Second, 2*time.Second))
 }
 
-func TestLateEchoesKeepContactOnceANodeIsLost(t *testing.T) {
+func TestLateAcksKeepContactOnceANodeIsLost(t *testing.T) {
 	p := pairWithoutTheThird(t)
 	p.True(p.talkLate(10*time.Second, 2*time.Second))
 
-	for range lease.Duration / lease.Interval {
-		p.wait(lease.Interval)
+	for range timeout.Contact / timeout.Heartbeat {
+		p.wait(timeout.Heartbeat)
 		p.send(p.b, p.a)
 	}
 	p.False(p.a.InContact(2), "a one-way cut takes no longer to show")
 }
 
-func TestEchoesMayBeOnlySoLate(t *testing.T) {
+func TestAcksMayBeOnlySoLate(t *testing.T) {
 	p := pairWithoutTheThird(t)
 	p.False(p.talkLate(20*time.Second, 5*time.Second))
 }
 
-func TestLateEchoesKeepContactWhileANodeCatchesUp(t *testing.T) {
+func TestLateAcksKeepContactWhileANodeCatchesUp(t *testing.T) {
 	p := livePair(t)
 	p.b.own.Ready = false
 	p.talk()

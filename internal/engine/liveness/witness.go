@@ -1,4 +1,4 @@
-package lease
+package liveness
 
 import (
 	"github.com/parcelwise/waybill/internal/base/cluster"

@@ -1,4 +1,4 @@
-package lease
+package liveness
 
 import (
 	"testing"

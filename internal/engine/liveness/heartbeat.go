@@ -1,4 +1,4 @@
-package lease
+package liveness
 
 import (
 	"time"
@@ -17,9 +17,9 @@ type Heartbeat struct {
 	// Cleared is the last Witnessed that the sender got and lived up to.
 	Cleared identity.Mark
 
-	// Sent is the sender's monotonic time. Echo is the latest Sent that it got
+	// Sent is the sender's monotonic time. Ack is the latest Sent that it got
 	// from the boot in Witnessed, which shows that traffic flows both ways now.
-	Sent, Echo time.Duration
+	Sent, Ack time.Duration
 	// Watching asks for heartbeats in return.
 	Watching bool
 
@@ -67,7 +67,7 @@ func (h *Heartbeat) Append(buf []byte) []byte {
 	buf = h.Witnessed.Append(buf)
 	buf = h.Cleared.Append(buf)
 	buf = codec.AppendUint(buf, h.Sent)
-	buf = codec.AppendUint(buf, h.Echo)
+	buf = codec.AppendUint(buf, h.Ack)
 	buf = codec.AppendBool(buf, h.Watching)
 	buf = codec.AppendUint(buf, h.fitness())
 	buf = codec.AppendBool(buf, h.Ready)
@@ -84,7 +84,7 @@ func ReadHeartbeat(r *codec.Reader) Heartbeat {
 		Witnessed: identity.ReadMark(r),
 		Cleared:   identity.ReadMark(r),
 		Sent:      time.Duration(r.Uint()),
-		Echo:      time.Duration(r.Uint()),
+		Ack:       time.Duration(r.Uint()),
 		Watching:  r.Bool(),
 		Condition: readCondition(r),
 		Clock:     clock.Reading{Wall: r.Fixed(), Cluster: r.Fixed(), Logged: r.Fixed()},

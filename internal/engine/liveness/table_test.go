@@ -1,4 +1,4 @@
-package lease_test
+package liveness_test
 
 import (
 	"testing"
@@ -8,16 +8,17 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
-	"github.com/parcelwise/waybill/internal/engine/lease"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 type node struct {
-	*lease.Table
+	*liveness.Table
 	id     cluster.NodeID
 	disk   identity.Identity
 	synced uint64
-	own    lease.Condition
+	own    liveness.Condition
 }
 
 // pair is nodes 1 and 2, which watch each other.
@@ -39,7 +40,7 @@ func newPair(t *testing.T) *pair {
 func (p *pair) boot(n *node) {
 	p.boots++
 	p.NoError(n.disk.Begin(p.boots, n.synced))
-	n.Table, n.own = lease.New(n.id, &n.disk), lease.Condition{Fit: true, Ready: true}
+	n.Table, n.own = liveness.New(n.id, &n.disk), liveness.Condition{Fit: true, Ready: true}
 	n.Watch([]cluster.NodeID{3 - n.id})
 	p.wait(0)
 }
@@ -58,15 +59,15 @@ func (n *node) heartbeat() []byte {
 	return h.Append(nil)
 }
 
-func (p *pair) deliver(to *node, packet []byte) (lease.Receipt, error) {
+func (p *pair) deliver(to *node, packet []byte) (liveness.Receipt, error) {
 	r := codec.NewReader(packet)
-	h := lease.ReadHeartbeat(&r)
+	h := liveness.ReadHeartbeat(&r)
 	p.NoError(r.Err())
 	defer p.wait(0)
 	return to.Receive(3-to.id, &h, p.now)
 }
 
-func (p *pair) send(from, to *node) lease.Receipt {
+func (p *pair) send(from, to *node) liveness.Receipt {
 	receipt, err := p.deliver(to, from.heartbeat())
 	p.NoError(err)
 	return receipt
@@ -87,9 +88,9 @@ func livePair(t *testing.T) *pair {
 	return p
 }
 
-func TestContactLapsesALeaseAfterTheEchoedHeartbeat(t *testing.T) {
+func TestContactLapsesALeaseAfterTheAckedHeartbeat(t *testing.T) {
 	p := livePair(t)
-	p.wait(lease.Duration - 1)
+	p.wait(timeout.Contact - 1)
 	p.True(p.a.Live(2))
 	p.Equal(p.b.disk.Disk, p.a.Disk(2))
 
@@ -101,8 +102,8 @@ func TestContactLapsesALeaseAfterTheEchoedHeartbeat(t *testing.T) {
 
 func TestOneWayCutEndsContactOnBothSides(t *testing.T) {
 	p := livePair(t)
-	for range lease.Duration / lease.Interval {
-		p.wait(lease.Interval)
+	for range timeout.Contact / timeout.Heartbeat {
+		p.wait(timeout.Heartbeat)
 		p.send(p.a, p.b)
 	}
 	p.False(p.a.InContact(2))
@@ -150,7 +151,7 @@ func TestHeartbeatsAreDueOnceAnInterval(t *testing.T) {
 	p := livePair(t)
 	p.a.heartbeat()
 	p.Empty(p.a.Due(nil))
-	p.wait(lease.Interval)
+	p.wait(timeout.Heartbeat)
 	p.Equal([]cluster.NodeID{2}, p.a.Due(nil))
 }
 
@@ -168,7 +169,7 @@ func TestRollBackIsProvedByAWitnessThatHasItselfRestarted(t *testing.T) {
 	p := livePair(t)
 	p.b.synced = 900
 	p.talk()
-	marks := lease.Marks{}
+	marks := liveness.Marks{}
 	p.NoError(marks.Replay(p.a.AppendMarks(nil, false)))
 	p.Empty(p.a.AppendMarks(nil, false), "nothing has changed since")
 	p.boot(p.a)

@@ -1,4 +1,4 @@
-package lease
+package liveness
 
 import (
 	"time"
@@ -30,11 +30,11 @@ func (t *Table) LiveFor(id cluster.NodeID, d time.Duration) bool {
 	return p.live && t.now-p.liveSince >= d
 }
 
-// Prompt reports whether a peer has echoed something that we sent only a moment ago.
-func (t *Table) Prompt(id cluster.NodeID) bool { return t.now-t.lookUp(id).echo < promptEcho }
+// Prompt reports whether a peer has acknowledged something that we sent only a moment ago.
+func (t *Table) Prompt(id cluster.NodeID) bool { return t.now-t.lookUp(id).ack < promptAck }
 
-// Echoed reports whether a peer has had all that we sent it before a time.
-func (t *Table) Echoed(id cluster.NodeID, sent time.Duration) bool { return t.lookUp(id).echo >= sent }
+// Acked reports whether a peer has had all that we sent it before a time.
+func (t *Table) Acked(id cluster.NodeID, sent time.Duration) bool { return t.lookUp(id).ack >= sent }
 
 // Down reports whether a node is known not to be live. Of a node that we do not
 // watch or suspect, silence tells nothing.

@@ -1,0 +1,39 @@
+// Package timeout holds the time-outs, with the reason for each.
+//
+// None of them decides an answer: the Raft term is the fence, and completion
+// records make a resend harmless. One that is too short makes needless work, and
+// one that is too long makes writes wait. They are chosen so that, with room, a write
+// is answered within 0.25 s of a crash, 1.5 s of a silent fault and 10 s of a majority's return.
+package timeout
+
+import "time"
+
+// Between nodes.
+const (
+	// Heartbeat is how often a node sends something to each peer that watches it.
+	// Ten fit into Contact, so a few may be lost.
+	Heartbeat = 100 * time.Millisecond
+	// Contact is how long a peer counts as in contact, from when we sent the heartbeat that it
+	// acknowledged. It is the longest that leaves time for an election within 1.5 s.
+	Contact = time.Second
+)
+
+// A link between two nodes. These go by what the other machine's kernel
+// does, which answers for a process that is paused or overloaded.
+const (
+	// Silence, plus a few round trips, is how long that machine may owe TCP an
+	// acknowledgement. It leaves time for one retransmission.
+	Silence = 500 * time.Millisecond
+	// LastCall, plus two round trips, is how long it then has to answer a dial.
+	// That tells a silent machine from one connection's run of bad luck.
+	LastCall = 100 * time.Millisecond
+	// Dial bounds each step of making a link: connecting, and shaking hands. It is
+	// also as rarely as TCP may ask a full receiver for room before the link is made anew.
+	Dial = 2 * time.Second
+	// Redials begin MinRedial apart, as a refused dial is the news of a crash. They
+	// end MaxRedial apart, which is how long a healed cut may go unnoticed.
+	MinRedial, MaxRedial = 20 * time.Millisecond, 250 * time.Millisecond
+	// Stuck is how long a peer may take no byte of a link or a stream, and keep it.
+	// It outlasts any pause that a node is meant to wake from.
+	Stuck = 30 * time.Second
+)
