@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/route"
@@ -36,7 +37,7 @@ type lane struct {
 	// unsynced waits for the log, oldest first.
 	unsynced []unsynced
 	// spare is a delivered list, kept for its memory.
-	spare []shard.Unsynced
+	spare []consensus.Unsynced
 	// turn is set while one of the slots takes its turn on a full link.
 	turn turn
 	// wishes, loads and removals are left for the core.
@@ -65,7 +66,7 @@ type load struct {
 // unsynced has the responses that may go once the log is synced to end.
 type unsynced struct {
 	end       uint64
-	responses []shard.Unsynced
+	responses []consensus.Unsynced
 }
 
 func (c *Core) makeLanes() {
@@ -190,10 +191,10 @@ func (l *lane) flush() {
 		l.dirty[i].flush()
 	}
 	l.dirty = l.dirty[:0]
-	l.shards.Batch.Flush(c.log)
-	if responses := l.shards.Unsynced; len(responses) > 0 {
+	l.shards.Raft.Batch.Flush(c.log)
+	if responses := l.shards.Raft.Unsynced; len(responses) > 0 {
 		l.unsynced = append(l.unsynced, unsynced{end: c.log.End(), responses: responses})
-		l.shards.Unsynced, l.spare = l.spare, nil
+		l.shards.Raft.Unsynced, l.spare = l.spare, nil
 	}
 }
 
@@ -223,7 +224,7 @@ func (l *lane) deliverSynced() {
 	for l.hasSynced() {
 		for _, u := range l.unsynced[0].responses {
 			if u.Synced() {
-				l.core.slots[u.Replica.Summary().Shard].touch()
+				l.core.slots[u.Shard()].touch()
 			}
 		}
 		l.spare = emptied(l.unsynced[0].responses)

@@ -48,10 +48,10 @@ func (c *Core) Report() cluster.Report {
 // Stats are a node's figures. None is by shard or by client.
 type Stats struct {
 	// These count from the node's start.
-	Decided, Duplicates, HeadLoads, Finds      uint64
-	EntriesApplied, Elections, Reigns, Wakes   uint64
-	Forwards, Bounces, Parks, Merges, Searches uint64
-	SnapshotsSent, LogBytes                    uint64
+	Decided, Duplicates, HeadLoads, Finds            uint64
+	EntriesApplied, Elections, Ownerships, Fallbacks uint64
+	Forwards, Bounces, Parks, Merges, Searches       uint64
+	SnapshotsSent, LogBytes                          uint64
 
 	// These are as of now.
 	Replicas, Owned, Remembered, Parked, Backlogged, SnapshotsWaiting uint64
@@ -72,8 +72,8 @@ func (c *Core) Stats() Stats {
 		stats.Finds += owners.Finds
 		stats.EntriesApplied += shards.EntriesApplied
 		stats.Elections += shards.Elections
-		stats.Wakes += shards.Wakes
-		stats.Reigns += shards.Reigns
+		stats.Fallbacks += l.shards.Raft.Fallbacks
+		stats.Ownerships += shards.Ownerships
 		stats.Forwards += routes.Forwards
 		stats.Bounces += routes.Bounces
 		stats.Parks += routes.Parks

@@ -29,7 +29,7 @@ func (s *slot) start(summary shard.Summary, log *raftlog.Log) {
 	env := &s.lane.shards
 	if len(log.Unapplied()) == 0 {
 		// The shared log may know nothing of this log yet.
-		env.Batch.Restate(log)
+		env.Raft.Batch.Restate(log)
 	}
 	s.replica, s.lastReplica = shard.New(env, summary, log), summary.Replica
 	s.router.Local = s.replica

@@ -198,7 +198,7 @@ func (c *Core) Ready() error {
 // Trusted reports whether the node has found no reason to doubt its disk.
 func (c *Core) Trusted() bool { return c.standing.caution == shard.Trusting }
 
-// Leave makes the node hand its shards over and stand for no more.
+// Leave makes the node transfer its shards and campaign for no more.
 func (c *Core) Leave() { c.standing.leaving = true }
 
 // Left reports whether the node leads no shard that another node might take over.

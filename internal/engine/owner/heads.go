@@ -27,8 +27,8 @@ type head struct {
 // its key can be evaluated. What the load returns is therefore still current.
 type heads struct {
 	cache Cache
-	// cacheKey starts with the shard and the reign, so that heads cached in an
-	// earlier reign, which another owner may have changed since, are never found.
+	// cacheKey starts with the shard and the ownership, so that heads cached in an
+	// earlier ownership, which another owner may have changed since, are never found.
 	cacheKey []byte
 	prefix   int
 	pinned   map[string]head
@@ -36,8 +36,8 @@ type heads struct {
 	warming  warming
 }
 
-func newHeads(cache Cache, shard uint32, reign uint64) heads {
-	prefix := codec.AppendUint(codec.AppendUint(nil, shard), reign)
+func newHeads(cache Cache, shard uint32, ownership uint64) heads {
+	prefix := codec.AppendUint(codec.AppendUint(nil, shard), ownership)
 	return heads{
 		cache:    cache,
 		cacheKey: prefix,

@@ -1,7 +1,7 @@
 // Package owner decides a shard's requests while this node owns the shard.
 //
 // An Owner works against applied state plus its own pending entries, and gives
-// a final answer only from what has committed. It lives for one reign: it
+// a final answer only from what has committed. It lives for one ownership: it
 // starts when everything in the log is applied, and all that it knows is thrown
 // away when it resigns. It does no I/O and reads no clock.
 package owner
@@ -42,7 +42,7 @@ type Env struct {
 	Backlogged bool
 	Stats      Stats
 
-	reigns        uint64
+	ownerships    uint64
 	warmUps       int
 	nextWarmUp    time.Duration
 	evaluator     record.Evaluator
@@ -58,7 +58,7 @@ type Stats struct {
 	Finds      uint64
 }
 
-// Applied is the applied state that a reign starts from.
+// Applied is the applied state that an owner starts from.
 type Applied struct {
 	Times entry.Times
 	// Highest is the highest seq that the shard has ever recorded.
@@ -67,7 +67,7 @@ type Applied struct {
 	Expiring bool
 }
 
-// Owner is one reign over one shard.
+// Owner is one unbroken ownership of one shard.
 type Owner struct {
 	env   *Env
 	shard uint32
@@ -89,16 +89,16 @@ type Owner struct {
 	resigned bool
 }
 
-// New starts a reign. Every entry in the shard's log must be applied, and one
+// New starts an ownership. Every entry in the shard's log must be applied, and one
 // of them must be of the present term.
 func New(env *Env, shard uint32, applied Applied) *Owner {
-	env.reigns++
+	env.ownerships++
 	return &Owner{
 		env:     env,
 		shard:   shard,
 		applied: applied,
 		recent:  once.NewRecent(applied.Highest),
-		heads:   newHeads(env.Cache, shard, env.reigns),
+		heads:   newHeads(env.Cache, shard, env.ownerships),
 		held:    make(map[once.ClientKey][]*task),
 		paging:  make(map[string]*paging),
 		reach:   reach{swept: env.Now.Mono},
@@ -163,7 +163,7 @@ func (o *Owner) holdsStaleRecords() bool {
 // Remembered returns the number of clients whose latest record is in memory.
 func (o *Owner) Remembered() int { return o.recent.Len() }
 
-// Resign ends the reign and returns the calls still unanswered, in order of
+// Resign ends the ownership and returns the calls still unanswered, in order of
 // arrival. Their writes may yet commit; the next owner will find their records.
 func (o *Owner) Resign() []*call.Call {
 	o.resigned = true
@@ -174,7 +174,7 @@ func (o *Owner) Resign() []*call.Call {
 	return calls
 }
 
-// load reads the store off this goroutine. The result is dropped if the reign has ended.
+// load reads the store off this goroutine. The result is dropped if the owner has resigned.
 func (o *Owner) load(read func(state.Reader) error, done func()) {
 	o.env.Load(o.shard, read, func() {
 		if !o.resigned {

@@ -222,7 +222,7 @@ func TestSlowDiskReadMissesNoRecord(t *testing.T) {
 	}
 }
 
-func TestHeadsOfAnEarlierReignAreNotUsed(t *testing.T) {
+func TestHeadsOfAnEarlierOwnershipAreNotUsed(t *testing.T) {
 	r := newRig(t)
 	r.settled(r.write(start, 0))
 	r.write(start+1, 0)

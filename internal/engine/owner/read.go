@@ -13,7 +13,7 @@ import (
 
 // A strong read waits until a majority has confirmed, after the read arrived,
 // that the owner's term is still the latest. Applied state then holds every
-// acknowledged write: earlier owners' were applied before the reign began, and
+// acknowledged write: earlier owners' were applied before this one began, and
 // this owner acknowledges only what it has applied.
 
 // awaitConfirmation has a read confirmed by the open entry if there is one, which costs nothing.

@@ -10,7 +10,7 @@ import (
 // one by one doubles the cost of a write just when a backlog waits. Read together they
 // cost far less. So once a shard proves busy, its owner caches those that were written last.
 type WarmUp struct {
-	// After is how many heads a reign loads one by one first.
+	// After is how many heads an owner loads one by one first.
 	After int
 	// Size is how many bytes of heads it then reads at once. With 0 it reads none.
 	Size int
@@ -25,7 +25,7 @@ const (
 	maxOvertaken = 4 << 10
 )
 
-// warming is a reign's one reading of many heads.
+// warming is an owner's one reading of many heads.
 type warming struct {
 	loads int
 	begun bool

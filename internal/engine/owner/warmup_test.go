@@ -49,11 +49,11 @@ func (r *rig) beginWarmUp() (deliver func()) {
 
 func TestBusyNewOwnerReadsItsHeadsTogether(t *testing.T) {
 	r := coldRig(t)
-	for reign := range 20 {
+	for ownership := range 20 {
 		for i := range parcels {
-			require.EqualValues(t, 2+reign, r.settled(r.addTo(i)).total())
+			require.EqualValues(t, 2+ownership, r.settled(r.addTo(i)).total())
 		}
-		require.Less(t, r.env.Stats.HeadLoads, uint64(parcels/4), "reign %d", reign)
+		require.Less(t, r.env.Stats.HeadLoads, uint64(parcels/4), "ownership %d", ownership)
 		r.env.Stats.HeadLoads = 0
 		r.wait(time.Second)
 		r.failOver(0)
@@ -96,7 +96,7 @@ func TestWarmUpThatIsOvertakenTooOftenIsDropped(t *testing.T) {
 
 func TestWarmUpsHurryOnlyForABacklog(t *testing.T) {
 	r := coldRig(t)
-	loadsOfAReign := func() uint64 {
+	loadsOfAnOwner := func() uint64 {
 		r.failOver(0)
 		r.env.Stats.HeadLoads = 0
 		for i := range parcels {
@@ -104,8 +104,8 @@ func TestWarmUpsHurryOnlyForABacklog(t *testing.T) {
 		}
 		return r.env.Stats.HeadLoads
 	}
-	require.Less(t, loadsOfAReign(), uint64(parcels/4))
-	require.EqualValues(t, parcels, loadsOfAReign())
+	require.Less(t, loadsOfAnOwner(), uint64(parcels/4))
+	require.EqualValues(t, parcels, loadsOfAnOwner())
 	r.env.Backlogged = true
-	require.Less(t, loadsOfAReign(), uint64(parcels/4))
+	require.Less(t, loadsOfAnOwner(), uint64(parcels/4))
 }

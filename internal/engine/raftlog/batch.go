@@ -43,7 +43,7 @@ func (b *Batch) Append(l *Log, entries []*pb.Entry) {
 // Restate writes all that recovery needs of l beyond its applied state, so that
 // recovery may start at this batch.
 func (b *Batch) Restate(l *Log) {
-	applied := l.applied()
+	applied := l.Applied()
 	term, _ := l.Term(applied)
 	b.buf = append(b.buf, itemStart)
 	b.buf = codec.AppendUint(b.buf, l.Shard)

@@ -26,7 +26,7 @@ type Fetch struct {
 // Has reports whether the log can still supply the entries from index on, if
 // the shared log starts at position first.
 func (l *Log) Has(index, first uint64) bool {
-	if index > l.applied() {
+	if index > l.Applied() {
 		return true
 	}
 	return index > l.base() && l.places[index-l.base()-1].position >= first
@@ -36,7 +36,7 @@ func (l *Log) Has(index, first uint64) bool {
 // and that the log has. A log allows one fetch at a time, which must be finished.
 func (l *Log) Fetch(from uint64, maxSize int) *Fetch {
 	f := &Fetch{log: l}
-	for index := from; index <= l.applied() && f.Size < maxSize && len(f.ids) < maxFetchEntries; index++ {
+	for index := from; index <= l.Applied() && f.Size < maxSize && len(f.ids) < maxFetchEntries; index++ {
 		term, _ := l.Term(index)
 		at := l.places[index-l.base()-1]
 		f.ids = append(f.ids, EntryID{Index: index, Term: term})

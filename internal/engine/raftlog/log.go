@@ -87,7 +87,8 @@ func (l *Log) Last() EntryID {
 
 func (l *Log) lastIndex() uint64 { return l.base() + uint64(len(l.places)) }
 
-func (l *Log) applied() uint64 { return l.lastIndex() - uint64(len(l.tail)) }
+// Applied returns the index of the last applied entry.
+func (l *Log) Applied() uint64 { return l.lastIndex() - uint64(len(l.tail)) }
 
 // Unapplied returns the entries that are not yet applied.
 func (l *Log) Unapplied() []*pb.Entry { return l.tail }
@@ -137,7 +138,7 @@ func (l *Log) add(e *pb.Entry, at place) {
 
 // Release lets go of the entries up to index, which are applied.
 func (l *Log) Release(index uint64) {
-	count := int(index - l.applied())
+	count := int(index - l.Applied())
 	if l.fetching && len(l.passed) < maxFetchEntries {
 		l.passed = append(l.passed, l.tail[:count]...)
 	}
@@ -184,7 +185,7 @@ func (l *Log) Entries(lo, hi, maxSize uint64) []*pb.Entry {
 }
 
 func (l *Log) inMemory(index uint64) *pb.Entry {
-	if applied := l.applied(); index > applied {
+	if applied := l.Applied(); index > applied {
 		return l.tail[index-applied-1]
 	}
 	if len(l.fetched) > 0 {

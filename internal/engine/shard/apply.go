@@ -3,73 +3,59 @@ package shard
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
 
-// apply takes entries that are committed, and synced on this node too.
-func (r *Replica) apply(entries []*pb.Entry) {
-	for _, e := range entries {
-		r.state.Applied = raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
-		var err error
-		switch {
-		case e.GetType() != pb.EntryNormal:
-			err = r.applyChange(e.Data)
-		case len(e.Data) > 0:
-			err = r.applyWrites(e.Data)
-		}
-		if err != nil {
-			// Checksums passed, so the entry is from a newer version or a bug.
-			// Skipping it would make this replica differ from the others.
-			panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", r.state.Shard, e.GetIndex(), err))
-		}
+// Apply takes an entry that is committed, and synced on this node too.
+func (h host) Apply(e *pb.Entry) {
+	h.state.Applied = raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
+	var err error
+	switch {
+	case e.GetType() != pb.EntryNormal:
+		err = h.applyChange(e)
+	case len(e.Data) > 0:
+		err = h.applyWrites(e.Data)
 	}
-	r.env.Stats.EntriesApplied += uint64(len(entries))
-	r.log.Release(r.state.Applied.Index)
+	if err != nil {
+		// Checksums passed, so the entry is from a newer version or a bug.
+		// Skipping it would make this replica differ from the others.
+		panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", h.state.Shard, e.GetIndex(), err))
+	}
+	h.roster.env.Stats.EntriesApplied++
 }
 
 // applyWrites stores the effects that the owner decided. A follower decides nothing.
-func (r *Replica) applyWrites(data []byte) error {
+func (h host) applyWrites(data []byte) error {
+	env, state := h.roster.env, &h.state
 	reader := entry.Read(data)
-	for w := &r.env.write; reader.Next(w); {
-		r.state.Highest = max(r.state.Highest, w.Seq)
-		r.state.Expiring = r.state.Expiring || record.Marked(w.Head)
+	for w := &env.write; reader.Next(w); {
+		state.Highest = max(state.Highest, w.Seq)
+		state.Expiring = state.Expiring || record.Marked(w.Head)
 	}
 	if err := reader.Err(); err != nil {
 		return err
 	}
-	r.state.Times = reader.Times
-	r.env.Time = max(r.env.Time, reader.Times.Time)
-	r.env.Store.Apply(r.state.Shard, data)
-	if r.owner != nil {
-		r.owner.Applied()
-	}
+	state.Times = reader.Times
+	env.Time = max(env.Time, reader.Times.Time)
+	env.Store.Apply(state.Shard, data)
+	h.leader.ownership.applied()
 	return nil
 }
 
-func (r *Replica) applyChange(data []byte) error {
-	change := &pb.ConfChangeV2{}
-	if err := proto.Unmarshal(data, change); err != nil {
-		return err
-	}
-	group, err := membership.Changed(change)
+func (h host) applyChange(e *pb.Entry) error {
+	group, err := h.raft.ApplyChange(e)
 	if err != nil {
 		return err
 	}
-	if err := r.library().ApplyConfChange(change).Equivalent(group.ConfState()); err != nil {
-		return err
-	}
-	before := r.state.Group
-	r.state.Group = group
-	r.env.Regrouped = true
-	if r.role == raft.StateLeader {
-		r.regrouped(&before)
+	before := h.state.Group
+	h.state.Group = group
+	h.roster.env.Regrouped = true
+	if h.raft.Leads() {
+		h.leader.regrouped(&before)
 	}
 	return nil
 }

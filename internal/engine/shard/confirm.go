@@ -9,7 +9,7 @@ import (
 // Reads are confirmed by heartbeats. Each carries the number of the owner's
 // latest request for confirmation, and a follower that is still in the owner's
 // term sends the number back. The library's own way is the same, but its numbers
-// would start again each time it is woken, and an old answer would pass for a new one.
+// would start again at each fall back, and an old answer would pass for a new one.
 
 const numberSize = 8
 
@@ -35,29 +35,29 @@ func (c *confirmations) of(id membership.ReplicaID) *confirmation {
 }
 
 // askToConfirm sends heartbeats for the reads that have arrived since it last did.
-func (r *Replica) askToConfirm() {
-	c := &r.reign.confirmations
-	if !r.owner.HasNewReads() || !r.roomForReads() {
+func (o *ownership) askToConfirm() {
+	c := &o.confirmations
+	if !o.owner.HasNewReads() || !o.roomForReads() {
 		return
 	}
 	c.asked++
-	r.owner.AskToConfirm(c.asked)
-	for _, m := range r.state.Group.Members {
-		r.sendHeartbeat(m.ID, 0)
+	o.owner.AskToConfirm(c.asked)
+	for _, m := range o.state.Group.Members {
+		o.raft.Heartbeat(m.ID)
 	}
-	r.confirm(r.state.Replica, c.asked)
+	o.confirm(o.state.Replica, c.asked)
 }
 
 // confirm notes a member's answer, and tells the owner once a majority has given it.
-func (r *Replica) confirm(from membership.ReplicaID, number uint64) {
-	c := &r.reign.confirmations
+func (o *ownership) confirm(from membership.ReplicaID, number uint64) {
+	c := &o.confirmations
 	heard := c.of(from)
 	if number <= heard.number {
 		return
 	}
 	heard.number = number
 	agrees := func(m membership.Member) bool { return c.of(m.ID).number >= number }
-	if r.owner != nil && r.state.Group.HasMajority(agrees) {
-		r.owner.Confirmed(number)
+	if o.owns() && o.state.Group.HasMajority(agrees) {
+		o.owner.Confirmed(number)
 	}
 }

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
@@ -19,8 +18,13 @@ import (
 
 const askInterval = 100 * time.Millisecond
 
-// doubt lasts until the replica's log is as recent as any that its peers had.
+// doubt is what a replica may do while its disk may be an old copy.
 type doubt struct {
+	roster
+	raft *consensus.Raft
+
+	// active is set until the replica's log is as recent as any that its peers had.
+	active bool
 	// asking is set, and the replica silent, until all the peers have answered.
 	asking bool
 	askAt  time.Duration
@@ -30,21 +34,9 @@ type doubt struct {
 	last raftlog.EntryID
 }
 
-// InDoubt reports whether the replica may still lack something that it once held.
-func (r *Replica) InDoubt() bool { return r.doubt != nil }
-
-// HowFar returns the replica's term, and the last entry that it might help to commit.
-func (r *Replica) HowFar() (term uint64, last raftlog.EntryID) {
-	if r.votes() {
-		last = r.log.Last()
-	}
-	return r.log.Hard.Term, last
-}
-
-// ToldHowFar takes a peer's answer.
-func (r *Replica) ToldHowFar(from cluster.NodeID, term uint64, last raftlog.EntryID) {
-	d := r.doubt
-	if d == nil || !d.asking || slices.Contains(d.heard, from) {
+// told takes a peer's answer.
+func (d *doubt) told(from cluster.NodeID, term uint64, last raftlog.EntryID) {
+	if !d.asking || slices.Contains(d.heard, from) {
 		return
 	}
 	d.heard = append(d.heard, from)
@@ -54,50 +46,45 @@ func (r *Replica) ToldHowFar(from cluster.NodeID, term uint64, last raftlog.Entr
 	}
 }
 
-func (r *Replica) pollDoubt() {
-	d := r.doubt
+func (d *doubt) poll() {
 	if !d.asking {
-		if !r.log.Last().Before(d.last) {
-			r.doubt = nil
-		}
+		d.active = d.suspects(d.raft.Last())
 		return
 	}
-	unheard := slices.DeleteFunc(r.peerNodes(), func(node cluster.NodeID) bool {
-		_, listed := r.env.Map.Node(node)
+	unheard := slices.DeleteFunc(d.peerNodes(), func(node cluster.NodeID) bool {
+		_, listed := d.env.Map.Node(node)
 		return !listed || slices.Contains(d.heard, node)
 	})
 	if len(unheard) == 0 {
 		// No term that this replica may have voted in is later than every peer's.
-		// Any message of a later term makes Raft move on to it.
-		self, term := uint64(r.state.Replica), max(d.term, r.log.Hard.Term)+1
-		r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &self, To: &self, Term: &term})
+		d.raft.MoveToTerm(max(d.term, d.raft.Term()) + 1)
 		d.asking = false
 		return
 	}
-	if r.now() >= d.askAt {
-		d.askAt = r.now() + askInterval
+	if d.now() >= d.askAt {
+		d.askAt = d.now() + askInterval
 		for _, node := range unheard {
-			r.env.Outbox.Send(node, &wire.Message{Kind: wire.HowFar, Shard: r.state.Shard, ID: r.env.Nonce})
+			d.tell(node, wire.Message{Kind: wire.HowFar, ID: d.env.Nonce})
 		}
 	}
 }
 
-// doubts reports whether a log that ends at last may lack an entry that this replica helped to commit.
-func (r *Replica) doubts(last raftlog.EntryID) bool {
-	return r.doubt != nil && last.Before(r.doubt.last)
+// suspects reports whether a log that ends at last may lack an entry that this replica helped to commit.
+func (d *doubt) suspects(last raftlog.EntryID) bool {
+	return d.active && last.Before(d.last)
 }
 
-// silenced reports whether the replica must neither vote nor acknowledge,
+// silences reports whether the replica must neither vote nor acknowledge,
 // because a peer that could prove its disk stale has not been heard yet.
-func (r *Replica) silenced() bool {
-	if r.doubt != nil && r.doubt.asking {
+func (d *doubt) silences() bool {
+	if d.asking {
 		return true
 	}
-	if r.env.Caution != InDoubt {
-		return r.env.Caution == Holding
+	if d.env.Caution != InDoubt {
+		return d.env.Caution == Holding
 	}
-	for _, m := range r.state.Group.Members {
-		if !r.env.Peers.Answered(m.ID.Node()) {
+	for _, m := range d.state.Group.Members {
+		if !d.env.Peers.Answered(m.ID.Node()) {
 			return true
 		}
 	}

@@ -1,39 +1,44 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
 // Followers are never ticked inside Raft, whose timers are slow and random.
-// They stand for election when the leader's lease lapses, in an agreed order.
+// They campaign when the leader's lease lapses, in an agreed order.
 // Beneath that, a follower that hears nothing from its own leader for long
-// enough stands whatever the leases say.
+// enough campaigns whatever the leases say.
 const (
 	// calmTime is how long a majority must have been live before anyone
-	// stands. A node that has just woken hears its peers come back one by one.
+	// campaigns. A node that has just woken hears its peers come back one by one.
 	calmTime = 250 * time.Millisecond
 
 	// After this many silent ticks even a quiet shard's heartbeat is late, and a follower asks for one.
 	askTicks = 5
 	// After this many it gives up on its leader.
 	forgetTicks = 7
-	// After this many it stands whatever the leases say.
-	fallbackTicks = 9
+	// After this many it campaigns whatever the leases say.
+	campaignTicks = 9
 )
 
+// election decides when a replica that does not lead campaigns, and how it answers others that do (vote.go).
 type election struct {
+	roster
+	raft  *consensus.Raft
+	doubt *doubt
+
 	silentTicks int
 	// settled means that a live leader is known, and only a change of standing can alter that.
 	settled bool
-	turn    turn
+	timer   campaignTimer
 
 	// early is a pre-vote that came while our leader still seemed live. Its
 	// sender may simply have learnt of a death before us, by up to a lease.
@@ -41,96 +46,108 @@ type election struct {
 	earlyAt time.Duration
 }
 
-func (r *Replica) leaderIsLive() bool {
-	return r.leader != 0 && r.env.Peers.Live(r.leader.Node()) && r.election.silentTicks < forgetTicks
+func (e *election) leaderIsLive() bool {
+	return e.raft.Leader() != 0 && e.env.Peers.Live(e.raft.Leader().Node()) && e.silentTicks < forgetTicks
 }
 
-func (r *Replica) tickElection() {
-	r.election.silentTicks++
-	if ticks := r.election.silentTicks; ticks >= forgetTicks && ticks%heartbeatTicks == 0 {
-		r.askIfMember()
+func (e *election) heardLeader() { e.silentTicks = 0 }
+
+func (e *election) roleChanged(was raft.StateType) {
+	role := e.raft.Role()
+	if role == raft.StateLeader && was != role {
+		e.env.Stats.Elections++
+		*e = election{roster: e.roster, raft: e.raft, doubt: e.doubt}
 	}
-	if r.election.silentTicks >= askTicks && r.leaderIsLive() {
-		r.askLeader()
+	if was == raft.StateLeader {
+		e.silentTicks = 0
 	}
-	r.pollElection()
+	if role == raft.StateCandidate && was != role {
+		e.giveElectionTime()
+	}
+	e.settled = false
+}
+
+func (e *election) tick() {
+	e.silentTicks++
+	if ticks := e.silentTicks; ticks >= forgetTicks && ticks%consensus.HeartbeatTicks == 0 {
+		e.askIfMember()
+	}
+	if e.silentTicks >= askTicks && e.leaderIsLive() {
+		e.askLeader()
+	}
+	e.poll()
+}
+
+// askLeader is for when the leader's node is live, and yet the leader is silent or
+// another replica campaigns. Leases are between nodes, and cannot show that a leader
+// has lost its majority or its place. Silence alone may be a lost heartbeat.
+func (e *election) askLeader() {
+	e.tell(e.raft.Leader().Node(), wire.Message{Kind: wire.StillLeads, ID: uint64(e.state.Replica), Term: e.raft.Term()})
 }
 
 // askIfMember is how a replica that was removed while it was away finds out.
-func (r *Replica) askIfMember() {
-	for _, node := range r.peerNodes() {
-		r.env.Outbox.Send(node, &wire.Message{Kind: wire.IsMember, Shard: r.state.Shard, ID: uint64(r.state.Replica)})
+func (e *election) askIfMember() {
+	for _, node := range e.peerNodes() {
+		e.tell(node, wire.Message{Kind: wire.IsMember, ID: uint64(e.state.Replica)})
 	}
 }
 
-// peerNodes returns the other nodes that hold the shard or should.
-func (r *Replica) peerNodes() []cluster.NodeID {
-	nodes := slices.Clone(r.env.Map.Placements[r.state.Shard].Nodes)
-	for _, m := range r.state.Group.Members {
-		nodes = append(nodes, m.ID.Node())
-	}
-	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == r.state.Replica.Node() })
-}
-
-func (r *Replica) pollElection() {
-	e := &r.election
-	e.settled = r.leaderIsLive()
+func (e *election) poll() {
+	e.settled = e.leaderIsLive()
 	if e.settled {
-		e.turn.cancel()
+		e.timer.cancel()
 		return
 	}
-	if r.leader != 0 {
-		r.forgetLeader()
+	if e.raft.Leader() != 0 {
+		e.raft.ForgetLeader()
 	}
 	if early := e.early; early != nil {
 		e.early = nil
-		if r.now()-e.earlyAt < timeout.Contact {
-			r.stepElection(early)
+		if e.now()-e.earlyAt < timeout.Contact {
+			e.raft.Reconsider(early)
 		}
 	}
 
-	if !r.mayStand() {
-		e.turn.cancel()
+	if !e.mayCampaign() {
+		e.timer.cancel()
 		return
 	}
-	if !e.turn.planned() {
-		e.turn.plan(r.now(), r.rank())
+	if !e.timer.planned() {
+		e.timer.plan(e.now(), e.rank())
 	}
-	if e.turn.due(r.now()) {
-		e.turn.take(r.now(), r.place())
-		_ = r.library().Campaign() // It fails only for a replica that has no vote.
+	if e.timer.due(e.now()) {
+		e.timer.take(e.now(), e.place())
+		e.raft.Campaign()
 	}
 }
 
-func (r *Replica) forgetLeader() {
-	_ = r.library().ForgetLeader() // It fails only with lease-based reads, which are off.
-	// Raft reports only changes. If it heard the same leader again before the
-	// next flush, it would report nothing, and follow a leader that we know nothing of.
-	r.Flush()
-}
-
-func (r *Replica) mayStand() bool {
-	if !r.votes() || r.silenced() || r.doubts(r.log.Last()) {
+func (e *election) mayCampaign() bool {
+	if !e.votes() || e.doubt.silences() || e.doubt.suspects(e.raft.Last()) {
 		return false
 	}
-	if r.election.silentTicks >= fallbackTicks {
+	if e.silentTicks >= campaignTicks {
 		return true
 	}
-	self, peers := r.state.Replica.Node(), r.env.Peers
+	self, peers := e.state.Replica.Node(), e.env.Peers
 	calm := func(m membership.Member) bool { return peers.LiveFor(m.ID.Node(), calmTime) }
-	return peers.LiveFor(self, calmTime) && !r.env.Leaving && r.state.Group.HasMajority(calm)
+	return peers.LiveFor(self, calmTime) && !e.env.Leaving && e.state.Group.HasMajority(calm)
+}
+
+// mayTakeOver reports whether this replica would accept a leadership transfer. To campaign
+// without a majority in reach would only depose an owner that has one.
+func (e *election) mayTakeOver() bool {
+	return !e.env.Leaving && !e.doubt.suspects(e.raft.Last()) && e.holdsLease()
 }
 
 // giveElectionTime keeps this replica from disturbing an election that is under way.
-func (r *Replica) giveElectionTime() {
-	from := r.now()
-	if r.needsSlowDisk() {
+func (e *election) giveElectionTime() {
+	from := e.now()
+	if e.needsSlowDisk() {
 		from += slowVoteTime
 	}
-	r.election.turn.backOff(from, r.place())
+	e.timer.backOff(from, e.place())
 }
 
-func (r *Replica) place() place {
-	return place{rank: r.rank(), replica: r.state.Replica, term: r.log.Hard.Term}
+func (e *election) place() place {
+	return place{rank: e.rank(), replica: e.state.Replica, term: e.raft.Term()}
 }

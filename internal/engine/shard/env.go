@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/owner"
-	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
@@ -34,10 +34,8 @@ type Env struct {
 	MayReplicate func(shard uint32, to cluster.NodeID) bool
 
 	// What follows is left for the caller.
-	Batch  raftlog.Batch
+	Raft   consensus.Env
 	Outbox *wire.Outbox
-	// Unsynced must be handed back once everything in Batch so far is synced.
-	Unsynced []Unsynced
 	// Fetchers need old entries for a lagging member, and wait for PlanFetch.
 	Fetchers []*Replica
 	Wishes   []SnapshotWish
@@ -49,17 +47,22 @@ type Env struct {
 	Err   error
 	Stats Stats
 
-	// write is scratch space for reading entries.
-	write entry.Write
+	// write and number are scratch space, for reading entries and for heartbeats.
+	write  entry.Write
+	number [numberSize]byte
+}
+
+func (env *Env) fail(err error) {
+	if env.Err == nil {
+		env.Err = err
+	}
 }
 
 // Stats count what replicas have done.
 type Stats struct {
 	EntriesApplied uint64
-	// Elections counts the terms won, and Reigns the times that ownership began.
-	Elections, Reigns uint64
-	// Wakes counts the times that a steady replica needed the Raft library.
-	Wakes uint64
+	// Elections counts the terms won, and Ownerships the times that ownership began.
+	Elections, Ownerships uint64
 }
 
 // Caution is how far a node that has just started trusts its own disk.

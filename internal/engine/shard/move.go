@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
@@ -23,6 +24,11 @@ const (
 
 // move is an owner's part in changing its shard's members.
 type move struct {
+	roster
+	raft      *consensus.Raft
+	ownership *ownership
+	transfer  *transfer
+
 	// proposed is set while a change is in the log and not applied.
 	proposed   bool
 	briskUntil time.Duration
@@ -37,88 +43,99 @@ type move struct {
 	settledAt uint64
 }
 
-func (r *Replica) situation() *membership.Situation {
-	return &membership.Situation{
-		Group:     &r.state.Group,
-		Owner:     r.state.Replica,
-		Placement: r.env.Map.Placements[r.state.Shard],
-		Disk: func(node cluster.NodeID) cluster.DiskID {
-			if !r.env.Peers.Live(node) {
-				return 0
-			}
-			return r.env.Peers.Disk(node)
-		},
-		CaughtUp: r.caughtUp,
+func (m *move) hurry() { m.briskUntil = m.now() + briskTime }
+
+func (m *move) isBrisk() bool { return m.now() < m.briskUntil }
+
+func (m *move) endTerm() {
+	*m = move{roster: m.roster, raft: m.raft, ownership: m.ownership, transfer: m.transfer}
+}
+
+// resume is for a new owner. The last may have stepped aside in the middle of a move.
+func (m *move) resume() {
+	m.proposed, m.briskUntil, m.departed, m.settledAt = false, 0, nil, m.state.Applied.Index+1
+	if !m.plan().Settled {
+		m.hurry()
 	}
 }
 
-func (r *Replica) caughtUp(m membership.Member) bool {
+// settled reports whether the shard is where it should be, and its members know.
+func (m *move) settled() bool { return m.plan().Settled && len(m.departed) == 0 && !m.unannounced }
+
+func (m *move) plan() membership.Step {
+	peers := m.env.Peers
+	situation := membership.Situation{
+		Group:     &m.state.Group,
+		Owner:     m.state.Replica,
+		Placement: m.env.Map.Placements[m.state.Shard],
+		Disk: func(node cluster.NodeID) cluster.DiskID {
+			if !peers.Live(node) {
+				return 0
+			}
+			return peers.Disk(node)
+		},
+		CaughtUp: func(member membership.Member) bool { return m.caughtUp(m.raft, member) },
+	}
+	return situation.Plan()
+}
+
+// caughtUp reports whether a member is live and has nearly all that its leader has committed.
+func (r roster) caughtUp(leader *consensus.Raft, m membership.Member) bool {
 	caughtUp := m.ID == r.state.Replica
-	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
-		if id == m.ID && progress.State == tracker.StateReplicate && progress.Match+maxLag >= r.log.Hard.Commit {
+	leader.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		if id == m.ID && progress.State == tracker.StateReplicate && progress.Match+maxLag >= leader.Log().Hard.Commit {
 			caughtUp = true
 		}
 	})
 	return caughtUp && r.isLive(m)
 }
 
-// PlacedAnew tells the replica that its shard's placement has changed.
-func (r *Replica) PlacedAnew() { r.reign.move.briskUntil = r.now() + briskTime }
-
-// advanceMove takes the owner's next step toward the shard's placement.
-func (r *Replica) advanceMove() {
-	r.tellDeparted()
-	if r.reign.move.proposed {
+// advance takes the owner's next step toward the shard's placement.
+func (m *move) advance(ticksLed int) {
+	m.tellDeparted()
+	if m.proposed {
 		return
 	}
-	switch step := r.situation().Plan(); {
-	case step.Change != nil && !r.mayChangeMembers():
-		r.reign.move.briskUntil = r.now() + briskTime
+	switch step := m.plan(); {
+	case step.Change != nil && !m.raft.MayChangeMembers():
+		m.hurry()
 	case step.Change != nil:
-		r.reign.move.proposed = r.library().ProposeConfChange(r.state.Group.ChangeTo(step.Change)) == nil
+		m.proposed = m.raft.ProposeMembers(step.Change) == nil
 	case step.StepAside:
-		r.stepAside()
-	case r.now() < r.reign.move.briskUntil || r.isTurnToYield():
-		r.yieldToPreferred()
+		m.transfer.stepAside()
+	case m.isBrisk() || m.transfer.isTimeToYield(ticksLed):
+		m.transfer.yieldToPreferred(ticksLed)
 	}
 }
 
-// regrouped follows up on a change that the leader has just applied.
-func (r *Replica) regrouped(before *membership.Group) {
-	move := &r.reign.move
-	move.proposed, move.briskUntil = false, r.now()+briskTime
-	move.unannounced, move.settledAt = true, r.log.Last().Index+1
-	for _, m := range before.Members {
-		r.AskedIfMember(m.ID)
-	}
-	for _, m := range r.state.Group.Members {
-		if _, known := before.Member(m.ID); !known {
-			r.wishForSnapshot(m)
-		}
+// applied follows up on a change that the leader has just applied.
+func (m *move) applied(before *membership.Group) {
+	m.hurry()
+	m.proposed, m.unannounced, m.settledAt = false, true, m.raft.Last().Index+1
+	for _, member := range before.Members {
+		m.noteIfDeparted(member.ID)
 	}
 }
 
-// AskedIfMember makes the owner tell a replica that it was removed, if it was.
-func (r *Replica) AskedIfMember(id membership.ReplicaID) {
-	move := &r.reign.move
-	if r.owner != nil && r.state.Group.Removed(id) && len(move.departed) < maxDeparted && !slices.Contains(move.departed, id) {
-		move.departed = append(move.departed, id)
-		move.briskUntil = r.now() + briskTime
+// noteIfDeparted makes the owner tell a replica that it was removed, if it was.
+func (m *move) noteIfDeparted(id membership.ReplicaID) {
+	if m.ownership.owns() && m.state.Group.Removed(id) && len(m.departed) < maxDeparted && !slices.Contains(m.departed, id) {
+		m.departed = append(m.departed, id)
+		m.hurry()
 	}
 }
 
-func (r *Replica) tellDeparted() {
-	move := &r.reign.move
+func (m *move) tellDeparted() {
 	switch {
-	case len(move.departed) == 0 && !move.unannounced:
-	case r.log.Last().Index < move.settledAt:
-		r.owner.LogTime()
-	case r.state.Applied.Index >= move.settledAt:
-		for _, id := range move.departed {
-			if id.Node() != r.state.Replica.Node() {
-				r.env.Outbox.Send(id.Node(), &wire.Message{Kind: wire.Removed, Shard: r.state.Shard, ID: uint64(id)})
+	case len(m.departed) == 0 && !m.unannounced:
+	case m.raft.Last().Index < m.settledAt:
+		m.ownership.logTime()
+	case m.state.Applied.Index >= m.settledAt:
+		for _, id := range m.departed {
+			if id.Node() != m.state.Replica.Node() {
+				m.tell(id.Node(), wire.Message{Kind: wire.Removed, ID: uint64(id)})
 			}
 		}
-		move.departed, move.unannounced = nil, false
+		m.departed, m.unannounced = nil, false
 	}
 }

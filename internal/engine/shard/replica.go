@@ -4,147 +4,199 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/membership"
-	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // TickInterval is how often Tick must be called. Leases do the quick work, so ticks can be rare.
 const TickInterval = 500 * time.Millisecond
 
-// Replica is one member of a shard.
+// Replica is one member of a shard. It passes each input to the part that it is for.
 type Replica struct {
-	env *Env
-	log *raftlog.Log
+	roster roster
 	// state is the summary of all that has been applied.
 	state Summary
-
-	// Raft runs in the library, or, while raft is nil, in steady.
-	raft   *raft.RawNode
-	steady steady
-	waking waking
-	// probing is set when Raft's next empty appends are more than news of a commit.
-	probing bool
-	// wantsFetch is set from when the replica joins Env.Fetchers until its fetch is over.
-	wantsFetch bool
-
-	// role and leader are as of the last Flush.
-	role   raft.StateType
-	leader membership.ReplicaID
-	// A leader keeps a reign, and any other replica an election.
-	reign    reign
-	election election
-	// inherited is the last term that a leader's hand-over began here.
-	inherited uint64
-	yielding  yielding
-
-	// owner is nil unless the replica reigns.
-	owner *owner.Owner
-	calls calls
-
-	// doubt is nil unless the disk may be an old copy.
-	doubt *doubt
+	raft  consensus.Raft
+	// ticked is set until the Flush after a tick. Trying the fast path no oftener
+	// keeps a troubled replica from going to and fro.
+	ticked bool
 	// goal is the leader's commit index when we first heard from it.
-	goal   uint64
-	closed bool
+	goal uint64
+
+	doubt    doubt
+	election election
+	leader   leader
 }
 
 // New starts a replica from its applied state and its log.
 func New(env *Env, state Summary, log *raftlog.Log) *Replica {
-	r := &Replica{env: env, log: log, state: state}
+	r := &Replica{state: state}
+	r.roster = roster{env: env, state: &r.state}
+	r.raft.Start(&env.Raft, host{r}, log, &r.state.Group)
+	r.doubt = doubt{roster: r.roster, raft: &r.raft, active: env.Doubted, asking: env.Doubted}
+	r.election = election{roster: r.roster, raft: &r.raft, doubt: &r.doubt}
+	r.leader.init(r.roster, &r.raft)
 	env.Time = max(env.Time, state.Times.Time)
-	r.startLibrary(log.Hard)
-	if env.Doubted {
-		r.doubt = &doubt{asking: true}
-	}
 	return r
 }
 
-// Summary describes the replica's applied state.
-func (r *Replica) Summary() *Summary { return &r.state }
-
-// Log returns the replica's log.
-func (r *Replica) Log() *raftlog.Log { return r.log }
-
-// Leader returns the node that leads the shard and its term. The node is 0 if none is known.
-func (r *Replica) Leader() (cluster.NodeID, uint64) { return r.leader.Node(), r.log.Hard.Term }
-
-// Step takes a message from another replica.
+// Step takes a message from another replica's Raft.
 func (r *Replica) Step(m *wire.RaftMessage) {
-	if m.To != uint64(r.state.Replica) || r.silenced() {
+	env := r.roster.env
+	if m.To != uint64(r.state.Replica) || r.doubt.silences() {
 		return
 	}
 	switch m.Type {
 	case pb.MsgApp:
-		if r.env.Owners.Congested && len(m.Entries) > 0 {
+		if env.Owners.Congested && len(m.Entries) > 0 {
 			return
 		}
 		r.heardLeader(m.Term, m.Commit)
 	case pb.MsgHeartbeat:
 		// A heartbeat's commit index is one that this replica has acknowledged.
-		if m.Commit > r.log.Last().Index {
-			r.fail(fmt.Errorf("%w: shard %d lacks entries that it acknowledged", identity.ErrStale, r.state.Shard))
+		if m.Commit > r.raft.Last().Index {
+			env.fail(fmt.Errorf("%w: shard %d lacks entries that it acknowledged", identity.ErrStale, r.state.Shard))
 			return
 		}
 		r.heardLeader(m.Term, m.LeaderCommit)
 	case pb.MsgHeartbeatResp:
-		r.takeHeartbeatAnswer(m)
+		r.leader.takeHeartbeatAnswer(m)
 	}
-	if r.isSteady() && r.stepSteady(m) {
-		return
-	}
-	r.stepOrHold(m.ToLibrary())
+	r.raft.Step(m)
 }
 
 func (r *Replica) heardLeader(term, leaderCommit uint64) {
-	if term < r.log.Hard.Term {
+	if term < r.raft.Term() {
 		return
 	}
-	r.election.silentTicks = 0
+	r.election.heardLeader()
 	if r.goal == 0 {
 		r.goal = leaderCommit
 	}
 }
 
+// Submit gives a call to the owner, and returns false if this replica is not the owner.
+func (r *Replica) Submit(c *call.Call) bool { return r.leader.ownership.submit(c) }
+
+// Flush proposes what the owner has decided, and carries out all that Raft asks for.
+func (r *Replica) Flush() {
+	l := &r.leader
+	l.ownership.fresh = false
+	if r.raft.OnFastPath() {
+		r.raft.Advance()
+	}
+	r.advance()
+	if r.raft.Leads() && !l.ownership.owns() {
+		l.maybeOwn()
+		for r.raft.Advance() { // The leader may have begun a transfer instead.
+			l.ownership.propose()
+		}
+	}
+	if r.ticked && r.mayTakeFastPath() {
+		r.raft.TryFastPath(r.roster.now())
+	}
+	r.ticked = false
+}
+
+func (r *Replica) advance() {
+	r.leader.ownership.propose()
+	for r.raft.Advance() {
+		r.leader.ownership.propose()
+	}
+}
+
+func (r *Replica) mayTakeFastPath() bool {
+	l := &r.leader
+	if r.doubt.active || r.roster.env.Caution != Trusting || l.repair.fetching {
+		return false
+	}
+	if r.raft.Leads() {
+		return l.ownership.owns() && !l.move.proposed && !l.move.isBrisk() && len(l.repair.sending) == 0
+	}
+	return r.election.leaderIsLive()
+}
+
 // Poll acts on the leases and on short timers. It must be called when some
 // node's standing has changed, and every few tens of milliseconds while HasTimers.
 func (r *Replica) Poll(changed bool) {
-	if r.doubt != nil {
-		r.pollDoubt()
-	}
-	if r.role == raft.StateLeader {
-		r.pollReign(changed)
+	r.doubt.poll()
+	if r.raft.Leads() {
+		r.leader.poll(changed)
 	} else if changed || !r.election.settled {
-		r.pollElection()
+		r.election.poll()
 	}
 }
 
 // HasTimers reports whether a short timer is running.
 func (r *Replica) HasTimers() bool {
-	if r.doubt != nil {
-		return true
+	if r.raft.Leads() {
+		return r.doubt.active || r.leader.hasTimers()
 	}
-	if r.role != raft.StateLeader {
-		return !r.election.settled
-	}
-	return r.reign.handOver.underWay() || r.env.Leaving || r.now() < r.reign.move.briskUntil
+	return r.doubt.active || !r.election.settled
 }
 
 // Tick drives the slow timers.
 func (r *Replica) Tick() {
-	r.steady.due = true
-	if r.role == raft.StateLeader {
-		r.tickReign()
+	r.ticked = true
+	if r.raft.Leads() {
+		r.leader.tick()
 	} else {
-		r.tickElection()
+		r.election.tick()
 	}
 }
+
+// PlacedAnew tells the replica that its shard's placement has changed.
+func (r *Replica) PlacedAnew() { r.leader.move.hurry() }
+
+// Close ends the replica. Its calls are then in TakeReturned.
+func (r *Replica) Close() {
+	r.leader.ownership.resign()
+	r.raft.Close()
+}
+
+// HasNewCalls reports whether a call was submitted since the last Flush.
+func (r *Replica) HasNewCalls() bool { return r.leader.ownership.fresh }
+
+// TakeReturned returns the calls that need a new owner.
+func (r *Replica) TakeReturned() []*call.Call { return r.leader.ownership.takeReturned() }
+
+// Lingering returns when the owner opened an entry that waits for more writes.
+// The replica must be flushed once Env.Linger has passed since then.
+func (r *Replica) Lingering() (opened time.Duration, ok bool) { return r.leader.ownership.lingering() }
+
+// PlanFetch returns the fetch for the lagging member that is nearest to the end
+// of the log. If there is none now, Raft's next attempt to send asks again.
+func (r *Replica) PlanFetch() (CatchUp, bool) { return r.leader.repair.planFetch() }
+
+// Summary describes the replica's applied state.
+func (r *Replica) Summary() *Summary { return &r.state }
+
+// Log returns the replica's log.
+func (r *Replica) Log() *raftlog.Log { return r.raft.Log() }
+
+// Leader returns the node that leads the shard and its term. The node is 0 if none is known.
+func (r *Replica) Leader() (cluster.NodeID, uint64) { return r.raft.Leader().Node(), r.raft.Term() }
+
+// Leads reports whether the replica is its shard's Raft leader.
+func (r *Replica) Leads() bool { return r.raft.Leads() }
+
+// Owns reports whether the replica is its shard's owner.
+func (r *Replica) Owns() bool { return r.leader.ownership.owns() }
+
+// InDoubt reports whether the replica may still lack something that it once held.
+func (r *Replica) InDoubt() bool { return r.doubt.active }
+
+// Remembered returns the number of clients that the owner holds in memory.
+func (r *Replica) Remembered() int { return r.leader.ownership.owner.Remembered() }
+
+// Describe returns the shard as its owner sees it.
+func (r *Replica) Describe() cluster.OwnedShard { return r.leader.describe() }
 
 // Ready reports whether the replica has caught up with a leader and has a full
 // vote. In a joint group it has not: the voter that it replaces still counts.
@@ -152,27 +204,8 @@ func (r *Replica) Ready() bool {
 	if r.state.Group.Joint() {
 		return false
 	}
-	if r.role == raft.StateLeader {
-		return r.owner != nil
+	if r.raft.Leads() {
+		return r.Owns()
 	}
-	return r.votes() && r.leader != 0 && r.goal != 0 && r.state.Applied.Index >= r.goal
-}
-
-func (r *Replica) votes() bool {
-	self, _ := r.state.Group.Member(r.state.Replica)
-	return self.Votes()
-}
-
-// Close ends the replica. Its calls are then in TakeReturned.
-func (r *Replica) Close() {
-	r.resign()
-	r.closed, r.role = true, raft.StateFollower
-}
-
-func (r *Replica) now() time.Duration { return r.env.Owners.Now.Mono }
-
-func (r *Replica) fail(err error) {
-	if r.env.Err == nil {
-		r.env.Err = err
-	}
+	return r.roster.votes() && r.raft.Leader() != 0 && r.goal != 0 && r.state.Applied.Index >= r.goal
 }

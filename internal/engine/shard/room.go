@@ -12,38 +12,36 @@ import (
 // A shard that has lost a replica sends no more than the links to the others have
 // room for. What waits stays with the owner, so to Raft the links seem quick.
 
-func (r *Replica) sparesLinks() bool {
+func (r roster) sparesLinks() bool {
 	peers := r.env.Peers
 	lost := func(m membership.Member) bool { return m.Votes() && peers.Lost(m.ID.Node()) }
 	return peers.AnyLost() && slices.ContainsFunc(r.state.Group.Members, lost)
 }
 
 // roomForEntry reports whether one more entry may be proposed. If not, a later flush asks again.
-func (r *Replica) roomForEntry() bool {
+func (o *ownership) roomForEntry() bool {
 	switch {
-	case !r.sparesLinks():
+	case !o.sparesLinks():
 		return true
-	case r.isSteady():
-		return r.roomToward(func(m membership.Member) bool { return r.isLive(m) && r.steady.lead.find(m.ID) != nil })
-	case r.raft.HasReady():
+	case o.raft.HasUnsent():
 		// The last entry has yet to take its room.
 		return false
 	}
-	// The library keeps entries from a follower that it probes, and would later send them all at once.
-	var takers []membership.ReplicaID
-	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
-		if progress.State == tracker.StateReplicate && progress.Next > r.log.Last().Index {
+	// Raft keeps entries from a follower that it probes, and would later send them all at once.
+	takers := make([]membership.ReplicaID, 0, 8)
+	o.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		if progress.State == tracker.StateReplicate && progress.Next > o.raft.Last().Index {
 			takers = append(takers, id)
 		}
 	})
-	return r.roomToward(func(m membership.Member) bool { return r.isLive(m) && slices.Contains(takers, m.ID) })
+	return o.roomToward(func(m membership.Member) bool { return o.isLive(m) && slices.Contains(takers, m.ID) })
 }
 
 // roomForReads reports whether heartbeats may be sent to confirm reads.
-func (r *Replica) roomForReads() bool { return !r.sparesLinks() || r.roomToward(r.isLive) }
+func (o *ownership) roomForReads() bool { return !o.sparesLinks() || o.roomToward(o.isLive) }
 
 // roomToward asks for room on the fullest link that a majority needs, if it is made of usable followers.
-func (r *Replica) roomToward(usable func(membership.Member) bool) bool {
+func (r roster) roomToward(usable func(membership.Member) bool) bool {
 	self, group, peers := r.state.Replica, &r.state.Group, r.env.Peers
 	var needed cluster.NodeID
 	for _, m := range group.Members {

@@ -1,11 +1,9 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 )
 
@@ -20,25 +18,21 @@ const (
 )
 
 // needsSlowDisk reports whether the shard has a live majority, but none of quick disks.
-func (r *Replica) needsSlowDisk() bool {
+func (r roster) needsSlowDisk() bool {
 	quick := func(m membership.Member) bool { return r.isLive(m) && !r.env.Peers.Condition(m.ID.Node()).Slow }
 	return !r.state.Group.HasMajority(quick) && r.state.Group.HasMajority(r.isLive)
 }
 
-// stillSyncing reports whether a steady leader's follower may only be waiting for its slow disk.
-// To wake the library would cost every write in progress several more syncs.
-func (r *Replica) stillSyncing(f follower) bool {
-	peers, node := r.env.Peers, f.id.Node()
-	return peers.Live(node) && peers.Condition(node).Slow && !f.asked && r.now() < r.steady.lead.tickedAt+slowAppendTime
+// stillSyncing reports whether a follower that has acknowledged nothing sent since a time may only be
+// waiting for its slow disk. To fall back would cost every write in progress several more syncs.
+func (r roster) stillSyncing(node cluster.NodeID, since time.Duration) bool {
+	peers := r.env.Peers
+	return peers.Live(node) && peers.Condition(node).Slow && r.now() < since+slowAppendTime
 }
 
-// hurryPreVotes delivers the answers to pre-votes, which promise nothing and so need no sync. It returns the other responses.
-func (r *Replica) hurryPreVotes(responses []*pb.Message) []*pb.Message {
-	return slices.DeleteFunc(responses, func(m *pb.Message) bool {
-		if m.GetType() != pb.MsgPreVoteResp || !r.needsSlowDisk() {
-			return false
-		}
-		r.deliver(m)
-		return true
-	})
+// onlyBehind reports whether a follower that the shard cannot spare has not yet had the time to answer.
+// The library could do nothing for it, and would cost processors that may be short already.
+func (r roster) onlyBehind(node cluster.NodeID, since time.Duration) bool {
+	peers := r.env.Peers
+	return r.sparesLinks() && peers.Live(node) && !peers.Acked(node, since+TickInterval/2)
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/parcelwise/waybill/internal/engine/membership"
@@ -20,50 +19,50 @@ const learnerTicks = 4
 
 // SnapshotWish asks the node to stream a shard to a member when it has room to.
 type SnapshotWish struct {
-	Replica *Replica
-	To      membership.ReplicaID
+	repair *repair
+	To     membership.ReplicaID
 }
 
-func (r *Replica) wishForSnapshots() {
-	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
-		absent := progress.IsLearner && progress.Match == 0 && r.reign.ticks >= learnerTicks
-		if absent || !r.log.Has(progress.Next, r.env.LogStart) {
+func (r *repair) wishForSnapshots(ticksLed int) {
+	r.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		absent := progress.IsLearner && progress.Match == 0 && ticksLed >= learnerTicks
+		if absent || !r.raft.Log().Has(progress.Next, r.env.LogStart) {
 			m, _ := r.state.Group.Member(id)
 			r.wishForSnapshot(m)
 		}
 	})
 }
 
-func (r *Replica) wishForSnapshot(m membership.Member) {
-	if m.ID != r.state.Replica && r.isLive(m) && !slices.Contains(r.reign.sending, m.ID) {
-		r.reign.sending = append(r.reign.sending, m.ID)
-		r.env.Wishes = append(r.env.Wishes, SnapshotWish{Replica: r, To: m.ID})
+func (r *repair) wishForSnapshot(m membership.Member) {
+	if m.ID != r.state.Replica && r.isLive(m) && !slices.Contains(r.sending, m.ID) {
+		r.sending = append(r.sending, m.ID)
+		r.env.Wishes = append(r.env.Wishes, SnapshotWish{repair: r, To: m.ID})
 	}
 }
 
 // Urgent reports whether the shard has no majority without the member.
-func (w SnapshotWish) Urgent() bool { return w.Replica.needs(w.To) }
+func (w SnapshotWish) Urgent() bool { return w.repair.needs(w.To) }
 
 // Summary returns the summary that goes with a snapshot taken now, or false if
 // none is needed any longer. Either way the caller must call Done.
 func (w SnapshotWish) Summary() (Summary, bool) {
-	r := w.Replica
+	r := w.repair
 	m, member := r.state.Group.Member(w.To)
-	summary := r.state
+	summary := *r.state
 	summary.Replica = w.To
-	return summary, r.Leads() && slices.Contains(r.reign.sending, w.To) && member && r.mayCatchUp(m)
+	return summary, r.raft.Leads() && slices.Contains(r.sending, w.To) && member && r.mayCatchUp(m)
 }
 
 // Done reports how far the member's disk is now known to reach, or 0 after a
 // failure. The replica must be flushed afterwards.
 func (w SnapshotWish) Done(index uint64) {
-	r := w.Replica
-	if !r.Leads() {
+	r := w.repair
+	if !r.raft.Leads() {
 		return
 	}
-	r.reign.sending = slices.DeleteFunc(r.reign.sending, func(id membership.ReplicaID) bool { return id == w.To })
+	r.sending = slices.DeleteFunc(r.sending, func(id membership.ReplicaID) bool { return id == w.To })
 	if index != 0 {
-		r.stepFrom(w.To, pb.MsgAppResp, index)
-		r.reign.move.briskUntil = r.now() + briskTime
+		r.raft.SnapshotInstalled(w.To, index)
+		r.move.hurry()
 	}
 }

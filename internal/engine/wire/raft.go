@@ -30,7 +30,7 @@ type RaftMessage struct {
 	LeaderCommit uint64
 	// HeldBy, in a heartbeat, is the disk on which the addressee was once durable, or 0.
 	HeldBy cluster.DiskID
-	// Unwilling, in the answer to a heartbeat, says that the sender would refuse a hand-over.
+	// Unwilling, in the answer to a heartbeat, says that the sender would refuse a leadership transfer.
 	Unwilling bool
 }
 

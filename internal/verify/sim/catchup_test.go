@@ -103,7 +103,7 @@ func TestSurvivorsShareAnAbsentNodesShards(t *testing.T) {
 		for _, m := range []*machine{witness, laggard} {
 			s.InDelta(shape.shards/2, m.process.core.Stats().Owned, 15)
 		}
-		s.Less(witness.process.core.Stats().Reigns-before.Reigns, uint64(shape.shards*2/3), "it served shards that it then gave away")
+		s.Less(witness.process.core.Stats().Ownerships-before.Ownerships, uint64(shape.shards*2/3), "it served shards that it then gave away")
 	})
 }
 

@@ -68,7 +68,7 @@ func newsComesLate(s script, late time.Duration) {
 	s.electsWithin(100 * time.Millisecond)
 }
 
-// Two survivors each take themselves to be first in line, and stand at the same moment.
+// Two survivors each take themselves to be first in line, and campaign at the same moment.
 func TestOneOfTwoRivalsWithdraws(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, first, second := s.cast()

@@ -57,8 +57,8 @@ func count(attempts []*attempt, test func(*attempt) bool) (n int) {
 func totals(pair []*machine) (sum core.Stats) {
 	for _, m := range pair {
 		stats := m.process.core.Stats()
-		sum.Reigns += stats.Reigns
-		sum.Wakes += stats.Wakes
+		sum.Ownerships += stats.Ownerships
+		sum.Fallbacks += stats.Fallbacks
 	}
 	return sum
 }
@@ -71,7 +71,7 @@ func TestFullLinkCostsNoLeaseAndCarriesWrites(t *testing.T) {
 		s.slow(pair[1], pair[0], rate, slowFor)
 		attempts := s.offer(pair, 600, slowFor)
 
-		s.Equal(before.Reigns, totals(pair).Reigns)
+		s.Equal(before.Ownerships, totals(pair).Ownerships)
 		committed := count(attempts, func(a *attempt) bool { return a.write.recorded != nil })
 		s.Greater(committed, len(attempts)/3, "the link has room for about half of them")
 
@@ -107,7 +107,7 @@ func TestSlowRoundsCostNoLeaseAndHoldNothingBack(t *testing.T) {
 	})
 }
 
-func TestLateFollowerThatCannotBeSparedWakesNoOwner(t *testing.T) {
+func TestLateFollowerThatCannotBeSparedCausesNoFallBack(t *testing.T) {
 	tellOfTwo(t, func(s script, pair []*machine) {
 		before := totals(pair)
 		pair[1].process.pause(800 * time.Millisecond)

@@ -35,17 +35,17 @@ const (
 	afterBegin   = "c.makeLanes()"
 
 	skipsSlow                = " && !peers.Condition(preferred).Slow"
-	slowGetsLonger, noLonger = "r.now() + slowHandOverTime", "r.now() + handOverTime"
-	pausesYielding           = " || r.now() < r.yielding.next"
+	slowGetsLonger, noLonger = "t.now() + slowTransferTime", "t.now() + transferTime"
+	pausesYielding           = " || t.now() < t.yieldAt"
 )
 
 var options = []option{
 	{topic: "leases", name: "shipped"},
 	{"leases", "half-a-second", "base/timeout/timeout.go", []string{shippedLease, "Contact = time.Second / 2"}},
 	{"leases", "two-seconds", "base/timeout/timeout.go", []string{shippedLease, "Contact = 2 * time.Second"}},
-	{"leases", "early-pre-vote-dropped", "engine/shard/vote.go", []string{"e.early, e.earlyAt = m, r.now()", ""}},
-	{"leases", "quiet-shards-at-full-speed", "engine/shard/reign.go", []string{"reign.quietTicks%2 == 0", "true"}},
-	{"leases", "fallback-after-ten-ticks", "engine/shard/election.go", []string{"forgetTicks = 7", "forgetTicks = 10", "fallbackTicks = 9", "fallbackTicks = 10"}},
+	{"leases", "early-pre-vote-dropped", "engine/shard/vote.go", []string{"e.early, e.earlyAt = request, e.now()", ""}},
+	{"leases", "quiet-shards-at-full-speed", "engine/shard/leader.go", []string{"l.quietTicks%2 == 0", "true"}},
+	{"leases", "fallback-after-ten-ticks", "engine/shard/election.go", []string{"forgetTicks = 7", "forgetTicks = 10", "campaignTicks = 9", "campaignTicks = 10"}},
 
 	{topic: "storms", name: "shipped"},
 	{"storms", "no-merging", "engine/route/park.go", []string{"write != nil && r.merge(", "false && r.merge("}},
@@ -59,10 +59,10 @@ var options = []option{
 	{topic: "slow-disks", name: "shipped"},
 	{"slow-disks", "always-stalled-after-900ms", "engine/core/sync.go", []string{" && c.peers.MostCouldTakeOver()", ""}},
 	{"slow-disks", "rafts-timers-unchanged", "engine/shard/slow.go", []string{"return !r.state.Group.HasMajority(quick)", "return false && !r.state.Group.HasMajority(quick)"}},
-	{"slow-disks", "late-follower-wakes-the-library", "engine/shard/steady_lead.go", []string{" && !r.stillSyncing(f)", ""}},
-	{"slow-disks", "hand-overs-at-once", "engine/shard/handover.go", []string{skipsSlow, "", slowGetsLonger, noLonger, pausesYielding, ""}},
-	{"slow-disks", "only-the-pause", "engine/shard/handover.go", []string{skipsSlow, "", slowGetsLonger, noLonger}},
-	{"slow-disks", "only-more-time", "engine/shard/handover.go", []string{skipsSlow, "", pausesYielding, ""}},
+	{"slow-disks", "late-follower-causes-a-fall-back", "engine/shard/host.go", []string{" || !owesHeartbeat && h.roster.stillSyncing(id.Node(), since)", ""}},
+	{"slow-disks", "transfers-at-once", "engine/shard/transfer.go", []string{skipsSlow, "", slowGetsLonger, noLonger, pausesYielding, ""}},
+	{"slow-disks", "only-the-pause", "engine/shard/transfer.go", []string{skipsSlow, "", slowGetsLonger, noLonger}},
+	{"slow-disks", "only-more-time", "engine/shard/transfer.go", []string{skipsSlow, "", pausesYielding, ""}},
 
 	{topic: "old-disks", name: "shipped"},
 	asOption("marks-ignored"),

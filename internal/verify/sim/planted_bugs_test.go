@@ -35,8 +35,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "expiry-forgotten-by-a-new-owner", breaks: Liveness, expiring: true,
-		file: "engine/shard/reign.go",
-		old:  "Expiring: r.state.Expiring", new: "Expiring: false",
+		file: "engine/shard/ownership.go",
+		old:  "Expiring: o.state.Expiring", new: "Expiring: false",
 	},
 	{
 		name: "no-record-written", breaks: AtMostOnce,
@@ -90,13 +90,13 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "owner-before-own-entry", breaks: StrongReads,
-		file: "engine/shard/reign.go",
-		old:  "applied != r.log.Last() || applied.Term != r.log.Hard.Term || ", new: "",
+		file: "engine/shard/ownership.go",
+		old:  "applied == o.raft.Last() && applied.Term == o.raft.Term() && ", new: "applied.Index > 0 && ",
 	},
 	{
-		name: "heads-of-an-earlier-reign", breaks: RightResults,
+		name: "heads-of-an-earlier-ownership", breaks: RightResults,
 		file: "engine/owner/owner.go",
-		old:  "env.reigns++", new: "",
+		old:  "env.ownerships++", new: "",
 	},
 	{
 		name: "issue-order-ignored", breaks: IssueOrder,
@@ -170,40 +170,40 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "calls-dropped-at-resignation", breaks: OneReply,
-		file: "engine/shard/reign.go",
-		old:  "r.calls.returned = append(r.calls.returned, r.owner.Resign()...)", new: "r.owner.Resign()",
+		file: "engine/shard/ownership.go",
+		old:  "o.returned = append(o.returned, o.owner.Resign()...)", new: "o.owner.Resign()",
 	},
 	{
 		name: "removed-replica-never-asks", breaks: Liveness,
 		file: "engine/shard/election.go",
-		old:  "\t\tr.askIfMember()", new: "",
+		old:  "\t\te.askIfMember()", new: "",
 	},
 
-	// These are in the steady replica, and in its waking.
+	// These are in Raft's fast path, and in falling back from it.
 	{
-		name: "steady-commit-without-followers", breaks: SameEntries,
-		file: "engine/shard/steady_lead.go",
+		name: "fast-commit-without-followers", breaks: SameEntries,
+		file: "engine/consensus/fast_leader.go",
 		old:  "if l.needed == 0 {", new: "if true {",
 	},
 	{
-		name: "steady-commit-before-own-sync", breaks: SameEntries,
-		file: "engine/shard/steady.go",
-		old:  "return min(commit, r.steady.synced)", new: "return min(commit, r.log.Last().Index)",
+		name: "fast-commit-before-own-sync", breaks: SameEntries,
+		file: "engine/consensus/fast.go",
+		old:  "return min(commit, r.fast.synced)", new: "return min(commit, r.Last().Index)",
 	},
 	{
-		name: "steady-follower-takes-any-append", breaks: NoPanic,
-		file: "engine/shard/steady.go",
+		name: "fast-follower-takes-any-append", breaks: NoPanic,
+		file: "engine/consensus/fast.go",
 		old:  " || m.Index != last.Index || m.LogTerm != last.Term", new: " || m.Index < last.Index",
 	},
 	{
-		name: "woken-before-the-sync", breaks: SameEntries,
-		file: "engine/shard/wake.go",
+		name: "fallen-back-before-the-sync", breaks: SameEntries,
+		file: "engine/consensus/fallback.go",
 		old:  "case !r.awaitsSync():", new: "case true:",
 	},
 	{
-		name: "change-of-members-dropped-on-waking", breaks: Liveness,
-		file: "engine/shard/wake.go",
-		old:  "return r.state.Applied.Index >= min(r.waking.last, r.log.Last().Index)", new: "return true",
+		name: "change-of-members-dropped-on-falling-back", breaks: Liveness,
+		file: "engine/consensus/steer.go",
+		old:  "return r.log.Applied() >= min(r.fallback.last, r.Last().Index)", new: "return true",
 	},
 	{
 		name: "read-confirmed-by-an-old-answer", breaks: StrongReads, script: "TestReadAtAnOwnerThatWasReplacedUnawares",
@@ -224,12 +224,12 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "settled-too-soon", breaks: Liveness, script: "TestSettledSurvivesAnotherLoss",
-		file: "engine/shard/reign.go",
-		old:  " && !r.reign.move.unannounced", new: "",
+		file: "engine/shard/move.go",
+		old:  "len(m.departed) == 0 && !m.unannounced }", new: "len(m.departed) == 0 }",
 	},
 	{
 		name: "votes-asked-before-sync", breaks: OneOwner, script: "TestCandidateForgetsItsTerm",
-		file: "engine/shard/library.go",
+		file: "engine/consensus/library.go",
 		old:  "case pb.MsgVote:", new: "case pb.MsgSnap:",
 	},
 	{
@@ -249,33 +249,33 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "stalled-disk-props-up-an-owner", breaks: Liveness, script: "TestFollowerLetsGoOfALeaderWithoutLease",
-		file: "engine/shard/reign.go",
+		file: "engine/shard/roster.go",
 		old:  "HasMajority(r.isLive)", new: "HasMajority(func(m membership.Member) bool { return r.env.Peers.InContact(m.ID.Node()) })",
 	},
 	{
 		name: "leader-forgotten-on-one-side", breaks: Liveness, script: "TestLeaderForgottenAndHeardInOneRound",
-		file: "engine/shard/election.go",
-		old:  "r.Flush()", new: "r.leader = 0",
+		file: "engine/consensus/steer.go",
+		old:  "\tr.Settle()", new: "\tr.leader = 0",
 	},
 	{
-		name: "voter-stands-at-once", breaks: Liveness, script: "TestNewsOfADeathAtAnyDelay",
-		file: "engine/shard/turn.go",
+		name: "voter-campaigns-at-once", breaks: Liveness, script: "TestNewsOfADeathAtAnyDelay",
+		file: "engine/shard/campaign.go",
 		old:  "t.notBefore = now + stagger", new: "",
 	},
 	{
 		name: "no-rival-withdraws", breaks: Liveness, script: "TestOneOfTwoRivalsWithdraws",
-		file: "engine/shard/turn.go",
+		file: "engine/shard/campaign.go",
 		old:  "t.withdrawn || withdraw", new: "false",
 	},
 	{
 		name: "split-vote-waits-out-its-backoff", breaks: Liveness, script: "TestSplitVoteIsSoonRepeated",
 		file: "engine/shard/vote.go",
-		old:  "case r.splitsOurVote(m) &&", new: "case false &&",
+		old:  "case e.splitsOurVote(request) &&", new: "case false &&",
 	},
 	{
 		name: "commit-not-learnt-from-a-refusal", breaks: Liveness, script: "TestOnlyTheRemovedReplicaKnows",
 		file: "engine/shard/vote.go",
-		old:  "r.learnCommit(answer)", new: "",
+		old:  "e.learnCommit(m)", new: "",
 	},
 	{
 		name: "idle-nodes-follow-each-other", breaks: Liveness, script: "TestIdleNodesTakeTheOwnersTime",
@@ -295,7 +295,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "leader-without-a-lease-is-believed", breaks: Liveness, script: "TestFollowerLetsGoOfALeaderWithoutLease",
 		file: "engine/shard/vote.go",
-		old:  "r.now()\n\t\t\tr.askLeader()", new: "r.now()",
+		old:  "e.askLeader()", new: "",
 	},
 	{
 		name: "lost-heartbeat-deposes", breaks: Liveness, script: "TestQuietShardOutlastsALostHeartbeat",
@@ -305,7 +305,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "promotion-not-learnt-from-a-candidate", breaks: Liveness, script: "TestOnlyTheOthersKnowOfAPromotion",
 		file: "engine/shard/vote.go",
-		old:  "r.learnCommit(m)", new: "",
+		old:  "e.learnCommit(request)", new: "",
 	},
 	{
 		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestLateWitnessOfAMendedDisk",
@@ -314,8 +314,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "waits-for-entries-that-were-cut-off", breaks: Liveness, script: "TestMembersChangeAfterALogWasCutShort",
-		file: "engine/shard/wake.go",
-		old:  "min(r.waking.last, r.log.Last().Index)", new: "r.waking.last",
+		file: "engine/consensus/steer.go",
+		old:  "min(r.fallback.last, r.Last().Index)", new: "r.fallback.last",
 	},
 	{
 		name: "even-camps-keep-their-times", breaks: Liveness, script: "TestEvenCampsAgreeOnTheTime",
@@ -323,8 +323,8 @@ var plantedBugs = []plantedBug{
 		old:  "lowerMedian(append(peers, c.offset))", new: "nearestMedian(append(peers, c.offset), c.offset)",
 	},
 	{
-		name: "stalled-follower-wakes-the-library", breaks: Liveness, script: "TestOwnerStaysSteadyBesideAStalledDisk",
-		file: "engine/shard/steady.go",
+		name: "stalled-follower-causes-a-fall-back", breaks: Liveness, script: "TestOwnerStaysOnTheFastPathBesideAStalledDisk",
+		file: "engine/consensus/fast.go",
 		old:  "|| stalled", new: "|| stalled && false",
 	},
 	{

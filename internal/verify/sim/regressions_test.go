@@ -365,7 +365,7 @@ func TestQuietShardOutlastsALostHeartbeat(t *testing.T) {
 		_, term := owner.process.core.Replica(0).Leader()
 		for range 8 {
 			s.runFor(6 * time.Second)
-			// The second loss takes what a steady owner sends when it has had no answer.
+			// The second loss takes what an owner on the fast path sends when it has had no answer.
 			for range 2 {
 				s.cut(owner, first, 300*time.Millisecond)
 				s.cut(owner, second, 300*time.Millisecond)
@@ -429,7 +429,7 @@ func TestLateWitnessOfAMendedDisk(t *testing.T) {
 	})
 }
 
-// A steady owner is cut off and logs entries that another leader then overwrites.
+// An owner on the fast path is cut off and logs entries that another leader then overwrites.
 // It leads again, with a shorter log than it last woke with, and must replace a lost disk.
 func TestMembersChangeAfterALogWasCutShort(t *testing.T) {
 	tell(t, 3, func(s script) {

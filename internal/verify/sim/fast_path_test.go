@@ -26,36 +26,36 @@ func TestReadAtAnOwnerThatWasReplacedUnawares(t *testing.T) {
 	})
 }
 
-// Without faults the library must stay asleep, or nothing is saved.
-func TestCalmShardStaysSteady(t *testing.T) {
+// Without faults no replica may fall back, or nothing is saved.
+func TestCalmShardStaysOnTheFastPath(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, first, _ := s.cast()
-		wakes := func() (sum uint64) {
+		fallbacks := func() (sum uint64) {
 			for _, m := range s.machines {
-				sum += m.process.core.Stats().Wakes
+				sum += m.process.core.Stats().Fallbacks
 			}
 			return sum
 		}
 		s.runFor(3 * time.Second)
-		before := wakes()
+		before := fallbacks()
 		for i := range 10 {
 			s.apply(first)
 			s.Equal(i+1, s.count(owner))
 			s.runFor(s.dice.between(0, time.Second))
 		}
-		s.Equal(before, wakes())
+		s.Equal(before, fallbacks())
 
 		owner.restart(killed, time.Second)
 		s.runFor(time.Second + 500*time.Millisecond)
 		s.apply(first)
-		s.NotZero(first.process.core.Stats().Wakes, "the follower was never steady")
+		s.NotZero(first.process.core.Stats().Fallbacks, "the follower was never on the fast path")
 	})
 }
 
-// Each waking of the library adds an entry, and holds writes up for a round trip.
-// A follower that is steady when its disk stalls soon falls silent. One that is
-// awake, here for an entry that it missed, goes on answering heartbeats.
-func TestOwnerStaysSteadyBesideAStalledDisk(t *testing.T) {
+// Each fall back adds an entry, and holds writes up for a round trip.
+// A follower on the fast path soon falls silent when its disk stalls. One that has
+// fallen back, here for an entry that it missed, goes on answering heartbeats.
+func TestOwnerStaysOnTheFastPathBesideAStalledDisk(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, stalled, _ := s.cast()
 		s.cut(owner, stalled, 100*time.Millisecond)

@@ -1,6 +1,8 @@
-package shard
+package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -10,25 +12,27 @@ import (
 )
 
 const (
-	heartbeatTicks = 2
-	// quorumTicks is how long a leader goes on without hearing from a majority.
-	quorumTicks = 5
+	// HeartbeatTicks is the time between heartbeats.
+	HeartbeatTicks = 2
+	// QuorumTicks is how long a leader goes on without hearing from a majority.
+	QuorumTicks = 5
 
-	maxMessageSize      = 256 << 10
+	// MaxMessageSize is about the most that one append carries.
+	MaxMessageSize      = 256 << 10
 	maxInflightMessages = 128
 	maxInflightSize     = 8 << 20
 )
 
 // startLibrary makes the library a follower that knows of no leader.
-func (r *Replica) startLibrary(hard raftlog.HardState) {
+func (r *Raft) startLibrary(hard raftlog.HardState) {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        uint64(r.state.Replica),
-		Applied:                   r.state.Applied.Index,
-		Storage:                   storage{Log: r.log, replica: r, hard: hard},
+		ID:                        uint64(r.self),
+		Applied:                   r.log.Applied(),
+		Storage:                   storage{Log: r.log, raft: r, hard: hard},
 		Logger:                    panicsOnly{},
-		HeartbeatTick:             heartbeatTicks,
-		ElectionTick:              quorumTicks,
-		MaxSizePerMsg:             maxMessageSize,
+		HeartbeatTick:             HeartbeatTicks,
+		ElectionTick:              QuorumTicks,
+		MaxSizePerMsg:             MaxMessageSize,
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          maxInflightSize,
 		AsyncStorageWrites:        true,
@@ -40,51 +44,51 @@ func (r *Replica) startLibrary(hard raftlog.HardState) {
 	if err != nil {
 		panic(err) // Only a wrong constant above can cause this.
 	}
-	r.raft = node
+	r.library = node
 }
 
 // stepLibrary takes a message from another replica.
-func (r *Replica) stepLibrary(m *pb.Message) {
+func (r *Raft) stepLibrary(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgAppResp:
 		r.probing = r.probing || m.GetReject()
 	case pb.MsgHeartbeatResp:
 		r.probing = true
-	case pb.MsgPreVoteResp:
-		r.stepPreVoteAnswer(m)
-		return
-	case pb.MsgPreVote, pb.MsgVote, pb.MsgTimeoutNow:
-		r.stepElection(m)
-		return
+	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgTimeoutNow:
+		if !r.host.MayVote(m) {
+			return
+		}
 	}
 	r.step(m)
 }
 
 // step ignores Raft's errors, which all mean a message from a replica that has left.
-func (r *Replica) step(m *pb.Message) {
-	_ = r.library().Step(m)
+func (r *Raft) step(m *pb.Message) {
+	_ = r.slowPath().Step(m)
 }
 
 // stepFrom gives Raft a response on a member's behalf.
-func (r *Replica) stepFrom(id membership.ReplicaID, kind pb.MessageType, index uint64) {
+func (r *Raft) stepFrom(id membership.ReplicaID, kind pb.MessageType, index uint64) {
 	r.probing = true
-	r.step(&pb.Message{
-		Type:  kind.Enum(),
-		From:  new(uint64(id)),
-		To:    new(uint64(r.state.Replica)),
-		Term:  new(r.log.Hard.Term),
-		Index: &index,
-	})
+	m := r.messageFrom(id, kind)
+	m.Index = &index
+	r.step(m)
+}
+
+func (r *Raft) messageFrom(id membership.ReplicaID, kind pb.MessageType) *pb.Message {
+	return &pb.Message{Type: kind.Enum(), From: new(uint64(id)), To: new(uint64(r.self)), Term: new(r.Term())}
 }
 
 // handle carries out all that the library asks for.
-func (r *Replica) handle(ready raft.Ready) {
+func (r *Raft) handle(ready raft.Ready) {
 	// An owner whose term has ended must be gone before other leaders' entries are applied.
 	if soft := ready.SoftState; soft != nil {
-		r.changeRole(soft.RaftState, membership.ReplicaID(soft.Lead))
+		was := r.role
+		r.role, r.leader = soft.RaftState, membership.ReplicaID(soft.Lead)
+		r.host.RoleChanged(was)
 	}
 	for _, e := range ready.CommittedEntries {
-		r.probing = r.probing || e.GetType() != pb.EntryNormal
+		r.probing = r.probing || changesMembers(e)
 	}
 	probing := r.probing
 	r.probing = false
@@ -107,10 +111,10 @@ func (r *Replica) handle(ready raft.Ready) {
 		case pb.MsgVote:
 			// The others' votes are enough to win. A winner that had not synced the
 			// term could lead it again after a crash, with another log.
-			r.env.Unsynced = append(r.env.Unsynced, Unsynced{Replica: r, responses: []*pb.Message{m}})
+			r.env.Unsynced = append(r.env.Unsynced, Unsynced{raft: r, responses: []*pb.Message{m}})
 		case pb.MsgHeartbeat:
 			// One from before the library stepped down would go out under the wrong term.
-			if r.role == raft.StateLeader {
+			if r.Leads() {
 				r.sendHeartbeat(membership.ReplicaID(m.GetTo()), m.GetCommit())
 			}
 		default:
@@ -119,12 +123,12 @@ func (r *Replica) handle(ready raft.Ready) {
 	}
 }
 
-func (r *Replica) sendForLibrary(m *pb.Message) {
-	r.send(new(wire.FromLibrary(m)))
+func (r *Raft) sendForLibrary(m *pb.Message) {
+	r.send(wire.FromLibrary(m))
 }
 
 // append writes new entries and votes to the shared log.
-func (r *Replica) append(m *pb.Message) {
+func (r *Raft) append(m *pb.Message) {
 	voted := false
 	if m.Term != nil {
 		hard := raftlog.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
@@ -135,6 +139,29 @@ func (r *Replica) append(m *pb.Message) {
 		r.env.Batch.Append(r.log, m.Entries)
 	}
 	if m.Responses = r.hurryPreVotes(m.Responses); len(m.Responses) > 0 {
-		r.env.Unsynced = append(r.env.Unsynced, Unsynced{Replica: r, responses: m.Responses})
+		r.env.Unsynced = append(r.env.Unsynced, Unsynced{raft: r, responses: m.Responses})
 	}
+}
+
+// hurryPreVotes may deliver the answers to pre-votes, which promise nothing and so need no sync. It returns the other responses.
+func (r *Raft) hurryPreVotes(responses []*pb.Message) []*pb.Message {
+	return slices.DeleteFunc(responses, func(m *pb.Message) bool {
+		if m.GetType() != pb.MsgPreVoteResp || !r.host.HurriesPreVotes() {
+			return false
+		}
+		r.deliver(m)
+		return true
+	})
+}
+
+// deliver passes on a response, and reports whether it was for the library here.
+func (r *Raft) deliver(m *pb.Message) bool {
+	switch {
+	case m.GetTo() != uint64(r.self):
+		r.sendForLibrary(m)
+	case !r.OnFastPath():
+		r.step(m)
+		return true
+	}
+	return false
 }

@@ -11,9 +11,9 @@ import (
 
 func TestRivalsOfOneRankDoNotTryAgainInStep(t *testing.T) {
 	nextTry := func(replica membership.ReplicaID, term uint64) time.Duration {
-		var turn turn
-		turn.backOff(time.Second, place{replica: replica, term: term})
-		return turn.at
+		var timer campaignTimer
+		timer.backOff(time.Second, place{replica: replica, term: term})
+		return timer.at
 	}
 	apart := 0
 	for term := range uint64(100) {

@@ -18,14 +18,14 @@ const (
 	maxBackoff   = 2 * time.Second
 )
 
-// turn is when a replica with no leader stands for election.
-type turn struct {
+// campaignTimer is when a replica with no leader campaigns.
+type campaignTimer struct {
 	// at is 0 if none is planned.
 	at      time.Duration
 	backoff time.Duration
 	// notBefore lets a replica that has our pre-vote go first.
 	notBefore time.Duration
-	// withdrawn is set when we give way to a rival, until we stand again.
+	// withdrawn is set when we give way to a rival, until we campaign again.
 	withdrawn bool
 }
 
@@ -36,26 +36,26 @@ type place struct {
 	term    uint64
 }
 
-func (t *turn) planned() bool { return t.at != 0 }
+func (t *campaignTimer) planned() bool { return t.at != 0 }
 
-func (t *turn) cancel() { t.at = 0 }
+func (t *campaignTimer) cancel() { t.at = 0 }
 
 // plan sets the first try, after those of rank other replicas.
-func (t *turn) plan(now time.Duration, rank int) {
+func (t *campaignTimer) plan(now time.Duration, rank int) {
 	t.at, t.backoff = now+time.Duration(rank)*stagger, firstBackoff
 }
 
-func (t *turn) due(now time.Duration) bool { return now >= max(t.at, t.notBefore) }
+func (t *campaignTimer) due(now time.Duration) bool { return now >= max(t.at, t.notBefore) }
 
-// take notes that the replica stands, and sets its next try.
-func (t *turn) take(now time.Duration, p place) {
+// take notes that the replica campaigns, and sets its next try.
+func (t *campaignTimer) take(now time.Duration, p place) {
 	t.backOff(now, p)
 	t.backoff, t.withdrawn = min(2*t.backoff, maxBackoff), false
 }
 
 // backOff puts the next try a whole back-off away. The jitter keeps it out of step with a rival that we give way
 // to, and that cannot win. Rank alone cannot: those that see different members or placements may have the same.
-func (t *turn) backOff(now time.Duration, p place) {
+func (t *campaignTimer) backOff(now time.Duration, p place) {
 	t.backoff = max(t.backoff, firstBackoff)
 	mixed := xxhash.Sum64(codec.AppendUint(codec.AppendUint(nil, p.replica), p.term))
 	jitter := time.Duration(mixed % uint64(t.backoff/2+1))
@@ -63,10 +63,10 @@ func (t *turn) backOff(now time.Duration, p place) {
 }
 
 // bringForward makes the next try come no later than at.
-func (t *turn) bringForward(at time.Duration) { t.at = min(t.at, at) }
+func (t *campaignTimer) bringForward(at time.Duration) { t.at = min(t.at, at) }
 
 // letGoFirst makes room for a rival. The wait is short, as that one may be unable to win.
-func (t *turn) letGoFirst(now time.Duration, withdraw bool) {
+func (t *campaignTimer) letGoFirst(now time.Duration, withdraw bool) {
 	t.notBefore = now + stagger
 	t.withdrawn = t.withdrawn || withdraw
 }

@@ -1,11 +1,10 @@
-package shard
+package consensus
 
 import (
 	"math"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -15,21 +14,21 @@ import (
 )
 
 const (
-	maxSteadyFollowers = 4
+	maxFastFollowers = 4
 	// maxAhead is how many entries a follower may leave unacknowledged before the library's flow control takes over.
 	maxAhead = 64
 )
 
-// steadyLead is a steady leader's view of the followers that it sends entries
+// fastLeader is a leader's view of the followers that it sends entries
 // to. That is all of them, but for those on nodes that are not live.
 //
-// Only an owner is steady, so every entry that is not applied is of its own
+// Only an owner takes the fast path, so every entry that is not applied is of its own
 // term, and may be committed by counting.
-type steadyLead struct {
+type fastLeader struct {
 	count int
 	// needed is how many followers make a majority with the leader.
 	needed int
-	all    [maxSteadyFollowers]follower
+	all    [maxFastFollowers]follower
 
 	ticks int
 	// lastAtTick is where the log ended at the last tick that found nothing overdue, at tickedAt.
@@ -45,9 +44,9 @@ type follower struct {
 	asked bool
 }
 
-func (l *steadyLead) followers() []follower { return l.all[:l.count] }
+func (l *fastLeader) followers() []follower { return l.all[:l.count] }
 
-func (l *steadyLead) find(id membership.ReplicaID) *follower {
+func (l *fastLeader) find(id membership.ReplicaID) *follower {
 	for i := range l.count {
 		if l.all[i].id == id {
 			return &l.all[i]
@@ -56,61 +55,41 @@ func (l *steadyLead) find(id membership.ReplicaID) *follower {
 	return nil
 }
 
-// planSteadyLead returns false unless a majority is in step, and nothing else needs the library.
-func (r *Replica) planSteadyLead() (lead steadyLead, ok bool) {
-	reign, members, last := &r.reign, r.state.Group.Members, r.log.Last().Index
-	moving := reign.move.proposed || r.now() < reign.move.briskUntil || len(reign.sending) > 0
-	if r.owner == nil || moving || len(members) > 1+maxSteadyFollowers {
+// planFastLeader returns false unless a majority is in step, and nothing else needs the library.
+func (r *Raft) planFastLeader(now time.Duration) (lead fastLeader, ok bool) {
+	members, last := r.group.Members, r.Last().Index
+	if len(members) > 1+maxFastFollowers {
 		return lead, false
 	}
 	ok = true
-	r.eachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
-		m, _ := r.state.Group.Member(id)
+	r.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		m, _ := r.group.Member(id)
 		sentAll := progress.State == tracker.StateReplicate && progress.Next == last+1
 		switch {
 		case m.Role != membership.Voter:
 			ok = false
-		case id == r.state.Replica:
+		case id == r.self:
 		case sentAll && last-progress.Match < maxAhead/2:
 			lead.all[lead.count] = follower{id: id, match: progress.Match}
 			lead.count++
-		case r.isLive(m):
+		case r.host.Live(id):
 			// It lags, and only the library can bring it up to date.
 			ok = false
 		}
 	})
-	lead.needed, lead.lastAtTick, lead.tickedAt = len(members)/2, last, r.now()
+	lead.needed, lead.lastAtTick, lead.tickedAt = len(members)/2, last, now
 	return lead, ok && lead.count >= lead.needed
 }
 
-// eachProgress shows how far each member has got, whether the leader is steady or not.
-func (r *Replica) eachProgress(visit func(membership.ReplicaID, tracker.Progress)) {
-	if !r.isSteady() {
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			visit(membership.ReplicaID(id), progress)
-		})
-		return
-	}
-	for _, m := range r.state.Group.Members {
-		progress := tracker.Progress{State: tracker.StateProbe, Next: r.log.Last().Index + 1}
-		if m.ID == r.state.Replica {
-			progress.State, progress.Match = tracker.StateReplicate, r.steady.synced
-		} else if f := r.steady.lead.find(m.ID); f != nil {
-			progress.State, progress.Match = tracker.StateReplicate, f.match
-		}
-		visit(m.ID, progress)
-	}
-}
-
 // replicate logs an entry and sends it. It returns false if a follower is too far behind for that.
-func (r *Replica) replicate(data []byte) bool {
-	last, followers := r.log.Last(), r.steady.lead.followers()
+func (r *Raft) replicate(data []byte) bool {
+	last, followers := r.Last(), r.fast.lead.followers()
 	for _, f := range followers {
 		if last.Index-f.match >= maxAhead {
 			return false
 		}
 	}
-	id := raftlog.EntryID{Index: last.Index + 1, Term: r.log.Hard.Term}
+	id := raftlog.EntryID{Index: last.Index + 1, Term: r.Term()}
 	entries := []*pb.Entry{raftlog.NewEntry(id, pb.EntryNormal, slices.Clone(data))}
 	r.env.Batch.Append(r.log, entries)
 	r.markLog(0)
@@ -125,13 +104,13 @@ func (r *Replica) replicate(data []byte) bool {
 	}
 	for _, f := range followers {
 		m.To = uint64(f.id)
-		r.send(&m)
+		r.send(m)
 	}
 	return true
 }
 
 // step takes a follower's answer, unless it is a refusal or from one that was left out.
-func (l *steadyLead) step(m *wire.RaftMessage) bool {
+func (l *fastLeader) step(m *wire.RaftMessage) bool {
 	f := l.find(membership.ReplicaID(m.From))
 	switch {
 	case f == nil || m.Reject:
@@ -146,11 +125,11 @@ func (l *steadyLead) step(m *wire.RaftMessage) bool {
 }
 
 // reached returns how far enough followers hold the log to make a majority with the leader.
-func (l *steadyLead) reached() uint64 {
+func (l *fastLeader) reached() uint64 {
 	if l.needed == 0 {
 		return math.MaxUint64
 	}
-	var matches [maxSteadyFollowers]uint64
+	var matches [maxFastFollowers]uint64
 	for i, f := range l.followers() {
 		matches[i] = f.match
 	}
@@ -158,29 +137,22 @@ func (l *steadyLead) reached() uint64 {
 	return matches[l.count-l.needed]
 }
 
-// onlyBehind reports whether a follower that the shard cannot spare has not yet had the time to answer.
-// The library could do nothing for it, and would cost processors that may be short already.
-func (r *Replica) onlyBehind(f follower) bool {
-	peers, node := r.env.Peers, f.id.Node()
-	return r.sparesLinks() && peers.Live(node) && !peers.Acked(node, r.steady.lead.tickedAt+TickInterval/2)
-}
-
-// tickSteadyLead sends heartbeats. It returns false if anything has gone a whole tick unanswered.
-func (r *Replica) tickSteadyLead() bool {
-	lead := &r.steady.lead
+// tickFast sends heartbeats. It returns false if anything has gone a whole tick unanswered.
+func (r *Raft) tickFast(now time.Duration) bool {
+	lead := &r.fast.lead
 	overdue := func(f follower) bool { return f.asked || f.match < lead.lastAtTick }
-	unexcused := func(f follower) bool { return overdue(f) && !r.onlyBehind(f) && !r.stillSyncing(f) }
+	unexcused := func(f follower) bool { return overdue(f) && !r.host.Excuses(f.id, lead.tickedAt, f.asked) }
 	if slices.ContainsFunc(lead.followers(), unexcused) {
 		return false
 	}
 	if !slices.ContainsFunc(lead.followers(), overdue) {
-		lead.lastAtTick, lead.tickedAt = r.log.Last().Index, r.now()
+		lead.lastAtTick, lead.tickedAt = r.Last().Index, now
 	}
 	lead.ticks++
-	if lead.ticks%heartbeatTicks != 1 {
+	if lead.ticks%HeartbeatTicks != 1 {
 		return true
 	}
-	for _, m := range r.state.Group.Members {
+	for _, m := range r.group.Members {
 		// A heartbeat may tell a follower only of commits that it is known to hold.
 		commit := uint64(0)
 		if f := lead.find(m.ID); f != nil {

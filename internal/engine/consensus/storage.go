@@ -1,4 +1,4 @@
-package shard
+package consensus
 
 import (
 	"fmt"
@@ -9,35 +9,31 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
-// storage shows a replica's log to Raft.
+// storage shows a replica's log to the library.
 type storage struct {
 	*raftlog.Log
-	replica *Replica
+	raft *Raft
 	// hard is the state that the library starts from.
 	hard raftlog.HardState
 }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	hard := &pb.HardState{Term: &s.hard.Term, Vote: &s.hard.Vote, Commit: &s.hard.Commit}
-	return hard, s.replica.state.Group.ConfState(), nil
+	return hard, s.raft.group.ConfState(), nil
 }
 
 // Entries fails only for applied entries, which Raft wants only for a lagging
 // follower. It then asks for a snapshot and is refused, while they are fetched.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	r := s.replica
 	entries := s.Log.Entries(lo, hi, maxSize)
 	if len(entries) > 0 {
 		return entries, nil
 	}
-	if !r.wantsFetch {
-		r.wantsFetch = true
-		r.env.Fetchers = append(r.env.Fetchers, r)
-	}
+	s.raft.host.NeedsOldEntries()
 	return nil, raft.ErrCompacted
 }
 
-// Snapshot always refuses. Snapshots are streamed outside Raft: see snapshot.go.
+// Snapshot always refuses. Snapshots are streamed outside Raft.
 func (storage) Snapshot() (*pb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }

@@ -1,0 +1,87 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+)
+
+// A replica falls back by starting the library as it would after a restart, from
+// its log, and then putting it back in its role. The library takes all of that
+// log to be on disk, so it hears from no peer until that is true.
+
+// maxHeld bounds the messages that wait for the disk. More are lost, as on any network.
+const maxHeld = 64
+
+// fallback is what a newly started library must be spared.
+type fallback struct {
+	// last is where the log ended.
+	last uint64
+	held []*pb.Message
+}
+
+// slowPath returns the library, for any call that may change it.
+func (r *Raft) slowPath() *raft.RawNode {
+	r.FallBack()
+	return r.library
+}
+
+// FallBack leaves the fast path, if the replica is on it.
+func (r *Raft) FallBack() {
+	if !r.OnFastPath() {
+		return
+	}
+	r.env.Fallbacks++
+	r.fallback.last = r.Last().Index
+	if r.Leads() {
+		r.resumeAsLeader()
+	} else {
+		r.resumeAsFollower()
+	}
+}
+
+func (r *Raft) resumeAsFollower() {
+	r.startLibrary(r.log.Hard)
+	r.stepFrom(r.leader, pb.MsgHeartbeat, 0)
+	r.library.Ready() // It holds only an answer to that heartbeat, and the role that we know.
+}
+
+// resumeAsLeader replays, in private, the election that this replica won. The
+// library then adds an empty entry and finds out how far the followers have got.
+func (r *Raft) resumeAsLeader() {
+	hard := r.log.Hard
+	r.startLibrary(raftlog.HardState{Term: hard.Term - 1, Commit: hard.Commit})
+	r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+	r.library.Ready() // It holds only the requests for votes, and the term and vote that are logged already.
+	for _, m := range r.group.Members {
+		r.stepFrom(m.ID, pb.MsgVoteResp, 0)
+	}
+}
+
+// awaitsSync reports whether the library counts entries that are not on disk yet.
+func (r *Raft) awaitsSync() bool { return r.fast.synced < r.fallback.last }
+
+// stepOrHold gives a peer's message to the library, now or after the sync.
+func (r *Raft) stepOrHold(m *pb.Message) {
+	r.FallBack()
+	switch {
+	case !r.awaitsSync():
+		r.stepLibrary(m)
+	case len(r.fallback.held) < maxHeld:
+		r.fallback.held = append(r.fallback.held, m)
+	}
+}
+
+// releaseHeld reports whether it gave the library any message.
+func (r *Raft) releaseHeld() bool {
+	held := r.fallback.held
+	if r.awaitsSync() || len(held) == 0 {
+		return false
+	}
+	r.fallback.held = nil
+	for _, m := range held {
+		r.stepLibrary(m)
+	}
+	return true
+}

@@ -1,0 +1,120 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+)
+
+// These are the host's ways to steer the library. All but EachProgress leave the fast path.
+
+// Campaign starts an election, with a pre-vote. It does nothing for a replica that has no vote.
+func (r *Raft) Campaign() { _ = r.slowPath().Campaign() }
+
+// ForgetLeader frees a follower to vote.
+func (r *Raft) ForgetLeader() {
+	_ = r.slowPath().ForgetLeader() // It fails only with lease-based reads, which are off.
+	// The library reports only changes. If it heard the same leader again before the
+	// next Advance, it would report nothing, and follow a leader that we know nothing of.
+	r.Settle()
+}
+
+// Settle advances until Role and Leader are up to date. The replica must not lead.
+func (r *Raft) Settle() {
+	for r.Advance() {
+	}
+}
+
+// Reconsider takes again a message that Host.MayVote had turned away.
+func (r *Raft) Reconsider(m *pb.Message) { r.stepLibrary(m) }
+
+// MoveToTerm makes the replica a follower in a later term, in which it has not voted.
+func (r *Raft) MoveToTerm(term uint64) {
+	// Any message of a later term does that.
+	self := uint64(r.self)
+	r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &self, To: &self, Term: &term})
+}
+
+// LearnCommit takes another replica's word that it has applied an entry, if
+// that commits a change of members here. A replica with a leader waits for that one's word.
+func (r *Raft) LearnCommit(from membership.ReplicaID, applied raftlog.EntryID) {
+	isNews := func(e *pb.Entry) bool {
+		return changesMembers(e) && e.GetIndex() > r.log.Hard.Commit && e.GetIndex() <= applied.Index
+	}
+	if r.leader != 0 || !r.log.Contains(applied) || !slices.ContainsFunc(r.log.Unapplied(), isNews) {
+		return
+	}
+	// The library takes a commit index only from a leader, so the sender plays one for a moment.
+	heartbeat := r.messageFrom(from, pb.MsgHeartbeat)
+	heartbeat.Commit = &applied.Index
+	r.step(heartbeat)
+	r.ForgetLeader()
+}
+
+// TransferLeadership asks a member to take the leader's place. Until then proposals fail.
+func (r *Raft) TransferLeadership(to membership.ReplicaID) {
+	r.probing = true
+	r.slowPath().TransferLeader(uint64(to))
+}
+
+// AbortTransfer ends a leadership transfer.
+func (r *Raft) AbortTransfer() { r.slowPath().TransferLeader(uint64(r.self)) }
+
+// MayChangeMembers reports whether the library would accept a change of members.
+// Until it has applied the log that it started with, it drops one without a word.
+// That log may have been cut short since, by another leader.
+func (r *Raft) MayChangeMembers() bool {
+	r.FallBack()
+	return r.log.Applied() >= min(r.fallback.last, r.Last().Index)
+}
+
+// ProposeMembers proposes a group that is one planned step from the present one.
+func (r *Raft) ProposeMembers(next *membership.Group) error {
+	return r.slowPath().ProposeConfChange(r.group.ChangeTo(next))
+}
+
+// ApplyChange returns the members after an entry that changes them, and tells the library.
+func (r *Raft) ApplyChange(e *pb.Entry) (membership.Group, error) {
+	change := &pb.ConfChangeV2{}
+	if err := proto.Unmarshal(e.Data, change); err != nil {
+		return membership.Group{}, err
+	}
+	group, err := membership.Changed(change)
+	if err != nil {
+		return group, err
+	}
+	return group, r.library.ApplyConfChange(change).Equivalent(group.ConfState())
+}
+
+// SendMore prompts a leader to send a member what it lacks.
+func (r *Raft) SendMore(to membership.ReplicaID) { r.stepFrom(to, pb.MsgHeartbeatResp, 0) }
+
+// SnapshotInstalled tells a leader that a member's disk now holds the state up to index.
+func (r *Raft) SnapshotInstalled(at membership.ReplicaID, index uint64) {
+	r.stepFrom(at, pb.MsgAppResp, index)
+}
+
+// EachProgress shows a leader how far each member has got, on either path.
+func (r *Raft) EachProgress(visit func(membership.ReplicaID, tracker.Progress)) {
+	if !r.OnFastPath() {
+		r.library.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			visit(membership.ReplicaID(id), progress)
+		})
+		return
+	}
+	for _, m := range r.group.Members {
+		progress := tracker.Progress{State: tracker.StateProbe, Next: r.Last().Index + 1}
+		if m.ID == r.self {
+			progress.State, progress.Match = tracker.StateReplicate, r.fast.synced
+		} else if f := r.fast.lead.find(m.ID); f != nil {
+			progress.State, progress.Match = tracker.StateReplicate, f.match
+		}
+		visit(m.ID, progress)
+	}
+}

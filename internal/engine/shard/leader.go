@@ -1,0 +1,167 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/consensus"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+)
+
+// leader is the leader state: the parts that work while the replica leads, and their clock.
+type leader struct {
+	roster
+	raft *consensus.Raft
+
+	ownership ownership
+	transfer  transfer
+	move      move
+	repair    repair
+
+	ticks int
+	// quietTicks have passed with no request, no lagging member and no change of leases.
+	quietTicks int
+}
+
+func (l *leader) init(roster roster, raft *consensus.Raft) {
+	l.roster, l.raft = roster, raft
+	l.ownership = ownership{roster: roster, raft: raft}
+	l.transfer = transfer{roster: roster, raft: raft, ownership: &l.ownership}
+	l.move = move{roster: roster, raft: raft, ownership: &l.ownership, transfer: &l.transfer}
+	l.repair = repair{roster: roster, raft: raft, move: &l.move}
+}
+
+// reset is for when the replica begins or ceases to lead.
+func (l *leader) reset() {
+	l.ownership.endTerm()
+	l.transfer.endTerm()
+	l.move.endTerm()
+	l.repair.endTerm()
+	l.ticks, l.quietTicks = 0, 0
+}
+
+// maybeOwn makes the leader the owner, if it can be and no other replica should.
+func (l *leader) maybeOwn() {
+	if l.transfer.underWay() || !l.ownership.mayBegin() {
+		return
+	}
+	// To serve for a moment would fill this node's cache in vain, and send clients to the wrong node.
+	l.transfer.yieldToPreferred(l.ticks)
+	if l.transfer.underWay() {
+		return
+	}
+	l.ownership.begin()
+	l.move.resume()
+}
+
+func (l *leader) hasTimers() bool { return l.transfer.underWay() || l.env.Leaving || l.move.isBrisk() }
+
+func (l *leader) poll(changed bool) {
+	if changed {
+		l.quietTicks = 0
+	}
+	switch {
+	case l.transfer.underWay():
+		l.transfer.poll()
+	case !l.ownership.owns():
+		// Flush makes it the owner, if the lease is back.
+	case changed && !l.holdsLease():
+		l.ownership.resign()
+		l.raft.FallBack() // Only the library can make a leader step down.
+	case l.env.Leaving:
+		l.transfer.stepAside()
+	case l.move.isBrisk():
+		l.move.advance(l.ticks)
+	}
+}
+
+func (l *leader) tick() {
+	l.ticks++
+	l.quietTicks++
+	if l.ownership.requests > 0 || !l.allInStep() {
+		l.quietTicks = 0
+	}
+	// Heartbeats are most of an idle node's work, so a quiet shard's clock runs at half speed.
+	// So does that of one with slow disks, where answers to heartbeats may be held until a sync.
+	due := l.quietTicks < consensus.QuorumTicks || l.quietTicks%2 == 0
+	if l.needsSlowDisk() {
+		due = l.ticks%2 == 0
+	}
+	if due {
+		l.raft.Tick(l.now())
+	}
+	if l.quietTicks == 0 {
+		l.repair.wishForSnapshots(l.ticks)
+	}
+	l.ownership.tick()
+	if l.ownership.owns() {
+		l.move.advance(l.ticks)
+	}
+}
+
+// allInStep reports whether every member has the whole log.
+func (l *leader) allInStep() bool {
+	inStep, last := true, l.raft.Last().Index
+	l.raft.EachProgress(func(_ membership.ReplicaID, progress tracker.Progress) {
+		inStep = inStep && progress.Match == last
+	})
+	return inStep
+}
+
+// regrouped follows up on a change of members that the leader has just applied.
+func (l *leader) regrouped(before *membership.Group) {
+	l.move.applied(before)
+	for _, m := range l.state.Group.Members {
+		if _, known := before.Member(m.ID); !known {
+			l.repair.wishForSnapshot(m)
+		}
+	}
+}
+
+// completeHeartbeat adds to a heartbeat what is not Raft's. It returns false if none should be sent.
+func (l *leader) completeHeartbeat(m *wire.RaftMessage) bool {
+	// A leader without a lease must not keep the few that it reaches from voting for another.
+	if !l.ownership.owns() && !l.holdsLease() {
+		return false
+	}
+	m.Context = binary.LittleEndian.AppendUint64(l.env.number[:0], l.ownership.confirmations.asked)
+	m.LeaderCommit = l.raft.Log().Hard.Commit
+	// A member gets a vote, or a commit index, only after it has acknowledged something.
+	if member, _ := l.state.Group.Member(membership.ReplicaID(m.To)); member.Votes() || m.Commit > 0 {
+		m.HeldBy = member.Disk
+	}
+	return true
+}
+
+// takeHeartbeatAnswer takes from an answer what is not for Raft.
+func (l *leader) takeHeartbeatAnswer(m *wire.RaftMessage) {
+	from := membership.ReplicaID(m.From)
+	_, member := l.state.Group.Member(from)
+	if member && l.raft.Leads() && m.Term == l.raft.Term() && len(m.Context) == numberSize {
+		l.transfer.noteAnswer(from, m.Unwilling)
+		l.ownership.confirm(from, binary.LittleEndian.Uint64(m.Context))
+	}
+	// The library would take the number for one of its own.
+	m.Context = nil
+}
+
+func (l *leader) describe() cluster.OwnedShard {
+	owned := cluster.OwnedShard{
+		Shard:    l.state.Shard,
+		Term:     l.raft.Term(),
+		Settled:  l.move.settled(),
+		Revision: l.target().Revision,
+		Load:     l.ownership.load,
+	}
+	for _, m := range l.state.Group.Members {
+		if m.Votes() {
+			owned.Voters = append(owned.Voters, m.ID.Node())
+		} else {
+			owned.Learners = append(owned.Learners, m.ID.Node())
+		}
+	}
+	return owned
+}

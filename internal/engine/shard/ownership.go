@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/consensus"
+	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// ownership joins a shard's owner to its Raft: it starts and ends the owner, and proposes what that decides.
+type ownership struct {
+	roster
+	raft *consensus.Raft
+
+	// owner is nil unless the replica owns the shard. It has the calls in progress.
+	owner *owner.Owner
+	// fresh is set if a call was submitted since the last Flush.
+	fresh bool
+	// returned has the calls that an owner gave back when it resigned.
+	returned []*call.Call
+
+	// The rest lasts for one term.
+
+	// requests counts calls since the last tick, and load is their smoothed rate.
+	requests      int
+	load          float64
+	confirmations confirmations
+}
+
+func (o *ownership) owns() bool { return o.owner != nil }
+
+// mayBegin reports whether the leader has a lease and has applied its whole log. That
+// includes an entry of its own term, and so all that any owner acknowledged.
+func (o *ownership) mayBegin() bool {
+	applied := o.state.Applied
+	return applied == o.raft.Last() && applied.Term == o.raft.Term() && o.holdsLease()
+}
+
+func (o *ownership) begin() {
+	start := owner.Applied{Times: o.state.Times, Highest: o.state.Highest, Expiring: o.state.Expiring}
+	o.owner = owner.New(&o.env.Owners, o.state.Shard, start)
+	o.env.Stats.Ownerships++
+}
+
+func (o *ownership) resign() {
+	if o.owns() {
+		o.returned = append(o.returned, o.owner.Resign()...)
+		o.owner = nil
+	}
+}
+
+func (o *ownership) endTerm() {
+	o.resign()
+	o.requests, o.load, o.confirmations = 0, 0, confirmations{}
+}
+
+func (o *ownership) submit(c *call.Call) bool {
+	if !o.owns() {
+		return false
+	}
+	o.requests++
+	o.fresh = true
+	o.owner.Submit(c)
+	return true
+}
+
+func (o *ownership) takeReturned() []*call.Call {
+	returned := o.returned
+	o.returned = nil
+	return returned
+}
+
+// propose passes the owner's new entries and reads to Raft.
+func (o *ownership) propose() {
+	if !o.owns() {
+		return
+	}
+	if err := o.owner.Propose(o.linger(), o.roomForEntry, o.raft.Propose); err != nil {
+		o.resign()
+		return
+	}
+	o.askToConfirm()
+}
+
+// applied follows each entry that holds writes. While there is an owner, all are its own.
+func (o *ownership) applied() {
+	if o.owns() {
+		o.owner.Applied()
+	}
+}
+
+// logTime has the owner add an entry, if only an empty one.
+func (o *ownership) logTime() { o.owner.LogTime() }
+
+func (o *ownership) tick() {
+	const smoothing = 0.25
+	o.load += smoothing * (float64(o.requests)/TickInterval.Seconds() - o.load)
+	o.requests = 0
+	if o.owns() {
+		o.owner.Tick()
+	}
+}
+
+// linger is how long an entry may wait for more writes: not at all on a shard
+// so quiet that none is likely to come.
+func (o *ownership) linger() time.Duration {
+	const worthwhileWrites = 0.2
+	if o.load*o.env.Linger.Seconds() < worthwhileWrites {
+		return 0
+	}
+	return o.env.Linger
+}
+
+func (o *ownership) lingering() (opened time.Duration, ok bool) {
+	if !o.owns() {
+		return 0, false
+	}
+	return o.owner.Lingering()
+}

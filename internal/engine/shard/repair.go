@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/parcelwise/waybill/internal/engine/consensus"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+)
+
+// repair is a leader's part in bringing members up to date, from the log or by a snapshot.
+type repair struct {
+	roster
+	raft *consensus.Raft
+	move *move
+
+	// fetching is set from when the replica joins Env.Fetchers until its fetch is over.
+	fetching bool
+	// sending has the members that a snapshot is wished for or on its way to.
+	sending []membership.ReplicaID
+}
+
+func (r *repair) endTerm() { r.sending = nil }
+
+// wantFetch reports whether the replica must join Env.Fetchers.
+func (r *repair) wantFetch() bool {
+	first := !r.fetching
+	r.fetching = true
+	return first
+}
+
+// CatchUp brings old entries to a member that lags. They are read off the
+// node's rounds, and the node paces the reads of all its shards together.
+type CatchUp struct {
+	*raftlog.Fetch
+	repair *repair
+	to     membership.ReplicaID
+}
+
+func (r *repair) planFetch() (CatchUp, bool) {
+	c, from, log := CatchUp{repair: r}, uint64(0), r.raft.Log()
+	r.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		m, _ := r.state.Group.Member(id)
+		lags := progress.Next <= r.state.Applied.Index && !progress.MsgAppFlowPaused
+		if r.raft.Leads() && lags && progress.Next > from && r.mayCatchUp(m) && log.Has(progress.Next, r.env.LogStart) {
+			c.to, from = m.ID, progress.Next
+		}
+	})
+	r.fetching = from != 0
+	if r.fetching {
+		c.Fetch = log.Fetch(from, consensus.MaxMessageSize)
+	}
+	return c, r.fetching
+}
+
+// mayCatchUp spares a node that answers late: it is behind already, and more might cost it its
+// leases. But if the shard commits nothing without the member, only a full link is a reason to wait.
+func (r *repair) mayCatchUp(m membership.Member) bool {
+	peers, node := r.env.Peers, m.ID.Node()
+	return r.isLive(m) && (peers.Prompt(node) || r.needs(m.ID) && peers.Room(node) > 0)
+}
+
+// Send sends what was read. The replica must be flushed afterwards.
+func (c CatchUp) Send() error {
+	r := c.repair
+	r.fetching = false
+	return c.Finish(r.env.LogStart, func() {
+		if r.raft.Leads() {
+			r.raft.SendMore(c.to)
+		}
+	})
+}

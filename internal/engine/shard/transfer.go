@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/consensus"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+)
+
+const (
+	// transferTime bounds how long a shard goes without an owner for the sake of a transfer.
+	// The successor must sync twice, so one with a slow disk gets slowTransferTime.
+	transferTime, slowTransferTime = 300 * time.Millisecond, 2 * time.Second
+	// transferPause follows one that failed.
+	transferPause = time.Second
+	// A preferred node that fails to take over is asked ever more seldom, down to this.
+	maxYieldPause = 30 * time.Second
+	// probation is how long the preferred node must be live before it gets its shards back.
+	probation = 2 * time.Second
+	// returnTime is how long it then takes to get them all.
+	returnTime = 2 * time.Second
+)
+
+// transfer is a leader's part in leadership transfers.
+type transfer struct {
+	roster
+	raft      *consensus.Raft
+	ownership *ownership
+
+	// until is set while Raft tries one.
+	until time.Duration
+	// next is the earliest time for another try.
+	next time.Duration
+	// unwilling has the members whose last answer to a heartbeat said that they would refuse.
+	unwilling []membership.ReplicaID
+
+	// The rest outlasts the term.
+
+	// inherited is the last term that a transfer to this replica began.
+	inherited uint64
+	// yieldAt and yieldPause hold back transfers that are only for the sake of preference. A successor that was
+	// too late may still depose its leader, and yet lose. That leader would then be elected, and yield again, for ever.
+	yieldAt, yieldPause time.Duration
+}
+
+func (t *transfer) underWay() bool { return t.until != 0 }
+
+func (t *transfer) inherit(term uint64) { t.inherited = term }
+
+func (t *transfer) endTerm() {
+	if t.underWay() {
+		t.yieldAt, t.yieldPause = 0, 0
+	}
+	t.until, t.next, t.unwilling = 0, 0, nil
+}
+
+func (t *transfer) noteAnswer(from membership.ReplicaID, unwilling bool) {
+	t.unwilling = slices.DeleteFunc(t.unwilling, func(id membership.ReplicaID) bool { return id == from })
+	if unwilling {
+		t.unwilling = append(t.unwilling, from)
+	}
+}
+
+// stepAside passes the shard to the best member that can take it now.
+func (t *transfer) stepAside() {
+	for _, m := range t.byPreference() {
+		if m.ID != t.state.Replica && t.canTakeOver(m) {
+			t.begin(m)
+			return
+		}
+	}
+}
+
+// yieldToPreferred passes the shard to the node that should own it, once that is fit for it.
+func (t *transfer) yieldToPreferred(ticksLed int) {
+	preferred, peers := t.heir(), t.env.Peers
+	if preferred == t.state.Replica.Node() {
+		return
+	}
+	// Two nodes that see the catalog at different moments may prefer each other.
+	justInherited := t.raft.Term() == t.inherited && ticksLed < int(probation/TickInterval)
+	if justInherited || t.now() < t.yieldAt {
+		return
+	}
+	// A node that answers or syncs late would take so long that a transfer cost more than it gained.
+	quick := peers.Prompt(preferred) && !peers.Condition(preferred).Slow
+	m, ok := t.state.Group.On(preferred, peers.Disk(preferred))
+	if ok && quick && t.canTakeOver(m) && !slices.Contains(t.unwilling, m.ID) {
+		t.begin(m)
+	}
+}
+
+// isTimeToYield spreads out the return of a node's shards. All at once they would stall it, as its caches are cold.
+func (t *transfer) isTimeToYield(ticksLed int) bool {
+	const ticks = uint32(returnTime / TickInterval)
+	return (uint32(ticksLed)+t.mixedShard())%ticks == 0
+}
+
+func (t *transfer) canTakeOver(m membership.Member) bool {
+	return m.Role != membership.Outgoing && t.couldOwn(m) && t.caughtUp(t.raft, m)
+}
+
+// begin resigns first, as Raft drops proposals during a transfer. The calls
+// in progress are parked, and reach the next owner as retries.
+func (t *transfer) begin(to membership.Member) {
+	if t.now() < t.next {
+		return
+	}
+	t.ownership.resign()
+	t.until = t.now() + transferTime
+	if t.env.Peers.Condition(to.ID.Node()).Slow {
+		t.until = t.now() + slowTransferTime
+	}
+	t.raft.TransferLeadership(to.ID)
+}
+
+// poll gives up a transfer that has taken too long.
+func (t *transfer) poll() {
+	if t.now() < t.until {
+		return
+	}
+	t.raft.AbortTransfer()
+	t.until, t.next = 0, t.now()+transferPause
+	t.yieldPause = min(2*t.yieldPause+transferPause, maxYieldPause)
+	t.yieldAt = t.next + t.yieldPause
+}
