@@ -113,7 +113,7 @@ kept for 0.3 s and then forgotten, and when the late one stood, it refused and s
 
 ### The rules
 
-They are in `shard/vote.go` and `shard/turn.go`, and replace the first fix. None changes who may get a vote.
+They are in `shard/vote.go` and `shard/campaign.go`, and replace the first fix. None changes who may get a vote.
 
 1. A replica that grants a pre-vote does not stand for 150 ms.
 2. If it has stood already, one of the two withdraws: the one with the shorter log, or else the higher id.
