@@ -65,7 +65,7 @@ type call struct {
 func newWrite(kind kind, s SavedWrite) *call {
 	w := &call{kind: kind, minAfter: s.After}
 	w.write.Client, w.write.Seq, w.write.Key = s.ID.Client, s.ID.Seq, s.ID.Key
-	w.write.After, w.write.Ops = s.After, s.Ops
+	w.write.After, w.write.Ops = s.After, cloneOps(s.Ops)
 	w.wrapper.Write = &w.write
 	w.request.Request = &w.wrapper
 	return w
@@ -95,7 +95,7 @@ func (w *call) unanswered(why error) error {
 	switch {
 	case w.write.Seq != 0:
 		// A saved write was sent by someone, even if not by this call.
-		return &UnknownError{Write: SavedWrite{ID: w.id(), After: w.after(), Ops: w.write.Ops}, Err: why}
+		return &UnknownError{Write: SavedWrite{ID: w.id(), After: w.after(), Ops: cloneOps(w.write.Ops)}, Err: why}
 	case w.attempts == 0:
 		return notSent(why)
 	default:

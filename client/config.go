@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -71,8 +72,15 @@ func (c Config) Check() error {
 	return err
 }
 
-// complete checks c and fills in the defaults.
+// Clone returns a copy of c that later changes to c.Addrs and c.TLS do not reach.
+func (c Config) Clone() Config {
+	c.Addrs, c.TLS = slices.Clone(c.Addrs), c.TLS.Clone()
+	return c
+}
+
+// complete checks c, and returns a copy with the defaults filled in.
 func (c Config) complete() (Config, error) {
+	c = c.Clone()
 	switch {
 	case c.Name == "" || len(c.Name) > maxNameSize || !utf8.ValidString(c.Name):
 		return c, fmt.Errorf("waybill: Config.Name must be 1 to %d bytes of UTF-8", maxNameSize)
@@ -95,17 +103,15 @@ func (c Config) complete() (Config, error) {
 }
 
 func (c *Config) completeAddrs() error {
-	addrs := make([]string, len(c.Addrs))
 	for i, given := range c.Addrs {
 		addr, secure := strings.CutPrefix(given, "https://")
 		if secure && c.TLS == nil {
 			c.TLS = &tls.Config{}
 		}
-		addrs[i] = strings.TrimSuffix(strings.TrimPrefix(addr, "http://"), "/")
-		if _, _, err := net.SplitHostPort(addrs[i]); err != nil {
+		c.Addrs[i] = strings.TrimSuffix(strings.TrimPrefix(addr, "http://"), "/")
+		if _, _, err := net.SplitHostPort(c.Addrs[i]); err != nil {
 			return fmt.Errorf("waybill: Config.Addrs: %w", err)
 		}
 	}
-	c.Addrs = addrs
 	return nil
 }

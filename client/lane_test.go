@@ -124,3 +124,25 @@ func TestAWriteWaitsHereWhileItsPredecessorBacksOff(t *testing.T) {
 		require.Equal(t, []string{"a", "b"}, f.history(key))
 	})
 }
+
+func TestTheCallerMayReuseAllThatItGaveOrGot(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{Tap: newTap().lose("a", 2, 0)})
+		spoil := func(ops []Op) {
+			ops[0].GetAppend().Event = "changed"
+			ops[0] = Append("log", "replaced")
+		}
+		ops := []Op{Append("log", "a")}
+		_, err := c.Write(within(t, 10*time.Millisecond), key, ops...)
+		spoil(ops)
+		var unknown *UnknownError
+		require.ErrorAs(t, err, &unknown)
+		_, err = c.Retry(within(t, 10*time.Millisecond), unknown.Write)
+		spoil(unknown.Write.Ops)
+		require.ErrorAs(t, err, &unknown)
+		spoil(unknown.Write.Ops)
+
+		issue(t.Context(), c, key, "b").applied(t)
+		require.Equal(t, []string{"a", "b"}, f.history(key))
+	})
+}

@@ -2,13 +2,25 @@ package client
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
 )
 
-// Op is one operation of a write. The library never changes one, so it may be shared.
+// Op is one operation of a write. The library works on its own copy, so the
+// caller may share, change or reuse one as soon as the call returns.
 type Op = *api.Op
+
+// cloneOps is for every crossing between the caller's memory and the library's.
+// A write can be sent again long after its caller has stopped waiting.
+func cloneOps(ops []Op) []Op {
+	own := slices.Clone(ops)
+	for i, op := range own {
+		own[i] = op.CloneVT()
+	}
+	return own
+}
 
 // Add adds amount to a counter. Its result is the new total.
 func Add(field string, amount int64) Op {

@@ -16,7 +16,7 @@ func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, err
 }
 
 // WriteAsync is Write without the wait. Writes to a shard apply in the order of
-// the calls. It never blocks, and ops must not change afterwards.
+// the calls. It never blocks.
 //
 // If it returns an error (ErrInvalid or ErrNotSent), done is not called.
 // Otherwise done is called once, on a goroutine of the library. It may start

@@ -27,11 +27,12 @@ func (o *Outbox) deliver(c *client.Client, number uint64) bool {
 }
 
 func (d *delivery) load() (err error) {
-	d.entry, err = d.file.unsettled(d.number)
+	s, _ := d.file.latest(d.number)
+	d.entry, err = s.entry()
 	return err
 }
 
-func (d *delivery) saveAnswer() error { return d.file.settle(d.number, d.entry) }
+func (d *delivery) saveAnswer() error { return d.file.update(d.number, d.entry) }
 
 func (d *delivery) obtainAnswer() error {
 	for {
@@ -60,7 +61,7 @@ func (d *delivery) takeID() (err error) {
 	if numbered.Write.ID, err = d.client.NewID(d.life, d.entry.Write.ID.Key); err != nil {
 		return err
 	}
-	if err := d.file.saveID(d.number, numbered); err != nil {
+	if err := d.file.update(d.number, numbered); err != nil {
 		return err
 	}
 	d.entry = numbered

@@ -2,7 +2,7 @@
 // while the device is offline, and applies each once, in order within a shard,
 // however often the program is killed. Results stay until they are collected.
 //
-// A write goes through four states, and each step is one synced transaction:
+// A write goes through four states, and each step is one synced record:
 //
 //	queued      it has no id, so it cannot expire
 //	numbered    its id is on disk; only now may a copy leave
@@ -16,6 +16,7 @@
 // One write to a shard is numbered at a time. Were two, the window could close
 // between their ids, and the second apply before the first was issued again.
 //
-// The file is the only record of what was sent. Never restore it from a backup
-// or copy it to another device: its queued writes would apply a second time.
+// The file is kept twice, so damage to one copy loses nothing. The two are the
+// only record of what was sent. Never restore them from a backup or copy them to
+// another device: their queued writes would apply a second time.
 package outbox

@@ -49,8 +49,6 @@ type entry struct {
 	// Write has no Client and no Seq until it is numbered.
 	Write client.SavedWrite `json:"write"`
 	Note  []byte            `json:"note,omitempty"`
-	// Size is what the entry counts for against MaxBytes.
-	Size int `json:"size"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
 }

@@ -1,139 +1,147 @@
 package outbox
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"time"
+	"sync"
 
-	"go.etcd.io/bbolt"
-	bbolterrors "go.etcd.io/bbolt/errors"
+	"github.com/parcelwise/waybill/client/outbox/internal/mirror"
 )
 
-// Entries are keyed by their numbers, and move from the first bucket to the second.
-var (
-	unsettledBucket = []byte("unsettled")
-	settledBucket   = []byte("settled")
-	tallyBucket     = []byte("tally")
-	tallyKey        = []byte("tally")
-)
+// spareBytes is how far the log may outgrow twice what it stands for, before it is rewritten.
+const spareBytes = 256 << 10
 
-const (
-	fileFormat = 1
-	// batchDelay lets the writes in flight share their syncs.
-	batchDelay = time.Millisecond
-)
+// file is the outbox's disk: a log of steps, and the queue that they add up to.
+// The queue takes a step only once that is synced, so all that is read from it is on disk.
+type file struct {
+	maxWrites, maxBytes int
 
-// file is the outbox's disk. A change is synced when its method returns.
-type file struct{ db *bbolt.DB }
+	// disk is held through a commit. Only its holder changes the queue.
+	disk sync.Mutex
+	log  *mirror.Log // nil once closed
 
-// tally sums up the file, and changes in the same transactions as the entries.
-type tally struct {
-	Format             int
-	Last               uint64
-	Unsettled, Settled int
-	Bytes              int
+	mu      sync.Mutex
+	queue   queue
+	waiting []*commit
 }
 
-// view is a transaction with its buckets at hand.
-type view struct {
-	unsettled, settled *bbolt.Bucket
-	tally
+// commit is one caller's steps. Those that wait together share a record, and its syncs.
+type commit struct {
+	steps []step
+	// adds says that the one step is a new write, which needs room and a number.
+	adds bool
+	done bool
+	err  error
 }
 
-func openFile(path string) (*file, error) {
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second})
-	if errors.Is(err, bbolterrors.ErrTimeout) {
-		return nil, errors.New("it is already open, perhaps in another process")
-	} else if err != nil {
+func openFile(config Config) (*file, error) {
+	log, records, err := mirror.Open(config.Path)
+	if err != nil {
 		return nil, err
 	}
-	db.MaxBatchDelay = batchDelay
-	// This commits even if nothing is new. A killed process may have left an id
-	// that can be read but is not synced, and no copy may leave under such an id.
-	if err := errors.Join(db.Update(prepare), syncDir(filepath.Dir(path))); err != nil {
-		db.Close()
-		return nil, err
+	f := &file{maxWrites: config.MaxWrites, maxBytes: config.MaxBytes, log: log, queue: newQueue()}
+	for _, encoded := range records {
+		var r record
+		if err := json.Unmarshal(encoded, &r); err != nil {
+			return nil, errors.Join(fmt.Errorf("%w: %v", ErrDamaged, err), log.Close())
+		}
+		f.queue.apply(r)
 	}
-	return &file{db: db}, nil
+	return f, nil
 }
 
-func prepare(tx *bbolt.Tx) error {
-	if tx.Bucket(tallyBucket) != nil {
-		_, err := viewOf(tx)
-		return err
+func (f *file) close() error {
+	f.disk.Lock()
+	defer f.disk.Unlock()
+	if f.log == nil {
+		return nil
 	}
-	for _, name := range [][]byte{unsettledBucket, settledBucket, tallyBucket} {
-		if _, err := tx.CreateBucket(name); err != nil {
-			return err
+	err := f.log.Close()
+	f.log = nil
+	return err
+}
+
+// commit returns once c's steps are on disk and in the queue. After an error they are in neither.
+func (f *file) commit(c *commit) error {
+	f.mu.Lock()
+	f.waiting = append(f.waiting, c)
+	f.mu.Unlock()
+
+	f.disk.Lock()
+	defer f.disk.Unlock()
+	if c.done {
+		return c.err
+	}
+	f.mu.Lock()
+	batch := f.waiting
+	f.waiting = nil
+	f.mu.Unlock()
+
+	err := f.append(f.recordOf(batch))
+	for _, other := range batch {
+		other.done = true
+		if other.err == nil {
+			other.err = err
 		}
 	}
-	return store(tx.Bucket(tallyBucket), tallyKey, tally{Format: fileFormat})
+	return c.err
 }
 
-// syncDir saves the file's name, which bbolt leaves to its caller.
-func syncDir(path string) error {
-	dir, err := os.Open(path)
+// recordOf numbers the new writes that have room, and refuses the others.
+func (f *file) recordOf(batch []*commit) record {
+	r := record{Last: f.queue.last}
+	writes, bytes := len(f.queue.byNumber), f.queue.bytes
+	for _, c := range batch {
+		if c.adds {
+			s := &c.steps[0]
+			if writes >= f.maxWrites || bytes+s.Size > f.maxBytes {
+				c.err = ErrFull
+				continue
+			}
+			writes, bytes = writes+1, bytes+s.Size
+			r.Last++
+			s.Number = r.Last
+		}
+		r.Steps = append(r.Steps, c.steps...)
+	}
+	return r
+}
+
+func (f *file) append(r record) error {
+	if f.log == nil {
+		return ErrClosed
+	}
+	if len(r.Steps) == 0 {
+		return nil
+	}
+	if err := save(r, f.log.Append); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	f.queue.apply(r)
+	f.mu.Unlock()
+	if f.log.Size() > 2*f.queue.stored+spareBytes {
+		_ = save(f.queue.snapshot(), f.log.Replace) // If this fails the log is only long, and the next commit tries again.
+	}
+	return nil
+}
+
+func save(r record, to func([]byte) error) error {
+	encoded, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
-	defer dir.Close()
-	return dir.Sync()
+	return to(encoded)
 }
 
-func viewOf(tx *bbolt.Tx) (*view, error) {
-	v := &view{unsettled: tx.Bucket(unsettledBucket), settled: tx.Bucket(settledBucket)}
-	if err := json.Unmarshal(tx.Bucket(tallyBucket).Get(tallyKey), &v.tally); err != nil {
-		return nil, err
+// status fails while a write that Put refused may still be on the disk.
+func (f *file) status() (Status, error) {
+	f.disk.Lock()
+	defer f.disk.Unlock()
+	if f.log == nil {
+		return Status{}, ErrClosed
 	}
-	if v.Format != fileFormat {
-		return nil, fmt.Errorf("the file has format %d, and this version reads %d", v.Format, fileFormat)
-	}
-	return v, nil
-}
-
-func (f *file) read(do func(*view) error) error {
-	return f.db.View(func(tx *bbolt.Tx) error {
-		v, err := viewOf(tx)
-		if err != nil {
-			return err
-		}
-		return do(v)
-	})
-}
-
-// change may call do more than once, and keeps only the last call's changes.
-func (f *file) change(do func(*view) error) error {
-	return f.db.Batch(func(tx *bbolt.Tx) error {
-		v, err := viewOf(tx)
-		if err != nil {
-			return err
-		}
-		if err := do(v); err != nil {
-			return err
-		}
-		return store(tx.Bucket(tallyBucket), tallyKey, v.tally)
-	})
-}
-
-func keyOf(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
-
-func numberOf(key []byte) uint64 { return binary.BigEndian.Uint64(key) }
-
-func store(bucket *bbolt.Bucket, key []byte, value any) error {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return bucket.Put(key, encoded)
-}
-
-func decode(key, value []byte) (e entry, err error) {
-	if err := json.Unmarshal(value, &e); err != nil {
-		return e, fmt.Errorf("outbox: write %d is damaged: %w", numberOf(key), err)
-	}
-	return e, nil
+	q := &f.queue
+	return Status{Last: q.last, Unsettled: len(q.unsettled), Settled: len(q.settled)}, f.log.Sync()
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/client/outbox/internal/mirror"
 )
 
 var (
@@ -17,17 +18,20 @@ var (
 	ErrClosed = errors.New("outbox: closed")
 	// ErrNoResult is for a number that was never given out, or is forgotten.
 	ErrNoResult = errors.New("outbox: no such write")
+	// ErrDamaged means that Open can trust neither of the two files, and has left them as they are.
+	ErrDamaged = mirror.ErrDamaged
 )
 
 // Config says where an outbox is, and how it reaches the cluster.
 type Config struct {
 	// Path names the file, in a directory that exists. One process may have it open.
+	// Beside it are its second copy, Path+".copy", and Path+".lock".
 	Path string
 	// Client is what the outbox dials with, in the background and for as long as it takes.
 	Client client.Config
 
 	// MaxWrites and MaxBytes bound the writes that are not yet forgotten. The
-	// defaults are 100,000 and 64 MiB. Results and the file's own pages come on top.
+	// defaults are 100,000 and 64 MiB. They are held in memory too, with their results.
 	MaxWrites, MaxBytes int
 	// MaxInFlight bounds the writes that have an id and no result. The default is 16.
 	MaxInFlight int
@@ -60,7 +64,8 @@ func Open(config Config) (*Outbox, error) {
 	config.MaxWrites = cmp.Or(config.MaxWrites, 100_000)
 	config.MaxBytes = cmp.Or(config.MaxBytes, 64<<20)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, 16)
-	file, err := openFile(config.Path)
+	config.Client = config.Client.Clone() // It is read later, in the background.
+	file, err := openFile(config)
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)
 	}
@@ -74,7 +79,7 @@ func Open(config Config) (*Outbox, error) {
 func (o *Outbox) Close() error {
 	o.stop()
 	o.sending.Wait()
-	return o.file.db.Close()
+	return o.file.close()
 }
 
 // Put queues a write and returns its number, once it is on disk. Numbers count
@@ -86,7 +91,7 @@ func (o *Outbox) Put(write Write) (number uint64, err error) {
 	if err := write.check(); err != nil {
 		return 0, err
 	}
-	number, err = o.file.add(newEntry(write), o.config.MaxWrites, o.config.MaxBytes)
+	number, err = o.file.add(newEntry(write))
 	select {
 	case o.queued <- struct{}{}:
 	default:

@@ -1,0 +1,124 @@
+package mirror
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// A file is the magic, then frames, then zeros. A frame is a CRC-32C of the
+// rest of it, its record's number, its record's length, and the record.
+const (
+	magic      = "waybill outbox 2\n"
+	headerSize = 4 + 8 + 8
+	// A file grows by this many zeros at a time, so that most syncs have no new length to save.
+	growth = 32 << 10
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func appendFrame(buf []byte, number uint64, record []byte) []byte {
+	start := len(buf)
+	buf = append(buf, 0, 0, 0, 0)
+	buf = binary.LittleEndian.AppendUint64(buf, number)
+	buf = binary.LittleEndian.AppendUint64(buf, uint64(len(record)))
+	buf = append(buf, record...)
+	binary.LittleEndian.PutUint32(buf[start:], crc32.Checksum(buf[start+4:], castagnoli))
+	return buf
+}
+
+// contents is what was found in one file.
+type contents struct {
+	data    []byte
+	valid   []byte // data, up to the end of the last good frame
+	records [][]byte
+	number  uint64 // of the last record
+	whole   bool   // only zeros follow valid
+}
+
+func parse(data []byte) contents {
+	c := contents{data: data}
+	rest, ok := bytes.CutPrefix(data, []byte(magic))
+	if !ok {
+		return c
+	}
+	for len(rest) >= headerSize {
+		number, length := binary.LittleEndian.Uint64(rest[4:]), binary.LittleEndian.Uint64(rest[12:])
+		if length > uint64(len(rest)-headerSize) || len(c.records) > 0 && number != c.number+1 {
+			break
+		}
+		frame := rest[:headerSize+length]
+		if crc32.Checksum(frame[4:], castagnoli) != binary.LittleEndian.Uint32(frame) {
+			break
+		}
+		c.records, c.number, rest = append(c.records, frame[headerSize:]), number, rest[len(frame):]
+	}
+	c.valid = data[:len(data)-len(rest)]
+	c.whole = len(bytes.TrimLeft(rest, "\x00")) == 0
+	return c
+}
+
+// logFile is one of the two files. It is opened for each change, which costs little beside the sync.
+type logFile struct {
+	path string
+	size int64 // of the magic and the frames that count
+	end  int64 // of the zeros, as far as is known
+}
+
+// write puts frame behind the others, and syncs it. It leaves size to the caller.
+func (f *logFile) write(frame []byte) error {
+	if end := f.size + int64(len(frame)); end > f.end {
+		frame, f.end = slices.Concat(frame, make([]byte, growth)), end+growth
+	}
+	return change(f.path, 0, func(file *os.File) error {
+		_, err := file.WriteAt(frame, f.size)
+		return err
+	})
+}
+
+// cutBack drops all that follows the frames that count, and syncs the file and its name.
+func (f *logFile) cutBack() error {
+	f.end = f.size
+	if err := change(f.path, 0, func(file *os.File) error { return file.Truncate(f.size) }); err != nil {
+		return err
+	}
+	return syncDir(f.path)
+}
+
+// replace gives the file other contents, in one step.
+func (f *logFile) replace(data []byte) error {
+	temp := f.path + ".new"
+	err := change(temp, os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
+		_, err := file.Write(data)
+		return err
+	})
+	if err == nil {
+		err = os.Rename(temp, f.path)
+	}
+	if err != nil {
+		_ = os.Remove(temp) // It only takes up room.
+		return err
+	}
+	f.size, f.end = int64(len(data)), int64(len(data))
+	return syncDir(f.path)
+}
+
+func change(path string, flags int, do func(*os.File) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(do(file), file.Sync(), file.Close())
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,148 @@
+// Package mirror is a log of records that is kept twice, in two files.
+//
+// One file cannot tell a last record that a loss of power tore from one that was
+// synced, acted on, and damaged later. To drop the first is right, and to drop
+// the second sends a write twice. Two files can tell, by one invariant:
+//
+//	A record is synced in the first file before it is written to the second,
+//	and counts once it is synced in both.
+//
+// So a crash tears one file at most, and the other is then whole and has every
+// record that counts. Damage to one file looks the same, and is mended in the
+// same way. If no file is both whole and the longest, the log is refused.
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/gofrs/flock"
+)
+
+// ErrDamaged means that neither file can be trusted to hold every record.
+var ErrDamaged = errors.New("neither copy of the file is whole, or they are of another format")
+
+// Log is an open log. It is for one goroutine at a time.
+type Log struct {
+	lock   *flock.Flock
+	copies [2]logFile
+	// number is that of the last record. Numbers go on through Replace, so the two files can always be compared.
+	number uint64
+	// unsure is set while the files may differ, in the kernel or on the disk, from what has been appended.
+	unsure bool
+}
+
+// Open opens or creates the log in path and path.copy, and returns its records.
+// It changes no file that it refuses.
+func Open(path string) (*Log, [][]byte, error) {
+	l := &Log{lock: flock.New(path + ".lock"), copies: [2]logFile{{path: path}, {path: path + ".copy"}}}
+	if locked, err := l.lock.TryLock(); err != nil {
+		return nil, nil, err
+	} else if !locked {
+		return nil, nil, errors.New("it is already open, perhaps in another process")
+	}
+	records, err := l.recover()
+	if err != nil {
+		return nil, nil, errors.Join(err, l.Close())
+	}
+	return l, records, nil
+}
+
+func (l *Log) recover() ([][]byte, error) {
+	var found [2]contents
+	var unreadable error
+	for i, file := range l.copies {
+		data, err := os.ReadFile(file.path)
+		if !errors.Is(err, fs.ErrNotExist) {
+			unreadable = errors.Join(unreadable, err)
+		}
+		found[i] = parse(data)
+	}
+	best := found[0]
+	if other := found[1]; other.number > best.number || other.number == best.number && other.whole {
+		best = other
+	}
+	switch {
+	case best.whole:
+	case unreadable != nil:
+		return nil, unreadable
+	case len(found[0].data) == 0 && len(found[1].data) == 0:
+		best = parse([]byte(magic))
+	default:
+		return nil, ErrDamaged
+	}
+
+	l.number = best.number
+	for i := range l.copies {
+		file := &l.copies[i]
+		file.size = int64(len(found[i].valid))
+		if !found[i].whole || found[i].number != best.number {
+			if err := file.replace(best.valid); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// A killed process may have left a record that can be read, and is not synced.
+	l.unsure = true
+	return best.records, l.Sync()
+}
+
+// Append adds a record. After an error it is not in the log, once Sync has succeeded.
+func (l *Log) Append(record []byte) error {
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	frame := appendFrame(nil, l.number+1, record)
+	for i := range l.copies {
+		if err := l.copies[i].write(frame); err != nil {
+			l.unsure = true
+			return errors.Join(err, l.Sync())
+		}
+	}
+	l.number++
+	for i := range l.copies {
+		l.copies[i].size += int64(len(frame))
+	}
+	return nil
+}
+
+// Replace makes snapshot the only record. It must mean the same as those that
+// it replaces: after a crash or an error, Open may return either.
+func (l *Log) Replace(snapshot []byte) error {
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	data := appendFrame([]byte(magic), l.number, snapshot)
+	for i := range l.copies {
+		if err := l.copies[i].replace(data); err != nil {
+			l.unsure = true
+			return err
+		}
+	}
+	return nil
+}
+
+// Sync makes sure that the disk holds the records that were appended without an
+// error, and no other. It has work to do only after an error.
+func (l *Log) Sync() error {
+	if !l.unsure {
+		return nil
+	}
+	// In reverse, so that the second file never has a record which the first lacks.
+	if err := l.copies[1].cutBack(); err != nil {
+		return fmt.Errorf("syncing the copy: %w", err)
+	}
+	if err := l.copies[0].cutBack(); err != nil {
+		return err
+	}
+	l.unsure = false
+	return nil
+}
+
+// Size returns the bytes of records in the longer file.
+func (l *Log) Size() int { return int(max(l.copies[0].size, l.copies[1].size)) }
+
+// Close lets another Open have the log.
+func (l *Log) Close() error { return l.lock.Close() }
