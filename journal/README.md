@@ -63,3 +63,4 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
 ## Bugs
 
 - [Bugs found by the simulator and by drills](bugs.md)
+- [Bugs at the client's edges](client-bugs.md)

@@ -57,6 +57,8 @@ another version may have taken an earlier one. The outbox cancels the id to find
 
 ## Two syncs that bbolt leaves out
 
+The file was bbolt's until [damage to it gave wrong answers](client-bugs.md). Its successor makes both of these syncs too.
+
 It does not sync the directory of a new file. And a process killed inside a commit can leave an id that
 the next one reads from the kernel's cache, though the disk lacks it. Sent, and followed by a loss of
 power, that write would apply twice. So `Open` commits once before anything is sent. Both come from
