@@ -23,6 +23,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/storage/cache"
+	"github.com/parcelwise/waybill/internal/storage/directory"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 	"github.com/parcelwise/waybill/internal/storage/store"
 	"github.com/parcelwise/waybill/internal/storage/wal"
@@ -49,7 +50,7 @@ type Config struct {
 // Node is a running node.
 type Node struct {
 	config      Config
-	directory   *directory
+	directory   *directory.Directory
 	catalog     *catalog.Catalog
 	trusted     chan struct{}
 	revocations *revocation.Spreader
@@ -76,18 +77,18 @@ type Node struct {
 
 // New claims the node's directory. It does not use the network.
 func New(config Config) (*Node, error) {
-	directory, err := openDirectory(config.Dir, config.Logger)
+	dir, err := directory.Open(directory.Config{FS: vfs.Default, Root: config.Dir, Logger: config.Logger})
 	if err != nil {
-		return nil, err
+		return nil, failureIfDisk(err)
 	}
-	n := &Node{config: config, directory: directory, trusted: make(chan struct{}), started: time.Now()}
+	n := &Node{config: config, directory: dir, trusted: make(chan struct{}), started: time.Now()}
 	n.failed, n.fail = context.WithCancelCause(context.Background())
 	n.timings = newTimings()
 	n.inbox.init()
 	n.host.init(n)
 	n.status.Store(&status{ready: errNoCluster})
 
-	config.Catalog.Dir, config.Catalog.Disk = directory.path("catalog"), directory.identity.Disk
+	config.Catalog.Dir, config.Catalog.Disk = dir.Catalog(), dir.Identity.Disk
 	config.Catalog.Trusted, config.Catalog.Credentials = n.trusted, config.Credentials
 	if config.Credentials != nil {
 		n.revocations = n.openRevocations()
@@ -122,18 +123,21 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	if err := n.catalog.Start(ctx); err != nil {
 		return failureIfDisk(err)
 	}
+	if err := n.directory.Bind(n.catalog.Map().ID); err != nil {
+		return failureIfDisk(err)
+	}
 	n.followRevocations(ctx)
 	var loops sync.WaitGroup
 	budget := splitMemory(n.config.Memory)
 	// Replaying the log fills the heap on one core, so another makes its pages ready.
 	heap := budget.prepareHeap()
 	defer hugepage.Restore()
-	if hasRun := len(n.directory.identity.Runs) > 0; hasRun {
+	if hasRun := len(n.directory.Identity.Runs) > 0; hasRun {
 		hugepage.Postpone(comebackTime)
 	}
 	loops.Go(func() { heap.StayAhead(n.failed, budget.heapGoal) })
 	if err := n.open(budget); err != nil {
-		return n.directory.judge(err)
+		return n.judge(err)
 	}
 	n.links.Register(mux)
 	n.running.Store(true)
@@ -143,14 +147,14 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	loops.Go(func() { budget.limitGarbage(n.failed) })
 	loops.Go(n.host.runSyncs)
 	loops.Go(n.followRoots)
-	loops.Go(func() { n.makeRoom(n.failed) })
+	loops.Go(func() { n.dropSetAside(n.failed) })
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	loops.Go(func() { n.followCatalog(stop) })
 	loops.Go(func() { balancer.Run(ctx, n.catalog, n.config.Balancer) })
 	select {
 	case <-n.failed.Done():
-		return n.directory.judge(context.Cause(n.failed))
+		return n.judge(context.Cause(n.failed))
 	case <-ctx.Done():
 	}
 
@@ -180,7 +184,7 @@ func (n *Node) open(budget budget) error {
 	}
 
 	stored, checkpoint, err := store.Open(store.Config{
-		Dir:          n.directory.path("store"),
+		Dir:          n.directory.Store(),
 		CacheSize:    budget.blocks,
 		FilterMemory: budget.filters,
 		Logger:       logger,
@@ -194,10 +198,10 @@ func (n *Node) open(budget budget) error {
 		Self:            self.ID,
 		Map:             layout,
 		Host:            &n.host,
-		Identity:        n.directory.identity,
+		Identity:        n.directory.Identity,
 		Nonce:           identity.Random(),
-		SaveIdentity:    n.directory.saveIdentity,
-		Log:             wal.Config{FS: vfs.Default, Dir: n.directory.path("log")},
+		SaveIdentity:    n.directory.SaveIdentity,
+		Log:             wal.Config{FS: vfs.Default, Dir: n.directory.Log()},
 		Store:           stored,
 		Checkpoint:      checkpoint,
 		Cache:           heads,

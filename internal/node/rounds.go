@@ -74,7 +74,6 @@ func (n *Node) publishStatus() {
 	case is.ready == was.ready:
 	case is.ready == nil:
 		n.config.Logger.Info("ready")
-		go n.directory.dropSetAside()
 	default:
 		n.config.Logger.Info("not ready", "because", is.ready)
 	}

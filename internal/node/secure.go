@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ const (
 
 func (n *Node) openRevocations() *revocation.Spreader {
 	return &revocation.Spreader{
-		List:        revocation.Open(filepath.Join(n.config.Dir, "revocations"), n.config.Logger),
+		List:        revocation.Open(n.directory.Revocations(), n.config.Logger),
 		ClusterTime: n.Now,
 		Others: func() []cluster.Node {
 			isSelf := func(node cluster.Node) bool { return node.Name == n.config.Catalog.Name }

@@ -3,6 +3,7 @@ package cluster
 // Report is what one node says of itself, to operators and to the balancer.
 type Report struct {
 	Node NodeID `json:"node"`
+	Disk DiskID `json:"disk"`
 	// Ready is true once the node serves and its replicas have caught up and vote.
 	Ready bool `json:"ready"`
 	// Suspended is true while a drill keeps its catalog member down.
@@ -15,9 +16,11 @@ type Report struct {
 
 // OwnedShard is a shard as its owner sees it.
 type OwnedShard struct {
-	Shard    uint32   `json:"shard"`
-	Term     uint64   `json:"term"`
-	Voters   []NodeID `json:"voters"`
+	Shard  uint32   `json:"shard"`
+	Term   uint64   `json:"term"`
+	Voters []NodeID `json:"voters"`
+	// Disks has the disk of each of Voters. A node that runs on another has lost that replica.
+	Disks    []DiskID `json:"disks"`
 	Learners []NodeID `json:"learners,omitempty"`
 	// Settled is true when the voters are exactly the nodes of the placement
 	// with this Revision, each on its present disk, and no change is under way.

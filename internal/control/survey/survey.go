@@ -36,9 +36,14 @@ type Shard struct {
 	cluster.OwnedShard
 }
 
+// New returns a survey that no node has answered yet.
+func New(m *cluster.Map) *Survey {
+	return &Survey{Map: m, Reports: map[cluster.NodeID]cluster.Report{}, Shards: make([]Shard, m.Shards)}
+}
+
 // Take surveys the nodes of m.
 func Take(ctx context.Context, reporter Reporter, m *cluster.Map) *Survey {
-	s := &Survey{Map: m, Reports: map[cluster.NodeID]cluster.Report{}, Shards: make([]Shard, m.Shards)}
+	s := New(m)
 	var mu sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(128)
@@ -49,7 +54,7 @@ func Take(ctx context.Context, reporter Reporter, m *cluster.Map) *Survey {
 			if report, err := reporter.Report(ctx, node); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				s.add(report)
+				s.Add(report)
 			}
 			return nil
 		})
@@ -58,8 +63,8 @@ func Take(ctx context.Context, reporter Reporter, m *cluster.Map) *Survey {
 	return s
 }
 
-// add believes, of two nodes that claim a shard, the one with the later term.
-func (s *Survey) add(report cluster.Report) {
+// Add believes, of two nodes that claim a shard, the one with the later term.
+func (s *Survey) Add(report cluster.Report) {
 	s.Reports[report.Node] = report
 	for _, owned := range report.Owned {
 		if int(owned.Shard) < len(s.Shards) && owned.Term >= s.Shards[owned.Shard].Term {
@@ -77,6 +82,37 @@ func (s *Survey) Answered(id cluster.NodeID) bool {
 // Settled reports whether a shard is where the map says that it should be.
 func (s *Survey) Settled(shard int) bool {
 	return s.Shards[shard].Settled && s.Shards[shard].Revision == s.Map.Placements[shard].Revision
+}
+
+// Holders counts a shard's voters whose nodes answered, and from the disk that has the replica.
+func (s *Survey) Holders(shard int) (count int) {
+	seen := s.Shards[shard]
+	for i, disk := range seen.Disks {
+		if report, ok := s.Reports[seen.Voters[i]]; ok && report.Disk == disk {
+			count++
+		}
+	}
+	return count
+}
+
+// Held reports whether every shard has an owner, and a majority of holders.
+func (s *Survey) Held() bool {
+	for i, shard := range s.Shards {
+		if 2*s.Holders(i) <= len(shard.Voters) {
+			return false
+		}
+	}
+	return true
+}
+
+// Whole reports whether every shard is settled, and all of its voters hold it.
+func (s *Survey) Whole() bool {
+	for i, shard := range s.Shards {
+		if !s.Settled(i) || s.Holders(i) < len(shard.Voters) {
+			return false
+		}
+	}
+	return true
 }
 
 // Arriving lists the nodes of a shard's placement that don't vote in it yet.

@@ -158,7 +158,7 @@ func (l *leader) describe() cluster.OwnedShard {
 	}
 	for _, m := range l.state.Group.Members {
 		if m.Votes() {
-			owned.Voters = append(owned.Voters, m.ID.Node())
+			owned.Voters, owned.Disks = append(owned.Voters, m.ID.Node()), append(owned.Disks, m.Disk)
 		} else {
 			owned.Learners = append(owned.Learners, m.ID.Node())
 		}

@@ -8,6 +8,8 @@
 package identity
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -67,6 +69,18 @@ type Identity struct {
 	// InDoubt is set when the disk may be an old copy. Its replicas then take
 	// no part until every one of their peers has had its say.
 	InDoubt bool `json:"in_doubt,omitempty"`
+}
+
+// New returns the identity of a disk that holds nothing.
+func New() *Identity {
+	return &Identity{Disk: cluster.DiskID(Random())}
+}
+
+// Random returns a random number that is not 0, for a disk id or a nonce.
+func Random() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // It never fails.
+	return max(binary.LittleEndian.Uint64(b[:]), 1)
 }
 
 // Begin adds a run, whose log was found to end at logEnd.

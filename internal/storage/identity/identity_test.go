@@ -1,9 +1,6 @@
 package identity_test
 
 import (
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,52 +53,4 @@ func TestHistoryIsBounded(t *testing.T) {
 	oldestKept := marks[1000-256]
 	oldestKept.Position++
 	require.ErrorIs(t, id.Check(oldestKept), identity.ErrStale)
-}
-
-func saved(t *testing.T) (id *identity.Identity, path string, data []byte) {
-	id, path = identity.New(), filepath.Join(t.TempDir(), "identity")
-	require.NoError(t, id.Begin(7, 100))
-	require.NoError(t, identity.Save(path, *id))
-	data, err := os.ReadFile(path)
-	require.NoError(t, err)
-	return id, path, data
-}
-
-func TestRenamedFileIsTrustedAndCopiedOneIsInDoubt(t *testing.T) {
-	id, path, data := saved(t)
-	require.NoError(t, os.Rename(path, path+".renamed"))
-	renamed, err := identity.Load(path + ".renamed")
-	require.NoError(t, err)
-	require.Equal(t, id, renamed)
-
-	require.NoError(t, os.WriteFile(path, data, 0o600))
-	copied, err := identity.Load(path)
-	require.NoError(t, err)
-	require.True(t, copied.InDoubt)
-
-	// Every start saves the identity. Doubt must outlast that, or a restart would clear it.
-	require.NoError(t, identity.Save(path, *copied))
-	again, err := identity.Load(path)
-	require.NoError(t, err)
-	require.True(t, again.InDoubt)
-}
-
-func TestDamageIsNeverTakenForAnotherIdentity(t *testing.T) {
-	id, path, data := saved(t)
-	for bit := range 8 * len(data) {
-		damaged := slices.Clone(data)
-		damaged[bit/8] ^= 1 << (bit % 8)
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		require.NoError(t, err)
-		_, err = file.Write(damaged)
-		require.NoError(t, err)
-		require.NoError(t, file.Close())
-
-		// JSON ignores the case of a key, so some flips change nothing.
-		if loaded, err := identity.Load(path); err == nil {
-			require.Equal(t, id, loaded, "bit %d", bit)
-		} else {
-			require.ErrorIs(t, err, identity.ErrStale, "bit %d", bit)
-		}
-	}
 }

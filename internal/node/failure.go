@@ -1,0 +1,32 @@
+package node
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/parcelwise/waybill/internal/storage/directory"
+)
+
+// Failure is an error that starting the process afresh may mend.
+type Failure struct{ error }
+
+func (f Failure) Unwrap() error { return f.error }
+
+// judge turns an error of the store, the log or the core into a Failure. If the
+// disk can no longer be trusted, it disowns the data, so that the restart sets it aside.
+func (n *Node) judge(err error) Failure {
+	if directory.Distrusts(err) {
+		err = errors.Join(err, n.directory.Disown())
+	}
+	return Failure{err}
+}
+
+// failureIfDisk tells a disk's troubles, which may pass, from mistakes that an operator must mend.
+func failureIfDisk(err error) error {
+	for _, trouble := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
+		if errors.Is(err, trouble) {
+			return Failure{err}
+		}
+	}
+	return err
+}

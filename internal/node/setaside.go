@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/control/survey"
+)
+
+const (
+	// A disk is filling once only this share of it is free.
+	reserveShare = 5
+	surveyPeriod = time.Second
+)
+
+// dropSetAside deletes the data that was set aside, once the cluster is seen to do without it.
+func (n *Node) dropSetAside(ctx context.Context) {
+	paths, _ := n.directory.Droppable() // What can't be listed is kept.
+	if len(paths) == 0 {
+		return
+	}
+	size := sizeOf(paths)
+	for sleep.For(ctx, surveyPeriod) == nil {
+		usage, err := vfs.Default.GetDiskUsage(n.config.Dir)
+		filling := err == nil && isFilling(usage, size)
+		// Until this node is ready no shard of its is whole, and a survey would be wasted.
+		if (filling || n.Ready() == nil) && mayDrop(survey.Take(ctx, n.catalog, n.catalog.Map()), filling) {
+			if err := n.directory.DropSetAside(); err != nil {
+				n.config.Logger.Warn("could not delete data that was set aside", "error", err)
+			}
+			return
+		}
+	}
+}
+
+// mayDrop waits until every shard is whole again. On a disk that can't hold its data twice that
+// would be never, so there a majority of each shard will do: it has all of that shard's writes.
+func mayDrop(seen *survey.Survey, filling bool) bool { return seen.Whole() || filling && seen.Held() }
+
+// isFilling takes the size of what was set aside for about what catching up needs.
+func isFilling(disk vfs.DiskUsage, setAside uint64) bool {
+	return disk.AvailBytes < min(disk.TotalBytes/reserveShare, setAside)
+}
+
+// sizeOf leaves out what it cannot read.
+func sizeOf(folders []string) (size uint64) {
+	for _, root := range folders {
+		_ = filepath.Walk(root, func(_ string, info fs.FileInfo, err error) error {
+			if err == nil {
+				size += uint64(info.Size())
+			}
+			return nil
+		})
+	}
+	return size
+}

@@ -1,0 +1,208 @@
+// Package directory keeps a node's place on disk:
+//
+//	waybill-format-N         empty: claims the directory, names its format, and is its lock
+//	revocations              the revoked tokens, of which an old copy does no harm
+//	data/identity            all else in data belongs to it
+//	data/cluster-ID          empty: names the cluster that the data is of
+//	data/log, data/store, data/catalog
+//	set-aside-N-of-ID/       an earlier data that could not be trusted
+//
+// Facts that must outlast damage are in the names of files, and not in their
+// bytes. Nothing here touches a file that it can't show to be Waybill's, and
+// only DropSetAside deletes data.
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+// The names in a directory.
+const (
+	formatPrefix    = "waybill-format-"
+	revocationsName = "revocations"
+	dataName        = "data"
+	setAsidePrefix  = "set-aside-"
+)
+
+// The names in its data.
+const (
+	identityName  = "identity"
+	clusterPrefix = "cluster-"
+	logName       = "log"
+	storeName     = "store"
+	catalogName   = "catalog"
+)
+
+// Config says where a directory is.
+type Config struct {
+	FS     vfs.FS
+	Root   string
+	Logger *slog.Logger
+	// NewDisk names data that starts empty. By default it draws at random.
+	NewDisk func() cluster.DiskID
+	// Origin returns what a rename keeps of a file and a copy does not. By default it asks the operating system.
+	Origin func(path string) (string, error)
+}
+
+// Directory is a directory that this process has claimed.
+type Directory struct {
+	config Config
+	fs     vfs.FS
+	lock   io.Closer
+
+	// Identity is the history of the data.
+	Identity *identity.Identity
+	// Cluster is the id of the cluster that the data is of, or empty before Bind.
+	Cluster string
+}
+
+// Open claims a directory, and makes it if need be. Data without a sound
+// identity is set aside, and the node starts afresh as another disk.
+func Open(config Config) (*Directory, error) {
+	if config.NewDisk == nil {
+		config.NewDisk = func() cluster.DiskID { return identity.New().Disk }
+	}
+	if config.Origin == nil {
+		config.Origin = originOf
+	}
+	d := &Directory{config: config, fs: config.FS}
+	if err := d.checkFormat(); err != nil {
+		return nil, err
+	}
+	if err := d.fs.MkdirAll(config.Root, 0o755); err != nil {
+		return nil, err
+	}
+	var err error
+	if d.lock, err = d.fs.Lock(d.path(formatName)); err != nil {
+		return nil, fmt.Errorf("lock %s (is another node using it?): %w", config.Root, err)
+	}
+	if err := d.openData(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// Close gives up the claim.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+// Log returns the log's folder.
+func (d *Directory) Log() string { return d.path(dataName, logName) }
+
+// Store returns the store's folder.
+func (d *Directory) Store() string { return d.path(dataName, storeName) }
+
+// Catalog returns the catalog's folder.
+func (d *Directory) Catalog() string { return d.path(dataName, catalogName) }
+
+// Revocations returns the file of revoked tokens.
+func (d *Directory) Revocations() string { return d.path(revocationsName) }
+
+func (d *Directory) openData() error {
+	// The claim must be durable before there is anything that it claims.
+	if err := errors.Join(d.sync(), durable.SyncOn(d.fs, d.fs.PathDir(d.path()))); err != nil {
+		return err
+	}
+	names, err := d.list(dataName)
+	if err != nil {
+		return err
+	}
+	d.Identity, err = d.loadIdentity()
+	switch {
+	case err == nil:
+		d.Cluster = after(clusterPrefix, names)
+		// An earlier run may have ended before it could sync the names that this one relies on.
+		return d.sync(dataName)
+	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, identity.ErrStale):
+		return err
+	}
+
+	names = slices.DeleteFunc(names, func(name string) bool { return name == identityName+unfinished })
+	if len(names) > 0 {
+		if !slices.ContainsFunc(names, isData) {
+			return d.foreign(dataName)
+		}
+		if err := d.setAside(after(clusterPrefix, names)); err != nil {
+			return err
+		}
+	}
+	if err := d.fs.MkdirAll(d.path(dataName), 0o755); err != nil {
+		return err
+	}
+	if err := d.sync(); err != nil {
+		return err
+	}
+	d.Identity = &identity.Identity{Disk: d.config.NewDisk()}
+	return d.SaveIdentity(*d.Identity)
+}
+
+func isData(name string) bool {
+	return slices.Contains([]string{identityName, identityName + disowned, logName, storeName, catalogName}, name)
+}
+
+// Bind records which cluster the data is of, before there is any. It refuses a second one.
+func (d *Directory) Bind(clusterID string) error {
+	if d.Cluster == clusterID {
+		return nil
+	}
+	if d.Cluster != "" {
+		return fmt.Errorf("%s holds data of cluster %s, and not of %s", d.config.Root, d.Cluster, clusterID)
+	}
+	if err := d.write(d.path(dataName, clusterPrefix+clusterID), nil); err != nil {
+		return err
+	}
+	d.Cluster = clusterID
+	return d.sync(dataName)
+}
+
+// write makes a file, whose content may depend on the file itself. Its name is not synced.
+func (d *Directory) write(path string, content func() ([]byte, error)) error {
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if content != nil {
+		var data []byte
+		if data, err = content(); err == nil {
+			_, err = file.Write(data)
+		}
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func (d *Directory) path(names ...string) string {
+	return d.fs.PathJoin(append([]string{d.config.Root}, names...)...)
+}
+
+func (d *Directory) sync(folder ...string) error { return durable.SyncOn(d.fs, d.path(folder...)) }
+
+// list returns the names in a folder, in order. A missing folder has none.
+func (d *Directory) list(folder ...string) ([]string, error) {
+	names, err := d.fs.List(d.path(folder...))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+// after returns the rest of the first name that has the prefix.
+func after(prefix string, names []string) string {
+	for _, name := range names {
+		if rest, ok := strings.CutPrefix(name, prefix); ok {
+			return rest
+		}
+	}
+	return ""
+}

@@ -1,0 +1,84 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/wal"
+)
+
+// maxSetAside stops a node whose disk keeps spoiling its data. Any of the
+// earlier ones may hold the last copy of some write, so none can make way.
+const maxSetAside = 16
+
+// Distrusts reports whether an error means that the data has lost or changed what it once held.
+func Distrusts(err error) bool {
+	return errors.Is(err, identity.ErrStale) || errors.Is(err, wal.ErrDamaged) || errors.Is(err, state.ErrDamaged)
+}
+
+// Disown has the next Open set the data aside. It can't be moved now, as the failed run may still be writing to it.
+func (d *Directory) Disown() error {
+	path := d.path(dataName, identityName)
+	return errors.Join(d.fs.Rename(path, path+disowned), d.sync(dataName))
+}
+
+// setAside moves the data out of the way, under a name that says which cluster it was of.
+func (d *Directory) setAside(clusterID string) error {
+	earlier, err := d.SetAside()
+	if err != nil {
+		return err
+	}
+	if len(earlier) >= maxSetAside {
+		return fmt.Errorf("the data in %s can't be trusted, for the %dth time: replace the disk, or move the folders %s* elsewhere",
+			d.config.Root, len(earlier)+1, setAsidePrefix)
+	}
+	number := 1
+	for _, name := range earlier {
+		var taken int
+		_, _ = fmt.Sscanf(name, setAsidePrefix+"%d", &taken) // One that was renamed by hand has no number.
+		number = max(number, taken+1)
+	}
+	to := d.path(setAsideName(number, clusterID))
+	d.config.Logger.Warn("setting the data aside, to rejoin as an empty node and catch up from the others", "kept_in", to)
+	return d.fs.Rename(d.path(dataName), to)
+}
+
+func setAsideName(number int, clusterID string) string {
+	if clusterID == "" {
+		return fmt.Sprint(setAsidePrefix, number)
+	}
+	return fmt.Sprint(setAsidePrefix, number, "-of-", clusterID)
+}
+
+// SetAside returns the names of all data that was set aside.
+func (d *Directory) SetAside() ([]string, error) {
+	names, err := d.list()
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, setAsidePrefix) }), err
+}
+
+// Droppable returns the paths of the data set aside that is of the present cluster.
+// Of any other data, this cluster's health says nothing, so only an operator deletes it.
+func (d *Directory) Droppable() ([]string, error) {
+	names, err := d.SetAside()
+	var paths []string
+	for _, name := range names {
+		if d.Cluster != "" && strings.HasSuffix(name, "-of-"+d.Cluster) {
+			paths = append(paths, d.path(name))
+		}
+	}
+	return paths, err
+}
+
+// DropSetAside deletes what is Droppable. The caller has seen that other disks hold every shard.
+func (d *Directory) DropSetAside() error {
+	paths, err := d.Droppable()
+	for _, path := range paths {
+		d.config.Logger.Info("deleting data that was set aside, as other disks hold every shard", "path", path)
+		err = errors.Join(err, d.fs.RemoveAll(path))
+	}
+	return errors.Join(err, d.sync())
+}
