@@ -3,25 +3,22 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/storage/identity"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
-
-const logDir = "log"
 
 var errDisk = errors.New("the simulated disk has failed")
 
 // image is all that a node finds when it starts.
 type image struct {
-	identity identity.Identity
-	files    *vfs.MemFS
-	store    *state.Memory
+	files *vfs.MemFS
+	store *state.Memory
+	// copies counts how often the files have been copied, which a real file system shows in their inodes.
+	copies int
 }
 
 // clone returns what a crash would leave. A killed process loses nothing that
@@ -33,12 +30,7 @@ func (i image) clone(d dice, keepUnsynced bool) image {
 		config.UnsyncedDataPercent = 100
 	}
 	store, _ := i.store.Crash()
-	return image{identity: cloneIdentity(i.identity), files: i.files.CrashClone(config), store: store}
-}
-
-func cloneIdentity(id identity.Identity) identity.Identity {
-	id.Runs = slices.Clone(id.Runs)
-	return id
+	return image{files: i.files.CrashClone(config), store: store, copies: i.copies}
 }
 
 // disk is one life of a machine's directory.
@@ -50,6 +42,9 @@ type disk struct {
 	backup *image
 	// harmed is set once the simulator has damaged the disk, and gone once no machine has it.
 	harmed, gone bool
+	// used is set once a node has opened it. setAside are the earlier lives in the same files.
+	used     bool
+	setAside []cluster.DiskID
 
 	// fuse counts the changes left before all of them fail. It is negative for never.
 	fuse int
@@ -63,7 +58,7 @@ type disk struct {
 func (w *world) newDisk() *disk {
 	id := cluster.DiskID(len(w.disks) + 1)
 	d := &disk{
-		image:     image{identity: identity.Identity{Disk: id}, files: vfs.NewCrashableMem(), store: state.NewMemory()},
+		image:     image{files: vfs.NewCrashableMem(), store: state.NewMemory()},
 		id:        id,
 		dice:      w.dice,
 		fuse:      -1,
@@ -107,13 +102,17 @@ func (d *disk) change() error {
 
 // mount returns the file system for one run of the node.
 func (d *disk) mount() vfs.FS {
-	failing := errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return errorfs.Wrap(files{FS: d.files, disk: d}, failing(d.change))
+}
+
+// failing asks change before anything is written.
+func failing(change func() error) errorfs.Injector {
+	return errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
 			return nil
 		}
-		return d.change()
+		return change()
 	})
-	return errorfs.Wrap(files{FS: d.files, disk: d}, failing)
 }
 
 // files watches the log's segments being written.

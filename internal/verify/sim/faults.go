@@ -40,6 +40,7 @@ func init() {
 		{"old-blocks", 3, (*world).restoreBlocks},
 		{"lone-holder", 3, (*world).leaveLoneHolder},
 		{"bad-file", 2, (*world).spoilFile},
+		{"bad-identity", 1, (*world).spoilIdentity},
 
 		{"clock-step", 2, func(w *world, m *machine) { m.setClock(w.anyStep()) }},
 		{"clock-step-all", 1, (*world).stepAllClocks},
@@ -208,6 +209,9 @@ func (w *world) lightFuse(m *machine) {
 		w.crash(m)
 	}
 	m.disk.fuse = w.dice.IntN(12)
+	if m.process == nil {
+		m.disk.fuse += w.dice.IntN(24) // A start has its directory to open first.
+	}
 }
 
 func (w *world) anyStep() time.Duration { return pick(w.dice, -time.Hour, 0, time.Hour) }

@@ -79,7 +79,7 @@ func (w *world) restoreCopy(m *machine) {
 		w.reach(CopyRestored)
 		m.restart(w.anyEnding(), w.outage())
 		d.image, d.harmed = d.backup.clone(w.dice, false), true
-		d.identity.InDoubt = true
+		d.copies++
 	}
 }
 
@@ -160,7 +160,7 @@ func rewrite(fs *vfs.MemFS, path string, change func([]byte) []byte) {
 	_, err = changed.Write(change(data))
 	must(err)
 	must(changed.Sync())
-	dir, err := fs.OpenDir(logDir)
+	dir, err := fs.OpenDir(fs.PathDir(path))
 	must(err)
 	must(dir.Sync())
 }
@@ -190,7 +190,7 @@ func (w *world) swapWitnessed(m *machine, worse image) bool {
 // delivered soon after each start of m, and ahead of any other news of the peer.
 func (w *world) witness(m *machine, of image, logEnd uint64) *core.Packet {
 	var boots uint64
-	if runs := of.identity.Runs; len(runs) > 0 {
+	if runs := of.identity().Runs; len(runs) > 0 {
 		boots = runs[len(runs)-1].Count
 	}
 	for _, id := range w.shuffledNodes() {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -9,7 +8,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/owner"
-	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/directory"
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
@@ -51,31 +50,33 @@ func (m *machine) wall() uint64 {
 
 // start starts the node, unless it runs or is no member.
 func (m *machine) start() {
-	w, d := m.world, m.disk
+	w := m.world
 	if m.process != nil || !m.member {
 		return
 	}
 	if w.calm || m.layout == nil || m.testimony != nil || w.dice.chance(0.7) {
 		m.layout = w.layout()
 	}
-	w.logf("%v starts on disk %d", m, d.id)
 	p := newProcess(m)
-	id := cloneIdentity(d.identity)
+	var err error
+	if p.directory, err = m.openDirectory(); err != nil {
+		m.process = p
+		m.fail(err)
+		return
+	}
+	d, id := m.disk, p.directory.Identity
+	w.logf("%v starts on disk %d", m, d.id)
 	var checkpoint state.Checkpoint
 	d.store, checkpoint = d.store.Crash()
 
-	var err error
 	p.core, err = core.Open(core.Config{
-		Self:     m.id,
-		Map:      m.layout,
-		Host:     p,
-		Identity: &id,
-		Nonce:    w.dice.Uint64(),
-		SaveIdentity: func(id identity.Identity) error {
-			d.identity = cloneIdentity(id)
-			return d.change()
-		},
-		Log:            wal.Config{FS: d.mount(), Dir: logDir, SegmentSize: w.shape.segmentSize},
+		Self:           m.id,
+		Map:            m.layout,
+		Host:           p,
+		Identity:       id,
+		Nonce:          w.dice.Uint64(),
+		SaveIdentity:   p.directory.SaveIdentity,
+		Log:            wal.Config{FS: d.mount(), Dir: p.directory.Log(), SegmentSize: w.shape.segmentSize},
 		Store:          watchedStore{Memory: d.store, process: p},
 		Checkpoint:     checkpoint,
 		Cache:          &cache{world: w, heads: make(map[string][]byte)},
@@ -97,6 +98,7 @@ func (m *machine) start() {
 		p.after(w.dice.between(0, testimonyTime), p.testify)
 	}
 	w.after(w.dice.upTo(3*time.Second), m.refreshLayout)
+	p.dropSetAside()
 }
 
 // ending is a way for a process to end.
@@ -146,19 +148,19 @@ func (m *machine) restart(how ending, down time.Duration) {
 }
 
 // fail reacts to an error as package node does: the process ends, and if the
-// disk cannot be trusted, the next one starts on an empty directory.
+// disk cannot be trusted, the next one sets its data aside.
 func (m *machine) fail(err error) {
 	w := m.world
 	w.logf("%v fails: %v", m, err)
-	stale := errors.Is(err, identity.ErrStale) || errors.Is(err, wal.ErrDamaged) || errors.Is(err, state.ErrDamaged)
+	stale := directory.Distrusts(err)
 	w.checkFailure(m, err, stale)
-	m.restart(w.anyEnding(), w.dice.upTo(time.Second))
 	if stale {
 		w.reach(FoundStale)
-		m.replaceDisk()
+		_ = m.process.directory.Disown() // If the disk fails now, the next run must find the damage again.
 	} else {
 		w.reach(DiskFailed)
 	}
+	m.restart(w.anyEnding(), w.dice.upTo(time.Second))
 }
 
 func (m *machine) replaceDisk() {

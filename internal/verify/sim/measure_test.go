@@ -200,7 +200,9 @@ func measureRestarts(t *testing.T) {
 					second.stop(killed)
 				}
 				first.stop(killed)
-				first.disk.identity.InDoubt = disk == "copied"
+				if disk == "copied" {
+					first.disk.copies++
+				}
 				first.start()
 				began := s.now
 				s.runUntil(func() bool { return first.process.core.Ready() == nil && s.owner(0) != nil || s.now > began+mendTime })

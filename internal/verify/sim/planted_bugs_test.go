@@ -144,6 +144,36 @@ var plantedBugs = []plantedBug{
 		old:  "group.On(config.Self, config.Identity.Disk)", new: "group.On(config.Self, c.layout.Nodes[min(int(config.Self), len(c.layout.Nodes))-1].FoundingDisk)",
 	},
 	{
+		name: "copy-not-noticed", breaks: SameEntries,
+		file: "storage/directory/identity.go",
+		old:  " || origin != saved.Origin", new: " || origin != origin",
+	},
+	{
+		name: "identity-not-synced", breaks: HealthyDisks,
+		file: "storage/directory/identity.go",
+		old:  "return d.sync(dataName)", new: "return nil",
+	},
+	{
+		name: "damaged-data-not-disowned", breaks: Liveness,
+		file: "storage/directory/setaside.go",
+		old:  "d.fs.Rename(path, path+disowned)", new: "d.fs.Rename(path, path)",
+	},
+	{
+		name: "damaged-data-deleted", breaks: LastCopies, script: "TestLastCopiesAreKept",
+		file: "storage/directory/setaside.go",
+		old:  "return d.fs.Rename(d.path(dataName), to)", new: "return d.fs.RemoveAll(d.path(dataName))",
+	},
+	{
+		name: "set-aside-overwritten", breaks: LastCopies, script: "TestLastCopiesAreKept",
+		file: "storage/directory/setaside.go",
+		old:  "number = max(number, taken+1)", new: "",
+	},
+	{
+		name: "set-aside-dropped-before-it-is-replaced", breaks: LastCopies,
+		file: "control/survey/survey.go",
+		old:  "ok && report.Disk == disk", new: "ok && (report.Disk == disk || true)",
+	},
+	{
 		name: "marks-ignored", breaks: SameEntries,
 		file: "storage/identity/identity.go",
 		old:  "if m.Disk != id.Disk ||", new: "if true ||",

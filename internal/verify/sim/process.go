@@ -4,15 +4,17 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/storage/directory"
 )
 
 // process is one run of a node. It drives the core's rounds, and is its Host.
 type process struct {
-	world   *world
-	machine *machine
-	core    *core.Core
-	started time.Duration
-	ended   bool
+	world     *world
+	machine   *machine
+	core      *core.Core
+	directory *directory.Directory
+	started   time.Duration
+	ended     bool
 
 	input core.Input
 	// roundAt is when the next round runs. It is never before earliest.

@@ -29,6 +29,7 @@ const (
 	SameEntries  Property = "replicas apply the same entries"
 	OneForward   Property = "no call is forwarded twice"
 	HealthyDisks Property = "a healthy disk is never declared stale"
+	LastCopies   Property = "data set aside stays until it is replaced"
 	NoPanic      Property = "no node panics or fails without cause"
 	Liveness     Property = "the cluster mends once faults stop"
 )

@@ -147,7 +147,7 @@ func TestDeathBeforeTheFirstSyncCastsNoDoubt(t *testing.T) {
 		follower.start()
 		follower.stop(powerCut)
 		follower.start()
-		if follower.disk.identity.InDoubt {
+		if follower.disk.identity().InDoubt {
 			s.violate(HealthyDisks, "%v doubts its disk", follower)
 		}
 	})
@@ -421,7 +421,7 @@ func TestLateWitnessOfAMendedDisk(t *testing.T) {
 		s.restoreCopy(victim)
 		s.startAll()
 		s.rest()
-		s.until("the doubt is lifted", func() bool { return !victim.disk.identity.InDoubt })
+		s.until("the doubt is lifted", func() bool { return !victim.disk.identity().InDoubt })
 
 		victim.disk.harmed = false
 		victim.process.input.Packets = append(victim.process.input.Packets, late)

@@ -128,14 +128,14 @@ func TestCopiesOfAllDisksRecover(t *testing.T) {
 		wr := s.apply(owner)
 		s.cutPower()
 		for _, m := range s.machines {
-			m.disk.identity.InDoubt = true
+			m.disk.copies++
 		}
 		s.startAll()
 		s.rest()
 		s.replays(owner, wr)
 		s.runFor(time.Second)
 		for _, m := range s.machines {
-			s.False(m.disk.identity.InDoubt)
+			s.False(m.disk.identity().InDoubt)
 		}
 	})
 }
