@@ -32,14 +32,21 @@ type opSpace struct {
 	move     Move
 }
 
-// Decode returns the request in message, or as much as it could read of it.
+// Decode returns the request in message, if that passes Screen. With an error the request has only its tag.
 // The request is good until the next Decode. Its strings stay good.
 func (d *Decoder) Decode(message []byte) (*Request, error) {
 	if len(message) <= maxPlainSize && d.plainWrite(message) {
 		return &d.request, nil
 	}
 	request := new(Request)
-	return request, request.UnmarshalVT(message)
+	err := Screen(message, request.ProtoReflect().Descriptor())
+	if err == nil {
+		err = request.UnmarshalVT(message)
+	}
+	if err != nil {
+		return &Request{Tag: tagOf(message)}, err
+	}
+	return request, nil
 }
 
 // plainWrite reports whether message is a write as encoders lay it out: known

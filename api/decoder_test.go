@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,10 +40,10 @@ func FuzzDecoder(f *testing.F) {
 		var d Decoder
 		for _, message := range [][]byte{first, second} {
 			want := new(Request)
-			wantErr := want.UnmarshalVT(message)
+			wantErr := cmp.Or(Screen(message, want.ProtoReflect().Descriptor()), want.UnmarshalVT(message))
 			got, err := d.Decode(message)
 			require.Equal(t, wantErr, err)
-			require.True(t, proto.Equal(want, got), "want %v, got %v", want, got)
+			require.True(t, err != nil || proto.Equal(want, got), "want %v, got %v", want, got)
 		}
 	})
 }
@@ -57,6 +59,19 @@ func TestDecoderAllocatesOnlyStringsThatLast(t *testing.T) {
 	clear(message)
 	d.Decode(encodeWrite(event))
 	require.Equal(t, "loaded", to)
+}
+
+func TestScreenCountsPartsBeforeAnyIsDecoded(t *testing.T) {
+	var d Decoder
+	bounded := &Op{Op: &Op_Add{Add: &Add{Field: "bags", Amount: 1, Min: new(int64(0)), Max: new(int64(9))}}}
+	_, err := d.Decode(encodeWrite(slices.Repeat([]*Op{bounded}, MaxOps)...))
+	require.NoError(t, err)
+
+	flood := encodeWrite(slices.Repeat([]*Op{{}}, MaxFrameSize/2-100)...)
+	request, err := d.Decode(flood)
+	require.ErrorIs(t, err, ErrTooManyParts)
+	require.EqualValues(t, 1<<20, request.Tag)
+	require.Less(t, testing.AllocsPerRun(10, func() { d.Decode(flood) }), 5.0)
 }
 
 func BenchmarkDecode(b *testing.B) {

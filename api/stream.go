@@ -12,7 +12,7 @@ package api
 // the stream as a whole. An overloaded node stops reading, pings included, and
 // then sends an OVERLOADED notice at least twice a second: it is alive and has
 // lost nothing, so sending again would not help. After a frame that is too long
-// or fails its checksum, it sends an INVALID notice and hangs up.
+// or fails its checksum, it sends an UNKNOWN notice and hangs up.
 //
 // A node that is short of CPU sets GatherMicros in its responses. A client may
 // ignore it, and should if it is only waiting for its answers.

@@ -162,7 +162,7 @@ func TestConsoleAsksForAToken(t *testing.T) {
 	b.submit("#sign-in", map[string]string{"token": c.issue("operator", token.Admin)})
 	b.see("#verdict", "Healthy")
 	b.submit("#dispute", id)
-	b.see("#outcome", "not looked up")
+	b.see("#outcome", "APPLIED total 4000")
 	b.see("#findings", "4000")
 
 	c.revoke(node, "operator")

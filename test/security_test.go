@@ -19,6 +19,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 )
@@ -33,6 +34,7 @@ func TestRefusals(t *testing.T) {
 	run("another client's name", secured.refusesAnotherClientsName)
 	run("too small a role", secured.refusesSmallRoles)
 	run("a retry whose token was revoked", secured.refusesRevokedRetry)
+	run("a revoked token from an issuer whose clock is fast", secured.revokesTokensDatedAhead)
 	run("a stream whose token lapses", secured.endsLapsedStreams)
 }
 
@@ -112,8 +114,8 @@ func (c secured) refusesAnotherClientsName() {
 	for _, thief := range []string{c.issue("scanner-3", token.Write), c.issue("operator", token.Admin)} {
 		c.requireRefused(403, "not for", c.ask(n1, thief, "/v1/write", w))
 		c.requireRefused(403, "not for", c.ask(n1, thief, "/v1/cancel", id))
-		c.requireRefused(403, "not for", c.ask(n1, thief, outcomePath(w), nil))
 	}
+	c.requireRefused(403, "not for", c.ask(n1, c.issue("scanner-3", token.Write), outcomePath(w), nil))
 
 	ctx, saved := c.t.Context(), client.ID{Client: w.Client, Seq: w.Seq, Key: w.Key}
 	thief := c.dial(client.Config{Name: "scanner-31", Token: c.issue("scanner-3", token.Write)})
@@ -127,6 +129,7 @@ func (c secured) refusesAnotherClientsName() {
 	// None of that took the id, cancelled it or changed the record.
 	answer := c.ask(n1, c.issue("scanner-31", token.Write), "/v1/write", w)
 	require.Equal(c.t, []map[string]string{{"total": "4000"}}, answer.Results)
+	require.Equal(c.t, answer.Results, c.ask(n1, c.issue("operator", token.Admin), outcomePath(w), nil).Results, "an admin settles disputes")
 }
 
 func (c secured) refusesSmallRoles() {
@@ -154,6 +157,14 @@ func (c secured) refusesRevokedRetry() {
 		c.requireRefused(401, "revoked", c.ask(node, old, "/v1/write", w))
 		require.Equal(c.t, original.Results, c.ask(node, c.issueNew("scanner-4"), "/v1/write", w).Results)
 	}
+}
+
+func (c secured) revokesTokensDatedAhead() {
+	n1, ahead := c.Node("n1"), c.sign(c.KeysDir(), issued("scanner-8", token.Write, time.Second-token.MaxAhead))
+	require.Equal(c.t, 200, c.ask(n1, ahead, "/v1/time", nil).Status)
+	_, err := c.operator(c.Node("n2")).Revoke(c.t.Context(), admin.RevokeRequest{Name: "scanner-8"})
+	require.NoError(c.t, err)
+	c.requireRefused(401, "revoked", c.ask(n1, ahead, "/v1/time", nil))
 }
 
 func (c secured) dial(config client.Config) *client.Client {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ import (
 type serveCommand struct {
 	node                                 node.Config
 	founders, memory, retainedLog, certs string
+	hostNames                            []string
 	insecure                             bool
 	log                                  logFlags
 }
@@ -70,6 +72,7 @@ func newServeCommand() *cobra.Command {
 	flags.IntVar(&s.node.Balancer.MovesPerNode, "moves-per-node", balancer.DefaultMovesPerNode, "how many shards the balancer has one node send and receive at a time")
 	flags.StringVar(&s.certs, "certs", "", "this node's `directory` from \"waybill certs\", which turns on TLS and tokens")
 	flags.BoolVar(&s.insecure, "insecure", false, "allow addresses other than loopback without TLS")
+	flags.StringSliceVar(&s.hostNames, "host-names", nil, "without TLS, other DNS `names` than --advertise under which HTTP/JSON is served")
 	s.log.register(cmd)
 	return cmd
 }
@@ -163,13 +166,12 @@ func (s *serveCommand) run(ctx context.Context) error {
 	registry.MustRegister(n, thisBuild().metric())
 	extra := http.NewServeMux()
 	extra.Handle(admin.Prefix, admin.Handler(n.Catalog()))
-	extra.Handle(admin.RevocationsPath, admin.Revocations(n.Revocations()))
 	extra.HandleFunc("/debug/pprof/", pprof.Index)
 	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	config := server.Config{
 		Backend: n, Gather: n.Gather, Strained: n.Strained, WaitingMemory: n.WaitingMemory(),
-		Logger: s.node.Logger, Registry: registry, Extra: extra,
+		Logger: s.node.Logger, Registry: registry, Extra: extra, HostNames: s.ownNames(),
 	}
 	if credentials := s.node.Credentials; credentials != nil {
 		config.TLS = credentials.ForClients()
@@ -178,6 +180,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 			ClusterTime: n.Now, Walls: n.Walls,
 		}
 	}
+	extra.Handle(admin.RevocationsPath, admin.Revocations(n.Revocations(), config.Tokens))
 	front := server.New(config)
 	go func() {
 		if err := front.Serve(clients); err != nil {
@@ -190,6 +193,11 @@ func (s *serveCommand) run(ctx context.Context) error {
 		defer cancel()
 		_ = front.Shutdown(ctx) // Clients retry whatever is cut off.
 	})
+}
+
+func (s *serveCommand) ownNames() []string {
+	advertised, _, _ := net.SplitHostPort(cmp.Or(s.node.Catalog.Advertise, s.node.Catalog.Listen))
+	return append([]string{advertised}, s.hostNames...)
 }
 
 // listen opens the client port and the peer port after it.

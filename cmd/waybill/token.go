@@ -27,13 +27,15 @@ func newTokenIssueCommand() *cobra.Command {
 		Use:   "issue NAME --role read|write|admin",
 		Short: "Print a new token. This needs the keys, and no cluster",
 		Long: "Issue prints a token. With the role write or admin, it may write, cancel and look up as the\n" +
-			"client NAME and as any client that begins with NAME and a slash, and as no other.",
+			"client NAME and as any client that begins with NAME and a slash, and as no other.\n" +
+			"An admin may also look up the writes of any client.",
 		Args: exactArgs(1),
 	}
 	flags := cmd.Flags()
 	roleName := flags.String("role", "", "read, write or admin; each allows what the one before does")
 	lifetime := flags.Duration("for", 30*24*time.Hour, "how long the token lasts")
 	clients := flags.Int("clients", 1, "how many clients share the token, as behind a gateway; it multiplies a client's limits")
+	replace := flags.Bool("replace", false, "date the token five minutes ahead, so that it escapes a revocation made in the last five")
 	dir := flags.String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")
 	completeWords(cmd, "role", "read", "write", "admin")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -46,6 +48,9 @@ func newTokenIssueCommand() *cobra.Command {
 			return fmt.Errorf("%w\n`waybill certs` makes the keys, and --keys says where they are", err)
 		}
 		now := time.Now()
+		if *replace {
+			now = now.Add(token.MaxAhead)
+		}
 		text, err := token.Issue(key, token.Claims{Name: args[0], Role: role, Issued: now, Expires: now.Add(*lifetime), Clients: *clients})
 		if err != nil {
 			return usageError(cmd, err)
@@ -61,16 +66,16 @@ func newTokenRevokeCommand() *cobra.Command {
 		Use:   "revoke NAME",
 		Short: "Revoke the tokens that a name has now, on every node",
 		Long: "Revoke ends every token that NAME has been issued so far, also on open connections.\n" +
-			"One that is issued afterwards works. It does not need the catalog.",
+			"An issuer's clock may be five minutes fast, so that includes tokens dated in the next five:\n" +
+			"`token issue --replace` makes one that works at once. It does not need the catalog.",
 		Args: exactArgs(1),
 	}
 	client := adminClient(cmd)
 	until := cmd.Flags().Time("issued-until", time.Time{}, []string{time.RFC3339}, "spare the tokens issued after this time, in RFC 3339")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if until.IsZero() {
-			// Tokens are dated to the second, and one issued after this command must fall in the next.
-			*until = time.Now()
-			defer func() { time.Sleep(time.Until(until.Truncate(time.Second).Add(time.Second))) }()
+			// Tokens are dated to the second, and a replacement must fall in a later one.
+			defer time.Sleep(time.Second)
 		}
 		answer, err := client.Revoke(cmd.Context(), admin.RevokeRequest{Name: args[0], Until: *until})
 		if err != nil {
@@ -80,6 +85,9 @@ func newTokenRevokeCommand() *cobra.Command {
 			fmt.Fprintln(cmd.OutOrStdout(), "revoked on every node")
 		} else {
 			fmt.Fprintf(cmd.OutOrStdout(), "revoked; not confirmed by %s, which will learn it from the others\n", strings.Join(answer.Missed, ", "))
+		}
+		if time.Until(answer.Until) > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "until %s a new token for this name needs `token issue --replace`\n", answer.Until.UTC().Format(time.RFC3339))
 		}
 		return nil
 	}

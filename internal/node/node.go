@@ -66,9 +66,11 @@ type Node struct {
 	inbox   inbox
 	host    host
 	pacer   pace.Pacer
-	timings timings
-	status  atomic.Pointer[status]
-	strain  strain
+	// background is the one budget for work that no client waits for.
+	background pace.Budget
+	timings    timings
+	status     atomic.Pointer[status]
+	strain     strain
 
 	// failed ends with the first failure as its cause.
 	failed context.Context
@@ -114,7 +116,7 @@ type Front interface {
 // After a failure nothing is closed, as a bad disk could make that hang. The
 // caller must end or replace the process: see Failure.
 func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain func()) error {
-	n.front = front
+	n.front, n.background.Overloaded = front, front.Backlogged
 	mux := http.NewServeMux()
 	n.catalog.Register(mux)
 	mux.HandleFunc("GET /report", n.serveReport)

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/revocation"
 	"github.com/parcelwise/waybill/internal/transport/lobby"
+	"github.com/parcelwise/waybill/internal/transport/origin"
 )
 
 // The peer port's bounds on those who have not yet shown a node's certificate.
@@ -42,7 +43,7 @@ func (n *Node) Revocations() *revocation.Spreader { return n.revocations }
 // servePeers serves the peer port. With credentials, no handler sees a request but a node's.
 func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Server {
 	server := &http.Server{
-		Handler:           mux,
+		Handler:           origin.NoPages(mux),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          lobby.ErrorLog(n.config.Logger),

@@ -70,11 +70,15 @@ func (c *Checker) verify(text string) (*Grant, error) {
 
 // Lapsed returns the refusal if a grant no longer holds. It checks no signature.
 func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
-	earlier, later := c.clocks(now)
+	earlier, _ := c.clocks(now)
+	expired, early := !earlier.Before(g.Expires), g.Issued.After(c.LatestDate(now))
 	switch {
-	case !earlier.Before(g.Expires):
+	case (expired || early) && c.ClusterTime != nil && c.ClusterTime() == 0:
+		// Only this node's own clock says so, and another node may take the token.
+		return api.Refusal(api.Cause_NOT_SERVING, "this node is starting, and can't yet tell whether the token's times are good")
+	case expired:
 		return unauthenticated("the token expired at %s", g.Expires.UTC().Format(time.RFC3339))
-	case g.Issued.After(later.Add(MaxAhead)):
+	case early:
 		return unauthenticated("the token was issued in the future, by the cluster's clocks")
 	case c.Revocations.Revoked(g.Name, g.Issued):
 		return unauthenticated("the token has been revoked")
@@ -82,6 +86,13 @@ func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
 		return unauthenticated("the key that signed the token has been retired")
 	}
 	return nil
+}
+
+// LatestDate returns the latest time of issue that a token may have now. To revoke all
+// the tokens that work, one must revoke up to that: their issuer's clock may be fast.
+func (c *Checker) LatestDate(now time.Time) time.Time {
+	_, later := c.clocks(now)
+	return later.Add(MaxAhead)
 }
 
 // clocks returns cluster time and that of most wall clocks, in order. A token is refused for its
@@ -117,8 +128,8 @@ func (g *Grant) Needs(role Role) *api.Answer {
 	return api.Refusal(api.Cause_FORBIDDEN, fmt.Sprintf("this needs the role %v, and the token has the role %v", role, g.Role))
 }
 
-// Forbids returns the refusal if the grant does not allow a request. No role,
-// not even admin, reaches the ids of another name.
+// Forbids returns the refusal if the grant does not allow a request. An admin may look up
+// any id, to settle a dispute. No role may write or cancel under another name.
 func (g *Grant) Forbids(request *api.Request) *api.Answer {
 	var client string
 	switch body := request.Request.(type) {
@@ -127,6 +138,9 @@ func (g *Grant) Forbids(request *api.Request) *api.Answer {
 	case *api.Request_Cancel:
 		client = body.Cancel.GetClient()
 	case *api.Request_Outcome:
+		if g.Role == Admin {
+			return nil
+		}
 		client = body.Outcome.GetClient()
 	case *api.Request_Record, *api.Request_History, *api.Request_Route, *api.Request_Map, *api.Request_Ping:
 		return nil

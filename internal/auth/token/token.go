@@ -22,7 +22,7 @@ import (
 const (
 	// MaxLifetime bounds a token's life, and so how long a revocation must be kept.
 	MaxLifetime = 366 * 24 * time.Hour
-	// MaxAhead is how far the clock of whoever issues or revokes may be ahead of a node's.
+	// MaxAhead is how far the clock of whoever issues tokens may be ahead of a node's.
 	MaxAhead = 5 * time.Minute
 	// MaxClients bounds Claims.Clients.
 	MaxClients = 100_000

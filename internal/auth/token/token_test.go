@@ -55,10 +55,10 @@ func TestOneWrongClockRefusesNoToken(t *testing.T) {
 		_, refusal := checker.Check(text, wrong)
 		require.Nil(t, refusal)
 
-		for _, agreed := range []uint64{0, uint64(wrong.UnixMicro())} {
+		for agreed, want := range map[uint64]api.Cause{0: api.Cause_NOT_SERVING, uint64(wrong.UnixMicro()): api.Cause_UNAUTHENTICATED} {
 			checker.ClusterTime = func() uint64 { return agreed }
 			_, refusal = checker.Check(text, wrong)
-			require.Equal(t, api.Cause_UNAUTHENTICATED, refusal.GetCause())
+			require.Equal(t, want, refusal.GetCause())
 		}
 	}
 }
@@ -153,7 +153,8 @@ func TestANameCoversItsOwnIDs(t *testing.T) {
 		for _, role := range []Role{Read, Write, Admin} {
 			grant := Grant{Claims: Claims{Name: "scanner-1", Role: role}}
 			for _, request := range requestsOf(client) {
-				require.Equal(t, own && role != Read, grant.Forbids(request) == nil, "%v as %v", request, role)
+				settles := role == Admin && request.GetOutcome() != nil
+				require.Equal(t, own && role != Read || settles, grant.Forbids(request) == nil, "%v as %v", request, role)
 			}
 		}
 	}

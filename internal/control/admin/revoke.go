@@ -17,18 +17,19 @@ const RevocationsPath = Prefix + "revocations"
 // RevokeRequest revokes the tokens of a name that were issued up to a time.
 type RevokeRequest struct {
 	Name string `json:"name"`
-	// Until is the node's present by default.
+	// Until is by default the latest date that a token in use can have.
 	Until time.Time `json:"until,omitzero"`
 }
 
 // Revoked answers a RevokeRequest.
 type Revoked struct {
+	Until time.Time `json:"until"`
 	// Missed lists the nodes that did not confirm. They learn it from the others.
 	Missed []string `json:"missed,omitempty"`
 }
 
 // Revocations serves the list of revoked tokens, which is nil on a node without TLS.
-func Revocations(spreader *revocation.Spreader) http.Handler {
+func Revocations(spreader *revocation.Spreader, tokens *token.Checker) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case spreader == nil:
@@ -37,7 +38,7 @@ func Revocations(spreader *revocation.Spreader) http.Handler {
 			respond(w, spreader.List.Entries(), nil)
 		case r.Method == http.MethodPost:
 			r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
-			answer, err := revoke(spreader, r)
+			answer, err := revoke(spreader, tokens.LatestDate(time.Now()), r)
 			respond(w, answer, err)
 		default:
 			respond(w, nil, refuse(http.StatusMethodNotAllowed, "use GET or POST"))
@@ -45,8 +46,8 @@ func Revocations(spreader *revocation.Spreader) http.Handler {
 	})
 }
 
-func revoke(spreader *revocation.Spreader, r *http.Request) (Revoked, error) {
-	request := RevokeRequest{Until: time.Now()}
+func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (Revoked, error) {
+	request := RevokeRequest{Until: latest}
 	err := json.NewDecoder(r.Body).Decode(&request)
 	if err == nil {
 		err = token.CheckName(request.Name)
@@ -55,14 +56,14 @@ func revoke(spreader *revocation.Spreader, r *http.Request) (Revoked, error) {
 		return Revoked{}, refuse(http.StatusBadRequest, "%v", err)
 	}
 	// Nothing undoes a revocation, so one in the future would lock the name out until then.
-	if time.Until(request.Until) > token.MaxAhead {
-		return Revoked{}, refuse(http.StatusBadRequest, "%s is in the future, by this node's clock", request.Until.Format(time.RFC3339))
+	if request.Until.After(latest) {
+		return Revoked{}, refuse(http.StatusBadRequest, "%s is in the future, by the cluster's clocks", request.Until.Format(time.RFC3339))
 	}
 	missed, err := spreader.Revoke(r.Context(), request.Name, request.Until)
 	if errors.Is(err, revocation.ErrFull) {
 		err = refuse(http.StatusConflict, "%v", err)
 	}
-	return Revoked{Missed: missed}, err
+	return Revoked{Until: request.Until, Missed: missed}, err
 }
 
 // Revoke revokes tokens on every node. It does not need the catalog.

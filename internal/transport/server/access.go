@@ -10,7 +10,9 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/transport/lobby"
+	"github.com/parcelwise/waybill/internal/transport/origin"
 )
 
 const (
@@ -62,17 +64,15 @@ func isPublic(r *http.Request) bool {
 // each handshake, so the lobby's bound on handshakes is one on all its work.
 func (s *Server) guard(next http.Handler) http.Handler {
 	if s.tokens == nil {
-		return next
+		return s.refusePages(next)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r, refusal := s.admitRequest(r)
-		switch {
-		case refusal != nil:
+		if refusal == nil {
+			refusal = payForRequest(r)
+		}
+		if refusal != nil {
 			w.Header().Set("Connection", "close")
-		case r.URL.Path == "/metrics":
-			time.Sleep(passOf(r).account.pay(metricsChores))
-		default:
-			time.Sleep(passOf(r).account.pay(1))
 		}
 		if refusal == nil || isPublic(r) {
 			next.ServeHTTP(w, r)
@@ -86,6 +86,36 @@ func (s *Server) guard(next http.Handler) http.Handler {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		}
 		s.turnAway(w, refusal)
+	})
+}
+
+// payForRequest waits until the client's ration has room for r, unless that is far off.
+func payForRequest(r *http.Request) *api.Answer {
+	chores := 1
+	if r.URL.Path == "/metrics" {
+		chores = metricsChores
+	}
+	rest := passOf(r).account.pay(chores)
+	if rest == maxRest {
+		return overloaded("this client has asked for too much of late")
+	}
+	if rest > 0 {
+		_ = sleep.For(r.Context(), rest) // If the client has gone, its request fails next.
+	}
+	return nil
+}
+
+// refusePages stands in for tokens where there are none. No browser can ask for the
+// stream or speak HTTP/2 without TLS, so the library and gRPC may use any name.
+func (s *Server) refusePages(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isPublic(r) && !wantsStream(r) && (r.ProtoMajor == 1 || r.TLS != nil) {
+			if err := origin.Check(r, s.hostNames); err != nil {
+				s.turnAway(w, api.Refusal(api.Cause_FORBIDDEN, err.Error()))
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 
@@ -129,6 +159,14 @@ func (s *Server) forAdmins(next http.Handler) http.Handler {
 
 func (s *Server) turnAway(w http.ResponseWriter, refusal *api.Answer) {
 	writeResponse(w, s.conclude(kindOther, s.stamp(refusal.Response())))
+}
+
+// forbidsKind returns the refusal if the client may make no request of a kind, which then need not be read.
+func (p *pass) forbidsKind(k kind) *api.Answer {
+	if p.grant == nil || k == kindRead {
+		return nil
+	}
+	return p.grant.Needs(token.Write)
 }
 
 // forbids returns the refusal if the client may not make a request.

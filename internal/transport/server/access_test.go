@@ -48,8 +48,10 @@ func eachGuarded(t *testing.T, test func(t *testing.T, start func(func(*call.Cal
 }
 
 // as makes the rig's next connections those of a client.
-func (r *rig) as(i *issuer, name string) *rig {
-	text, err := token.Issue(i.key, token.Claims{Name: name, Role: token.Write, Issued: time.Now(), Expires: time.Now().Add(time.Hour)})
+func (r *rig) as(i *issuer, name string) *rig { return r.asRole(i, name, token.Write) }
+
+func (r *rig) asRole(i *issuer, name string, role token.Role) *rig {
+	text, err := token.Issue(i.key, token.Claims{Name: name, Role: role, Issued: time.Now(), Expires: time.Now().Add(time.Hour)})
 	require.NoError(r.t, err)
 	r.header = "Authorization: Bearer " + text + "\r\n"
 	return r

@@ -20,6 +20,14 @@ const (
 	choresPerClient = 5000
 	mapChores       = 20
 	metricsChores   = 500
+	// invalidChores stand for what may have been sent behind an HTTP request that is refused unread.
+	invalidChores = 100
+	// What is read and makes no call costs by its size too.
+	bytesPerChore = 1 << 10
+	// turnChores end a stream's turn, so that it owes little before it is made to wait.
+	turnChores = 1000
+	// maxRest bounds a client's debt. One that owes so much is turned away, and owes no more for it.
+	maxRest = 5 * time.Second
 )
 
 // account is what all the connections of one token name share, so that a client
@@ -74,12 +82,17 @@ func (as *accounts) sweep() {
 	}
 }
 
-// pay returns how long the client must wait for having asked for so many chores.
+// pay returns how long the client must wait for having asked for so many chores, up to maxRest.
 func (a *account) pay(chores int) time.Duration {
 	if a == nil || chores == 0 {
 		return 0
 	}
-	return a.chores.ReserveN(time.Now(), chores).Delay()
+	// The burst is a second's worth. The limiter answers "never" to a request for more.
+	burst := a.chores.Burst()
+	if a.chores.Tokens() < -maxRest.Seconds()*float64(burst) {
+		return maxRest
+	}
+	return min(a.chores.ReserveN(time.Now(), min(chores, burst)).Delay(), maxRest)
 }
 
 func (st *stream) payForChores() (rest time.Duration) {
@@ -90,7 +103,8 @@ func (st *stream) payForChores() (rest time.Duration) {
 // turnSize shares one turn's frames among the connections of a client.
 func (st *stream) turnSize() int {
 	if a := st.pass.account; a != nil {
-		return min(max(turnFrames*st.pass.grant.Clients/int(a.connections.Load()), 1), turnFrames)
+		// A stream that has closed may still come to its turn, and be the last of its name.
+		return min(max(turnFrames*st.pass.grant.Clients/max(int(a.connections.Load()), 1), 1), turnFrames)
 	}
 	return turnFrames
 }

@@ -20,41 +20,53 @@ import (
 const (
 	// maxBodySize fits the largest write even if JSON escapes every byte of it.
 	maxBodySize = 2 << 20
-	// A body up to smallBodySize is not counted against maxBuffered.
+	// A body up to smallBodySize is not counted against maxBuffered. It fits any request but a write.
 	smallBodySize = 4 << 10
 	// maxReasonSize cuts an error short that quotes the input.
 	maxReasonSize = 300
 )
 
+// bodyLimit lets only writes be large.
+func bodyLimit(k kind) int64 {
+	if k == kindWrite {
+		return maxBodySize
+	}
+	return smallBodySize
+}
+
 // read returns the checked request in r and its size, or the refusal.
 func (s *Server) read(w http.ResponseWriter, r *http.Request, e endpoint) (*api.Request, int, *api.Answer) {
 	input := []byte(r.URL.RawQuery)
 	if e.method == http.MethodPost {
-		body := &countedBody{server: s, body: http.MaxBytesReader(w, r.Body, maxBodySize)}
+		body := &countedBody{server: s, body: http.MaxBytesReader(w, r.Body, bodyLimit(e.kind))}
 		defer body.release()
 		var err error
 		if input, err = io.ReadAll(body); err != nil {
-			return nil, 0, refuseBody(err)
+			return nil, len(input), refuseBody(err)
 		}
 	}
 	request, err := e.decode(input)
 	if err != nil {
-		return nil, 0, malformed(err)
+		return nil, len(input), malformed(err)
 	}
 	return request, len(input), request.Check()
 }
 
+// refuseBody answers a failure to read. That is INVALID only if the same request could never succeed.
 func refuseBody(err error) *api.Answer {
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return api.Refusal(api.Cause_TOO_LARGE, fmt.Sprintf("the body is over the limit of %d bytes", maxBodySize))
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return api.Refusal(api.Cause_TOO_LARGE, fmt.Sprintf("the body is over the limit of %d bytes", tooLarge.Limit))
 	}
 	if errors.Is(err, errNoMemory) {
 		return overloaded(err.Error())
 	}
-	return malformed(fmt.Errorf("reading the body: %w", err))
+	return api.Refusal(api.Cause_TIMED_OUT, fmt.Sprintf("the request did not arrive whole (%.200v): retry the same id", err))
 }
 
 func malformed(err error) *api.Answer {
+	if errors.Is(err, api.ErrTooManyParts) {
+		return api.Refusal(api.Cause_TOO_LARGE, api.ErrTooManyParts.Error())
+	}
 	reason := err.Error()
 	if len(reason) > maxReasonSize {
 		reason = reason[:maxReasonSize] + "..."
@@ -96,11 +108,30 @@ func decodeCancel(body []byte) (*api.Request, error) {
 
 // decodeJSON refuses unknown fields: a misspelt "max" must not become an add without a limit.
 func decodeJSON(body []byte, into proto.Message, form string) error {
+	if countParts(body) > api.MaxParts {
+		return api.ErrTooManyParts
+	}
 	if err := protojson.Unmarshal(body, into); err != nil {
 		detail := strings.TrimSpace(strings.TrimPrefix(err.Error(), "proto:"))
 		return fmt.Errorf("the body must be JSON of the form %s: %s", form, detail)
 	}
 	return nil
+}
+
+// countParts does for JSON what api.Screen does for protobuf. It counts the commas outside strings.
+func countParts(body []byte) (parts int) {
+	quoted := false
+	for i := 0; i < len(body); i++ {
+		switch c := body[i]; {
+		case c == '"':
+			quoted = !quoted
+		case c == '\\':
+			i++
+		case c == ',' && !quoted:
+			parts++
+		}
+	}
+	return parts
 }
 
 func decodeOutcome(raw []byte) (*api.Request, error) {

@@ -48,7 +48,7 @@ func (e *echoes) answer(message []byte, now time.Time) bool {
 	}
 	tag, answer, isCopy := st.copies.recognize(message, now, e.clusterTime, e.lastOnly)
 	if isCopy {
-		st.chores++
+		st.chores += 1 + len(message)/bytesPerChore
 	}
 	if answer != nil {
 		e.add(tag, answer)

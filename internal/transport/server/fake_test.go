@@ -133,7 +133,7 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	require.NoError(t, err)
 	r := &rig{t: t, backend: &fakeBackend{submit: submit}, address: listener.Addr().String()}
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
-	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens}
+	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens, HostNames: []string{"store.example"}}
 	config.Gather = func() time.Duration { return time.Duration(r.backend.gather.Load()) }
 	if via.secure {
 		config.TLS, r.tls = testCertificate()
@@ -142,6 +142,9 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 		listener = opaqueListener{listener}
 	}
 	r.Server = New(config)
+	if via.tokens != nil {
+		r.maxConnections = 400 // A test must be able to fill the room for strangers before the first times out.
+	}
 	served := make(chan error, 1)
 	go func() { served <- r.Serve(listener) }()
 	t.Cleanup(func() {

@@ -45,7 +45,7 @@ func FuzzHTTP(f *testing.F) {
 	s := strictServer(f)
 	f.Fuzz(func(t *testing.T, which uint8, input []byte) {
 		e := endpoints[int(which)%len(endpoints)]
-		request := httptest.NewRequest(e.method, e.path, bytes.NewReader(input))
+		request := httptest.NewRequest(e.method, "http://node"+e.path, bytes.NewReader(input))
 		if e.method == http.MethodGet {
 			request.URL = &url.URL{Path: e.path, RawQuery: string(input)}
 		}

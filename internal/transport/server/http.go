@@ -87,10 +87,7 @@ func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer
 		return d.stamp(overloaded("this node is overloaded").Response())
 	}
 
-	request, size, refusal := read()
-	if refusal == nil {
-		refusal = p.forbids(request)
-	}
+	request, size, refusal := readIfAllowed(p, k, read)
 	if refusal != nil {
 		return d.stamp(refusal.Response())
 	}
@@ -115,6 +112,20 @@ func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer
 	case <-d.stopped:
 		return d.refusal(api.Cause_NOT_SERVING, "this node has stopped: retry the same id on another")
 	}
+}
+
+// readIfAllowed makes a client pay for a request that leads nowhere, as no other limit would hold it back.
+func readIfAllowed(p *pass, k kind, read func() (*api.Request, int, *api.Answer)) (request *api.Request, size int, refusal *api.Answer) {
+	if refusal = p.forbidsKind(k); refusal == nil {
+		request, size, refusal = read()
+	}
+	if refusal == nil {
+		refusal = p.forbids(request)
+	}
+	if refusal != nil {
+		p.account.pay(invalidChores + size/bytesPerChore) // Its next request waits.
+	}
+	return request, size, refusal
 }
 
 // httpCall keeps its ticket until the backend replies, even if the client has

@@ -109,8 +109,8 @@ type room struct {
 	shared *shared
 	body   io.ReadCloser
 	size   int64
-	// exceeded is set once a read has failed for lack of room.
-	exceeded bool
+	// err is why the request could not be read to its end.
+	err error
 }
 
 // take counts size bytes until release, and reports whether the call may go on.
@@ -129,9 +129,11 @@ func (m *room) release() {
 // Read counts a request as it arrives, not as it is announced.
 func (m *room) Read(p []byte) (int, error) {
 	n, err := m.body.Read(p)
-	m.exceeded = m.exceeded || !m.take(n)
-	if m.exceeded {
-		return 0, errNoMemory
+	if !m.take(n) {
+		n, err = 0, errNoMemory
+	}
+	if m.err == nil && err != io.EOF {
+		m.err = err
 	}
 	return n, err
 }

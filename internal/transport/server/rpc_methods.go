@@ -1,15 +1,14 @@
 package server
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"net/http"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/parcelwise/waybill/api"
 )
@@ -33,44 +32,71 @@ func (service *rpcService) addMethods() {
 	addMethod(service, "GetRoute", kindRead, asRead((*api.Response).GetRoute), func(in *api.KeyRequest) *api.Request {
 		return &api.Request{Request: &api.Request_Route{Route: in}}
 	})
-	handle(service, "GetTime", service.getTime)
+	handle(service, "GetTime", kindRead, service.getTime)
+}
+
+// encoded is a request that is not yet decoded.
+type encoded []byte
+
+// lateCodec leaves requests encoded, to be screened first.
+type lateCodec struct{}
+
+func (lateCodec) Name() string { return "proto" }
+
+func (lateCodec) Marshal(message any) ([]byte, error) { return proto.Marshal(message.(proto.Message)) }
+
+func (lateCodec) Unmarshal(data []byte, into any) error {
+	*into.(*encoded) = bytes.Clone(data)
+	return nil
 }
 
 // handle serves a unary method as a stream of one request, which is the same on
 // the wire. So the method reads its own request: it can refuse before decoding,
 // and answer a bad request with an Answer where Connect would send a status.
-func handle[In, Out any](service *rpcService, name string, method func(*rpcCall, *connect.ClientStream[In]) (*Out, error)) {
+func handle[Out any](service *rpcService, name string, k kind, method func(*rpcCall, *connect.ClientStream[encoded]) (*Out, error)) {
 	path := "/" + serviceName + "/" + name
-	serve := func(ctx context.Context, stream *connect.ClientStream[In]) (*connect.Response[Out], error) {
-		out, err := method(ctx.Value(rpcCallKey{}).(*rpcCall), stream)
+	serve := func(ctx context.Context, stream *connect.ClientStream[encoded]) (*connect.Response[Out], error) {
+		call := ctx.Value(rpcCallKey{}).(*rpcCall)
+		call.room.body = http.MaxBytesReader(nil, call.room.body, min(bodyLimit(k), api.MaxFrameSize))
+		out, err := method(call, stream)
 		if err != nil {
 			return nil, err
 		}
 		return connect.NewResponse(out), nil
 	}
-	service.methods[path] = connect.NewClientStreamHandler(path, serve, noCompression, connect.WithReadMaxBytes(api.MaxFrameSize))
+	service.methods[path] = connect.NewClientStreamHandler(path, serve, noCompression, connect.WithCodec(lateCodec{}))
+}
+
+// message is a pointer to one of the schema's messages.
+type message[T any] interface {
+	*T
+	proto.Message
+	UnmarshalVT([]byte) error
 }
 
 // addMethod adds a method that leads to the backend.
-func addMethod[In, Out any](service *rpcService, name string, k kind, unwrap func(*api.Response) (*Out, error), wrap func(*In) *api.Request) {
+func addMethod[In, Out any, P message[In]](service *rpcService, name string, k kind, unwrap func(*api.Response) (*Out, error), wrap func(P) *api.Request) {
 	s := service.server
-	handle(service, name, func(call *rpcCall, stream *connect.ClientStream[In]) (*Out, error) {
+	handle(service, name, k, func(call *rpcCall, stream *connect.ClientStream[encoded]) (*Out, error) {
 		if call.refusal != nil {
 			return unwrap(s.conclude(kindOther, s.stamp(call.refusal.Response())))
 		}
 		response := s.door.lead(call.pass, k, func() (*api.Request, int, *api.Answer) {
 			defer call.room.release() // The gate counts it from here on.
-			if !stream.Receive() {
-				return nil, 0, call.refuseMessage(stream.Err())
+			data, refusal := call.receive(stream)
+			if refusal != nil {
+				return nil, int(call.room.size), refusal
 			}
-			request := wrap(stream.Msg())
-			if stream.Receive() || stream.Err() != nil {
-				return nil, 0, call.refuseMessage(stream.Err())
+			in := P(new(In))
+			err := api.Screen(data, in.ProtoReflect().Descriptor())
+			if err == nil {
+				err = in.UnmarshalVT(data)
 			}
-			if err := checkFieldsAreKnown(request); err != nil {
-				return nil, 0, malformed(err)
+			if err != nil {
+				return nil, len(data), malformed(err)
 			}
-			return request, int(call.room.size), request.Check()
+			request := wrap(in)
+			return request, len(data), request.Check()
 		})
 		if !call.room.take(response.SizeVT()) {
 			call.room.release()
@@ -80,26 +106,20 @@ func addMethod[In, Out any](service *rpcService, name string, k kind, unwrap fun
 	})
 }
 
-func (call *rpcCall) refuseMessage(err error) *api.Answer {
-	switch {
-	case call.room.exceeded:
-		return overloaded(errNoMemory.Error())
-	case err == nil:
-		return malformed(errors.New("a call takes exactly one message"))
-	case connect.CodeOf(err) == connect.CodeResourceExhausted:
-		return api.Refusal(api.Cause_TOO_LARGE, fmt.Sprintf("the message is over the limit of %d bytes", api.MaxFrameSize))
+// receive returns the call's one message, or the refusal.
+func (call *rpcCall) receive(stream *connect.ClientStream[encoded]) (encoded, *api.Answer) {
+	var data encoded
+	count := 0
+	for ; count < 2 && stream.Receive(); count++ {
+		data = *stream.Msg()
 	}
-	return malformed(err)
-}
-
-// checkFieldsAreKnown keeps a condition from a later schema from being dropped in silence.
-func checkFieldsAreKnown(request proto.Message) error {
-	return protorange.Range(request.ProtoReflect(), func(path protopath.Values) error {
-		if message, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok && len(message.GetUnknown()) > 0 {
-			return fmt.Errorf("%s has a field that this version does not know", message.Descriptor().Name())
-		}
-		return nil
-	})
+	if err := cmp.Or(call.room.err, stream.Err()); err != nil {
+		return nil, refuseBody(err)
+	}
+	if count != 1 {
+		return nil, malformed(errors.New("a call takes exactly one message"))
+	}
+	return data, nil
 }
 
 // asAnswer never gives a status. Clients and proxies retry on some statuses and
@@ -130,12 +150,12 @@ func asRead[Out any](get func(*api.Response) *Out) func(*api.Response) (*Out, er
 	}
 }
 
-func (service *rpcService) getTime(call *rpcCall, stream *connect.ClientStream[api.Empty]) (*api.Time, error) {
+func (service *rpcService) getTime(call *rpcCall, stream *connect.ClientStream[encoded]) (*api.Time, error) {
 	if call.refusal != nil {
 		return nil, statusError(call.refusal)
 	}
-	if !stream.Receive() {
-		return nil, statusError(call.refuseMessage(stream.Err()))
+	if _, refusal := call.receive(stream); refusal != nil {
+		return nil, statusError(refusal)
 	}
 	if now := service.server.backend.Now(); now != 0 {
 		return &api.Time{Now: now}, nil

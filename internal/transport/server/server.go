@@ -52,6 +52,8 @@ type Config struct {
 	TLS *tls.Config
 	// Tokens, if set, decides who may do what: see access.go.
 	Tokens *token.Checker
+	// HostNames are the node's own. Without Tokens, HTTP/JSON is refused under another public name: see package origin.
+	HostNames []string
 	// WaitingMemory, if set, bounds the bytes of the calls that wait for stalled or hot shards.
 	// It bounds those of the writes that are remembered for their copies too.
 	WaitingMemory int64
@@ -80,9 +82,10 @@ type Server struct {
 	tls      *tls.Config
 	pollers  pollers
 
-	tokens   *token.Checker
-	passes   sync.Map // by net.Conn
-	accounts accounts
+	tokens    *token.Checker
+	hostNames []string
+	passes    sync.Map // by net.Conn
+	accounts  accounts
 
 	// window is the cluster's, as a time.Duration, or 0 until it is known.
 	window atomic.Int64
@@ -110,6 +113,7 @@ func New(config Config) *Server {
 		gate:           newGate(),
 		tls:            withProtocols(config.TLS),
 		tokens:         config.Tokens,
+		hostNames:      config.HostNames,
 		accounts:       accounts{byName: map[string]*account{}},
 		maxConnections: connectionLimit(),
 		turn:           make(chan struct{}, 1),

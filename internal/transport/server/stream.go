@@ -71,6 +71,7 @@ func (st *stream) fail(reason string, notice *api.Answer) {
 func (st *stream) handle(message []byte, now time.Time) {
 	c := spareCalls.Get().(*streamCall)
 	if !st.admit(c, message, now) {
+		st.chores += len(message) / bytesPerChore
 		c.recycle()
 		return
 	}

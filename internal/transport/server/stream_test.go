@@ -91,7 +91,7 @@ func TestBadFrameEndsTheStream(t *testing.T) {
 			p.sendBytes(append(bytes.Clone(frame), bytes.Repeat(frames(write(2, "k")), 500)...))
 			notice := p.receive()
 			require.Zero(t, notice.Tag)
-			require.Equal(t, api.Outcome_INVALID, notice.GetAnswer().GetOutcome())
+			require.Equal(t, api.Outcome_UNKNOWN, notice.GetAnswer().GetOutcome(), "the network may have done it")
 			require.Contains(t, notice.GetAnswer().GetReason(), reason)
 			r.await("the node hangs up", func() bool { return r.connections.Load() == 0 })
 		}

@@ -48,7 +48,8 @@ func (t *turn) take() {
 	for t.left > 0 {
 		message, size, err := api.CutFrame(st.in.pending)
 		if err != nil {
-			st.fail(droppedBadFrame, malformed(fmt.Errorf("the stream ends here, because %w", err)))
+			// The network may have done this to a sound request, so it is not INVALID.
+			st.fail(droppedBadFrame, api.Refusal(api.Cause_NOT_SERVING, fmt.Sprintf("the stream ends here, because %v", err)))
 			return
 		}
 		if size > len(st.in.pending) {
@@ -61,6 +62,9 @@ func (t *turn) take() {
 			st.handle(message, t.now)
 			st.excess = max(0, st.excess-fairCopies)
 			t.left--
+		}
+		if st.chores >= turnChores && st.pass.account != nil {
+			t.left = 0
 		}
 		st.in.handled(size)
 		t.bytes += size

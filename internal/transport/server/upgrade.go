@@ -11,10 +11,14 @@ import (
 
 const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + api.StreamProtocol + "\r\n\r\n"
 
+func wantsStream(r *http.Request) bool {
+	return strings.EqualFold(r.Header.Get("Upgrade"), api.StreamProtocol)
+}
+
 // serveUpgrade turns an HTTP connection into a stream. It returns at once, which
 // frees net/http's buffers and the deep stack of its goroutine.
 func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
-	if !strings.EqualFold(r.Header.Get("Upgrade"), api.StreamProtocol) {
+	if !wantsStream(r) {
 		writeResponse(w, s.refusal(api.Cause_MALFORMED,
 			`this path is for the client library, and needs the header "Upgrade: `+api.StreamProtocol+`"`))
 		return

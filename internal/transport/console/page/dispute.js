@@ -33,7 +33,7 @@ async function describeOutcome(key, client, seq) {
   const answer = await get("/v1/outcome", { key, client, seq });
   const { outcome = "UNKNOWN", results = [] } = answer.body;
   if (outcome === "INVALID" || answer.status === 0) {
-    const advice = answer.status === 403 ? ". Only a write token in the client's own name may look up its ids." : "";
+    const advice = answer.status === 403 ? ". Only an admin, or a write token in the client's own name, may look up its ids." : "";
     return html("p", { id: "outcome", class: "warn" }, `The id was not looked up: ${reasonOf(answer)}${advice}`);
   }
   const details = results.flatMap(Object.entries).map(([kind, value]) => `${kind} ${visible(value)}`);

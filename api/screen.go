@@ -1,0 +1,75 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// MaxParts bounds the fields of a request, those of its nested messages
+// included. The largest write has under half as many.
+const MaxParts = 16 * MaxOps
+
+// ErrTooManyParts is the error for a request with more than MaxParts.
+var ErrTooManyParts = fmt.Errorf("the request has over %d parts, and a write may have %d operations", MaxParts, MaxOps)
+
+var errNotProtobuf = errors.New("it is not protobuf")
+
+// Screen checks an encoded request before it is decoded, at a cost that its size does not change.
+//
+// Two bytes can stand for a message that takes a hundred once decoded, so they are counted
+// first. A field that the schema lacks is an error, as it may be a condition from a later
+// version, which must not be dropped in silence.
+func Screen(encoded []byte, schema protoreflect.MessageDescriptor) error {
+	left := MaxParts
+	return screen(encoded, schema, &left)
+}
+
+func screen(encoded []byte, schema protoreflect.MessageDescriptor, left *int) error {
+	for len(encoded) > 0 {
+		if *left--; *left < 0 {
+			return ErrTooManyParts
+		}
+		number, kind, size := protowire.ConsumeTag(encoded)
+		if size < 0 || kind == protowire.StartGroupType {
+			return errNotProtobuf
+		}
+		field := schema.Fields().ByNumber(number)
+		if field == nil {
+			return fmt.Errorf("%s has a field that this version does not know, number %d", schema.Name(), number)
+		}
+		encoded = encoded[size:]
+		if size = protowire.ConsumeFieldValue(number, kind, encoded); size < 0 {
+			return errNotProtobuf
+		}
+		if field.Message() != nil && kind == protowire.BytesType {
+			content, _ := protowire.ConsumeBytes(encoded)
+			if err := screen(content, field.Message(), left); err != nil {
+				return err
+			}
+		}
+		encoded = encoded[size:]
+	}
+	return nil
+}
+
+// tagOf returns the tag of a Request that is not fit to be decoded, or 0. Encoders put it first or last.
+func tagOf(encoded []byte) (tag uint64) {
+	for range MaxParts {
+		number, kind, keySize := protowire.ConsumeTag(encoded)
+		if keySize < 0 || kind == protowire.StartGroupType {
+			break
+		}
+		size := protowire.ConsumeFieldValue(number, kind, encoded[keySize:])
+		if size < 0 {
+			break
+		}
+		if number == 1 && kind == protowire.VarintType {
+			tag, _ = protowire.ConsumeVarint(encoded[keySize:])
+		}
+		encoded = encoded[keySize+size:]
+	}
+	return tag
+}
