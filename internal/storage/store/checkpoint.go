@@ -54,7 +54,7 @@ func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.
 		b.add(next.shards[shard].slot, frozen.backlog(shard).chunks(&scratch, s.sizes.gathered))
 	}
 	paths, err := closeTables(append(b.end(next), s.writeNotes(next, summaries))...)
-	if err != nil {
+	if err := cmp.Or(err, s.interleave()); err != nil {
 		return err
 	}
 	err = s.exclusively(func() error { return s.commit(paths, next, func() { s.frozen = newTape() }) })

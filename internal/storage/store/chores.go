@@ -64,6 +64,7 @@ func wasteful(segments []*segment, live liveSlots) (chores [][]*segment) {
 
 // merges returns runs of neighbours that are worth merging.
 func (s *Store) merges(segments []*segment, maxSize int) (chores [][]*segment) {
+	fanIn, minGrowth := s.sizes.fanIn, s.sizes.minGrowth
 	for len(segments) >= fanIn {
 		total, largest := 0, 0
 		for _, segment := range segments[:fanIn] {
@@ -85,9 +86,9 @@ func (s *Store) merges(segments []*segment, maxSize int) (chores [][]*segment) {
 func (s *Store) headMerges(segments []*segment, hasOldest bool) (chores [][]*segment) {
 	total := 0
 	for i := len(segments) - 1; i >= 0; i-- {
-		size, growth := max(segments[i].size, s.sizes.minSegment), minGrowth
+		size, growth := max(segments[i].size, s.sizes.minSegment), s.sizes.minGrowth
 		if i == 0 && hasOldest {
-			growth = oldestHeadsGrowth
+			growth = min(growth, oldestHeadsGrowth)
 		}
 		total += size
 		if total >= growth*size {

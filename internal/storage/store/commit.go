@@ -55,6 +55,9 @@ func (s *Store) commit(paths []string, plan *view, dropBuffers func()) error {
 
 // commitDeletions is commit for the tidier's tombstones.
 func (s *Store) commitDeletions(paths []string) error {
+	if err := s.interleave(); err != nil {
+		return err
+	}
 	return s.exclusively(func() error {
 		if err := s.ingest(paths); err != nil {
 			return err
@@ -64,6 +67,9 @@ func (s *Store) commitDeletions(paths []string) error {
 }
 
 func (s *Store) ingest(paths []string) error {
+	if err := s.compactLists(); err != nil {
+		return err
+	}
 	// Pebble never holds back an ingestion, however far its compactions are behind.
 	for s.countSublevels() >= maxSublevels {
 		if err := s.failure.check(); err != nil {

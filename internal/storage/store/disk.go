@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
 const (
@@ -32,6 +34,13 @@ type disk struct {
 
 // Create implements vfs.FS.
 func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(d.PathBase(name), "marker.") {
+		// Pebble names a new manifest in a marker, and syncs the directory only after both.
+		// A loss of power could keep the marker and not the manifest, which would look like damage.
+		if err := durable.SyncOn(d.FS, d.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
 	file, err := d.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err

@@ -17,14 +17,15 @@ type snapshot struct {
 	reading
 	// buffered is a copy of the writes that follow the view. Holding on to them
 	// where they are would hold all other shards' too.
-	buffered []byte
-	err      error
+	buffered  []byte
+	frameSize int
+	err       error
 }
 
 // Export implements state.Store.
 func (s *Store) Export(shard uint32) state.Snapshot {
 	r, err := s.read(shard)
-	pinned := &snapshot{reading: r, err: err}
+	pinned := &snapshot{reading: r, frameSize: s.sizes.frame, err: err}
 	for _, b := range slices.Backward(r.backlogs) {
 		pinned.buffered = b.gather(pinned.buffered)
 	}
@@ -37,7 +38,7 @@ func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 	if s.err != nil {
 		return 0, s.err
 	}
-	out := newFrameWriter(w)
+	out := newFrameWriter(w, s.frameSize)
 	if err := s.writeEffects(out); err != nil {
 		return out.written, classify(err)
 	}

@@ -19,7 +19,6 @@ const (
 	snapshotVersion = 2
 
 	frameHeaderSize = 10
-	frameTargetSize = 64 << 10
 	frameMaxSize    = 4 << 20
 )
 
@@ -36,6 +35,7 @@ func extendChecksum(checksum uint32, header, writes []byte) uint32 {
 // frameWriter keeps its first error for end to return.
 type frameWriter struct {
 	w           io.Writer
+	target      int
 	frame       []byte
 	effectsOnly bool
 	checksum    uint32
@@ -43,12 +43,12 @@ type frameWriter struct {
 	err         error
 }
 
-func newFrameWriter(w io.Writer) *frameWriter {
-	return &frameWriter{w: w, frame: make([]byte, frameHeaderSize)}
+func newFrameWriter(w io.Writer, target int) *frameWriter {
+	return &frameWriter{w: w, target: target, frame: make([]byte, frameHeaderSize)}
 }
 
 func (f *frameWriter) add(w *entry.Write, effectsOnly bool) {
-	if size := len(f.frame) - frameHeaderSize; size >= frameTargetSize || (size > 0 && effectsOnly != f.effectsOnly) {
+	if size := len(f.frame) - frameHeaderSize; size >= f.target || (size > 0 && effectsOnly != f.effectsOnly) {
 		f.flush()
 	}
 	f.frame, f.effectsOnly = entry.AppendWrite(f.frame, w), effectsOnly

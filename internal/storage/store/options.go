@@ -29,10 +29,16 @@ type sizes struct {
 	gathered int
 	// stagePiece bounds the memory of a Stage.
 	stagePiece int
+	// frame is when a frame of a snapshot ends.
+	frame int
+	// glance is the work that a rewrite does between two looks at what else is due.
+	glance int
 	// Segments smaller than minSegment count as equals when merges are chosen.
 	minSegment int
 	// Texts are merged only to keep the files few, and records also to keep Find short.
 	maxTextSegment, maxRecordSegment int
+	// These two are counts: see chores.go.
+	fanIn, minGrowth int
 }
 
 var defaultSizes = sizes{
@@ -41,9 +47,13 @@ var defaultSizes = sizes{
 	packTable:        128 << 20,
 	gathered:         1 << 20,
 	stagePiece:       8 << 20,
+	frame:            64 << 10,
+	glance:           32 << 10,
 	minSegment:       64 << 10,
 	maxTextSegment:   256 << 20,
 	maxRecordSegment: 8 << 30,
+	fanIn:            fanIn,
+	minGrowth:        minGrowth,
 }
 
 func (s *Store) pebbleOptions(cacheSize int64) *pebble.Options {
@@ -57,11 +67,13 @@ func (s *Store) pebbleOptions(cacheSize int64) *pebble.Options {
 		MemTableSize:       256 << 10,
 		BytesPerSync:       bytesPerSync,
 		// Pebble compacts at half of its threshold.
-		L0CompactionThreshold:      2 * compactAtSublevels,
-		L0StopWritesThreshold:      2 * maxSublevels,
-		LBaseMaxBytes:              1 << 30,
-		MaxManifestFileSize:        8 << 20,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		L0CompactionThreshold:       2 * compactAtSublevels,
+		L0StopWritesThreshold:       2 * maxSublevels,
+		LBaseMaxBytes:               1 << 30,
+		MaxManifestFileSize:         8 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		DisableAutomaticCompactions: s.simulation != nil,
+		DisableTableStats:           s.simulation != nil,
 	}
 	// Reads must not start compactions: those could move a segment's tables.
 	options.Experimental.ReadSamplingMultiplier = -1

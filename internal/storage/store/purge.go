@@ -63,10 +63,13 @@ func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	rest := min(purgeRest*time.Since(began), maxPurgeRest)
-	p.restUntil = time.Now().Add(rest)
-	time.AfterFunc(rest, s.wakeTidier)
-	return false, s.deleteLitter(iter, start, p.from)
+	s.tidied.purges.Add(1)
+	if more = s.simulation != nil; !more {
+		rest := min(purgeRest*time.Since(began), maxPurgeRest)
+		p.restUntil = time.Now().Add(rest)
+		time.AfterFunc(rest, s.wakeTidier)
+	}
+	return more, s.deleteLitter(iter, start, p.from)
 }
 
 // purgeTexts rewrites the segment with an epoch's texts, and returns where the next segment's holes start.

@@ -8,12 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	// itemEffort is how many bytes could be copied in the time of merging one head or record.
-	itemEffort = 100
-	// effortPerGlance is the work between two looks at the clock.
-	effortPerGlance = 32 << 10
-)
+// itemEffort is how many bytes could be copied in the time of merging one head or record.
+const itemEffort = 100
 
 // A rewrite replaces neighbouring segments with one that has what is live in them.
 type rewrite struct {
@@ -44,6 +40,10 @@ func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error
 	if err != nil {
 		return err
 	}
+	if err := s.interleave(); err != nil {
+		return err
+	}
+	s.tidied.count(first.kind)
 	return s.swap(inputs, output, paths)
 }
 
@@ -104,10 +104,13 @@ func (r *rewrite) copyTexts() (err error) {
 // did counts work, in bytes, and rests after each stint. It returns an error if the work should stop.
 func (r *rewrite) did(effort int) error {
 	r.effort += effort
-	if r.effort < effortPerGlance {
+	if r.effort < r.store.sizes.glance {
 		return nil
 	}
 	r.effort = 0
+	if r.store.simulation != nil {
+		return cmp.Or(r.store.interleave(), r.out.err, r.giveWay())
+	}
 	if !r.pace.due(r.waiting - 1) {
 		return nil
 	}

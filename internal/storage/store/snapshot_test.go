@@ -66,7 +66,7 @@ func FuzzStage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var framed bytes.Buffer
-		frames := newFrameWriter(&framed)
+		frames := newFrameWriter(&framed, defaultSizes.frame)
 		for _, frames.effectsOnly = range []bool{true, false} {
 			frames.frame = append(frames.frame, data...)
 			frames.flush()

@@ -1,5 +1,7 @@
 package store
 
+import "sync/atomic"
+
 // Stats are a store's sizes, in bytes.
 type Stats struct {
 	// HeadBytes, EventBytes and RecordBytes estimate the disk space of heads,
@@ -12,6 +14,31 @@ type Stats struct {
 	CompactionDebt uint64
 	// UncheckedBytes is what the present scrub has yet to read.
 	UncheckedBytes uint64
+}
+
+// Tidied counts what has been done in the background since the store was opened.
+type Tidied struct {
+	// Heads, Records and Texts count rewritten runs of segments, and Purges the steps of the purge.
+	Heads, Records, Texts, Purges uint64
+}
+
+type tidied struct{ heads, records, texts, purges atomic.Uint64 }
+
+func (t *tidied) count(kind byte) {
+	switch kind {
+	case kindHeads:
+		t.heads.Add(1)
+	case kindRecords:
+		t.records.Add(1)
+	default:
+		t.texts.Add(1)
+	}
+}
+
+// Tidied returns the counts so far.
+func (s *Store) Tidied() Tidied {
+	t := &s.tidied
+	return Tidied{t.heads.Load(), t.records.Load(), t.texts.Load(), t.purges.Load()}
 }
 
 // Stats returns the store's present sizes, or zeros after a failure.

@@ -35,6 +35,8 @@ type Config struct {
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
+	// Simulation is nil but in the simulator.
+	Simulation *Simulation
 
 	sizes *sizes
 }
@@ -49,6 +51,7 @@ type Store struct {
 	failure *failure
 
 	filterMemory int
+	simulation   *Simulation
 
 	// building is held by whoever makes an epoch. It is taken before writing.
 	building sync.Mutex
@@ -68,6 +71,7 @@ type Store struct {
 	pieces    pieces
 	lastTable atomic.Uint64
 	purging   purging
+	tidied    tidied
 	// sublevels is Pebble's count at the last commit.
 	sublevels atomic.Int32
 	scrubbing scrubbing
@@ -92,8 +96,10 @@ func Open(config Config) (*Store, state.Checkpoint, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	s.background.Go(func() { s.keepTidy(ctx) })
-	s.background.Go(func() { s.keepScrubbing(ctx) })
+	if s.simulation == nil {
+		s.background.Go(func() { s.keepTidy(ctx) })
+		s.background.Go(func() { s.keepScrubbing(ctx) })
+	}
 	return s, checkpoint, nil
 }
 
@@ -106,6 +112,9 @@ func newStore(config Config) *Store {
 		filterMemory: int(cmp.Or(config.FilterMemory, defaultFilterMemory)),
 		frozen:       newTape(),
 		wake:         make(chan struct{}, 1),
+	}
+	if s.simulation = config.Simulation; s.simulation != nil {
+		s.sizes = s.simulation.sizes()
 	}
 	s.fs = disk{cmp.Or(config.FS, vfs.Default), failure, &s.sublevels}
 	s.options = s.pebbleOptions(config.CacheSize)

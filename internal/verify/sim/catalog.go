@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -37,7 +38,7 @@ func (w *world) found() {
 		w.ledgers = append(w.ledgers, newLedger(shard, membership.Found(layout, shard)))
 		w.logf("shard %d is founded on %v", shard, nodes)
 	}
-	for i := 0; len(w.keys) < s.shards*keysPerShard; i++ {
+	for i := 0; len(w.keys) < s.shards*cmp.Or(s.keysPerShard, keysPerShard); i++ {
 		if key := fmt.Sprintf("k%d", i); int(api.ShardOf(key, s.shards)) == len(w.keys)%s.shards {
 			w.keys = append(w.keys, key)
 		}

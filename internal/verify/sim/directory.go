@@ -23,6 +23,7 @@ const (
 	nodeDir      = "node"
 	identityFile = nodeDir + "/data/identity"
 	logDir       = nodeDir + "/data/log"
+	storeDir     = nodeDir + "/data/store"
 )
 
 func (i image) directory(files vfs.FS, newDisk func() cluster.DiskID) (*directory.Directory, error) {

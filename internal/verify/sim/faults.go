@@ -52,6 +52,9 @@ func init() {
 
 		// Only CrowdedSeeds have this one.
 		{"crowd", 0, (*world).crowd},
+		// Only RealStoreSeeds have these.
+		{"cut-in-store", 0, (*world).cutInStore},
+		{"bad-table", 0, (*world).spoilTable},
 	}
 }
 

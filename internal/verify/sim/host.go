@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -125,17 +126,27 @@ func (p *process) SendSnapshot(to cluster.NodeID, summary state.Summary, snapsho
 }
 
 func (p *process) receiveSnapshot(stored state.Summary, snapshot state.Snapshot, reply func(bool)) {
-	w := p.world
 	var stream bytes.Buffer
-	_, err := snapshot.WriteTo(&stream)
-	must(err)
-	staged, err := p.machine.disk.store.Stage(stored.Shard, &stream)
-	must(err)
+	if _, err := snapshot.WriteTo(&stream); err != nil {
+		reply(false)
+		return
+	}
+	p.atEnd = append(p.atEnd, func() { reply(false) })
+	p.stage(stored.Shard, &stream, func(staged state.Staged) {
+		if staged == nil {
+			reply(false)
+		} else {
+			p.install(stored, staged, reply)
+		}
+	})
+}
+
+func (p *process) install(stored state.Summary, staged state.Staged, reply func(bool)) {
+	w := p.world
 	summary, err := shard.DecodeSummary(stored.Data)
 	must(err)
 
 	w.logf("%v receives shard %d at entry %d for replica %v", p.machine, summary.Shard, summary.Applied.Index, summary.Replica)
-	p.atEnd = append(p.atEnd, func() { reply(false) })
 	p.between(func() {
 		p.core.ReceiveSnapshot(summary, staged, func(installed bool) {
 			if !installed {
@@ -148,18 +159,18 @@ func (p *process) receiveSnapshot(stored state.Summary, snapshot state.Snapshot,
 
 // watchedStore shows the checkers what a node puts into its store.
 type watchedStore struct {
-	*state.Memory
+	state.Store
 	process *process
 }
 
 func (s watchedStore) Apply(shard uint32, data []byte) {
 	p := s.process
 	p.world.applied(p.machine, p.core.Replica(shard).Summary(), data)
-	s.Memory.Apply(shard, data)
+	s.Store.Apply(shard, data)
 }
 
 func (s watchedStore) BeginCheckpoint(c state.Checkpoint) func() error {
-	finish := s.Memory.BeginCheckpoint(c)
+	finish := s.Store.BeginCheckpoint(c)
 	return func() error {
 		if err := s.process.machine.disk.change(); err != nil {
 			return err
@@ -171,23 +182,36 @@ func (s watchedStore) BeginCheckpoint(c state.Checkpoint) func() error {
 
 func (s watchedStore) Replace(replacements []state.Replacement) error {
 	w, m := s.process.world, s.process.machine
-	for _, r := range replacements {
+	// Only each swap is promised to be atomic. The real store takes all at once.
+	together := 1
+	if s.process.store != nil {
+		together = len(replacements)
+	}
+	for some := range slices.Chunk(replacements, together) {
 		if err := m.disk.change(); err != nil {
 			return err
 		}
-		must(s.Memory.Replace([]state.Replacement{r}))
-		summary, err := shard.DecodeSummary(r.Summary.Data)
-		must(err)
-		w.logf("%v replaces shard %d with replica %v at entry %d", m, summary.Shard, summary.Replica, summary.Applied.Index)
-		m.disk.installed[summary.Shard] = max(m.disk.installed[summary.Shard], summary.Applied.Index)
-		if summary.IsTombstone() {
-			w.reach(ReplicaDeleted)
-		} else {
-			w.reach(SnapshotInstalled)
+		if err := s.Store.Replace(some); err != nil {
+			return err
+		}
+		for _, r := range some {
+			w.noteReplaced(m, r.Summary)
 		}
 	}
 	w.ambush(m)
 	return nil
+}
+
+func (w *world) noteReplaced(m *machine, stored state.Summary) {
+	summary, err := shard.DecodeSummary(stored.Data)
+	must(err)
+	w.logf("%v replaces shard %d with replica %v at entry %d", m, summary.Shard, summary.Replica, summary.Applied.Index)
+	m.disk.installed[summary.Shard] = max(m.disk.installed[summary.Shard], summary.Applied.Index)
+	if summary.IsTombstone() {
+		w.reach(ReplicaDeleted)
+	} else {
+		w.reach(SnapshotInstalled)
+	}
 }
 
 // complaints is a core's log. No simulated packet is malformed, so it has nothing to warn of.

@@ -33,6 +33,8 @@ type ledger struct {
 	records        map[string]*model
 	// latest is the highest recorded seq of each client.
 	latest map[string]uint64
+	// ids are those of all recorded writes.
+	ids []writeID
 }
 
 // leader is a replica in one run of its node. Even the same replica may not lead a term again after a restart.
@@ -162,6 +164,7 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 
 	l.written++
 	l.latest[wr.request.Client] = wr.request.Seq
+	l.ids = append(l.ids, idOf(wr.request))
 	wr.recorded = &recorded{entry: e, position: l.written, answer: answer}
 	if answer.Cause == api.Cause_CANCELLED && wr.cancelled && len(logged.Key) == 0 {
 		return

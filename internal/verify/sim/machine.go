@@ -9,7 +9,6 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/storage/directory"
-	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
@@ -66,8 +65,13 @@ func (m *machine) start() {
 	}
 	d, id := m.disk, p.directory.Identity
 	w.logf("%v starts on disk %d", m, d.id)
-	var checkpoint state.Checkpoint
-	d.store, checkpoint = d.store.Crash()
+	stored, checkpoint, err := p.openStore()
+	if err != nil {
+		m.process = p
+		w.reach(FailedInRecovery)
+		m.fail(err)
+		return
+	}
 
 	p.core, err = core.Open(core.Config{
 		Self:           m.id,
@@ -77,7 +81,7 @@ func (m *machine) start() {
 		Nonce:          w.dice.Uint64(),
 		SaveIdentity:   p.directory.SaveIdentity,
 		Log:            wal.Config{FS: d.mount(), Dir: p.directory.Log(), SegmentSize: w.shape.segmentSize},
-		Store:          watchedStore{Memory: d.store, process: p},
+		Store:          watchedStore{Store: stored, process: p},
 		Checkpoint:     checkpoint,
 		Cache:          &cache{world: w, heads: make(map[string][]byte)},
 		WarmUp:         owner.WarmUp{After: 1, Size: 1 << 20},

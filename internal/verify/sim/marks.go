@@ -54,6 +54,21 @@ var (
 	Replayed          = mark("a retry was answered from its record")
 )
 
+// storeMarks are those that only RealStoreSeeds reach.
+var storeMarks = []Mark{HeadsMerged, RecordsMerged, TextsMerged, Purged, StagingBroke, CutInStore, CutAfterCommit, TableSpoilt}
+
+// What the real store did, and met.
+const (
+	HeadsMerged    Mark = "segments of heads were rewritten"
+	RecordsMerged  Mark = "segments of completion records were rewritten"
+	TextsMerged    Mark = "segments of event texts were rewritten"
+	Purged         Mark = "erased records were purged"
+	StagingBroke   Mark = "a snapshot broke off while it was being staged"
+	CutInStore     Mark = "a process ended in the midst of a change to the store"
+	CutAfterCommit Mark = "a change took effect, though its process never heard"
+	TableSpoilt    Mark = "one of the store's files was spoilt"
+)
+
 // What clients were told.
 var (
 	ReadServed     = mark("a strong read was served")

@@ -10,6 +10,8 @@ type plantedBug struct {
 	script string
 	// expiring bugs are hunted with the seeds whose records expire.
 	expiring bool
+	// realStore bugs are hunted with the seeds that run package store.
+	realStore bool
 }
 
 var plantedBugs = []plantedBug{

@@ -13,8 +13,10 @@ type process struct {
 	machine   *machine
 	core      *core.Core
 	directory *directory.Directory
-	started   time.Duration
-	ended     bool
+	// store is nil unless the seed runs the real one.
+	store   *realStore
+	started time.Duration
+	ended   bool
 
 	input core.Input
 	// roundAt is when the next round runs. It is never before earliest.

@@ -30,6 +30,7 @@ const (
 	OneForward   Property = "no call is forwarded twice"
 	HealthyDisks Property = "a healthy disk is never declared stale"
 	LastCopies   Property = "data set aside stays until it is replaced"
+	TrueStore    Property = "the real store answers as its model does"
 	NoPanic      Property = "no node panics or fails without cause"
 	Liveness     Property = "the cluster mends once faults stop"
 )

@@ -60,6 +60,11 @@ func (s *tally) String() string {
 	for _, mark := range Marks {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
+	for _, mark := range storeMarks {
+		if count := s.reached[mark]; count > 0 {
+			fmt.Fprintf(&text, "%12d  %s\n", count, mark)
+		}
+	}
 	return text.String()
 }
 

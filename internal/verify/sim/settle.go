@@ -151,6 +151,9 @@ func (w *world) probe(key string) {
 
 // checkStore compares a node's store with the ledgers.
 func (w *world) checkStore(m *machine) {
+	if real := m.process.store; real != nil {
+		real.checkAtRest()
+	}
 	store := m.disk.store
 	for _, key := range w.keys {
 		l := w.ledgerOf(key)

@@ -20,6 +20,10 @@ type shape struct {
 	retainedLog                 uint64
 	// forgetting is the chance that the cache has lost a head.
 	forgetting float64
+	// store is nil where state.Memory stands in for the real one.
+	store *storeShape
+	// keysPerShard is 0 for the usual number.
+	keysPerShard int
 
 	// pace is the least time between a node's rounds.
 	pace time.Duration

@@ -39,6 +39,9 @@ const ExpiringSeeds = 1_000_000_000_000_000_000
 // CrowdedSeeds is the first of the seeds that also slow links down, when a node is away.
 const CrowdedSeeds = 2 * ExpiringSeeds
 
+// RealStoreSeeds is the first of the seeds that run package store in place of its model.
+const RealStoreSeeds = 3 * ExpiringSeeds
+
 // Run runs one seed. If log is not nil, it tells the story there.
 func Run(seed uint64, log io.Writer) Result {
 	dice := newDice(seed)
@@ -46,7 +49,9 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed >= ExpiringSeeds {
 		shape.expiry = pick(dice, 0.05, 0.2, 0.6)
 	}
-	if seed >= CrowdedSeeds {
+	if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
+		shape.useRealStore(dice)
+	} else if seed >= CrowdedSeeds {
 		shape.faults = append(shape.faults, slices.Repeat([]string{"crowd"}, 1+len(shape.faults)/4)...)
 		shape.think /= 4
 	}
@@ -77,6 +82,7 @@ type world struct {
 
 	machines []*machine
 	disks    map[cluster.DiskID]*disk
+	stores   []*realStore
 	network  network
 	// layouts has every version of the catalog, oldest first.
 	layouts []*cluster.Map
@@ -113,6 +119,10 @@ func (w *world) play(story func(*world)) (result Result) {
 	defer func() {
 		if cause := recover(); cause != nil && w.failure == nil {
 			w.failure = &Failure{Property: NoPanic, At: w.now, Detail: fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+		}
+		for _, s := range w.stores {
+			s.process.ended = true
+			s.close()
 		}
 		result = Result{Failure: w.failure, Digest: w.digest.Sum64(), Reached: w.reached, Elapsed: w.now}
 	}()

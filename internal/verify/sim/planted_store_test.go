@@ -1,0 +1,87 @@
+package sim
+
+// These are in the real store, so only RealStoreSeeds can catch them.
+var plantedStoreBugs = []plantedBug{
+	{
+		name: "store-loses-a-checkpoints-buffer-early", breaks: TrueStore,
+		file: "storage/store/checkpoint.go",
+		old:  "s.frozen = frozen\n", new: "",
+	},
+	{
+		name: "store-keeps-a-replaced-shards-buffer", breaks: TrueStore,
+		file: "storage/store/checkpoint.go",
+		old:  "s.active.Load().drop(shard)", new: "_ = shard",
+	},
+	{
+		name: "store-forgets-its-last-slot", breaks: TrueStore,
+		file: "storage/store/view.go",
+		old:  "s.slots.last = slot(value.Uint())", new: "s.slots.last = slot(value.Uint()) / 2",
+	},
+	{
+		name: "store-merges-the-older-head", breaks: TrueStore,
+		file: "storage/store/merge.go",
+		old:  "cmp.Compare(other.epoch, c.epoch)", new: "cmp.Compare(c.epoch, other.epoch)",
+	},
+	{
+		name: "store-drops-an-erasure-above-older-heads", breaks: TrueStore,
+		file: "storage/store/rewrite.go",
+		old:  "nothingOlder := inputs[0] == r.heads[0]", new: "nothingOlder := true",
+	},
+	{
+		name: "store-drops-records-early", breaks: TrueStore,
+		file: "storage/store/slots.go",
+		old:  "live[t.slot] = t.keptFrom", new: "live[t.slot] = t.keptFrom + 500_000",
+	},
+	{
+		name: "store-tidies-a-staged-snapshot-away", breaks: TrueStore,
+		file: "storage/store/slots.go",
+		old:  "live[slot] = 0", new: "_ = slot",
+	},
+	{
+		name: "store-merge-forgets-what-came-meanwhile", breaks: TrueStore,
+		file: "storage/store/tidy.go",
+		old:  "slices.Replace(*segments, at, at+len(inputs), output...)", new: "append((*segments)[:at], output...)",
+	},
+	{
+		name: "store-purges-one-event-too-many", breaks: TrueStore,
+		file: "storage/store/purge.go",
+		old:  "clear(rest[:len(rest)-events.Len()])", new: "clear(rest)",
+	},
+	{
+		name: "store-keeps-an-old-deadline", breaks: TrueStore,
+		file: "storage/store/expiry.go",
+		old:  "x.deadlines.add(deadlineKey(b.slot, was, key), nil)", new: "",
+	},
+	{
+		name: "store-snapshot-lacks-the-buffer", breaks: TrueStore,
+		file: "storage/store/export.go",
+		old:  "pinned.buffered = b.gather(pinned.buffered)", new: "_ = b",
+	},
+	{
+		name: "store-tables-not-synced", breaks: HealthyDisks,
+		file: "storage/store/disk.go",
+		old:  "return f.File.SyncData()", new: "return nil",
+	},
+	{
+		name: "store-marks-an-epoch-before-its-commit", breaks: HealthyDisks,
+		file: "storage/store/checkpoint.go",
+		old:  "	var scratch []byte\n", new: "	var scratch []byte\n	_ = s.mark.advance(s.epoch)\n",
+	},
+	{
+		name: "store-names-a-manifest-before-it-exists", breaks: HealthyDisks,
+		file: "storage/store/disk.go",
+		old:  `strings.HasPrefix(d.PathBase(name), "marker.")`, new: "false",
+	},
+	{
+		name: "store-trusts-a-short-manifest", breaks: TrueStore,
+		file: "storage/store/store.go",
+		old:  "s.epoch < s.mark.epoch", new: "false",
+	},
+}
+
+func init() {
+	for _, bug := range plantedStoreBugs {
+		bug.realStore = true
+		plantedBugs = append(plantedBugs, bug)
+	}
+}

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// Each of these takes as long as ten or twenty others.
+const realStoreSeeds = defaultSeeds / 5
+
+func TestRealStoreSeeds(t *testing.T) {
+	sum := &tally{reached: make(map[Mark]int)}
+	runSeeds(RealStoreSeeds, realStoreSeeds, func(seed uint64, result Result) bool {
+		if result.Failure != nil {
+			t.Errorf("-seed %d: %v", seed, result.Failure)
+		}
+		return sum.add(result)
+	})
+	for _, mark := range storeMarks {
+		if defaultSeeds >= seedsToReachAll && sum.reached[mark] == 0 {
+			t.Errorf("no seed reached this: %s", mark)
+		}
+	}
+}
+
+func TestRealStoreSeedsReplayExactly(t *testing.T) {
+	runSeeds(RealStoreSeeds, *seedCount/30, func(seed uint64, first Result) bool {
+		second := Run(seed, nil)
+		assert.Equal(t, first.Digest, second.Digest, "seed %d", seed)
+		assert.Equal(t, first.Reached, second.Reached, "seed %d", seed)
+		return true
+	})
+}
