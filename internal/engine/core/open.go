@@ -13,10 +13,14 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
+// DoubtWarning is logged when the end of the log is damaged.
+const DoubtWarning = "the last writes to this disk may be lost, so each replica waits for the word of all its peers"
+
 // Open recovers a node from its store's checkpoint and the log after it.
 func Open(config Config) (*Core, error) {
 	marks := liveness.Marks{}
 	recovery := raftlog.NewRecovery(marks.Replay)
+	config.Log.Doubt = config.doubtDisk
 	log, err := wal.Open(config.Log, config.Checkpoint.ReplayFrom, recovery.Replay)
 	if err != nil {
 		return nil, err
@@ -27,6 +31,14 @@ func Open(config Config) (*Core, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// doubtDisk is for a log whose end is damaged. The node may have acknowledged what it
+// has lost, so it goes on as an old copy does. That is saved first, as the evidence is about to go.
+func (config *Config) doubtDisk(reason error) error {
+	config.Logger.Warn(DoubtWarning, "reason", reason)
+	config.Identity.InDoubt = true
+	return config.SaveIdentity(*config.Identity)
 }
 
 func (c *Core) recover(recovery *raftlog.Recovery, marks liveness.Marks) error {

@@ -216,3 +216,35 @@ func TestOpenMakesNamesDurable(t *testing.T) {
 	c.FS = disk.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, h.work(t, c, random, 0))
 }
+
+// A loss of power leaves any subset of a write's sectors, over blank or stale ones.
+// That must never pass for damage, which would cost the node its vote while a peer is down.
+func TestTornSectorsRaiseNoDoubt(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	for _, segmentSize := range []int64{200, 4000, minBlockedSegment} {
+		c, h := Config{FS: vfs.NewMem(), Dir: "log", SegmentSize: segmentSize}, &history{}
+		for range 150 {
+			require.NoError(t, h.work(t, c, random, random.IntN(6)))
+			l, replayed := mustOpen(t, c, h.from)
+			h.recovered(t, l, replayed)
+			for range random.IntN(2) {
+				h.records = append(h.records, appendRandom(l, random, random.IntN(700)))
+				h.synced = mustSync(t, l)
+			}
+			old := readFiles(t, c)
+			h.records = append(h.records, appendRandom(l, random, random.IntN(3000)))
+			mustSync(t, l)
+			require.NoError(t, l.Close())
+
+			for name, data := range readFiles(t, c) {
+				before := append(old[name], make([]byte, len(data))...)
+				for at := 0; at < len(data) && old[name] != nil; at += SectorSize {
+					if random.IntN(3) == 0 {
+						copy(data[at:at+SectorSize], before[at:])
+					}
+				}
+				writeFile(t, c, name, data)
+			}
+		}
+	}
+}

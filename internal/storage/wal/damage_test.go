@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -38,23 +39,24 @@ type sample struct {
 	names     []string
 	records   []written // all that were not dropped
 	newest    string    // the file with the last batch
-	lastBatch int       // its offset there
+	lastBatch int       // its offset in that file's content
 }
 
-const recordsPerBatch = 2
+// The batches of a sample lie across sectors, and three fill a segment.
+const recordsPerBatch, sampleRecord, sampleSegment = 2, 150, 1200
 
 func makeSample(t testing.TB) sample {
-	c := Config{FS: vfs.NewMem(), Dir: "log", SegmentSize: 300}
+	c := Config{FS: vfs.NewMem(), Dir: "log", SegmentSize: sampleSegment}
 	l, _ := mustOpen(t, c, 0)
 	random := rand.New(rand.NewPCG(5, 6))
 	var lastBatch uint64
-	for i := range 26 {
+	for i := range 17 {
 		lastBatch = l.End()
 		for range recordsPerBatch {
-			appendRandom(l, random, 15)
+			appendRandom(l, random, sampleRecord)
 		}
 		mustSync(t, l)
-		if i == 16 {
+		if i == 10 {
 			require.NoError(t, l.DropBefore(l.End()))
 		}
 	}
@@ -73,7 +75,7 @@ func makeSample(t testing.TB) sample {
 // with returns a disk on which one file has other content, or is missing if
 // that is nil.
 func (s sample) with(t testing.TB, changed string, data []byte) Config {
-	c := Config{FS: vfs.NewMem(), Dir: "log", SegmentSize: 300}
+	c := Config{FS: vfs.NewMem(), Dir: "log", SegmentSize: sampleSegment}
 	require.NoError(t, c.FS.MkdirAll(c.Dir, 0o755))
 	for name, original := range s.files {
 		if name != changed {
@@ -85,22 +87,49 @@ func (s sample) with(t testing.TB, changed string, data []byte) Config {
 	return c
 }
 
-// open requires ErrDamaged with the files untouched, or else a prefix of the
-// records with an End that shows any loss.
+// open requires ErrDamaged with the files untouched, or else a prefix of the records
+// with an End that shows any loss. If the log is in doubt, it goes on, and that counts as damage.
 func (s sample) open(t testing.TB, c Config) (lost int, damage bool) {
 	before := readFiles(t, c)
+	c.Doubt = func(reason error) error {
+		require.ErrorIs(t, reason, ErrDamaged)
+		require.Equal(t, before, readFiles(t, c), "the doubt must be saved before its evidence goes")
+		damage = true
+		return nil
+	}
 	l, replayed, err := reopen(c, 0)
 	if err != nil {
 		require.ErrorIs(t, err, ErrDamaged)
 		require.Equal(t, before, readFiles(t, c))
 		return 0, true
 	}
-	defer l.Close()
 	require.NotEmpty(t, replayed)
 	require.LessOrEqual(t, len(replayed), len(s.records))
 	require.Equal(t, s.records[:len(replayed)], replayed)
 	require.Equal(t, replayed[len(replayed)-1].end(), l.End())
-	return len(s.records) - len(replayed), false
+
+	// Once it has been written to, the log is sound again.
+	added := written{l.Append([]byte("more")), "more"}
+	mustSync(t, l)
+	require.NoError(t, l.Close())
+	c.Doubt = nil
+	l, again, err := reopen(c, 0)
+	require.NoError(t, err)
+	require.NoError(t, l.Close())
+	require.Equal(t, append(slices.Clone(replayed), added), again)
+	return len(s.records) - len(replayed), damage
+}
+
+// live returns how much of a file's content is its header and batches.
+func (s sample) live(name string) int {
+	const batchSize = batchHeaderSize + recordsPerBatch*(recordHeaderSize+sampleRecord)
+	switch {
+	case name < s.newest:
+		return segmentHeaderSize + 3*batchSize
+	case name == s.newest:
+		return s.lastBatch + batchSize
+	}
+	return segmentHeaderSize
 }
 
 func TestFlippedBitAnywhere(t *testing.T) {
@@ -111,14 +140,13 @@ func TestFlippedBitAnywhere(t *testing.T) {
 			data[offset] ^= 1 << (offset % 8)
 			lost, damage := s.open(t, s.with(t, name, data))
 
-			const batchSize = batchHeaderSize + recordsPerBatch*(recordHeaderSize+15)
-			switch {
-			case offset < segmentHeaderSize, name < s.newest, name == s.newest && offset < s.lastBatch:
+			switch live := int64(s.live(name)); {
+			case offset%SectorSize < SectorContent && contentIn(int64(offset)) < live:
 				require.True(t, damage, "%s at %d", name, offset)
-			case name == s.newest && offset < s.lastBatch+batchSize:
-				require.Equal(t, recordsPerBatch, lost, "the last batch can't be told from a torn one")
+			case int64(offset) < fileSizeFor(live+batchHeaderSize):
+				require.Zero(t, lost, "%s at %d", name, offset)
 			default:
-				require.False(t, damage || lost > 0, "stale bytes don't matter: %s at %d", name, offset)
+				require.False(t, damage || lost > 0, "stale sectors don't matter: %s at %d", name, offset)
 			}
 		}
 	}
@@ -129,15 +157,14 @@ func TestTruncationAnywhere(t *testing.T) {
 	last := s.records[len(s.records)-1]
 	for _, name := range s.names {
 		for size := range s.files[name] {
-			c := s.with(t, name, s.files[name][:size])
-			lost, damage := s.open(t, c)
-			require.Equal(t, size < segmentHeaderSize || name < s.newest, damage, "%s at %d", name, size)
-			if name == s.newest && size <= s.lastBatch && !damage {
-				require.Positive(t, lost)
-			}
-			if damage || lost > 0 {
-				_, _, err := reopen(c, last.end())
+			cut := func() Config { return s.with(t, name, s.files[name][:size]) }
+			lost, damage := s.open(t, cut())
+			if contentIn(int64(size)) < int64(s.live(name)) {
+				require.True(t, damage, "%s at %d", name, size)
+				_, _, err := reopen(cut(), last.end())
 				require.ErrorIs(t, err, ErrDamaged, "also when there is nothing to replay")
+			} else {
+				require.Zero(t, lost, "%s at %d", name, size)
 			}
 		}
 	}
@@ -148,7 +175,34 @@ func TestMissingFile(t *testing.T) {
 	for i, name := range s.names {
 		lost, damage := s.open(t, s.with(t, name, nil))
 		require.Zero(t, lost)
-		require.Equal(t, i < len(s.names)-1, damage, name)
+		require.Equal(t, i < len(s.names)-1 || s.names[i-1] == s.newest, damage, name)
+	}
+}
+
+func TestMissingLastFiles(t *testing.T) {
+	s := makeSample(t)
+	c := s.with(t, "", nil)
+	for _, name := range s.names[slices.Index(s.names, s.newest):] {
+		require.NoError(t, c.FS.Remove(c.FS.PathJoin(c.Dir, name)))
+	}
+	lost, damage := s.open(t, c)
+	require.Positive(t, lost)
+	require.True(t, damage)
+}
+
+// A batch may be larger than a segment, and than the file that it is given.
+func TestTruncationOfAGrownFile(t *testing.T) {
+	c := Config{FS: vfs.NewMem(), Dir: "log", SegmentSize: sampleSegment}
+	l, _ := mustOpen(t, c, 0)
+	l.Append(make([]byte, 10*SectorContent-segmentHeaderSize-batchHeaderSize-recordHeaderSize))
+	mustSync(t, l)
+	require.NoError(t, l.Close())
+	const name = "0000000000000001.log"
+	whole := readFiles(t, c)[name]
+	for size := 0; size < len(whole); size += SectorSize {
+		writeFile(t, c, name, whole[:size])
+		_, _, err := reopen(c, 0)
+		require.ErrorIs(t, err, ErrDamaged, "at %d", size)
 	}
 }
 
@@ -179,7 +233,7 @@ func TestLaterFormatIsNotDamage(t *testing.T) {
 	order.PutUint32(data[4:], formatVersion+1)
 	seal(data[:segmentHeaderSize])
 	_, _, err := reopen(s.with(t, s.newest, data), 0)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, fmt.Sprint("format version ", formatVersion+1))
 	require.NotErrorIs(t, err, ErrDamaged)
 }
 
@@ -223,14 +277,17 @@ func FuzzRecovery(f *testing.F) {
 
 // FuzzBatchBody gets past the checksums, as only a bug in a writer could.
 func FuzzBatchBody(f *testing.F) {
-	f.Add([]byte("\x02\x00\x00\x00ok"))
-	f.Add([]byte("\xff\xff\xff\xffshort"))
+	f.Add([]byte("\x02\x00\x00\x00\x00\x00\x00\x00ok"))
+	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\xffshort"))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		c := Config{FS: vfs.NewMem(), Dir: "log"}
 		require.NoError(t, c.FS.MkdirAll(c.Dir, 0o755))
 		batch := append(make([]byte, batchHeaderSize), body...)
 		finishBatch(batch, 9, 0)
-		writeFile(t, c, "0000000000000001.log", append(encodeSegmentHeader(1, 9), batch...))
+		sectors := make([]byte, fileSizeFor(int64(segmentHeaderSize+len(batch))))
+		fillSectors(sectors, 0, encodeSegmentHeader(1, 9), batch)
+		writeFile(t, c, "0000000000000001.log", sectors)
+		c.Doubt = func(error) error { return nil }
 		l, replayed, err := reopen(c, 0)
 		if err != nil {
 			require.ErrorIs(t, err, ErrDamaged)

@@ -27,6 +27,8 @@ type directory struct {
 	handle vfs.File
 	mark   // DropBefore's to change
 	spares spares
+	// firstFileSize is how long a new file is made.
+	firstFileSize int64
 }
 
 func openDirectory(files vfs.FS, path string) (*directory, error) {

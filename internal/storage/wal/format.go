@@ -7,18 +7,18 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// The layout on disk. Numbers are little-endian, checksums are XXH64.
+// The layout of a segment's content. Numbers are little-endian, checksums are XXH64.
 //
 //	segment header   magic 4, version 4, number 8, salt 8, checksum 8
 //	batch header     salt 8, position 8, body length 8, body checksum 8, checksum 8
-//	batch body       for each record: length 4, payload
+//	batch body       for each record: length 8, payload
 const (
 	magic         = "WBWL"
-	formatVersion = 1
+	formatVersion = 2
 
 	segmentHeaderSize = 32
 	batchHeaderSize   = 40
-	recordHeaderSize  = 4
+	recordHeaderSize  = 8
 	checksumSize      = 8
 )
 

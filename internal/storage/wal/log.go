@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// MaxRecord is the size of the largest record.
-	MaxRecord = 256 << 20
-
 	// DefaultSegmentSize applies when Config.SegmentSize is zero.
 	DefaultSegmentSize = 64 << 20
 
@@ -37,6 +34,10 @@ type Config struct {
 	// SegmentSize is the size at which the log moves on to another file. What
 	// one Sync writes is never split, so a file may grow larger.
 	SegmentSize int64
+	// Doubt is called by Open, before any file is changed, if the log's end is damaged:
+	// batches that were synced may be lost, and no loss of power explains it. If it returns
+	// nil, the log ends before the damage. Without it, Open returns ErrDamaged.
+	Doubt func(reason error) error
 }
 
 // Log is an open log. Its locks are taken in the order of its fields.
@@ -71,16 +72,13 @@ type Log struct {
 // Append adds a copy of record to the log, in memory, and returns the position
 // of its first byte. The caller bounds how much it appends between syncs.
 func (l *Log) Append(record []byte) (position uint64) {
-	if len(record) > MaxRecord {
-		panic(fmt.Sprintf("wal: a record of %d bytes is over the limit of %d", len(record), MaxRecord))
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.mu.batch) == 0 {
 		l.mu.batch = append(l.mu.batch, make([]byte, batchHeaderSize)...)
 		l.mu.end += batchHeaderSize
 	}
-	l.mu.batch = order.AppendUint32(l.mu.batch, uint32(len(record)))
+	l.mu.batch = order.AppendUint64(l.mu.batch, uint64(len(record)))
 	l.mu.batch = append(l.mu.batch, record...)
 	position = l.mu.end + recordHeaderSize
 	l.mu.end = position + uint64(len(record))
@@ -140,8 +138,9 @@ func (l *Log) ReadAt(p []byte, position uint64) error {
 		return err
 	}
 	offset := s.offset(position)
-	s.prefetch(offset)
-	return s.readAt(p, offset)
+	s.prefetch(sectorOf(offset) * SectorSize)
+	_, err = s.ReadAt(p, offset)
+	return err
 }
 
 // locate finds the segment that holds length bytes at position.
@@ -197,7 +196,7 @@ func (l *Log) DropBefore(position uint64) error {
 			return fmt.Errorf("wal: drop: %w", err)
 		}
 	}
-	if err := l.dir.ensureSpare(); err != nil {
+	if err := l.dir.ensureSpares(); err != nil {
 		return fmt.Errorf("wal: drop: %w", err)
 	}
 	return nil

@@ -28,13 +28,14 @@ func Open(c Config, from uint64, replay func(position uint64, record []byte) err
 	}
 	l := &Log{dir: dir}
 	l.syncing.writer = writer{dir: dir, segmentSize: cmp.Or(c.SegmentSize, DefaultSegmentSize)}
-	if err := l.recover(&recovery{from: from, replay: replay}); err != nil {
+	dir.firstFileSize = l.syncing.writer.fileSizeFor(min(l.syncing.writer.segmentSize, firstContent) + batchHeaderSize)
+	if err := l.recover(&recovery{from: from, replay: replay}, c.Doubt); err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", c.Dir, errors.Join(err, l.Close()))
 	}
 	return l, nil
 }
 
-func (l *Log) recover(r *recovery) error {
+func (l *Log) recover(r *recovery, doubt func(error) error) error {
 	numbers, litter, err := l.dir.list()
 	if err != nil {
 		return err
@@ -55,13 +56,21 @@ func (l *Log) recover(r *recovery) error {
 	if used > 0 && l.dir.hasStart && segments[0].start != l.dir.start {
 		return damaged("the log starts at position %d, and not at %d", segments[0].start, l.dir.start)
 	}
+	if r.doubt != nil {
+		if doubt == nil {
+			return r.doubt
+		}
+		if err := doubt(r.doubt); err != nil {
+			return err
+		}
+	}
 
 	l.mu.segments, l.dir.spares.ready = slices.Clone(segments[:used]), segments[used:]
 	l.mu.end, l.mu.synced = r.end, r.end
 	l.dir.spares.next = l.dir.first + uint64(len(segments))
 	for _, spare := range segments[used:] {
 		// It may hold parts of a torn batch.
-		if err := spare.reset(); err != nil {
+		if err := spare.reset(l.dir.firstFileSize); err != nil {
 			return err
 		}
 	}
@@ -70,7 +79,7 @@ func (l *Log) recover(r *recovery) error {
 			return err
 		}
 	}
-	return l.dir.ensureSpare()
+	return l.dir.ensureSpares()
 }
 
 // recovery reads a log and changes nothing.
@@ -81,6 +90,10 @@ type recovery struct {
 	end     uint64 // of the whole batches so far
 	reached bool   // whether from was met, between two records
 	body    []byte
+	// claimed is the length of the batch at end, as far as its header is known.
+	claimed int64
+	// doubt is set if the log's end is damaged.
+	doubt error
 }
 
 // run replays the log, and returns how many segments hold whole batches.
@@ -100,7 +113,7 @@ func (r *recovery) run(segments []*segment) (used int, err error) {
 	for i, s := range begun {
 		if i+1 < len(begun) && begun[i+1].start <= r.from {
 			r.end = begun[i+1].start
-			if s.size < s.offset(r.end) {
+			if contentIn(s.size) < s.offset(r.end) {
 				return 0, damaged("segment %d is cut short", s.number)
 			}
 			continue
@@ -113,6 +126,9 @@ func (r *recovery) run(segments []*segment) (used int, err error) {
 		}
 	}
 	if err := r.checkTail(begun, segments[len(begun):]); err != nil {
+		return 0, err
+	}
+	if err := r.explainEnd(begun, segments[len(begun):]); err != nil {
 		return 0, err
 	}
 	if !r.reached {
@@ -151,16 +167,20 @@ func findStarts(segments []*segment) (begun []*segment, err error) {
 func (r *recovery) scan(s *segment) error {
 	r.end = s.start
 	r.reached = r.reached || r.end == r.from
-	left := s.size - segmentHeaderSize
-	in := bufio.NewReaderSize(io.NewSectionReader(s.file, segmentHeaderSize, left), int(min(left, replayBuffer)))
+	left := contentIn(s.size) - segmentHeaderSize
+	in := bufio.NewReaderSize(io.NewSectionReader(s, segmentHeaderSize, left), int(min(left, replayBuffer)))
 	data := make([]byte, batchHeaderSize)
-	for left >= batchHeaderSize {
+	for r.claimed = batchHeaderSize; left >= batchHeaderSize; r.claimed = batchHeaderSize {
 		if _, err := io.ReadFull(in, data); err != nil {
 			return err
 		}
 		left -= batchHeaderSize
 		header, ok := decodeBatchHeader(data, s.salt)
-		if !ok || header.bodyLength > uint64(left) {
+		if !ok {
+			return nil
+		}
+		r.claimed += int64(min(header.bodyLength, uint64(s.size)))
+		if header.bodyLength > uint64(left) {
 			return nil
 		}
 		if header.position != r.end {
@@ -184,10 +204,10 @@ func (r *recovery) scan(s *segment) error {
 func (r *recovery) replayBatch(body []byte) error {
 	r.end += batchHeaderSize
 	for len(body) > 0 {
-		if len(body) < recordHeaderSize || uint64(order.Uint32(body)) > uint64(len(body)-recordHeaderSize) {
+		if len(body) < recordHeaderSize || order.Uint64(body) > uint64(len(body)-recordHeaderSize) {
 			return damaged("the record at position %d overruns its batch", r.end)
 		}
-		size := recordHeaderSize + int(order.Uint32(body))
+		size := recordHeaderSize + int(order.Uint64(body))
 		if r.reached {
 			if err := r.replay(r.end+recordHeaderSize, body[recordHeaderSize:size:size]); err != nil {
 				return err
@@ -217,4 +237,30 @@ func (r *recovery) checkTail(begun, empty []*segment) error {
 		return damaged("the batch at position %d is bad, and a later one follows it", r.end)
 	}
 	return err
+}
+
+// explainEnd sets doubt unless the log may end where it does because no more was
+// written, or because power was lost. The next batch would lie after the last, or
+// at the start of the next segment, and all its sectors would be sound.
+func (r *recovery) explainEnd(begun, empty []*segment) error {
+	check := func(s *segment, offset, length int64) error {
+		sound, err := s.isSound(offset, length)
+		if err == nil && !sound {
+			r.doubt = damaged("segment %d is garbled or cut short where the log ends, at position %d", s.number, r.end)
+		}
+		return err
+	}
+	if len(empty) > 0 {
+		if err := check(empty[0], segmentHeaderSize, batchHeaderSize); err != nil {
+			return err
+		}
+	}
+	if len(begun) == 0 {
+		return nil
+	}
+	last := begun[len(begun)-1]
+	if len(empty) == 0 {
+		r.doubt = damaged("the segment after %d is missing", last.number)
+	}
+	return check(last, last.offset(r.end), r.claimed)
 }

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,17 +24,19 @@ type segment struct {
 	number uint64
 	salt   uint64
 	start  uint64 // the position of its first batch, once it has one
-	size   int64  // of the file; kept up by whoever writes it
+	size   int64  // of the file, durably
+	// unwritten is where the file has no blocks yet. It is only a hint, and 0 if unknown.
+	unwritten int64
 
 	prefetched atomic.Int64 // the end of the window that was fetched last
 }
 
-// offset turns a position in the log into an offset in the file.
+// offset turns a position in the log into an offset in the segment's content.
 func (s *segment) offset(position uint64) int64 {
 	return segmentHeaderSize + int64(position-s.start)
 }
 
-func (s *segment) readAt(p []byte, offset int64) error {
+func (s *segment) readFile(p []byte, offset int64) error {
 	n, err := s.file.ReadAt(p, offset)
 	switch {
 	case n == len(p):
@@ -73,7 +76,7 @@ func (s *segment) load() error {
 	}
 	s.size = info.Size()
 	header := make([]byte, segmentHeaderSize)
-	if err := s.readAt(header, 0); err != nil {
+	if _, err := s.ReadAt(header, 0); err != nil {
 		return err
 	}
 	s.salt, err = decodeSegmentHeader(header, s.number)
@@ -82,22 +85,35 @@ func (s *segment) load() error {
 
 // reset empties the segment, durably, by giving it a new salt. The header lies
 // in one sector, so a crash leaves the old one or the new.
-func (s *segment) reset() error {
+func (s *segment) reset(fileSize int64) error {
 	s.salt = nextSalt(s.salt)
-	s.size = max(s.size, segmentHeaderSize)
-	if _, err := s.file.WriteAt(encodeSegmentHeader(s.number, s.salt), 0); err != nil {
+	sector := make([]byte, SectorSize)
+	fillSectors(sector, 0, encodeSegmentHeader(s.number, s.salt), nil)
+	if _, err := s.file.WriteAt(sector, 0); err != nil {
 		return err
+	}
+	s.size = max(s.size, SectorSize)
+	return s.grow(fileSize)
+}
+
+// grow makes the file at least this long, and syncs it. The size is a number of sectors.
+func (s *segment) grow(size int64) error {
+	if size > s.size {
+		if _, err := s.file.WriteAt(blankSector[:], size-SectorSize); err != nil {
+			return err
+		}
+		s.unwritten, s.size = cmp.Or(s.unwritten, s.size), size
 	}
 	return s.file.SyncData()
 }
 
 // firstBatch returns the header of the segment's first batch, if it has one.
 func (s *segment) firstBatch() (header batchHeader, ok bool, err error) {
-	if s.size < segmentHeaderSize+batchHeaderSize {
+	if contentIn(s.size) < segmentHeaderSize+batchHeaderSize {
 		return batchHeader{}, false, nil
 	}
 	data := make([]byte, batchHeaderSize)
-	if err := s.readAt(data, segmentHeaderSize); err != nil {
+	if _, err := s.ReadAt(data, segmentHeaderSize); err != nil {
 		return batchHeader{}, false, err
 	}
 	header, ok = decodeBatchHeader(data, s.salt)
@@ -107,11 +123,12 @@ func (s *segment) firstBatch() (header batchHeader, ok bool, err error) {
 // hasBatchFrom reports whether a batch header starts anywhere from offset on.
 func (s *segment) hasBatchFrom(offset int64) (bool, error) {
 	salt := order.AppendUint64(nil, s.salt)
+	size := contentIn(s.size)
 	// Chunks overlap, so that every header lies whole in one of them.
-	buffer := make([]byte, max(0, min(s.size-offset, searchChunk+batchHeaderSize)))
-	for ; offset+batchHeaderSize <= s.size; offset += searchChunk {
-		chunk := buffer[:min(int64(len(buffer)), s.size-offset)]
-		if err := s.readAt(chunk, offset); err != nil {
+	buffer := make([]byte, max(0, min(size-offset, searchChunk+batchHeaderSize)))
+	for ; offset+batchHeaderSize <= size; offset += searchChunk {
+		chunk := buffer[:min(int64(len(buffer)), size-offset)]
+		if _, err := s.ReadAt(chunk, offset); err != nil {
 			return false, err
 		}
 		for i := bytes.Index(chunk, salt); i >= 0; i = bytes.Index(chunk, salt) {

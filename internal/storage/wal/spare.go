@@ -8,8 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxSpares bounds the disk space that dropped segments keep.
-const maxSpares = 8
+const (
+	// minSpares lets the log move on to one spare while another follows it.
+	minSpares = 2
+	// maxSpares bounds the disk space that dropped segments keep.
+	maxSpares = 8
+)
 
 // spares are empty segments, with durable names and headers, that follow the
 // segment being written. Moving on to one costs Sync no I/O.
@@ -30,9 +34,9 @@ func (s *spares) count() int {
 	return len(s.ready)
 }
 
-// takeSpare returns the next segment. Only if none is ready must it make one.
+// takeSpare returns the next segment. Only if too few are ready must it make one.
 func (d *directory) takeSpare() (*segment, error) {
-	if err := d.ensureSpare(); err != nil {
+	if err := d.ensureSpares(); err != nil {
 		return nil, err
 	}
 	d.spares.mu.Lock()
@@ -42,22 +46,24 @@ func (d *directory) takeSpare() (*segment, error) {
 	return s, nil
 }
 
-// ensureSpare makes a spare from a new file, unless one is ready.
-func (d *directory) ensureSpare() error {
-	if d.spares.count() > 0 {
+// ensureSpares makes spares from new files, until minSpares are ready.
+func (d *directory) ensureSpares() error {
+	if d.spares.count() >= minSpares {
 		return nil
 	}
 	d.spares.making.Lock()
 	defer d.spares.making.Unlock()
-	if d.spares.count() > 0 {
-		return nil
+	for d.spares.count() < minSpares {
+		name := d.fs.PathJoin(d.path, scratchName)
+		file, err := d.fs.Create(name, writeCategory)
+		if err != nil {
+			return err
+		}
+		if err := d.makeSpare(&segment{file: file, salt: firstSalt(file, d.spares.next)}, name); err != nil {
+			return err
+		}
 	}
-	name := d.fs.PathJoin(d.path, scratchName)
-	file, err := d.fs.Create(name, writeCategory)
-	if err != nil {
-		return err
-	}
-	return d.makeSpare(&segment{file: file, salt: firstSalt(file, d.spares.next)}, name)
+	return nil
 }
 
 // firstSalt is secret on a real disk, so that no client can send bytes that
@@ -81,7 +87,7 @@ func (d *directory) retire(dropped []*segment) error {
 			continue
 		}
 		d.spares.making.Lock()
-		err = errors.Join(err, d.makeSpare(&segment{file: s.file, salt: s.salt, size: s.size}, name))
+		err = errors.Join(err, d.makeSpare(&segment{file: s.file, salt: s.salt, size: s.size, unwritten: s.unwritten}, name))
 		d.spares.making.Unlock()
 	}
 	return err
@@ -95,7 +101,7 @@ func (d *directory) makeSpare(s *segment, name string) error {
 		return errors.Join(d.spares.err, s.file.Close())
 	}
 	s.number = d.spares.next
-	if err := s.reset(); err != nil {
+	if err := s.reset(d.firstFileSize); err != nil {
 		return errors.Join(err, s.file.Close())
 	}
 	err := d.fs.Rename(name, d.name(s.number, segmentSuffix))

@@ -14,9 +14,11 @@ const (
 	// minBlockedSegment is the smallest segment worth writing in whole blocks.
 	minBlockedSegment = 16 * blockSize
 
-	// A sync costs more when the file has grown. So a small write that must
-	// grow it is filled up with zeros to growthStep, for the next few to
-	// overwrite.
+	// firstContent is the room that a new file starts with. It doubles as needed.
+	firstContent = 1 << 20
+
+	// A sync costs more when the file has gained blocks. So a small write that needs
+	// new ones is filled up with zeros to growthStep, for the next few to overwrite.
 	growthStep = 256 << 10
 	smallWrite = growthStep / 4
 )
@@ -29,7 +31,7 @@ type writer struct {
 
 	segment *segment // nil until the first batch since Open
 	file    vfs.File // the segment's file again, since reads go through the cache
-	partial []byte   // the segment's last, partly filled block, to be written again
+	partial []byte   // the content of the segment's last, partly filled block, to be written again
 	buffer  []byte
 }
 
@@ -62,7 +64,7 @@ func (w *writer) begin(s *segment, position uint64) error {
 	s.start = position
 	w.segment, w.file = s, file
 	w.partial = encodeSegmentHeader(s.number, s.salt)
-	if w.segmentSize >= minBlockedSegment && onDisk(file) {
+	if w.unit() == blockSize && onDisk(file) {
 		bypassCache(file)
 	}
 	return nil
@@ -72,26 +74,49 @@ func (w *writer) extend(batch []byte, position uint64) error {
 	s := w.segment
 	finishBatch(batch, s.salt, position)
 
-	offset := s.offset(position) - int64(len(w.partial))
-	filled := len(w.partial) + len(batch)
-	length, whole := filled, filled
-	if w.segmentSize >= minBlockedSegment {
-		whole = filled &^ (blockSize - 1)
-		length = (filled + blockSize - 1) &^ (blockSize - 1)
-		if offset+int64(length) > s.size && length <= smallWrite && onDisk(w.file) {
-			length = growthStep
+	// The file is durably longer than the log before the log grows, so only damage makes it end too soon.
+	end := s.offset(position) + int64(len(batch))
+	if needed := end + batchHeaderSize; w.fileSizeFor(needed) > s.size {
+		if err := s.grow(w.fileSizeFor(max(needed, min(2*needed, w.segmentSize+batchHeaderSize)))); err != nil {
+			return err
 		}
 	}
-	data := w.alignedBuffer(length)
-	copy(data[copy(data, w.partial):], batch)
-	clear(data[filled:])
-	w.partial = append(w.partial[:0], data[whole:filled]...)
+
+	first := sectorOf(s.offset(position) - int64(len(w.partial)))
+	offset := first * SectorSize
+	length := w.fileSizeFor(end) - offset
+	if s.unwritten > 0 && offset+length > s.unwritten {
+		if length <= smallWrite && onDisk(w.file) {
+			length = max(length, min(growthStep, s.size-offset)&^(blockSize-1))
+		}
+		s.unwritten = offset + length
+	}
+	data := w.alignedBuffer(int(length))
+	fillSectors(data, first, w.partial, batch)
+
+	kept := int(end % contentIn(w.unit()))
+	if kept < len(batch)+len(w.partial) {
+		w.partial, batch = w.partial[:0], batch[len(batch)-kept:]
+	}
+	w.partial = append(w.partial, batch...)
 
 	if _, err := w.file.WriteAt(data, offset); err != nil {
 		return err
 	}
-	s.size = max(s.size, offset+int64(length))
 	return w.file.SyncData()
+}
+
+// unit returns the size that writes are a multiple of.
+func (w *writer) unit() int64 {
+	if w.segmentSize >= minBlockedSegment {
+		return blockSize
+	}
+	return SectorSize
+}
+
+// fileSizeFor returns the size of the whole units that hold so much content.
+func (w *writer) fileSizeFor(content int64) int64 {
+	return (fileSizeFor(content) + w.unit() - 1) &^ (w.unit() - 1)
 }
 
 // alignedBuffer returns memory that starts on a block boundary.
