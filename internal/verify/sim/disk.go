@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
 var errDisk = errors.New("the simulated disk has failed")
@@ -45,6 +46,12 @@ type disk struct {
 	// used is set once a node has opened it. setAside are the earlier lives in the same files.
 	used     bool
 	setAside []cluster.DiskID
+	// garbled is set once a write has broken off inside a sector, which no real disk should do.
+	garbled bool
+	// mayGarble reports whether that may happen now.
+	mayGarble func() bool
+	// tail is the last write to the log that was synced, and nextTail the last of all.
+	tail, nextTail stretch
 
 	// fuse counts the changes left before all of them fail. It is negative for never.
 	fuse int
@@ -64,6 +71,7 @@ func (w *world) newDisk() *disk {
 		id:        id,
 		dice:      w.dice,
 		fuse:      -1,
+		mayGarble: func() bool { return w.mayHarmDisk(w.disks[id]) },
 		installed: make(map[uint32]uint64),
 	}
 	w.disks[id] = d
@@ -75,12 +83,12 @@ func (d *disk) crash(keepUnsynced bool) {
 	if keepUnsynced {
 		d.noteSync()
 	}
-	d.unsynced = nil
+	d.unsynced, d.nextTail = nil, d.tail
 }
 
 func (d *disk) noteSync() {
 	d.synced = append(d.synced, d.unsynced...)
-	d.unsynced = d.unsynced[:0]
+	d.unsynced, d.tail = d.unsynced[:0], d.nextTail
 }
 
 // hasSynced reports whether an entry was ever durable here. It goes by the
@@ -128,22 +136,49 @@ func (fs files) OpenReadWrite(name string, category vfs.DiskWriteCategory, optio
 	if err != nil {
 		return nil, err
 	}
-	return file{File: opened, disk: fs.disk}, nil
+	return file{File: opened, disk: fs.disk, name: name}, nil
 }
 
 type file struct {
 	vfs.File
 	disk *disk
+	name string
 }
 
-// WriteAt may tear the last write before the disk fails. A segment's header lies in one sector, and cannot tear.
+// stretch is a part of a file.
+type stretch struct {
+	name           string
+	offset, length int
+}
+
+// WriteAt may tear the last write before the disk fails.
 func (f file) WriteAt(p []byte, offset int64) (int, error) {
-	if d := f.disk; d.fuse == 0 && offset > 0 && d.dice.chance(0.7) {
-		n, _ := f.File.WriteAt(p[:d.dice.IntN(len(p))], offset)
-		return n, errDisk
+	d := f.disk
+	if d.fuse == 0 && d.dice.chance(0.7) {
+		f.tear(p, offset)
+		return 0, errDisk
 	}
-	f.disk.unsynced = append(f.disk.unsynced, p...)
+	for sector := range slices.Chunk(p, wal.SectorSize) {
+		d.unsynced = append(d.unsynced, sector[:min(len(sector), wal.SectorContent)]...)
+	}
+	d.nextTail = stretch{name: f.name, offset: int(offset), length: len(p)}
 	return f.File.WriteAt(p, offset)
+}
+
+// tear writes any of the sectors, as a loss of power does. Or it stops at any byte after
+// the segment's header, which may leave exactly what a flipped bit would, and so counts as harm.
+func (f file) tear(p []byte, offset int64) {
+	if d := f.disk; offset > 0 && d.dice.chance(0.5) && d.mayGarble() {
+		d.garbled = true
+		_, _ = f.File.WriteAt(p[:d.dice.IntN(len(p))], offset)
+		return
+	}
+	for sector := range slices.Chunk(p, wal.SectorSize) {
+		if f.disk.dice.chance(0.5) {
+			_, _ = f.File.WriteAt(sector, offset)
+		}
+		offset += wal.SectorSize
+	}
 }
 
 func (f file) SyncData() error {

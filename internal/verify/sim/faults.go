@@ -55,6 +55,8 @@ func init() {
 		// Only RealStoreSeeds have these.
 		{"cut-in-store", 0, (*world).cutInStore},
 		{"bad-table", 0, (*world).spoilTable},
+		// And only TightSeeds this one.
+		{"bad-tail", 0, (*world).spoilLoneTail},
 	}
 }
 

@@ -22,10 +22,12 @@ import (
 const testimonyTime = 800 * time.Millisecond
 
 // mayHarm reports whether the harmed disks would still be a minority of any shard with m's among them.
-func (w *world) mayHarm(m *machine) bool {
+func (w *world) mayHarm(m *machine) bool { return w.mayHarmDisk(m.disk) }
+
+func (w *world) mayHarmDisk(victim *disk) bool {
 	harmed := 1
 	for _, d := range w.disks {
-		if d != m.disk && d.harmed && (!d.gone || w.holdsSeat(d)) {
+		if d != victim && (d.harmed || d.garbled) && (!d.gone || w.holdsSeat(d)) {
 			harmed++
 		}
 	}
@@ -87,20 +89,13 @@ func (w *world) restoreCopy(m *machine) {
 // build. Writes commit on a bare majority. Then one of its disks goes back, and
 // the rest of it goes down, just as the replicas that missed the writes return.
 func (w *world) leaveLoneHolder(*machine) {
-	shard := uint32(w.dice.IntN(w.shape.shards))
-	owner := w.owner(shard)
-	if owner == nil || w.shape.replicas == 1 {
+	shard, holders, others := w.drawBareMajority()
+	if holders == nil {
 		return
 	}
-	var others []*machine
-	for _, id := range w.shuffledNodes() {
-		if id != owner.id && slices.Contains(w.layout().Placements[shard].Nodes, id) {
-			others = append(others, w.machine(id))
-		}
-	}
-	holders := append([]*machine{owner}, others[:w.shape.replicas/2]...)
+	owner := holders[0]
 	span, victim := w.dice.upTo(4*time.Second), pick(w.dice, holders...)
-	for _, m := range others[w.shape.replicas/2:] {
+	for _, m := range others {
 		w.isolate(m, span)
 	}
 	victim.backUp()
@@ -119,6 +114,21 @@ func (w *world) leaveLoneHolder(*machine) {
 			m.restart(w.anyEnding(), w.outage())
 		}
 	})
+}
+
+// drawBareMajority splits a shard's machines into its owner with just enough others to commit, and the rest.
+func (w *world) drawBareMajority() (shard uint32, holders, others []*machine) {
+	shard = uint32(w.dice.IntN(w.shape.shards))
+	owner := w.owner(shard)
+	if owner == nil || w.shape.replicas == 1 {
+		return shard, nil, nil
+	}
+	for _, id := range w.shuffledNodes() {
+		if id != owner.id && slices.Contains(w.layout().Placements[shard].Nodes, id) {
+			others = append(others, w.machine(id))
+		}
+	}
+	return shard, append([]*machine{owner}, others[:w.shape.replicas/2]...), others[w.shape.replicas/2:]
 }
 
 // restoreBlocks rolls the disk back beneath the file system, which leaves no trace.
@@ -145,8 +155,11 @@ func (w *world) spoilFile(m *machine) {
 		data[at] ^= 1 << w.dice.IntN(8)
 		return pick(w.dice, data, data[:at])
 	})
-	if w.swapWitnessed(m, spoilt) {
+	// No witness is needed: the log must notice all that it has lost.
+	if w.mayHarm(m) {
 		w.reach(FileSpoilt)
+		m.restart(w.anyEnding(), w.outage())
+		m.disk.image, m.disk.harmed = spoilt, true
 	}
 }
 

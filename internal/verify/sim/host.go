@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -214,7 +215,7 @@ func (w *world) noteReplaced(m *machine, stored state.Summary) {
 	}
 }
 
-// complaints is a core's log. No simulated packet is malformed, so it has nothing to warn of.
+// complaints is a core's log. No simulated packet is malformed, so it has only damage to warn of.
 type complaints struct{ machine *machine }
 
 func (complaints) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
@@ -222,7 +223,14 @@ func (c complaints) WithAttrs([]slog.Attr) slog.Handler             { return c }
 func (c complaints) WithGroup(string) slog.Handler                  { return c }
 
 func (c complaints) Handle(_ context.Context, record slog.Record) error {
-	c.machine.world.violate(NoPanic, "%v warns: %s", c.machine, record.Message)
+	switch m := c.machine; {
+	case record.Message != core.DoubtWarning:
+		m.world.violate(NoPanic, "%v warns: %s", m, record.Message)
+	case !m.disk.harmed && !m.disk.garbled:
+		m.world.violate(HealthyDisks, "%v doubts a disk that has at worst torn a write", m)
+	default:
+		m.world.reach(DoubtedLog)
+	}
 	return nil
 }
 

@@ -42,12 +42,18 @@ const CrowdedSeeds = 2 * ExpiringSeeds
 // RealStoreSeeds is the first of the seeds that run package store in place of its model.
 const RealStoreSeeds = 3 * ExpiringSeeds
 
+// TightSeeds is the first of the seeds that shrink the engine's limits, and damage logs where no peer has witnessed it.
+const TightSeeds = 4 * ExpiringSeeds
+
 // Run runs one seed. If log is not nil, it tells the story there.
 func Run(seed uint64, log io.Writer) Result {
 	dice := newDice(seed)
 	shape := drawShape(dice)
 	if seed >= ExpiringSeeds {
 		shape.expiry = pick(dice, 0.05, 0.2, 0.6)
+	}
+	if seed/ExpiringSeeds == TightSeeds/ExpiringSeeds {
+		shape.tighten(dice)
 	}
 	if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
 		shape.useRealStore(dice)
