@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/parcelwise/waybill/internal/base/hugepage"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
@@ -47,6 +48,10 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 		smallPages = 1
 	}
 	gauge("huge_pages_refused", "1 while the node takes only small pages of memory.", smallPages)
+	hits := prometheus.NewDesc("waybill_limit_hits_total", "Times that one of the engine's limits was reached.", []string{"limit"}, nil)
+	for name := range limit.Count {
+		out <- prometheus.MustNewConstMetric(hits, prometheus.CounterValue, float64(n.limits.Hits(name)), name.String())
+	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), askTime)
 	defer cancel()

@@ -17,6 +17,7 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/hugepage"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/control/balancer"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/revocation"
@@ -49,6 +50,7 @@ type Config struct {
 
 // Node is a running node.
 type Node struct {
+	limits      limit.Table
 	config      Config
 	directory   *directory.Directory
 	catalog     *catalog.Catalog
@@ -211,6 +213,7 @@ func (n *Node) open(budget budget) error {
 		CheckpointSize:  budget.checkpoint,
 		RetainedLog:     n.config.RetainedLog,
 		RetainedEntries: uint64(budget.places / raftlog.PlaceMemory),
+		Limits:          &n.limits,
 		Logger:          logger,
 	})
 	if err != nil {

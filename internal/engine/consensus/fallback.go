@@ -4,15 +4,13 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
 // A replica falls back by starting the library as it would after a restart, from
 // its log, and then putting it back in its role. The library takes all of that
 // log to be on disk, so it hears from no peer until that is true.
-
-// maxHeld bounds the messages that wait for the disk. More are lost, as on any network.
-const maxHeld = 64
 
 // fallback is what a newly started library must be spared.
 type fallback struct {
@@ -68,7 +66,7 @@ func (r *Raft) stepOrHold(m *pb.Message) {
 	switch {
 	case !r.awaitsSync():
 		r.stepLibrary(m)
-	case len(r.fallback.held) < maxHeld:
+	case !r.env.Limits.Reached(limit.HeldMessages, len(r.fallback.held)):
 		r.fallback.held = append(r.fallback.held, m)
 	}
 }

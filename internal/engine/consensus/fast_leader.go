@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -15,8 +16,6 @@ import (
 
 const (
 	maxFastFollowers = 4
-	// maxAhead is how many entries a follower may leave unacknowledged before the library's flow control takes over.
-	maxAhead = 64
 )
 
 // fastLeader is a leader's view of the followers that it sends entries
@@ -69,7 +68,7 @@ func (r *Raft) planFastLeader(now time.Duration) (lead fastLeader, ok bool) {
 		case m.Role != membership.Voter:
 			ok = false
 		case id == r.self:
-		case sentAll && last-progress.Match < maxAhead/2:
+		case sentAll && last-progress.Match < uint64(r.env.Limits.Of(limit.AheadEntries)+1)/2:
 			lead.all[lead.count] = follower{id: id, match: progress.Match}
 			lead.count++
 		case r.host.Live(id):
@@ -85,7 +84,7 @@ func (r *Raft) planFastLeader(now time.Duration) (lead fastLeader, ok bool) {
 func (r *Raft) replicate(data []byte) bool {
 	last, followers := r.Last(), r.fast.lead.followers()
 	for _, f := range followers {
-		if last.Index-f.match >= maxAhead {
+		if r.env.Limits.Reached(limit.AheadEntries, int(last.Index-f.match)) {
 			return false
 		}
 	}

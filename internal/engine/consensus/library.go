@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -17,14 +18,13 @@ const (
 	// QuorumTicks is how long a leader goes on without hearing from a majority.
 	QuorumTicks = 5
 
-	// MaxMessageSize is about the most that one append carries.
-	MaxMessageSize      = 256 << 10
-	maxInflightMessages = 128
-	maxInflightSize     = 8 << 20
+	// fullMessages is how many of the largest size may be in flight to a follower.
+	fullMessages = 32
 )
 
 // startLibrary makes the library a follower that knows of no leader.
 func (r *Raft) startLibrary(hard raftlog.HardState) {
+	messageSize := uint64(r.env.Limits.Of(limit.MessageBytes))
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.self),
 		Applied:                   r.log.Applied(),
@@ -32,9 +32,9 @@ func (r *Raft) startLibrary(hard raftlog.HardState) {
 		Logger:                    panicsOnly{},
 		HeartbeatTick:             HeartbeatTicks,
 		ElectionTick:              QuorumTicks,
-		MaxSizePerMsg:             MaxMessageSize,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightSize,
+		MaxSizePerMsg:             messageSize,
+		MaxInflightMsgs:           r.env.Limits.Of(limit.InflightMessages),
+		MaxInflightBytes:          fullMessages * messageSize,
 		AsyncStorageWrites:        true,
 		CheckQuorum:               true,
 		PreVote:                   true,
@@ -42,7 +42,7 @@ func (r *Raft) startLibrary(hard raftlog.HardState) {
 		StepDownOnRemoval:         true,
 	})
 	if err != nil {
-		panic(err) // Only a wrong constant above can cause this.
+		panic(err) // Only a wrong setting above can cause this.
 	}
 	r.library = node
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -35,6 +36,8 @@ type Host interface {
 
 // Env is what the Rafts on one goroutine share, and where they leave work for the disk.
 type Env struct {
+	Limits *limit.Table
+
 	Batch raftlog.Batch
 	// Unsynced must be handed back once everything in Batch so far is synced.
 	Unsynced []Unsynced

@@ -79,8 +79,8 @@ func (c *Core) checkpoint() {
 				checkpoint.Summaries = append(checkpoint.Summaries, s.replica.Summary().Encode())
 			}
 		}
+		c.batch.Flush(c.log)
 	}
-	c.batch.Flush(c.log)
 	finish := c.config.Store.BeginCheckpoint(checkpoint)
 
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()

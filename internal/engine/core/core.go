@@ -17,6 +17,7 @@ import (
 	"log/slog"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/owner"
@@ -68,6 +69,8 @@ type Config struct {
 	RetainedLog uint64
 	// RetainedEntries, if set, keeps less than that where entries are small.
 	RetainedEntries uint64
+	// Limits may be nil.
+	Limits *limit.Table
 
 	Logger *slog.Logger
 }

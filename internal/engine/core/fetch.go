@@ -3,17 +3,16 @@ package core
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
 
 // A node that comes back lags on a thousand shards at once. These limits keep
 // its catching up from taking over the nodes that stayed.
 const (
-	maxFetches = 4
 	// A fetch takes a round, so small ones go together. Otherwise a thousand shards
 	// that each lack one entry would wait for hundreds of rounds, perhaps without a majority.
-	maxFetchShards = 32
-	smallFetch     = 256 << 10
+	smallFetch = 256 << 10
 	// fetchRate is in bytes a second, and fetchBurst is how much unused time may be saved up.
 	fetchRate  = 64 << 20
 	fetchBurst = 30 * time.Millisecond
@@ -35,7 +34,7 @@ type catchUp struct {
 
 func (c *Core) startFetches() {
 	f := &c.fetches
-	for len(f.waiting) > 0 && f.running < maxFetches && f.paidUntil <= c.now.Mono {
+	for len(f.waiting) > 0 && f.paidUntil <= c.now.Mono && !c.config.Limits.Reached(limit.Fetches, f.running) {
 		if parts, size := c.planFetch(); len(parts) > 0 {
 			f.paidUntil = max(f.paidUntil, c.now.Mono-fetchBurst) + time.Duration(size)*time.Second/fetchRate
 			c.fetch(parts)
@@ -45,7 +44,7 @@ func (c *Core) startFetches() {
 
 func (c *Core) planFetch() (parts []catchUp, size int) {
 	f := &c.fetches
-	for len(f.waiting) > 0 && len(parts) < maxFetchShards && size < smallFetch {
+	for len(f.waiting) > 0 && size < smallFetch && !c.config.Limits.Reached(limit.FetchShards, len(parts)) {
 		replica := f.waiting[0]
 		f.waiting = f.waiting[1:]
 		if part, needed := replica.PlanFetch(); needed {

@@ -72,15 +72,18 @@ type unsynced struct {
 func (c *Core) makeLanes() {
 	for i := range c.lanes {
 		l := &lane{core: c}
+		c.outboxes[i].Limits = c.config.Limits
 		l.shards = shard.Env{
 			Owners: owner.Env{
 				Now:    &c.now,
 				Policy: once.Policy{Window: c.layout.Window, KeepOutcomes: c.layout.KeepOutcomes},
 				Cache:  c.config.Cache,
 				WarmUp: c.config.WarmUp,
+				Limits: c.config.Limits,
 				Load:   l.queueLoad,
 				Route:  c.route,
 			},
+			Raft:    consensus.Env{Limits: c.config.Limits},
 			Peers:   c.peers,
 			Map:     c.layout,
 			Store:   c.config.Store,
@@ -97,6 +100,7 @@ func (c *Core) makeLanes() {
 			Map:     c.layout,
 			Outbox:  &c.outboxes[i],
 			FirstID: c.config.Nonce,
+			Limits:  c.config.Limits,
 
 			MayForward: func(shard uint32, to cluster.NodeID) bool { return l.mayUse(shard, to, forwards) },
 			HasRoom:    func(to cluster.NodeID) bool { return l.hasRoom(to, forwards) },
@@ -113,7 +117,7 @@ func (c *Core) makeLanes() {
 
 func (l *lane) hasWork() bool {
 	return len(l.sections)+len(l.calls)+len(l.loaded)+len(l.dirty) > 0 || l.hasSynced() ||
-		l.ripeAt() <= l.core.now.Mono
+		l.ripeAt() <= l.core.now.Mono || l.shards.Owners.CanResume()
 }
 
 // ripeAt returns when the oldest lingering entry must be proposed.
@@ -159,6 +163,7 @@ func (l *lane) run() {
 	for _, s := range l.sections {
 		l.receive(s)
 	}
+	l.shards.Owners.ResumeWaiting(func(shard uint32) { c.slots[shard].touch() })
 	for _, load := range l.loaded {
 		load.slot.loading--
 		load.done()

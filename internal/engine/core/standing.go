@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -15,8 +16,6 @@ const (
 	// holdTime is how long a starting node waits for every peer's word on its
 	// disk, before it goes on with those that have answered.
 	holdTime = time.Second
-	// maxUnsynced bounds the log's bytes in memory.
-	maxUnsynced = 128 << 20
 	// maxCheckpointsBehind bounds the store's buffers, in checkpoints.
 	maxCheckpointsBehind = 3
 )
@@ -70,7 +69,7 @@ func (c *Core) updateStanding(wall uint64) {
 	c.updateCaution(waited)
 
 	unsynced := c.log.End() - c.syncs.synced
-	s.congested = unsynced > maxUnsynced || c.config.Store.Buffered() > maxCheckpointsBehind*c.config.CheckpointSize
+	s.congested = c.config.Limits.Reached(limit.UnsyncedBytes, int(unsynced)) || c.config.Store.Buffered() > maxCheckpointsBehind*c.config.CheckpointSize
 
 	c.judgeDisk()
 	own := liveness.Condition{

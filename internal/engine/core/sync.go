@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/limit"
+)
 
 const (
 	// probeInterval is how often an idle node syncs, to show that its disk still does.
@@ -11,8 +15,6 @@ const (
 	// A disk counts as slow for slowMemory after a request has waited slowSync. That is
 	// well before it stalls, so disks that turn slow together learn of each other in time.
 	slowSync, slowMemory = 300 * time.Millisecond, 3 * time.Second
-	// maxTracked bounds the requests remembered while the disk is stalled.
-	maxTracked = 1024
 )
 
 // syncs follows the shared log's progress to the disk.
@@ -77,7 +79,7 @@ func (c *Core) requestSync() {
 	c.batch.Flush(c.log)
 
 	s.requested, s.lastRequest = c.log.End(), c.now.Mono
-	if len(s.outstanding) < maxTracked {
+	if !c.config.Limits.Reached(limit.TrackedSyncs, len(s.outstanding)) {
 		s.outstanding = append(s.outstanding, syncRequest{at: c.now.Mono})
 	}
 	last := &s.outstanding[len(s.outstanding)-1]

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -13,11 +14,7 @@ import (
 // the record's deadline. The owner logs one when a write or a read meets such a
 // record, or when its patrol finds it. Nothing else makes a record read as gone.
 
-const (
-	patrolPeriod = 5 * time.Second
-	// patrolPage bounds the records that a shard looks at in one tick.
-	patrolPage = 1024
-)
+const patrolPeriod = 5 * time.Second
 
 // patrol walks through the deadlines that have passed, a page at a time.
 type patrol struct {
@@ -33,7 +30,7 @@ func (o *Owner) eraseIfExpired(key string, was head) head {
 	}
 	open := o.open()
 	open.changes = append(open.changes, change{key: key})
-	o.pending.add(&entry.Write{Key: codec.View(key)})
+	o.add(&entry.Write{Key: codec.View(key)})
 	o.heads.change(key, was, nil)
 	erased, _ := o.heads.get(key)
 	return erased
@@ -41,8 +38,8 @@ func (o *Owner) eraseIfExpired(key string, was head) head {
 
 // patrolDeadlines erases the expired records that nobody asks for.
 func (o *Owner) patrolDeadlines() {
-	p := &o.patrol
-	busy := o.env.Congested || o.pending.size > maxPendingSize/2 || len(o.heads.loading) >= patrolPage
+	p, page := &o.patrol, o.env.Limits.Of(limit.PatrolRecords)
+	busy := o.env.Congested || !o.HasRoom() || len(o.heads.loading) >= page
 	if p.reading || o.env.Now.Mono < p.next || busy {
 		return
 	}
@@ -50,13 +47,13 @@ func (o *Owner) patrolDeadlines() {
 	after, now := p.after, o.times().Time
 	var due []state.Deadline
 	read := func(store state.Reader) (err error) {
-		due, err = store.Due(o.shard, after, now, patrolPage)
+		due, err = store.Due(o.shard, after, now, page)
 		return err
 	}
 	o.load(read, func() {
 		*p = patrol{next: o.env.Now.Mono + patrolPeriod}
-		if len(due) == patrolPage {
-			*p = patrol{after: due[patrolPage-1]}
+		if o.env.Limits.Reached(limit.PatrolRecords, len(due)) {
+			*p = patrol{after: due[page-1]}
 		}
 		// The store's list is as old as its last checkpoint, so only the head can tell.
 		for _, d := range due {

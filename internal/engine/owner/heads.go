@@ -3,6 +3,7 @@ package owner
 import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -26,7 +27,8 @@ type head struct {
 // While a head is being loaded, it is neither pinned nor cached, so no write to
 // its key can be evaluated. What the load returns is therefore still current.
 type heads struct {
-	cache Cache
+	cache  Cache
+	limits *limit.Table
 	// cacheKey starts with the shard and the ownership, so that heads cached in an
 	// earlier ownership, which another owner may have changed since, are never found.
 	cacheKey []byte
@@ -36,10 +38,11 @@ type heads struct {
 	warming  warming
 }
 
-func newHeads(cache Cache, shard uint32, ownership uint64) heads {
+func newHeads(env *Env, shard uint32, ownership uint64) heads {
 	prefix := codec.AppendUint(codec.AppendUint(nil, shard), ownership)
 	return heads{
-		cache:    cache,
+		cache:    env.Cache,
+		limits:   env.Limits,
 		cacheKey: prefix,
 		prefix:   len(prefix),
 		pinned:   make(map[string]head),
@@ -67,7 +70,7 @@ func (h *heads) change(key string, was head, latest []byte) {
 
 // release undoes the oldest pin, whose value is now applied.
 func (h *heads) release(key string, applied []byte) {
-	h.warming.overtake(key)
+	h.warming.overtake(key, h.limits)
 	pinned := h.pinned[key]
 	if pinned.pins > 1 {
 		h.pinned[key] = head{applied: applied, latest: pinned.latest, pins: pinned.pins - 1}

@@ -5,20 +5,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/once"
 )
 
 const (
 	// holdTime gives a client time to resend a lost predecessor unasked.
 	holdTime = time.Second
-	// maxHeld bounds the writes held for one client.
-	maxHeld = 1024
 )
 
 // hold keeps a write until its client's latest record changes, or for holdTime.
 func (o *Owner) hold(t *task, client once.ClientKey) {
 	held := o.held[client]
-	if len(held) == maxHeld {
+	if o.env.Limits.Reached(limit.HeldWrites, len(held)) {
 		o.answer(t, once.Waiting.Answer())
 		return
 	}

@@ -7,9 +7,11 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -19,9 +21,6 @@ import (
 )
 
 const (
-	// maxCalls and maxPendingSize bound what one shard may hold of a node.
-	maxCalls       = 32 << 10
-	maxPendingSize = 32 << 20
 	// maxHeldTime bounds what all shards hold for a full link, as the writes of calls that time out stay.
 	maxHeldTime = 2 * call.Patience
 )
@@ -32,6 +31,7 @@ type Env struct {
 	Policy once.Policy
 	Cache  Cache
 	WarmUp WarmUp
+	Limits *limit.Table
 	// Load runs read on another goroutine, and later done on this one.
 	Load func(shard uint32, read func(state.Reader) error, done func())
 	// Route describes an owned shard.
@@ -41,6 +41,10 @@ type Env struct {
 	// Backlogged means that clients have lately had to wait to get in.
 	Backlogged bool
 	Stats      Stats
+
+	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
+	pendingSize int
+	waiting     []*Owner
 
 	ownerships    uint64
 	warmUps       int
@@ -79,6 +83,9 @@ type Owner struct {
 	tasks   tasks
 	// held has the writes that wait for their predecessors, in order of seq.
 	held map[once.ClientKey][]*task
+	// waiting has the writes that wait for room, in order of arrival. While listed, the owner is in Env.waiting.
+	waiting []*task
+	listed  bool
 	// unconfirmed has the reads that wait for a majority's word, in order of arrival.
 	unconfirmed []*task
 
@@ -98,7 +105,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		shard:   shard,
 		applied: applied,
 		recent:  once.NewRecent(applied.Highest),
-		heads:   newHeads(env.Cache, shard, env.ownerships),
+		heads:   newHeads(env, shard, env.ownerships),
 		held:    make(map[once.ClientKey][]*task),
 		paging:  make(map[string]*paging),
 		reach:   reach{swept: env.Now.Mono},
@@ -108,7 +115,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 // Submit takes a call. The owner either answers it or returns it from Resign.
 func (o *Owner) Submit(c *call.Call) {
 	t := o.tasks.add(c)
-	if o.tasks.open > maxCalls || o.pending.size > maxPendingSize || o.env.Congested || o.heldTooLong() {
+	if o.env.Limits.Reached(limit.OwnerCalls, o.tasks.open-1) || o.env.Congested || o.heldTooLong() {
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the owner has too much work in progress"))
 		return
 	}
@@ -138,6 +145,7 @@ func (o *Owner) Tick() {
 			o.answer(t, api.Refusal(api.Cause_TIMED_OUT, "the owner could not settle the request in time"))
 		}
 	}
+	o.waiting = slices.DeleteFunc(o.waiting, (*task).answered)
 	if span, due := o.reach.sweep(now.Mono); due {
 		o.recent.Sweep(now.Cluster-uint64(span.Microseconds()), o.pending.applied)
 	}
@@ -167,6 +175,7 @@ func (o *Owner) Remembered() int { return o.recent.Len() }
 // arrival. Their writes may yet commit; the next owner will find their records.
 func (o *Owner) Resign() []*call.Call {
 	o.resigned = true
+	o.leaveRoom()
 	var calls []*call.Call
 	for _, t := range o.tasks.unanswered() {
 		calls = append(calls, t.call)

@@ -4,15 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 const (
-	// fullEntrySize closes an entry, so that a busy shard's entries stay a modest size.
-	fullEntrySize = 128 << 10
-	// narrowEntrySize takes its place while entries wait for a link, so that no one of them fills it.
-	// Both must be more than an entry's times, or an entry would close in the middle of its first write.
+	// narrowEntrySize closes an entry while entries wait for a link, so that no one of them fills it.
 	narrowEntrySize = 16 << 10
 	// enoughWrites make an entry cheap enough that it need not linger for more.
 	enoughWrites = 16
@@ -23,8 +21,8 @@ const (
 // pendingEntry is a log entry that is not yet applied, with all that waits for it.
 type pendingEntry struct {
 	opened time.Duration
-	// stale is set when its times are too old to decide any more writes by.
-	stale   bool
+	// closed is set when it is full, or its times are too old to decide any more writes by.
+	closed  bool
 	times   entry.Times
 	highest uint64
 	data    []byte
@@ -65,35 +63,29 @@ func (p *pending) open() *pendingEntry {
 	if len(p.entries) == p.proposed {
 		return nil
 	}
-	if last := p.entries[len(p.entries)-1]; len(last.data) < p.entrySize() && !last.stale {
+	if last := p.entries[len(p.entries)-1]; !last.closed {
 		return last
 	}
 	return nil
 }
 
-// entrySize returns the size at which an entry takes no more writes.
-func (p *pending) entrySize() int {
-	if p.heldBack {
-		return narrowEntrySize
-	}
-	return fullEntrySize
-}
-
-// add puts w into the last entry, and returns that entry's number.
-func (p *pending) add(w *entry.Write) uint64 {
-	last := p.entries[len(p.entries)-1]
-	before := len(last.data)
-	last.data = entry.AppendWrite(last.data, w)
-	last.highest = max(last.highest, w.Seq)
-	p.size += len(last.data) - before
+// add puts w into the open entry, and returns that entry's number.
+func (o *Owner) add(w *entry.Write) uint64 {
+	p, open := &o.pending, o.open()
+	before := len(open.data)
+	open.data = entry.AppendWrite(open.data, w)
+	open.highest = max(open.highest, w.Seq)
+	size := len(open.data)
+	open.closed = o.env.Limits.Reached(limit.EntryBytes, size) || p.heldBack && size >= narrowEntrySize
+	o.grow(size - before)
 	return p.applied + uint64(len(p.entries))
 }
 
 // times returns the times that a write decided now is logged with.
 func (o *Owner) times() entry.Times {
 	if open := o.pending.open(); open != nil {
-		open.stale = o.env.Now.Mono-open.opened > maxOpenTime
-		if !open.stale {
+		open.closed = o.env.Now.Mono-open.opened > maxOpenTime
+		if !open.closed {
 			return open.times
 		}
 	}
@@ -118,7 +110,7 @@ func (o *Owner) open() *pendingEntry {
 	open.opened, open.times = o.env.Now.Mono, o.times()
 	open.data = entry.AppendTimes(open.data, open.times)
 	p.entries = append(p.entries, open)
-	p.size += len(open.data)
+	o.grow(len(open.data))
 	return open
 }
 
@@ -164,7 +156,7 @@ func (o *Owner) Applied() {
 	p.entries = slices.Delete(p.entries, 0, 1)
 	p.applied++
 	p.proposed--
-	p.size -= len(e.data)
+	o.grow(-len(e.data))
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
 	for _, c := range e.changes {

@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -21,8 +22,6 @@ const (
 	maxWarmUps = 8
 	// warmUpGap lies between them unless there is a backlog. All at once would delay a new owner's first writes.
 	warmUpGap = 100 * time.Millisecond
-	// maxOvertaken bounds the keys that one warm-up must leave out. With more it is dropped.
-	maxOvertaken = 4 << 10
 )
 
 // warming is an owner's one reading of many heads.
@@ -33,10 +32,10 @@ type warming struct {
 	overtaken map[string]bool
 }
 
-func (w *warming) overtake(key string) {
+func (w *warming) overtake(key string, limits *limit.Table) {
 	switch {
 	case w.overtaken == nil:
-	case len(w.overtaken) < maxOvertaken:
+	case !limits.Reached(limit.OvertakenKeys, len(w.overtaken)):
 		w.overtaken[key] = true
 	default:
 		w.overtaken = nil

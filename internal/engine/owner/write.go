@@ -43,7 +43,11 @@ func (o *Owner) decide(t *task) {
 		o.hold(t, client)
 	case once.Fresh:
 		o.reach.note(query.Since, o.env.Now.Cluster)
-		o.evaluate(t, attempt, client)
+		if o.HasRoom() {
+			o.evaluate(t, attempt, client)
+		} else {
+			o.awaitRoom(t)
+		}
 	}
 }
 
@@ -117,7 +121,7 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 	o.env.scratch = once.AppendAnswer(o.env.scratch[:0], answer)
 	decided.Completion = entry.Completion{Fingerprint: o.env.fingerprinter.Of(request), Answer: o.env.scratch}
 	o.answerOnCommit(t, answer)
-	number := o.pending.add(&decided)
+	number := o.add(&decided)
 	o.recent.Add(client, once.Latest{Seq: attempt.Seq, Entry: number})
 	o.env.Stats.Decided++
 	o.releaseHeld(client)

@@ -6,10 +6,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
-
-const maxFetchEntries = 1024
 
 // Fetch reads applied entries back from the shared log, for a follower that lags.
 type Fetch struct {
@@ -32,18 +31,18 @@ func (l *Log) Has(index, first uint64) bool {
 	return index > l.base() && l.places[index-l.base()-1].position >= first
 }
 
-// Fetch plans to read about maxSize bytes of entries, from one that is applied
+// Fetch plans to read a message's worth of entries, from one that is applied
 // and that the log has. A log allows one fetch at a time, which must be finished.
-func (l *Log) Fetch(from uint64, maxSize int) *Fetch {
+func (l *Log) Fetch(from uint64, limits *limit.Table) *Fetch {
 	f := &Fetch{log: l}
-	for index := from; index <= l.Applied() && f.Size < maxSize && len(f.ids) < maxFetchEntries; index++ {
+	for index := from; index <= l.Applied() && !limits.Reached(limit.MessageBytes, f.Size) && !limits.Reached(limit.FetchEntries, len(f.ids)); index++ {
 		term, _ := l.Term(index)
 		at := l.places[index-l.base()-1]
 		f.ids = append(f.ids, EntryID{Index: index, Term: term})
 		f.places = append(f.places, at)
 		f.Size += int(at.size)
 	}
-	l.fetching = true
+	l.passable = limits.Of(limit.FetchEntries)
 	return f
 }
 
@@ -75,7 +74,7 @@ func (f *Fetch) Read(shared Reader) {
 func (f *Fetch) Finish(first uint64, use func()) error {
 	l := f.log
 	passed := l.passed
-	l.fetching, l.passed = false, nil
+	l.passable, l.passed = 0, nil
 	if f.places[0].position < first {
 		// The bytes may have been dropped under the read, so a failure means nothing.
 		return nil

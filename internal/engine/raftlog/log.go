@@ -58,8 +58,9 @@ type Log struct {
 	fetched []*pb.Entry
 	// passed has the entries applied during a fetch, without which a follower
 	// of a busy shard would stay one fetch behind for ever.
-	passed   []*pb.Entry
-	fetching bool
+	passed []*pb.Entry
+	// passable is about how many of those may be kept. It is 0 between fetches.
+	passable int
 }
 
 // New returns an empty log that follows base.
@@ -139,7 +140,7 @@ func (l *Log) add(e *pb.Entry, at place) {
 // Release lets go of the entries up to index, which are applied.
 func (l *Log) Release(index uint64) {
 	count := int(index - l.Applied())
-	if l.fetching && len(l.passed) < maxFetchEntries {
+	if len(l.passed) < l.passable {
 		l.passed = append(l.passed, l.tail[:count]...)
 	}
 	l.tail = slices.Delete(l.tail, 0, count)

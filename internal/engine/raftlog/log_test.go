@@ -127,7 +127,7 @@ func TestFetchJoinsUpWithWhatWasAppliedMeanwhile(t *testing.T) {
 	r.log.Release(6)
 	r.Empty(r.log.Entries(3, 8, math.MaxUint64))
 
-	f := r.log.Fetch(3, 1000)
+	f := r.log.Fetch(3, nil)
 	r.append(3, 8)
 	r.log.Release(7)
 	entries, err := r.finish(f, 3)
@@ -141,7 +141,7 @@ func TestFetchNoticesAFlippedBit(t *testing.T) {
 	r.append(2, 2)
 	r.log.Release(2)
 	r.shared[len(r.shared)-1] ^= 1
-	entries, err := r.finish(r.log.Fetch(2, 1000), 2)
+	entries, err := r.finish(r.log.Fetch(2, nil), 2)
 	r.ErrorIs(err, wal.ErrDamaged)
 	r.Empty(entries)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -18,8 +19,6 @@ const (
 	// resendTime without a reply suggests that a packet was lost. A broken
 	// link is a surer sign, and then an overdue call waits only for the new one.
 	resendTime = 1500 * time.Millisecond
-	// maxCalls bounds each of a shard's parked and forwarded calls.
-	maxCalls = 32 << 10
 )
 
 // flight is a forwarded call. Its call is nil once it has landed.
@@ -56,7 +55,7 @@ func (fs *flights) trim() {
 
 func (r *Router) forward(c *call.Call, to cluster.NodeID) {
 	fs := &r.flights
-	if fs.open >= maxCalls {
+	if r.env.Limits.Reached(limit.RoutedCalls, fs.open) {
 		r.refuse(c, api.Cause_OVERLOADED, "too many requests are on their way to the shard's owner")
 		return
 	}

@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
-
-// maxCopies bounds the copies of a write that wait as one.
-const maxCopies = 128
 
 // parking holds calls in order of arrival while the shard has no owner.
 type parking struct {
@@ -51,7 +49,7 @@ func (r *Router) park(c *call.Call) {
 	if write != nil && r.merge(c, p.writes[idOf(write)]) {
 		return
 	}
-	if len(p.calls) >= maxCalls {
+	if r.env.Limits.Reached(limit.RoutedCalls, len(p.calls)) {
 		r.refuse(c, api.Cause_OVERLOADED, "too many requests are waiting for the shard's owner")
 		return
 	}
@@ -75,7 +73,7 @@ func (r *Router) merge(c, parked *call.Call) bool {
 		merged = &copies{first: parked.Replier}
 		parked.Replier = merged
 	}
-	if len(merged.others) >= maxCopies {
+	if r.env.Limits.Reached(limit.MergedCopies, len(merged.others)) {
 		r.refuse(c, api.Cause_OVERLOADED, "many copies of this write are already waiting for the shard's owner")
 		return true
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -21,6 +22,7 @@ import (
 
 // Env is what the routers on one goroutine share.
 type Env struct {
+	Limits *limit.Table
 	Self   cluster.NodeID
 	Now    *clock.Now
 	Peers  *liveness.Table

@@ -3,6 +3,7 @@ package shard
 import (
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -41,6 +42,9 @@ func (r *repair) planFetch() (CatchUp, bool) {
 	c, from, log := CatchUp{repair: r}, uint64(0), r.raft.Log()
 	r.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
 		m, _ := r.state.Group.Member(id)
+		if progress.State == tracker.StateReplicate && progress.MsgAppFlowPaused {
+			r.env.Owners.Limits.Hit(limit.InflightMessages)
+		}
 		lags := progress.Next <= r.state.Applied.Index && !progress.MsgAppFlowPaused
 		if r.raft.Leads() && lags && progress.Next > from && r.mayCatchUp(m) && log.Has(progress.Next, r.env.LogStart) {
 			c.to, from = m.ID, progress.Next
@@ -48,7 +52,7 @@ func (r *repair) planFetch() (CatchUp, bool) {
 	})
 	r.fetching = from != 0
 	if r.fetching {
-		c.Fetch = log.Fetch(from, consensus.MaxMessageSize)
+		c.Fetch = log.Fetch(from, r.env.Owners.Limits)
 	}
 	return c, r.fetching
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 )
 
@@ -19,9 +20,6 @@ const Lanes = 16
 func LaneOf(shard uint32) int { return int(shard % Lanes) }
 
 const (
-	// maxSectionSize keeps a packet within what a link carries. A message past it
-	// is dropped, as the network might have done.
-	maxSectionSize = 2 << 20
 	// maxKeptSize bounds the buffer that an outbox keeps for a peer between rounds.
 	maxKeptSize = 128 << 10
 	// headerRoom is enough for the version and a heartbeat.
@@ -30,6 +28,7 @@ const (
 
 // Outbox gathers one lane's messages during a round.
 type Outbox struct {
+	Limits *limit.Table
 	// sections is indexed by node.
 	sections [][]byte
 	// To lists the nodes that have messages waiting. The caller resets it once it has packed them.
@@ -45,7 +44,7 @@ func (o *Outbox) Send(to cluster.NodeID, m *Message) {
 	if len(section) == 0 {
 		o.To = append(o.To, to)
 	}
-	if len(section) < maxSectionSize {
+	if !o.Limits.Reached(limit.SectionBytes, len(section)) {
 		o.sections[to] = appendMessage(section, m)
 	}
 }

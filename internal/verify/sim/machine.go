@@ -87,6 +87,7 @@ func (m *machine) start() {
 		WarmUp:         owner.WarmUp{After: 1, Size: 1 << 20},
 		CheckpointSize: w.shape.checkpointSize,
 		RetainedLog:    w.shape.retainedLog,
+		Limits:         w.limits,
 		Logger:         slog.New(complaints{machine: m}),
 	})
 	m.process = p

@@ -25,7 +25,6 @@ var (
 	BlocksRestored    = mark("a disk was rolled back without trace")
 	FileSpoilt        = mark("a file was cut short or had a bit flipped")
 	IdentitySpoilt    = mark("an identity was cut short")
-	TailSpoilt        = mark("the end of a log was damaged before any peer could witness it")
 	SnapshotFailed    = mark("a snapshot was lost")
 	MoveUndone        = mark("a move was called back")
 	Joined            = mark("a node joined")

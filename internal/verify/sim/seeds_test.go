@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -57,7 +58,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range Marks {
+	for _, mark := range slices.Concat(Marks, TightMarks) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -120,6 +121,21 @@ func TestCrowdedSeeds(t *testing.T) {
 		}
 		return true
 	})
+}
+
+func TestTightSeeds(t *testing.T) {
+	sum := &tally{reached: make(map[Mark]int)}
+	runSeeds(TightSeeds, defaultSeeds, func(seed uint64, result Result) bool {
+		if result.Failure != nil {
+			t.Errorf("-seed %d: %v", seed, result.Failure)
+		}
+		return sum.add(result)
+	})
+	for _, mark := range TightMarks {
+		if sum.runs >= seedsToReachAll && sum.reached[mark] == 0 {
+			t.Errorf("no seed reached this: %s", mark)
+		}
+	}
 }
 
 func TestSeedsReplayExactly(t *testing.T) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
@@ -56,6 +57,8 @@ type shape struct {
 	lameMinority bool
 	// expiry is the chance that a write sets or clears a time to live.
 	expiry float64
+	// limits has the values of those that are shrunk.
+	limits [limit.Count]int
 }
 
 func drawShape(d dice) shape {

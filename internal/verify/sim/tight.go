@@ -1,9 +1,71 @@
 package sim
 
-import "slices"
+import (
+	"slices"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
+)
+
+// tightLimits has, for each of the engine's limits, values that a simulated cluster hits.
+var tightLimits = [limit.Count][]int{
+	limit.OwnerCalls:       {2, 6},
+	limit.HeldWrites:       {1, 2},
+	limit.PendingBytes:     {1, 300, 1000},
+	limit.EntryBytes:       {1, 200},
+	limit.PatrolRecords:    {1, 2},
+	limit.OvertakenKeys:    {1},
+	limit.RoutedCalls:      {2, 6},
+	limit.MergedCopies:     {1, 2},
+	limit.SectionBytes:     {300, 1000},
+	limit.UnsyncedBytes:    {300, 1500},
+	limit.TrackedSyncs:     {1, 3},
+	limit.AheadEntries:     {1, 4},
+	limit.MessageBytes:     {1, 300},
+	limit.InflightMessages: {1, 4},
+	limit.HeldMessages:     {1, 2},
+	limit.FetchEntries:     {1, 4},
+	limit.FetchShards:      {1, 2},
+	limit.Fetches:          {1},
+}
+
+// TightMarks are what only TightSeeds reach: first a hit of each limit.
+var TightMarks = append(limitMarks(), TailSpoilt)
+
+// TailSpoilt is one of the TightMarks.
+const TailSpoilt Mark = "the end of a log was damaged before any peer could witness it"
+
+func limitMarks() (marks []Mark) {
+	for name := range limit.Count {
+		marks = append(marks, Mark("the limit on "+name.String()+" was hit"))
+	}
+	return marks
+}
+
+// tighten shrinks some of the limits. All at once would leave too little going on to hit most.
 func (s *shape) tighten(d dice) {
+	share := pick(d, 0.1, 0.3, 0.7)
+	for name, values := range tightLimits {
+		if d.chance(share) {
+			s.limits[name] = pick(d, values...)
+		}
+	}
 	if d.chance(0.5) {
 		s.faults = append(s.faults, slices.Repeat([]string{"bad-tail"}, 1+len(s.faults)/4)...)
+	}
+}
+
+func (s *shape) newLimits() *limit.Table {
+	table := &limit.Table{}
+	for name, value := range s.limits {
+		if value > 0 {
+			table.Set(limit.Name(name), value)
+		}
+	}
+	return table
+}
+
+func (w *world) reachByLimits() {
+	for name := range limit.Count {
+		w.reached[TightMarks[name]] += int(w.limits.Hits(name))
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/limit"
 )
 
 // Result is what a run came to.
@@ -79,6 +80,8 @@ type world struct {
 	shape shape
 	dice  dice
 	log   io.Writer
+	// limits is shared by all nodes.
+	limits *limit.Table
 
 	now    time.Duration
 	agenda agenda
@@ -113,6 +116,7 @@ func newWorld(shape shape, dice dice, log io.Writer) *world {
 		shape:   shape,
 		dice:    dice,
 		log:     log,
+		limits:  shape.newLimits(),
 		disks:   make(map[cluster.DiskID]*disk),
 		writes:  make(map[writeID]*write),
 		digest:  xxhash.New(),
@@ -130,6 +134,7 @@ func (w *world) play(story func(*world)) (result Result) {
 			s.process.ended = true
 			s.close()
 		}
+		w.reachByLimits()
 		result = Result{Failure: w.failure, Digest: w.digest.Sum64(), Reached: w.reached, Elapsed: w.now}
 	}()
 	w.logf("%+v", w.shape)

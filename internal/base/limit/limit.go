@@ -1,0 +1,120 @@
+// Package limit is the table of the engine's limits on sizes and counts.
+//
+// What happens at a limit is the code that runs least. So the limits are values, which
+// the simulator shrinks until they are hit, and each counts its hits, which proves that they were.
+package limit
+
+import "sync/atomic"
+
+// Name is one limit.
+type Name int
+
+// The limits. Each comment says what is bounded, and what happens to the excess.
+const (
+	// OwnerCalls bounds the calls in progress at one shard's owner. More are refused.
+	OwnerCalls Name = iota
+	// HeldWrites bounds one client's writes that wait for their predecessors. More are told to resend those.
+	HeldWrites
+	// PendingBytes bounds what one lane's owners have decided and not applied. More writes wait.
+	PendingBytes
+	// EntryBytes closes an entry, so that a busy shard's entries stay a modest size.
+	EntryBytes
+	// PatrolRecords bounds the expired records that a shard looks at in one tick.
+	PatrolRecords
+	// OvertakenKeys bounds the keys that one warm-up must leave out. With more it is dropped.
+	OvertakenKeys
+
+	// RoutedCalls bounds each of a shard's parked and forwarded calls. More are refused.
+	RoutedCalls
+	// MergedCopies bounds the copies of a write that are parked as one. More are refused.
+	MergedCopies
+
+	// SectionBytes bounds one lane's part of a packet, so that the packet fits a link's queue.
+	// A message past it is dropped, as the network might have done.
+	SectionBytes
+	// UnsyncedBytes bounds the shared log's bytes in memory. The node then takes no more entries.
+	UnsyncedBytes
+	// TrackedSyncs bounds the requests that are remembered while the disk is stalled. Later ones are joined.
+	TrackedSyncs
+
+	// AheadEntries is how many a follower may leave unacknowledged before the Raft library's flow control takes over.
+	AheadEntries
+	// MessageBytes bounds the entries in one of the library's messages, beyond the first.
+	MessageBytes
+	// InflightMessages bounds those that a follower has not acknowledged. Later entries wait in the log.
+	InflightMessages
+	// HeldMessages bounds those that wait for the disk when a replica leaves the fast path. More are lost.
+	HeldMessages
+
+	// FetchEntries bounds one shard's entries in a read for a lagging follower.
+	FetchEntries
+	// FetchShards bounds the shards that share such a read, and Fetches the reads under way.
+	FetchShards
+	Fetches
+
+	// Count is the number of limits.
+	Count
+)
+
+var limits = [Count]struct {
+	name  string
+	usual int
+}{
+	OwnerCalls:       {"owner_calls", 32 << 10},
+	HeldWrites:       {"held_writes", 1024},
+	PendingBytes:     {"pending_bytes", 4 << 20},
+	EntryBytes:       {"entry_bytes", 128 << 10},
+	PatrolRecords:    {"patrol_records", 1024},
+	OvertakenKeys:    {"overtaken_keys", 4 << 10},
+	RoutedCalls:      {"routed_calls", 32 << 10},
+	MergedCopies:     {"merged_copies", 128},
+	SectionBytes:     {"section_bytes", 2 << 20},
+	UnsyncedBytes:    {"unsynced_bytes", 128 << 20},
+	TrackedSyncs:     {"tracked_syncs", 1024},
+	AheadEntries:     {"ahead_entries", 64},
+	MessageBytes:     {"message_bytes", 256 << 10},
+	InflightMessages: {"inflight_messages", 128},
+	HeldMessages:     {"held_messages", 64},
+	FetchEntries:     {"fetch_entries", 1024},
+	FetchShards:      {"fetch_shards", 32},
+	Fetches:          {"fetches", 4},
+}
+
+func (n Name) String() string { return limits[n].name }
+
+// Table has one node's limits. The zero Table has the usual values, and so has nil, which counts no hits.
+// Apart from Set, any goroutine may use it.
+type Table struct {
+	changed [Count]int
+	hits    [Count]atomic.Uint64
+}
+
+// Set changes a limit to a value above 0.
+func (t *Table) Set(n Name, value int) { t.changed[n] = value }
+
+// Of returns a limit's value.
+func (t *Table) Of(n Name) int {
+	if t != nil && t.changed[n] != 0 {
+		return t.changed[n]
+	}
+	return limits[n].usual
+}
+
+// Reached reports whether amount leaves no room under a limit, and counts that as a hit.
+func (t *Table) Reached(n Name, amount int) bool {
+	if amount < t.Of(n) {
+		return false
+	}
+	t.Hit(n)
+	return true
+}
+
+// Hit counts a hit.
+func (t *Table) Hit(n Name) {
+	if t != nil {
+		t.hits[n].Add(1)
+	}
+}
+
+// Hits returns how often a limit was hit.
+func (t *Table) Hits(n Name) uint64 { return t.hits[n].Load() }
