@@ -17,10 +17,12 @@ const (
 // hold keeps a write until its client's latest record changes, or for holdTime.
 func (o *Owner) hold(t *task, client once.ClientKey) {
 	held := o.held[client]
-	if o.env.Limits.Reached(limit.HeldWrites, len(held)) {
+	// Held writes leave half of the owner's places free, or they could keep out the very writes that they wait for.
+	if o.env.Limits.Reached(limit.HeldWrites, len(held)) || o.env.Limits.Reached(limit.OwnerCalls, 2*o.holding+1) {
 		o.answer(t, once.Waiting.Answer())
 		return
 	}
+	o.holding++
 	t.heldUntil = o.env.Now.Mono + holdTime
 	i, _ := slices.BinarySearchFunc(held, t.attempt().Seq, func(other *task, seq uint64) int {
 		return cmp.Compare(other.attempt().Seq, seq)
@@ -33,6 +35,7 @@ func (o *Owner) unhold(t *task) {
 	if t.heldUntil == 0 {
 		return
 	}
+	o.holding--
 	t.heldUntil = 0
 	client := once.KeyOf(t.attempt().Client)
 	held := o.held[client]

@@ -81,8 +81,9 @@ type Owner struct {
 	heads   heads
 	pending pending
 	tasks   tasks
-	// held has the writes that wait for their predecessors, in order of seq.
-	held map[once.ClientKey][]*task
+	// held has the writes that wait for their predecessors, in order of seq, and holding counts them.
+	held    map[once.ClientKey][]*task
+	holding int
 	// waiting has the writes that wait for room, in order of arrival. While listed, the owner is in Env.waiting.
 	waiting []*task
 	listed  bool

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/owner"
@@ -62,6 +63,7 @@ func newRig(t *testing.T) *rig {
 		Now:    &r.now,
 		Policy: once.Policy{Window: window, KeepOutcomes: keep},
 		Cache:  cache{},
+		Limits: &limit.Table{},
 		Load: func(_ uint32, read func(state.Reader) error, done func()) {
 			r.loads = append(r.loads, load{read, done})
 		},
@@ -140,6 +142,7 @@ func (r *rig) readDisk() (deliver func()) {
 
 // propose finishes all loads, and puts what the owner then has into the log.
 func (r *rig) propose() {
+	r.env.ResumeWaiting(func(uint32) {})
 	for len(r.loads) > 0 {
 		r.readDisk()()
 	}

@@ -30,6 +30,7 @@ func (w *world) inspect(p *process) {
 		if replica == nil {
 			continue
 		}
+		w.checkPending(p.machine, replica)
 		summary := replica.Summary()
 		_, term := replica.Leader()
 		was := p.seen[l.shard]

@@ -12,6 +12,8 @@ type plantedBug struct {
 	expiring bool
 	// realStore bugs are hunted with the seeds that run package store.
 	realStore bool
+	// tight bugs are hunted with TightSeeds.
+	tight bool
 }
 
 var plantedBugs = []plantedBug{
@@ -184,6 +186,41 @@ var plantedBugs = []plantedBug{
 		name: "doubt-ignored", breaks: SameEntries,
 		file: "engine/core/open.go",
 		old:  "c.makeLanes()", new: "config.Identity.InDoubt = false; c.makeLanes()",
+	},
+	{
+		name: "damaged-tail-taken-for-torn", breaks: SameEntries, tight: true,
+		file: "storage/wal/recover.go",
+		old:  "err == nil && !sound", new: "err == nil && !sound && false",
+	},
+	{
+		name: "lost-last-file-unnoticed", breaks: SameEntries, tight: true,
+		file: "storage/wal/recover.go",
+		old:  "if len(empty) == 0 {", new: "if false {",
+	},
+	{
+		name: "doubt-not-saved", breaks: SameEntries, tight: true,
+		file: "engine/core/open.go",
+		old:  "config.Identity.InDoubt = true", new: "",
+	},
+	{
+		name: "torn-write-taken-for-damage", breaks: HealthyDisks,
+		file: "storage/wal/recover.go",
+		old:  "err == nil && !sound", new: "err == nil && (!sound || length > batchHeaderSize)",
+	},
+	{
+		name: "pending-bytes-unbounded", breaks: Bounded, tight: true,
+		file: "engine/owner/write.go",
+		old:  "if o.HasRoom() {", new: "if true {",
+	},
+	{
+		name: "room-kept-after-resigning", breaks: Liveness, tight: true,
+		file: "engine/owner/room.go",
+		old:  "o.grow(-o.pending.size)", new: "",
+	},
+	{
+		name: "held-writes-lock-out-their-predecessors", breaks: Liveness, tight: true,
+		file: "engine/owner/hold.go",
+		old:  "2*o.holding+1", new: "0",
 	},
 	{
 		name: "mark-ahead-of-the-disk", breaks: HealthyDisks,

@@ -31,6 +31,7 @@ const (
 	HealthyDisks Property = "a healthy disk is never declared stale"
 	LastCopies   Property = "data set aside stays until it is replaced"
 	TrueStore    Property = "the real store answers as its model does"
+	Bounded      Property = "an owner keeps to the bound on pending bytes"
 	NoPanic      Property = "no node panics or fails without cause"
 	Liveness     Property = "the cluster mends once faults stop"
 )

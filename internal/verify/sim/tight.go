@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // tightLimits has, for each of the engine's limits, values that a simulated cluster hits.
@@ -67,5 +69,25 @@ func (s *shape) newLimits() *limit.Table {
 func (w *world) reachByLimits() {
 	for name := range limit.Count {
 		w.reached[TightMarks[name]] += int(w.limits.Hits(name))
+	}
+}
+
+// checkPending goes by the log, and not by the owner's own count. The last write may pass the bound.
+func (w *world) checkPending(m *machine, replica *shard.Replica) {
+	bound := w.shape.limits[limit.PendingBytes]
+	if bound == 0 || !replica.Owns() {
+		return
+	}
+	var write entry.Write
+	size := 0
+	for _, e := range replica.Log().Unapplied() {
+		if e.Type != nil {
+			continue
+		}
+		for r := entry.Read(e.Data); r.Next(&write); size += len(entry.AppendWrite(nil, &write)) {
+			if len(write.Client) > 0 && 2*size >= bound {
+				w.violate(Bounded, "%v has logged a write with %d bytes pending", m, size)
+			}
+		}
 	}
 }
