@@ -64,3 +64,5 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
 
 - [Bugs found by the simulator and by drills](bugs.md)
 - [Bugs at the client's edges](client-bugs.md)
+- [The end of the log](log-end.md): a flipped bit passed for a torn write
+- [Limits that were never hit](limits.md): small writes to large records crashed nodes for good

@@ -100,6 +100,8 @@ spare for batches (`-bench Open`).
 
 ## Torn or damaged
 
+The last batch is now judged by a checksum in each sector: see [the end of the log](log-end.md).
+
 The unit with a checksum is the batch that one `Sync` writes, not the record. So
 `Append` only copies, and the rule is short: a batch is written only when the one
 before is durable, hence a bad batch with any batch header after it is damage.

@@ -72,21 +72,27 @@ func (w *world) reachByLimits() {
 	}
 }
 
-// checkPending goes by the log, and not by the owner's own count. The last write may pass the bound.
+// checkPending goes by the log, and not by the owner's own count. The last write may
+// pass the bound, together with the erasure of an expired record that it meets.
 func (w *world) checkPending(m *machine, replica *shard.Replica) {
 	bound := w.shape.limits[limit.PendingBytes]
 	if bound == 0 || !replica.Owns() {
 		return
 	}
 	var write entry.Write
-	size := 0
+	size, last := 0, 0
 	for _, e := range replica.Log().Unapplied() {
 		if e.Type != nil {
 			continue
 		}
-		for r := entry.Read(e.Data); r.Next(&write); size += len(entry.AppendWrite(nil, &write)) {
-			if len(write.Client) > 0 && 2*size >= bound {
+		for r := entry.Read(e.Data); r.Next(&write); {
+			if !write.Erases() && 2*(size-last) >= bound {
 				w.violate(Bounded, "%v has logged a write with %d bytes pending", m, size)
+			}
+			encoded := len(entry.AppendWrite(nil, &write))
+			size, last = size+encoded, 0
+			if write.Erases() {
+				last = encoded
 			}
 		}
 	}
