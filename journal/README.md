@@ -63,6 +63,8 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
 ## Bugs
 
 - [Bugs found by the simulator and by drills](bugs.md)
+- [A minority's clocks set the time](minority-clocks.md)
+- [Calls that did not find their owner](finding-the-owner.md)
 - [Bugs at the client's edges](client-bugs.md)
 - [The end of the log](log-end.md): a flipped bit passed for a torn write
 - [Limits that were never hit](limits.md): small writes to large records crashed nodes for good

@@ -102,6 +102,8 @@ Checkpoints and merges are 3 µs each, and are now mostly sorting, parsing and c
 
 ### The problem
 
+This explains the stalls. Why a stall made a node refuse is [told elsewhere](finding-the-owner.md#a-survivor-that-said-it-was-cut-off).
+
 `TestReadme` failed twice with `NO_OWNER`, just after its cluster had said that it was ready. In the second failure, the owner had been killed as the README says,
 and 0.8 s later one survivor said that it was cut off. A lease lasts a second, so the other survivor had been silent since about the moment of "Ready".
 

@@ -22,8 +22,9 @@ func (h peerHandler) Gone(node cluster.NodeID) {
 	h.node.inbox.add(func(in *core.Input) { in.Gone = append(in.Gone, node) })
 }
 
-// Silent ends the node's lease early, as its death would. The next echo renews it.
-func (h peerHandler) Silent(node cluster.NodeID) { h.Gone(node) }
+func (h peerHandler) Silent(node cluster.NodeID) {
+	h.node.inbox.add(func(in *core.Input) { in.Silent = append(in.Silent, node) })
+}
 
 func (h peerHandler) Relinked(node cluster.NodeID) {
 	h.node.inbox.add(func(in *core.Input) { in.Relinked = append(in.Relinked, node) })

@@ -16,6 +16,12 @@ const (
 	// Contact is how long a peer counts as in contact, from when we sent the heartbeat that it
 	// acknowledged. It is the longest that leaves time for an election within 1.5 s.
 	Contact = time.Second
+	// Multiple is how many times as long as it should a thing may take, before it counts as failed.
+	Multiple = 4
+	// Longest is the most that a node waits for others that are slow or missing. Two such waits in a row fit into 10 s.
+	Longest = 4 * time.Second
+	// Memory is how long news of a node counts if nothing renews it: that its process has ended, or that an answer from it is overdue.
+	Memory = 10 * time.Second
 )
 
 // A link between two nodes. These go by what the other machine's kernel

@@ -4,13 +4,18 @@
 // Cluster time runs on the monotonic clock, and is steered slowly toward the
 // median of the nodes' wall clocks. A wall clock that is stepped therefore
 // neither shortens the window nor stops writes.
+//
+// That is the median of all the cluster's nodes, and not of those that happen to be
+// heard. It is only known to lie between two bounds, and only they may set or move the time.
 package clock
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 const (
@@ -25,6 +30,8 @@ const (
 	tolerance = 500_000
 	// sampleLife is how long a peer's reading counts.
 	sampleLife = 2 * time.Second
+	// hearsay is how far, in µs, the wall clocks heard may be off before all the others are wanted too.
+	hearsay = tolerance / 5
 )
 
 // Now is one moment on a node's two clocks.
@@ -57,15 +64,18 @@ type Clock struct {
 	known   bool
 	offset  int64
 	steered time.Duration
-	// walls is the offset of the median wall clock.
+	// walls is the offset of the median wall clock, or the nearest to ours that it may be.
 	walls   int64
 	samples map[cluster.NodeID]sample
+	// began is when the clock was first adjusted, and minorityAt when it last had no majority of readings.
+	began, minorityAt time.Duration
+	unsure            bool
 }
 
 // New returns a clock that does not know the time yet. Logged is the latest
 // time in the node's log.
 func New(logged uint64) *Clock {
-	return &Clock{logged: logged, samples: make(map[cluster.NodeID]sample)}
+	return &Clock{logged: logged, began: -1, samples: make(map[cluster.NodeID]sample)}
 }
 
 // At returns the moment at which the monotonic clock shows mono.
@@ -106,56 +116,90 @@ func (c *Clock) Observe(peer cluster.NodeID, r Reading, mono time.Duration) {
 	}
 }
 
-// Heard returns the number of peers whose readings count.
-func (c *Clock) Heard() int { return len(c.samples) }
+// Wants reports whether a node should be asked for its reading, even if it is not watched.
+func (c *Clock) Wants(peer cluster.NodeID) bool {
+	_, heard := c.samples[peer]
+	return c.unsure && !heard
+}
 
-// Adjust sets or steers the clock. If no peer knows the time and coldStart is
-// set, the wall clocks heard so far are trusted.
-func (c *Clock) Adjust(mono time.Duration, wall uint64, coldStart bool) {
-	walls := []int64{int64(wall) - mono.Microseconds()}
-	var peers []int64
-	for peer, s := range c.samples {
-		if mono-s.at > sampleLife {
-			delete(c.samples, peer)
-			continue
-		}
-		walls = append(walls, s.wall)
-		if s.knows {
-			peers = append(peers, s.cluster)
-		}
+// Adjust sets or steers the clock. Nodes are all of the cluster's, this one included.
+func (c *Clock) Adjust(mono time.Duration, wall uint64, nodes []cluster.Node) {
+	if c.began < 0 {
+		c.began, c.minorityAt = mono, mono
 	}
+	walls, times := c.offsets(mono, wall, nodes)
+	low, high := medianBounds(walls, len(nodes))
 	elapsed := min(mono-c.steered, maxSteered)
 	c.steered = mono
 
 	switch {
 	case c.known:
-		if agreed := lowerMedian(append(peers, c.offset)); abs(agreed-c.offset) > tolerance {
+		if agreed := lowerMedian(append(times, c.offset)); abs(agreed-c.offset) > tolerance {
 			c.offset = agreed
 		}
 		limit := elapsed.Microseconds() / steering
-		gap := nearestMedian(walls, c.offset) - c.offset
+		gap := min(max(c.offset, low), high) - c.offset
 		c.offset += min(max(gap, -limit), limit)
-	case len(peers) > 0:
-		c.known, c.offset = true, lowerMedian(peers)
-	case coldStart:
-		c.known, c.offset = true, lowerMedian(walls)
+	case len(times) > 0:
+		c.known, c.offset = true, lowerMedian(times)
+	case 2*len(walls) <= len(nodes):
+		c.minorityAt = mono
+	case len(walls) >= len(nodes) || c.hasWaited(mono, high-low):
+		// A time that is too early keeps things for longer. One that is too late erases them for good.
+		c.known, c.offset = true, low
 	}
 	c.offset = max(c.offset, int64(c.logged)-mono.Microseconds())
-	c.walls = nearestMedian(walls, c.offset)
+	c.walls = min(max(c.offset, low), high)
+
+	if c.known {
+		c.unsure = abs(lowerMedian(walls)-c.offset) > hearsay
+	} else {
+		c.unsure = len(c.samples) > 0 || mono-c.began >= timeout.Contact
+	}
+}
+
+// offsets returns the members' wall clocks, ours among them, and the peers' cluster times.
+func (c *Clock) offsets(mono time.Duration, wall uint64, nodes []cluster.Node) (walls, times []int64) {
+	for peer, s := range c.samples {
+		if mono-s.at > sampleLife {
+			delete(c.samples, peer)
+		} else if s.knows {
+			times = append(times, s.cluster)
+		}
+	}
+	walls = append(walls, int64(wall)-mono.Microseconds())
+	for _, node := range nodes {
+		if s, heard := c.samples[node.ID]; heard {
+			walls = append(walls, s.wall)
+		}
+	}
+	return walls, times
+}
+
+// hasWaited reports whether to start without the nodes that are not heard. One of
+// them may be running, and know the time. And if the clocks disagree, theirs would decide.
+func (c *Clock) hasWaited(mono time.Duration, disagreement int64) bool {
+	if disagreement > tolerance {
+		return mono-c.minorityAt >= timeout.Longest
+	}
+	return mono-c.began >= timeout.Contact
+}
+
+// medianBounds returns where the median of so many clocks lies, whatever the unheard ones
+// show. A majority of all has reached low, and a majority has not passed high.
+func medianBounds(heard []int64, all int) (low, high int64) {
+	majority := all/2 + 1
+	if len(heard) < majority {
+		return math.MinInt64, math.MaxInt64
+	}
+	slices.Sort(heard)
+	return heard[len(heard)-majority], heard[majority-1]
 }
 
 // lowerMedian settles a tie for the earlier time, which cannot shorten the window.
 func lowerMedian(values []int64) int64 {
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
-}
-
-// nearestMedian settles a tie for staying put: it returns the point between
-// the two middle values that is nearest to present.
-func nearestMedian(values []int64, present int64) int64 {
-	low := lowerMedian(values)
-	high := values[len(values)/2]
-	return min(max(present, low), high)
 }
 
 func abs(n int64) int64 { return max(n, -n) }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/membership"
@@ -107,6 +109,9 @@ func (s *slot) step(m *wire.RaftMessage) {
 		env.Err = cmp.Or(env.Err, fmt.Errorf("%w: it lacks replica %v of shard %d", identity.ErrStale, to, s.shard))
 	} else if s.replica != nil {
 		s.replica.Step(m)
+	} else if m.Type == pb.MsgApp || m.Type == pb.MsgHeartbeat {
+		// The shard is on its way here, so this is where the others will ask for its owner.
+		s.router.Led(route.Hint{Node: membership.ReplicaID(m.From).Node(), Term: m.Term})
 	}
 }
 

@@ -23,8 +23,8 @@ type Input struct {
 	// Calls must have passed Check, and have a key.
 	Calls   []*call.Call
 	Packets []Packet
-	// Gone lists nodes whose processes have ended, or whose machines have fallen silent.
-	Gone []cluster.NodeID
+	// Gone lists nodes whose processes have ended, and Silent those whose machines answer nothing.
+	Gone, Silent []cluster.NodeID
 	// Relinked lists nodes with a new connection, to or from this one.
 	Relinked []cluster.NodeID
 	// Synced is how far the log is known to be synced.
@@ -66,6 +66,9 @@ func (c *Core) Round(in *Input) error {
 	}
 	for _, node := range in.Gone {
 		c.peers.Gone(node, in.Mono)
+	}
+	for _, node := range in.Silent {
+		c.peers.Silent(node, in.Mono)
 	}
 	for _, node := range in.Relinked {
 		c.peers.Relinked(node, in.Mono)

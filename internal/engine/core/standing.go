@@ -54,9 +54,7 @@ func (c *Core) updateStanding(wall uint64) {
 	waited := c.hasWaited()
 
 	if c.round.beat || c.now.Cluster == 0 {
-		heard := c.clock.Heard()
-		c.clock.Adjust(c.now.Mono, wall, heard >= len(s.watched) || waited && heard > 0)
-		c.now = c.clock.At(c.now.Mono)
+		c.adjustClock(wall)
 	}
 	if c.round.beat {
 		if s.rewatch {
@@ -79,6 +77,16 @@ func (c *Core) updateStanding(wall uint64) {
 		Leaving: s.leaving,
 	}
 	c.round.changed = c.peers.Advance(c.now.Mono, own) || s.caution != before
+}
+
+func (c *Core) adjustClock(wall uint64) {
+	c.clock.Adjust(c.now.Mono, wall, c.layout.Nodes)
+	c.now = c.clock.At(c.now.Mono)
+	for _, node := range c.layout.Nodes {
+		if node.ID != c.config.Self && c.clock.Wants(node.ID) {
+			c.peers.Suspect(node.ID)
+		}
+	}
 }
 
 // settlesForTime reports whether a late reading of the time will do. A node that has had no prompt one
@@ -184,7 +192,7 @@ func (c *Core) Ready() error {
 		return errStarting
 	case s.caution == shard.InDoubt:
 		return errInDoubt
-	case c.peers.Isolated():
+	case c.peers.Alone():
 		return errIsolated
 	case c.syncs.stalled:
 		return errStalled

@@ -23,10 +23,8 @@ const (
 	lostTime = timeout.Contact
 	// maxLateness is how old acknowledgements may get, while nodes are missing, before contact ends all the same.
 	maxLateness = 4 * timeout.Contact
-	// A suspect that acknowledges nothing for suspectTime is down. It is forgotten
-	// once nobody has had a use for it for suspectMemory.
-	suspectTime   = 500 * time.Millisecond
-	suspectMemory = 10 * time.Second
+	// A suspect that acknowledges nothing for suspectTime is down.
+	suspectTime = timeout.Silence
 )
 
 type peer struct {
@@ -43,10 +41,13 @@ type peer struct {
 	// theirSent is the latest Sent from the witnessed boot, and ack their latest Ack.
 	theirSent, ack time.Duration
 	// ackedAt is when ack last moved on.
-	ackedAt    time.Duration
-	condition  Condition
-	goneAt     time.Duration
-	relinkedAt time.Duration
+	ackedAt   time.Duration
+	condition Condition
+	// excused is how much of the time since ack this node did not run for.
+	excused time.Duration
+	// Only an acknowledgement of something sent after goneAt is contact. Until endedUntil its process is known to have ended.
+	goneAt, endedUntil time.Duration
+	relinkedAt         time.Duration
 
 	watched      bool
 	watchesUntil time.Duration
@@ -70,8 +71,11 @@ type Table struct {
 	peers    []*peer
 	byID     []*peer // with gaps
 	now      time.Duration
-	isolated bool
-	anyLost  bool
+	// wokeAt is the end of the latest long gap between our rounds.
+	wokeAt time.Duration
+	// alone is set while no watched node is in contact, and isolated if the fault may well be ours.
+	alone, isolated bool
+	anyLost         bool
 	// anyBehind is set while this node or a watched one has yet to catch up.
 	anyBehind bool
 }
@@ -113,7 +117,7 @@ func (t *Table) Suspect(id cluster.NodeID) {
 	if p.suspectedAt == 0 {
 		p.suspectedAt = t.now
 	}
-	p.suspectedUntil = t.now + suspectMemory
+	p.suspectedUntil = t.now + timeout.Memory
 }
 
 // Receipt says how far a packet may be believed.
@@ -163,18 +167,26 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 		p.owed = true
 	}
 	if h.Ack > p.ack {
-		p.ack, p.ackedAt = h.Ack, now
+		p.ack, p.ackedAt, p.excused = h.Ack, now, min(p.excused, max(t.wokeAt-h.Ack, 0))
 	}
 	p.window.heard(h.Sent, h.Ack, now)
 	age := now - h.Ack
 	return Receipt{Trusted: true, Prompt: age < promptAck, Age: age}, nil
 }
 
-// Gone ends contact with a node whose process has ended, or whose machine has
-// fallen silent. Only an acknowledgement of something sent after now brings it back.
-func (t *Table) Gone(id cluster.NodeID, now time.Duration) {
+// Silent ends contact with a node whose machine has fallen silent, or whose link has.
+// Only an acknowledgement of something sent after now brings it back.
+func (t *Table) Silent(id cluster.NodeID, now time.Duration) {
 	t.peer(id).goneAt = now
 }
+
+// Gone ends contact with a node whose process has ended. Its machine said so, which shows that our own links work.
+func (t *Table) Gone(id cluster.NodeID, now time.Duration) {
+	p := t.peer(id)
+	p.goneAt, p.endedUntil = now, now+timeout.Memory
+}
+
+func (p *peer) ended(now time.Duration) bool { return p.ack <= p.goneAt && now < p.endedUntil }
 
 // Relinked notes that earlier packets, to or from a node, may have been lost with their connection.
 func (t *Table) Relinked(id cluster.NodeID, now time.Duration) {
@@ -184,7 +196,12 @@ func (t *Table) Relinked(id cluster.NodeID, now time.Duration) {
 // Advance moves to a new moment, with our own condition. It reports whether any
 // node's standing changed.
 func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
+	// A node that does not run hears nothing. So no peer loses contact in fewer than Multiple of our rounds.
+	absence := max(now-t.now-timeout.Contact/timeout.Multiple, 0)
 	t.now = now
+	if absence > 0 {
+		t.wokeAt = now
+	}
 	if own != t.self.condition {
 		t.self.condition, changed = own, true
 		for _, p := range t.peers {
@@ -193,25 +210,33 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 	}
 	t.self.setLive(own.Fit, now)
 
-	watching, heard := false, false
+	watched, heard, silent := 0, 0, 0
 	bearWith := t.anyLost || t.anyBehind
 	t.anyLost, t.anyBehind = false, !own.Ready
 	for _, p := range t.peers {
 		if p.ack >= p.suspectedAt || now >= p.suspectedUntil {
 			p.suspectedAt = 0
 		}
-		inContact := p.ack > p.goneAt && (now < p.ack+timeout.Contact || bearWith && p.onlyLate(now))
+		p.excused = min(p.excused+absence, now-p.ack)
+		inContact := p.ack > p.goneAt && (now < p.ack+p.excused+timeout.Contact && p.inContact || now < p.ack+timeout.Contact || bearWith && p.onlyLate(now))
 		live := inContact && p.condition.Fit
 		changed = changed || inContact != p.inContact || live != p.live
 		p.inContact = inContact
 		p.setLive(live, now)
 		p.window.roundBegins(now)
-		watching = watching || p.watched
-		heard = heard || p.watched && inContact
+		if p.watched {
+			watched++
+			if inContact {
+				heard++
+			} else if !p.ended(now) {
+				silent++
+			}
+		}
 		t.anyLost = t.anyLost || p.watched && p.lost(now)
 		t.anyBehind = t.anyBehind || p.watched && !p.condition.Ready
 	}
-	t.isolated = watching && !heard
+	t.alone = watched > 0 && heard == 0
+	t.isolated = t.alone && 2*silent > watched+1
 	return changed
 }
 

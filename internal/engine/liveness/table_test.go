@@ -90,12 +90,15 @@ func livePair(t *testing.T) *pair {
 
 func TestContactLapsesALeaseAfterTheAckedHeartbeat(t *testing.T) {
 	p := livePair(t)
-	p.wait(timeout.Contact - 1)
+	for range timeout.Contact/timeout.Heartbeat - 1 {
+		p.wait(timeout.Heartbeat)
+	}
+	p.wait(timeout.Heartbeat - 1)
 	p.True(p.a.Live(2))
 	p.Equal(p.b.disk.Disk, p.a.Disk(2))
 
 	p.True(p.a.Advance(p.now+1, p.a.own), "the change must be reported")
-	p.True(p.a.Down(2) && p.a.Isolated())
+	p.True(p.a.Down(2) && p.a.Alone())
 	p.Zero(p.a.Disk(2))
 	p.False(p.a.Down(3), "the silence of a node that is not watched tells nothing")
 }
@@ -110,17 +113,36 @@ func TestOneWayCutEndsContactOnBothSides(t *testing.T) {
 	p.False(p.b.InContact(1), "it hears its peer, and is not heard")
 }
 
-func TestQueuedHeartbeatDoesNotReviveASleeper(t *testing.T) {
+func TestASleeperGivesItsPeersTheRestOfTheirTime(t *testing.T) {
 	p := livePair(t)
 	queued := p.b.heartbeat()
 	p.wait(20 * time.Second)
+	p.True(p.a.InContact(2), "it was not listening")
+
 	receipt, err := p.deliver(p.a, queued)
 	p.NoError(err)
-	p.False(receipt.Prompt || p.a.InContact(2))
+	p.False(receipt.Prompt)
+	for range timeout.Contact / timeout.Heartbeat {
+		p.wait(timeout.Heartbeat)
+	}
+	p.False(p.a.InContact(2), "what waited in its socket proves nothing")
 
 	p.talk()
 	p.True(p.a.Live(2))
 	p.False(p.a.LiveFor(2, time.Second))
+}
+
+func TestOnlySilenceThatMayBeOurOwnIsIsolation(t *testing.T) {
+	p := livePair(t)
+	p.a.Watch([]cluster.NodeID{2, 3})
+	p.a.Silent(2, p.now)
+	p.wait(0)
+	p.True(p.a.Isolated())
+
+	p.a.Gone(3, p.now)
+	p.wait(0)
+	p.True(p.a.Alone())
+	p.False(p.a.Isolated(), "one node of three can do nothing without us")
 }
 
 func TestGoneEndsContactAtOnceDespiteLastWords(t *testing.T) {

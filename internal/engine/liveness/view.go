@@ -40,7 +40,7 @@ func (t *Table) Acked(id cluster.NodeID, sent time.Duration) bool { return t.loo
 // watch or suspect, silence tells nothing.
 func (t *Table) Down(id cluster.NodeID) bool {
 	p := t.lookUp(id)
-	return !p.live && (p.watched || p.suspectedAt != 0 && t.now-p.suspectedAt >= suspectTime)
+	return !p.live && (p.watched || p.ended(t.now) || p.suspectedAt != 0 && t.now-p.suspectedAt >= suspectTime)
 }
 
 // RelinkedSince reports whether something sent to a node at that time, or its
@@ -73,7 +73,11 @@ func (t *Table) AllAnswered() bool {
 	return true
 }
 
-// Isolated reports whether we watch some nodes and are in contact with none.
+// Alone reports whether we watch some nodes and are in contact with none.
+func (t *Table) Alone() bool { return t.alone }
+
+// Isolated reports whether we are alone, and the others may be going on without us. They
+// cannot if too many of them are known to have ended, and a client then has nowhere better to go.
 func (t *Table) Isolated() bool { return t.isolated }
 
 // MostCouldTakeOver reports whether over half of the nodes that we watch are live, with disks

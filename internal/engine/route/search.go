@@ -49,34 +49,56 @@ func (r *Router) pollSearch(needed bool) {
 	if owner := r.hint.Node; owner != 0 && owner != r.env.Self {
 		r.env.Suspects = append(r.env.Suspects, owner)
 	}
-	nodes := r.env.Map.Placements[r.shard].Nodes
-	if r.hint.Node != 0 && !slices.Contains(nodes, r.hint.Node) {
-		nodes = append(slices.Clip(nodes), r.hint.Node)
-	}
 	// A full link makes every call late. While the owner is live, that is no reason to fill it further.
 	owner, known := r.owner()
 	urgent := !known || !r.env.Peers.Live(owner)
-	for _, node := range nodes {
+	for _, node := range r.whomToAsk() {
 		if node != r.env.Self && (urgent || r.env.HasRoom(node)) {
 			r.send(node, wire.Message{Kind: wire.WhoOwns})
 		}
 	}
 }
 
-// Asked answers another node's search, if the local replica knows a live leader.
+// whomToAsk returns the nodes that should hold the shard, and its last known owner. The
+// shard may be on none of them while it moves, so the rest of the cluster takes turns too.
+func (r *Router) whomToAsk() []cluster.NodeID {
+	nodes := slices.Clone(r.env.Map.Placements[r.shard].Nodes)
+	add := func(node cluster.NodeID) {
+		if node != 0 && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	add(r.hint.Node)
+	if all := r.env.Map.Nodes; len(all) > 0 {
+		// All shards ask the same one, and so share a packet.
+		add(all[(int(r.now()/searchInterval)+int(r.env.Self))%len(all)].ID)
+	}
+	return nodes
+}
+
+// Asked answers another node's search, if this one knows a live leader.
 // It must have been heard a moment ago, or one that had just died would pass for
 // one that only the asker cannot reach.
 func (r *Router) Asked(from cluster.NodeID) {
-	if r.Local == nil {
+	node, term := r.hint.Node, r.hint.Term
+	if r.Local != nil {
+		node, term = r.Local.Leader()
+	} else if r.denied {
 		return
 	}
-	node, term := r.Local.Leader()
 	heard := r.env.Peers.Prompt(node)
 	if node == r.env.Self {
-		heard = r.Local.Owns()
+		heard = r.Local != nil && r.Local.Owns()
 	}
 	if heard && r.env.Peers.Live(node) {
 		r.send(from, wire.Message{Kind: wire.Owner, Node: node, Term: term})
+	}
+}
+
+// Led notes a leader's message to a replica that this node does not have yet.
+func (r *Router) Led(by Hint) {
+	if r.learn(by) {
+		r.recallFlights()
 	}
 }
 

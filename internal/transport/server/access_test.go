@@ -88,6 +88,7 @@ func TestAStartingNodeTurnsAwayWithTheTime(t *testing.T) {
 	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, _ *issuer) {
 		r := start(apply)
 		r.backend.starting.Store(true)
+		time.AfterFunc(100*time.Millisecond, func() { r.backend.starting.Store(false) })
 		require.Contains(t, r.once("/v1/outcome"), `"now":"`)
 	})
 }

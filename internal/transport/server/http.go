@@ -153,8 +153,8 @@ func (s *Server) conclude(k kind, response *api.Response) *api.Response {
 	return response
 }
 
-// awaitTime is for a node that has just started, as every answer must carry the
-// time. Clients stamp ids from it, so the wall clock is the last resort.
+// awaitTime is for a node that has just started, as answers should carry the time. If it
+// stays unknown they carry none: clients stamp ids from it, and this node's own clock may be wrong.
 func (s *Server) awaitTime() uint64 {
 	const limit, step = 2 * time.Second, 10 * time.Millisecond
 	for range limit / step {
@@ -163,7 +163,7 @@ func (s *Server) awaitTime() uint64 {
 		}
 		time.Sleep(step)
 	}
-	return uint64(time.Now().UnixMicro())
+	return 0
 }
 
 func (s *Server) serveTime(w http.ResponseWriter, _ *http.Request) {

@@ -173,6 +173,15 @@ func TestPagesOfTheNode(t *testing.T) {
 	require.Equal(t, 503, r.fetch("/readyz", "").status)
 }
 
+func TestStartingNodeGivesNoTimeOfItsOwn(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, transport{}, func(c *call.Call) { c.Refuse(api.Cause_NOT_SERVING, "starting") })
+	r.backend.starting.Store(true)
+	answer := r.fetch("/v1/write", goodWrite).answer(t)
+	require.Equal(t, api.Outcome_UNKNOWN, answer.Outcome)
+	require.Zero(t, answer.Now)
+}
+
 func TestStuckBackendMeansUnknown(t *testing.T) {
 	t.Parallel()
 	calls := make(chan *call.Call, 1)

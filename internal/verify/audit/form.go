@@ -68,8 +68,8 @@ func answerFlaw(x *exchange, answer *api.Answer, isRead bool) string {
 		return "results must come with APPLIED, and only with it"
 	case cause != api.Cause_CAUSE_UNSPECIFIED && api.Refusal(cause, "").Outcome != outcome:
 		return "the cause does not go with the outcome"
-	// A library may keep `now` to itself, so only HTTP is held to this.
-	case x.Status != 0 && !isRead && answer.Now == 0:
+	// A library may keep `now` to itself, so only HTTP is held to this. A node that is starting has none to give.
+	case x.Status != 0 && !isRead && answer.Now == 0 && cause != api.Cause_NOT_SERVING:
 		return "the answer lacks the cluster's time"
 	case cause == api.Cause_MALFORMED && x.Request.Check() == nil:
 		return "a well-formed request was called malformed"

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // The window is measured here in true time, from an id's first send. It is
@@ -63,13 +65,28 @@ func (w *world) stamp(seq uint64) stamp {
 // noteTime sees a node settle on a cluster time.
 func (w *world) noteTime(p *process) {
 	jump := time.Duration(int64(p.clusterTime())-int64(w.frontier())) * time.Microsecond
+	ahead := time.Duration(int64(p.clusterTime())-w.trueTime()) * time.Microsecond
 	p.knowsTime = true
-	w.logf("%v takes the time to be true time %+v", p.machine, time.Duration(int64(p.clusterTime())-w.trueTime())*time.Microsecond)
+	w.logf("%v takes the time to be true time %+v", p.machine, ahead)
 	// A peer's time is never ahead of the frontier, so only a cold start can jump.
 	if jump > time.Minute && w.shape.nodes > 1 && !slices.ContainsFunc(w.machines, p.startsBeside) {
 		w.violate(FullWindow, "%v has trusted its own wall clock alone", p.machine)
 	}
+	if min(jump, ahead) > time.Minute && !w.mostWereAhead(p.machine.layout.Nodes) {
+		w.violate(FullWindow, "%v has trusted a minority of the wall clocks", p.machine)
+	}
 	w.time.jumped += max(jump, 0)
+}
+
+// mostWereAhead reports whether over half of the nodes have ever had wall clocks ahead of true time.
+func (w *world) mostWereAhead(nodes []cluster.Node) bool {
+	ahead := 0
+	for _, node := range nodes {
+		if w.machine(node.ID).wasAhead {
+			ahead++
+		}
+	}
+	return 2*ahead > len(nodes)
 }
 
 // startsBeside reports whether m is another machine that has been without the time since p started.

@@ -223,7 +223,7 @@ func (w *world) anyStep() time.Duration { return pick(w.dice, -time.Hour, 0, tim
 
 func (m *machine) setClock(step time.Duration) {
 	m.world.logf("%v has its wall clock off by %v", m, step)
-	m.step = step
+	m.step, m.wasAhead = step, m.wasAhead || step > 0
 	m.world.time.stepped = true
 }
 

@@ -30,6 +30,8 @@ type machine struct {
 	// rate is how fast its clocks run, and step how far its wall clock has been set off.
 	rate float64
 	step time.Duration
+	// wasAhead is set once its wall clock has been set ahead.
+	wasAhead bool
 	// timelessAt is when the node last ran a round without cluster time.
 	timelessAt time.Duration
 

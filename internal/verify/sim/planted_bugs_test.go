@@ -280,6 +280,43 @@ var plantedBugs = []plantedBug{
 		old:  "c.of(m.ID).number >= number", new: "c.of(m.ID).number > 0",
 	},
 
+	// These put back bugs of time and routing that an outside review found.
+	{
+		name: "most-of-the-heard-clocks-set-the-time", breaks: FullWindow, script: "TestFastClocksStartFirst",
+		file: "engine/clock/clock.go",
+		old:  "medianBounds(walls, len(nodes))", new: "medianBounds(walls, len(walls))",
+	},
+	{
+		name: "most-of-the-heard-clocks-steer", breaks: FullWindow, script: "TestWrongClocksThatHoldAllTheData",
+		file: "engine/clock/clock.go",
+		old:  "gap := min(max(c.offset, low), high)", new: "gap := lowerMedian(walls)",
+	},
+	{
+		name: "clocks-that-disagree-start-at-once", breaks: FullWindow, script: "TestSlowClocksStartFirst",
+		file: "engine/clock/clock.go",
+		old:  "disagreement > tolerance", new: "false",
+	},
+	{
+		name: "search-asks-only-the-placement", breaks: Liveness, script: "TestOwnerDiesWhileItsShardIsPlacedOnDeadNodes",
+		file: "engine/route/search.go",
+		old:  "len(all) > 0", new: "false",
+	},
+	{
+		name: "future-replica-ignores-its-leader", breaks: Liveness, script: "TestOwnerDiesWhileItsShardIsCopied",
+		file: "engine/route/search.go",
+		old:  "if r.learn(by) {", new: "if false {",
+	},
+	{
+		name: "own-pause-counts-against-peers", breaks: Liveness, script: "TestNodeThatWakesTurnsNobodyAway",
+		file: "engine/liveness/table.go",
+		old:  "p.excused+absence", new: "0*absence",
+	},
+	{
+		name: "known-death-taken-for-a-cut", breaks: Liveness, script: "TestSurvivorAnswersThoughTheMachineStalls",
+		file: "engine/liveness/table.go",
+		old:  "t.alone && 2*silent > watched+1", new: "t.alone && silent > 0",
+	},
+
 	// These put back bugs that the simulator found. See journal/bugs.md.
 	{
 		name: "time-stays-behind-the-log", breaks: Liveness, script: "TestColdStartBehindTheLog",
@@ -389,7 +426,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "even-camps-keep-their-times", breaks: Liveness, script: "TestEvenCampsAgreeOnTheTime",
 		file: "engine/clock/clock.go",
-		old:  "lowerMedian(append(peers, c.offset))", new: "nearestMedian(append(peers, c.offset), c.offset)",
+		old:  "append(times, c.offset)", new: "append(times, c.offset, c.offset)",
 	},
 	{
 		name: "stalled-follower-causes-a-fall-back", breaks: Liveness, script: "TestOwnerStaysOnTheFastPathBesideAStalledDisk",

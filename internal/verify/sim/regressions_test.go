@@ -46,7 +46,7 @@ func TestColdStartBehindTheLog(t *testing.T) {
 		slow.setClock(-time.Hour)
 		slow.start()
 		empty.start()
-		s.runFor(3 * time.Second)
+		s.runFor(timeout.Longest + 2*time.Second)
 	})
 }
 
@@ -194,6 +194,7 @@ func TestLeaderForgottenAndHeardInOneRound(t *testing.T) {
 		owner, follower, _ := s.cast()
 		for range 4 {
 			follower.process.pause(1500 * time.Millisecond)
+			follower.process.input.Silent = append(follower.process.input.Silent, owner.id)
 			s.until("the follower has woken", func() bool { return follower.process.earliest > follower.process.pausedUntil })
 			packets := len(follower.process.input.Packets)
 			if leader, _ := follower.process.core.Replica(0).Leader(); packets == 0 && leader != owner.id {
@@ -266,10 +267,10 @@ func TestIdleNodesTakeTheOwnersTime(t *testing.T) {
 			m.setClock(time.Hour)
 			m.restart(killed, 0)
 			for _, holder := range s.machines[:3] {
-				s.cut(holder, m, 3*time.Second)
+				s.cut(holder, m, 15*time.Second)
 			}
 		}
-		s.runFor(6 * time.Second)
+		s.runFor(18 * time.Second)
 		if slowest, fastest := s.clusterTimes(); fastest-slowest > uint64(time.Second.Microseconds()) {
 			s.violate(Liveness, "the nodes' times stay %d µs apart", fastest-slowest)
 		}
@@ -447,17 +448,25 @@ func TestMembersChangeAfterALogWasCutShort(t *testing.T) {
 	})
 }
 
-// Two of four nodes start cold on fast wall clocks while the others are out of reach. Neither owns a shard.
+// Three of four nodes start cold on fast wall clocks while the fourth is out of reach, and can log nothing.
+// One of them then starts again and hears only the fourth, which makes two camps of two.
 func TestEvenCampsAgreeOnTheTime(t *testing.T) {
 	tell(t, 4, func(s script) {
 		owner, first, second := s.cast()
-		for _, m := range []*machine{second, s.others()[0]} {
+		idle := s.others()[0]
+		for _, m := range []*machine{first, second, idle} {
 			m.setClock(time.Hour)
-			m.restart(killed, 0)
-			for _, other := range []*machine{owner, first} {
-				s.cut(other, m, 3*time.Second)
-			}
+			m.stop(killed)
+			s.cut(owner, m, 2*time.Second)
 		}
+		first.stall(2 * time.Second)
+		s.startAll()
+		s.runFor(1900 * time.Millisecond)
+		for _, m := range []*machine{second, idle} {
+			s.cut(m, first, 3*time.Second)
+			s.cut(owner, m, 3*time.Second)
+		}
+		first.restart(killed, 0)
 		s.runFor(6 * time.Second)
 		if slowest, fastest := s.clusterTimes(); fastest-slowest > uint64(time.Second.Microseconds()) {
 			s.violate(Liveness, "the nodes' times stay %d µs apart", fastest-slowest)

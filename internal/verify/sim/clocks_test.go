@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// These are the stories of journal/minority-clocks.md.
+
+const day = 24 * time.Hour
+
+// keepsTrueTime runs for a while, and demands that no node's cluster time strays meanwhile.
+func (s script) keepsTrueTime(d time.Duration) {
+	for end := s.now + d; s.now < end; s.runFor(100 * time.Millisecond) {
+		slowest, fastest := s.clusterTimes()
+		off := time.Duration(max(int64(fastest)-s.trueTime(), s.trueTime()-int64(slowest))) * time.Microsecond
+		if fastest != 0 && off > 200*time.Millisecond {
+			s.violate(FullWindow, "a minority of the clocks has put cluster time off by %v", off)
+		}
+	}
+}
+
+// Two of five nodes have clocks that are a day off, and are first back after an outage. The rest come one by one.
+func wrongClocksStartFirst(t *testing.T, off, gap time.Duration) {
+	tell(t, 5, func(s script) {
+		owner, first, _ := s.cast()
+		s.cutPower()
+		for _, m := range []*machine{owner, first} {
+			m.setClock(off)
+			m.start()
+		}
+		s.keepsTrueTime(3 * time.Second)
+		for _, m := range s.machines {
+			m.start()
+			s.keepsTrueTime(gap)
+		}
+	})
+}
+
+func TestFastClocksStartFirst(t *testing.T) { wrongClocksStartFirst(t, day, 6*time.Second) }
+
+func TestSlowClocksStartFirst(t *testing.T) { wrongClocksStartFirst(t, -day, 500*time.Millisecond) }
+
+// Three of seven nodes hold the only shard, so they hear only each other unless they ask. Their clocks go wrong.
+func TestWrongClocksThatHoldAllTheData(t *testing.T) {
+	tell(t, 7, func(s script) {
+		owner, first, second := s.cast()
+		for _, m := range []*machine{owner, first, second} {
+			m.setClock(day)
+			for _, other := range s.others() {
+				s.cut(other, m, 30*time.Second)
+			}
+		}
+		s.keepsTrueTime(35 * time.Second)
+		s.cutPower()
+		s.startAll()
+		s.keepsTrueTime(10 * time.Second)
+	})
+}
