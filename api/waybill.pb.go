@@ -1765,7 +1765,54 @@ func (*Request_Map) isRequest_Request() {}
 
 func (*Request_Ping) isRequest_Request() {}
 
-// Response is a frame to a client on the stream. A ping's has no body.
+// Pong answers a ping. A request that was sent before the ping, has no response
+// yet and is not listed here was lost, or its response was.
+type Pong struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tags of the stream's requests that the node has read and will still answer.
+	Open          []uint64 `protobuf:"varint,1,rep,packed,name=open,proto3" json:"open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pong) Reset() {
+	*x = Pong{}
+	mi := &file_waybill_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pong) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pong) ProtoMessage() {}
+
+func (x *Pong) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pong.ProtoReflect.Descriptor instead.
+func (*Pong) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Pong) GetOpen() []uint64 {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+// Response is a frame to a client on the stream.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -1781,17 +1828,21 @@ type Response struct {
 	//	*Response_Route
 	//	*Response_Map
 	//	*Response_NotFound
+	//	*Response_Pong
 	Response isResponse_Response `protobuf_oneof:"response"`
 	// Set while the node is short of CPU. It asks a busy connection to gather its
 	// requests for up to this long, and to send them together.
-	GatherMicros  uint32 `protobuf:"varint,10,opt,name=gather_micros,json=gatherMicros,proto3" json:"gather_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GatherMicros uint32 `protobuf:"varint,10,opt,name=gather_micros,json=gatherMicros,proto3" json:"gather_micros,omitempty"`
+	// With UNKNOWN: how long to wait before the resend, or 0 for a client's own backoff.
+	// With the notice that requests wait their turn: how long the node may now be silent.
+	RetryAfterMicros uint32 `protobuf:"varint,11,opt,name=retry_after_micros,json=retryAfterMicros,proto3" json:"retry_after_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1854,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1867,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{22}
+	return file_waybill_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1901,9 +1952,25 @@ func (x *Response) GetNotFound() *Empty {
 	return nil
 }
 
+func (x *Response) GetPong() *Pong {
+	if x != nil {
+		if x, ok := x.Response.(*Response_Pong); ok {
+			return x.Pong
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetGatherMicros() uint32 {
 	if x != nil {
 		return x.GatherMicros
+	}
+	return 0
+}
+
+func (x *Response) GetRetryAfterMicros() uint32 {
+	if x != nil {
+		return x.RetryAfterMicros
 	}
 	return 0
 }
@@ -1937,6 +2004,10 @@ type Response_NotFound struct {
 	NotFound *Empty `protobuf:"bytes,9,opt,name=not_found,json=notFound,proto3,oneof"`
 }
 
+type Response_Pong struct {
+	Pong *Pong `protobuf:"bytes,12,opt,name=pong,proto3,oneof"`
+}
+
 func (*Response_Answer) isResponse_Response() {}
 
 func (*Response_Record) isResponse_Response() {}
@@ -1948,6 +2019,8 @@ func (*Response_Route) isResponse_Response() {}
 func (*Response_Map) isResponse_Response() {}
 
 func (*Response_NotFound) isResponse_Response() {}
+
+func (*Response_Pong) isResponse_Response() {}
 
 var File_waybill_proto protoreflect.FileDescriptor
 
@@ -2068,7 +2141,9 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05route\x18\a \x01(\v2\x16.waybill.v1.KeyRequestH\x00R\x05route\x12*\n" +
 	"\x03map\x18\b \x01(\v2\x16.waybill.v1.MapRequestH\x00R\x03map\x12'\n" +
 	"\x04ping\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\x04pingB\t\n" +
-	"\arequest\"\x9d\x03\n" +
+	"\arequest\"\x1a\n" +
+	"\x04Pong\x12\x12\n" +
+	"\x04open\x18\x01 \x03(\x04R\x04open\"\xf3\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12$\n" +
@@ -2078,9 +2153,11 @@ const file_waybill_proto_rawDesc = "" +
 	"\ahistory\x18\x06 \x01(\v2\x17.waybill.v1.HistoryPageH\x00R\ahistory\x12)\n" +
 	"\x05route\x18\a \x01(\v2\x11.waybill.v1.RouteH\x00R\x05route\x12(\n" +
 	"\x03map\x18\b \x01(\v2\x14.waybill.v1.ShardMapH\x00R\x03map\x120\n" +
-	"\tnot_found\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\bnotFound\x12#\n" +
+	"\tnot_found\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\bnotFound\x12&\n" +
+	"\x04pong\x18\f \x01(\v2\x10.waybill.v1.PongH\x00R\x04pong\x12#\n" +
 	"\rgather_micros\x18\n" +
-	" \x01(\rR\fgatherMicrosB\n" +
+	" \x01(\rR\fgatherMicros\x12,\n" +
+	"\x12retry_after_micros\x18\v \x01(\rR\x10retryAfterMicrosB\n" +
 	"\n" +
 	"\bresponse*g\n" +
 	"\aOutcome\x12\x17\n" +
@@ -2136,7 +2213,7 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),           // 0: waybill.v1.Outcome
 	(Cause)(0),             // 1: waybill.v1.Cause
@@ -2162,10 +2239,11 @@ var file_waybill_proto_goTypes = []any{
 	(*MapRequest)(nil),     // 21: waybill.v1.MapRequest
 	(*ShardMap)(nil),       // 22: waybill.v1.ShardMap
 	(*Request)(nil),        // 23: waybill.v1.Request
-	(*Response)(nil),       // 24: waybill.v1.Response
-	nil,                    // 25: waybill.v1.Record.CountersEntry
-	nil,                    // 26: waybill.v1.Record.StatesEntry
-	nil,                    // 27: waybill.v1.Record.HistoriesEntry
+	(*Pong)(nil),           // 24: waybill.v1.Pong
+	(*Response)(nil),       // 25: waybill.v1.Response
+	nil,                    // 26: waybill.v1.Record.CountersEntry
+	nil,                    // 27: waybill.v1.Record.StatesEntry
+	nil,                    // 28: waybill.v1.Record.HistoriesEntry
 }
 var file_waybill_proto_depIdxs = []int32{
 	3,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
@@ -2176,9 +2254,9 @@ var file_waybill_proto_depIdxs = []int32{
 	0,  // 5: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
 	8,  // 6: waybill.v1.Answer.results:type_name -> waybill.v1.Result
 	1,  // 7: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	25, // 8: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	26, // 9: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	27, // 10: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	26, // 8: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	27, // 9: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	28, // 10: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
 	14, // 11: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
 	20, // 12: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
 	2,  // 13: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
@@ -2196,25 +2274,26 @@ var file_waybill_proto_depIdxs = []int32{
 	16, // 25: waybill.v1.Response.route:type_name -> waybill.v1.Route
 	22, // 26: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
 	17, // 27: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	2,  // 28: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	10, // 29: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	10, // 30: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	11, // 31: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	13, // 32: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	11, // 33: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	17, // 34: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	9,  // 35: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	9,  // 36: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	9,  // 37: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	12, // 38: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	15, // 39: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	16, // 40: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	18, // 41: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	35, // [35:42] is the sub-list for method output_type
-	28, // [28:35] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 28: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	2,  // 29: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	10, // 30: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	10, // 31: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	11, // 32: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	13, // 33: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	11, // 34: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	17, // 35: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	9,  // 36: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	9,  // 37: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	9,  // 38: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	12, // 39: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	15, // 40: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	16, // 41: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	18, // 42: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	36, // [36:43] is the sub-list for method output_type
+	29, // [29:36] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -2245,13 +2324,14 @@ func file_waybill_proto_init() {
 		(*Request_Map)(nil),
 		(*Request_Ping)(nil),
 	}
-	file_waybill_proto_msgTypes[22].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[23].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
 		(*Response_Route)(nil),
 		(*Response_Map)(nil),
 		(*Response_NotFound)(nil),
+		(*Response_Pong)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2259,7 +2339,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
