@@ -31,6 +31,7 @@ type stream struct {
 	chores  int  // not yet paid for
 	seen    sighting
 	copies  copies
+	calls   openCalls
 }
 
 func newStream(server *Server, pass *pass, early []byte, wake, hangUp func()) *stream {
@@ -92,8 +93,7 @@ func (st *stream) admit(c *streamCall, message []byte, now time.Time) bool {
 	}
 	switch body := request.Request.(type) {
 	case *api.Request_Ping:
-		st.chores++
-		st.send(server.stamp(&api.Response{Tag: request.Tag}))
+		st.sendPong(request.Tag)
 	case *api.Request_Map:
 		st.chores += mapChores
 		st.sendMap(request, body.Map.GetOwners())
@@ -104,6 +104,7 @@ func (st *stream) admit(c *streamCall, message []byte, now time.Time) bool {
 			return false
 		}
 		st.countOpen(ticket.units)
+		st.calls.add(c, request.Tag)
 		c.stream, c.replies = st, st.replies
 		c.started, c.ticket, c.kind = now, ticket, kindOf(request)
 		if write := request.GetWrite(); write != nil {

@@ -21,7 +21,7 @@ func TestStreamAnswersEachKind(t *testing.T) {
 		pong := p.receive()
 		require.EqualValues(t, 1, pong.Tag)
 		require.EqualValues(t, testNow, pong.Now)
-		require.Nil(t, pong.Response)
+		require.NotNil(t, pong.GetPong())
 
 		askMap := &api.Request{Tag: 2, Request: &api.Request_Map{Map: &api.MapRequest{}}}
 		p.send(askMap, write(3, "k"))

@@ -20,6 +20,8 @@ type streamCall struct {
 	ticket   ticket
 	started  time.Time
 	kind     kind
+	tag      uint64
+	listedAt int // in the stream's openCalls, under their lock
 	// original is set if copies of the request may be waiting for its response.
 	original *original
 	decoder  api.Decoder
@@ -40,6 +42,7 @@ func (c *streamCall) finish(now time.Time) {
 	server.metrics.answered(c.kind, response)
 	server.metrics.waited(c.kind, now.Sub(c.started))
 	st.send(response)
+	st.calls.remove(c)
 	if c.original != nil {
 		for _, tag := range st.copies.settle(c.original, response) {
 			response.Tag = tag
