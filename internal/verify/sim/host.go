@@ -132,8 +132,21 @@ func (p *process) receiveSnapshot(stored state.Summary, snapshot state.Snapshot,
 		reply(false)
 		return
 	}
+	// A copy may come much later, when the node has restarted or the replica has gone.
+	if w, m := p.world, p.machine; !w.calm && w.dice.chance(w.shape.snapshotFailure) {
+		again := bytes.NewBuffer(bytes.Clone(stream.Bytes()))
+		w.after(w.dice.between(0, 10*time.Second), func() {
+			if m.process != nil && !w.calm {
+				m.process.receiveStream(stored, again, func(bool) {})
+			}
+		})
+	}
+	p.receiveStream(stored, &stream, reply)
+}
+
+func (p *process) receiveStream(stored state.Summary, stream *bytes.Buffer, reply func(bool)) {
 	p.atEnd = append(p.atEnd, func() { reply(false) })
-	p.stage(stored.Shard, &stream, func(staged state.Staged) {
+	p.stage(stored.Shard, stream, func(staged state.Staged) {
 		if staged == nil {
 			reply(false)
 		} else {
