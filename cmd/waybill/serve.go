@@ -21,10 +21,10 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/balancer"
 	"github.com/parcelwise/waybill/internal/control/catalog"
-	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/node"
 	"github.com/parcelwise/waybill/internal/transport/server"
 )
@@ -170,7 +170,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	config := server.Config{
-		Backend: n, Gather: n.Gather, Strained: n.Strained, WaitingMemory: n.WaitingMemory(),
+		Backend: n, Gather: n.Gather, Overloaded: n.Overloaded, CallMemory: n.CallMemory(),
 		Logger: s.node.Logger, Registry: registry, Extra: extra, HostNames: s.ownNames(),
 	}
 	if credentials := s.node.Credentials; credentials != nil {
@@ -189,7 +189,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	}()
 
 	return n.Run(ctx, peers, front, func() {
-		ctx, cancel := context.WithTimeout(context.Background(), call.Patience/4)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout.Call/4)
 		defer cancel()
 		_ = front.Shutdown(ctx) // Clients retry whatever is cut off.
 	})

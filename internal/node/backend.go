@@ -12,13 +12,15 @@ import (
 
 // Submit queues a client's call for the next round.
 func (n *Node) Submit(c *call.Call) {
-	switch {
-	case !n.running.Load():
+	if n.running.Load() {
+		n.inbox.addCall(c)
+	} else {
 		c.Refuse(api.Cause_NOT_SERVING, "this node is starting")
-	case !n.inbox.addCall(c):
-		c.Refuse(api.Cause_OVERLOADED, "this node has too many requests waiting")
 	}
 }
+
+// Overloaded reports whether calls are queueing for admission.
+func (n *Node) Overloaded() bool { return n.status.Load().overloaded }
 
 // Now returns cluster time, or 0 while that is unknown.
 func (n *Node) Now() uint64 { return n.timeAt(n.status.Load().offset) }

@@ -8,14 +8,8 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
-const (
-	// callsPerRound keeps a round short however many clients are waiting, so
-	// that heartbeats and replication are never starved.
-	callsPerRound = 2048
-	maxCalls      = 128 << 10
-	// maxPacketBytes is where peers' connections stop being read.
-	maxPacketBytes = 64 << 20
-)
+// maxPacketBytes is where peers' connections stop being read.
+const maxPacketBytes = 64 << 20
 
 // inbox gathers the next round's input from all goroutines.
 type inbox struct {
@@ -24,9 +18,7 @@ type inbox struct {
 
 	mu struct {
 		sync.Mutex
-		next core.Input
-		// later has the calls that the next round has no room for.
-		later       []*call.Call
+		next        core.Input
 		packetBytes int
 		closed      bool
 	}
@@ -57,18 +49,9 @@ func (b *inbox) addDone(done func()) {
 	b.add(func(in *core.Input) { in.Done = append(in.Done, done) })
 }
 
-// addCall returns false if there is no room.
-func (b *inbox) addCall(c *call.Call) (added bool) {
-	b.add(func(in *core.Input) {
-		added = len(b.mu.later) < maxCalls
-		switch {
-		case len(in.Calls) < callsPerRound:
-			in.Calls = append(in.Calls, c)
-		case added:
-			b.mu.later = append(b.mu.later, c)
-		}
-	})
-	return added
+// addCall needs no bound, as the port has one on the calls that are open.
+func (b *inbox) addCall(c *call.Call) {
+	b.add(func(in *core.Input) { in.Calls = append(in.Calls, c) })
 }
 
 // addPacket waits for room.
@@ -94,19 +77,13 @@ func (b *inbox) swap(in *core.Input) {
 	*in, b.mu.next = b.mu.next, empty
 	b.mu.packetBytes = 0
 	b.roomForPackets.Broadcast()
-	if count := min(len(b.mu.later), callsPerRound); count > 0 {
-		b.mu.next.Calls = append(b.mu.next.Calls, b.mu.later[:count]...)
-		clear(b.mu.later[:count])
-		b.mu.later = b.mu.later[count:]
-		b.signal()
-	}
 }
 
 // depth returns what waits for a round.
 func (b *inbox) depth() (calls, packetBytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.mu.next.Calls) + len(b.mu.later), b.mu.packetBytes
+	return len(b.mu.next.Calls), b.mu.packetBytes
 }
 
 func (b *inbox) close() {

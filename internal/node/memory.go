@@ -56,8 +56,8 @@ func (b budget) warmUp(shards int) owner.WarmUp {
 	return owner.WarmUp{After: busyAfter, Size: min(2*int(b.heads)/shards, largestShare)}
 }
 
-// WaitingMemory is the part of the heap that calls to stalled or hot shards may hold.
-func (n *Node) WaitingMemory() int64 { return n.config.Memory / 10 }
+// CallMemory is the part of the heap that calls may hold while they wait.
+func (n *Node) CallMemory() int64 { return n.config.Memory / 10 }
 
 // prepareHeap lets garbage pile up, so that collections are rare, but only within the budget.
 func (b budget) prepareHeap() hugepage.Heap {

@@ -43,7 +43,11 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	calls, packetBytes := n.inbox.depth()
 	gauge("queued_requests", "Requests that wait for a round.", uint64(calls))
 	gauge("queued_peer_bytes", "Bytes from other nodes that wait for a round.", uint64(packetBytes))
-	var smallPages uint64
+	var overloaded, smallPages uint64
+	if n.Overloaded() {
+		overloaded = 1
+	}
+	gauge("overloaded", "1 if requests have been queueing for admission for a tenth of a second.", overloaded)
 	if hugepage.Refused() {
 		smallPages = 1
 	}
@@ -80,8 +84,15 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	counter("searches", "Rounds of asking who owns a shard.", stats.Searches)
 	counter("snapshots_sent", "Snapshots that other nodes have installed.", stats.SnapshotsSent)
 	counter("log_bytes", "Bytes ever appended to the shared log.", stats.LogBytes)
+	counter("admission_queued", "Requests that had to wait for admission.", stats.Pressure.Queued)
+	counter("admission_refused", "Requests that found the queue full, or waited in it too long.", stats.Pressure.Refused)
+	gauge("admission_waiting", "Work that waits for admission: a request is 1, and each KiB of it 1 more.", uint64(stats.Pressure.Waiting))
+	gauge("admission_in_progress", "Work that is admitted and not yet answered.", uint64(stats.Pressure.InProgress))
+	gauge("admission_limit", "How much work may be in progress.", uint64(stats.Pressure.Limit))
+	gauge("admission_per_round", "How much work one round may admit.", uint64(stats.Pressure.PerRound))
+	gauge("admission_delay_milliseconds", "About how long a new request would wait for admission.", uint64(stats.Pressure.Delay.Milliseconds()))
 	gauge("parked_requests", "Requests that now wait for their shard to have an owner.", stats.Parked)
-	gauge("shards_waiting_for_link", "Shards with entries or requests that a link to another node has no room for.", stats.Backlogged)
+	gauge("shards_waiting_for_link", "Shards with entries or requests that a link to another node has no room for.", stats.WaitingForLink)
 	gauge("cluster_shards", "Shards in the whole cluster.", uint64(n.catalog.Map().Shards))
 	gauge("replicas", "Replicas on this node.", stats.Replicas)
 	gauge("shards_owned", "Shards that this node owns.", stats.Owned)

@@ -72,7 +72,6 @@ type Node struct {
 	background pace.Budget
 	timings    timings
 	status     atomic.Pointer[status]
-	strain     strain
 
 	// failed ends with the first failure as its cause.
 	failed context.Context
@@ -88,6 +87,8 @@ func New(config Config) (*Node, error) {
 	n := &Node{config: config, directory: dir, trusted: make(chan struct{}), started: time.Now()}
 	n.failed, n.fail = context.WithCancelCause(context.Background())
 	n.timings = newTimings()
+	n.background.Overloaded = n.Overloaded
+	n.limits.Set(limit.CallMemory, int(n.CallMemory()))
 	n.inbox.init()
 	n.host.init(n)
 	n.status.Store(&status{ready: errNoCluster})
@@ -109,7 +110,6 @@ func (n *Node) Catalog() *catalog.Catalog { return n.catalog }
 // Front is the client port, as far as the node needs it.
 type Front interface {
 	Traffic() cluster.Traffic
-	Backlogged() bool
 }
 
 // Run serves other nodes on peers, and runs rounds until ctx ends or the node
@@ -118,7 +118,7 @@ type Front interface {
 // After a failure nothing is closed, as a bad disk could make that hang. The
 // caller must end or replace the process: see Failure.
 func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain func()) error {
-	n.front, n.background.Overloaded = front, front.Backlogged
+	n.front = front
 	mux := http.NewServeMux()
 	n.catalog.Register(mux)
 	mux.HandleFunc("GET /report", n.serveReport)
@@ -192,6 +192,7 @@ func (n *Node) open(budget budget) error {
 		CacheSize:    budget.blocks,
 		FilterMemory: budget.filters,
 		Logger:       logger,
+		Pace:         n.background.Spend,
 		OnFailure:    n.fail,
 	})
 	if err != nil {

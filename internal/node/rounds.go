@@ -19,6 +19,7 @@ type status struct {
 	// These turn the monotonic clock into cluster time, and into that of most wall clocks. They are 0 while unknown.
 	offset, wallsOffset uint64
 	ready               error
+	overloaded          bool
 }
 
 func (n *Node) mono() time.Duration { return time.Since(n.started) }
@@ -26,6 +27,7 @@ func (n *Node) mono() time.Duration { return time.Since(n.started) }
 // runRounds is the one goroutine that drives the core.
 func (n *Node) runRounds() {
 	var in core.Input
+	var took time.Duration
 	timer := time.NewTimer(0)
 	for {
 		select {
@@ -37,16 +39,14 @@ func (n *Node) runRounds() {
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
 		pacing := n.pacer.Pacing()
-		in.Linger, in.Backlogged = pacing.Linger, n.front.Backlogged()
-		n.store.SetBacklogged(in.Backlogged)
-		n.strain.begin(in.Mono)
+		in.Linger, in.Took = pacing.Linger, took
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)
 			return
 		}
-		n.strain.end(n.mono())
 		n.publishStatus()
-		n.timings.rounds.Observe((n.mono() - in.Mono).Seconds())
+		took = n.mono() - in.Mono
+		n.timings.rounds.Observe(took.Seconds())
 
 		time.Sleep(in.Mono + pacing.Round - n.mono())
 		timer.Reset(n.core.NextRound() - n.mono())
@@ -54,7 +54,7 @@ func (n *Node) runRounds() {
 }
 
 func (n *Node) publishStatus() {
-	was, is := *n.status.Load(), status{ready: n.core.Ready()}
+	was, is := *n.status.Load(), status{ready: n.core.Ready(), overloaded: n.core.Pressure().Overloaded}
 	if is.ready == nil && !n.store.Checked() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking

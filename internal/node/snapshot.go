@@ -18,6 +18,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/transport/pace"
 )
 
 // A snapshot has a connection of its own. The receiver sends a byte to say
@@ -84,7 +85,7 @@ func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 	if err := awaitProceed(conn); err != nil {
 		return err
 	}
-	w := bufio.NewWriterSize(throttled{ctx: ctx, w: conn, limiter: h.snapshots.sendRate}, snapshotBuffer)
+	w := bufio.NewWriterSize(&throttled{ctx: ctx, w: conn, limiter: h.snapshots.sendRate, budget: &h.node.background, since: time.Now()}, snapshotBuffer)
 	header := binary.LittleEndian.AppendUint32(nil, uint32(len(summary.Data)))
 	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(summary.Data))
 	if _, err := w.Write(append(header, summary.Data...)); err != nil {
@@ -178,9 +179,14 @@ type throttled struct {
 	ctx     context.Context
 	w       io.Writer
 	limiter *rate.Limiter
+	budget  *pace.Budget
+	// since is when the work on the next bytes began.
+	since time.Time
 }
 
-func (t throttled) Write(p []byte) (written int, err error) {
+func (t *throttled) Write(p []byte) (written int, err error) {
+	defer func() { t.since = time.Now() }()
+	err = t.budget.Spend(t.ctx, time.Since(t.since))
 	for written < len(p) && err == nil {
 		size := min(len(p)-written, snapshotBuffer)
 		if err = t.limiter.WaitN(t.ctx, size); err == nil {

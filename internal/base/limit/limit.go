@@ -11,8 +11,16 @@ type Name int
 
 // The limits. Each comment says what is bounded, and what happens to the excess.
 const (
+	// CallMemory is about how many bytes the calls that wait for admission may take. More are refused.
+	// Those in progress may take half as many, with their answers.
+	CallMemory Name = iota
+	// RoundWork bounds what one round admits, however cheap calls have lately been. More waits.
+	RoundWork
+	// FirstInProgress is the work that may be in progress on a node that has been idle. More waits.
+	FirstInProgress
+
 	// OwnerCalls bounds the calls in progress at one shard's owner. More are refused.
-	OwnerCalls Name = iota
+	OwnerCalls
 	// HeldWrites bounds one client's writes that wait for their predecessors. More are told to resend those.
 	HeldWrites
 	// PendingBytes bounds what one lane's owners have decided and not applied. More writes wait.
@@ -60,7 +68,10 @@ var limits = [Count]struct {
 	name  string
 	usual int
 }{
-	OwnerCalls:       {"owner_calls", 32 << 10},
+	CallMemory: {"call_memory", 200 << 20},
+	RoundWork: {"round_work", 4096},
+	FirstInProgress: {"first_in_progress", 1024},
+	OwnerCalls: {"owner_calls", 32 << 10},
 	HeldWrites:       {"held_writes", 1024},
 	PendingBytes:     {"pending_bytes", 4 << 20},
 	EntryBytes:       {"entry_bytes", 128 << 10},

@@ -8,6 +8,19 @@ package timeout
 
 import "time"
 
+// A client's call, on a node.
+const (
+	// Call is how long a node keeps a call before it answers UNKNOWN. Two attempts fit into the 10 s that are promised.
+	Call = 4 * time.Second
+	// ToFinish is how much of that a call must have left, to be worth admitting after a wait.
+	ToFinish = Call / 4
+	// InProgress is the longest that admitted work should take. It leaves time for two of the slowest syncs that
+	// count as room, twice over. A shard that finishes nothing for so long is stalled.
+	InProgress = 2 * time.Second
+	// Overloaded is how long calls must have been queueing for a node to count as overloaded. A burst is gone sooner.
+	Overloaded = 100 * time.Millisecond
+)
+
 // Between nodes.
 const (
 	// Heartbeat is how often a node sends something to each peer that watches it.

@@ -9,7 +9,8 @@
 // node in production, and package sim under test.
 //
 // Start with round.go. A round hands packets (receive.go) and calls to lanes
-// (lane.go), and a lane to its shards' slots (slot.go). The other files are what
+// (lane.go), and a lane to its shards' slots (slot.go), where calls wait for
+// admission (admit.go). The other files are what
 // the node does for all its shards together.
 package core
 
@@ -18,6 +19,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/admission"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/owner"
@@ -85,6 +87,7 @@ type Core struct {
 	now   clock.Now
 	clock *clock.Clock
 	peers *liveness.Table
+	queue *admission.Queue
 	log   *wal.Log
 	// batch is for what the node logs as a whole.
 	batch raftlog.Batch

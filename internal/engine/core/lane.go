@@ -1,9 +1,12 @@
 package core
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/admission"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
@@ -18,15 +21,18 @@ import (
 
 // lane is a share of the node's shards that one goroutine works on at a time.
 type lane struct {
-	core   *Core
-	slots  []*slot
-	shards shard.Env
-	routes route.Env
+	core      *Core
+	slots     []*slot
+	shards    shard.Env
+	routes    route.Env
+	allowance *admission.Allowance
 
 	// The round's input.
 	sections []section
-	calls    []admitted
-	loaded   []load
+	calls    []arrival
+	// granted has the slots whose calls the queue has admitted.
+	granted []*slot
+	loaded  []load
 
 	// dirty has the slots that must be flushed.
 	dirty []*slot
@@ -46,7 +52,7 @@ type lane struct {
 	removals []shard.Summary
 }
 
-type admitted struct {
+type arrival struct {
 	slot *slot
 	call *call.Call
 }
@@ -70,8 +76,9 @@ type unsynced struct {
 }
 
 func (c *Core) makeLanes() {
+	c.queue = admission.New(&c.now, c.config.Limits)
 	for i := range c.lanes {
-		l := &lane{core: c}
+		l := &lane{core: c, allowance: c.queue.NewAllowance()}
 		c.outboxes[i].Limits = c.config.Limits
 		l.shards = shard.Env{
 			Owners: owner.Env{
@@ -110,13 +117,15 @@ func (c *Core) makeLanes() {
 	for id := range uint32(c.layout.Shards) {
 		l := c.lanes[wire.LaneOf(id)]
 		s := &slot{lane: l, shard: id, router: route.New(&l.routes, id)}
+		s.queue.ID = id
+		c.queue.Add(&s.queue)
 		l.slots = append(l.slots, s)
 		c.slots = append(c.slots, s)
 	}
 }
 
 func (l *lane) hasWork() bool {
-	return len(l.sections)+len(l.calls)+len(l.loaded)+len(l.dirty) > 0 || l.hasSynced() ||
+	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty) > 0 || l.hasSynced() ||
 		l.ripeAt() <= l.core.now.Mono || l.shards.Owners.CanResume()
 }
 
@@ -136,6 +145,9 @@ func (l *lane) hasSynced() bool {
 func (l *lane) estimateWork() int {
 	const bytesPerUnit = 128
 	work := len(l.calls) + len(l.loaded) + len(l.dirty)
+	for _, s := range l.granted {
+		work += s.queue.Granted()
+	}
 	for _, s := range l.sections {
 		work += len(s.data) / bytesPerUnit
 	}
@@ -154,12 +166,16 @@ func (l *lane) run() {
 	l.shards.Map, l.routes.Map = c.layout, c.layout
 	l.shards.Caution, l.shards.Linger = c.standing.caution, c.round.linger
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
-	l.shards.Owners.Backlogged = c.round.backlogged
+	l.shards.Owners.Overloaded, l.routes.ParkingFull = c.round.overloaded, c.round.parkingFull
 
 	if c.round.beat || c.round.changed {
 		l.poll()
 	}
 	l.deliverSynced()
+	for _, s := range l.granted {
+		s.submitGranted()
+	}
+	l.granted = l.granted[:0]
 	for _, s := range l.sections {
 		l.receive(s)
 	}
@@ -258,6 +274,7 @@ func (l *lane) collect() error {
 		}
 		c.host.Load(readAll, func() { l.loaded = append(l.loaded, loads...) })
 	}
+	c.queue.Collect(l.allowance)
 	l.collectWishes()
 	for _, tombstone := range l.removals {
 		c.queueReplacement(replacement{summary: tombstone})

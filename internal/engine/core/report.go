@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/admission"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
@@ -54,7 +55,8 @@ type Stats struct {
 	SnapshotsSent, LogBytes                          uint64
 
 	// These are as of now.
-	Replicas, Owned, Remembered, Parked, Backlogged, SnapshotsWaiting uint64
+	Pressure                                                              admission.Pressure
+	Replicas, Owned, Remembered, Parked, WaitingForLink, SnapshotsWaiting uint64
 }
 
 // Stats returns the node's figures.
@@ -62,6 +64,7 @@ func (c *Core) Stats() Stats {
 	stats := Stats{
 		SnapshotsSent:    c.snapshots.sent,
 		SnapshotsWaiting: uint64(len(c.snapshots.wishes) + len(c.snapshots.sending)),
+		Pressure:         c.Pressure(),
 		LogBytes:         c.log.End(),
 	}
 	for _, l := range c.lanes {
@@ -83,7 +86,7 @@ func (c *Core) Stats() Stats {
 	for _, s := range c.slots {
 		stats.Parked += uint64(s.router.Parked())
 		if s.waits[entries] || s.waits[forwards] {
-			stats.Backlogged++
+			stats.WaitingForLink++
 		}
 		if s.replica == nil {
 			continue

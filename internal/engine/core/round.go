@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -17,8 +16,8 @@ type Input struct {
 	Wall uint64
 	// Linger is how long a busy shard's entry may wait for more writes to share its cost.
 	Linger time.Duration
-	// Backlogged means that clients have lately had to wait to get in.
-	Backlogged bool
+	// Took is how long the last round ran.
+	Took time.Duration
 
 	// Calls must have passed Check, and have a key.
 	Calls   []*call.Call
@@ -37,9 +36,10 @@ type Input struct {
 
 // round is what one round's steps pass to each other.
 type round struct {
-	beats      beats
-	linger     time.Duration
-	backlogged bool
+	beats  beats
+	linger time.Duration
+	// overloaded is admission's word. parkingFull means that no more calls may wait for owners.
+	overloaded, parkingFull bool
 	// beat is set if timers are due, and changed if some node's standing is new.
 	beat, changed bool
 
@@ -50,7 +50,6 @@ type round struct {
 // Round runs one round. After an error the node must stop.
 func (c *Core) Round(in *Input) error {
 	c.now, c.round.linger = c.clock.At(in.Mono), in.Linger
-	c.round.backlogged = in.Backlogged
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {
 		c.takeMap(in.Map)
@@ -74,8 +73,9 @@ func (c *Core) Round(in *Input) error {
 		c.peers.Relinked(node, in.Mono)
 	}
 	c.updateStanding(in.Wall)
+	c.admit(in)
 	for _, call := range in.Calls {
-		c.admit(call)
+		c.arrive(call)
 	}
 
 	if err := c.runLanes(); err != nil {
@@ -107,6 +107,9 @@ func (c *Core) takeMap(next *cluster.Map) {
 
 // NextRound returns when a round is due even if nothing arrives.
 func (c *Core) NextRound() time.Duration {
+	if c.queue.Due() {
+		return c.now.Mono
+	}
 	next := c.round.beats.next
 	for _, l := range c.lanes {
 		if l.hasWork() {
@@ -115,17 +118,6 @@ func (c *Core) NextRound() time.Duration {
 		next = min(next, l.ripeAt())
 	}
 	return next
-}
-
-// admit queues a client's call for its shard's lane.
-func (c *Core) admit(next *call.Call) {
-	if c.now.Cluster == 0 {
-		next.Refuse(api.Cause_NOT_SERVING, "this node is starting, and has not reached the others yet")
-		return
-	}
-	next.Deadline = c.now.Mono + call.Patience
-	s := c.slots[api.ShardOf(next.Request.Key(), len(c.slots))]
-	s.lane.calls = append(s.lane.calls, admitted{slot: s, call: next})
 }
 
 // runLanes works through the shards. Lanes share nothing that they change, so they run side by side.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/parcelwise/waybill/internal/engine/admission"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/route"
@@ -17,6 +18,7 @@ type slot struct {
 	waits [cargoes]bool
 
 	router  *route.Router
+	queue   admission.Shard
 	replica *shard.Replica
 	// loading counts the reads of the store under way. The shard's data must stay until they end.
 	loading int
@@ -32,7 +34,7 @@ func (s *slot) start(summary shard.Summary, log *raftlog.Log) {
 		env.Raft.Batch.Restate(log)
 	}
 	s.replica, s.lastReplica = shard.New(env, summary, log), summary.Replica
-	s.router.Local = s.replica
+	s.router.Local = s
 	env.Regrouped = true
 	s.touch()
 }
@@ -42,7 +44,7 @@ func (s *slot) stop() {
 	replica := s.replica
 	replica.Close()
 	s.replica, s.router.Local = nil, nil
-	s.router.Return(replica.TakeReturned())
+	s.settleCalls(replica.TakeReturned())
 	s.lane.shards.Regrouped = true
 	s.touch()
 }
@@ -59,7 +61,7 @@ func (s *slot) flush() {
 	s.dirty = false
 	if replica := s.replica; replica != nil {
 		replica.Flush()
-		s.router.Return(replica.TakeReturned())
+		s.settleCalls(replica.TakeReturned())
 		s.router.Update()
 		if replica.HasNewCalls() {
 			s.touch()

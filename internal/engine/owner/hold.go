@@ -24,6 +24,8 @@ func (o *Owner) hold(t *task, client once.ClientKey) {
 	}
 	o.holding++
 	t.heldUntil = o.env.Now.Mono + holdTime
+	// It must not keep its own predecessor from being admitted.
+	o.tasks.charge = o.tasks.charge.Minus(t.call.Charge())
 	i, _ := slices.BinarySearchFunc(held, t.attempt().Seq, func(other *task, seq uint64) int {
 		return cmp.Compare(other.attempt().Seq, seq)
 	})
@@ -36,7 +38,7 @@ func (o *Owner) unhold(t *task) {
 		return
 	}
 	o.holding--
-	t.heldUntil = 0
+	t.heldUntil, o.tasks.charge = 0, o.tasks.charge.Plus(t.call.Charge())
 	client := once.KeyOf(t.attempt().Client)
 	held := o.held[client]
 	i := slices.Index(held, t)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -22,7 +23,7 @@ import (
 
 const (
 	// maxHeldTime bounds what all shards hold for a full link, as the writes of calls that time out stay.
-	maxHeldTime = 2 * call.Patience
+	maxHeldTime = 2 * timeout.Call
 )
 
 // Env is what the owners on one goroutine share.
@@ -36,10 +37,10 @@ type Env struct {
 	Load func(shard uint32, read func(state.Reader) error, done func())
 	// Route describes an owned shard.
 	Route func(shard uint32) *api.Route
-	// Congested means that the disk is far behind, so new work is turned away.
+	// Congested means that the disk is far behind, so work that can wait should.
 	Congested bool
-	// Backlogged means that clients have lately had to wait to get in.
-	Backlogged bool
+	// Overloaded means that calls are queueing for admission.
+	Overloaded bool
 	Stats      Stats
 
 	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
@@ -116,7 +117,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 // Submit takes a call. The owner either answers it or returns it from Resign.
 func (o *Owner) Submit(c *call.Call) {
 	t := o.tasks.add(c)
-	if o.env.Limits.Reached(limit.OwnerCalls, o.tasks.open-1) || o.env.Congested || o.heldTooLong() {
+	if o.env.Limits.Reached(limit.OwnerCalls, o.tasks.open-1) || o.heldTooLong() {
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the owner has too much work in progress"))
 		return
 	}
@@ -169,6 +170,12 @@ func (o *Owner) holdsStaleRecords() bool {
 	return o.times().KeptFrom-o.applied.Times.KeptFrom >= uint64(step.Microseconds())
 }
 
+// Progress returns the charge of the calls in progress, and the work that has been served since it was last asked.
+func (o *Owner) Progress() (inProgress call.Charge, served int) {
+	served, o.tasks.served = o.tasks.served, 0
+	return o.tasks.charge, served
+}
+
 // Remembered returns the number of clients whose latest record is in memory.
 func (o *Owner) Remembered() int { return o.recent.Len() }
 
@@ -199,6 +206,9 @@ func (o *Owner) answer(t *task, answer *api.Answer) {
 
 func (o *Owner) reply(t *task, response *api.Response) {
 	if c := o.tasks.finish(t); c != nil {
+		if response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
+			o.tasks.served += c.Charge().Work
+		}
 		response.Now = o.env.Now.Cluster
 		c.Reply(response)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/owner"
@@ -97,7 +98,7 @@ func (a *attempt) total() int64 {
 
 func (r *rig) submit(request *api.Request) *attempt {
 	a := &attempt{t: r.t}
-	r.owner.Submit(&call.Call{Request: request, Replier: a, Deadline: r.now.Mono + call.Patience})
+	r.owner.Submit(&call.Call{Request: request, Replier: a, Deadline: r.now.Mono + timeout.Call})
 	return a
 }
 

@@ -36,6 +36,9 @@ func (t *task) attempt() once.Attempt { return once.AttemptOf(t.call.Request) }
 type tasks struct {
 	list []*task
 	open int
+	// charge is that of the open ones but for the held, and served the work of those that lately got a real answer.
+	charge call.Charge
+	served int
 }
 
 func (ts *tasks) add(c *call.Call) *task {
@@ -45,6 +48,7 @@ func (ts *tasks) add(c *call.Call) *task {
 	t := &task{call: c}
 	ts.list = append(ts.list, t)
 	ts.open++
+	ts.charge = ts.charge.Plus(c.Charge())
 	return t
 }
 
@@ -54,6 +58,7 @@ func (ts *tasks) finish(t *task) *call.Call {
 	if c != nil {
 		*t = task{}
 		ts.open--
+		ts.charge = ts.charge.Minus(c.Charge())
 	}
 	if ts.open == 0 {
 		// This spares add a look at tasks that have left the processor's cache.

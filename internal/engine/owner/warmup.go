@@ -20,7 +20,7 @@ type WarmUp struct {
 const (
 	// maxWarmUps bounds those that the owners on one goroutine have under way.
 	maxWarmUps = 8
-	// warmUpGap lies between them unless there is a backlog. All at once would delay a new owner's first writes.
+	// warmUpGap lies between them unless the node is overloaded. All at once would delay a new owner's first writes.
 	warmUpGap = 100 * time.Millisecond
 )
 
@@ -67,7 +67,7 @@ func (o *Owner) considerWarmUp() {
 }
 
 func (env *Env) mayWarmUp() bool {
-	return env.WarmUp.Size > 0 && env.warmUps < maxWarmUps && (env.Backlogged || env.Now.Mono >= env.nextWarmUp)
+	return env.WarmUp.Size > 0 && env.warmUps < maxWarmUps && (env.Overloaded || env.Now.Mono >= env.nextWarmUp)
 }
 
 // warm caches those of the heads that are known to be current still.

@@ -106,6 +106,6 @@ func TestWarmUpsHurryOnlyForABacklog(t *testing.T) {
 	}
 	require.Less(t, loadsOfAnOwner(), uint64(parcels/4))
 	require.EqualValues(t, parcels, loadsOfAnOwner())
-	r.env.Backlogged = true
+	r.env.Overloaded = true
 	require.Less(t, loadsOfAnOwner(), uint64(parcels/4))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -19,6 +20,8 @@ const (
 	// resendTime without a reply suggests that a packet was lost. A broken
 	// link is a surer sign, and then an overdue call waits only for the new one.
 	resendTime = 1500 * time.Millisecond
+	// maxFreeReply is the largest answer to a read that needs no room on the link.
+	maxFreeReply = 16 << 10
 )
 
 // flight is a forwarded call. Its call is nil once it has landed.
@@ -134,7 +137,7 @@ func (r *Router) pollFlights() (overdue bool) {
 // Forwarded takes a call that another node has forwarded.
 func (r *Router) Forwarded(from cluster.NodeID, id uint64, request *api.Request) {
 	v := &visitor{router: r, from: from, id: id}
-	v.call = call.Call{Request: request, Replier: v, Forwarded: true, Deadline: r.now() + call.Patience}
+	v.call = call.Call{Request: request, Replier: v, Forwarded: true, Deadline: r.now() + timeout.Call}
 	// The other node has checked it, but nothing that it sends may stop this one.
 	if refusal := request.Check(); refusal != nil || api.ShardOf(request.Key(), r.env.Map.Shards) != r.shard {
 		r.refuse(&v.call, api.Cause_NO_OWNER, "the forwarded request is not valid for this shard")
@@ -152,6 +155,12 @@ type visitor struct {
 }
 
 func (v *visitor) Reply(response *api.Response) {
+	// No window holds replies back, and a burst of large ones would crowd out the entries.
+	if v.call.Request.GetWrite() == nil && response.SizeVT() > maxFreeReply && !v.router.env.HasRoom(v.from) {
+		now := response.Now
+		response = api.Refusal(api.Cause_OVERLOADED, "the owner's link to this node is full").Response()
+		response.Tag, response.Now = v.call.Request.Tag, now
+	}
 	response.Hint = v.router.apiHint()
 	v.router.send(v.from, wire.Message{Kind: wire.Reply, ID: v.id, Response: response})
 }

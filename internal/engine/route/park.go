@@ -49,11 +49,12 @@ func (r *Router) park(c *call.Call) {
 	if write != nil && r.merge(c, p.writes[idOf(write)]) {
 		return
 	}
-	if r.env.Limits.Reached(limit.RoutedCalls, len(p.calls)) {
+	if r.env.Limits.Reached(limit.RoutedCalls, len(p.calls)) || r.env.ParkingFull {
 		r.refuse(c, api.Cause_OVERLOADED, "too many requests are waiting for the shard's owner")
 		return
 	}
 	r.env.Stats.Parks++
+	r.env.Parked += c.Charge().Work
 	p.calls, p.expiresAt = append(p.calls, c), min(p.expiresAt, c.Deadline)
 	if write != nil {
 		if p.writes == nil {
@@ -85,6 +86,9 @@ func (r *Router) merge(c, parked *call.Call) bool {
 // Return takes back calls that were handed to an owner, and routes them afresh
 // ahead of any that came later.
 func (r *Router) Return(calls []*call.Call) {
+	for _, c := range calls {
+		r.env.Parked += c.Charge().Work
+	}
 	if len(calls) > 0 {
 		r.parked.calls, r.parked.expiresAt = append(calls, r.parked.calls...), 0
 		r.release()
@@ -114,7 +118,6 @@ func (r *Router) expireParked() {
 			next = min(next, c.Deadline)
 			return false
 		}
-		r.env.OwnerlessAt = r.now()
 		r.refuse(c, api.Cause_NO_OWNER, "the shard has no owner at present")
 		return true
 	})
@@ -125,10 +128,11 @@ func (r *Router) expireParked() {
 func (r *Router) unpark(take func(*call.Call) bool) {
 	p := &r.parked
 	p.calls = slices.DeleteFunc(p.calls, func(c *call.Call) bool {
-		id := idOf(c.Request.GetWrite()) // The request is gone once take has answered it.
+		id, work := idOf(c.Request.GetWrite()), c.Charge().Work // The call is gone once take has answered it.
 		if !take(c) {
 			return false
 		}
+		r.env.Parked -= work
 		if p.writes[id] == c {
 			delete(p.writes, id)
 		}

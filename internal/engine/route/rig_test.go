@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/route"
@@ -98,7 +99,7 @@ func (rs *replies) Reply(response *api.Response) { *rs = append(*rs, response) }
 
 func (r *rig) submit(request *api.Request) *replies {
 	got := &replies{}
-	r.Submit(&call.Call{Request: request, Replier: got, Deadline: r.env.Now.Mono + call.Patience})
+	r.Submit(&call.Call{Request: request, Replier: got, Deadline: r.env.Now.Mono + timeout.Call})
 	return got
 }
 

@@ -37,8 +37,9 @@ type Env struct {
 	HasRoom func(to cluster.NodeID) bool
 	// Suspects are left for the caller: owners that an answer is overdue from.
 	Suspects []cluster.NodeID
-	// OwnerlessAt is when a call was last refused for want of any owner within reach.
-	OwnerlessAt time.Duration
+	// Parked is the work of the calls that are parked. While ParkingFull is set, no more may be.
+	Parked      int
+	ParkingFull bool
 	Stats       Stats
 }
 
@@ -112,7 +113,6 @@ func (r *Router) dispatch(c *call.Call) bool {
 		}
 		r.forward(c, owner)
 	case r.env.Peers.Isolated():
-		r.env.OwnerlessAt = r.now()
 		r.refuse(c, api.Cause_NO_OWNER, "this node is cut off from the others: try another")
 	case c.Forwarded && (known || r.Local == nil):
 		r.env.Stats.Bounces++

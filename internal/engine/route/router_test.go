@@ -6,9 +6,9 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/wire"
-	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // Node 2 has forwarded a call here, and node 3 turns out to be the owner.
@@ -38,7 +38,7 @@ func TestForwardedCallIsNeverForwardedAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			story(r, func() { r.Forwarded(2, 77, write(1, 1)) })
-			r.wait(2 * call.Patience)
+			r.wait(2 * timeout.Call)
 			r.Empty(r.forwarded(3))
 			back := r.sent(2, wire.Reply)
 			r.Len(back, 1)
@@ -166,7 +166,7 @@ func TestEveryCallIsAnsweredByItsDeadline(t *testing.T) {
 			r := newRig(t)
 			r.follow(owner, 5)
 			got := r.submit(write(1, 1))
-			r.wait(call.Patience - 25*time.Millisecond)
+			r.wait(timeout.Call - 25*time.Millisecond)
 			r.Empty(*got)
 			r.wait(25 * time.Millisecond)
 			r.Len(*got, 1)

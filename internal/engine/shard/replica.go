@@ -192,6 +192,9 @@ func (r *Replica) Owns() bool { return r.leader.ownership.owns() }
 // InDoubt reports whether the replica may still lack something that it once held.
 func (r *Replica) InDoubt() bool { return r.doubt.active }
 
+// Progress returns what the owner has in progress, and the work that it has served since it was last asked.
+func (r *Replica) Progress() (call.Charge, int) { return r.leader.ownership.owner.Progress() }
+
 // Remembered returns the number of clients that the owner holds in memory.
 func (r *Replica) Remembered() int { return r.leader.ownership.owner.Remembered() }
 

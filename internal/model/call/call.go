@@ -7,9 +7,6 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// Patience bounds how long a node keeps a call before it answers UNKNOWN.
-const Patience = 4 * time.Second
-
 // Replier takes the response to a call. Reply must not block, and may keep the
 // response. It is called from many goroutines.
 type Replier interface {
@@ -28,6 +25,8 @@ type Call struct {
 	Forwarded bool
 	// Deadline is on the node's monotonic clock.
 	Deadline time.Duration
+
+	charge Charge
 }
 
 // Reply answers the call. It takes over response.

@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
+	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -179,19 +179,19 @@ func TestCheckedStoreHidesNoDamage(t *testing.T) {
 
 func TestTheFirstScrubYieldsToClientsButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := new(Store)
-		limiter := rate.NewLimiter(hurriedBytesPerSecond, scrubBurst)
-		s.SetBacklogged(true)
-		go s.scrubbing.hurry(t.Context(), limiter)
+		const work = 10 * time.Millisecond
+		yield := func(ctx context.Context, busy time.Duration) error { return sleep.For(ctx, 9*busy) }
+		began := time.Now()
+		throttle := &throttle{ctx: t.Context(), pace: yield, calm: new(atomic.Bool), since: began}
+		for !throttle.calm.Load() {
+			time.Sleep(work)
+			require.NoError(t, throttle.read(scrubBurst))
+		}
+		require.Equal(t, 10*hurryTime, time.Since(began), "time spent yielding does not count as checking")
 
-		time.Sleep(longestYield - time.Second)
-		require.EqualValues(t, scrubBytesPerSecond, limiter.Limit())
-		time.Sleep(hurryTime)
-		require.EqualValues(t, hurriedBytesPerSecond, limiter.Limit())
-		require.False(t, s.scrubbing.calm.Load(), "time spent yielding does not count as checking")
-		time.Sleep(2 * time.Second)
-		require.EqualValues(t, scrubBytesPerSecond, limiter.Limit())
-		require.True(t, s.scrubbing.calm.Load())
+		began = time.Now()
+		require.NoError(t, throttle.read(scrubBytesPerSecond))
+		require.Equal(t, time.Second, time.Since(began))
 	})
 }
 

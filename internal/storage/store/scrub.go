@@ -6,13 +6,11 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/parcelwise/waybill/internal/base/sleep"
 )
@@ -22,21 +20,15 @@ const (
 	scrubBurst          = 256 << 10
 	scrubPause          = 24 * time.Hour
 
-	// The first scrub hurries, since the node is not ready meanwhile. A large
-	// store would take hours even so, and so the hurry has an end.
-	hurriedBytesPerSecond = 256 << 20
-	hurryTime             = 10 * time.Second
-	// longestYield bounds how long the hurry is put off for clients, who need the same disk.
-	longestYield = 20 * time.Second
-	hurryStep    = 50 * time.Millisecond
+	// The first scrub hurries, as far as Config.Pace lets it, since the node is not ready
+	// meanwhile. A large store would take hours even so, and so it does only hurryTime of work.
+	hurryTime = 10 * time.Second
 )
 
 // scrubbing is how far the scrub has got.
 type scrubbing struct {
 	// calm is set once the first scrub has ended, or has stopped hurrying.
 	calm atomic.Bool
-	// yield is set while clients are behind.
-	yield atomic.Bool
 	// unchecked is the size of the tables that the present scrub has yet to read.
 	unchecked atomic.Uint64
 }
@@ -46,47 +38,23 @@ type scrubbing struct {
 // and Stats tells how much is left.
 func (s *Store) Checked() bool { return s.scrubbing.calm.Load() && s.failure.check() == nil }
 
-// SetBacklogged says whether clients are waiting for the node, so that the first scrub should not hurry.
-func (s *Store) SetBacklogged(backlogged bool) { s.scrubbing.yield.Store(backlogged) }
-
 // keepScrubbing checks every table at once and then now and again, until ctx
 // ends. Most tables are never compacted and followers never read, so damage
 // could otherwise lie unseen until the other replicas were gone too.
 func (s *Store) keepScrubbing(ctx context.Context) {
-	limiter := rate.NewLimiter(hurriedBytesPerSecond, scrubBurst)
-	firstScrub, calmDown := context.WithCancel(ctx)
-	var hurrying sync.WaitGroup
-	hurrying.Go(func() { s.scrubbing.hurry(firstScrub, limiter) })
-	defer hurrying.Wait()
-	defer calmDown()
+	throttle := &throttle{ctx: ctx, pace: s.pace, calm: &s.scrubbing.calm, since: time.Now()}
 	for {
-		if err := s.scrub(ctx, limiter); ctx.Err() == nil {
+		if err := s.scrub(ctx, throttle); ctx.Err() == nil {
 			s.failure.report(err)
 		}
-		calmDown()
+		s.scrubbing.calm.Store(true)
 		if sleep.For(ctx, scrubPause) != nil {
 			return
 		}
 	}
 }
 
-// hurry keeps the limiter fast for hurryTime in all, or until ctx ends.
-func (s *scrubbing) hurry(ctx context.Context, limiter *rate.Limiter) {
-	var hurried, yielded time.Duration
-	for hurried < hurryTime && sleep.For(ctx, hurryStep) == nil {
-		if s.yield.Load() && yielded < longestYield {
-			yielded += hurryStep
-			limiter.SetLimit(scrubBytesPerSecond)
-		} else {
-			hurried += hurryStep
-			limiter.SetLimit(hurriedBytesPerSecond)
-		}
-	}
-	limiter.SetLimit(scrubBytesPerSecond)
-	s.calm.Store(true)
-}
-
-func (s *Store) scrub(ctx context.Context, limiter *rate.Limiter) error {
+func (s *Store) scrub(ctx context.Context, throttle *throttle) error {
 	levels, err := s.db.SSTables()
 	if err != nil {
 		return err
@@ -108,7 +76,7 @@ func (s *Store) scrub(ctx context.Context, limiter *rate.Limiter) error {
 		if err != nil {
 			return err
 		}
-		if err := s.scrubTable(ctx, throttledFile{file, ctx, limiter}); err != nil {
+		if err := s.scrubTable(ctx, throttledFile{file, throttle}); err != nil {
 			return err
 		}
 	}
@@ -129,19 +97,45 @@ func (s *Store) scrubTable(ctx context.Context, file sstable.ReadableFile) error
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
+// throttle has the scrub rest after each scrubBurst. A nil one never does.
+type throttle struct {
+	ctx  context.Context
+	pace func(context.Context, time.Duration) error
+	calm *atomic.Bool
+
+	// unpaid bytes have been read since the last rest ended.
+	unpaid  int
+	since   time.Time
+	hurried time.Duration
+}
+
+func (t *throttle) read(size int) error {
+	if t == nil {
+		return nil
+	}
+	if t.unpaid += size; t.unpaid < scrubBurst {
+		return t.ctx.Err()
+	}
+	defer func() { t.unpaid, t.since = 0, time.Now() }()
+	if t.calm.Load() {
+		return sleep.For(t.ctx, time.Second*time.Duration(t.unpaid)/scrubBytesPerSecond)
+	}
+	busy := time.Since(t.since)
+	t.hurried += busy
+	t.calm.Store(t.hurried >= hurryTime)
+	if t.pace == nil {
+		return t.ctx.Err()
+	}
+	return t.pace(t.ctx, busy)
+}
+
 type throttledFile struct {
 	vfs.File
-	ctx     context.Context
-	limiter *rate.Limiter
+	throttle *throttle
 }
 
 func (f throttledFile) ReadAt(p []byte, offset int64) (int, error) {
-	// Waiting only for a whole burst saves a timer for each block.
-	delay := f.limiter.ReserveN(time.Now(), min(len(p), scrubBurst)).Delay()
-	if delay > time.Second*scrubBurst/scrubBytesPerSecond {
-		time.Sleep(delay)
-	}
-	if err := f.ctx.Err(); err != nil {
+	if err := f.throttle.read(len(p)); err != nil {
 		return 0, err
 	}
 	return f.File.ReadAt(p, offset)

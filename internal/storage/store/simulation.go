@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-
-	"golang.org/x/time/rate"
 )
 
 // Simulation hands a store's background work to its caller, so that a run can be replayed.
@@ -55,5 +53,5 @@ func (s *Store) Tidy() (more bool, err error) { return s.tidy(context.Background
 
 // Scrub checks all of a simulated store's tables.
 func (s *Store) Scrub() error {
-	return classify(s.scrub(context.Background(), rate.NewLimiter(rate.Inf, 0)))
+	return classify(s.scrub(context.Background(), nil))
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,8 @@ type Config struct {
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
+	// Pace, if set, is told how long background work has just run, and waits until it may go on.
+	Pace func(ctx context.Context, busy time.Duration) error
 	// Simulation is nil but in the simulator.
 	Simulation *Simulation
 
@@ -52,6 +55,7 @@ type Store struct {
 
 	filterMemory int
 	simulation   *Simulation
+	pace         func(context.Context, time.Duration) error
 
 	// building is held by whoever makes an epoch. It is taken before writing.
 	building sync.Mutex
@@ -109,6 +113,7 @@ func newStore(config Config) *Store {
 		dir:          config.Dir,
 		sizes:        cmp.Or(config.sizes, &defaultSizes),
 		failure:      failure,
+		pace:         config.Pace,
 		filterMemory: int(cmp.Or(config.FilterMemory, defaultFilterMemory)),
 		frozen:       newTape(),
 		wake:         make(chan struct{}, 1),

@@ -13,8 +13,9 @@ import (
 // guaranteed, so that a lasting overload leaves no shard a replica short.
 const calmShare, overloadedShare = 0.5, 0.1
 
-// maxRest keeps work that was only held up by a stalled disk from stopping all the rest.
-const maxRest = time.Second
+// A shorter rest than minRest is not worth a timer, and is owed until later. maxRest
+// keeps work that was only held up by a stalled disk from stopping all the rest.
+const minRest, maxRest = time.Millisecond, time.Second
 
 // Budget is the one allowance for all the work that no client waits for: snapshots and the search for damage.
 type Budget struct {
@@ -32,7 +33,10 @@ func (b *Budget) Spend(ctx context.Context, busy time.Duration) error {
 	if b.Overloaded() {
 		share = overloadedShare
 	}
-	return sleep.For(ctx, b.charge(time.Now(), busy, share*float64(runtime.GOMAXPROCS(0))))
+	if rest := b.charge(time.Now(), busy, share*float64(runtime.GOMAXPROCS(0))); rest >= minRest {
+		return sleep.For(ctx, rest)
+	}
+	return ctx.Err()
 }
 
 // charge returns the rest that keeps all background work to so many cores.

@@ -113,7 +113,7 @@ func TestARevokedStreamIsAnsweredAndEnded(t *testing.T) {
 
 func TestMoreConnectionsGainAClientNothing(t *testing.T) {
 	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
-		const each = maxPerStream / 8
+		const each = maxPerClient / 8
 		held := make(chan *call.Call, connectionsPerClient*each)
 		r := start(func(c *call.Call) {
 			if c.Request.GetWrite().Client == "flood" {
@@ -136,8 +136,8 @@ func TestMoreConnectionsGainAClientNothing(t *testing.T) {
 			for p.receiveAnswer().Tag <= each {
 			}
 		}
-		require.LessOrEqual(t, len(held), maxPerStream)
-		r.eachStream(func(st *stream) { require.Equal(t, 1, st.turnSize()) })
+		require.LessOrEqual(t, len(held), maxPerClient)
+		r.eachStream(func(st *stream) { require.Equal(t, turnFrames/connectionsPerClient, st.turnSize()) })
 
 		// Hanging up frees its connections, and not its open work.
 		for _, p := range flood {

@@ -11,10 +11,10 @@ import (
 )
 
 // connectionsPerClient is few enough that one client's requests and answers
-// can't fill maxBuffered, and that each still has a frame of the client's turn.
+// can't fill the node's buffers, and that each still has a frame of the client's turn.
 const connectionsPerClient = 16
 
-// A chore is work that the gate does not hold back: a ping, a refusal, an HTTP
+// A chore is work that never comes to admission: a ping, a refusal, an HTTP
 // request. A client that asks for more than this many a second is made to wait.
 const (
 	choresPerClient = 5000
@@ -34,7 +34,7 @@ const (
 // gains nothing by opening more. Without tokens it is nil, and each connection
 // counts as a client.
 type account struct {
-	// open is its work at the gate.
+	// open is the work of its open calls.
 	open        atomic.Int64
 	chores      *rate.Limiter
 	connections atomic.Int64
@@ -109,7 +109,7 @@ func (st *stream) turnSize() int {
 	return turnFrames
 }
 
-// mine returns the open work that the gate holds against the stream.
+// mine returns the open work that counts against the stream.
 func (st *stream) mine() int64 {
 	return max(st.open.Load(), st.pass.openWork())
 }
@@ -122,8 +122,8 @@ func (p *pass) openWork() int64 {
 	return p.account.open.Load() / int64(p.grant.Clients)
 }
 
-func (a *account) countOpen(units int64) {
+func (a *account) countOpen(work int64) {
 	if a != nil {
-		a.open.Add(units)
+		a.open.Add(work)
 	}
 }

@@ -35,38 +35,16 @@ func BenchmarkStream(b *testing.B) {
 	}
 }
 
-// BenchmarkOverload offers from one to three times what the server and a costly
-// backend can take on one core. It compares holding clients back, as the gate
-// does, with a backend that refuses before the gate is ever full.
-func BenchmarkOverload(b *testing.B) {
-	for _, rate := range []int{20_000, 25_000, 30_000, 90_000} {
-		for name, refuseAt := range map[string]int{"hold": 0, "refuse": minLimit / 4} {
-			b.Run(fmt.Sprintf("%d/%s", rate, name), func(b *testing.B) {
-				measure(b, transport{}, &rounds{cost: 25 * time.Microsecond, refuseAt: refuseAt}, rate)
-			})
-		}
-	}
-}
-
 // rounds is a backend that replies in a burst every millisecond, as a node does.
 type rounds struct {
-	cost     time.Duration // CPU time for each call
-	refuseAt int           // if not 0, the length of the queue at which it refuses
-
 	mu    sync.Mutex
 	queue []*call.Call
 }
 
 func (r *rounds) submit(c *call.Call) {
 	r.mu.Lock()
-	full := r.refuseAt > 0 && len(r.queue) >= r.refuseAt
-	if !full {
-		r.queue = append(r.queue, c)
-	}
-	r.mu.Unlock()
-	if full {
-		c.Refuse(api.Cause_OVERLOADED, "this node is overloaded")
-	}
+	defer r.mu.Unlock()
+	r.queue = append(r.queue, c)
 }
 
 func (r *rounds) run(stop <-chan struct{}) {
@@ -85,8 +63,6 @@ func (r *rounds) run(stop <-chan struct{}) {
 		calls, r.queue = r.queue, calls[:0]
 		r.mu.Unlock()
 		for _, c := range calls {
-			for start := time.Now(); time.Since(start) < r.cost; {
-			}
 			reply(c, answer.Response())
 		}
 	}

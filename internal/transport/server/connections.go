@@ -69,10 +69,10 @@ func (s *Server) startStream(pass *pass, early []byte) error {
 }
 
 func (s *Server) forget(st *stream) {
-	s.farewell(st.pass.conn)
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	delete(s.streams, st)
+	s.mu.Unlock()
+	s.farewell(st.pass.conn)
 }
 
 func (s *Server) eachStream(visit func(*stream)) {

@@ -13,7 +13,7 @@ import (
 // A client that resends without pause can send ten copies for each write, and
 // the owner would search its store for every one. So once a stream has repeated
 // itself, the node remembers its writes for a moment, and answers their copies
-// at the door without even decoding them.
+// without even decoding them.
 const (
 	// copyMemory is how long after its answer a write may still have been resent, and
 	// calmTime how long a stream must go without a repeat before nothing is remembered.
@@ -22,8 +22,7 @@ const (
 	// maxOriginals bounds a stream's writes remembered, and maxCopies those that wait for one of them.
 	maxOriginals = 2048
 	maxCopies    = 128
-	// allOriginals bounds those of all streams, unless memory is short, and each takes up to originalMemory.
-	allOriginals   = 512 << 10
+	// originalMemory is what one of them may take.
 	originalMemory = 512
 )
 
@@ -69,8 +68,8 @@ type keptAnswer struct {
 	encoded []byte
 	// refusal is the same, for the metrics, unless the write was applied.
 	refusal *api.Response
-	// echo is where it last stood in a turn's echoes. Only the stream's reader uses it.
-	echo int
+	// owedAt is where it last stood among a turn's cached replies. Only the stream's reader uses it.
+	owedAt int
 }
 
 // copies has one stream's recent writes.

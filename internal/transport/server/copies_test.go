@@ -12,6 +12,8 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
+const allOriginals = 1 << 20
+
 type copiesRig struct {
 	copies
 	now         time.Time
@@ -130,22 +132,38 @@ func TestTheLastCopyTakesThePlaceOfOneThatWaits(t *testing.T) {
 	require.Equal(t, []uint64{2 + 2*maxCopies}, r.settle(o, served))
 }
 
-func swampedStream(t *testing.T) *stream {
+func overloadedStream(t *testing.T) *stream {
 	s := strictServer(t)
-	s.gate.waiting.Add(1)
-	require.Eventually(t, s.gate.swamped.Load, eventually, reviewInterval)
+	s.overloaded = func() bool { return true }
 	s.window.Store(int64(time.Minute))
 	return newStream(s, new(pass), nil, func() {}, func() {})
 }
 
-func TestASwampedNodeGivesLongerTurns(t *testing.T) {
-	st := swampedStream(t)
-	require.Equal(t, swampedTurns*turnFrames, st.beginTurn(time.Now()).left)
+func TestAnOverloadedNodeReadsNoMoreCopiesUntilItHasAnswered(t *testing.T) {
+	eachTransport(t, func(t *testing.T, via transport) {
+		calls := make(chan *call.Call, 3)
+		r := startRig(t, via, func(c *call.Call) { calls <- c })
+		r.backend.overloaded.Store(true)
+		p := r.dial(write(1, "k"), write(1, "k"), write(1, "k"))
+		open := []*call.Call{<-calls, <-calls}
+		r.await("the stream is held", func() bool {
+			p.send(write(1, "k"))
+			return r.calls.held.Load() == 1
+		})
+		p.send(write(2, "new"))
+		require.Zero(t, p.receive().Tag, "it is told that it waits")
+		require.Empty(t, calls)
+
+		for _, c := range open {
+			apply(c)
+		}
+		require.Equal(t, "new", (<-calls).Request.Key())
+	})
 }
 
 func TestOnlyAStreamThatSendsCopiesIsMadeToWaitForItsReplies(t *testing.T) {
 	const usual = time.Millisecond
-	st := swampedStream(t)
+	st := overloadedStream(t)
 	patienceAfter := func(key string, times int) time.Duration {
 		for range times {
 			st.in.filled(copy(st.room(true), api.AppendFrame(nil, rawMessage(frame(1, key)))))
@@ -154,11 +172,11 @@ func TestOnlyAStreamThatSendsCopiesIsMadeToWaitForItsReplies(t *testing.T) {
 		return st.patience(usual)
 	}
 	require.Equal(t, usual, patienceAfter("a", 1))
-	require.Equal(t, swampedPatience, patienceAfter("a", 3))
+	require.Equal(t, crudePatience, patienceAfter("a", 3))
 	require.Equal(t, usual, patienceAfter("b", 1))
 }
 
-func TestASwampedNodeHangsUpOnlyOnABacklogOfCopies(t *testing.T) {
+func TestAnOverloadedNodeHangsUpOnlyOnABacklogOfCopies(t *testing.T) {
 	// read gives the stream turns until it has read the writes, each with its copies.
 	read := func(st *stream, writes, copies int) {
 		var input []byte
@@ -175,7 +193,7 @@ func TestASwampedNodeHangsUpOnlyOnABacklogOfCopies(t *testing.T) {
 			}
 		}
 	}
-	st := swampedStream(t)
+	st := overloadedStream(t)
 	read(st, 1000, fairCopies)
 	require.False(t, st.failed.Load(), "a fair number of copies")
 	for range 10 {
@@ -186,8 +204,8 @@ func TestASwampedNodeHangsUpOnlyOnABacklogOfCopies(t *testing.T) {
 	require.True(t, st.failed.Load())
 }
 
-func TestASwampedNodeAnswersTheLastCopyOfEachWrite(t *testing.T) {
-	st := swampedStream(t)
+func TestAnOverloadedNodeAnswersTheLastCopyOfEachWrite(t *testing.T) {
+	st := overloadedStream(t)
 	totals := map[string]int64{"a": 1, "b": 2}
 	st.copies.note(frame(1, "a"), testNow, time.Minute, time.Now())
 	for key, total := range totals {
@@ -219,7 +237,6 @@ func TestEveryCopyGetsTheAnswerUnderItsOwnTag(t *testing.T) {
 			submitted.Add(1)
 			reply(c, applied.Response())
 		})
-		r.window.Store(int64(time.Minute))
 		p, tag := r.dial(), uint64(0)
 		for _, count := range []int{1, 1, 2000} {
 			owed, requests := map[uint64]bool{}, make([]*api.Request, count)

@@ -20,7 +20,7 @@ import (
 const (
 	// maxBodySize fits the largest write even if JSON escapes every byte of it.
 	maxBodySize = 2 << 20
-	// A body up to smallBodySize is not counted against maxBuffered. It fits any request but a write.
+	// A body up to smallBodySize is not counted against the node's buffers. It fits any request but a write.
 	smallBodySize = 4 << 10
 	// maxReasonSize cuts an error short that quotes the input.
 	maxReasonSize = 300
@@ -76,7 +76,7 @@ func malformed(err error) *api.Answer {
 
 var errNoMemory = errors.New("this node has no room for another large request")
 
-// countedBody counts a body against maxBuffered as it arrives, not as it is announced.
+// countedBody counts a body against the node's buffers as it arrives, not as it is announced.
 type countedBody struct {
 	server *Server
 	body   io.Reader
@@ -86,7 +86,7 @@ type countedBody struct {
 func (b *countedBody) Read(p []byte) (int, error) {
 	n, err := b.body.Read(p)
 	b.size += int64(n)
-	if b.server.buffered.Add(int64(n)) > maxBuffered && b.size > smallBodySize {
+	if b.server.buffered.Add(int64(n)) > b.server.buffered.limit && b.size > smallBodySize {
 		return n, errNoMemory
 	}
 	return n, err

@@ -1,8 +1,8 @@
 // Package server is a node's client port. It turns HTTP/JSON, gRPC and the
 // library's stream into calls for a Backend, and carries the replies back.
 //
-// All protocols check a request, take a ticket for it at the gate, and submit
-// it. The gate is what keeps an overloaded node useful: see gate.go.
+// All protocols check a request, count it against a bound on memory (quota.go),
+// and submit it. It then waits for admission at its owner, not here.
 //
 // The port:
 //
@@ -19,7 +19,7 @@
 //   - turn.go, stream.go, streamcall.go: a frame becomes a call, and its reply a frame.
 //   - pong.go tells a client which of its requests the node still has.
 //   - inbox.go, outbox.go, gather.go: the bytes on either side, and how long they wait.
-//   - copies.go, echoes.go: answering a client that sends one write again and again.
+//   - copies.go, cached.go: answering a client that sends one write again and again.
 //   - The files for Linux move many streams' bytes on one goroutine: start with
 //     poller_linux.go. Elsewhere, pump.go does that with two for each.
 package server

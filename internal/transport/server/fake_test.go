@@ -41,9 +41,10 @@ const (
 
 // fakeBackend gives every call to submit.
 type fakeBackend struct {
-	submit   func(*call.Call)
-	starting atomic.Bool
-	gather   atomic.Int64
+	submit     func(*call.Call)
+	starting   atomic.Bool
+	gather     atomic.Int64
+	overloaded atomic.Bool
 }
 
 func (b *fakeBackend) Submit(c *call.Call) { b.submit(c) }
@@ -66,7 +67,7 @@ func (b *fakeBackend) Map(bool) *api.ShardMap {
 	if b.starting.Load() {
 		return nil
 	}
-	return &api.ShardMap{Shards: testShards}
+	return &api.ShardMap{Shards: testShards, WindowMicros: 60e6}
 }
 
 func reply(c *call.Call, response *api.Response) {
@@ -135,6 +136,7 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
 	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens, HostNames: []string{"store.example"}}
 	config.Gather = func() time.Duration { return time.Duration(r.backend.gather.Load()) }
+	config.Overloaded = r.backend.overloaded.Load
 	if via.secure {
 		config.TLS, r.tls = testCertificate()
 	}
@@ -152,9 +154,9 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 		require.NoError(t, <-served)
 		r.await("connections are all forgotten", func() bool { return r.connections.Load() == 0 })
 		r.await("buffers are all given back", func() bool { return r.buffered.Load() == 0 })
-		require.Zero(t, r.gate.waiting.Load())
+		require.Zero(t, r.calls.held.Load())
 	})
-	r.await("the gate knows the shards", func() bool { return len(*r.gate.shards.Load()) == testShards })
+	r.await("the port knows the window", func() bool { return r.window.Load() > 0 })
 	return r
 }
 

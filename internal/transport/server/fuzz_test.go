@@ -82,7 +82,7 @@ func FuzzStream(f *testing.F) {
 
 		st.end()
 		require.Zero(t, s.buffered.Load())
-		require.Zero(t, s.gate.open.Load())
+		require.Zero(t, s.calls.work.Load())
 	})
 }
 

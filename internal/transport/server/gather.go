@@ -5,8 +5,8 @@ import "time"
 const (
 	// enoughBytes of replies make a packet cheap enough to go at once.
 	enoughBytes = 512
-	// swampedPatience lets the answers to a turn's copies and to its new writes share one packet.
-	swampedPatience = 100 * time.Millisecond
+	// crudePatience lets the answers to a turn's copies and to its new writes share one packet.
+	crudePatience = 100 * time.Millisecond
 )
 
 // gather is the time that a request and its reply may spend, together, waiting
@@ -32,8 +32,8 @@ func (g gather) total() time.Duration {
 // patience is how long a reply may wait for company, if others may wait for usual.
 // A client that sends no copies needs its answers to send the rest of its backlog.
 func (st *stream) patience(usual time.Duration) time.Duration {
-	if st.crude && st.server.gate.swamped.Load() {
-		return swampedPatience
+	if st.crude {
+		return crudePatience
 	}
 	return usual
 }

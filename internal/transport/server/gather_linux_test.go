@@ -32,20 +32,17 @@ func TestAReplyWaitsOnlyForCompanyAndOnlyAsAllowed(t *testing.T) {
 	require.Zero(t, p.receive().GatherMicros)
 }
 
-func TestASwampedNodeHoldsACrudeClientsReplyButNotForEver(t *testing.T) {
+func TestAnOverloadedNodeHoldsACrudeClientsReplyButNotForEver(t *testing.T) {
 	calls := make(chan *call.Call, 2)
 	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })
-	r.window.Store(int64(time.Minute))
+	r.backend.overloaded.Store(true)
 	// The node remembers writes from the first repeat on, so it takes the third for a copy.
 	p := r.dial(write(1, "k"), write(1, "k"), write(1, "k"))
 	first, second := <-calls, <-calls
-	r.gate.waiting.Add(1)
-	defer r.gate.waiting.Add(-1)
-	require.Eventually(t, r.gate.swamped.Load, eventually, reviewInterval)
 
 	began := time.Now()
 	apply(first)
 	require.EqualValues(t, 1, p.receive().Tag)
-	require.GreaterOrEqual(t, time.Since(began), swampedPatience/2)
+	require.GreaterOrEqual(t, time.Since(began), crudePatience/2)
 	apply(second)
 }

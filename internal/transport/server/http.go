@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,7 +37,6 @@ var endpoints = []endpoint{
 
 func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	s.door = &door{Server: s}
 	for _, e := range endpoints {
 		mux.HandleFunc(e.path, func(w http.ResponseWriter, r *http.Request) {
 			response := s.door.answer(w, r, e)
@@ -61,7 +59,7 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 // door leads HTTP and gRPC requests to the backend.
 type door struct {
 	*Server
-	inside atomic.Int64
+	quota *quota
 }
 
 func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.Response {
@@ -76,28 +74,26 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 	return d.lead(p, e.kind, func() (*api.Request, int, *api.Answer) { return d.read(w, r, e) })
 }
 
-// lead takes a request through the gate to the backend, and waits for the
+// lead takes a request to the backend, and waits for the
 // response. Read returns the checked request and its size, or the refusal.
 func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer)) *api.Response {
-	// The refusal comes before decoding, which is most of the cost. Streams can
-	// keep the gate busy for ever, so a quarter of the limit is HTTP's in any case.
-	inside := d.inside.Add(1)
-	defer d.inside.Add(-1)
-	if inside > d.gate.limit.Load()/4 && d.gate.busy() {
-		return d.stamp(overloaded("this node is overloaded").Response())
+	// The refusal comes before decoding, which is most of the cost.
+	if d.quota.full() {
+		return d.stamp(overloaded("this node has too many requests open").Response())
 	}
+	d.quota.add(httpWork)
+	defer d.quota.add(-httpWork)
 
-	request, size, refusal := readIfAllowed(p, k, read)
+	request, refusal := readIfAllowed(p, k, read)
+	if refusal == nil {
+		refusal = d.calls.refusal(p.openWork())
+	}
 	if refusal != nil {
 		return d.stamp(refusal.Response())
 	}
-	ticket, refusal := d.gate.enter(request, size, p.openWork())
-	if refusal != nil {
-		return d.stamp(refusal.Response())
-	}
-	p.account.countOpen(ticket.units)
-	c := &httpCall{gate: d.gate, account: p.account, ticket: ticket, reply: make(chan *api.Response, 1)}
+	c := &httpCall{quota: d.quota, account: p.account, reply: make(chan *api.Response, 1)}
 	c.call = call.Call{Request: request, Replier: c}
+	c.count(1)
 	started := time.Now()
 	defer func() { d.metrics.waited(k, time.Since(started)) }()
 	d.backend.Submit(&c.call)
@@ -115,7 +111,8 @@ func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer
 }
 
 // readIfAllowed makes a client pay for a request that leads nowhere, as no other limit would hold it back.
-func readIfAllowed(p *pass, k kind, read func() (*api.Request, int, *api.Answer)) (request *api.Request, size int, refusal *api.Answer) {
+func readIfAllowed(p *pass, k kind, read func() (*api.Request, int, *api.Answer)) (request *api.Request, refusal *api.Answer) {
+	size := 0
 	if refusal = p.forbidsKind(k); refusal == nil {
 		request, size, refusal = read()
 	}
@@ -125,23 +122,27 @@ func readIfAllowed(p *pass, k kind, read func() (*api.Request, int, *api.Answer)
 	if refusal != nil {
 		p.account.pay(invalidChores + size/bytesPerChore) // Its next request waits.
 	}
-	return request, size, refusal
+	return request, refusal
 }
 
-// httpCall keeps its ticket until the backend replies, even if the client has
+// httpCall counts as open until the backend replies, even if the client has
 // been answered: until then the backend holds the request.
 type httpCall struct {
 	call    call.Call
-	gate    *gate
+	quota   *quota
 	account *account
-	ticket  ticket
 	reply   chan *api.Response
 }
 
 func (c *httpCall) Reply(response *api.Response) {
-	c.gate.leave(c.ticket, response)
-	c.account.countOpen(-c.ticket.units)
+	c.count(-1)
 	c.reply <- response
+}
+
+func (c *httpCall) count(sign int64) {
+	work := sign * int64(c.call.Charge().Work)
+	c.quota.add(work)
+	c.account.countOpen(work)
 }
 
 // conclude gives a response the time, if it lacks that, and counts it.
@@ -183,7 +184,7 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) ready() error {
-	if s.gate.closed.Load() {
+	if s.calls.closed.Load() {
 		return errors.New("stopping")
 	}
 	return s.backend.Ready()

@@ -14,7 +14,7 @@ import (
 // HTTP/2 is served for gRPC alone. It lets one connection have many requests at
 // once, so these bounds stand in for HTTP/1.1's one at a time.
 const (
-	maxCallsPerConnection = maxPerStream / connectionsPerClient
+	maxCallsPerConnection = maxPerClient / connectionsPerClient
 	// maxHeldPerConnection bounds its large requests and answers, taken together.
 	maxHeldPerConnection = 4 << 20
 )
@@ -117,7 +117,7 @@ type room struct {
 func (m *room) take(size int) bool {
 	m.size += int64(size)
 	inNode, inConnection := m.server.buffered.Add(int64(size)), m.shared.held.Add(int64(size))
-	return m.size <= smallBodySize || inNode <= maxBuffered && inConnection <= maxHeldPerConnection
+	return m.size <= smallBodySize || inNode <= m.server.buffered.limit && inConnection <= maxHeldPerConnection
 }
 
 func (m *room) release() {

@@ -188,7 +188,7 @@ func TestStuckBackendMeansUnknown(t *testing.T) {
 	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })
 	require.Equal(t, api.Cause_TIMED_OUT, r.fetch("/v1/write", goodWrite).answer(t).Cause)
 
-	require.EqualValues(t, 1, r.gate.open.Load(), "the backend still holds the request")
+	require.EqualValues(t, 1, r.calls.work.Load(), "the backend still holds the request")
 	apply(<-calls)
-	require.Zero(t, r.gate.open.Load())
+	require.Zero(t, r.calls.work.Load())
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// An inbox up to freeInboxSize is not counted against maxBuffered.
+	// An inbox up to freeInboxSize is not counted against the node's limit.
 	minInboxSize  = 1 << 10
 	freeInboxSize = 4 << 10
 	bulkInboxSize = 32 << 10
@@ -16,8 +16,8 @@ const (
 
 // inbox holds the bytes that were read from a stream and not yet handled.
 type inbox struct {
-	buffered *atomic.Int64 // the node's count
-	counted  atomic.Int64  // this inbox's part of it
+	buffered *buffers     // the node's count
+	counted  atomic.Int64 // this inbox's part of it
 	buf      []byte
 	// pending is the end of buf that is still to be handled.
 	pending []byte
@@ -26,7 +26,7 @@ type inbox struct {
 }
 
 // start takes the bytes that came behind the upgrade.
-func (in *inbox) start(buffered *atomic.Int64, early []byte) {
+func (in *inbox) start(buffered *buffers, early []byte) {
 	in.buffered = buffered
 	in.buf = append(make([]byte, 0, max(len(early), minInboxSize)), early...)
 	in.pending = in.buf
@@ -49,7 +49,7 @@ func (in *inbox) room(bulk bool) ([]byte, error) {
 	switch {
 	case len(in.pending) > size/2, in.wasFilled && size < freeInboxSize:
 		size *= 2
-	case bulk && in.wasFilled && len(in.pending) > 0 && in.buffered.Load() < maxBuffered/2:
+	case bulk && in.wasFilled && len(in.pending) > 0 && in.buffered.Load() < in.buffered.limit/2:
 		size = max(size, bulkInboxSize)
 	case len(in.pending) == 0:
 		size = min(size, freeInboxSize)
@@ -86,7 +86,7 @@ func (in *inbox) count(size int) bool {
 		size = 0
 	}
 	total := in.buffered.Add(int64(size) - in.counted.Swap(int64(size)))
-	return size == 0 || total <= maxBuffered
+	return size == 0 || total <= in.buffered.limit
 }
 
 func (in *inbox) close() {

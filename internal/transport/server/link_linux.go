@@ -27,8 +27,7 @@ type link struct {
 
 	unread  bool // conn may have input, which TLS can hold when the socket has none
 	queued  bool
-	lap     int64 // of its next turn
-	sending int   // bytes of the outbox that were written, but are partly in socket.rest
+	sending int // bytes of the outbox that were written, but are partly in socket.rest
 	closed  bool
 	doomed  atomic.Bool // it was told to hang up
 	resting atomic.Bool // its client has asked for too many chores
@@ -41,7 +40,7 @@ func newLink(p *poller, pass *pass, socket *socket, early []byte) *link {
 		l.doomed.Store(true)
 		wake()
 	})
-	l.owed, l.replies = &p.owed, &p.replies
+	l.quota, l.replies = p.quota, &p.replies
 	return l
 }
 

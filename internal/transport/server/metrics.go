@@ -76,10 +76,9 @@ func newMetrics(registry *prometheus.Registry, s *Server) *metrics {
 
 	gauge("client_connections", "Open connections from clients.", s.connections.Load)
 	gauge("client_buffered_bytes", "Bytes held in large requests and unsent answers.", s.buffered.Load)
-	gauge("client_streams_held", "Streams that are not being read because the node is overloaded.", s.gate.waiting.Load)
-	gauge("client_work_open", "Requests that await an answer. Each KiB of a request counts as one more.", s.gate.open.Load)
-	gauge("client_work_pressure", "The open work that is not for a stalled or hot shard.", s.gate.pressure)
-	gauge("client_work_limit", "The pressure at which clients are held back.", s.gate.limit.Load)
+	gauge("client_streams_held", "Streams that are not being read, as too many requests are open or they send copies.", s.calls.held.Load)
+	gauge("client_work_open", "Requests that await an answer. Each KiB of a request counts as one more.", s.calls.work.Load)
+	gauge("client_work_limit", "The open work that there is memory for.", func() int64 { return s.calls.capacity })
 
 	m := &metrics{
 		causes: counters("refusals_total", "Answers other than APPLIED, by cause.", "cause"),

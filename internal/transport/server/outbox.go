@@ -11,7 +11,7 @@ const (
 	// With more than backlogSize bytes unsent, a stream is not read. So only
 	// the requests that are already open can add to them.
 	backlogSize = 256 << 10
-	// With more than maxUnsent, or with the node at maxBuffered, an outbox takes only small responses.
+	// With more than maxUnsent, or with the node at its limit, an outbox takes only small responses.
 	maxUnsent         = 4 << 20
 	smallResponseSize = 256
 	// keptBufferSize bounds each of the two buffers that an idle outbox keeps.
@@ -24,9 +24,9 @@ const (
 type outbox struct {
 	// wake tells the writer that the outbox is no longer empty. It must not block.
 	wake     func()
-	buffered *atomic.Int64 // the node's count
-	unsent   atomic.Int64  // frames, and whatever the writer has taken and not yet sent
-	sent     atomic.Int64  // bytes, ever
+	buffered *buffers     // the node's count
+	unsent   atomic.Int64 // frames, and whatever the writer has taken and not yet sent
+	sent     atomic.Int64 // bytes, ever
 
 	mu     sync.Mutex
 	frames []byte
@@ -40,7 +40,7 @@ type outbox struct {
 
 // add queues response, unless it is large and there is no room. It never waits for I/O.
 func (o *outbox) add(response *api.Response) (fits bool) {
-	if (o.unsent.Load() > maxUnsent || o.buffered.Load() > maxBuffered) && response.SizeVT() > smallResponseSize {
+	if (o.unsent.Load() > maxUnsent || o.buffered.Load() > o.buffered.limit) && response.SizeVT() > smallResponseSize {
 		return false
 	}
 	o.extend(func(frames []byte) []byte { return api.AppendFrame(frames, response) })

@@ -26,7 +26,6 @@ const (
 type pollers struct {
 	all  []*poller
 	next atomic.Uint32
-	lap  atomic.Int64 // the latest in which a turn was taken: see turns_linux.go
 }
 
 // start runs as many pollers as it could make, also after an error.
@@ -41,7 +40,7 @@ func (ps *pollers) start(s *Server) error {
 		if err != nil {
 			return err
 		}
-		ps.all = append(ps.all, &poller{server: s, epoll: epoll, links: map[int32]*link{}})
+		ps.all = append(ps.all, &poller{server: s, quota: s.calls.newQuota(), epoll: epoll, links: map[int32]*link{}})
 	}
 	return nil
 }
@@ -74,13 +73,12 @@ type poller struct {
 
 	replies replies
 
-	// owed counts the work that the backend has yet to reply to.
-	owed atomic.Int64
-	// stuckLap is the lap of the link that found the gate full in the last pass, or 0.
-	stuckLap atomic.Int64
+	// quota counts the work that the backend has yet to reply to.
+	quota *quota
 
 	links     map[int32]*link
 	queue     []*link // with input, in the order of their turns
+	held      int     // how many at its front are marked as held
 	gathering []*link // with replies that wait for more
 	spare     []*link
 }
@@ -108,12 +106,7 @@ func (p *poller) wake(l *link) {
 
 func (p *poller) run() {
 	defer p.stop()
-	for {
-		select {
-		case <-p.server.stopped:
-			return
-		default:
-		}
+	for !p.server.hasStopped() {
 		started := time.Now()
 		p.replies.finish()
 		events := p.epoll.poll()
@@ -121,7 +114,7 @@ func (p *poller) run() {
 		waiting := p.giveTurns(started)
 		p.replies.finish()
 		// This comes first: a reply wakes its link before it ceases to be owed.
-		owed := p.owed.Load()
+		owed := p.quota.work.Load()
 		p.sendReplies(started)
 
 		switch {
@@ -151,6 +144,44 @@ func (p *poller) note(events []unix.EpollEvent) {
 		}
 		p.enqueue(l)
 	}
+}
+
+func (p *poller) enqueue(l *link) {
+	switch {
+	case l.queued:
+	case !l.wantsTurn():
+		l.hold(false)
+	case l.awaitsAnswers():
+		l.hold(true) // Its last answer brings it back.
+	default:
+		l.queued, p.queue = true, append(p.queue, l)
+	}
+}
+
+// giveTurns gives each link in the queue one turn, and reports whether some have to wait.
+func (p *poller) giveTurns(now time.Time) (waiting bool) {
+	done := 0
+	for _, l := range p.queue {
+		if waiting = p.quota.full(); waiting {
+			break
+		}
+		l.queued = false
+		l.hold(false)
+		l.receive(now)
+		p.enqueue(l)
+		done++
+	}
+	p.queue = slices.Delete(p.queue, 0, done)
+
+	// Those that are held already are at the front.
+	for i := len(p.queue) - 1; waiting && i >= p.held-done && i >= 0; i-- {
+		p.queue[i].hold(!p.queue[i].closed)
+	}
+	p.held = 0
+	if waiting {
+		p.held = len(p.queue)
+	}
+	return waiting
 }
 
 func (p *poller) welcome() {

@@ -32,3 +32,10 @@ func TestAStreamThatEndsInThePassThatItJoinedIsClosedOnce(t *testing.T) {
 	require.True(t, l.closed)
 	require.NotPanics(t, p.stop)
 }
+
+func (ps *pollers) quotas() (quotas []*quota) {
+	for _, p := range ps.all {
+		quotas = append(quotas, p.quota)
+	}
+	return quotas
+}

@@ -79,25 +79,30 @@ func (p *pump) step() bool {
 		case <-p.writeDone:
 			return false
 		}
-	case p.server.gate.busy():
+	case p.awaitsAnswers():
+		p.hold(true)
+		time.Sleep(time.Millisecond)
+		return !p.server.hasStopped()
+	case p.quota.full() || len(p.server.firstPump) > 0:
 		p.queueForTurn()
 	default:
+		p.hold(false)
 		p.takeTurn(time.Now())
 	}
 	return true
 }
 
 // queueForTurn relies on a channel serving its senders in order. Only the first
-// in the queue watches the gate.
+// in the queue watches the quota.
 func (p *pump) queueForTurn() {
 	p.hold(true)
-	p.server.turn <- struct{}{}
-	for p.server.gate.full() {
+	p.server.firstPump <- struct{}{}
+	for p.quota.full() {
 		time.Sleep(time.Millisecond)
 	}
 	p.takeTurn(time.Now())
 	p.hold(false)
-	<-p.server.turn
+	<-p.server.firstPump
 }
 
 func (p *pump) runWriter() {

@@ -82,7 +82,7 @@ func addMethod[In, Out any, P message[In]](service *rpcService, name string, k k
 			return unwrap(s.conclude(kindOther, s.stamp(call.refusal.Response())))
 		}
 		response := s.door.lead(call.pass, k, func() (*api.Request, int, *api.Answer) {
-			defer call.room.release() // The gate counts it from here on.
+			defer call.room.release() // The quota counts it from here on.
 			data, refusal := call.receive(stream)
 			if refusal != nil {
 				return nil, int(call.room.size), refusal

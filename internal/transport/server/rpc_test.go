@@ -145,7 +145,7 @@ func TestRPCCountsAgainstTheClientsOpenWork(t *testing.T) {
 			callers.Go(func() { refused <- p.write(r.bearing(), large).Cause })
 			r.await("the call is held or refused", func() bool { return len(held)+len(refused) > sent })
 		}
-		require.LessOrEqual(t, (len(held)-1)*kib, maxPerStream)
+		require.LessOrEqual(t, (len(held)-1)*kib, maxPerClient)
 		require.Equal(t, api.Cause_OVERLOADED, <-refused)
 		for len(held) > 0 {
 			apply(<-held)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/lobby"
 )
@@ -24,7 +25,7 @@ import (
 // Backend is the node behind the port. Its methods are called from many goroutines, and none may block.
 type Backend interface {
 	// Submit takes a checked request that has a key. The call gets exactly one
-	// reply, within about call.Patience unless the node is stuck or stopping.
+	// reply, within about timeout.Call unless the node is stuck or stopping.
 	// The backend sets the response's Now, Tag and Hint.
 	Submit(*call.Call)
 	// Now returns cluster time, or 0 while that is unknown.
@@ -40,9 +41,9 @@ type Config struct {
 	Backend Backend
 	// Gather says how long a request and its reply may wait in all to share packets: see gather.go.
 	Gather func() time.Duration
-	// Strained, if set, reports whether the node is short of processors: see gate.review.
-	Strained func() bool
-	Logger   *slog.Logger
+	// Overloaded, if set, reports whether calls are queueing for admission. Copies then get less: see turn.go.
+	Overloaded func() bool
+	Logger     *slog.Logger
 	// Registry is shown at /metrics. The server adds its own figures and those of the process.
 	Registry *prometheus.Registry
 	// Extra serves /v1/admin/ and /debug/.
@@ -54,33 +55,37 @@ type Config struct {
 	Tokens *token.Checker
 	// HostNames are the node's own. Without Tokens, HTTP/JSON is refused under another public name: see package origin.
 	HostNames []string
-	// WaitingMemory, if set, bounds the bytes of the calls that wait for stalled or hot shards.
-	// It bounds those of the writes that are remembered for their copies too.
-	WaitingMemory int64
+	// CallMemory bounds the bytes of open calls. Half as many may be held for large requests
+	// and unsent answers, and half as many for the writes that are remembered for their copies.
+	CallMemory int64
 }
 
 const (
 	// answerTimeout is how long the server waits for a backend that does not keep its word.
-	answerTimeout = call.Patience + 500*time.Millisecond
+	answerTimeout = timeout.Call + 500*time.Millisecond
 	// clientTimeout is how long a client may leave answers unread, or a large frame unfinished.
 	clientTimeout = 10 * time.Second
-	// maxBuffered bounds the bytes held for all clients together, in large
-	// requests that are still arriving and in answers that are not yet sent.
-	maxBuffered = 128 << 20
 )
+
+// buffers counts the bytes held for all clients together, in large
+// requests that are still arriving and in answers that are not yet sent.
+type buffers struct {
+	atomic.Int64
+	limit int64
+}
 
 // Server serves clients on any number of listeners.
 type Server struct {
-	backend  Backend
-	gather   gather
-	metrics  *metrics
-	gate     *gate
-	strained func() bool
-	door     *door
-	rpc      *rpcService
-	http     *http.Server
-	tls      *tls.Config
-	pollers  pollers
+	backend    Backend
+	gather     gather
+	metrics    *metrics
+	calls      openCalls
+	overloaded func() bool
+	door       *door
+	rpc        *rpcService
+	http       *http.Server
+	tls        *tls.Config
+	pollers    pollers
 
 	tokens    *token.Checker
 	hostNames []string
@@ -92,11 +97,12 @@ type Server struct {
 
 	connections    atomic.Int64
 	maxConnections int64
-	buffered       atomic.Int64
+	buffered       buffers
 	// vacancies is how many more writes the streams may remember: see copies.go.
 	vacancies atomic.Int64
-	// turn is held by the pump whose turn it is. The others queue for it.
-	turn chan struct{}
+	// pumps is their common quota. While it is full, they queue for firstPump.
+	pumps     *quota
+	firstPump chan struct{}
 
 	mu       sync.Mutex
 	streams  map[*stream]struct{} // nil once the server has stopped
@@ -109,22 +115,23 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:        config.Backend,
 		gather:         config.Gather,
-		strained:       config.Strained,
-		gate:           newGate(),
+		overloaded:     config.Overloaded,
 		tls:            withProtocols(config.TLS),
 		tokens:         config.Tokens,
 		hostNames:      config.HostNames,
 		accounts:       accounts{byName: map[string]*account{}},
 		maxConnections: connectionLimit(),
-		turn:           make(chan struct{}, 1),
+		firstPump:      make(chan struct{}, 1),
 		streams:        map[*stream]struct{}{},
 		stopped:        make(chan struct{}),
 	}
-	s.vacancies.Store(allOriginals)
-	if config.WaitingMemory > 0 {
-		s.vacancies.Store(min(config.WaitingMemory/originalMemory, allOriginals))
-		s.gate.roomAside = min(config.WaitingMemory/unitMemory, maxAside)
+	if s.overloaded == nil {
+		s.overloaded = func() bool { return false }
 	}
+	memory := cmp.Or(config.CallMemory, defaultCallMemory)
+	s.calls.capacity, s.buffered.limit = int64(call.Capacity(memory)), memory/2
+	s.vacancies.Store(memory / 2 / originalMemory)
+	s.pumps, s.door = s.calls.newQuota(), &door{Server: s, quota: s.calls.newQuota()}
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	registry := cmp.Or(config.Registry, prometheus.NewRegistry())
 	s.metrics = newMetrics(registry, s)
@@ -169,9 +176,9 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 // Shutdown refuses new requests, gives those in flight until ctx ends to be
-// answered, and closes every connection. It never takes much over call.Patience.
+// answered, and closes every connection. It never takes much over timeout.Call.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.gate.close()
+	s.calls.closed.Store(true)
 	patient, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	// Neither failure matters: a broken connection means UNKNOWN, which is true.
@@ -194,22 +201,24 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return ctx.Err()
 }
 
+func (s *Server) hasStopped() bool {
+	select {
+	case <-s.stopped:
+		return true
+	default:
+		return false
+	}
+}
+
 // keepHouse does the periodic work, so that no request or connection needs a timer for it.
 func (s *Server) keepHouse() {
-	review, watch := time.NewTicker(reviewInterval), time.NewTicker(watchInterval)
-	defer review.Stop()
+	watch := time.NewTicker(watchInterval)
 	defer watch.Stop()
-	for knowsShards := false; ; {
-		if !knowsShards {
-			if m := s.backend.Map(false); m.GetShards() > 0 {
-				s.gate.setShards(int(m.Shards))
-				s.window.Store(int64(time.Duration(m.WindowMicros) * time.Microsecond))
-				knowsShards = true
-			}
+	for {
+		if s.window.Load() == 0 {
+			s.window.Store(int64(time.Duration(s.backend.Map(false).GetWindowMicros()) * time.Microsecond))
 		}
 		select {
-		case <-review.C:
-			s.gate.review(s.strained != nil && s.strained())
 		case now := <-watch.C:
 			s.eachStream(func(st *stream) { st.watch(now) })
 			s.accounts.sweep()

@@ -19,15 +19,15 @@ type stream struct {
 	hangUp  func()                     // ends the connection, from any goroutine
 	in      inbox
 	out     outbox
-	open    atomic.Int64  // its work at the gate
-	owed    *atomic.Int64 // if set, the sum of open over all streams of a poller
-	replies *replies      // its poller's, if it has one
-	held    atomic.Bool   // it has requests, and waits for a turn
-	behind  atomic.Bool   // its last turn left input
-	failed  atomic.Bool   // it takes no more input
+	open    atomic.Int64 // the work of its open calls
+	quota   *quota       // its reader's
+	replies *replies     // its poller's, if it has one
+	held    atomic.Bool  // it has requests, and is not being read
+	behind  atomic.Bool  // its last turn left input
+	failed  atomic.Bool  // it takes no more input
 	turns   atomic.Int64
 	excess  int  // copies beyond fairCopies, since it was last read to its end
-	crude   bool // its last turn met copies
+	crude   bool // its last turn met copies, on an overloaded node
 	chores  int  // not yet paid for
 	seen    sighting
 	copies  copies
@@ -35,7 +35,7 @@ type stream struct {
 }
 
 func newStream(server *Server, pass *pass, early []byte, wake, hangUp func()) *stream {
-	st := &stream{server: server, pass: pass, hangUp: hangUp}
+	st := &stream{server: server, pass: pass, quota: server.pumps, hangUp: hangUp}
 	st.in.start(&server.buffered, early)
 	st.copies.vacancies = &server.vacancies
 	st.out.buffered, st.out.wake = &server.buffered, wake
@@ -71,7 +71,7 @@ func (st *stream) fail(reason string, notice *api.Answer) {
 
 func (st *stream) handle(message []byte, now time.Time) {
 	c := spareCalls.Get().(*streamCall)
-	if !st.admit(c, message, now) {
+	if !st.prepare(c, message, now) {
 		st.chores += len(message) / bytesPerChore
 		c.recycle()
 		return
@@ -79,8 +79,8 @@ func (st *stream) handle(message []byte, now time.Time) {
 	st.server.backend.Submit(&c.call)
 }
 
-// admit makes c the call for message, or else answers it and returns false.
-func (st *stream) admit(c *streamCall, message []byte, now time.Time) bool {
+// prepare makes c the call for message, or else answers it and returns false.
+func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 	server := st.server
 	request, err := c.decoder.Decode(message)
 	if err != nil {
@@ -98,19 +98,18 @@ func (st *stream) admit(c *streamCall, message []byte, now time.Time) bool {
 		st.chores += mapChores
 		st.sendMap(request, body.Map.GetOwners())
 	default:
-		ticket, refusal := server.gate.enter(request, len(message), st.mine())
-		if refusal != nil {
+		if refusal := server.calls.refusal(st.mine()); refusal != nil {
 			st.refuse(request, refusal)
 			return false
 		}
-		st.countOpen(ticket.units)
 		st.calls.add(c, request.Tag)
 		c.stream, c.replies = st, st.replies
-		c.started, c.ticket, c.kind = now, ticket, kindOf(request)
+		c.started, c.kind = now, kindOf(request)
 		if write := request.GetWrite(); write != nil {
 			c.original = st.copies.note(message, write.Seq, time.Duration(server.window.Load()), now)
 		}
 		c.call = call.Call{Request: request, Replier: c}
+		st.countOpen(int64(c.call.Charge().Work))
 		return true
 	}
 	return false
@@ -125,12 +124,10 @@ func (st *stream) sendMap(request *api.Request, owners bool) {
 	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))
 }
 
-func (st *stream) countOpen(units int64) {
-	st.open.Add(units)
-	if st.owed != nil {
-		st.owed.Add(units)
-	}
-	st.pass.account.countOpen(units)
+func (st *stream) countOpen(work int64) {
+	st.open.Add(work)
+	st.quota.add(work)
+	st.pass.account.countOpen(work)
 }
 
 func (st *stream) refuse(request *api.Request, refusal *api.Answer) {
@@ -154,15 +151,15 @@ func (st *stream) send(response *api.Response) {
 	}
 }
 
-// hold marks the stream as waiting for a turn, or as no longer waiting.
+// hold marks the stream as left unread, or as read again.
 func (st *stream) hold(held bool) {
 	if st.held.Swap(held) == held {
 		return
 	}
 	if held {
-		st.server.gate.waiting.Add(1)
+		st.server.calls.held.Add(1)
 	} else {
-		st.server.gate.waiting.Add(-1)
+		st.server.calls.held.Add(-1)
 	}
 }
 

@@ -183,8 +183,8 @@ func TestUnfinishedFrameGivesBackItsMemory(t *testing.T) {
 
 func TestOnlyLargeRequestsAreRefusedForMemory(t *testing.T) {
 	r := startRig(t, transport{}, apply)
-	r.buffered.Add(maxBuffered)
-	defer r.buffered.Add(-maxBuffered)
+	r.buffered.Add(r.buffered.limit)
+	defer r.buffered.Add(-r.buffered.limit)
 
 	require.Equal(t, api.Outcome_APPLIED, r.dial(write(1, "k")).receive().GetAnswer().GetOutcome())
 	require.Equal(t, api.Outcome_APPLIED, r.fetch("/v1/write", goodWrite).answer(t).Outcome)
@@ -205,7 +205,7 @@ func TestShutdownAnswersWhatIsOpen(t *testing.T) {
 
 		stopped := make(chan error)
 		go func() { stopped <- r.Shutdown(context.Background()) }()
-		r.await("the gate closes", r.gate.closed.Load)
+		r.await("the port closes", r.calls.closed.Load)
 		p.send(write(2, "k"))
 		require.Equal(t, api.Cause_NOT_SERVING, p.receive().GetAnswer().GetCause())
 
@@ -237,7 +237,7 @@ func TestClientsThatLeaveAreForgotten(t *testing.T) {
 		}
 		next.send(ping(2))
 		require.EqualValues(t, 2, next.receive().Tag)
-		r.await("their tickets are given back", func() bool { return r.gate.open.Load() == 0 })
+		r.await("they no longer count as open", func() bool { return r.calls.work.Load() == 0 })
 	})
 }
 

@@ -17,7 +17,6 @@ type streamCall struct {
 	replies  *replies // nil without a poller
 	response *api.Response
 	stream   *stream
-	ticket   ticket
 	started  time.Time
 	kind     kind
 	tag      uint64
@@ -30,7 +29,9 @@ type streamCall struct {
 // Reply runs in the node's round, so it leaves all that it can to the stream's poller.
 func (c *streamCall) Reply(response *api.Response) {
 	c.response = response
-	if c.replies == nil || !c.replies.add(c) {
+	// A large response goes straight to the outbox, which has a bound on bytes.
+	large := c.kind == kindRead && response.SizeVT() > keptBufferSize
+	if large || c.replies == nil || !c.replies.add(c) {
 		c.finish(time.Now())
 	}
 }
@@ -38,7 +39,6 @@ func (c *streamCall) Reply(response *api.Response) {
 // finish encodes the response and counts it.
 func (c *streamCall) finish(now time.Time) {
 	st, server, response := c.stream, c.stream.server, c.response
-	server.gate.leave(c.ticket, response)
 	server.metrics.answered(c.kind, response)
 	server.metrics.waited(c.kind, now.Sub(c.started))
 	st.send(response)
@@ -50,7 +50,7 @@ func (c *streamCall) finish(now time.Time) {
 			st.send(response)
 		}
 	}
-	st.countOpen(-c.ticket.units)
+	st.countOpen(-int64(c.call.Charge().Work))
 	c.recycle()
 }
 
@@ -60,7 +60,7 @@ func (c *streamCall) recycle() {
 }
 
 // replies holds answered calls until a poller finishes them. It has their
-// streams in its cache, and its passes do not hold up a round. The gate bounds them.
+// streams in its cache, and its passes do not hold up a round. Its quota bounds them.
 type replies struct {
 	mu     sync.Mutex
 	calls  []*streamCall

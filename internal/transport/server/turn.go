@@ -8,43 +8,40 @@ import (
 )
 
 const (
-	// turnFrames is how many requests a stream may submit before it looks at the
-	// gate again. Under overload streams take turns, so each gets the same.
-	turnFrames = 16
-	// swampedTurns make one turn on a swamped node, as a turn has a cost of its own.
-	swampedTurns = 4
+	// turnFrames is how many requests a stream may submit before the next has its turn.
+	turnFrames = 64
 
-	// The longer a crude client waits, the more copies lie between its writes, and the
-	// longer it takes to get to them. So a swamped node hangs up once it has read
-	// maxExcess more than fairCopies for each request without catching up. That
-	// discards the rest unread, and the client sends each write once more.
+	// A crude client resends on a timer, so the longer its writes wait, the more copies it sends. An overloaded
+	// node reads no more of those while it has calls to answer, and hangs up once it has read maxExcess more than
+	// fairCopies for each request without catching up. That discards the rest, and the client sends each write once more.
 	fairCopies = 16
 	maxExcess  = 512
 )
 
 // turn is a stream's chance to submit some requests. Copies among them don't count.
 type turn struct {
-	stream *stream
-	now    time.Time
-	left   int
-	bytes  int // handled so far
-	echoes echoes
+	stream     *stream
+	now        time.Time
+	left       int
+	bytes      int // handled so far
+	overloaded bool
+	cached     cachedReplies
 }
 
 func (st *stream) beginTurn(now time.Time) turn {
-	size, swamped := st.turnSize(), st.server.gate.swamped.Load()
-	if swamped {
-		size *= swampedTurns
-	}
+	overloaded := st.server.overloaded()
 	st.crude = false
-	return turn{stream: st, now: now, left: size, echoes: echoes{stream: st, lastOnly: swamped}}
+	return turn{stream: st, now: now, left: st.turnSize(), overloaded: overloaded, cached: cachedReplies{stream: st, lastOnly: overloaded}}
 }
+
+// awaitsAnswers reports whether the stream is to be left unread until its open calls are answered.
+func (st *stream) awaitsAnswers() bool { return st.crude && st.open.Load() > 0 }
 
 // take handles the whole frames in the inbox, as far as the turn goes.
 func (t *turn) take() {
 	st := t.stream
 	st.turns.Add(1)
-	t.echoes.now = 0 // A request must not be judged by a time from before it was read.
+	t.cached.now = 0 // A request must not be judged by a time from before it was read.
 	for t.left > 0 {
 		message, size, err := api.CutFrame(st.in.pending)
 		if err != nil {
@@ -55,9 +52,9 @@ func (t *turn) take() {
 		if size > len(st.in.pending) {
 			return
 		}
-		if t.echoes.answer(message, t.now) {
+		if t.cached.answer(message, t.now) {
 			st.excess++
-			st.crude = true
+			st.crude = t.overloaded
 		} else {
 			st.handle(message, t.now)
 			st.excess = max(0, st.excess-fairCopies)
@@ -73,14 +70,14 @@ func (t *turn) take() {
 
 func (t *turn) end() {
 	st := t.stream
-	t.echoes.flush()
+	t.cached.flush()
 	// A client that may have filled the kernel's buffer has more in its own. Small packets fill it early.
 	behind := st.in.ready() || st.in.wasFilled || t.bytes > receiveBuffer/4
 	st.behind.Store(behind)
 	switch {
-	case !st.server.gate.swamped.Load() || !behind:
+	case !t.overloaded || !behind:
 		st.excess = 0
-	case st.excess > maxExcess && !st.failed.Load():
+	case st.excess > maxExcess && st.open.Load() == 0 && !st.failed.Load():
 		st.fail(droppedFlooding, overloaded("this connection is full of copies, and ends here"))
 	}
 }

@@ -83,12 +83,41 @@ func TestANodeStartsAmongPeersThatAllAnswerLate(t *testing.T) {
 	})
 }
 
-func TestBackloggedNodeSendsTheSnapshotsThatClientsWaitFor(t *testing.T) {
-	shape := manyShards(200)
-	shape.pace, shape.checkpointSize, shape.retainedLog = backloggedPace, 4096, 0
+// overloadable is a cluster whose nodes admit 50 calls a second.
+func overloadable(shards int) shape {
+	shape := manyShards(shards)
+	shape.pace, shape.limits[limit.RoundWork] = 20*time.Millisecond, 1
+	return shape
+}
+
+// overload asks a node for more reads of its own shards than it admits, until the returned function is called.
+func (s script) overload(m *machine) (stop func()) {
+	stopped := false
+	var ask func()
+	ask = func() {
+		owned := func(key string) bool {
+			replica := m.process.core.Replica(api.ShardOf(key, s.shape.shards))
+			return replica != nil && replica.Owns()
+		}
+		if i := slices.IndexFunc(s.keys, owned); i >= 0 {
+			s.submit(m, recordRequest(s.keys[i]), nil, nil)
+		}
+		if !stopped {
+			s.after(5*time.Millisecond, ask)
+		}
+	}
+	ask()
+	return func() { stopped = true }
+}
+
+func TestOverloadedNodeSendsTheSnapshotsThatClientsWaitFor(t *testing.T) {
+	shape := overloadable(200)
+	shape.checkpointSize, shape.retainedLog = 4096, 0
 	afterOutage(t, shape, 4, func(s script, witness, laggard *machine) {
+		defer s.overload(witness)()
 		// One at a time would take over 10 s.
 		s.Less(s.timeToCatchUp(laggard), 5*time.Second)
+		s.True(witness.process.core.Pressure().Overloaded)
 		s.Greater(witness.process.core.Stats().SnapshotsSent, uint64(shape.shards/2))
 	})
 }
@@ -124,32 +153,14 @@ func (s script) refillsTogether() (together bool) {
 	return together
 }
 
-func TestBackloggedNodeRefillsAnEmptyDiskOneShardAtATime(t *testing.T) {
-	shape := manyShards(30)
-	shape.pace = backloggedPace
-	tellOn(t, shape, func(s script) {
-		s.runFor(15 * time.Second)
-		s.False(s.refillsTogether())
-	})
-}
-
-func TestRefillingIsSlowOnlyJustAfterAnOutage(t *testing.T) {
-	shape := manyShards(30)
-	shape.pace = backloggedPace / 2
-	tellOn(t, shape, func(s script) {
-		s.False(s.refillsTogether(), "the senders have just started")
-		s.runFor(15 * time.Second)
+func TestOnlyAnOverloadedNodeRefillsAnEmptyDiskOneShardAtATime(t *testing.T) {
+	tellOn(t, overloadable(30), func(s script) {
 		s.True(s.refillsTogether())
+		s.runFor(15 * time.Second)
 
-		survivor, first, second := s.cast()
-		first.stop(killed)
-		second.stop(killed)
-		s.runFor(3 * time.Second)
-		wr := s.stamped(survivor)
-		s.ask(survivor, wr.copy(), wr)
-		first.start()
-		second.start()
-		s.rest()
-		s.False(s.refillsTogether(), "a call has found no owner")
+		sender, _, _ := s.cast()
+		defer s.overload(sender)()
+		s.until("the sender is overloaded", func() bool { return sender.process.core.Pressure().Overloaded })
+		s.False(s.refillsTogether())
 	})
 }

@@ -101,7 +101,6 @@ func (p *process) round() {
 	w.time.highest = max(w.time.highest, p.clusterTime())
 	in.Mono, in.Wall = p.mono(), p.machine.wall()
 	in.Linger = w.dice.between(w.shape.linger/2, w.shape.linger)
-	in.Backlogged = w.shape.pace >= backloggedPace
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
 		return

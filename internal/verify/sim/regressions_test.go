@@ -14,7 +14,6 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
-	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // These are the bugs of journal/bugs.md. They are scripts because a seed tells
@@ -166,7 +165,7 @@ func TestSlowRoundsDoNotStretchTicks(t *testing.T) {
 			wr := s.stamped(owner)
 			began := s.now
 			s.Equal(api.Cause_TIMED_OUT, s.ask(owner, wr.copy(), wr).Cause)
-			if waited := s.now - began; waited > call.Patience+shard.TickInterval+100*time.Millisecond {
+			if waited := s.now - began; waited > timeout.Call+shard.TickInterval+100*time.Millisecond {
 				s.violate(OneReply, "a time-out comes more than a tick late, after %v", waited)
 			}
 			s.runFor(s.dice.between(2*time.Second, 3*time.Second))

@@ -7,9 +7,6 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
-// backloggedPace is the pace of rounds from which a node counts as backlogged.
-const backloggedPace = 20 * time.Millisecond
-
 // shape is all that a seed decides before its run starts. Each kind of trouble
 // is left out of many runs, as a run with everything in it gets nowhere.
 type shape struct {

@@ -1,0 +1,229 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/clock"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+const epoch = 1_800_000_000_000_000
+
+var maxRound, minInProgress = new(limit.Table).Of(limit.RoundWork), new(limit.Table).Of(limit.FirstInProgress)
+
+// rig stands in for the rounds and the owners.
+type rig struct {
+	*Queue
+	*require.Assertions
+	now       clock.Now
+	allowance *Allowance
+	shards    []*Shard
+	// cost is the time that a call takes of its round.
+	cost, took time.Duration
+	// open has each shard's calls in progress, and order all that were ever admitted.
+	open    [][]*call.Call
+	order   []*call.Call
+	refused int
+}
+
+func newRig(t *testing.T, shards int, memory int) *rig {
+	r := &rig{Assertions: require.New(t), now: clock.Now{Mono: time.Minute, Cluster: epoch}, open: make([][]*call.Call, shards)}
+	table := new(limit.Table)
+	table.Set(limit.CallMemory, memory)
+	r.Queue = New(&r.now, table)
+	r.allowance = r.NewAllowance()
+	for id := range uint32(shards) {
+		r.shards = append(r.shards, &Shard{ID: id})
+		r.Add(r.shards[id])
+	}
+	return r
+}
+
+func (r *rig) Reply(*api.Response) { r.refused++ }
+
+func write(seq uint64) *api.Request {
+	return &api.Request{Request: &api.Request_Write{Write: &api.WriteRequest{Seq: seq}}}
+}
+
+var page = &api.Request{Request: &api.Request_History{History: &api.HistoryRequest{}}}
+
+func (r *rig) offer(shard int, request *api.Request) *call.Call {
+	c := &call.Call{Request: request, Replier: r, Deadline: r.now.Mono + timeout.Call}
+	if r.allowance.Offer(r.shards[shard], c) {
+		r.take(shard, c)
+	}
+	r.Collect(r.allowance)
+	return c
+}
+
+func (r *rig) offerWrites(shard, count int) {
+	for range count {
+		r.offer(shard, write(r.now.Cluster))
+	}
+}
+
+func (r *rig) take(shard int, calls ...*call.Call) {
+	r.open[shard], r.order = append(r.open[shard], calls...), append(r.order, calls...)
+	r.took += r.cost * time.Duration(len(calls))
+}
+
+// round runs one, after so long, and returns how many calls it took from the queue.
+func (r *rig) round(after time.Duration) (admitted int) {
+	r.now.Mono += after
+	r.now.Cluster += uint64(after.Microseconds())
+	var granted []*Shard
+	r.Begin(Round{Took: r.took}, func(s *Shard) { granted = append(granted, s) })
+	r.took = 0
+	for _, s := range granted {
+		admitted += s.Granted()
+		r.take(int(s.ID), s.TakeGranted()...)
+	}
+	return admitted
+}
+
+// finish answers up to count of a shard's calls.
+func (r *rig) finish(shard, count int) {
+	count = min(count, len(r.open[shard]))
+	r.open[shard] = r.open[shard][count:]
+	var left call.Charge
+	for _, c := range r.open[shard] {
+		left = left.Plus(c.Charge())
+	}
+	r.allowance.Progress(r.shards[shard], left, count)
+	r.Collect(r.allowance)
+}
+
+func (r *rig) finishAll() {
+	for shard := range r.shards {
+		r.finish(shard, len(r.open[shard]))
+	}
+}
+
+func TestANodeWithRoomQueuesNothing(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	r.round(time.Millisecond)
+	r.offerWrites(0, 100)
+	r.Len(r.order, 100)
+	r.False(r.Due())
+}
+
+func TestTheOldestSeqGoesFirst(t *testing.T) {
+	r := newRig(t, 3, 1<<30)
+	fresh, ahead := r.offer(0, write(epoch-1)), r.offer(2, write(epoch+1e6))
+	next, retried := r.offer(1, write(epoch-2)), r.offer(1, write(epoch-3e6))
+	sameTime := r.offer(2, write(epoch+2e6))
+	r.True(r.Due())
+	r.round(time.Millisecond)
+	r.Equal([]*call.Call{retried, next, fresh, ahead, sameTime}, r.order)
+}
+
+func TestRoundsStayShortWhateverACallCosts(t *testing.T) {
+	r := newRig(t, 100, 1<<30)
+	for _, r.cost = range []time.Duration{10 * time.Microsecond, 200 * time.Microsecond, 20 * time.Microsecond} {
+		for range 200 {
+			for shard := 0; r.waiting < 2*maxRound; shard++ {
+				r.offerWrites(shard%100, batch)
+			}
+			r.round(r.took)
+			r.finishAll()
+		}
+		r.InEpsilon(roundTime, r.took, 0.1)
+		r.True(r.Pressure().Overloaded)
+	}
+	for r.round(r.took) > 0 {
+		r.finishAll()
+	}
+	r.False(r.Pressure().Overloaded)
+	r.Zero(r.refused)
+}
+
+func TestWorkInProgressFollowsWhatIsFinished(t *testing.T) {
+	const step = 10 * time.Millisecond
+	r := newRig(t, 1, 1<<30)
+	for _, perStep := range []int{50, 10} {
+		for range 1000 {
+			r.round(step)
+			r.offerWrites(0, 100)
+			r.finish(0, perStep)
+		}
+		r.InEpsilon(perStep*int(timeout.InProgress/step), len(r.open[0]), 0.1)
+	}
+}
+
+func TestPagesAreChargedForTheLargestAnswer(t *testing.T) {
+	const memory = 32 << 20
+	r := newRig(t, 100, memory)
+	for i := range 1000 {
+		r.offer(i%100, page)
+	}
+	r.round(time.Millisecond)
+	r.NotEmpty(r.order)
+	r.LessOrEqual(len(r.order)*api.MaxPageSize, memory/2)
+	r.False(r.Due())
+}
+
+func TestAHotShardLeavesRoomForOthers(t *testing.T) {
+	r := newRig(t, 2, 32<<20)
+	r.offerWrites(0, r.capacity)
+	r.Equal(r.capacity/2, r.refused)
+	r.now.Cluster++
+	younger := r.offer(1, write(r.now.Cluster))
+	r.round(time.Millisecond)
+	r.True(slices.Contains(r.order, younger))
+}
+
+func TestAStalledShardIsGivenNothingAndHoldsUpNobody(t *testing.T) {
+	r := newRig(t, 2, 1<<30)
+	r.offerWrites(0, 3*minInProgress)
+	for r.round(time.Millisecond) > 0 {
+	}
+	r.offerWrites(1, 1)
+	r.False(r.Due(), "the node is full")
+
+	r.Equal(1, r.round(timeout.InProgress+time.Millisecond))
+	r.Len(r.open[1], 1)
+	r.False(r.Due() || r.Pressure().Overloaded)
+	r.finish(0, minInProgress)
+	r.True(r.Due())
+}
+
+func TestACallThatCannotBeFinishedInTimeIsRefused(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	r.offerWrites(0, 10)
+	r.Zero(r.round(timeout.Call - timeout.ToFinish))
+	r.Equal(10, r.refused)
+	r.Zero(r.waiting)
+}
+
+func TestAReadIsNotStarvedByOldRetries(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	var read *call.Call
+	for began := r.now.Mono; !slices.Contains(r.order, read); r.round(10 * time.Millisecond) {
+		r.Less(r.now.Mono-began, timeout.Call-timeout.ToFinish)
+		r.finish(0, 100)
+		for r.waiting < 3*minInProgress {
+			r.offer(0, write(r.now.Cluster-10e6))
+		}
+		if read == nil && r.oldest != 0 {
+			read = r.offer(0, page)
+		}
+	}
+}
+
+func TestWithdrawnCallsKeepTheirOrder(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	var calls []*call.Call
+	for range 2 * minInProgress {
+		calls = append(calls, r.offer(0, write(epoch)))
+	}
+	r.Begin(Round{}, func(*Shard) {})
+	r.Equal(calls, r.allowance.Withdraw(r.shards[0]))
+	r.finish(0, 0)
+	r.Zero(r.waiting + r.inProgress.Work + r.inProgress.Bytes)
+}

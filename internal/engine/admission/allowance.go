@@ -1,0 +1,81 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// Allowance is the queue as one of a round's goroutines uses it, for shards that
+// no other touches. It only reads the queue, which takes in its changes at Collect.
+type Allowance struct {
+	queue *Queue
+	// room is what it may still admit in this round.
+	room call.Charge
+
+	// These are changes since the last Collect.
+	listed                      []*Shard
+	waiting, admitted, finished int
+	inProgress                  call.Charge
+	refused                     uint64
+}
+
+// Offer takes a call for a shard that the node owns, and reports whether it is admitted.
+// If not it waits, or has been refused for want of memory.
+func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
+	q, charge := a.queue, c.Charge()
+	if !s.Holds() && hasRoom(a.room) && q.takes(s) {
+		s.begin(charge, q.now.Mono)
+		a.room, a.inProgress = a.room.Minus(charge), a.inProgress.Plus(charge)
+		a.admitted += charge.Work
+		return true
+	}
+	if s.work >= q.capacity/2 || q.waiting+a.waiting >= q.capacity {
+		a.refused++
+		q.limits.table.Hit(limit.CallMemory)
+		q.refuse(c, "too many requests are waiting for this owner", q.Pressure().Delay)
+		return false
+	}
+	s.push(waiter{rank: q.rank(c.Request), until: c.Deadline - timeout.ToFinish, charge: charge, call: c})
+	a.waiting += charge.Work
+	if !s.listed {
+		s.listed, a.listed = true, append(a.listed, s)
+	}
+	return false
+}
+
+// Progress takes an owner's word on what it has in progress, and on the work that it has finished since its last.
+func (a *Allowance) Progress(s *Shard, inProgress call.Charge, finished int) {
+	a.inProgress = a.inProgress.Plus(inProgress.Minus(s.inProgress))
+	s.inProgress = inProgress
+	if finished > 0 {
+		a.finished += finished
+		s.movedAt = a.queue.now.Mono
+	}
+}
+
+// Withdraw returns all that a shard holds, oldest first, as the node no longer owns it.
+func (a *Allowance) Withdraw(s *Shard) []*call.Call {
+	calls := slices.Clone(s.TakeGranted())
+	a.waiting -= s.work
+	for len(s.waiting) > 0 {
+		calls = append(calls, s.pop().call)
+	}
+	return calls
+}
+
+func hasRoom(room call.Charge) bool { return room.Work > 0 && room.Bytes > 0 }
+
+// rank returns the time from which a request counts as having waited.
+func (q *Queue) rank(request *api.Request) uint64 {
+	if seq := max(request.GetWrite().GetSeq(), request.GetCancel().GetSeq()); seq != 0 {
+		return min(seq, q.now.Cluster)
+	}
+	// A read has no seq to keep its place by, so it must get in at its first attempt.
+	if q.oldest != 0 {
+		return min(q.now.Cluster, q.oldest+uint64(timeout.InProgress.Microseconds()))
+	}
+	return q.now.Cluster
+}

@@ -1,0 +1,253 @@
+package admission
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/clock"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// batch is how many of a shard's calls go in together, though other shards have
+// older ones. They share a log entry, so a node with a queue does more than one without.
+const batch = 16
+
+// Queue is a node's admission queue. Only an Allowance may be used while a round's goroutines run.
+type Queue struct {
+	now *clock.Now
+	// capacity bounds the work that waits, and maxBytes the memory of that in progress.
+	capacity, maxBytes int
+	limits             limits
+
+	shards     []*Shard
+	allowances []*Allowance
+	// listed has the shards that may have calls waiting, and ready is scratch space for those that may admit them.
+	listed []*Shard
+	ready  oldestFirst
+
+	congested bool
+	waiting    int
+	inProgress call.Charge
+	// stalled is the part of inProgress that is in stalled shards, as last counted.
+	stalled int
+	// oldest is the rank of the oldest call that the last round had no room for, or 0.
+	// behindSince is since when there has always been one.
+	oldest      uint64
+	behindSince time.Duration
+
+	// worked is what the present round has done so far.
+	worked           int
+	began, reviewed  time.Duration
+	queued, refusals uint64
+}
+
+// New returns an empty queue.
+func New(now *clock.Now, table *limit.Table) *Queue {
+	memory := table.Of(limit.CallMemory)
+	return &Queue{now: now, capacity: call.Capacity(int64(memory)), maxBytes: memory / 2, limits: limits{table: table}}
+}
+
+// Capacity returns how much work may wait. The host should stop reading calls before as much is open.
+func (q *Queue) Capacity() int { return q.capacity }
+
+// Add makes a shard known to the queue.
+func (q *Queue) Add(s *Shard) { q.shards = append(q.shards, s) }
+
+// NewAllowance returns the queue's part for one goroutine.
+func (q *Queue) NewAllowance() *Allowance {
+	q.allowances = append(q.allowances, &Allowance{queue: q})
+	return q.allowances[len(q.allowances)-1]
+}
+
+// Round is what the queue must know of a round that begins.
+type Round struct {
+	// Took is how long the last one ran.
+	Took time.Duration
+	// Received is how many bytes this one has from other nodes.
+	Received int
+	// Congested means that the node can take on nothing, as its disk is far behind.
+	Congested bool
+}
+
+// Begin admits the oldest calls, and calls granted for each shard that gets some.
+func (q *Queue) Begin(round Round, granted func(*Shard)) {
+	now := q.now.Mono
+	q.limits.ranRound(round.Took, q.worked)
+	q.limits.finish(0, now-q.began)
+	q.worked, q.began, q.congested = round.Received/call.BytesPerWork, now, round.Congested
+	if now-q.reviewed >= timeout.Overloaded {
+		q.reviewed = now
+		q.expire()
+		q.countStalled()
+	}
+
+	room := q.grant(q.room(), granted)
+	// Few goroutines use up their allowances, so each may have twice its share of the work.
+	shares := len(q.allowances)
+	share := call.Charge{Work: (2*room.Work + shares - 1) / shares, Bytes: room.Bytes / shares}
+	for _, a := range q.allowances {
+		a.room = share
+	}
+}
+
+// Collect takes in what was done with an allowance.
+func (q *Queue) Collect(a *Allowance) {
+	q.listed = append(q.listed, a.listed...)
+	q.waiting += a.waiting
+	q.inProgress = q.inProgress.Plus(a.inProgress)
+	q.worked += a.admitted
+	q.refusals += a.refused
+	q.limits.finish(a.finished, 0)
+	*a = Allowance{queue: q, room: a.room, listed: a.listed[:0]}
+}
+
+// Due reports whether a round would admit a call that waits.
+func (q *Queue) Due() bool {
+	return q.waiting > 0 && hasRoom(q.room()) && slices.ContainsFunc(q.listed, q.isReady)
+}
+
+func (q *Queue) room() call.Charge {
+	if q.congested {
+		return call.Charge{}
+	}
+	moving := max(q.inProgress.Work-q.stalled, 0)
+	return call.Charge{
+		Work:  min(q.limits.perRound(), q.limits.inProgress()-moving),
+		Bytes: q.maxBytes - q.inProgress.Bytes,
+	}
+}
+
+// takes reports whether a shard may have more in progress, if the node may.
+func (q *Queue) takes(s *Shard) bool {
+	return !s.stalled(q.now.Mono) && s.inProgress.Bytes < q.maxBytes/2
+}
+
+func (q *Queue) isReady(s *Shard) bool { return len(s.waiting) > 0 && q.takes(s) }
+
+// grant admits the oldest calls, and returns the room that is left.
+func (q *Queue) grant(room call.Charge, granted func(*Shard)) call.Charge {
+	q.listed = slices.DeleteFunc(q.listed, func(s *Shard) bool {
+		s.listed = len(s.waiting) > 0
+		return !s.listed
+	})
+	q.ready = q.ready[:0]
+	for _, s := range q.listed {
+		if q.takes(s) {
+			q.ready = append(q.ready, s)
+		}
+	}
+	heap.Init(&q.ready)
+
+	for half := room.Work / 2; hasRoom(room) && len(q.ready) > 0; {
+		s := q.ready[0]
+		if len(s.granted) == 0 {
+			granted(s)
+		}
+		for i := 0; i < batch && hasRoom(room) && q.isReady(s); i++ {
+			room = room.Minus(q.admitOldest(s))
+		}
+		if q.isReady(s) && len(s.granted) < half {
+			heap.Fix(&q.ready, 0)
+		} else {
+			heap.Pop(&q.ready)
+		}
+	}
+	q.noteBehind()
+	if q.oldest != 0 && room.Work <= 0 && !q.congested {
+		q.limits.hit(q.inProgress.Work - q.stalled)
+	}
+	return room
+}
+
+func (q *Queue) admitOldest(s *Shard) call.Charge {
+	w := s.pop()
+	s.granted = append(s.granted, w.call)
+	s.begin(w.charge, q.now.Mono)
+	q.waiting -= w.charge.Work
+	q.inProgress = q.inProgress.Plus(w.charge)
+	q.worked += w.charge.Work
+	q.queued++
+	return w.charge
+}
+
+func (q *Queue) noteBehind() {
+	was := q.oldest
+	q.oldest = 0
+	for _, s := range q.listed {
+		if len(s.waiting) > 0 && !s.stalled(q.now.Mono) && (q.oldest == 0 || s.waiting[0].rank < q.oldest) {
+			q.oldest = s.waiting[0].rank
+		}
+	}
+	if was == 0 {
+		q.behindSince = q.now.Mono
+	}
+}
+
+// expire refuses the calls that could no longer be answered in time. They have
+// waited long enough to be sent again at once, and will then be the oldest.
+func (q *Queue) expire() {
+	for _, s := range q.listed {
+		before := len(s.waiting)
+		s.waiting = slices.DeleteFunc(s.waiting, func(w waiter) bool {
+			if q.now.Mono < w.until {
+				return false
+			}
+			s.work, q.waiting = s.work-w.charge.Work, q.waiting-w.charge.Work
+			q.refusals++
+			q.refuse(w.call, "the request has waited too long for the owner", 0)
+			return true
+		})
+		if len(s.waiting) < before {
+			heap.Init(&s.waiting)
+		}
+	}
+}
+
+// countStalled finds the work in progress that must not keep other shards' calls out.
+func (q *Queue) countStalled() {
+	q.stalled = 0
+	if q.waiting == 0 {
+		return
+	}
+	for _, s := range q.shards {
+		if s.stalled(q.now.Mono) {
+			q.stalled += s.inProgress.Work
+		}
+	}
+}
+
+func (q *Queue) refuse(c *call.Call, why string, wait time.Duration) {
+	response := api.Refusal(api.Cause_OVERLOADED, why+": retry the same id").Response()
+	response.Now = q.now.Cluster
+	c.Reply(response)
+}
+
+// Pressure tells how far the node's room has run out.
+type Pressure struct {
+	// Overloaded is the one meaning of that word: calls have been queueing for timeout.Overloaded.
+	Overloaded bool
+	// Delay is about how long a new call would wait.
+	Delay time.Duration
+	// These are amounts of work.
+	Waiting, InProgress, Limit, PerRound int
+	// Queued and Refused count the calls that were admitted after a wait, and those that never were.
+	Queued, Refused uint64
+}
+
+// Pressure returns the pressure as of the last round.
+func (q *Queue) Pressure() Pressure {
+	limit := q.limits.inProgress()
+	return Pressure{
+		Overloaded: q.oldest != 0 && q.now.Mono-q.behindSince >= timeout.Overloaded,
+		Delay:      time.Duration(q.waiting) * timeout.InProgress / time.Duration(limit),
+		Waiting:    q.waiting,
+		InProgress: q.inProgress.Work,
+		Limit:      limit,
+		PerRound:   q.limits.perRound(),
+		Queued:     q.queued,
+		Refused:    q.refusals,
+	}
+}

@@ -1,0 +1,108 @@
+package admission
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// Shard is one shard's part of the queue.
+type Shard struct {
+	ID uint32
+
+	waiting waiters
+	// work is that of the calls that wait.
+	work     int
+	arrivals uint64
+	// listed is set while the queue knows that the shard may have calls waiting.
+	listed bool
+
+	// granted has the calls that the queue has admitted, until their owner takes them.
+	granted    []*call.Call
+	inProgress call.Charge
+	// movedAt is when the shard last finished a call, or began one with none in progress.
+	movedAt time.Duration
+}
+
+// waiter has all that the queue needs to know of a call, whose own memory goes cold.
+type waiter struct {
+	// rank is a cluster time. Arrival breaks ties, so that a client's calls keep their order.
+	rank, arrival uint64
+	// until is the last moment at which admitting it is worth while.
+	until  time.Duration
+	charge call.Charge
+	call   *call.Call
+}
+
+// waiters is a heap, with the oldest on top.
+type waiters []waiter
+
+func (ws waiters) Len() int      { return len(ws) }
+func (ws waiters) Swap(i, j int) { ws[i], ws[j] = ws[j], ws[i] }
+func (ws waiters) Less(i, j int) bool {
+	return ws[i].rank < ws[j].rank || ws[i].rank == ws[j].rank && ws[i].arrival < ws[j].arrival
+}
+
+// The heap's own Push and Pop would allocate for each call, so Shard does their work.
+func (*waiters) Push(any) { panic("unused") }
+func (*waiters) Pop() any { panic("unused") }
+
+func (s *Shard) push(w waiter) {
+	w.arrival = s.arrivals
+	s.arrivals++
+	s.waiting, s.work = append(s.waiting, w), s.work+w.charge.Work
+	heap.Fix(&s.waiting, len(s.waiting)-1)
+}
+
+func (s *Shard) pop() waiter {
+	w, last := s.waiting[0], len(s.waiting)-1
+	s.waiting[0], s.waiting[last] = s.waiting[last], waiter{}
+	s.waiting, s.work = s.waiting[:last], s.work-w.charge.Work
+	if last > 0 {
+		heap.Fix(&s.waiting, 0)
+	} else if cap(s.waiting) > batch {
+		s.waiting = nil
+	}
+	return w
+}
+
+// Holds reports whether the shard has calls that its owner has not been given.
+func (s *Shard) Holds() bool { return len(s.waiting)+len(s.granted) > 0 }
+
+// Granted counts the calls that TakeGranted would return.
+func (s *Shard) Granted() int { return len(s.granted) }
+
+// TakeGranted returns the calls that the queue has admitted. The list is good until the next round.
+func (s *Shard) TakeGranted() []*call.Call {
+	granted := s.granted
+	s.granted = granted[:0]
+	return granted
+}
+
+func (s *Shard) begin(charge call.Charge, now time.Duration) {
+	if s.inProgress.Work == 0 {
+		s.movedAt = now
+	}
+	s.inProgress = s.inProgress.Plus(charge)
+}
+
+// stalled reports whether the shard has long finished nothing. It has probably lost its majority.
+func (s *Shard) stalled(now time.Duration) bool {
+	return s.inProgress.Work > 0 && now-s.movedAt > timeout.InProgress
+}
+
+// oldestFirst is a heap of shards, by their oldest calls.
+type oldestFirst []*Shard
+
+func (ss oldestFirst) Len() int           { return len(ss) }
+func (ss oldestFirst) Swap(i, j int)      { ss[i], ss[j] = ss[j], ss[i] }
+func (ss oldestFirst) Less(i, j int) bool { return ss[i].waiting[0].rank < ss[j].waiting[0].rank }
+func (ss *oldestFirst) Push(s any)        { *ss = append(*ss, s.(*Shard)) }
+
+func (ss *oldestFirst) Pop() any {
+	last := (*ss)[len(*ss)-1]
+	*ss = (*ss)[:len(*ss)-1]
+	return last
+}

@@ -1,0 +1,56 @@
+package call
+
+import "github.com/parcelwise/waybill/api"
+
+const (
+	// BytesPerWork is how much of a request counts as one more call.
+	BytesPerWork = 1 << 10
+	// memoryPerWork is about what a unit of work holds while it waits.
+	memoryPerWork = 2 << 10
+
+	// These are the largest answers to reads. A page ends with the event that fills it.
+	maxRecordSize = api.MaxFields * (api.MaxFieldSize + api.MaxStateSize)
+	maxEventSize  = api.MaxEventSize + api.MaxClientSize
+	maxPageSize   = api.MaxPageSize + maxEventSize
+	// pageWork allows for reading the store, which a page always must.
+	pageWork = 4
+)
+
+// Charge is what a call counts as, against the limits on many.
+type Charge struct {
+	// Work is 1 for an ordinary call. It stands for time, and for memory until the call is admitted.
+	Work int
+	// Bytes is the most that the call can log and return.
+	Bytes int
+}
+
+// Plus returns the sum of two charges.
+func (c Charge) Plus(other Charge) Charge { return Charge{c.Work + other.Work, c.Bytes + other.Bytes} }
+
+// Minus undoes Plus.
+func (c Charge) Minus(other Charge) Charge { return Charge{c.Work - other.Work, c.Bytes - other.Bytes} }
+
+// Capacity returns how much work can wait in so many bytes.
+func Capacity(memory int64) int { return int(memory / memoryPerWork) }
+
+// Charge returns the call's charge, which never changes.
+func (c *Call) Charge() Charge {
+	if c.charge.Work == 0 {
+		c.charge = chargeOf(c.Request)
+	}
+	return c.charge
+}
+
+func chargeOf(request *api.Request) Charge {
+	switch body := request.Request.(type) {
+	case *api.Request_History:
+		if limit := int(body.History.GetLimit()); limit > 0 && limit < maxPageSize/maxEventSize {
+			return Charge{Work: pageWork, Bytes: limit * maxEventSize}
+		}
+		return Charge{Work: pageWork, Bytes: maxPageSize}
+	case *api.Request_Record:
+		return Charge{Work: 1, Bytes: maxRecordSize}
+	}
+	size := request.SizeVT()
+	return Charge{Work: 1 + size/BytesPerWork, Bytes: memoryPerWork + 2*size}
+}

@@ -1,0 +1,71 @@
+package server
+
+import (
+	"sync/atomic"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// The port decides nothing about load. It reads all that comes, and calls wait
+// at their owners, oldest first (package admission). It bounds only their memory:
+// when too many are open, streams are not read, and TCP holds their clients back.
+
+const (
+	// defaultCallMemory is for a Config that gives none.
+	defaultCallMemory = 200 << 20
+	// maxPerClient bounds the open work of a connection, or of all those of a token's name.
+	maxPerClient = 4 << 10
+	// httpWork stands for the goroutine and the buffers of an HTTP request.
+	httpWork = 8
+)
+
+// openCalls counts the work of the calls that await their replies.
+type openCalls struct {
+	capacity int64
+	// quotas is the number of those who take calls in: each poller, the pumps, and HTTP.
+	quotas int64
+
+	work atomic.Int64
+	// held counts the streams that have input, and are not read.
+	held   atomic.Int64
+	closed atomic.Bool
+}
+
+// quota is one reader's part of the open calls.
+type quota struct {
+	all  *openCalls
+	work atomic.Int64
+}
+
+// newQuota must be called before any is used.
+func (o *openCalls) newQuota() *quota {
+	o.quotas++
+	return &quota{all: o}
+}
+
+func (q *quota) add(work int64) {
+	q.work.Add(work)
+	q.all.work.Add(work)
+}
+
+// full reports whether new calls must wait. A quarter of the room is shared out, so that
+// the reader who happens to come first cannot take all of it. A closed port refuses instead.
+func (q *quota) full() bool {
+	all := q.all
+	return all.work.Load() >= all.capacity*3/4 && q.work.Load() >= all.capacity/4/all.quotas && !all.closed.Load()
+}
+
+// refusal returns the answer to a new call, if a client with so much work open may make none.
+func (o *openCalls) refusal(mine int64) *api.Answer {
+	switch {
+	case o.closed.Load():
+		return api.Refusal(api.Cause_NOT_SERVING, "this node is stopping: retry the same id on another")
+	case mine >= maxPerClient:
+		return overloaded("this client has too many requests open")
+	}
+	return nil
+}
+
+func overloaded(why string) *api.Answer {
+	return api.Refusal(api.Cause_OVERLOADED, why+": retry the same id after a pause")
+}
