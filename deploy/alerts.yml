@@ -41,7 +41,7 @@ groups:
           summary: "The p99 of fsync on {{ $labels.instance }} is over 50 ms."
 
       - alert: WaybillOverloaded
-        expr: avg_over_time(waybill_client_streams_held[5m]) > 1
+        expr: avg_over_time(waybill_overloaded[5m]) > 0.2
         for: 5m
         labels: {severity: ticket}
         annotations:

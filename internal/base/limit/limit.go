@@ -68,10 +68,10 @@ var limits = [Count]struct {
 	name  string
 	usual int
 }{
-	CallMemory: {"call_memory", 200 << 20},
-	RoundWork: {"round_work", 4096},
-	FirstInProgress: {"first_in_progress", 1024},
-	OwnerCalls: {"owner_calls", 32 << 10},
+	CallMemory:       {"call_memory", 200 << 20},
+	RoundWork:        {"round_work", 4096},
+	FirstInProgress:  {"first_in_progress", 1024},
+	OwnerCalls:       {"owner_calls", 32 << 10},
 	HeldWrites:       {"held_writes", 1024},
 	PendingBytes:     {"pending_bytes", 4 << 20},
 	EntryBytes:       {"entry_bytes", 128 << 10},

@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 

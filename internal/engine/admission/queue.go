@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -28,7 +29,7 @@ type Queue struct {
 	listed []*Shard
 	ready  oldestFirst
 
-	congested bool
+	congested  bool
 	waiting    int
 	inProgress call.Charge
 	// stalled is the part of inProgress that is in stalled shards, as last counted.

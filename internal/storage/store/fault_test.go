@@ -182,12 +182,12 @@ func TestTheFirstScrubYieldsToClientsButNotForEver(t *testing.T) {
 		const work = 10 * time.Millisecond
 		yield := func(ctx context.Context, busy time.Duration) error { return sleep.For(ctx, 9*busy) }
 		began := time.Now()
-		throttle := &throttle{ctx: t.Context(), pace: yield, calm: new(atomic.Bool), since: began}
+		throttle := newThrottle(t.Context(), yield, new(atomic.Bool))
 		for !throttle.calm.Load() {
 			time.Sleep(work)
 			require.NoError(t, throttle.read(scrubBurst))
 		}
-		require.Equal(t, 10*hurryTime, time.Since(began), "time spent yielding does not count as checking")
+		require.InEpsilon(t, 10*hurryTime, time.Since(began), 0.01, "time spent yielding does not count as checking")
 
 		began = time.Now()
 		require.NoError(t, throttle.read(scrubBytesPerSecond))

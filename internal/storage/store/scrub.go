@@ -42,7 +42,8 @@ func (s *Store) Checked() bool { return s.scrubbing.calm.Load() && s.failure.che
 // ends. Most tables are never compacted and followers never read, so damage
 // could otherwise lie unseen until the other replicas were gone too.
 func (s *Store) keepScrubbing(ctx context.Context) {
-	throttle := &throttle{ctx: ctx, pace: s.pace, calm: &s.scrubbing.calm, since: time.Now()}
+	throttle := newThrottle(ctx, s.pace, &s.scrubbing.calm)
+	defer throttle.hurry.Stop()
 	for {
 		if err := s.scrub(ctx, throttle); ctx.Err() == nil {
 			s.failure.report(err)
@@ -104,9 +105,15 @@ type throttle struct {
 	calm *atomic.Bool
 
 	// unpaid bytes have been read since the last rest ended.
-	unpaid  int
-	since   time.Time
+	unpaid int
+	since  time.Time
+	// hurry ends the hurry, even if the disk answers nothing. It does not run during rests.
+	hurry   *time.Timer
 	hurried time.Duration
+}
+
+func newThrottle(ctx context.Context, pace func(context.Context, time.Duration) error, calm *atomic.Bool) *throttle {
+	return &throttle{ctx: ctx, pace: pace, calm: calm, since: time.Now(), hurry: time.AfterFunc(hurryTime, func() { calm.Store(true) })}
 }
 
 func (t *throttle) read(size int) error {
@@ -122,7 +129,8 @@ func (t *throttle) read(size int) error {
 	}
 	busy := time.Since(t.since)
 	t.hurried += busy
-	t.calm.Store(t.hurried >= hurryTime)
+	t.hurry.Stop()
+	defer t.hurry.Reset(hurryTime - t.hurried)
 	if t.pace == nil {
 		return t.ctx.Err()
 	}

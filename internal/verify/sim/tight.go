@@ -10,10 +10,10 @@ import (
 
 // tightLimits has, for each of the engine's limits, values that a simulated cluster hits.
 var tightLimits = [limit.Count][]int{
-	limit.CallMemory: {8 << 10, 32 << 10},
-	limit.RoundWork: {1, 2},
-	limit.FirstInProgress: {1, 3},
-	limit.OwnerCalls: {2, 6},
+	limit.CallMemory:       {8 << 10, 32 << 10},
+	limit.RoundWork:        {1, 2},
+	limit.FirstInProgress:  {1, 3},
+	limit.OwnerCalls:       {2, 6},
 	limit.HeldWrites:       {1, 2},
 	limit.PendingBytes:     {1, 300, 1000},
 	limit.EntryBytes:       {1, 200},
