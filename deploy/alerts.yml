@@ -45,7 +45,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} keeps holding clients back. Look for a hot shard, or add nodes."
+          summary: "{{ $labels.instance }} keeps requests waiting for admission. Look for a hot shard, or add nodes."
 
       - alert: WaybillOwnersKeepChanging
         expr: sum(increase(waybill_owner_changes_total[5m])) > 0.1 * max(waybill_cluster_shards)

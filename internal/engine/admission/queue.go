@@ -222,7 +222,7 @@ func (q *Queue) countStalled() {
 
 func (q *Queue) refuse(c *call.Call, why string, wait time.Duration) {
 	response := api.Refusal(api.Cause_OVERLOADED, why+": retry the same id").Response()
-	response.Now = q.now.Cluster
+	response.Now, response.RetryAfterMicros = q.now.Cluster, uint32(min(max(wait, time.Millisecond), timeout.Call).Microseconds())
 	c.Reply(response)
 }
 

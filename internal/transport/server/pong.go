@@ -48,5 +48,10 @@ func (o *openCalls) tags() []uint64 {
 func (st *stream) sendPong(tag uint64) {
 	pong := &api.Pong{Open: st.calls.tags()}
 	st.chores += 1 + len(pong.Open)/tagsPerChore
-	st.send(st.server.stamp(&api.Response{Tag: tag, Response: &api.Response_Pong{Pong: pong}}))
+	response := &api.Response{Tag: tag, Response: &api.Response_Pong{Pong: pong}}
+	if st.server.overloaded() {
+		// All its clients wait long now, and their pings would be more work.
+		response.RetryAfterMicros = uint32(noticeInterval.Microseconds())
+	}
+	st.send(st.server.stamp(response))
 }

@@ -19,8 +19,8 @@ const (
 	httpWork = 8
 )
 
-// openCalls counts the work of the calls that await their replies.
-type openCalls struct {
+// openWork counts the work of the calls that await their replies.
+type openWork struct {
 	capacity int64
 	// quotas is the number of those who take calls in: each poller, the pumps, and HTTP.
 	quotas int64
@@ -33,12 +33,12 @@ type openCalls struct {
 
 // quota is one reader's part of the open calls.
 type quota struct {
-	all  *openCalls
+	all  *openWork
 	work atomic.Int64
 }
 
 // newQuota must be called before any is used.
-func (o *openCalls) newQuota() *quota {
+func (o *openWork) newQuota() *quota {
 	o.quotas++
 	return &quota{all: o}
 }
@@ -56,7 +56,7 @@ func (q *quota) full() bool {
 }
 
 // refusal returns the answer to a new call, if a client with so much work open may make none.
-func (o *openCalls) refusal(mine int64) *api.Answer {
+func (o *openWork) refusal(mine int64) *api.Answer {
 	switch {
 	case o.closed.Load():
 		return api.Refusal(api.Cause_NOT_SERVING, "this node is stopping: retry the same id on another")

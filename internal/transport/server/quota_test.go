@@ -14,7 +14,7 @@ import (
 var served = (&api.Answer{Outcome: api.Outcome_APPLIED}).Response()
 
 func TestNoReaderCanTakeAllTheRoom(t *testing.T) {
-	all := &openCalls{capacity: 1200}
+	all := &openWork{capacity: 1200}
 	quotas := []*quota{all.newQuota(), all.newQuota(), all.newQuota()}
 	for _, q := range quotas {
 		for !q.full() {

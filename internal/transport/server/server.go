@@ -79,7 +79,7 @@ type Server struct {
 	backend    Backend
 	gather     gather
 	metrics    *metrics
-	calls      openCalls
+	calls      openWork
 	overloaded func() bool
 	door       *door
 	rpc        *rpcService
