@@ -3,7 +3,6 @@
 package store
 
 import (
-	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -49,16 +48,7 @@ func BenchmarkOneHistory(b *testing.B) {
 	b.ReportMetric(time.Since(start).Seconds()*1e6/pages, "page-µs")
 
 	start = time.Now()
-	in, out := io.Pipe()
-	go func() {
-		snapshot := s.Export(0)
-		_, err := snapshot.WriteTo(out)
-		_ = snapshot.Close()
-		out.CloseWithError(err)
-	}()
-	staged, err := s.Stage(1, in)
-	require.NoError(b, err)
-	_, err = io.ReadAll(in)
+	staged, err := stream(s, s, 0)
 	require.NoError(b, err)
 	require.NoError(b, s.Replace([]state.Replacement{{Summary: state.Summary{Shard: 1}, Data: staged}}))
 	b.ReportMetric(time.Since(start).Seconds()*1e6/float64(length), "move-µs/write")
