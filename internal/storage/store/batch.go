@@ -27,11 +27,11 @@ type batch struct {
 	packNumber uint64
 
 	// Scratch space.
-	sorters    sorters
-	write      entry.Write
-	events     []event
-	stretches  []stretch
-	key, value []byte
+	byKey, byClient sorter
+	write           entry.Write
+	events          []event
+	stretches       []stretch
+	key, value      []byte
 }
 
 // newBatch is called in a new epoch, for about size bytes of writes. The batch must be ended.
@@ -42,12 +42,13 @@ func (s *Store) newBatch(size int) (*batch, error) {
 		return nil, err
 	}
 	b := &batch{
-		epoch:   s.epoch,
-		expiry:  expiry{view: v, disk: iter, garbage: s.newTableWriter(kindHole)},
-		lists:   s.newTableWriter(kindList),
-		heads:   s.newHeadWriter(s.newSegmentWriter(kindHeads, s.epoch, s.epoch), size/smallWrite),
-		texts:   s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
-		records: recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
+		epoch:      s.epoch,
+		packNumber: v.nextPack,
+		expiry:     expiry{view: v, disk: iter, garbage: s.newTableWriter(kindHole)},
+		lists:      s.newTableWriter(kindList),
+		heads:      s.newHeadWriter(s.newSegmentWriter(kindHeads, s.epoch, s.epoch), size/smallWrite),
+		texts:      s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
+		records:    recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
 	}
 	b.heads.forMerging()
 	b.records.forMerging()
@@ -56,29 +57,20 @@ func (s *Store) newBatch(size int) (*batch, error) {
 
 // add writes what one slot has buffered. Slots must come in rising order.
 func (b *batch) add(slot slot, chunks []chunk) {
-	b.sorters.reset()
-	for i, chunk := range chunks {
-		b.sorters.add(i, chunk, &b.write)
-		b.count(len(chunk.writes))
-	}
-	b.addInOrder(slot, chunks, &b.sorters.byKey, &b.sorters.byClient)
-}
-
-// addInOrder is add for writes whose orders are known.
-func (b *batch) addInOrder(slot slot, chunks []chunk, byKey, byClient order) {
-	b.slot, b.packNumber = slot, 0
+	b.slot = slot
+	b.sort(chunks)
 	w := &b.write
 	read := func(at place) {
 		chunk, offset := at.split()
-		b.count(readWrite(chunks[chunk].writes[offset:], w))
+		b.count(readWrite(chunks[chunk][offset:], w))
 	}
 
-	byClient.each(func(at place, _ bool) {
+	b.byClient.each(func(at place, _ bool) {
 		read(at)
 		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
 	})
 	var marked, erased bool
-	byKey.each(func(at place, last bool) {
+	b.byKey.each(func(at place, last bool) {
 		read(at)
 		marked = marked || fields.Marked(w.Head)
 		if w.Erases() {
@@ -98,6 +90,24 @@ func (b *batch) addInOrder(slot slot, chunks []chunk, byKey, byClient order) {
 	})
 	b.endPack()
 	b.expiry.deadlines.flush(b.lists)
+}
+
+// sort finds the two orders in which a slot's writes are needed.
+func (b *batch) sort(chunks []chunk) {
+	b.byKey.reset()
+	b.byClient.reset()
+	w := &b.write
+	for i, chunk := range chunks {
+		for at := range walk(placeOf(i, 0), chunk, w) {
+			if len(w.Key) > 0 {
+				b.byKey.add(w.Key, at)
+			}
+			if !w.Erases() {
+				b.byClient.add(w.Client, at)
+			}
+		}
+		b.count(len(chunk))
+	}
 }
 
 // count notes that add has read some bytes. It reads each write three times.
@@ -138,12 +148,16 @@ func (b *batch) extends(s *stretch, e *event) bool {
 
 func (b *batch) endPack() {
 	if len(b.pack) > 0 {
-		b.key = textsKey(b.key[:0], b.epoch, b.slot, b.packNumber)
-		b.texts.set(b.key, b.pack)
-		b.texts.count(sample{b.slot, neverExpires}, len(b.pack))
+		b.setTexts(b.packNumber, b.pack)
 		b.pack = b.pack[:0]
 		b.packNumber++
 	}
+}
+
+func (b *batch) setTexts(number uint64, pack []byte) {
+	b.key = textsKey(b.key[:0], b.epoch, b.slot, number)
+	b.texts.set(b.key, pack)
+	b.texts.count(sample{b.slot, neverExpires}, len(pack))
 }
 
 func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
@@ -170,6 +184,7 @@ func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
 
 // end adds the batch's segments to the view that will follow it, and returns its tables.
 func (b *batch) end(next *view) []*tableWriter {
+	next.nextPack = b.packNumber
 	b.heads.close()
 	next.heads = append(next.heads, b.heads.end()...)
 	b.records.flush()

@@ -125,7 +125,7 @@ func (s *Store) replace(replacements []state.Replacement, next *view) error {
 func (s *Store) writeNotes(next *view, summaries map[uint32]state.Summary) *tableWriter {
 	w := s.newTableWriter(kindProgress)
 	progress := codec.AppendUint(codec.AppendUint(nil, s.epoch), s.slots.lastAllocated())
-	w.set([]byte{kindProgress}, codec.AppendUint(progress, next.replayFrom))
+	w.set([]byte{kindProgress}, codec.AppendUint(codec.AppendUint(progress, next.replayFrom), next.nextPack))
 	shards, before := slices.Sorted(maps.Keys(next.shards)), s.current()
 	for _, shard := range shards {
 		if slot := next.shards[shard].slot; slot != before.shards[shard].slot {

@@ -7,12 +7,7 @@ import (
 )
 
 // A chunk holds whole encoded writes of one shard, in the order of their application.
-type chunk struct {
-	writes []byte
-	// effectsOnly marks writes that a snapshot made up to carry heads and
-	// events. They have no completion records.
-	effectsOnly bool
-}
+type chunk []byte
 
 // A place is the number of a chunk or block, and an offset in it.
 type place uint64

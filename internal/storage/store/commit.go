@@ -18,7 +18,7 @@ func (s *Store) inNewEpoch(work func(plan *view) error) error {
 func (s *Store) planEpoch() *view {
 	s.epoch++
 	v := s.current()
-	return &view{epoch: s.epoch, shards: maps.Clone(v.shards), replayFrom: v.replayFrom}
+	return &view{epoch: s.epoch, shards: maps.Clone(v.shards), replayFrom: v.replayFrom, nextPack: v.nextPack}
 }
 
 // exclusively runs work that changes the database. If it fails, so does the store.

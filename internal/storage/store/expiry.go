@@ -92,7 +92,7 @@ func (b *batch) notePast(key, head []byte, erased bool) (before past) {
 }
 
 func (b *batch) noteHoles(stretches []byte) error {
-	list, err := parseStretches(nil, stretches)
+	list, err := parseStretches(stretches)
 	for _, s := range list {
 		b.expiry.litter.add(holeKey(b.slot, s), codec.AppendUint(nil, s.count))
 	}

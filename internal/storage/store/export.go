@@ -7,12 +7,16 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// A snapshot retells a shard as writes that would rebuild it. So it does not
-// depend on the layout of either disk, and leaves all garbage behind.
+// A snapshot sends a shard in the order and the form in which the receiver will
+// keep it. Event texts, which are most of the bytes, go as they lie. Heads and
+// completion records are merged on the way, which leaves their garbage behind.
 type snapshot struct {
 	reading
 	// buffered is a copy of the writes that follow the view. Holding on to them
@@ -39,79 +43,87 @@ func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 		return 0, s.err
 	}
 	out := newFrameWriter(w, s.frameSize)
-	if err := s.writeEffects(out); err != nil {
-		return out.written, classify(err)
-	}
-	if err := s.writeRecords(out); err != nil {
-		return out.written, classify(err)
-	}
-	var write entry.Write
-	for range walk(0, s.buffered, &write) {
-		out.add(&write, false)
+	for _, write := range []func(*frameWriter) error{s.writeTexts, s.writeHeads, s.writeRecords, s.writeLists, s.writeBuffered} {
+		if err := write(out); err != nil {
+			return out.written, classify(err)
+		}
 	}
 	err := out.end()
 	return out.written, err
 }
 
-// writeEffects sends each event as a write with an empty head, and then the true head.
-func (s *snapshot) writeEffects(out *frameWriter) (err error) {
-	texts, err := s.texts()
+// writeTexts hops from epoch to epoch. It blanks the events that await the purge, as the receiver will not know of them.
+func (s *snapshot) writeTexts(out *frameWriter) (err error) {
+	holes, err := s.iter.Clone(pebble.CloneOptions{})
 	if err != nil {
 		return err
 	}
-	defer finish(texts.iter, &err)
-	texts.keepPacksOpen()
+	defer finish(holes, &err)
+	holes.SetBounds([]byte{kindHole}, []byte{kindHole + 1})
 
-	var list []stretch
-	write := entry.Write{Events: make([]entry.Event, 1)}
-	sendEvent := func(e event) {
-		write.Client, write.Seq = e.client, e.seq
-		write.Events[0] = entry.Event{Field: e.field, Position: e.position, Text: e.text}
-		out.add(&write, true)
-	}
-	sendEvents := func(stretches []byte) (err error) {
-		list, err = parseStretches(list, stretches)
-		for i := 0; i < len(list) && err == nil; i++ {
-			err = texts.fetch(list[i], sendEvent)
+	for epoch := uint64(0); out.err == nil && s.iter.SeekGE(packPrefix(nil, kindTexts, epoch, s.slot)); epoch++ {
+		if next := packEpoch(s.iter.Key()); next > epoch {
+			epoch = next - 1
+			continue
 		}
-		return cmp.Or(err, out.err)
-	}
-	// Heads and later stretches are in the same order, and every stretch has a head.
-	var prefix []byte
-	later := s.iter
-	later.SeekGE(listPrefix(nil, s.slot))
-	err = eachHead(s.iter, s.view.heads, s.slot, s.slot, func(h *head) error {
-		if h.empty() {
-			return nil
-		}
-		write.Key, prefix = h.key, stretchPrefix(prefix[:0], s.slot, h.key)
-		err := sendEvents(h.stretches)
-		for ; err == nil && later.Valid() && bytes.HasPrefix(later.Key(), prefix); later.Next() {
-			err = sendEvents(later.Value())
-		}
-		out.add(&entry.Write{Key: h.key, Head: h.value}, true)
-		return cmp.Or(err, later.Error())
-	})
-	if err == nil && later.Valid() && bytes.Compare(later.Key(), deadlinePrefix(s.slot)) < 0 {
-		return damaged("the events at %q have no head", later.Key())
-	}
-	return cmp.Or(err, later.Error())
-}
-
-// writeRecords goes from old segments to new, so each client's records rise.
-func (s *snapshot) writeRecords(out *frameWriter) error {
-	c := newRecordCursor(s.iter)
-	for _, segment := range s.view.records {
-		for ok := c.seek(segment, &record{slot: s.slot}); ok && c.slot == s.slot && out.err == nil; ok = c.next() {
-			if c.seq >= s.keptFrom {
-				out.add(&entry.Write{Client: c.client, Seq: c.seq, Completion: c.Completion}, false)
+		holes.SeekGE(packPrefix(nil, kindHole, epoch, s.slot))
+		for prefix := packPrefix(nil, kindTexts, epoch, s.slot); out.err == nil && s.iter.Valid() && bytes.HasPrefix(s.iter.Key(), prefix); s.iter.Next() {
+			pack, err := blankHoles(holes, s.iter.Key(), s.iter.Value())
+			if err != nil {
+				return err
+			}
+			if pack != nil {
+				out.begin(partTexts)
+				out.frame = codec.AppendBytes(codec.AppendUint(out.frame, textsNumber(s.iter.Key())), pack)
 			}
 		}
-		if err := cmp.Or(out.err, c.err()); err != nil {
+		if err := s.iter.Error(); err != nil {
 			return err
 		}
 	}
-	return nil
+	return cmp.Or(out.err, s.iter.Error())
+}
+
+func (s *snapshot) writeHeads(out *frameWriter) error {
+	return eachHead(s.iter, s.view.heads, s.slot, s.slot, func(h *head) error {
+		if !h.empty() {
+			out.begin(partHeads)
+			out.frame = h.appendTo(out.frame)
+		}
+		return out.err
+	})
+}
+
+func (s *snapshot) writeRecords(out *frameWriter) error {
+	var last record
+	return eachRecord(s.iter, s.view.records, s.slot, s.slot, func(r *record) error {
+		if r.seq >= s.keptFrom {
+			first := out.begin(partRecords)
+			out.frame = r.appendAfter(out.frame, &last, !first && bytes.Equal(r.client, last.client))
+		}
+		return out.err
+	})
+}
+
+func (s *snapshot) writeLists(out *frameWriter) error {
+	for key := range span(s.iter, listPrefix(nil, s.slot), listPrefix(nil, s.slot+1)) {
+		out.begin(partLists)
+		out.frame = codec.AppendBytes(codec.AppendBytes(out.frame, key[listPrefixSize:]), s.iter.Value())
+		if out.err != nil {
+			return out.err
+		}
+	}
+	return s.iter.Error()
+}
+
+func (s *snapshot) writeBuffered(out *frameWriter) error {
+	var w entry.Write
+	for rest := s.buffered; len(rest) > 0 && out.err == nil; {
+		size := readWrite(rest, &w)
+		out.begin(partWrites)
+		out.frame, rest = append(out.frame, rest[:size]...), rest[size:]
+	}
+	return out.err
 }
 
 // Close implements state.Snapshot.

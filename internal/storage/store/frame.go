@@ -6,21 +6,38 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-
-	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
-// A snapshot travels as frames of writes. Each checksum covers all the frames
-// so far, so none can go missing. A frame without writes is the end mark.
+// A snapshot travels as frames. Each checksum covers all the frames so far, so
+// none can go missing. A frame without items is the end mark.
 //
-//	checksum (4 bytes), version, effectsOnly, size (4 bytes), writes
+//	checksum (4 bytes), version, part, size (4 bytes), items
 const (
-	snapshotVersion = 2
+	snapshotVersion = 3
 
 	frameHeaderSize = 10
 	frameMaxSize    = 4 << 20
 )
+
+// A part is what a frame's items are. The parts come in this order, and so do the items of each.
+type part byte
+
+const (
+	// partTexts has packs of event texts, each after its number.
+	partTexts part = iota
+	// partHeads has heads, and partRecords completion records, as a pack has them.
+	partHeads
+	partRecords
+	// partLists has keys of kindList, less their kind and slot, each with its value.
+	partLists
+	// partWrites has the writes that were not on the disk yet, as entries have them.
+	partWrites
+)
+
+type frame struct {
+	part  part
+	items []byte
+}
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -28,40 +45,40 @@ var (
 	errCorruptSnapshot = errors.New("the snapshot is corrupt")
 )
 
-func extendChecksum(checksum uint32, header, writes []byte) uint32 {
-	return crc32.Update(crc32.Update(checksum, castagnoli, header[4:frameHeaderSize]), castagnoli, writes)
+func extendChecksum(checksum uint32, header, items []byte) uint32 {
+	return crc32.Update(crc32.Update(checksum, castagnoli, header[4:frameHeaderSize]), castagnoli, items)
 }
 
 // frameWriter keeps its first error for end to return.
 type frameWriter struct {
-	w           io.Writer
-	target      int
-	frame       []byte
-	effectsOnly bool
-	checksum    uint32
-	written     int64
-	err         error
+	w      io.Writer
+	target int
+	part   part
+	// frame has room for the header, and then the items so far.
+	frame    []byte
+	checksum uint32
+	written  int64
+	err      error
 }
 
 func newFrameWriter(w io.Writer, target int) *frameWriter {
-	return &frameWriter{w: w, target: target, frame: make([]byte, frameHeaderSize)}
+	return &frameWriter{w: w, target: target, frame: make([]byte, frameHeaderSize, frameHeaderSize+target+target/4)}
 }
 
-func (f *frameWriter) add(w *entry.Write, effectsOnly bool) {
-	if size := len(f.frame) - frameHeaderSize; size >= f.target || (size > 0 && effectsOnly != f.effectsOnly) {
+// begin makes the frame ready to have an item appended, and reports whether that will be its first.
+func (f *frameWriter) begin(part part) (first bool) {
+	if size := len(f.frame) - frameHeaderSize; size >= f.target || (size > 0 && part != f.part) {
 		f.flush()
 	}
-	f.frame, f.effectsOnly = entry.AppendWrite(f.frame, w), effectsOnly
+	f.part = part
+	return len(f.frame) == frameHeaderSize
 }
 
 func (f *frameWriter) flush() {
-	header, writes := f.frame[:frameHeaderSize], f.frame[frameHeaderSize:]
-	header[4], header[5] = snapshotVersion, 0
-	if f.effectsOnly {
-		header[5] = 1
-	}
-	binary.LittleEndian.PutUint32(header[6:], uint32(len(writes)))
-	f.checksum = extendChecksum(f.checksum, header, writes)
+	header, items := f.frame[:frameHeaderSize], f.frame[frameHeaderSize:]
+	header[4], header[5] = snapshotVersion, byte(f.part)
+	binary.LittleEndian.PutUint32(header[6:], uint32(len(items)))
+	f.checksum = extendChecksum(f.checksum, header, items)
 	binary.LittleEndian.PutUint32(header, f.checksum)
 	if f.err == nil {
 		n, err := f.w.Write(f.frame)
@@ -80,7 +97,7 @@ func (f *frameWriter) end() error {
 }
 
 // readFrames hands over each frame of a snapshot, and reads nothing past its end mark.
-func readFrames(r io.Reader, take func(chunk) error) error {
+func readFrames(r io.Reader, take func(frame) error) error {
 	header := make([]byte, frameHeaderSize)
 	for checksum := uint32(0); ; {
 		if err := readFull(r, header); err != nil {
@@ -93,38 +110,21 @@ func readFrames(r io.Reader, take func(chunk) error) error {
 		if size > frameMaxSize {
 			return errCorruptSnapshot
 		}
-		writes := make([]byte, size)
-		if err := readFull(r, writes); err != nil {
+		items := make([]byte, size)
+		if err := readFull(r, items); err != nil {
 			return err
 		}
-		checksum = extendChecksum(checksum, header, writes)
-		if checksum != binary.LittleEndian.Uint32(header) || !wellFormed(writes) {
+		checksum = extendChecksum(checksum, header, items)
+		if checksum != binary.LittleEndian.Uint32(header) {
 			return errCorruptSnapshot
 		}
 		if size == 0 {
 			return nil
 		}
-		if err := take(chunk{writes, header[5] != 0}); err != nil {
+		if err := take(frame{part(header[5]), items}); err != nil {
 			return err
 		}
 	}
-}
-
-// wellFormed reports whether writes can be decoded, and have names that fit in keys.
-func wellFormed(writes []byte) bool {
-	var w entry.Write
-	r := entry.ReadWrites(writes)
-	for r.Next(&w) {
-		if len(w.Client) > api.MaxClientSize || len(w.Key) > api.MaxKeySize {
-			return false
-		}
-		for _, event := range w.Events {
-			if len(event.Field) > api.MaxFieldSize {
-				return false
-			}
-		}
-	}
-	return r.Err() == nil
 }
 
 func readFull(r io.Reader, buf []byte) error {

@@ -33,6 +33,16 @@ func (h *head) compare(other *head) int {
 
 func (h *head) empty() bool { return len(h.value) == 0 && len(h.stretches) == 0 }
 
+// appendTo adds h, less its slot, to a pack.
+func (h *head) appendTo(pack []byte) []byte {
+	pack = codec.AppendBytes(codec.AppendBytes(pack, h.key), h.value)
+	return codec.AppendBool(codec.AppendBytes(pack, h.stretches), h.whole)
+}
+
+func (h *head) read(pack *codec.Reader) {
+	h.key, h.value, h.stretches, h.whole = pack.Bytes(), pack.Bytes(), pack.Bytes(), pack.Bool()
+}
+
 // copyFrom makes h a copy of other, in h's own buffers.
 func (h *head) copyFrom(other *head) {
 	h.slot, h.whole = other.slot, other.whole
@@ -127,10 +137,8 @@ func (w *headWriter) add(h *head) {
 		w.flush()
 	}
 	before := len(w.pack)
-	w.pack = codec.AppendBytes(w.pack, h.key)
-	w.last.slot, w.last.key = h.slot, w.pack[len(w.pack)-len(h.key):]
-	w.pack = codec.AppendBytes(codec.AppendBytes(w.pack, h.value), h.stretches)
-	w.pack = codec.AppendBool(w.pack, h.whole)
+	w.pack = h.appendTo(w.pack)
+	w.last.slot, w.last.key = h.slot, append(w.last.key[:0], h.key...)
 	w.count(sample{h.slot, neverExpires}, len(w.pack)-before)
 	w.filter.add(filterHash(h.slot, h.key))
 }
@@ -186,6 +194,6 @@ func (c *headCursor) next() bool {
 		return false
 	}
 	c.slot = c.packSlot
-	c.key, c.value, c.stretches, c.whole = c.pack.Bytes(), c.pack.Bytes(), c.pack.Bytes(), c.pack.Bool()
+	c.read(&c.pack)
 	return c.pack.Err() == nil
 }

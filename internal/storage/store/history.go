@@ -36,12 +36,15 @@ func (s *stretch) appendTo(buf []byte) []byte {
 	return buf
 }
 
-// parseStretches returns stretches in order of field and position, reusing list.
-func parseStretches(list []stretch, data []byte) ([]stretch, error) {
-	list = list[:0]
+func readStretch(r *codec.Reader) stretch {
+	return stretch{r.Bytes(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
+}
+
+// parseStretches returns stretches in order of field and position.
+func parseStretches(data []byte) (list []stretch, _ error) {
 	r := codec.NewReader(data)
 	for r.More() {
-		list = append(list, stretch{r.Bytes(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()})
+		list = append(list, readStretch(&r))
 	}
 	if r.Err() != nil {
 		return nil, damaged("a list of events: %v", r.Err())
@@ -66,28 +69,11 @@ func (e *event) appendTo(pack []byte) []byte {
 	return codec.AppendBytes(codec.AppendFixed(codec.AppendBytes(pack, e.client), e.seq), e.text)
 }
 
-// maxOpenPacks is in bytes, and enough for about a thousand epochs.
-const maxOpenPacks = 4 << 20
-
 // textReader fetches the events of stretches, with an iterator of its own.
 type textReader struct {
 	iter *pebble.Iterator
 	slot slot
 	key  []byte
-	// open, if set, keeps the last pack read of each epoch, while there is room.
-	open map[uint64]openPack
-	room int
-}
-
-type openPack struct {
-	number uint64
-	texts  []byte
-}
-
-// keepPacksOpen suits a reader that goes through the records in order of key. Each epoch's
-// packs are in that order too, so it then reads each pack once, and not once for each event.
-func (t *textReader) keepPacksOpen() {
-	t.open, t.room = make(map[uint64]openPack), maxOpenPacks
 }
 
 func (r *reading) texts() (*textReader, error) {
@@ -97,11 +83,10 @@ func (r *reading) texts() (*textReader, error) {
 
 func (t *textReader) fetch(s stretch, visit func(event)) error {
 	t.key = textsKey(t.key[:0], s.epoch, t.slot, s.pack)
-	texts, found := t.pack(s)
-	if !found || s.offset > uint64(len(texts)) {
+	if !t.iter.SeekPrefixGE(t.key) || s.offset > uint64(len(t.iter.Value())) {
 		return cmp.Or(t.iter.Error(), damaged("the texts at %q are missing", t.key))
 	}
-	r := codec.NewReader(texts[s.offset:])
+	r := codec.NewReader(t.iter.Value()[s.offset:])
 	for position := s.first; position-s.first < s.count; position++ {
 		e := event{s.field, position, r.Bytes(), r.Fixed(), r.Bytes()}
 		if r.Err() != nil {
@@ -110,22 +95,6 @@ func (t *textReader) fetch(s stretch, visit func(event)) error {
 		visit(e)
 	}
 	return nil
-}
-
-// pack returns the pack at t.key, which holds s. It is good until the next call.
-func (t *textReader) pack(s stretch) (texts []byte, found bool) {
-	last, isOpen := t.open[s.epoch]
-	if isOpen && last.number == s.pack {
-		return last.texts, true
-	}
-	if !t.iter.SeekPrefixGE(t.key) {
-		return nil, false
-	}
-	texts = t.iter.Value()
-	if growth := len(texts) - len(last.texts); t.open != nil && growth <= t.room {
-		t.open[s.epoch], t.room = openPack{s.pack, bytes.Clone(texts)}, t.room-growth
-	}
-	return texts, true
 }
 
 // A page collects the events from next to last, while there is room.
@@ -207,7 +176,7 @@ func (r *reading) fillFromDisk(p *page) (err error) {
 
 // fill adds the events that the page wants from a list of stretches.
 func (p *page) fill(texts *textReader, stretches []byte) error {
-	list, err := parseStretches(nil, stretches)
+	list, err := parseStretches(stretches)
 	if err != nil {
 		return err
 	}

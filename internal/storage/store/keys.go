@@ -14,7 +14,7 @@ import (
 //	g epoch slot number offset     a hole: how many erased events start there, in that pack of texts
 //	h slot key field position      a stretch of later events, up to that position
 //	h slot 0xff time key           a deadline
-//	m                              the last epoch, the last slot and ReplayFrom
+//	m                              the last epoch, the last slot, ReplayFrom and the next pack's number
 //	n shard                        the shard's slot
 //	o shard                        the shard's summary
 //	p epoch slot key               a pack of heads, up to that one
@@ -111,6 +111,8 @@ func packPrefix(buf []byte, kind byte, epoch uint64, slot slot) []byte {
 	return binary.BigEndian.AppendUint32(buf, uint32(slot))
 }
 
+func packEpoch(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
 func packSlot(key []byte) slot {
 	return slot(binary.BigEndian.Uint32(key[packPrefixSize-4:]))
 }
@@ -131,3 +133,5 @@ func recordsKey[T name](buf []byte, epoch uint64, slot slot, client T, seq uint6
 func textsKey(buf []byte, epoch uint64, slot slot, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(packPrefix(buf, kindTexts, epoch, slot), number)
 }
+
+func textsNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[packPrefixSize:]) }

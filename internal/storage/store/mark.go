@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 
 	markPrefix = "waybill-"
 	markFormat = markPrefix + "format-%d-epoch-%d"

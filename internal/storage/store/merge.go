@@ -48,8 +48,8 @@ func (c *headCursor) order(other *headCursor) int {
 	return cmp.Compare(other.epoch, c.epoch)
 }
 
-// eachRecord visits the completion records of some segments in order.
-func eachRecord(iter *pebble.Iterator, segments []*segment, visit func(*record) error) (err error) {
+// eachRecord visits the completion records of some segments in order, in the slots from first to last.
+func eachRecord(iter *pebble.Iterator, segments []*segment, first, last slot, visit func(*record) error) (err error) {
 	var q queue[*recordCursor]
 	for _, segment := range segments {
 		c := &recordCursor{}
@@ -57,12 +57,13 @@ func eachRecord(iter *pebble.Iterator, segments []*segment, visit func(*record) 
 			return err
 		}
 		defer finish(c.iter, &err)
-		if !c.seek(segment, &record{}) {
-			return cmp.Or(c.err(), damaged("the segment that ends at %q is empty", segment.key()))
+		if c.seek(segment, &record{slot: first}) {
+			q.insert(c)
+		} else if err := c.err(); err != nil {
+			return err
 		}
-		q.insert(c)
 	}
-	for len(q) > 0 && err == nil {
+	for len(q) > 0 && q[0].slot <= last && err == nil {
 		if err = visit(&q[0].record); err == nil {
 			err = q.advance()
 		}

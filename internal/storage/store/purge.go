@@ -58,7 +58,7 @@ func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
 		p.from = erasedKey(first+slotsPerPurge, 0)
 		err = s.db.Compact(ctx, listPrefix(nil, first), listPrefix(nil, first+slotsPerPurge), false)
 	default:
-		p.from, err = s.purgeTexts(ctx, v, binary.BigEndian.Uint64(start[1:]))
+		p.from, err = s.purgeTexts(ctx, v, packEpoch(start))
 	}
 	if err != nil {
 		return false, err

@@ -28,41 +28,54 @@ func (r *record) compare(other *record) int {
 	return cmp.Compare(r.seq, other.seq)
 }
 
-// recordWriter packs records that come in order. In a pack, each starts with
-// its step in seq from the same client's previous one, or with 0, client and seq.
+// appendAfter adds r, less its slot, to a pack, and gives last its id. It starts with its
+// step in seq if it follows on from the same client's last, and else with 0, client and seq.
+func (r *record) appendAfter(pack []byte, last *record, follows bool) []byte {
+	if follows {
+		pack = codec.AppendUint(pack, r.seq-last.seq)
+	} else {
+		pack = codec.AppendFixed(codec.AppendBytes(append(pack, 0), r.client), r.seq)
+		last.client = append(last.client[:0], r.client...)
+	}
+	last.slot, last.seq = r.slot, r.seq
+	return codec.AppendBytes(codec.AppendFixed(pack, r.Fingerprint), r.Answer)
+}
+
+// readNext makes r the record that follows it in a pack.
+func (r *record) readNext(pack *codec.Reader) {
+	if step := pack.Uint(); step > 0 {
+		r.seq += step
+	} else {
+		r.client, r.seq = pack.Bytes(), pack.Fixed()
+	}
+	r.Fingerprint, r.Answer = pack.Fixed(), pack.Bytes()
+}
+
+// recordWriter packs records that come in order.
 type recordWriter struct {
 	*segmentWriter
 	pack, key []byte
-	// The id of the last record added.
-	slot   slot
-	client []byte
-	seq    uint64
+	// last has the id of the last record added.
+	last record
 }
 
 func (w *recordWriter) add(r *record) {
-	sameClient := r.slot == w.slot && bytes.Equal(r.client, w.client)
-	if sameClient && r.seq <= w.seq {
+	sameClient := r.slot == w.last.slot && bytes.Equal(r.client, w.last.client)
+	if sameClient && r.seq <= w.last.seq {
 		// Only a faulty snapshot can bring this. It must not break the order of keys.
 		return
 	}
-	if r.slot != w.slot || len(w.pack) >= w.sizes.pack {
+	if r.slot != w.last.slot || len(w.pack) >= w.sizes.pack {
 		w.flush()
 	}
 	before := len(w.pack)
-	if sameClient && before > 0 {
-		w.pack = codec.AppendUint(w.pack, r.seq-w.seq)
-	} else {
-		w.pack = codec.AppendFixed(codec.AppendBytes(append(w.pack, 0), r.client), r.seq)
-		w.client = append(w.client[:0], r.client...)
-	}
-	w.pack = codec.AppendBytes(codec.AppendFixed(w.pack, r.Fingerprint), r.Answer)
-	w.slot, w.seq = r.slot, r.seq
+	w.pack = r.appendAfter(w.pack, &w.last, sameClient && before > 0)
 	w.count(sample{r.slot, r.seq}, len(w.pack)-before)
 }
 
 func (w *recordWriter) flush() {
 	if len(w.pack) > 0 {
-		w.key = recordsKey(w.key[:0], w.segment.last, w.slot, w.client, w.seq)
+		w.key = recordsKey(w.key[:0], w.segment.last, w.last.slot, w.last.client, w.last.seq)
 		w.set(w.key, w.pack)
 		w.pack = w.pack[:0]
 	}
@@ -97,11 +110,6 @@ func (c *recordCursor) next() bool {
 		return false
 	}
 	c.slot = c.packSlot
-	if step := c.pack.Uint(); step > 0 {
-		c.seq += step
-	} else {
-		c.client, c.seq = c.pack.Bytes(), c.pack.Fixed()
-	}
-	c.Fingerprint, c.Answer = c.pack.Fixed(), c.pack.Bytes()
+	c.readNext(&c.pack)
 	return c.pack.Err() == nil
 }

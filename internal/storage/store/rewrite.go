@@ -68,7 +68,7 @@ func (r *rewrite) mergeHeads(inputs []*segment) error {
 func (r *rewrite) mergeRecords(inputs []*segment) error {
 	w := recordWriter{segmentWriter: r.out}
 	defer w.flush()
-	return eachRecord(r.iter, inputs, func(record *record) error {
+	return eachRecord(r.iter, inputs, 0, noSlot, func(record *record) error {
 		if r.keeps(record.slot, record.seq) {
 			w.add(record)
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// sampleSnapshot has both kinds of frame.
+// sampleSnapshot has a write on the disk, and one in a buffer.
 func sampleSnapshot(t testingT) []byte {
 	s, _ := mustOpen(t, testConfig(vfs.NewMem()))
 	defer s.Close()
@@ -55,27 +55,42 @@ func TestBrokenSnapshotIsRefused(t *testing.T) {
 	}
 }
 
-// FuzzStage gives the store any bytes as a snapshot, and also as the writes of
-// frames with true checksums. Whatever it takes in, it must be able to send on.
+// FuzzStage gives the store any bytes as a snapshot, and also as the items of each
+// part, in frames with true checksums. Whatever it takes in, it must be able to send on.
 func FuzzStage(f *testing.F) {
-	f.Add(sampleSnapshot(f))
+	sample := sampleSnapshot(f)
+	f.Add(sample)
+	require.NoError(f, readFrames(bytes.NewReader(sample), func(frame frame) error {
+		f.Add(frame.items)
+		return nil
+	}))
 	var writes []byte
 	for w, model := newWriter(1), state.NewMemory(); len(writes) < 2000; {
 		writes = entry.AppendWrite(writes, w.next(model, 0))
 		f.Add(bytes.Clone(writes))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var framed bytes.Buffer
-		frames := newFrameWriter(&framed, defaultSizes.frame)
-		for _, frames.effectsOnly = range []bool{true, false} {
+		streams := [][]byte{data}
+		for fuzzed := range partWrites + 1 {
+			// The sample's other parts give the stretches something to point at.
+			var framed bytes.Buffer
+			frames := newFrameWriter(&framed, defaultSizes.frame)
+			require.NoError(t, readFrames(bytes.NewReader(sample), func(f frame) error {
+				if f.part < fuzzed {
+					frames.begin(f.part)
+					frames.frame = append(frames.frame, f.items...)
+				}
+				return nil
+			}))
+			frames.begin(fuzzed)
 			frames.frame = append(frames.frame, data...)
-			frames.flush()
+			require.NoError(t, frames.end())
+			streams = append(streams, framed.Bytes())
 		}
-		require.NoError(t, frames.end())
 
 		s, _ := mustOpen(t, testConfig(vfs.NewMem()))
 		defer s.Close()
-		for _, stream := range [][]byte{data, framed.Bytes()} {
+		for _, stream := range streams {
 			staged, err := s.Stage(0, bytes.NewReader(stream))
 			require.NotErrorIs(t, err, state.ErrDamaged)
 			if err == nil {
@@ -91,10 +106,18 @@ func FuzzStage(f *testing.F) {
 func TestSnapshotsThatWaitTogetherShareACommit(t *testing.T) {
 	t.Parallel()
 	const count = 16
-	stream, config := sampleSnapshot(t), testConfig(vfs.NewMem())
+	config := testConfig(vfs.NewMem())
 	config.sizes = nil
 	s, _ := mustOpen(t, config)
 	defer s.Close()
+	w, model, streams := newWriter(1), state.NewMemory(), make([][]byte, count)
+	for shard := range uint32(count) {
+		w.write(s, model, shard, 10)
+		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+		var err error
+		streams[shard], err = export(s, shard)
+		require.NoError(t, err)
+	}
 
 	s.building.Lock()
 	before := s.epoch
@@ -102,7 +125,7 @@ func TestSnapshotsThatWaitTogetherShareACommit(t *testing.T) {
 	var staging errgroup.Group
 	for shard := range uint32(count) {
 		staging.Go(func() error {
-			data, err := s.Stage(shard, bytes.NewReader(stream))
+			data, err := s.Stage(shard, bytes.NewReader(streams[shard]))
 			replacements[shard] = state.Replacement{Summary: state.Summary{Shard: shard}, Data: data}
 			return err
 		})
@@ -120,15 +143,8 @@ func TestSnapshotsThatWaitTogetherShareACommit(t *testing.T) {
 	}))
 
 	require.NoError(t, s.Replace(replacements))
-	alone, err := s.Stage(count, bytes.NewReader(stream))
-	require.NoError(t, err)
-	require.NoError(t, s.Replace([]state.Replacement{{Summary: state.Summary{Shard: count}, Data: alone}}))
-	want, err := export(s, count)
-	require.NoError(t, err)
 	for shard := range uint32(count) {
-		got, err := export(s, shard)
-		require.NoError(t, err)
-		require.Equal(t, want, got, "shard %d is as if it had been staged alone", shard)
+		require.NoError(t, w.compare(s, model, shard, 0))
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -15,6 +14,8 @@ import (
 type staged struct {
 	store *Store
 	slot  slot
+	// homes has one for each piece with texts.
+	homes []home
 }
 
 // Discard implements state.Staged.
@@ -25,24 +26,27 @@ func (s *staged) Discard() {
 	}
 }
 
-// Stage implements state.Store. It buffers the snapshot's writes and commits
-// them a piece at a time, as checkpoints would.
+// Stage implements state.Store. It commits the snapshot a piece at a time, into a slot of its own.
 func (s *Store) Stage(shard uint32, r io.Reader) (state.Staged, error) {
-	result := &staged{s, s.slots.stage()}
-	var piece []chunk
-	size := 0
-	err := readFrames(r, func(c chunk) error {
-		piece = append(piece, c)
-		size += len(c.writes)
-		if size < s.sizes.stagePiece {
-			return nil
+	result := &staged{store: s, slot: s.slots.stage()}
+	p := result.newPiece()
+	var in inspector
+	err := readFrames(r, func(f frame) error {
+		firstWrites := f.part == partWrites && in.part != partWrites
+		if !in.passes(f) {
+			return errCorruptSnapshot
 		}
-		full := piece
-		piece, size = nil, 0
-		return s.stagePiece(result.slot, full)
+		if firstWrites || p.size >= s.sizes.stagePiece {
+			if err := s.stagePiece(p); err != nil {
+				return err
+			}
+			p = result.newPiece()
+		}
+		p.frames, p.size = append(p.frames, f), p.size+len(f.items)
+		return nil
 	})
-	if err == nil && len(piece) > 0 {
-		err = s.stagePiece(result.slot, piece)
+	if err == nil {
+		err = s.stagePiece(p)
 	}
 	if err != nil {
 		result.Discard()
@@ -51,28 +55,7 @@ func (s *Store) Stage(shard uint32, r io.Reader) (state.Staged, error) {
 	return result, nil
 }
 
-// piece is part of a snapshot, on its way to the disk.
-type piece struct {
-	slot            slot
-	chunks          []chunk
-	size            int
-	byKey, byClient sorted
-	// done gets the result of the piece's commit.
-	done chan error
-}
-
-// newPiece does the sorting, which is over half the work, and which snapshots can do side by side.
-func newPiece(slot slot, chunks []chunk) *piece {
-	p := &piece{slot: slot, chunks: chunks, done: make(chan error, 1)}
-	var s sorters
-	var w entry.Write
-	for i, chunk := range chunks {
-		s.add(i, chunk, &w)
-		p.size += len(chunk.writes)
-	}
-	p.byKey, p.byClient = sortNow(&s.byKey), sortNow(&s.byClient)
-	return p
-}
+func (s *staged) newPiece() *piece { return &piece{staged: s, done: make(chan error, 1)} }
 
 // sharedCommit is the size at which a commit takes no more pieces. If it took all,
 // their snapshots would end together, and the disk would idle while the next ones came.
@@ -108,8 +91,10 @@ func (ps *pieces) take() (taken []*piece, size int) {
 	return taken, size
 }
 
-func (s *Store) stagePiece(slot slot, chunks []chunk) error {
-	p := newPiece(slot, chunks)
+func (s *Store) stagePiece(p *piece) error {
+	if p.size == 0 {
+		return nil
+	}
 	s.pieces.add(p)
 	for len(p.done) == 0 {
 		select {
@@ -138,7 +123,7 @@ func (s *Store) commitPieces() error {
 		return err
 	}
 	for _, p := range taken {
-		b.addInOrder(p.slot, p.chunks, p.byKey, p.byClient)
+		b.addPiece(p)
 	}
 	// Until its tables are whole, a snapshot can fail without harm to the store.
 	paths, result := closeTables(append(b.end(next), s.writeNotes(next, nil))...)

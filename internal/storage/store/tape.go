@@ -223,11 +223,11 @@ func (b backlog) chunks(scratch *[]byte, maxGathered int) []chunk {
 	}
 	if size <= maxGathered {
 		*scratch = b.gather((*scratch)[:0])
-		return []chunk{{writes: *scratch}}
+		return []chunk{*scratch}
 	}
 	chunks := make([]chunk, len(b.entries))
 	for i, e := range b.entries {
-		chunks[i].writes = b.blocks.writes(e)
+		chunks[i] = b.blocks.writes(e)
 	}
 	return chunks
 }

@@ -24,6 +24,9 @@ type view struct {
 	// The segments, in order of epoch.
 	heads, records, texts []*segment
 	epoch, replayFrom     uint64
+	// nextPack is above the number of every pack of texts. So the numbers rise
+	// with the epochs in each slot, and a pack can keep its number in another store.
+	nextPack uint64
 }
 
 // tenancy is a shard's slot, and the KeptFrom of its durable summary.
@@ -41,6 +44,7 @@ func (v *view) next() *view {
 		texts:      slices.Clone(v.texts),
 		epoch:      v.epoch,
 		replayFrom: v.replayFrom,
+		nextPack:   v.nextPack,
 	}
 }
 
@@ -169,7 +173,7 @@ func (s *Store) load() (v *view, c state.Checkpoint, err error) {
 			s.epoch = value.Uint()
 			v.epoch = s.epoch
 			s.slots.last = slot(value.Uint())
-			v.replayFrom = value.Uint()
+			v.replayFrom, v.nextPack = value.Uint(), value.Uint()
 		case kindSlot:
 			v.shards[binary.BigEndian.Uint32(key[1:])] = tenancy{slot: slot(value.Uint())}
 		case kindSummary:
