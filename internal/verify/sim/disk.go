@@ -55,9 +55,8 @@ type disk struct {
 	tail, nextTail stretch
 
 	// fuse counts the changes left before all of them fail. It is negative for never.
-	fuse int
-	// storeFuse, if positive, counts the real store's changes until its process is cut off.
-	storeFuse int
+	fuse      int
+	storeFuse storeFuse
 
 	// synced has all bytes that the log ever synced, and installed the latest
 	// entry of each shard that came in a snapshot. They are for the checkers.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +19,17 @@ func (w *world) cutInStore(m *machine) {
 	if w.dice.chance(0.2) {
 		w.crash(m)
 	}
-	m.disk.storeFuse = 1 + w.dice.IntN(pick(w.dice, 40, 200))
+	// Most changes are to tables that nothing names yet. The few that make a commit matter more.
+	m.disk.storeFuse = pick(w.dice,
+		storeFuse{left: 1 + w.dice.IntN(200)},
+		storeFuse{left: 1 + w.dice.IntN(12), only: "MANIFEST"},
+		storeFuse{left: 1 + w.dice.IntN(3), only: "waybill-"})
+}
+
+// storeFuse counts down the store's changes to the files that have only in their names. It is off at 0.
+type storeFuse struct {
+	left int
+	only string
 }
 
 // cutImage is the files as a crash would have left them.
@@ -37,10 +48,10 @@ func (s *realStore) mount() vfs.FS {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || op.Kind == errorfs.OpRemove {
 			return nil
 		}
-		if p.ended || w.calm || d.storeFuse == 0 {
+		if p.ended || w.calm || d.storeFuse.left == 0 || !strings.Contains(op.Path, d.storeFuse.only) {
 			return nil
 		}
-		if d.storeFuse--; d.storeFuse == 0 {
+		if d.storeFuse.left--; d.storeFuse.left == 0 {
 			s.cut = cutFiles(w.dice, files)
 		}
 		return nil
