@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Run a cluster:",
 		newDevCommand(),
 		newServeCommand(),
+		newInitCommand(),
 		newCertsCommand(),
 		newTokenCommand(),
 	)

@@ -44,7 +44,8 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: "Run one node. It listens on four ports: clients use the one in --listen, other nodes\n" +
 			"the next, and the catalog the two after that.\n\n" +
-			"The same command line starts the node again, also on an empty or old directory.",
+			"The same command line starts the node again, also on an empty or old directory.\n" +
+			"A new cluster starts only when `waybill init` is run.",
 		Args: exactArgs(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := s.parse(); err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -43,6 +44,9 @@ var errMending = errors.New("this node's catalog member is rejoining")
 // Ready returns nil once the node serves, its replicas have caught up and vote, and its store is checked.
 func (n *Node) Ready() error {
 	err := n.status.Load().ready
+	if err == errNoCluster {
+		return cmp.Or(n.catalog.Waiting(), err)
+	}
 	if err == nil && n.catalog.Mending() {
 		return errMending
 	}

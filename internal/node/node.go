@@ -35,7 +35,7 @@ import (
 // Config describes a node.
 type Config struct {
 	Dir string
-	// Catalog says who the node is and how it finds its cluster. New sets its Dir, Disk, Trusted and Credentials.
+	// Catalog says who the node is and how it finds its cluster. New adds what the directory holds, and the credentials.
 	Catalog catalog.Config
 	// Balancer applies while this node is the elected one.
 	Balancer balancer.Config
@@ -94,6 +94,11 @@ func New(config Config) (*Node, error) {
 	n.status.Store(&status{ready: errNoCluster})
 
 	config.Catalog.Dir, config.Catalog.Disk = dir.Catalog(), dir.Identity.Disk
+	setAside, err := dir.SetAside()
+	if err != nil {
+		return nil, failureIfDisk(err)
+	}
+	config.Catalog.Cluster, config.Catalog.SetAside, config.Catalog.Copied = dir.Cluster, len(setAside) > 0, dir.Identity.InDoubt
 	config.Catalog.Trusted, config.Catalog.Credentials = n.trusted, config.Credentials
 	if config.Credentials != nil {
 		n.revocations = n.openRevocations()
@@ -223,6 +228,7 @@ func (n *Node) open(budget budget) error {
 	n.links = peer.New(peer.Config{
 		Cluster: layout.ID,
 		Self:    self.ID,
+		At:      self.PeerAddr,
 		Address: n.peerAddress,
 		LocalIP: listenIP(n.config.Catalog.Listen),
 		TLS:     n.peerTLS(),

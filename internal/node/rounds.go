@@ -11,6 +11,7 @@ import (
 var (
 	errNoCluster = errors.New("looking for the cluster")
 	errChecking  = errors.New("checking the store for damage")
+	errDisplaced = errors.New("the map has a node of this name at another address")
 	errStopped   = errors.New("the node has stopped")
 )
 
@@ -88,6 +89,10 @@ func (n *Node) followCatalog(stop func()) {
 			if _, listed := n.catalog.Map().Node(self.ID); !listed {
 				n.config.Logger.Warn("this node was removed from the cluster, and stops")
 				stop()
+				return
+			}
+			if n.catalog.Displaced() {
+				n.fail(errDisplaced)
 				return
 			}
 			n.inbox.add(func(in *core.Input) { in.Map = n.catalog.Map() })

@@ -43,6 +43,11 @@ func (c *Checker) Check(text string, now time.Time) (*Grant, *api.Answer) {
 	if !c.Revocations.Known() {
 		return nil, api.Refusal(api.Cause_NOT_SERVING, "this node is starting")
 	}
+	return c.CheckAlone(text, now)
+}
+
+// CheckAlone goes by the revocations that the node has, though it may have missed some.
+func (c *Checker) CheckAlone(text string, now time.Time) (*Grant, *api.Answer) {
 	grant, err := c.verify(text)
 	if err != nil {
 		return nil, unauthenticated("the token is no good: %.200v", err)

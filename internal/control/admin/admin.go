@@ -6,6 +6,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,7 +42,7 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route := func(method, path string, serve func(*http.Request) (any, error)) {
 		mux.HandleFunc(method+" "+Prefix+path, func(w http.ResponseWriter, r *http.Request) {
 			if c.State() == nil {
-				respond(w, nil, &Error{http.StatusServiceUnavailable, "this node has not found its cluster yet"})
+				respond(w, nil, cmp.Or(c.Waiting(), errors.New("this node has not found its cluster yet")))
 				return
 			}
 			r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
@@ -49,6 +50,7 @@ func Handler(c *catalog.Catalog) http.Handler {
 			respond(w, answer, err)
 		})
 	}
+	mux.HandleFunc("POST "+Prefix+"init", h.serveInit)
 	route("GET", "status", h.status)
 	route("GET", "overview", h.overview)
 	route("GET", "nodes", h.nodes)

@@ -5,6 +5,7 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/control/catalog"
 )
 
 const (
@@ -23,6 +25,26 @@ const (
 	// handOverWait is how long a finished move waits for its preferred owner.
 	handOverWait = 5 * time.Second
 )
+
+// Init founds a cluster, unless there is one. It waits for founders that are still starting.
+func (c *Client) Init(ctx context.Context) (founding catalog.Founding, err error) {
+	err = c.await(ctx, func() (string, bool, error) {
+		err := c.call(ctx, "POST", "init", nil, &founding)
+		if errors.Is(err, http.ErrSchemeMismatch) || errors.As(err, new(*tls.CertificateVerificationError)) {
+			err = final{err}
+		}
+		return "", true, err
+	})
+	return founding, err
+}
+
+// AwaitReady returns when every node is ready.
+func (c *Client) AwaitReady(ctx context.Context) error {
+	return c.await(ctx, func() (string, bool, error) {
+		s, err := c.Status(ctx)
+		return fmt.Sprintf("%d of %d nodes are ready", s.NodesReady, s.Nodes), s.NodesReady == s.Nodes, err
+	})
+}
 
 // Move moves a shard to the named nodes, and returns when it is there.
 func (c *Client) Move(ctx context.Context, shard int, to []string) error {
@@ -134,6 +156,8 @@ func (c *Client) submit(ctx context.Context, method, path string, request, answe
 
 // final marks an error that await must not wait out.
 type final struct{ error }
+
+func (f final) Unwrap() error { return f.error }
 
 // await calls step until it is done. It rides out the node's restart.
 func (c *Client) await(ctx context.Context, step func() (progress string, done bool, err error)) error {

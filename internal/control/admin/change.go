@@ -142,6 +142,15 @@ func (h *handler) remove(r *http.Request) (any, error) {
 	})
 }
 
+// serveInit is the one request that needs no cluster.
+func (h *handler) serveInit(w http.ResponseWriter, r *http.Request) {
+	founding, err := h.catalog.Found(r.Context())
+	if catalog.Refused(err) {
+		err = refuse(http.StatusConflict, "%v", err)
+	}
+	respond(w, founding, err)
+}
+
 func (h *handler) suspend(r *http.Request) (any, error) {
 	d, err := time.ParseDuration(r.FormValue("for"))
 	if err != nil || d < 0 || d > catalog.MaxSuspension {

@@ -8,11 +8,13 @@
 //	found.go   founders agree on the first map     join.go    a node finds its cluster
 //	spread.go  maps travel from node to node       edit.go    changing the map
 //	seat.go    running and repairing a member      lead.go    electing the one balancer
+//	move.go    nodes at new addresses              rebuild.go a new etcd from the map
 package catalog
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,6 +50,14 @@ type Catalog struct {
 	changed chan struct{}
 	// lostMap is true if the copy on disk could not be read.
 	lostMap bool
+	// process tells this run of the node from any other, also one on a copy of its disk.
+	process string
+	// vacated is true once a displaced node has found nobody at its old address.
+	vacated atomic.Bool
+	// waiting is why Start has not returned yet.
+	waiting atomic.Pointer[error]
+	// chartering is held while a cluster is founded here, or its catalog rebuilt.
+	chartering sync.Mutex
 
 	mu struct {
 		sync.Mutex
@@ -74,6 +84,7 @@ func New(cfg Config) (*Catalog, error) {
 		log:     cmp.Or(cfg.Logger, slog.Default()),
 		net:     newNetwork(cfg.Credentials),
 		changed: make(chan struct{}, 1),
+		process: rand.Text(),
 	}
 	c.mu.newer = make(chan struct{})
 	c.loadState()
@@ -109,31 +120,48 @@ func (c *Catalog) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET /catalog/state", c.serveState)
 	mux.HandleFunc("GET /catalog/hello", c.serveHello)
 	mux.HandleFunc("POST /catalog/hello", c.serveHello)
+	mux.HandleFunc("POST /catalog/found", c.serveFound)
+	mux.HandleFunc("GET /catalog/knock", c.serveKnock)
 	mux.HandleFunc("POST /catalog/suspend", c.seat.serveSuspend)
 }
 
-// Start returns once Map has this node in it, which on a restart is at once.
+// Start returns once Map has this node at its address, which on a restart is at once.
 // ctx bounds only that wait: the catalog then works on until Close.
 func (c *Catalog) Start(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	if c.State() == nil {
-		if err := c.findCluster(ctx); err != nil {
+	mayHaveTwin := c.State() == nil || c.cfg.Copied
+	if err := c.persist(ctx, c.tryFindCluster); err != nil {
+		return err
+	}
+	if err := c.checkSettings(c.State().Settings, "the cluster"); err != nil {
+		return err
+	}
+	if mayHaveTwin {
+		// It may even have been given the other's --advertise.
+		if err := c.refuseNamesake(c.knock(ctx, c.State(), c.cfg.Name)); err != nil {
 			return err
 		}
 	}
-	s := c.State()
-	if _, ok := c.self(s); !ok {
-		return fmt.Errorf("node %s was removed from the cluster: to add it again, empty its directory", c.cfg.Name)
-	}
-	if err := c.checkSettings(s.Settings, "the cluster"); err != nil {
+	if err := c.persist(ctx, c.tryMoving); err != nil {
 		return err
+	}
+	if _, ok := c.self(c.State()); !ok {
+		return fmt.Errorf("node %s was removed from the cluster: to add it again, empty its directory", c.cfg.Name)
 	}
 	c.workers.Go(c.follow)
 	c.workers.Go(c.remindFirstFounder)
-	c.workers.Go(c.keepAddress)
+	c.workers.Go(c.keepZone)
 	c.seat.start()
+	return nil
+}
+
+// Waiting returns what Start is waiting for, or nil if it has not had to.
+func (c *Catalog) Waiting() error {
+	if why := c.waiting.Load(); why != nil {
+		return *why
+	}
 	return nil
 }
 

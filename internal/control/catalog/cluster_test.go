@@ -71,8 +71,22 @@ func newFounders(t testing.TB, count int) []*testNode {
 // found returns a running cluster.
 func found(t testing.TB, count int) []*testNode {
 	nodes := newFounders(t, count)
-	start(nodes...)
+	for _, n := range nodes {
+		n.launch()
+	}
+	nodes[count-1].found()
+	awaitStarted(nodes...)
 	return nodes
+}
+
+// found does what `waybill init` does.
+func (n *testNode) found() (founding Founding) {
+	eventually(n.t, func(t *assert.CollectT) {
+		var err error
+		founding, err = n.Found(context.Background())
+		require.NoError(t, err)
+	})
+	return founding
 }
 
 func join(via *testNode, name string) *testNode {
@@ -86,6 +100,10 @@ func start(nodes ...*testNode) {
 	for _, n := range nodes {
 		n.launch()
 	}
+	awaitStarted(nodes...)
+}
+
+func awaitStarted(nodes ...*testNode) {
 	for _, n := range nodes {
 		require.NoError(n.t, <-n.started)
 	}

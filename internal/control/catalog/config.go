@@ -18,11 +18,15 @@ type Config struct {
 	Dir        string
 	Name, Zone string
 	Disk       cluster.DiskID
+	// Cluster is the id of the cluster that the node's data is of, if it has any.
+	Cluster string
+	// SetAside is true if its directory holds data that was set aside, and Copied if it may be a copy.
+	SetAside, Copied bool
 	// Listen and Advertise are the client address, HOST:P. Peers use P+1, and
 	// etcd P+2 and P+3. Advertise defaults to Listen.
 	Listen, Advertise string
-	// Exactly one of Founders and Join is set. Both matter only until the node
-	// has a map of its own.
+	// Exactly one of Founders and Join is set. They say where to look for the
+	// cluster when the node has no map, or the addresses in its map are out of date.
 	Founders []Founder
 	Join     string
 	// Settings must be the same on all founders. A node that joins ignores them.
@@ -95,6 +99,18 @@ func (c *Config) check() error {
 		return errors.New("--shards and --replicas must be at least 1")
 	}
 	return nil
+}
+
+// hints returns the addresses that the flags name.
+func (c *Config) hints() []string {
+	if c.Join != "" {
+		return []string{c.Join}
+	}
+	var addrs []string
+	for _, f := range c.Founders {
+		addrs = append(addrs, f.Addr)
+	}
+	return addrs
 }
 
 // flags spells settings the way that an operator gave them.

@@ -1,8 +1,11 @@
 package catalog
 
-// Founding. The first founder on the list calls the roll. Only if every founder
-// says, twice and from the same disk, that it has never had a map, does it make
-// one. Saving that map is the moment of founding; the others then fetch it.
+// Founding is an operator's act. No node can tell a new cluster from one that has
+// lost its disks, so none founds one by itself.
+//
+// Asked to, the first founder on the list calls the roll. Only if every founder says,
+// twice and from the same process, that it shows no sign of an earlier cluster, does it
+// make a map. Saving that map is the moment of founding; the others then fetch it.
 //
 // A crash before the save leaves nothing behind, and one after it loses
 // nothing. If the first founder loses its disk, either another founder has the
@@ -13,6 +16,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -30,16 +34,22 @@ import (
 // later, which no founder's flags name, time to speak up.
 const foundingPause = 3 * reminderEvery
 
-// hello is what a node says of itself before it has a map.
+// hello is what a node says of itself before it takes part in a cluster.
 type hello struct {
 	Name, Zone string
 	Disk       cluster.DiskID
+	Process    string
 	Ticket     string
 	Settings   cluster.Settings
 	// Founders is a digest of its --founders.
 	Founders string
 	// Used is true if the node has, or shows signs of having had, a map.
-	Used, HasMap bool
+	Used bool
+	// Cluster and Revision are those of its map, if it has one.
+	Cluster  string
+	Revision uint64
+	// Displaced is true if that map has it at another address, and Vacated if nobody runs there.
+	Displaced, Vacated bool
 }
 
 // serveHello answers a question (GET) or a roll call (POST). To say "no map" at
@@ -55,14 +65,23 @@ func (c *Catalog) serveHello(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *Catalog) hello() hello {
-	hasMap := c.State() != nil
-	return hello{
-		Name: c.cfg.Name, Zone: c.cfg.Zone, Disk: c.cfg.Disk, Ticket: c.seat.ticket,
-		Settings: c.cfg.Settings,
-		Founders: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, c.cfg.Founders))),
-		Used:     hasMap || c.lostMap || c.seat.used,
-		HasMap:   hasMap,
+	h := hello{
+		Name: c.cfg.Name, Zone: c.cfg.Zone, Disk: c.cfg.Disk, Process: c.process, Ticket: c.seat.ticket,
+		Settings: c.cfg.Settings, Founders: c.foundersDigest(),
+		Used: c.used(), Displaced: c.Displaced(), Vacated: c.vacated.Load(),
 	}
+	if s := c.State(); s != nil {
+		h.Cluster, h.Revision = s.ID, s.Revision
+	}
+	return h
+}
+
+func (c *Catalog) foundersDigest() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, c.cfg.Founders)))
+}
+
+func (c *Catalog) used() bool {
+	return c.State() != nil || c.lostMap || c.seat.used || c.cfg.Cluster != "" || c.cfg.SetAside
 }
 
 // checkSettings refuses to run a founder whose flags differ from those of whose.
@@ -76,59 +95,132 @@ func (c *Catalog) checkSettings(theirs cluster.Settings, whose string) error {
 // checkFounder makes sure that another founder was given the same flags.
 func (c *Catalog) checkFounder(f Founder, h hello) error {
 	if h.Name != f.Name {
-		return refusal{fmt.Errorf("--founders puts %s at %s, but %s is there", f.Name, f.Addr, h.Name)}
+		return fmt.Errorf("--founders puts %s at %s, but %s is there", f.Name, f.Addr, h.Name)
 	}
-	if h.Founders != c.hello().Founders {
-		return refusal{fmt.Errorf("%s and %s were given different --founders: the lists must be the same, in the same order", f.Name, c.cfg.Name)}
+	if h.Founders != c.foundersDigest() {
+		return fmt.Errorf("%s and %s were given different --founders: the lists must be the same, in the same order", f.Name, c.cfg.Name)
 	}
 	return c.checkSettings(h.Settings, f.Name)
 }
 
-// tryFounding returns the first map of a new cluster, or the map of the
-// cluster that turns out to exist.
-func (c *Catalog) tryFounding(ctx context.Context) (*State, error) {
+// Founding is the result of Found.
+type Founding struct {
+	Cluster string `json:"cluster"`
+	// New is false if the cluster was there already.
+	New bool `json:"new"`
+}
+
+// Found founds the cluster of this node's founders, unless there is one. It is safe to call again.
+func (c *Catalog) Found(ctx context.Context) (Founding, error) {
+	switch s := c.State(); {
+	case s != nil:
+		return Founding{Cluster: s.ID}, nil
+	case c.cfg.Join != "":
+		return Founding{}, refusal{fmt.Errorf("%s was started with --join: ask a node that has --founders", c.cfg.Name)}
+	case c.cfg.Founders[0].Name == c.cfg.Name:
+		return c.foundHere(ctx)
+	}
+	var answer foundAnswer
+	body, err := c.call(ctx, http.MethodPost, c.cfg.Founders[0].Addr, "/catalog/found?founders="+c.foundersDigest())
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
+	}
+	if answer.Refusal != "" {
+		err = refusal{errors.New(answer.Refusal)}
+	}
+	return answer.Founding, err
+}
+
+type foundAnswer struct {
+	Founding
+	Refusal string
+}
+
+// serveFound takes a request that another founder has passed on.
+func (c *Catalog) serveFound(w http.ResponseWriter, r *http.Request) {
+	answer := foundAnswer{Refusal: c.cfg.Name + " was given other --founders: the lists must be the same, in the same order"}
+	if r.FormValue("founders") == c.foundersDigest() && c.cfg.Join == "" && c.cfg.Founders[0].Name == c.cfg.Name {
+		founding, err := c.foundHere(r.Context())
+		switch {
+		case err == nil:
+			answer = foundAnswer{Founding: founding}
+		case Refused(err):
+			answer.Refusal = err.Error()
+		default:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+	}
+	_ = json.NewEncoder(w).Encode(answer)
+}
+
+func (c *Catalog) foundHere(ctx context.Context) (Founding, error) {
+	c.chartering.Lock()
+	defer c.chartering.Unlock()
 	var rolls [2][]hello
 	for i := range rolls {
 		if i > 0 && sleep.For(ctx, foundingPause) != nil {
-			return nil, ctx.Err()
+			return Founding{}, ctx.Err()
 		}
 		var err error
-		rolls[i], err = c.callRoll(ctx)
-		if at := slices.IndexFunc(rolls[i], func(h hello) bool { return h.HasMap }); at >= 0 {
-			return c.fetch(ctx, c.cfg.Founders[at].Addr, 0, 0)
+		rolls[i], err = c.callRoll(ctx, http.MethodPost)
+		if at := slices.IndexFunc(rolls[i], func(h hello) bool { return h.Cluster != "" }); at >= 0 {
+			return Founding{Cluster: rolls[i][at].Cluster}, nil
 		}
 		if s := c.askCaller(ctx); s != nil {
-			return s, nil
+			return Founding{Cluster: s.ID}, nil
+		}
+		if err == nil {
+			err = c.checkUnused(rolls[i])
 		}
 		if err != nil {
-			// Not a refusal here: the founder with the odd flags stops, and this one waits.
-			return nil, fmt.Errorf("every founder must answer: %v", err)
+			return Founding{}, err
 		}
 	}
 	if !slices.Equal(rolls[0], rolls[1]) {
-		return nil, fmt.Errorf("a founder restarted during the roll call")
+		return Founding{}, errors.New("a founder restarted during the roll call")
 	}
-	return c.firstState(rolls[0]), nil
+
+	first := c.firstState(rolls[0])
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.State(); s != nil {
+		return Founding{Cluster: s.ID}, nil
+	}
+	// A stopped catalog's directory may be another's by now.
+	if err := c.ctx.Err(); err != nil {
+		return Founding{}, err
+	}
+	return Founding{Cluster: first.ID, New: true}, c.beginLocked(first)
 }
 
-// callRoll returns the answers that it got, and an error unless all are there
-// and allow a founding.
-func (c *Catalog) callRoll(ctx context.Context) ([]hello, error) {
+// callRoll returns the founders' answers, and an error unless all are there.
+func (c *Catalog) callRoll(ctx context.Context, method string) ([]hello, error) {
 	roll := make([]hello, len(c.cfg.Founders))
 	var calls errgroup.Group
 	calls.SetLimit(64)
 	for i, f := range c.cfg.Founders {
 		calls.Go(func() error {
-			if err := c.callJSON(ctx, http.MethodPost, f.Addr, "/catalog/hello", &roll[i]); err != nil {
-				return fmt.Errorf("%s: %w", f.Name, err)
+			if err := c.callJSON(ctx, method, f.Addr, "/catalog/hello", &roll[i]); err != nil {
+				return fmt.Errorf("every founder must answer, and %s does not: %w", f.Name, err)
 			}
-			if roll[i].Used {
-				return fmt.Errorf("%s has been in a cluster, so no new one is founded", f.Name)
-			}
-			return c.checkFounder(f, roll[i])
+			return nil
 		})
 	}
 	return roll, calls.Wait()
+}
+
+func (c *Catalog) checkUnused(roll []hello) error {
+	for i, f := range c.cfg.Founders {
+		if roll[i].Used {
+			return refusal{fmt.Errorf("%s holds data of an earlier cluster, perhaps its last copy, so no new one is founded. "+
+				"Start a node that has that cluster's map, or give every founder an empty directory", f.Name)}
+		}
+		if err := c.checkFounder(f, roll[i]); err != nil {
+			return refusal{err}
+		}
+	}
+	return nil
 }
 
 func (c *Catalog) firstState(roll []hello) *State {
@@ -163,7 +255,7 @@ const reminderEvery = 100 * time.Millisecond
 
 // remindFirstFounder runs on the first few nodes that joined. They keep a
 // request open to the first founder, so that even if every founder comes back
-// empty, it hears of this cluster before it founds another.
+// empty, it hears of this cluster before it can be told to found another.
 func (c *Catalog) remindFirstFounder() {
 	const reminders = 3
 	for c.ctx.Err() == nil {

@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"context"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -35,8 +38,57 @@ func TestMismatchedFlagsAreRefused(t *testing.T) {
 
 	nodes[2].stop()
 	nodes[2].cfg.Settings = nodes[0].cfg.Settings
-	start(nodes[2])
-	require.NoError(t, <-nodes[0].started)
+	nodes[2].launch()
+	require.True(t, nodes[0].found().New)
+	awaitStarted(nodes...)
+}
+
+func TestOnlyAnOperatorFoundsAndOnlyOnce(t *testing.T) {
+	t.Parallel()
+	nodes := newFounders(t, 3)
+	for _, n := range nodes {
+		n.launch()
+	}
+	eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, nodes[0].Waiting(), "run `waybill init`") })
+	require.Nil(t, nodes[0].Map())
+
+	foundings := make([]Founding, len(nodes))
+	var calls sync.WaitGroup
+	for i, n := range nodes {
+		calls.Go(func() { foundings[i] = n.found() })
+	}
+	calls.Wait()
+	awaitStarted(nodes...)
+	id := nodes[0].Map().ID
+	require.ElementsMatch(t, []Founding{{id, true}, {id, false}, {id, false}}, foundings)
+}
+
+func TestAnySignOfAnEarlierClusterStopsAFounding(t *testing.T) {
+	t.Parallel()
+	for _, sign := range []func(*Config){
+		func(c *Config) { c.SetAside = true },
+		func(c *Config) { c.Cluster = "earlier" },
+	} {
+		nodes := newFounders(t, 2)
+		sign(&nodes[1].cfg)
+		nodes[0].launch()
+		nodes[1].launch()
+		for _, n := range nodes {
+			eventually(t, func(t *assert.CollectT) {
+				_, err := n.Found(context.Background())
+				require.ErrorContains(t, err, "n2 holds data of an earlier cluster")
+				require.True(t, Refused(err))
+			})
+		}
+	}
+}
+
+func TestDataOfOneClusterTakesNoMapOfAnother(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, "n2")
+	n.cfg.Join, n.cfg.Cluster = found(t, 1)[0].cfg.Listen, "earlier"
+	n.launch()
+	require.ErrorContains(t, <-n.started, "is of cluster earlier")
 }
 
 func TestEmptyDisksWaitForTheFounderThatIsDown(t *testing.T) {
@@ -48,7 +100,10 @@ func TestEmptyDisksWaitForTheFounderThatIsDown(t *testing.T) {
 	nodes[1].wipe()
 	nodes[0].launch()
 	nodes[1].launch()
-	require.Never(t, func() bool { return nodes[0].Map() != nil }, 4*foundingPause, 20*time.Millisecond)
+	require.Never(t, func() bool {
+		_, err := nodes[0].Found(context.Background())
+		return err == nil || nodes[0].Map() != nil
+	}, 4*foundingPause, 20*time.Millisecond)
 
 	start(nodes[2])
 	for _, n := range nodes[:2] {
@@ -62,7 +117,9 @@ func TestWipedSoleFounderHearsFromThoseThatJoined(t *testing.T) {
 	founder := found(t, 1)[0]
 	joined := join(founder, "n2")
 	founder.wipe()
-	start(founder)
+	founder.launch()
+	require.False(t, founder.found().New)
+	awaitStarted(founder)
 	require.Equal(t, joined.Map(), founder.Map())
 }
 
@@ -138,6 +195,14 @@ func TestFoundingSurvivesCrashes(t *testing.T) {
 		for _, n := range nodes {
 			n.launch()
 		}
+		// An operator who never stops asking.
+		asker := &Catalog{cfg: nodes[2].cfg, net: newNetwork(nil)}
+		ctx, enough := context.WithCancel(t.Context())
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				_, _ = asker.Found(ctx)
+			}
+		}()
 		time.Sleep(foundingPause)
 		for range 5 {
 			time.Sleep(rand.N(foundingPause / 5))
@@ -157,6 +222,7 @@ func TestFoundingSurvivesCrashes(t *testing.T) {
 		for _, m := range seen {
 			require.Equal(t, seen[0], m)
 		}
+		enough()
 		nodes[2].touch()
 		for _, n := range nodes {
 			n.stop()

@@ -11,63 +11,97 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 )
 
 // refusal is an error that waiting can't cure.
 type refusal struct{ error }
 
-// findCluster gets a node that has no map its first one, with itself in it.
-func (c *Catalog) findCluster(ctx context.Context) error {
-	began, complained := time.Now(), time.Now()
+// Refused reports whether waiting can't cure an error.
+func Refused(err error) bool { return errors.As(err, new(refusal)) }
+
+var errRollCall = errors.New("a roll call came while the map was on its way")
+
+// persist calls try until it succeeds or is refused.
+func (c *Catalog) persist(ctx context.Context, try func(context.Context) error) error {
+	defer c.waiting.Store(nil)
+	began := time.Now()
+	var complained time.Time
 	for {
-		err := c.tryFindCluster(ctx)
-		if err == nil || errors.As(err, new(refusal)) {
+		_, newer := c.Watch()
+		err := try(ctx)
+		switch {
+		case err == nil || Refused(err):
 			return err
+		case ctx.Err() != nil:
+			return fmt.Errorf("%w: %v", ctx.Err(), err)
+		case errors.Is(err, errRollCall):
+			continue
 		}
-		if time.Since(complained) > 5*time.Second {
-			c.log.Warn("waiting to found or find the cluster", "reason", err)
+		c.waiting.Store(&err)
+		if time.Since(began) > time.Second && time.Since(complained) > 10*time.Second {
+			c.log.Warn("waiting", "reason", err)
 			complained = time.Now()
 		}
-		pause := min(20*time.Millisecond+time.Since(began)/10, time.Second)
-		if sleep.For(ctx, pause) != nil {
-			return fmt.Errorf("%w while looking for the cluster: %v", ctx.Err(), err)
+		select {
+		case <-time.After(min(20*time.Millisecond+time.Since(began)/10, time.Second)):
+		case <-newer:
+		case <-ctx.Done():
 		}
 	}
 }
 
+// tryFindCluster gets a node that has no map its first one, with itself in it.
 func (c *Catalog) tryFindCluster(ctx context.Context) error {
 	c.mu.Lock()
 	rollCalls := c.mu.rollCalls
 	c.mu.Unlock()
-
-	first := len(c.cfg.Founders) > 0 && c.cfg.Founders[0].Name == c.cfg.Name
-	find := c.askAround
-	if first {
-		find = c.tryFounding
+	if c.State() != nil {
+		return nil
 	}
-	s, err := find(ctx)
-	if err != nil {
+	s, err := c.askAround(ctx)
+	switch {
+	case Refused(err):
 		return err
+	case err != nil:
+		return fmt.Errorf("%s (%w)", c.whyNoMap(), err)
+	case c.cfg.Cluster != "" && s.ID != c.cfg.Cluster:
+		return refusal{fmt.Errorf("this node's data is of cluster %s, and the nodes that it found are of %s", c.cfg.Cluster, s.ID)}
 	}
 	if err := c.checkSettings(s.Settings, "the cluster"); err != nil {
 		return err
 	}
-	if me, ok := c.self(s); !ok {
+	if _, listed := c.self(s); !listed {
 		if s, err = c.enrol(ctx, s); err != nil {
 			return err
 		}
-	} else if err := c.checkNamesake(ctx, me); err != nil {
-		return err
 	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !first && c.mu.rollCalls != rollCalls {
-		return errors.New("a roll call came while the map was on its way")
+	switch {
+	case c.State() != nil:
+		return nil
+	case c.mu.rollCalls != rollCalls:
+		return errRollCall
 	}
-	// Unlike later maps, the first must be on disk before anything acts on it.
+	return c.beginLocked(s)
+}
+
+func (c *Catalog) whyNoMap() string {
+	switch {
+	case c.cfg.SetAside:
+		return "this node has set its data aside, and has found no node with the cluster's map to catch up from"
+	case c.used():
+		return "this node has lost its cluster's map, and has found no node that has it"
+	case c.cfg.Join != "":
+		return "this node has found no cluster to join"
+	}
+	return "this node has found no cluster: if this is to be a new one, run `waybill init`"
+}
+
+// beginLocked takes the node's first map. Unlike later ones, it must be on disk before anything acts on it.
+func (c *Catalog) beginLocked(s *State) error {
 	if err := sealed.Write(c.statePath(), s.encoded); err != nil {
 		return err
 	}
@@ -93,7 +127,7 @@ func (c *Catalog) askAround(ctx context.Context) (*State, error) {
 	}
 	if !h.Used {
 		if err := c.checkFounder(first, h); err != nil {
-			return nil, err
+			return nil, refusal{err}
 		}
 	}
 	return c.fetch(ctx, first.Addr, 0, time.Second)
@@ -104,30 +138,19 @@ func (c *Catalog) askAround(ctx context.Context) (*State, error) {
 func (c *Catalog) askCaller(ctx context.Context) *State {
 	c.mu.Lock()
 	caller := c.mu.caller
-	c.mu.caller = ""
 	c.mu.Unlock()
 	if caller == "" {
 		return nil
 	}
-	s, err := c.fetch(ctx, caller, 0, 0)
-	if err != nil {
-		return nil
+	if s, err := c.fetch(ctx, caller, 0, 0); err == nil {
+		if me, _ := c.self(s); me.ClientAddr == c.cfg.Advertise {
+			return s
+		}
 	}
-	if me, _ := c.self(s); me.ClientAddr != c.cfg.Advertise {
-		return nil
-	}
-	return s
-}
-
-// checkNamesake refuses to take the place of a node that is still running.
-func (c *Catalog) checkNamesake(ctx context.Context, listed cluster.Node) error {
-	if listed.ClientAddr == c.cfg.Advertise {
-		return nil
-	}
-	var h hello
-	err := c.callJSON(ctx, http.MethodGet, listed.ClientAddr, "/catalog/hello", &h)
-	if err == nil && h.Name == c.cfg.Name && h.Disk != c.cfg.Disk {
-		return refusal{fmt.Errorf("a node named %s is already running at %s", h.Name, listed.ClientAddr)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.mu.caller == caller {
+		c.mu.caller = ""
 	}
 	return nil
 }
@@ -143,7 +166,7 @@ func (c *Catalog) enrol(ctx context.Context, known *State) (*State, error) {
 		i := slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Name == c.cfg.Name })
 		switch {
 		case i >= 0:
-			if err := c.checkNamesake(ctx, s.Nodes[i]); err != nil {
+			if err := c.checkVacant(ctx, s); err != nil {
 				return err
 			}
 		case c.State() != nil:
@@ -159,22 +182,4 @@ func (c *Catalog) enrol(ctx context.Context, known *State) (*State, error) {
 		me.Zone, me.ClientAddr, me.PeerAddr = c.cfg.Zone, c.cfg.Advertise, withPort(c.cfg.Advertise, peerPort)
 		return nil
 	})
-}
-
-// keepAddress tells the cluster if the node has come back at a new address or
-// in a new zone.
-func (c *Catalog) keepAddress() {
-	for {
-		s := c.State()
-		me, ok := c.self(s)
-		if !ok || me.ClientAddr == c.cfg.Advertise && me.Zone == c.cfg.Zone {
-			return
-		}
-		if _, err := c.enrol(c.ctx, s); err != nil && c.ctx.Err() == nil {
-			c.log.Warn("can't record this node's new address or zone yet", "error", err)
-		}
-		if sleep.For(c.ctx, time.Second) != nil {
-			return
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -159,6 +160,11 @@ func (c *Catalog) callJSON(ctx context.Context, method, addr, path string, answe
 		return err
 	}
 	return json.Unmarshal(body, answer)
+}
+
+func isTimeout(err error) bool {
+	timeout, ok := errors.AsType[net.Error](err)
+	return ok && timeout.Timeout()
 }
 
 // Report asks a node what it holds and owns.

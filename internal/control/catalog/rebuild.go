@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,28 +22,51 @@ const (
 // node will give it. It is an operator's last resort, for when most members
 // have lost their disks. The balancer then fills the other seats.
 func (c *Catalog) Rebuild(ctx context.Context) error {
+	c.chartering.Lock()
+	defer c.chartering.Unlock()
+	if c.Displaced() && !c.vacated.Load() {
+		return errors.New("this node may still run at its old address")
+	}
+	if err := c.refresh(ctx); err != nil {
+		return err
+	}
 	if c.Check(ctx) == nil {
 		return errors.New("the catalog works, and needs no rebuilding")
 	}
-	known := c.State()
+	return c.recharter([]Founder{{Name: c.cfg.Name, Addr: c.cfg.Advertise}})
+}
+
+// refresh takes the newest map of any node that the map or the flags name.
+func (c *Catalog) refresh(ctx context.Context) error {
+	known, addrs := c.State(), c.cfg.hints()
+	for _, n := range known.Nodes {
+		addrs = append(addrs, n.ClientAddr)
+	}
+	slices.Sort(addrs)
 	var calls errgroup.Group
 	calls.SetLimit(64)
-	for _, n := range known.Nodes {
+	for _, addr := range slices.Compact(addrs) {
 		calls.Go(func() error {
-			if s, err := c.fetch(ctx, n.ClientAddr, known.Revision, 0); err == nil {
+			if s, err := c.fetch(ctx, addr, known.Revision, 0); err == nil {
 				c.adopt(s)
 			}
 			return ctx.Err()
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		return err
-	}
+	return calls.Wait()
+}
 
+// recharter makes this node the one member of a new etcd cluster, whose map has some nodes at new addresses.
+func (c *Catalog) recharter(moved []Founder) error {
 	s := c.State().draft()
 	me, ok := c.self(s)
 	if !ok {
 		return errors.New("this node was removed from the cluster")
+	}
+	for i, n := range s.Nodes {
+		if at := slices.IndexFunc(moved, func(f Founder) bool { return f.Name == n.Name }); at >= 0 {
+			s.Nodes[i].ClientAddr, s.Nodes[i].PeerAddr = moved[at].Addr, withPort(moved[at].Addr, peerPort)
+		}
 	}
 	s.Revision += revisionLeap
 	s.LastNode = max(s.LastNode, s.LastNode+nodeLeap)

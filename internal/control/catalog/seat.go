@@ -83,12 +83,7 @@ func (s *seat) start() {
 
 func (s *seat) run() {
 	ctx := s.c.ctx
-	if s.c.cfg.Trusted != nil {
-		select {
-		case <-s.c.cfg.Trusted:
-		case <-ctx.Done():
-		}
-	}
+	untrusted := s.c.cfg.Trusted
 	var complained time.Time
 	for failures := 0; ctx.Err() == nil; {
 		state, newer := s.c.Watch()
@@ -97,9 +92,18 @@ func (s *seat) run() {
 		switch {
 		case s.suspended():
 			_ = sleep.For(ctx, 100*time.Millisecond)
+		case untrusted != nil && !s.isRebuilding(state.Charter):
+			select {
+			case <-untrusted:
+				untrusted = nil
+			case <-newer:
+			case <-ctx.Done():
+			}
 		case isMember:
 			err = s.serveOrRetire(ctx, cl)
 		case s.isRebuilding(state.Charter):
+			// A new member has nothing that it could have forgotten, and the peers may need it to find this node.
+			untrusted = nil
 			err = s.startOver(claim{Charter: state.Charter.ID, Peers: state.Charter.Peers, Founding: true})
 			s.rebuilding.Store(nil)
 			s.crashes, s.damaged = 0, false

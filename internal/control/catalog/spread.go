@@ -96,6 +96,7 @@ func (c *Catalog) pull(addr string) error {
 // node, and now and then it does so anyway, in case the parent is cut off.
 func (c *Catalog) follow() {
 	const turnsWithParent = 10
+	hints := c.cfg.hints()
 	for turn := 1; c.ctx.Err() == nil; turn++ {
 		s := c.State()
 		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Name == c.cfg.Name })
@@ -109,8 +110,11 @@ func (c *Catalog) follow() {
 			continue
 		}
 		anyone := others[rand.N(len(others))].ClientAddr
-		if c.cfg.Join != "" && turn%turnsWithParent == 1 {
-			anyone = c.cfg.Join // in case all the nodes that this one knew are gone
+		if turn%turnsWithParent == 1 {
+			// The nodes that this one knew may all have gone or moved.
+			if hint := hints[rand.N(len(hints))]; hint != c.cfg.Advertise {
+				anyone = hint
+			}
 		}
 		if c.pull(anyone) != nil {
 			_ = sleep.For(c.ctx, 250*time.Millisecond)

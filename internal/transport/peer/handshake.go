@@ -32,6 +32,7 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 	query := url.Values{
 		"cluster": {l.config.Cluster},
 		"from":    {strconv.Itoa(int(l.config.Self))},
+		"at":      {l.config.At},
 		"to":      {strconv.Itoa(int(to))},
 	}
 	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n",
@@ -62,6 +63,7 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 	query := r.URL.Query()
 	from, err := strconv.ParseUint(query.Get("from"), 10, 16)
+	listed, known := l.config.Address(cluster.NodeID(from))
 	switch spoken := r.Header.Get("Upgrade"); {
 	case l.config.TLS != nil && r.TLS == nil:
 		return 0, errors.New("this node requires TLS")
@@ -73,6 +75,8 @@ func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 		return 0, fmt.Errorf("this is node %d, not node %.10q", l.config.Self, query.Get("to"))
 	case err != nil || from == 0:
 		return 0, fmt.Errorf("%.10q is not a node id", query.Get("from"))
+	case known && query.Get("at") != "" && query.Get("at") != listed:
+		return 0, fmt.Errorf("node %d runs at %s, not at %.80q", from, listed, query.Get("at"))
 	case l.config.TLS != nil:
 		return cluster.NodeID(from), l.config.Vouch(cluster.NodeID(from), *r.TLS)
 	}

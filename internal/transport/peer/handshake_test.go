@@ -27,6 +27,9 @@ func TestHandshakeSaysWhatIsWrong(t *testing.T) {
 
 	_, err := stranger.OpenStream(context.Background(), 2)
 	require.ErrorContains(t, err, `belongs to cluster "test", not "other"`)
+	twin := w.start(t, 5, func(n *node) { n.config.At = "elsewhere:7401" })
+	_, err = twin.OpenStream(context.Background(), 2)
+	require.ErrorContains(t, err, `not at "elsewhere:7401"`)
 	_, err = a.OpenStream(context.Background(), 9)
 	require.ErrorContains(t, err, "node 9 has no known address")
 

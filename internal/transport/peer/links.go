@@ -47,6 +47,9 @@ type Handler interface {
 type Config struct {
 	Cluster string
 	Self    cluster.NodeID
+	// At, if set, is the Address that others should have for this node. Those that have another
+	// refuse its links, so that a node which was copied or replaced can't pass for the one in the map.
+	At string
 	// Address returns the host and port of a node's peer port. It is asked
 	// before every dial, from many goroutines.
 	Address func(cluster.NodeID) (string, bool)

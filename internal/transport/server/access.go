@@ -73,6 +73,7 @@ func (s *Server) guard(next http.Handler) http.Handler {
 		}
 		if refusal != nil {
 			w.Header().Set("Connection", "close")
+			r, refusal = s.admitEarly(r, refusal)
 		}
 		if refusal == nil || isPublic(r) {
 			next.ServeHTTP(w, r)
@@ -87,6 +88,24 @@ func (s *Server) guard(next http.Handler) http.Handler {
 		}
 		s.turnAway(w, refusal)
 	})
+}
+
+// admitEarly lets in the two requests that give a node its cluster. Until one
+// of them has come, it may have nobody to ask which tokens were revoked.
+func (s *Server) admitEarly(r *http.Request, refusal *api.Answer) (*http.Request, *api.Answer) {
+	if refusal.Cause != api.Cause_NOT_SERVING || r.URL.Path != "/v1/admin/init" && r.URL.Path != "/v1/admin/catalog/rebuild" {
+		return r, refusal
+	}
+	grant, refusal := s.tokens.CheckAlone(bearer(r.Header.Get("Authorization")), time.Now())
+	return r.WithContext(context.WithValue(r.Context(), passKey{}, &pass{grant: grant})), refusal
+}
+
+// bearer returns the token in an Authorization header, if it has one.
+func bearer(header string) string {
+	if scheme, text, _ := strings.Cut(header, " "); strings.EqualFold(scheme, "Bearer") {
+		return text
+	}
+	return ""
 }
 
 // payForRequest waits until the client's ration has room for r, unless that is far off.
@@ -124,11 +143,7 @@ func (s *Server) admit(p *pass, header string) *api.Answer {
 	if p.grant != nil && header == p.header {
 		return s.tokens.Lapsed(p.grant, time.Now())
 	}
-	scheme, text, _ := strings.Cut(header, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		text = ""
-	}
-	grant, refusal := s.tokens.Check(text, time.Now())
+	grant, refusal := s.tokens.Check(bearer(header), time.Now())
 	if refusal != nil {
 		return refusal
 	}

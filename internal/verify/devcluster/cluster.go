@@ -71,6 +71,9 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := c.nodes[0].found(ctx); err != nil {
+		return err
+	}
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}

@@ -90,10 +90,10 @@ func (c *Config) matchSavedShape() error {
 	if c.Port == 0 {
 		c.Port = saved.Port
 	}
-	if c.Nodes != saved.Nodes || c.Shards != saved.Shards || c.Replicas != saved.Replicas || c.Port != saved.Port {
-		return fmt.Errorf("%s holds a cluster with --nodes %d --shards %d --replicas %d --port %d: "+
+	if c.Nodes != saved.Nodes || c.Shards != saved.Shards || c.Replicas != saved.Replicas {
+		return fmt.Errorf("%s holds a cluster with --nodes %d --shards %d --replicas %d: "+
 			"keep to those, choose another --dir, or delete that one",
-			c.Dir, saved.Nodes, saved.Shards, saved.Replicas, saved.Port)
+			c.Dir, saved.Nodes, saved.Shards, saved.Replicas)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 )
 
@@ -136,43 +138,75 @@ func (n *Node) replaceProcess() error {
 
 // WaitReady waits until the node's /readyz gives 200. It fails early if the node dies.
 func (n *Node) WaitReady(ctx context.Context) error {
+	return n.await(ctx, "is not ready", func(ctx context.Context) error {
+		return n.ask(ctx, http.MethodGet, "/readyz", "", 2*time.Second)
+	}, n)
+}
+
+// found does what `waybill init` does. It fails early if any node dies.
+func (n *Node) found(ctx context.Context) (err error) {
+	var operator string
+	if n.secure {
+		if operator, err = n.cluster.Token("founder", token.Admin, 1); err != nil {
+			return err
+		}
+	}
+	return n.await(ctx, "founds no cluster", func(ctx context.Context) error {
+		return n.ask(ctx, http.MethodPost, "/v1/admin/init", operator, time.Minute)
+	}, n.cluster.Nodes()...)
+}
+
+// errRefused is an answer that asking again won't change.
+var errRefused = errors.New("refused")
+
+// await calls try until it succeeds, is refused, or a node that it needs has died.
+func (n *Node) await(ctx context.Context, trouble string, try func(context.Context) error, needed ...*Node) error {
 	ctx, cancel := context.WithTimeout(ctx, n.cluster.config.ReadyTimeout)
 	defer cancel()
 	var why error
 	for {
-		err := n.ready(ctx)
-		if err == nil {
-			return nil
+		err := try(ctx)
+		if err == nil || errors.Is(err, errRefused) {
+			return err
 		}
 		if why == nil || ctx.Err() == nil {
 			why = err
 		}
-		if err := n.Crashed(); err != nil {
-			return err
+		for _, node := range needed {
+			if err := node.Crashed(); err != nil {
+				return err
+			}
 		}
 		if err := sleep.For(ctx, 25*time.Millisecond); err != nil {
-			return fmt.Errorf("%s is not ready (%v): %w%s", n.Name, why, err, n.logTail())
+			return fmt.Errorf("%s %s (%v): %w%s", n.Name, trouble, why, err, n.logTail())
 		}
 	}
 }
 
-func (n *Node) ready(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/readyz", nil)
+func (n *Node) ask(ctx context.Context, method, path, bearer string, timeout time.Duration) error {
+	request, err := http.NewRequestWithContext(ctx, method, n.URL()+path, nil)
 	if err != nil {
 		return err
 	}
+	if bearer != "" {
+		request.Header.Set("Authorization", "Bearer "+bearer)
+	}
 	// The prober uses no proxy and keeps no connection.
-	prober := &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.cluster.TLS()}}
+	prober := &http.Client{Timeout: timeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.cluster.TLS()}}
 	response, err := prober.Do(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-		return fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(body)))
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+	switch said := strings.TrimSpace(string(body)); response.StatusCode {
+	case http.StatusOK:
+		return nil
+	case http.StatusConflict:
+		return fmt.Errorf("%s %w: %s", n.Name, errRefused, said)
+	default:
+		return fmt.Errorf("%s: %s", response.Status, said)
 	}
-	return nil
 }
 
 // logTail returns the end of the node's log, to go at the end of an error.

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func newInitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Found a new cluster, of the nodes that were started with --founders",
+		Long: "Init founds a new cluster, and returns when it serves. Run it once, against any founder.\n" +
+			"It waits a minute for founders that are still starting.\n\n" +
+			"It changes nothing if the cluster exists, and refuses if a founder holds data of an earlier one.",
+		Args: exactArgs(0),
+	}
+	client := adminClient(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		founding, err := client.Init(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if !founding.New {
+			fmt.Fprintf(cmd.OutOrStdout(), "cluster %s is already founded; nothing was changed\n", founding.Cluster)
+			return nil
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "founded cluster %s\n", founding.Cluster)
+		return client.AwaitReady(cmd.Context())
+	}
+	return cmd
+}
