@@ -144,7 +144,7 @@ paths:
   /readyz:
     get:
       operationId: getReady
-      summary: Ask whether this node serves, and its replicas have caught up.
+      summary: Ask whether this node serves, and its replicas have caught up and have owners.
       security: []
       responses:
         "200":

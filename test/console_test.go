@@ -38,6 +38,7 @@ func TestConsoleWhileNodesDie(t *testing.T) {
 	n3.Kill()
 	b.see("#verdict", "1 node down · every shard has an owner")
 	b.see(`[data-name="n3"]`, "down")
+	b.see("#catalog", "member down on n3")
 	b.await(mapColours, "2")
 	b.click(`#views [value="health"]`)
 	b.see("#legend", "8 short of a replica")

@@ -20,7 +20,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		if err != errReported {
+		if !errors.Is(err, errReported) {
 			fmt.Fprintln(os.Stderr, strings.TrimSpace(fmt.Sprintf("waybill: %v\n%s", err, adviceOn(err))))
 		}
 		if exit, ok := errors.AsType[*exitError](err); ok {
@@ -38,6 +38,8 @@ type exitError struct {
 	status int
 	error
 }
+
+func (e *exitError) Unwrap() error { return e.error }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{

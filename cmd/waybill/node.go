@@ -46,6 +46,11 @@ func printNodes(w io.Writer, nodes []admin.Node) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%s\n", n.Name, n.Zone, n.Addr, nodeState(n), replicas, n.Owned, n.Load, seat)
 	}
+	for _, n := range nodes {
+		if n.Reason != "" {
+			fmt.Fprintf(w, "%s: %s\n", n.Name, n.Reason)
+		}
+	}
 }
 
 func nodeState(n admin.Node) string {
@@ -53,7 +58,7 @@ func nodeState(n admin.Node) string {
 	if !n.Up {
 		state = "down"
 	} else if !n.Ready {
-		state = "catching up"
+		state = "not ready"
 	}
 	switch {
 	case n.Draining && n.Empty:

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -12,9 +13,29 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Say how the cluster is doing"}
-	return showAs(cmd, (*admin.Client).Status, printStatus)
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say how the cluster is doing",
+		Long: "Say how the cluster is doing.\n\n" +
+			"The exit status is 0 if it is healthy, 2 if every shard serves but something is down or not ready,\n" +
+			"3 if some shard does not serve, and 1 if the node could not say.",
+	}
+	var health admin.Health
+	showAs(cmd, func(client *admin.Client, ctx context.Context) (admin.Status, error) {
+		status, err := client.Status(ctx)
+		health = status.Health
+		return status, err
+	}, printStatus)
+	cmd.PostRunE = func(*cobra.Command, []string) error {
+		if status := exitStatuses[health]; status != 0 {
+			return &exitError{status, errReported}
+		}
+		return nil
+	}
+	return cmd
 }
+
+var exitStatuses = map[admin.Health]int{admin.Degraded: 2, admin.Unavailable: 3}
 
 func printStatus(w io.Writer, s admin.Status) {
 	fmt.Fprintf(w, "cluster\t%s, map revision %d\n", s.Cluster, s.Revision)
@@ -28,6 +49,11 @@ func printStatus(w io.Writer, s admin.Status) {
 	case c.Starting:
 		fmt.Fprintf(w, "catalog\tstarting on %s\n", strings.Join(c.Seats, ","))
 	default:
-		fmt.Fprintf(w, "catalog\tDOWN (seats: %s). Writes and failover go on; joins and new moves wait.\n", strings.Join(c.Seats, ","))
+		fmt.Fprintf(w, "catalog\tDOWN (seats: %s). Joins and new moves wait.\n", strings.Join(c.Seats, ","))
+	}
+	if s.Health == admin.Healthy {
+		fmt.Fprintln(w, "health\thealthy")
+	} else {
+		fmt.Fprintf(w, "health\t%s: %s\n", strings.ToUpper(string(s.Health)), strings.Join(s.Problems, "; "))
 	}
 }

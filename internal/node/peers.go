@@ -48,7 +48,10 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	report.Ready = report.Ready && n.Ready() == nil
+	why := n.Ready()
+	if report.Ready = why == nil; !report.Ready {
+		report.Reason = why.Error()
+	}
 	report.Suspended = n.catalog.Suspended()
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()

@@ -6,6 +6,8 @@ type Report struct {
 	Disk DiskID `json:"disk"`
 	// Ready is true once the node serves and its replicas have caught up and vote.
 	Ready bool `json:"ready"`
+	// Reason says why it is not ready.
+	Reason string `json:"reason,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.
 	Suspended bool `json:"suspended,omitempty"`
 	// Replicas counts the replicas on the node's disk.

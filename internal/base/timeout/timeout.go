@@ -56,3 +56,13 @@ const (
 	// It outlasts any pause that a node is meant to wake from.
 	Stuck = 30 * time.Second
 )
+
+// Reports to operators.
+const (
+	// Ownerless is how long a shard may lack an owner before its nodes stop calling
+	// themselves ready. An ordinary failover is over well within it.
+	Ownerless = 2 * Contact
+	// SecondLook is how long `status` waits to look again at a shard without an
+	// owner, which may only have been in the middle of a leadership transfer.
+	SecondLook = 2 * Heartbeat
+)

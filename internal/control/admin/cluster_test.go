@@ -36,6 +36,17 @@ func (r *rig) fails(via, command, prints string) {
 	require.Contains(r.t, out, prints)
 }
 
+// awaitStatus waits until `waybill status` prints something, and ends with an exit status.
+func (r *rig) awaitStatus(via string, exit int, prints string) {
+	r.t.Helper()
+	require.EventuallyWithT(r.t, func(t *assert.CollectT) {
+		status := exec.CommandContext(r.ctx, binary, "status", "--addr", r.Node(via).URL())
+		out, _ := status.CombinedOutput()
+		require.Regexp(t, prints, string(out))
+		require.Equal(t, exit, status.ProcessState.ExitCode())
+	}, patience, 100*time.Millisecond)
+}
+
 func TestJoinMoveDrainRemove(t *testing.T) {
 	t.Parallel()
 	r := start(t, 3)
@@ -69,7 +80,8 @@ func TestJoinMoveDrainRemove(t *testing.T) {
 	r.fails("n1", "shard move 5 --to n1,n2,n3", "n1 is draining")
 	r.succeeds("n4", "node remove n1 n2", "removed")
 	r.awaitWhole("n3", "n4", "n5")
-	r.succeeds("n3", "status --json", `"nodes": 4`)
+	r.awaitStatus("n3", 0, "nodes +4: ")
+	r.succeeds("n3", "node list --json", `"name": "n6"`)
 	require.Eventually(t, func() bool { return !r.Node("n1").Running() }, patience, 50*time.Millisecond)
 }
 
@@ -126,7 +138,7 @@ func TestFailoverAndRestartWithTheCatalogDown(t *testing.T) {
 	})
 	require.NoError(t, r.Node("n2").Restart())
 	require.NoError(t, r.Node("n2").WaitReady(r.ctx))
-	r.succeeds("n2", "status", "catalog +DOWN")
+	r.awaitStatus("n2", 2, "(?s)catalog +DOWN.*DEGRADED: the catalog is down")
 	r.succeeds("n4", "catalog suspend 0s", "starts again")
 	r.awaitWhole("n1", "n2", "n3")
 }

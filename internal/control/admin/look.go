@@ -1,61 +1,27 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
-// Status sums up the cluster.
-type Status struct {
-	Cluster      string `json:"cluster"`
-	Revision     uint64 `json:"revision"`
-	Replicas     int    `json:"replicas"`
-	Window       string `json:"window"`
-	KeepOutcomes string `json:"keep_outcomes"`
-
-	Nodes      int `json:"nodes"`
-	NodesUp    int `json:"nodes_up"`
-	NodesReady int `json:"nodes_ready"`
-
-	Shards      int `json:"shards"`
-	ShardsOwned int `json:"shards_owned"`
-	// ShardsMoving have an owner, and have not reached their placement.
-	ShardsMoving int `json:"shards_moving"`
-	// ShardsDegraded have an owner, and fewer voters up than they should.
-	ShardsDegraded int     `json:"shards_degraded"`
-	Load           float64 `json:"load"`
-
-	Catalog CatalogStatus `json:"catalog"`
-}
-
-// CatalogStatus says whether the map can be edited.
-type CatalogStatus struct {
-	Up bool `json:"up"`
-	// Starting is true of a catalog that is not up, and has not had the time.
-	Starting bool `json:"starting,omitempty"`
-	// Seats should each run a member, and Voters do.
-	Seats    []string `json:"seats"`
-	Voters   []string `json:"voters"`
-	Balancer string   `json:"balancer,omitempty"`
-}
-
 // Node is one row of the list of nodes.
 type Node struct {
-	ID       cluster.NodeID `json:"id"`
-	Name     string         `json:"name"`
-	Zone     string         `json:"zone"`
-	Addr     string         `json:"addr"`
-	Up       bool           `json:"up"`
-	Ready    bool           `json:"ready"`
-	Draining bool           `json:"draining"`
-	Catalog  bool           `json:"catalog"`
+	ID    cluster.NodeID `json:"id"`
+	Name  string         `json:"name"`
+	Zone  string         `json:"zone"`
+	Addr  string         `json:"addr"`
+	Up    bool           `json:"up"`
+	Ready bool           `json:"ready"`
+	// Reason says why a node that is up is not ready.
+	Reason   string `json:"reason,omitempty"`
+	Draining bool   `json:"draining"`
+	Catalog  bool   `json:"catalog"`
 	// Replicas counts those on its disk, by its own word. Shards counts the
 	// shards that it is placed in or still part of, by the map's and the owners'.
 	Replicas int     `json:"replicas"`
@@ -81,62 +47,6 @@ type Shard struct {
 	Load      float64  `json:"load"`
 }
 
-func (h *handler) status(r *http.Request) (any, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
-	defer cancel()
-	health, down := h.catalog.Health(ctx)
-	state, seen := h.look()
-	status := Status{
-		Cluster: state.ID, Revision: state.Revision, Replicas: state.Replicas,
-		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(),
-		Nodes: len(state.Nodes), NodesUp: len(seen.Reports), Shards: state.Shards,
-		Catalog: CatalogStatus{
-			Up: down == nil, Starting: down != nil && justStarted(state, seen), Balancer: health.Balancer,
-			Seats: names(state, state.Seats), Voters: names(state, health.Voters),
-		},
-	}
-	for _, report := range seen.Reports {
-		if report.Ready {
-			status.NodesReady++
-		}
-	}
-	for i, shard := range seen.Shards {
-		if shard.Owner == 0 {
-			continue
-		}
-		status.ShardsOwned++
-		status.Load += shard.Load
-		if !seen.Settled(i) {
-			status.ShardsMoving++
-		}
-		if votersUp(seen, shard) < state.Replicas {
-			status.ShardsDegraded++
-		}
-	}
-	return status, nil
-}
-
-// justStarted reports whether most of the catalog's members started moments ago.
-func justStarted(state *catalog.State, seen *survey.Survey) bool {
-	const electionSeconds = 10
-	young := 0
-	for _, id := range state.Seats {
-		if report, ok := seen.Reports[id]; ok && !report.Suspended && report.Traffic.Uptime < electionSeconds {
-			young++
-		}
-	}
-	return young > len(state.Seats)/2
-}
-
-func votersUp(seen *survey.Survey, shard survey.Shard) (count int) {
-	for _, id := range shard.Voters {
-		if seen.Answered(id) {
-			count++
-		}
-	}
-	return count
-}
-
 func (h *handler) nodes(*http.Request) (any, error) { return listNodes(h.look()), nil }
 
 func listNodes(state *catalog.State, seen *survey.Survey) []Node {
@@ -147,7 +57,7 @@ func listNodes(state *catalog.State, seen *survey.Survey) []Node {
 		report := seen.Reports[n.ID]
 		row := Node{
 			ID: n.ID, Name: n.Name, Zone: n.Zone, Addr: n.ClientAddr,
-			Up: seen.Answered(n.ID), Ready: report.Ready, Draining: n.Draining, Catalog: state.Seated(n.ID),
+			Up: seen.Answered(n.ID), Ready: report.Ready, Reason: report.Reason, Draining: n.Draining, Catalog: state.Seated(n.ID),
 			Replicas: report.Replicas, Shards: needed[n.ID], Owned: len(report.Owned),
 		}
 		for _, shard := range report.Owned {

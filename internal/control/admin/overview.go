@@ -65,9 +65,9 @@ func (h *handler) overview(*http.Request) (any, error) {
 
 func healthOf(seen *survey.Survey, shard int) byte {
 	switch {
-	case seen.Shards[shard].Owner == 0:
+	case !seen.Serves(shard):
 		return healthOwnerless
-	case votersUp(seen, seen.Shards[shard]) < seen.Map.Replicas:
+	case seen.Holders(shard) < seen.Map.Replicas:
 		return healthDegraded
 	case !seen.Settled(shard):
 		return healthMoving

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -105,29 +106,46 @@ func (c *Catalog) stand(ctx context.Context, work func(context.Context, *Office)
 
 // Health is how the catalog stands.
 type Health struct {
+	// Voters are the seated nodes whose members have just answered. With none, the catalog is down.
 	Voters []cluster.NodeID
 	// Balancer is the name of the elected node, if any.
 	Balancer string
 }
 
-// Health asks a majority of the catalog's members.
-func (c *Catalog) Health(ctx context.Context) (Health, error) {
-	conn, err := c.connect(ctx, c.State(), 0)
-	if err != nil {
-		return Health{}, err
-	}
-	defer conn.Close()
+// Health reads through each member, as only a voter with a majority behind it can.
+// etcd's list of members would not do: a dead one stays on it.
+func (c *Catalog) Health(ctx context.Context) Health {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var h Health
-	if h.Voters, err = c.voters(ctx, conn.Client); err != nil {
-		return Health{}, err
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	s := c.State()
+	for _, id := range s.Seats {
+		node, _ := s.Node(id)
+		calls.Go(func() {
+			conn, err := c.connectTo(ctx, node.ClientAddr, s)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			c.adopt(conn.state)
+			first, err := conn.Get(ctx, electionPrefix, clientv3.WithFirstCreate()...)
+			mu.Lock()
+			defer mu.Unlock()
+			h.Voters = append(h.Voters, id)
+			if err == nil && len(first.Kvs) > 0 {
+				h.Balancer = string(first.Kvs[0].Value)
+			}
+		})
 	}
-	first, err := conn.Get(ctx, electionPrefix, clientv3.WithFirstCreate()...)
-	if err == nil && len(first.Kvs) > 0 {
-		h.Balancer = string(first.Kvs[0].Value)
+	calls.Wait()
+	slices.Sort(h.Voters)
+	// A dead balancer's lease takes a while to run out.
+	if balancer, _ := s.NodeNamed(h.Balancer); !slices.Contains(h.Voters, balancer.ID) {
+		h.Balancer = ""
 	}
-	return h, err
+	return h
 }
 
 // voters gives zero for a member whose node is no longer in the map.

@@ -95,10 +95,13 @@ func (s *Survey) Holders(shard int) (count int) {
 	return count
 }
 
-// Held reports whether every shard has an owner, and a majority of holders.
+// Serves reports whether a shard has an owner and a majority of holders. An owner may not know yet that it has lost that.
+func (s *Survey) Serves(shard int) bool { return 2*s.Holders(shard) > len(s.Shards[shard].Voters) }
+
+// Held reports whether every shard serves.
 func (s *Survey) Held() bool {
-	for i, shard := range s.Shards {
-		if 2*s.Holders(i) <= len(shard.Voters) {
+	for i := range s.Shards {
+		if !s.Serves(i) {
 			return false
 		}
 	}

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/parcelwise/waybill/internal/engine/admission"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -24,6 +26,14 @@ type slot struct {
 	loading int
 	// lastReplica is the latest that this disk has held. No earlier one may ever be made here.
 	lastReplica membership.ReplicaID
+	// ownerlessSince is when the replica was first seen to know of no owner, or 0.
+	ownerlessSince time.Duration
+}
+
+// hasOwner reports whether the replica owns its shard, or follows another.
+func (s *slot) hasOwner() bool {
+	leader, _ := s.replica.Leader()
+	return s.replica.Owns() || leader != 0 && !s.replica.Leads()
 }
 
 // start gives the slot a replica.

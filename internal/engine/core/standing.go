@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -33,6 +34,9 @@ type standing struct {
 
 	// awaited are the shards that were placed here when the node started, and have not caught up yet.
 	awaited []uint32
+	// ownerless is set while a shard that is placed here has long had no owner. It was last looked into at ownersChecked.
+	ownerless     bool
+	ownersChecked time.Duration
 }
 
 func (c *Core) startStanding() {
@@ -61,6 +65,7 @@ func (c *Core) updateStanding(wall uint64) {
 			c.watch()
 		}
 		c.checkCaughtUp()
+		c.checkOwners()
 		c.liftDoubt()
 	}
 	before := s.caution
@@ -173,17 +178,35 @@ func (c *Core) checkCaughtUp() {
 	})
 }
 
+// checkOwners keeps readiness true to the present: having caught up once says nothing of a majority that was lost since.
+func (c *Core) checkOwners() {
+	st, now := &c.standing, c.now.Mono
+	if !st.ownerless && now-st.ownersChecked < timeout.Contact {
+		return
+	}
+	st.ownerless, st.ownersChecked = false, now
+	for _, s := range c.slots {
+		if s.replica == nil || s.hasOwner() || !slices.Contains(c.layout.Placements[s.shard].Nodes, c.config.Self) {
+			s.ownerlessSince = 0
+			continue
+		}
+		s.ownerlessSince = cmp.Or(s.ownerlessSince, now)
+		st.ownerless = st.ownerless || now-s.ownerlessSince >= timeout.Ownerless
+	}
+}
+
 // Why a node is not ready.
 var (
 	errStarting   = errors.New("waiting to hear from the other nodes")
 	errInDoubt    = errors.New("this disk may be an old copy: waiting for every peer's word on it")
 	errCatchingUp = errors.New("replicas are catching up, or their shards have no owner yet")
+	errOwnerless  = errors.New("a shard on this node has no owner: see `waybill status`")
 	errIsolated   = errors.New("cut off from the other nodes")
 	errStalled    = errors.New("the disk has stopped syncing")
 	errLeaving    = errors.New("stopping")
 )
 
-// Ready returns nil if the node serves, and its replicas have caught up and vote.
+// Ready returns nil if the node serves, and its replicas have caught up, vote and have owners.
 func (c *Core) Ready() error {
 	switch s := &c.standing; {
 	case s.leaving:
@@ -198,6 +221,8 @@ func (c *Core) Ready() error {
 		return errStalled
 	case len(s.awaited) > 0:
 		return errCatchingUp
+	case s.ownerless:
+		return errOwnerless
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ func (s script) logsSetAside(m *machine) (count int) {
 	return count
 }
 
-// Seeds harm only a minority. Beyond that no shard can serve, but all that is left must stay.
+// Seeds harm only a minority. Beyond that no shard can serve, and no node may say that it does. All that is left must stay.
 func TestLastCopiesAreKept(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(timings) {
@@ -42,6 +42,11 @@ func TestLastCopiesAreKept(t *testing.T) {
 					m.start()
 				}
 				s.runFor(mendTime / lives)
+			}
+			for _, m := range s.machines {
+				if m.process.core.Ready() == nil {
+					s.violate(TrueReadiness, "%v is ready, and its shard has long had no owner", m)
+				}
 			}
 			for _, m := range spoilt {
 				if kept := s.logsSetAside(m); kept != lives {

@@ -168,6 +168,11 @@ var plantedBugs = []plantedBug{
 		old:  "return d.fs.Rename(d.path(dataName), to)", new: "return d.fs.RemoveAll(d.path(dataName))",
 	},
 	{
+		name: "once-ready-always-ready", breaks: TrueReadiness, script: "TestLastCopiesAreKept",
+		file: "engine/core/standing.go",
+		old:  "case s.ownerless:", new: "case false:",
+	},
+	{
 		name: "set-aside-overwritten", breaks: LastCopies, script: "TestLastCopiesAreKept",
 		file: "storage/directory/setaside.go",
 		old:  "number = max(number, taken+1)", new: "",

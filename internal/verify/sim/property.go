@@ -25,15 +25,16 @@ const (
 
 // The promises inside the cluster.
 const (
-	OneOwner     Property = "a term has one owner"
-	SameEntries  Property = "replicas apply the same entries"
-	OneForward   Property = "no call is forwarded twice"
-	HealthyDisks Property = "a healthy disk is never declared stale"
-	LastCopies   Property = "data set aside stays until it is replaced"
-	TrueStore    Property = "the real store answers as its model does"
-	Bounded      Property = "an owner keeps to the bound on pending bytes"
-	NoPanic      Property = "no node panics or fails without cause"
-	Liveness     Property = "the cluster mends once faults stop"
+	OneOwner      Property = "a term has one owner"
+	SameEntries   Property = "replicas apply the same entries"
+	OneForward    Property = "no call is forwarded twice"
+	HealthyDisks  Property = "a healthy disk is never declared stale"
+	LastCopies    Property = "data set aside stays until it is replaced"
+	TrueStore     Property = "the real store answers as its model does"
+	Bounded       Property = "an owner keeps to the bound on pending bytes"
+	TrueReadiness Property = "a node whose shard stays without an owner is not ready"
+	NoPanic       Property = "no node panics or fails without cause"
+	Liveness      Property = "the cluster mends once faults stop"
 )
 
 // Failure is a broken promise.

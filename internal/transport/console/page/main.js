@@ -2,6 +2,8 @@
 
 // latest is the last overview that arrived.
 let latest;
+// catalogTrouble is what the last status found wrong with the catalog, if anything.
+let catalogTrouble = "";
 
 // poll runs one step at a time, and none while nobody looks.
 async function poll(step, milliseconds) {
@@ -50,13 +52,15 @@ function explain(answer) {
 async function refreshStatus() {
   const { status, body } = await get("/v1/admin/status");
   if (status !== 200) return;
-  const { up, starting, voters, balancer = "being elected" } = body.catalog;
+  const { up, starting, voters, down = [], balancer = "being elected" } = body.catalog;
   $("settings").textContent =
     `${counted(body.replicas, "replica")} · window ${goDuration(body.window)} · outcomes kept ${goDuration(body.keep_outcomes)}`;
-  $("catalog").classList.toggle("warn", !up && !starting);
-  if (up) $("catalog").textContent = `catalog on ${voters.join(", ")} · balancer ${balancer}`;
+  if (starting || down.length === 0) catalogTrouble = "";
+  else catalogTrouble = up ? `catalog member down on ${down.join(", ")}` : "The catalog is down";
+  $("catalog").classList.toggle("warn", catalogTrouble !== "");
+  if (up) $("catalog").textContent = [`catalog on ${voters.join(", ")}`, catalogTrouble, `balancer ${balancer}`].filter(Boolean).join(" · ");
   else if (starting) $("catalog").textContent = "catalog starting";
-  else $("catalog").textContent = "The catalog is down. Writes and failover go on; joins and new moves wait.";
+  else $("catalog").textContent = "The catalog is down. Joins and new moves wait.";
 }
 
 // judge names the worst thing that is so.
@@ -68,7 +72,8 @@ function judge(overview) {
   if (ownerless > 0) return [`${counted(ownerless, "shard")} between owners`, "warn"];
   if (down > 0) return [`${counted(down, "node")} down · every shard has an owner`, "warn"];
   if (degraded > 0) return [`${counted(degraded, "shard")} short of a replica`, "warn"];
-  if (behind > 0) return [`${counted(behind, "node")} catching up`, "warn"];
+  if (behind > 0) return [`${counted(behind, "node")} not ready`, "warn"];
+  if (catalogTrouble) return [catalogTrouble, "warn"];
   return [overview.moving > 0 ? `Healthy · ${counted(overview.moving, "shard")} moving` : "Healthy", "good"];
 }
 

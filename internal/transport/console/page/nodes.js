@@ -26,11 +26,12 @@ function arrange(nodes) {
 function stateOf(node) {
   if (!node.up) return ["down", "bad"];
   if (node.draining) return [node.empty ? "drained" : "draining", "warn"];
-  return node.ready ? ["ready", "good"] : ["catching up", "warn"];
+  return node.ready ? ["ready", "good"] : ["not ready", "warn"];
 }
 
 function factsOf(node) {
   if (!node.up) return `${counted(node.shards, "shard")} placed here`;
+  if (node.reason) return node.reason;
   return `owns ${whole(node.owned)} · ${counted(node.replicas, "replica")} · ${whole(node.load)} requests/s`;
 }
 

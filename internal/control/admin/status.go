@@ -1,0 +1,149 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/survey"
+)
+
+// Health is the worst that is true of a cluster.
+type Health string
+
+// A cluster is Degraded if every shard serves, but something is down or not ready.
+const (
+	Healthy     Health = "healthy"
+	Degraded    Health = "degraded"
+	Unavailable Health = "unavailable"
+)
+
+// Status sums up the cluster.
+type Status struct {
+	Health Health `json:"health"`
+	// Problems says in words why it is not Healthy.
+	Problems []string `json:"problems,omitempty"`
+
+	Cluster      string `json:"cluster"`
+	Revision     uint64 `json:"revision"`
+	Replicas     int    `json:"replicas"`
+	Window       string `json:"window"`
+	KeepOutcomes string `json:"keep_outcomes"`
+
+	Nodes      int `json:"nodes"`
+	NodesUp    int `json:"nodes_up"`
+	NodesReady int `json:"nodes_ready"`
+
+	Shards int `json:"shards"`
+	// ShardsOwned have an owner, and a majority of their replicas up.
+	ShardsOwned int `json:"shards_owned"`
+	// ShardsMoving have an owner, and have not reached their placement.
+	ShardsMoving int `json:"shards_moving"`
+	// ShardsDegraded have an owner, and fewer replicas up than they should. One whose disk was lost is not up.
+	ShardsDegraded int     `json:"shards_degraded"`
+	Load           float64 `json:"load"`
+
+	Catalog CatalogStatus `json:"catalog"`
+}
+
+// CatalogStatus says whether the map can be edited.
+type CatalogStatus struct {
+	Up bool `json:"up"`
+	// Starting is true if members are missing only because they have not had the time.
+	Starting bool `json:"starting,omitempty"`
+	// Seats should each run a member, Voters do, and the rest are Down.
+	Seats    []string `json:"seats"`
+	Voters   []string `json:"voters"`
+	Down     []string `json:"down,omitempty"`
+	Balancer string   `json:"balancer,omitempty"`
+}
+
+func (h *handler) status(r *http.Request) (any, error) {
+	health := h.catalog.Health(r.Context())
+	state, seen := h.look()
+	if !seen.Held() && sleep.For(r.Context(), timeout.SecondLook) == nil {
+		state, seen = h.look()
+	}
+	return sumUp(state, seen, health), nil
+}
+
+func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Status {
+	status := Status{
+		Cluster: state.ID, Revision: state.Revision, Replicas: state.Replicas,
+		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(),
+		Nodes: len(state.Nodes), NodesUp: len(seen.Reports), Shards: state.Shards,
+		Catalog: sumUpCatalog(state, seen, health),
+	}
+	for _, report := range seen.Reports {
+		if report.Ready {
+			status.NodesReady++
+		}
+	}
+	for i, shard := range seen.Shards {
+		if !seen.Serves(i) {
+			continue
+		}
+		status.ShardsOwned++
+		status.Load += shard.Load
+		if !seen.Settled(i) {
+			status.ShardsMoving++
+		}
+		if seen.Holders(i) < state.Replicas {
+			status.ShardsDegraded++
+		}
+	}
+	switch status.Problems = status.problems(); {
+	case status.ShardsOwned < status.Shards:
+		status.Health = Unavailable
+	case len(status.Problems) > 0:
+		status.Health = Degraded
+	default:
+		status.Health = Healthy
+	}
+	return status
+}
+
+func sumUpCatalog(state *catalog.State, seen *survey.Survey, health catalog.Health) CatalogStatus {
+	const electionSeconds = 10
+	var down []cluster.NodeID
+	young := 0
+	for _, id := range state.Seats {
+		if slices.Contains(health.Voters, id) {
+			continue
+		}
+		down = append(down, id)
+		if report, ok := seen.Reports[id]; ok && !report.Suspended && report.Traffic.Uptime < electionSeconds {
+			young++
+		}
+	}
+	return CatalogStatus{
+		Up: len(health.Voters) > 0, Starting: young > 0 && young == len(down), Balancer: health.Balancer,
+		Seats: names(state, state.Seats), Voters: names(state, health.Voters), Down: names(state, down),
+	}
+}
+
+// problems begins with the worst.
+func (s *Status) problems() (list []string) {
+	add := func(count, of int, what string) {
+		if count > 0 {
+			list = append(list, fmt.Sprintf("%d of %d %s", count, of, what))
+		}
+	}
+	add(s.Shards-s.ShardsOwned, s.Shards, "shards can't be read or written")
+	add(s.ShardsDegraded, s.Shards, "shards are short of a replica")
+	add(s.Nodes-s.NodesUp, s.Nodes, "nodes are down")
+	add(s.NodesUp-s.NodesReady, s.Nodes, "nodes are not ready")
+	switch c := s.Catalog; {
+	case c.Starting:
+	case !c.Up:
+		list = append(list, "the catalog is down")
+	case len(c.Down) > 0:
+		list = append(list, "the catalog's member is down on "+strings.Join(c.Down, ","))
+	}
+	return list
+}
