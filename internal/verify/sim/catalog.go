@@ -33,6 +33,9 @@ func (w *world) found() {
 	w.layouts = []*cluster.Map{layout}
 	for shard := range uint32(s.shards) {
 		nodes := w.drawPlacement()
+		if w.load != nil {
+			nodes = w.load.spread(int(shard))
+		}
 		layout.Founding = append(layout.Founding, nodes)
 		layout.Placements = append(layout.Placements, cluster.Placement{Nodes: nodes})
 		w.ledgers = append(w.ledgers, newLedger(shard, membership.Found(layout, shard)))

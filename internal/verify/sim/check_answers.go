@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -24,6 +26,10 @@ func (w *world) checkReply(a *attempt, response *api.Response) {
 }
 
 func (w *world) checkPrompt(a *attempt) {
+	if w.load != nil {
+		w.load.noteKept(a.process, a.arrived) // The verdict judges it, with the time in the socket.
+		return
+	}
 	if waited := w.now - max(a.arrived, a.process.pausedUntil); waited > replyTime {
 		w.violate(OneReply, "%v has kept the %v for %v", a.process.machine, a, waited)
 	}
@@ -90,9 +96,10 @@ func (w *world) checkAgainstLedger(a *attempt, answer *api.Answer) {
 // checkSynced looks for an acknowledged write's entry on the disks.
 func (w *world) checkSynced(wr *write) {
 	l, e := w.ledgerOf(wr.request.Key), wr.recorded.entry
-	holds := func(m membership.Member) bool { return w.disks[l.disks[m.ID]].hasSynced(l.shard, e) }
-	for _, group := range e.deciders {
-		if isMajority(&group, holds) {
+	for _, reach := range []int{0, 16 << 10, 1 << 20, math.MaxInt} {
+		holds := func(m membership.Member) bool { return w.disks[l.disks[m.ID]].hasSynced(l.shard, e, reach) }
+		if e.onMajority || slices.ContainsFunc(e.deciders, func(group membership.Group) bool { return isMajority(&group, holds) }) {
+			e.onMajority = true
 			return
 		}
 	}

@@ -61,6 +61,7 @@ type disk struct {
 	// synced has all bytes that the log ever synced, and installed the latest
 	// entry of each shard that came in a snapshot. They are for the checkers.
 	synced, unsynced []byte
+	index            blockIndex
 	installed        map[uint32]uint64
 }
 
@@ -91,12 +92,11 @@ func (d *disk) noteSync() {
 	d.unsynced, d.tail = d.unsynced[:0], d.nextTail
 }
 
-// hasSynced reports whether an entry was ever durable here. It goes by the
-// bytes that reached the file system, and not by what the node believes.
-func (d *disk) hasSynced(shard uint32, e *loggedEntry) bool {
-	const recent = 4096
-	return bytes.Contains(d.synced[max(0, len(d.synced)-recent):], e.data) ||
-		d.installed[shard] >= e.index || bytes.Contains(d.synced, e.data)
+// hasSynced reports whether an entry was ever durable here. It goes by the bytes that reached the
+// file system, and not by what the node believes. Beyond the last reach bytes, it may miss an entry.
+func (d *disk) hasSynced(shard uint32, e *loggedEntry, reach int) bool {
+	recent := d.synced[max(0, len(d.synced)-reach):]
+	return d.installed[shard] >= e.index || d.index.finds(d.synced, e.data) || bytes.Contains(recent, e.data)
 }
 
 // change fails if the fuse has blown.

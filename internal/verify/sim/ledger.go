@@ -55,6 +55,8 @@ type loggedEntry struct {
 	times       entry.Times
 	// deciders are the groups under which the entry may have committed.
 	deciders []membership.Group
+	// onMajority is set once it has been found on the disks of a majority of one of them.
+	onMajority bool
 }
 
 // recorded is a completion record.
@@ -247,7 +249,7 @@ func (m *model) after(count int) *api.Record {
 
 func (m *model) event(position uint64) *api.Event {
 	wr := m.events[position-1].write
-	return &api.Event{Position: position, Event: wr.String(), Client: wr.request.Client, Seq: wr.request.Seq}
+	return &api.Event{Position: position, Event: wr.request.Ops[0].GetAppend().Event, Client: wr.request.Client, Seq: wr.request.Seq}
 }
 
 func agree(a, b *api.Answer) bool {

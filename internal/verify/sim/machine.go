@@ -75,7 +75,7 @@ func (m *machine) start() {
 		return
 	}
 
-	p.core, err = core.Open(core.Config{
+	config := core.Config{
 		Self:           m.id,
 		Map:            m.layout,
 		Host:           p,
@@ -91,7 +91,11 @@ func (m *machine) start() {
 		RetainedLog:    w.shape.retainedLog,
 		Limits:         w.limits,
 		Logger:         slog.New(complaints{machine: m}),
-	})
+	}
+	if w.load != nil {
+		w.load.charge(p, &config)
+	}
+	p.core, err = core.Open(config)
 	m.process = p
 	if err != nil {
 		w.reach(FailedInRecovery)

@@ -92,6 +92,10 @@ func (p *process) pause(d time.Duration) {
 
 func (p *process) round() {
 	w, in := p.world, p.input
+	if w.load != nil {
+		w.load.nodes[p.machine.id].round()
+		return
+	}
 	p.input = core.Input{}
 	if w.now == p.pausedUntil && w.dice.chance(0.5) {
 		// A process that wakes may read its clients' sockets before its peers'.

@@ -103,6 +103,9 @@ type world struct {
 	// overdueFrom is the oldest attempt that may still be owed a reply.
 	overdueFrom int
 
+	// load is nil unless work takes time. See load.go.
+	load *loadRun
+
 	ledgers []*ledger
 	time    timeline
 

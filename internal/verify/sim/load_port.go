@@ -1,0 +1,291 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// These are as in package server.
+const (
+	turnFrames                  = 64
+	firstNotice, noticeInterval = 250 * time.Millisecond, 450 * time.Millisecond
+	fairCopies, maxExcess       = 16, 512
+)
+
+const (
+	// passFrames is how many requests the port reads before it sends replies again.
+	passFrames = 256
+	// A ping, a refusal or a copy of an open request costs this part of a request.
+	choreShare = 3
+)
+
+// port stands for package server: a node's connections to its clients.
+type port struct {
+	node *chargedNode
+	// readable has the connections with unread requests, in the order of their turns.
+	readable []*conn
+	// answered has the replies of the present round, and unsent those that wait for the port's thread.
+	answered, unsent []reply
+	// open counts the calls that the core has not answered. None is read once there are most.
+	open, most int
+	overloaded bool
+}
+
+// conn is one connection between a client and a process.
+type conn struct {
+	caller *caller
+	node   *chargedNode
+	// unread is the node's socket. Unless it is read, the client is told so at noticeAt.
+	unread   []frame
+	noticeAt time.Duration
+	// open has the tags that the node has read and not answered.
+	open []uint64
+	// copies has an item for each open write, with the copies that have come since.
+	copies map[*write][]frame
+	// crude is set if its last turn met copies under overload, and excess counts those beyond fairCopies.
+	crude  bool
+	excess int
+	// closed is set once the client has let go of it, and severed once either end may have missed something.
+	closed, severed bool
+}
+
+// frame is a request on its way.
+type frame struct {
+	tag uint64
+	// It is either a write with the after that it was sent with, or another request.
+	write   *write
+	after   uint64
+	request *api.Request
+	arrived time.Duration
+	// pestering marks a crude client's extra copy.
+	pestering bool
+}
+
+type reply struct {
+	conn     *conn
+	response *api.Response
+}
+
+func (p *port) start(n *chargedNode) {
+	p.node, p.most = n, call.Capacity(n.run.scenario.hardware.memory/waitingShare)*3/4
+	p.watch()
+}
+
+// watch tells clients that they are held back, as their pings lie unread.
+func (p *port) watch() {
+	n := p.node
+	for _, c := range p.readable {
+		if n.cpu.speed > 0 && n.world.now >= c.noticeAt && len(c.unread) > 0 {
+			c.noticeAt = n.world.now + noticeInterval
+			notice := api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response()
+			notice.RetryAfterMicros = uint32(noticeInterval.Microseconds())
+			p.unsent = append(p.unsent, reply{c, notice})
+		}
+	}
+	p.work()
+	n.after(100*time.Millisecond, p.watch)
+}
+
+// accept shakes hands.
+func (p *port) accept(c *conn, then func()) {
+	n := p.node
+	n.run.conns = append(n.run.conns, c)
+	n.run.figures.Handshakes++
+	n.cpu.run(handshakeThread, n.costs[costHandshake], then)
+}
+
+// close is for a process that has ended. Its machine resets the connections, if it can.
+func (p *port) close() {
+	for _, c := range p.node.run.conns {
+		if c.node == p.node {
+			c.sever()
+		}
+	}
+}
+
+// sever breaks the connection. The client hears of it at once, or else when it next sends to a machine that answers.
+func (c *conn) sever() {
+	c.drop()
+	c.severed = true
+	if r := c.node.run; !c.node.health.dark {
+		r.after(r.costs[costLatency], func() { c.caller.broken(c) })
+	}
+}
+
+// drop forgets the unread requests.
+func (c *conn) drop() {
+	if len(c.unread) > 0 {
+		c.node.run.noteKept(c.node.process, c.unread[0].arrived)
+	}
+	c.unread = nil
+}
+
+// noteKept takes the arrival of a request that has lain at a node until now.
+func (r *loadRun) noteKept(p *process, arrived time.Duration) {
+	r.figures.LongestKept = max(r.figures.LongestKept, r.now-max(arrived, p.pausedUntil))
+}
+
+func (c *conn) arrive(f frame) {
+	p := &c.node.port
+	if c.severed || c.node.health.dark {
+		c.sever()
+		return
+	}
+	if c.closed {
+		return
+	}
+	f.arrived = c.node.world.now
+	if c.unread = append(c.unread, f); len(c.unread) == 1 {
+		p.readable, c.noticeAt = append(p.readable, c), f.arrived+firstNotice
+	}
+	p.work()
+}
+
+// release lets the replies of a round go.
+func (p *port) release() {
+	for _, r := range p.answered {
+		if at := slices.Index(r.conn.open, r.response.Tag); at >= 0 {
+			r.conn.open = slices.Delete(r.conn.open, at, at+1)
+		}
+	}
+	p.unsent = append(p.unsent, p.answered...)
+	p.answered = p.answered[:0]
+	p.work()
+}
+
+// work is one pass of the port's thread: it reads what there is room for, and sends what there is.
+func (p *port) work() {
+	n := p.node
+	if n.cpu.busy(portThread) || n.cpu.speed == 0 {
+		return
+	}
+	var calls, chores uint64
+	for turns := len(p.readable); turns > 0 && calls+chores < passFrames && p.open < p.most; turns-- {
+		c := p.readable[0]
+		p.readable = p.readable[1:]
+		if !c.crude || len(c.open) == 0 {
+			read, made := p.turn(c)
+			calls, chores = calls+made, chores+read-made
+		}
+		if len(c.unread) > 0 {
+			p.readable = append(p.readable, c)
+		}
+	}
+	replies := p.unsent
+	if p.unsent = nil; len(replies) == 0 && calls+chores == 0 {
+		return
+	}
+	n.cpu.run(portThread, n.costs.of(costRequest, calls)+n.costs.of(costRequest, chores)/choreShare, func() {
+		p.send(replies)
+		p.work()
+	})
+}
+
+// turn returns how many of a connection's requests it read, and how many calls they made.
+func (p *port) turn(c *conn) (read, calls uint64) {
+	c.crude = false
+	for ; len(c.unread) > 0 && calls < turnFrames; c.unread = c.unread[1:] {
+		read++
+		f := c.unread[0]
+		if copies, open := c.copies[f.write]; open && f.after == f.write.request.After {
+			if !slices.Contains(c.open, f.tag) {
+				c.open, c.copies[f.write] = append(c.open, f.tag), append(copies, f)
+			}
+			c.crude = p.overloaded
+			c.excess++
+		} else if f.write != nil && f.write.final != nil && f.pestering {
+			p.unsent = append(p.unsent, p.reply(c, f, f.write.final.Response())) // It has the reply in its cache.
+			c.crude = p.overloaded
+			c.excess++
+		} else if c.excess = max(0, c.excess-fairCopies); p.take(c, f) {
+			calls++
+		}
+	}
+	if !p.overloaded || len(c.unread) == 0 {
+		c.excess = 0
+	} else if c.excess > maxExcess && len(c.open) == 0 {
+		c.sever()
+	}
+	return read, calls
+}
+
+// take handles a request, and reports whether that made a call.
+func (p *port) take(c *conn, f frame) bool {
+	n, request := p.node, f.request
+	if f.write != nil {
+		f.write.request.After, request = f.after, f.write.copy()
+		if _, open := c.copies[f.write]; !open {
+			c.copies[f.write] = nil
+		}
+	}
+	switch body := request.Request.(type) {
+	case *api.Request_Ping:
+		pong := &api.Response{Response: &api.Response_Pong{Pong: &api.Pong{Open: slices.Clone(c.open)}}}
+		if p.overloaded {
+			pong.RetryAfterMicros = uint32(noticeInterval.Microseconds())
+		}
+		p.unsent = append(p.unsent, p.reply(c, f, pong))
+		return false
+	case *api.Request_Map:
+		p.unsent = append(p.unsent, p.reply(c, f, n.shardMap(body.Map.GetOwners())))
+		return false
+	}
+	p.open++
+	c.open = append(c.open, f.tag)
+	n.world.submit(n.machine, request, f.write, func(response *api.Response) {
+		p.open--
+		p.answered = append(p.answered, p.reply(c, f, response))
+		for _, other := range c.copies[f.write] {
+			p.answered = append(p.answered, p.reply(c, other, response))
+		}
+		delete(c.copies, f.write)
+	})
+	return true
+}
+
+func (p *port) reply(c *conn, to frame, response *api.Response) reply {
+	if !c.closed && !c.severed {
+		p.node.run.noteKept(p.node.process, to.arrived)
+	}
+	return reply{c, &api.Response{
+		Tag: to.tag, Now: p.node.clusterTime(), Hint: response.Hint, RetryAfterMicros: response.RetryAfterMicros, Response: response.Response,
+	}}
+}
+
+func (p *port) send(replies []reply) {
+	n := p.node
+	if n.health.dark || len(replies) == 0 {
+		return
+	}
+	n.world.after(n.costs[costLatency], func() {
+		for _, r := range replies {
+			if !r.conn.closed && !r.conn.severed {
+				r.conn.caller.receive(r.conn, r.response)
+			}
+		}
+	})
+}
+
+// shardMap is the node's best guess at each shard's owner.
+func (n *chargedNode) shardMap(owners bool) *api.Response {
+	layout := n.machine.layout
+	m := &api.ShardMap{Shards: uint32(layout.Shards), WindowMicros: uint64(layout.Window.Microseconds())}
+	for _, node := range layout.Nodes {
+		m.Nodes = append(m.Nodes, &api.NodeAddress{Id: uint32(node.ID), Name: node.Name, Address: node.Name, Zone: fmt.Sprint("z", zoneOf(node.ID))})
+	}
+	for shard, placement := range layout.Placements {
+		if !owners {
+			break
+		}
+		hint := n.core.Hint(uint32(shard))
+		if hint.Term == 0 {
+			hint.Node = placement.Nodes[0]
+		}
+		m.Owners, m.Terms = append(m.Owners, uint32(hint.Node)), append(m.Terms, hint.Term)
+	}
+	return &api.Response{Response: &api.Response_Map{Map: m}}
+}

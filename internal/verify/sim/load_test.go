@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"text/tabwriter"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	sweep = flag.Uint64("sweep", 0, "how many seeds to run under load, from -first on")
+	only  = flag.String("only", "", "sweep only the seeds whose scenarios match this")
+)
+
+// outcome is what a scenario came to.
+type outcome struct {
+	Scenario
+	figures Figures
+	failure *Failure
+}
+
+func (o outcome) passed() bool { return o.failure == nil && len(o.figures.Misses) == 0 }
+
+func (o outcome) String() string {
+	text := fmt.Sprintf("-seed %d: %v: %v", o.seed, o.Scenario, o.figures)
+	for _, miss := range o.figures.Misses {
+		text += fmt.Sprintf("\n\tMISSED %s: %s", miss.Limit, miss.Detail)
+	}
+	if o.failure != nil {
+		text += fmt.Sprint("\n\tBROKEN ", o.failure)
+	}
+	return text
+}
+
+// playAll runs scenarios on all cores.
+func playAll(scenarios []Scenario) []outcome {
+	// A run under load keeps all its writes, so garbage must not pile up as for other seeds.
+	defer debug.SetGCPercent(debug.SetGCPercent(150))
+	outcomes := make([]outcome, len(scenarios))
+	var taken atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := int(taken.Add(1)) - 1; i < len(scenarios); i = int(taken.Add(1)) - 1 {
+				figures, result := scenarios[i].Play(nil)
+				outcomes[i] = outcome{scenarios[i], figures, result.Failure}
+			}
+		})
+	}
+	workers.Wait()
+	return outcomes
+}
+
+func playAlone(t *testing.T, s Scenario) {
+	debug.SetGCPercent(150)
+	figures, result := s.Play(os.Stdout)
+	o := outcome{s, figures, result.Failure}
+	t.Log(o)
+	require.True(t, o.passed())
+}
+
+func TestSweep(t *testing.T) {
+	if *oneSeed != 0 {
+		playAlone(t, LoadScenario(*oneSeed))
+		return
+	}
+	if *sweep == 0 {
+		t.Skip("give -sweep")
+	}
+	var scenarios []Scenario
+	for seed, wanted := *firstSeed, regexp.MustCompile(*only); seed < *firstSeed+*sweep; seed++ {
+		if s := LoadScenario(seed); wanted.MatchString(s.String()) {
+			scenarios = append(scenarios, s)
+		}
+	}
+	outcomes := playAll(scenarios)
+	for _, o := range outcomes {
+		if !o.passed() {
+			t.Error(o)
+		}
+	}
+	t.Log("\n", summarize(outcomes))
+}
+
+// summarize counts the failures by trigger and load, and by limit.
+func summarize(outcomes []outcome) string {
+	type cell struct {
+		trigger string
+		load    float64
+	}
+	runs, failed, triggers := map[cell]int{}, map[cell]int{}, map[string]bool{}
+	missed, worst, worstBy := map[Limit]int{}, map[Limit]string{}, map[Limit]float64{}
+	var failures, broken, writes int
+	for _, o := range outcomes {
+		c := cell{o.trigger.name, o.load}
+		runs[c]++
+		triggers[c.trigger] = true
+		writes += o.figures.Writes
+		if !o.passed() {
+			failed[c]++
+			failures++
+		}
+		if o.failure != nil {
+			broken++
+		}
+		for _, miss := range o.figures.Misses {
+			missed[miss.Limit]++
+			if miss.By > worstBy[miss.Limit] {
+				worstBy[miss.Limit], worst[miss.Limit] = miss.By, fmt.Sprintf("%s, -seed %d: %v", miss.Detail, o.seed, o.Scenario)
+			}
+		}
+	}
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "failed of run")
+	for _, load := range sweptLoads {
+		fmt.Fprintf(table, "\t%.0f%%", 100*load)
+	}
+	for _, trigger := range slices.Sorted(maps.Keys(triggers)) {
+		fmt.Fprint(table, "\n", trigger)
+		for _, load := range sweptLoads {
+			fmt.Fprintf(table, "\t%d/%d", failed[cell{trigger, load}], runs[cell{trigger, load}])
+		}
+	}
+	fmt.Fprint(table, "\n\n")
+	for _, limit := range slices.SortedFunc(maps.Keys(missed), func(a, b Limit) int { return cmp.Or(missed[b]-missed[a], cmp.Compare(a, b)) }) {
+		fmt.Fprintf(table, "%s\t%d missed\tworst: %s\n", limit, missed[limit], worst[limit])
+	}
+	must(table.Flush())
+	fmt.Fprintf(&text, "%d seeds, %d writes: %d failed, of which %d broke a promise of safety or never mended\n", len(outcomes), writes, failures, broken)
+	return text.String()
+}
