@@ -45,9 +45,9 @@ const (
 	// TrackedSyncs bounds the requests that are remembered while the disk is stalled. Later ones are joined.
 	TrackedSyncs
 
-	// AheadEntries is how many a follower may leave unacknowledged before the Raft library's flow control takes over.
+	// AheadEntries is how many a follower may leave unacknowledged before the fast path sends it no more.
 	AheadEntries
-	// MessageBytes bounds the entries in one of the library's messages, beyond the first.
+	// MessageBytes bounds the entries in one message, beyond the first.
 	MessageBytes
 	// InflightMessages bounds those that a follower has not acknowledged. Later entries wait in the log.
 	InflightMessages
@@ -82,7 +82,7 @@ var limits = [Count]struct {
 	SectionBytes:     {"section_bytes", 2 << 20},
 	UnsyncedBytes:    {"unsynced_bytes", 128 << 20},
 	TrackedSyncs:     {"tracked_syncs", 1024},
-	AheadEntries:     {"ahead_entries", 64},
+	AheadEntries:     {"ahead_entries", 1024},
 	MessageBytes:     {"message_bytes", 256 << 10},
 	InflightMessages: {"inflight_messages", 128},
 	HeldMessages:     {"held_messages", 64},

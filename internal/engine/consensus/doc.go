@@ -22,18 +22,26 @@
 //     another term is for the library, and so is an entry that changes the members.
 //  2. The log only grows at its end. A follower takes an append only if that names
 //     its last entry, by index and term.
-//  3. Nothing is acknowledged, counted or applied before this node has synced it.
-//     A mark notes where the log ended, and comes back with the sync. One from an
-//     earlier spell on the fast path says nothing of the present log, which the
-//     library may have cut and rewritten in between.
+//  3. Nothing is acknowledged or applied before this node has synced it. An entry
+//     is synced when the shared log is, past the entry's position.
 //  4. A leader has applied an entry of its own term. So all later ones are of that
 //     term, and may be committed by counting (the Raft paper, section 5.4.2).
-//  5. A leader's members are all plain voters, so one majority is enough. Those that it
-//     sends to have been sent its whole log. Any others are not live, and count as behind.
+//  5. A leader's members are all plain voters, so one majority is enough. It sends
+//     each its log in order, and none twice. It leaves out only those that are not live.
 //  6. A follower is told only of commits that it is known to hold, or is sent with them.
 //
-// The fast path never sends anything twice. If a follower refuses an append, lags
-// far, or leaves anything unanswered for a tick, the leader falls back.
+// If a follower refuses an append, or leaves anything unanswered for a tick, the
+// leader falls back. One that is only slow, or whose link is full, is sent its entries
+// later, from memory or from the disk, and costs the others nothing.
+//
+// # By the packet
+//
+// What a round writes for all its shards is one record of the shared log, and the work
+// that follows the sync is done for the record as a whole (env.go). A follower visits a
+// shard once for an entry: it checks it, copies it to the record, and notes the
+// acknowledgement in a list. After the sync the list goes out, with no look at any shard.
+// The entries are applied later, a dozen at a time, or at the next tick. A leader is not
+// told of its own sync: it compares positions when a majority has answered.
 //
 // # Falling back
 //
@@ -47,6 +55,14 @@
 //   - It silently drops a change of members until it has applied that log: see MayChangeMembers.
 //   - Its numbers for confirming reads would start again in the same term, so a late
 //     answer could confirm a new read. The host therefore numbers heartbeats itself.
+//
+// # Tests
+//
+// differential_test.go gives a plain instance of the library all that a replica on the
+// fast path is given, and demands the same log, answers and commits. guards_test.go
+// takes out each condition of the fast path in turn, and demands that the tests fail:
+//
+//	go test ./internal/engine/consensus -run Guard -guards
 //
 // # Formats
 //

@@ -16,7 +16,9 @@ import (
 type fallback struct {
 	// last is where the log ended.
 	last uint64
-	held []*pb.Message
+	// holding is set until the disk has that much.
+	holding bool
+	held    []*pb.Message
 }
 
 // slowPath returns the library, for any call that may change it.
@@ -31,7 +33,7 @@ func (r *Raft) FallBack() {
 		return
 	}
 	r.env.Fallbacks++
-	r.fallback.last = r.Last().Index
+	r.fallback = fallback{last: r.Last().Index, holding: r.synced() < r.Last().Index}
 	if r.Leads() {
 		r.resumeAsLeader()
 	} else {
@@ -57,29 +59,30 @@ func (r *Raft) resumeAsLeader() {
 	}
 }
 
-// awaitsSync reports whether the library counts entries that are not on disk yet.
-func (r *Raft) awaitsSync() bool { return r.fast.synced < r.fallback.last }
-
 // stepOrHold gives a peer's message to the library, now or after the sync.
 func (r *Raft) stepOrHold(m *pb.Message) {
 	r.FallBack()
 	switch {
-	case !r.awaitsSync():
+	case !r.fallback.holding:
 		r.stepLibrary(m)
 	case !r.env.Limits.Reached(limit.HeldMessages, len(r.fallback.held)):
 		r.fallback.held = append(r.fallback.held, m)
 	}
 }
 
-// releaseHeld reports whether it gave the library any message.
-func (r *Raft) releaseHeld() bool {
-	held := r.fallback.held
-	if r.awaitsSync() || len(held) == 0 {
-		return false
+// releaseHeld gives the library the messages that waited, once the log that it started with is on disk.
+func (r *Raft) releaseHeld() {
+	f := &r.fallback
+	if !f.holding {
+		return
 	}
-	r.fallback.held = nil
+	if r.synced() < f.last {
+		r.awaitSync()
+		return
+	}
+	held := f.held
+	f.holding, f.held = false, nil
 	for _, m := range held {
 		r.stepLibrary(m)
 	}
-	return true
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -14,15 +13,10 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
-const (
-	maxFastFollowers = 4
-)
+const maxFastFollowers = 4
 
 // fastLeader is a leader's view of the followers that it sends entries
-// to. That is all of them, but for those on nodes that are not live.
-//
-// Only an owner takes the fast path, so every entry that is not applied is of its own
-// term, and may be committed by counting.
+// to. That is all of them, but for those that are not live.
 type fastLeader struct {
 	count int
 	// needed is how many followers make a majority with the leader.
@@ -30,18 +24,26 @@ type fastLeader struct {
 	all    [maxFastFollowers]follower
 
 	ticks int
-	// lastAtTick is where the log ended at the last tick that found nothing overdue, at tickedAt.
-	lastAtTick uint64
-	tickedAt   time.Duration
+	// tickedAt is the time of the last tick that found nothing overdue.
+	tickedAt time.Duration
 }
 
 type follower struct {
 	id membership.ReplicaID
-	// match is how far its disk holds the log.
-	match uint64
+	// sent is how far it has been sent the log, and match how far its disk holds that.
+	sent, match uint64
+	// sentAtTick is what sent was at tickedAt.
+	sentAtTick uint64
 	// asked is set from a heartbeat until the next answer.
 	asked bool
 }
+
+// isFull reports whether a follower must acknowledge some entries before it is sent more.
+func (r *Raft) isFull(f *follower) bool {
+	return r.env.Limits.Reached(limit.AheadEntries, int(f.sent-f.match))
+}
+
+func (f follower) isOverdue() bool { return f.asked || f.match < f.sentAtTick }
 
 func (l *fastLeader) followers() []follower { return l.all[:l.count] }
 
@@ -54,98 +56,116 @@ func (l *fastLeader) find(id membership.ReplicaID) *follower {
 	return nil
 }
 
-// planFastLeader returns false unless a majority is in step, and nothing else needs the library.
-func (r *Raft) planFastLeader(now time.Duration) (lead fastLeader, ok bool) {
-	members, last := r.group.Members, r.Last().Index
-	if len(members) > 1+maxFastFollowers {
-		return lead, false
+// planFastLeader returns false unless the leader has a live majority that takes its entries, and nothing else needs the library.
+func (r *Raft) planFastLeader(now time.Duration) bool {
+	lead, members := &r.fast.lead, r.group.Members
+	appliedTerm, _ := r.log.Term(r.log.Applied())
+	if appliedTerm != r.Term() || r.library.BasicStatus().LeadTransferee != 0 || len(members) > 1+maxFastFollowers {
+		return false
 	}
-	ok = true
+	ordinary, live := true, 0
 	r.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
 		m, _ := r.group.Member(id)
-		sentAll := progress.State == tracker.StateReplicate && progress.Next == last+1
 		switch {
 		case m.Role != membership.Voter:
-			ok = false
-		case id == r.self:
-		case sentAll && last-progress.Match < uint64(r.env.Limits.Of(limit.AheadEntries)+1)/2:
-			lead.all[lead.count] = follower{id: id, match: progress.Match}
+			ordinary = false
+		case id == r.self():
+		case progress.State == tracker.StateReplicate:
+			lead.all[lead.count] = follower{id: id, sent: progress.Next - 1, match: progress.Match, sentAtTick: progress.Next - 1}
 			lead.count++
+			if r.host.Live(id) {
+				live++
+			}
 		case r.host.Live(id):
-			// It lags, and only the library can bring it up to date.
-			ok = false
+			// Only the library can find where its log parts from ours.
+			ordinary = false
 		}
 	})
-	lead.needed, lead.lastAtTick, lead.tickedAt = len(members)/2, last, now
-	return lead, ok && lead.count >= lead.needed
+	lead.needed, lead.tickedAt = len(members)/2, now
+	// One without a lease keeps the library, which alone can make it step down.
+	return ordinary && live >= lead.needed && r.host.Live(r.self())
 }
 
-// replicate logs an entry and sends it. It returns false if a follower is too far behind for that.
-func (r *Raft) replicate(data []byte) bool {
-	last, followers := r.Last(), r.fast.lead.followers()
-	for _, f := range followers {
-		if r.env.Limits.Reached(limit.AheadEntries, int(last.Index-f.match)) {
-			return false
+// replicate logs an entry and sends it.
+func (r *Raft) replicate(data []byte) {
+	id := raftlog.EntryID{Index: r.Last().Index + 1, Term: r.Term()}
+	r.env.Batch.Append(&r.log, []raftlog.Entry{{EntryID: id, Data: slices.Clone(data)}})
+	lead := &r.fast.lead
+	for i := range lead.count {
+		r.feed(&lead.all[i])
+	}
+	r.countCommit()
+}
+
+// feed sends a follower the entries that it has not been sent, for as long as there is room.
+func (r *Raft) feed(f *follower) {
+	for f.sent < r.Last().Index && !r.isFull(f) && r.host.HasRoom(f.id) {
+		entries := r.entries(f.sent+1, r.Last().Index+1, uint64(r.env.Limits.Of(limit.MessageBytes)))
+		if len(entries) == 0 {
+			return
 		}
+		term, _ := r.log.Term(f.sent)
+		r.send(wire.RaftMessage{
+			Type:    pb.MsgApp,
+			To:      uint64(f.id),
+			Term:    r.Term(),
+			LogTerm: term,
+			Index:   f.sent,
+			Commit:  r.log.Hard.Commit,
+			Entries: entries,
+		})
+		f.sent += uint64(len(entries))
 	}
-	id := raftlog.EntryID{Index: last.Index + 1, Term: r.Term()}
-	entries := []*pb.Entry{raftlog.NewEntry(id, pb.EntryNormal, slices.Clone(data))}
-	r.env.Batch.Append(r.log, entries)
-	r.markLog(0)
-
-	m := wire.RaftMessage{
-		Type:    pb.MsgApp,
-		Term:    id.Term,
-		LogTerm: last.Term,
-		Index:   last.Index,
-		Commit:  r.log.Hard.Commit,
-		Entries: entries,
-	}
-	for _, f := range followers {
-		m.To = uint64(f.id)
-		r.send(m)
-	}
-	return true
 }
 
-// step takes a follower's answer, unless it is a refusal or from one that was left out.
-func (l *fastLeader) step(m *wire.RaftMessage) bool {
-	f := l.find(membership.ReplicaID(m.From))
+// takeAnswer takes a follower's answer, unless it is a refusal or from one that was left out.
+func (r *Raft) takeAnswer(m *wire.RaftMessage) bool {
+	from := membership.ReplicaID(m.From)
+	f := r.fast.lead.find(from)
 	switch {
-	case f == nil || m.Reject:
-		return false
-	case m.Type == pb.MsgAppResp:
-		f.match = max(f.match, m.Index)
+	case f == nil:
+		// One whose disk has stalled may still answer heartbeats, and the library could do nothing for it.
+		return m.Type == pb.MsgHeartbeatResp && !r.host.Live(from)
+	case m.Type == pb.MsgAppResp && !m.Reject:
+		// It may acknowledge more than we know to have sent, as that was before the last fall back.
+		f.match, f.sent = max(f.match, m.Index), max(f.sent, m.Index)
+		r.countCommit()
 	case m.Type != pb.MsgHeartbeatResp:
 		return false
 	}
 	f.asked = false
+	r.feed(f)
 	return true
 }
 
-// reached returns how far enough followers hold the log to make a majority with the leader.
-func (l *fastLeader) reached() uint64 {
-	if l.needed == 0 {
-		return math.MaxUint64
+// countCommit commits what enough followers hold to make a majority with the leader.
+// The leader's own copy may not be synced yet, so none of this may be acted on until it is.
+func (r *Raft) countCommit() {
+	lead := &r.fast.lead
+	reached := r.Last().Index
+	if lead.needed > 0 {
+		var matches [maxFastFollowers]uint64
+		for i, f := range lead.followers() {
+			matches[i] = f.match
+		}
+		slices.Sort(matches[:lead.count])
+		reached = matches[lead.count-lead.needed]
 	}
-	var matches [maxFastFollowers]uint64
-	for i, f := range l.followers() {
-		matches[i] = f.match
-	}
-	slices.Sort(matches[:l.count])
-	return matches[l.count-l.needed]
+	r.fast.commit = max(r.fast.commit, reached)
 }
 
 // tickFast sends heartbeats. It returns false if anything has gone a whole tick unanswered.
 func (r *Raft) tickFast(now time.Duration) bool {
 	lead := &r.fast.lead
-	overdue := func(f follower) bool { return f.asked || f.match < lead.lastAtTick }
-	unexcused := func(f follower) bool { return overdue(f) && !r.host.Excuses(f.id, lead.tickedAt, f.asked) }
+	unexcused := func(f follower) bool { return f.isOverdue() && !r.host.Excuses(f.id, lead.tickedAt, f.asked) }
 	if slices.ContainsFunc(lead.followers(), unexcused) {
 		return false
 	}
-	if !slices.ContainsFunc(lead.followers(), overdue) {
-		lead.lastAtTick, lead.tickedAt = r.Last().Index, now
+	if !slices.ContainsFunc(lead.followers(), follower.isOverdue) {
+		lead.tickedAt = now
+		for i := range lead.count {
+			lead.all[i].sentAtTick = lead.all[i].sent
+		}
 	}
 	lead.ticks++
 	if lead.ticks%HeartbeatTicks != 1 {

@@ -26,9 +26,9 @@ const (
 func (r *Raft) startLibrary(hard raftlog.HardState) {
 	messageSize := uint64(r.env.Limits.Of(limit.MessageBytes))
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        uint64(r.self),
+		ID:                        uint64(r.self()),
 		Applied:                   r.log.Applied(),
-		Storage:                   storage{Log: r.log, raft: r, hard: hard},
+		Storage:                   storage{Log: &r.log, raft: r, hard: hard},
 		Logger:                    panicsOnly{},
 		HeartbeatTick:             HeartbeatTicks,
 		ElectionTick:              QuorumTicks,
@@ -76,7 +76,7 @@ func (r *Raft) stepFrom(id membership.ReplicaID, kind pb.MessageType, index uint
 }
 
 func (r *Raft) messageFrom(id membership.ReplicaID, kind pb.MessageType) *pb.Message {
-	return &pb.Message{Type: kind.Enum(), From: new(uint64(id)), To: new(uint64(r.self)), Term: new(r.Term())}
+	return &pb.Message{Type: kind.Enum(), From: new(uint64(id)), To: new(uint64(r.self())), Term: new(r.Term())}
 }
 
 // handle carries out all that the library asks for.
@@ -88,7 +88,7 @@ func (r *Raft) handle(ready raft.Ready) {
 		r.host.RoleChanged(was)
 	}
 	for _, e := range ready.CommittedEntries {
-		r.probing = r.probing || changesMembers(e)
+		r.probing = r.probing || e.GetType() != pb.EntryNormal
 	}
 	probing := r.probing
 	r.probing = false
@@ -98,7 +98,7 @@ func (r *Raft) handle(ready raft.Ready) {
 		case pb.MsgStorageAppend:
 			r.append(m)
 		case pb.MsgStorageApply:
-			r.apply(m.Entries)
+			r.apply(raftlog.FromLibrary(m.Entries))
 			for _, response := range m.Responses {
 				r.step(response)
 			}
@@ -111,7 +111,7 @@ func (r *Raft) handle(ready raft.Ready) {
 		case pb.MsgVote:
 			// The others' votes are enough to win. A winner that had not synced the
 			// term could lead it again after a crash, with another log.
-			r.env.Unsynced = append(r.env.Unsynced, Unsynced{raft: r, responses: []*pb.Message{m}})
+			r.afterSync([]*pb.Message{m})
 		case pb.MsgHeartbeat:
 			// One from before the library stepped down would go out under the wrong term.
 			if r.Leads() {
@@ -136,10 +136,10 @@ func (r *Raft) append(m *pb.Message) {
 		r.log.Hard = hard
 	}
 	if voted || len(m.Entries) > 0 {
-		r.env.Batch.Append(r.log, m.Entries)
+		r.env.Batch.Append(&r.log, raftlog.FromLibrary(m.Entries))
 	}
 	if m.Responses = r.hurryPreVotes(m.Responses); len(m.Responses) > 0 {
-		r.env.Unsynced = append(r.env.Unsynced, Unsynced{raft: r, responses: m.Responses})
+		r.afterSync(m.Responses)
 	}
 }
 
@@ -154,10 +154,25 @@ func (r *Raft) hurryPreVotes(responses []*pb.Message) []*pb.Message {
 	})
 }
 
+func (r *Raft) afterSync(messages []*pb.Message) {
+	r.env.owed.library = append(r.env.owed.library, responses{raft: r, messages: messages})
+}
+
+// deliverAll reports whether any of the responses was for the library here.
+func (r *Raft) deliverAll(responses []*pb.Message) (advance bool) {
+	if r.closed {
+		return false
+	}
+	for _, m := range responses {
+		advance = r.deliver(m) || advance
+	}
+	return advance
+}
+
 // deliver passes on a response, and reports whether it was for the library here.
 func (r *Raft) deliver(m *pb.Message) bool {
 	switch {
-	case m.GetTo() != uint64(r.self):
+	case m.GetTo() != uint64(r.self()):
 		r.sendForLibrary(m)
 	case !r.OnFastPath():
 		r.step(m)

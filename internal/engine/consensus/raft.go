@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -16,9 +15,9 @@ import (
 type Host interface {
 	// Send passes on a message, and may change but not keep it.
 	Send(m *wire.RaftMessage)
-	// Apply takes an entry that is committed, and synced on this node too.
+	// Apply takes entries that are committed, and synced on this node too.
 	// For a change of members it must call ApplyChange.
-	Apply(e *pb.Entry)
+	Apply(entries []raftlog.Entry)
 	// RoleChanged follows a change of Role or Leader, before any more entries are applied.
 	RoleChanged(was raft.StateType)
 	// MayVote screens a request for a vote, an answer to a pre-vote, or a leader's offer of its place.
@@ -28,59 +27,52 @@ type Host interface {
 
 	// Live reports whether a member is in contact and has a working disk.
 	Live(id membership.ReplicaID) bool
+	// HasRoom reports whether a follower may be sent more entries now. If not, the
+	// fast path asks again at the next proposal or answer, or at SendMore.
+	HasRoom(id membership.ReplicaID) bool
 	// Excuses reports whether a follower that has answered nothing sent since a time may only be slow.
 	Excuses(id membership.ReplicaID, since time.Duration, owesHeartbeat bool) bool
 	// HurriesPreVotes reports whether answers to pre-votes should not wait for a sync.
 	HurriesPreVotes() bool
 }
 
-// Env is what the Rafts on one goroutine share, and where they leave work for the disk.
-type Env struct {
-	Limits *limit.Table
-
-	Batch raftlog.Batch
-	// Unsynced must be handed back once everything in Batch so far is synced.
-	Unsynced []Unsynced
-	// Fallbacks counts the times that a replica left the fast path.
-	Fallbacks uint64
-
-	// outgoing is scratch space, so that a message costs no allocation.
-	outgoing wire.RaftMessage
-}
-
-// Raft is one replica's part in its shard's Raft group.
+// Raft is one replica's part in its shard's Raft group. The fields that the fast path needs come first.
 type Raft struct {
-	env  *Env
-	host Host
-	log  *raftlog.Log
-	self membership.ReplicaID
-	// group has the members as of the last applied entry.
-	group *membership.Group
-
+	env *Env
+	// library is nil while the replica is on the fast path.
+	library *raft.RawNode
 	// role and leader are as of the last Advance.
 	role   raft.StateType
 	leader membership.ReplicaID
+	// waits is set while the replica is in Env.waiting.
+	waits  bool
 	closed bool
-
-	// library is nil while the replica is on the fast path.
-	library  *raft.RawNode
-	fast     fastPath
-	fallback fallback
 	// probing is set when the library's next empty appends are more than news of a commit.
 	probing bool
+
+	host Host
+	fast fastPath
+	log  raftlog.Log
+
+	// group has the members as of the last applied entry.
+	group    *membership.Group
+	fallback fallback
 }
 
-// Start makes r a follower that knows of no leader. The host keeps group up to date.
+// Start makes r a follower that knows of no leader. It takes over the log, which must
+// be on disk. The host keeps group up to date.
 func (r *Raft) Start(env *Env, host Host, log *raftlog.Log, group *membership.Group) {
-	*r = Raft{env: env, host: host, log: log, self: membership.ReplicaID(log.Replica), group: group}
+	*r = Raft{env: env, host: host, log: *log, group: group}
 	r.startLibrary(log.Hard)
 }
+
+func (r *Raft) self() membership.ReplicaID { return membership.ReplicaID(r.log.Replica) }
 
 // Close makes the replica ignore the syncs that it still waits for.
 func (r *Raft) Close() { r.closed, r.role = true, raft.StateFollower }
 
 // Log returns the replica's log, which only the Raft may add to.
-func (r *Raft) Log() *raftlog.Log { return r.log }
+func (r *Raft) Log() *raftlog.Log { return &r.log }
 
 // Term returns the replica's term.
 func (r *Raft) Term() uint64 { return r.log.Hard.Term }
@@ -97,16 +89,19 @@ func (r *Raft) Leads() bool { return r.role == raft.StateLeader }
 // Leader returns the leader of the replica's term, or 0 if it knows of none.
 func (r *Raft) Leader() membership.ReplicaID { return r.leader }
 
-// Step takes a message from another replica.
-func (r *Raft) Step(m *wire.RaftMessage) {
-	if !r.OnFastPath() || !r.stepFast(m) {
-		r.stepOrHold(m.ToLibrary())
+// Step takes a message from another replica, and reports whether Advance should follow soon.
+func (r *Raft) Step(m *wire.RaftMessage) (advance bool) {
+	if r.OnFastPath() && r.stepFast(m) {
+		return r.shouldApply()
 	}
+	r.stepOrHold(m.ToLibrary())
+	return true
 }
 
 // Propose copies data into a new entry. It fails unless the replica leads.
 func (r *Raft) Propose(data []byte) error {
-	if r.OnFastPath() && r.Leads() && r.replicate(data) {
+	if r.OnFastPath() && r.Leads() {
+		r.replicate(data)
 		return nil
 	}
 	return r.slowPath().Propose(data)
@@ -124,6 +119,7 @@ func (r *Raft) Advance() bool {
 	if r.OnFastPath() {
 		return r.applyFast()
 	}
+	r.releaseHeld()
 	if !r.library.HasReady() {
 		return false
 	}
@@ -142,41 +138,21 @@ func (r *Raft) sendHeartbeat(to membership.ReplicaID, commit uint64) {
 }
 
 func (r *Raft) send(m wire.RaftMessage) {
-	m.From = uint64(r.self)
+	m.From = r.log.Replica
 	r.env.outgoing = m
 	r.host.Send(&r.env.outgoing)
 }
 
-func (r *Raft) apply(entries []*pb.Entry) {
-	for _, e := range entries {
-		r.host.Apply(e)
-	}
-	r.log.Release(entries[len(entries)-1].GetIndex())
+func (r *Raft) apply(entries []raftlog.Entry) {
+	r.host.Apply(entries)
+	r.log.Release(r.log.Applied() + uint64(len(entries)))
 }
 
-// Unsynced holds a replica's votes and acknowledgements, its own included,
-// which may count only once what they speak of is on disk.
-type Unsynced struct {
-	raft      *Raft
-	responses []*pb.Message
-	// mark takes their place if the replica was on the fast path.
-	mark mark
-}
-
-// Shard returns the shard that the responses are about.
-func (u Unsynced) Shard() uint32 { return u.raft.log.Shard }
-
-// Synced delivers the responses, and reports whether the replica may have work for Advance.
-func (u Unsynced) Synced() (advance bool) {
-	r := u.raft
-	if r.closed {
-		return false
+// entries returns none if the first is no longer in memory, and then has it fetched.
+func (r *Raft) entries(lo, hi, maxSize uint64) []raftlog.Entry {
+	entries := r.log.Entries(lo, hi, maxSize)
+	if len(entries) == 0 {
+		r.host.NeedsOldEntries()
 	}
-	if u.responses == nil {
-		return r.markSynced(u.mark)
-	}
-	for _, m := range u.responses {
-		advance = r.deliver(m) || advance
-	}
-	return advance
+	return entries
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
-// These are the host's ways to steer the library. All but EachProgress leave the fast path.
+// These are the host's ways to steer the library. All but SendMore and EachProgress leave the fast path.
 
 // Campaign starts an election, with a pre-vote. It does nothing for a replica that has no vote.
 func (r *Raft) Campaign() { _ = r.slowPath().Campaign() }
@@ -37,15 +37,15 @@ func (r *Raft) Reconsider(m *pb.Message) { r.stepLibrary(m) }
 // MoveToTerm makes the replica a follower in a later term, in which it has not voted.
 func (r *Raft) MoveToTerm(term uint64) {
 	// Any message of a later term does that.
-	self := uint64(r.self)
+	self := uint64(r.self())
 	r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &self, To: &self, Term: &term})
 }
 
 // LearnCommit takes another replica's word that it has applied an entry, if
 // that commits a change of members here. A replica with a leader waits for that one's word.
 func (r *Raft) LearnCommit(from membership.ReplicaID, applied raftlog.EntryID) {
-	isNews := func(e *pb.Entry) bool {
-		return changesMembers(e) && e.GetIndex() > r.log.Hard.Commit && e.GetIndex() <= applied.Index
+	isNews := func(e raftlog.Entry) bool {
+		return e.ChangesMembers() && e.Index > r.log.Hard.Commit && e.Index <= applied.Index
 	}
 	if r.leader != 0 || !r.log.Contains(applied) || !slices.ContainsFunc(r.log.Unapplied(), isNews) {
 		return
@@ -64,7 +64,7 @@ func (r *Raft) TransferLeadership(to membership.ReplicaID) {
 }
 
 // AbortTransfer ends a leadership transfer.
-func (r *Raft) AbortTransfer() { r.slowPath().TransferLeader(uint64(r.self)) }
+func (r *Raft) AbortTransfer() { r.slowPath().TransferLeader(uint64(r.self())) }
 
 // MayChangeMembers reports whether the library would accept a change of members.
 // Until it has applied the log that it started with, it drops one without a word.
@@ -80,7 +80,7 @@ func (r *Raft) ProposeMembers(next *membership.Group) error {
 }
 
 // ApplyChange returns the members after an entry that changes them, and tells the library.
-func (r *Raft) ApplyChange(e *pb.Entry) (membership.Group, error) {
+func (r *Raft) ApplyChange(e *raftlog.Entry) (membership.Group, error) {
 	change := &pb.ConfChangeV2{}
 	if err := proto.Unmarshal(e.Data, change); err != nil {
 		return membership.Group{}, err
@@ -93,7 +93,13 @@ func (r *Raft) ApplyChange(e *pb.Entry) (membership.Group, error) {
 }
 
 // SendMore prompts a leader to send a member what it lacks.
-func (r *Raft) SendMore(to membership.ReplicaID) { r.stepFrom(to, pb.MsgHeartbeatResp, 0) }
+func (r *Raft) SendMore(to membership.ReplicaID) {
+	if !r.OnFastPath() {
+		r.stepFrom(to, pb.MsgHeartbeatResp, 0)
+	} else if f := r.fast.lead.find(to); f != nil {
+		r.feed(f)
+	}
+}
 
 // SnapshotInstalled tells a leader that a member's disk now holds the state up to index.
 func (r *Raft) SnapshotInstalled(at membership.ReplicaID, index uint64) {
@@ -110,10 +116,10 @@ func (r *Raft) EachProgress(visit func(membership.ReplicaID, tracker.Progress)) 
 	}
 	for _, m := range r.group.Members {
 		progress := tracker.Progress{State: tracker.StateProbe, Next: r.Last().Index + 1}
-		if m.ID == r.self {
-			progress.State, progress.Match = tracker.StateReplicate, r.fast.synced
+		if m.ID == r.self() {
+			progress.State, progress.Match = tracker.StateReplicate, r.synced()
 		} else if f := r.fast.lead.find(m.ID); f != nil {
-			progress.State, progress.Match = tracker.StateReplicate, f.match
+			progress = tracker.Progress{State: tracker.StateReplicate, Match: f.match, Next: f.sent + 1, MsgAppFlowPaused: r.isFull(f)}
 		}
 		visit(m.ID, progress)
 	}

@@ -25,11 +25,9 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 // Entries fails only for applied entries, which Raft wants only for a lagging
 // follower. It then asks for a snapshot and is refused, while they are fetched.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	entries := s.Log.Entries(lo, hi, maxSize)
-	if len(entries) > 0 {
-		return entries, nil
+	if entries := s.raft.entries(lo, hi, maxSize); len(entries) > 0 {
+		return raftlog.ToLibrary(entries), nil
 	}
-	s.raft.host.NeedsOldEntries()
 	return nil, raft.ErrCompacted
 }
 

@@ -39,10 +39,6 @@ type lane struct {
 	restless []*slot
 	// lingering has the slots whose entries wait for more writes, oldest first.
 	lingering []lingering
-	// unsynced waits for the log, oldest first.
-	unsynced []unsynced
-	// spare is a delivered list, kept for its memory.
-	spare []consensus.Unsynced
 	// turn is set while one of the slots takes its turn on a full link.
 	turn turn
 	// wishes, loads and removals are left for the core.
@@ -66,12 +62,6 @@ type load struct {
 	slot *slot
 	read func(state.Reader) error
 	done func()
-}
-
-// unsynced has the responses that may go once the log is synced to end.
-type unsynced struct {
-	end       uint64
-	responses []consensus.Unsynced
 }
 
 func (c *Core) makeLanes() {
@@ -124,7 +114,7 @@ func (c *Core) makeLanes() {
 }
 
 func (l *lane) hasWork() bool {
-	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty) > 0 || l.hasSynced() ||
+	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty) > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 ||
 		l.ripeAt() <= l.core.now.Mono || l.shards.Owners.CanResume()
 }
 
@@ -134,10 +124,6 @@ func (l *lane) ripeAt() time.Duration {
 		return math.MaxInt64
 	}
 	return l.lingering[0].opened + l.core.round.linger
-}
-
-func (l *lane) hasSynced() bool {
-	return len(l.unsynced) > 0 && l.unsynced[0].end <= l.core.syncs.synced
 }
 
 // estimateWork returns the lane's work, in units of about one call.
@@ -150,9 +136,7 @@ func (l *lane) estimateWork() int {
 	for _, s := range l.sections {
 		work += len(s.data) / bytesPerUnit
 	}
-	if l.hasSynced() {
-		work += len(l.unsynced[0].responses) / 2
-	}
+	work += l.shards.Raft.Due(l.core.syncs.synced) / 8
 	if l.core.round.changed {
 		work += len(l.slots)
 	}
@@ -170,7 +154,7 @@ func (l *lane) run() {
 	if c.round.beat || c.round.changed {
 		l.poll()
 	}
-	l.deliverSynced()
+	l.shards.Raft.Synced(c.syncs.synced, l.shards.SendRaft, func(shard uint32) { c.slots[shard].touch() })
 	for _, s := range l.granted {
 		s.submitGranted()
 	}
@@ -211,11 +195,7 @@ func (l *lane) flush() {
 		l.dirty[i].flush()
 	}
 	l.dirty = l.dirty[:0]
-	l.shards.Raft.Batch.Flush(c.log)
-	if responses := l.shards.Raft.Unsynced; len(responses) > 0 {
-		l.unsynced = append(l.unsynced, unsynced{end: c.log.End(), responses: responses})
-		l.shards.Raft.Unsynced, l.spare = l.spare, nil
-	}
+	l.shards.Raft.Flush(c.log)
 }
 
 // poll runs the timers. It comes first, so that an owner that has just woken
@@ -237,18 +217,6 @@ func (l *lane) poll() {
 		for i := n % beatsPerTick; i < len(l.slots); i += beatsPerTick {
 			l.slots[i].tick()
 		}
-	}
-}
-
-func (l *lane) deliverSynced() {
-	for l.hasSynced() {
-		for _, u := range l.unsynced[0].responses {
-			if u.Synced() {
-				l.core.slots[u.Shard()].touch()
-			}
-		}
-		l.spare = emptied(l.unsynced[0].responses)
-		l.unsynced = slices.Delete(l.unsynced, 0, 1)
 	}
 }
 

@@ -118,7 +118,7 @@ func (c *Core) restore(stored state.Summary, recovery *raftlog.Recovery) (uint64
 
 	time := summary.Times.Time
 	for _, e := range log.Unapplied() {
-		if reader := entry.Read(e.Data); e.Type == nil && reader.Err() == nil {
+		if reader := entry.Read(e.Data); !e.ChangesMembers() && reader.Err() == nil {
 			time = max(time, reader.Times.Time)
 		}
 	}

@@ -61,11 +61,15 @@ func (l *lane) receive(s section) {
 	var m wire.Message
 	for r := codec.NewReader(s.data); r.More(); {
 		err := wire.ReadMessage(&r, &m)
-		if err != nil || int(m.Shard) >= len(c.slots) || c.slots[m.Shard].lane != l {
+		if err != nil || int(m.Shard) >= len(c.slots) || c.lanes[wire.LaneOf(m.Shard)] != l {
 			c.warnMalformed(s.from, err)
 			return
 		}
-		c.slots[m.Shard].receive(s.from, s.trusted, &m)
+		if m.Kind != wire.Raft {
+			c.slots[m.Shard].receive(s.from, s.trusted, &m)
+		} else if s.trusted && membership.ReplicaID(m.Raft.From).Node() == s.from {
+			c.slots[m.Shard].step(&m.Raft)
+		}
 	}
 }
 
@@ -89,10 +93,6 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 		if replica := s.flushedReplica(); replica == nil || !replica.Reassure(membership.ReplicaID(m.ID)) {
 			s.lane.shards.Outbox.Send(from, &wire.Message{Kind: wire.LeadsNot, Shard: s.shard, ID: m.ID, Term: m.Term})
 		}
-	case wire.Raft:
-		if trusted && membership.ReplicaID(m.Raft.From).Node() == from {
-			s.step(&m.Raft)
-		}
 	default:
 		if trusted && s.replica != nil {
 			s.receiveFromReplica(from, m)
@@ -108,10 +108,13 @@ func (s *slot) step(m *wire.RaftMessage) {
 	if to > s.lastReplica && m.HeldBy == s.lane.core.config.Identity.Disk {
 		env.Err = cmp.Or(env.Err, fmt.Errorf("%w: it lacks replica %v of shard %d", identity.ErrStale, to, s.shard))
 	} else if s.replica != nil {
-		s.replica.Step(m)
+		if s.replica.Step(m) {
+			s.touch()
+		}
 	} else if m.Type == pb.MsgApp || m.Type == pb.MsgHeartbeat {
 		// The shard is on its way here, so this is where the others will ask for its owner.
 		s.router.Led(route.Hint{Node: membership.ReplicaID(m.From).Node(), Term: m.Term})
+		s.touch()
 	}
 }
 

@@ -3,8 +3,6 @@ package raftlog
 import (
 	"hash/crc32"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
@@ -30,13 +28,13 @@ type Batch struct {
 }
 
 // Append adds entries to l, and writes them with its hard state.
-func (b *Batch) Append(l *Log, entries []*pb.Entry) {
+func (b *Batch) Append(l *Log, entries []Entry) {
 	b.appendHeader(l, entries)
-	for _, e := range entries {
-		l.add(e, b.appendEntry(e))
-	}
-	if len(entries) > 0 {
+	if len(entries) > 0 && l.lastAt&inBatch == 0 {
 		b.unplaced = append(b.unplaced, l)
+	}
+	for i := range entries {
+		l.add(&entries[i], b.appendEntry(&entries[i]))
 	}
 }
 
@@ -52,8 +50,8 @@ func (b *Batch) Restate(l *Log) {
 	b.buf = codec.AppendUint(b.buf, term)
 
 	b.appendHeader(l, l.tail)
-	for _, e := range l.tail {
-		b.appendEntry(e)
+	for i := range l.tail {
+		b.appendEntry(&l.tail[i])
 	}
 }
 
@@ -62,7 +60,7 @@ func (b *Batch) Note(note []byte) {
 	b.buf = codec.AppendBytes(append(b.buf, itemNote), note)
 }
 
-func (b *Batch) appendHeader(l *Log, entries []*pb.Entry) {
+func (b *Batch) appendHeader(l *Log, entries []Entry) {
 	b.buf = append(b.buf, itemAppend)
 	b.buf = codec.AppendUint(b.buf, l.Shard)
 	b.buf = codec.AppendUint(b.buf, l.Hard.Term)
@@ -70,15 +68,15 @@ func (b *Batch) appendHeader(l *Log, entries []*pb.Entry) {
 	b.buf = codec.AppendUint(b.buf, l.Hard.Commit)
 	b.buf = codec.AppendUint(b.buf, len(entries))
 	if len(entries) > 0 {
-		b.buf = codec.AppendUint(b.buf, entries[0].GetIndex())
+		b.buf = codec.AppendUint(b.buf, entries[0].Index)
 	}
 }
 
-func (b *Batch) appendEntry(e *pb.Entry) place {
-	b.buf = codec.AppendUint(b.buf, e.GetTerm())
+func (b *Batch) appendEntry(e *Entry) place {
+	b.buf = codec.AppendUint(b.buf, e.Term)
 	b.buf = codec.AppendUint(b.buf, 1+len(e.Data))
 	start := len(b.buf)
-	b.buf = append(b.buf, byte(e.GetType()))
+	b.buf = append(b.buf, byte(e.Type))
 	b.buf = append(b.buf, e.Data...)
 	return placeOf(b.buf[start:], inBatch|uint64(start))
 }
@@ -101,6 +99,9 @@ func (b *Batch) Flush(shared Appender) {
 	for _, l := range b.unplaced {
 		for i := len(l.places) - 1; i >= 0 && l.places[i].position&inBatch != 0; i-- {
 			l.places[i].position += position - inBatch
+		}
+		if l.lastAt&inBatch != 0 {
+			l.lastAt += position - inBatch
 		}
 	}
 	clear(b.unplaced)

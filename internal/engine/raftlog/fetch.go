@@ -18,7 +18,7 @@ type Fetch struct {
 	// Size is the number of bytes to read.
 	Size int
 
-	entries []*pb.Entry
+	entries []Entry
 	err     error
 }
 
@@ -65,7 +65,7 @@ func (f *Fetch) Read(shared Reader) {
 			f.err = fmt.Errorf("read back entry %d: %w", f.ids[i].Index, err)
 			return
 		}
-		f.entries = append(f.entries, NewEntry(f.ids[i], pb.EntryType(stored[0]), stored[1:]))
+		f.entries = append(f.entries, Entry{EntryID: f.ids[i], Type: pb.EntryType(stored[0]), Data: stored[1:]})
 	}
 }
 
@@ -83,8 +83,11 @@ func (f *Fetch) Finish(first uint64, use func()) error {
 		return fmt.Errorf("shard %d: %w", l.Shard, f.err)
 	}
 	l.fetched = f.entries
-	if len(passed) > 0 && passed[0].GetIndex() == f.ids[len(f.ids)-1].Index+1 {
+	if len(passed) > 0 && passed[0].Index == f.ids[len(f.ids)-1].Index+1 {
 		l.fetched = append(l.fetched, passed...)
+	}
+	if last := l.fetched[len(l.fetched)-1]; last.Index == l.Applied() {
+		l.fetched = append(l.fetched, l.tail...)
 	}
 	use()
 	l.fetched = nil

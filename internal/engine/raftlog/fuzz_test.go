@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -23,16 +22,16 @@ func (r *oneRecord) Append(record []byte) uint64 {
 // Recovery must call any record and any applied index damage, or else return a log that Raft can start from.
 func FuzzRecovery(f *testing.F) {
 	const shard, replica = 3, 7
-	add := func(index, term uint64) *pb.Entry {
-		return raftlog.NewEntry(raftlog.EntryID{Index: index, Term: term}, pb.EntryNormal, []byte("data"))
+	add := func(index, term uint64) raftlog.Entry {
+		return raftlog.Entry{EntryID: raftlog.EntryID{Index: index, Term: term}, Data: []byte("data")}
 	}
 	var record oneRecord
 	var batch raftlog.Batch
 	log := raftlog.New(shard, replica, raftlog.EntryID{Index: 1, Term: 1})
 	batch.Restate(log)
 	log.Hard = raftlog.HardState{Term: 3, Commit: 2}
-	batch.Append(log, []*pb.Entry{add(2, 2), add(3, 2)})
-	batch.Append(log, []*pb.Entry{add(3, 3)})
+	batch.Append(log, []raftlog.Entry{add(2, 2), add(3, 2)})
+	batch.Append(log, []raftlog.Entry{add(3, 3)})
 	batch.Note(nil)
 	batch.Restate(log)
 	batch.Flush(&record)
@@ -56,7 +55,7 @@ func FuzzRecovery(f *testing.F) {
 		require.LessOrEqual(t, log.Hard.Commit, log.Last().Index)
 		require.EqualValues(t, log.Last().Index-index, len(log.Unapplied()))
 		for i, e := range log.Unapplied() {
-			require.Equal(t, index+1+uint64(i), e.GetIndex())
+			require.Equal(t, index+1+uint64(i), e.Index)
 		}
 	})
 }

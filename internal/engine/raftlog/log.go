@@ -9,20 +9,9 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// EntryID names one entry.
-type EntryID struct {
-	Index, Term uint64
-}
-
-// Before reports whether a log that ends at id is less recent than one that ends at other.
-func (id EntryID) Before(other EntryID) bool {
-	return id.Term < other.Term || id.Term == other.Term && id.Index < other.Index
-}
 
 // HardState is what Raft must not forget.
 type HardState struct {
@@ -39,26 +28,32 @@ type place struct {
 // PlaceMemory is about the bytes that a kept entry takes in memory, with the slack of its array.
 const PlaceMemory = 24
 
-// Log is one replica's log.
+// Log is one replica's log. The fields that each append needs come first.
 type Log struct {
 	Shard   uint32
 	Replica uint64
 	Hard    HardState
 
+	// last is the last entry, and lastAt its position. They spare a look at the arrays below, which is likely to miss the cache.
+	last   EntryID
+	lastAt uint64
+	// places has every entry after the base, and tail those not yet applied.
+	places []place
+	tail   []Entry
+	// lastTermFrom is the first index of the last entry's term that is in terms.
+	lastTermFrom uint64
+
 	// terms has the first entry of each term. It starts with the base: the
 	// entry before the first that is kept.
 	terms []EntryID
-	// places has every entry after the base, and tail those not yet applied.
-	places []place
-	tail   []*pb.Entry
 	// trimmed counts the places that were cut from the front of their array, and still take its room.
 	trimmed int
 
 	// fetched has applied entries that were read back, for the moment that they are needed.
-	fetched []*pb.Entry
+	fetched []Entry
 	// passed has the entries applied during a fetch, without which a follower
 	// of a busy shard would stay one fetch behind for ever.
-	passed []*pb.Entry
+	passed []Entry
 	// passable is about how many of those may be kept. It is 0 between fetches.
 	passable int
 }
@@ -72,7 +67,7 @@ func New(shard uint32, replica uint64, base EntryID) *Log {
 
 // Restart drops all entries, because the store holds the state up to base.
 func (l *Log) Restart(base EntryID) {
-	*l = Log{Shard: l.Shard, Replica: l.Replica, Hard: l.Hard, terms: []EntryID{base}}
+	*l = Log{Shard: l.Shard, Replica: l.Replica, Hard: l.Hard, last: base, lastTermFrom: base.Index, terms: []EntryID{base}}
 	if l.Hard.Term < base.Term {
 		l.Hard.Term, l.Hard.Vote = base.Term, raft.None
 	}
@@ -82,17 +77,25 @@ func (l *Log) Restart(base EntryID) {
 func (l *Log) base() uint64 { return l.terms[0].Index }
 
 // Last returns the last entry's id.
-func (l *Log) Last() EntryID {
-	return EntryID{Index: l.lastIndex(), Term: l.terms[len(l.terms)-1].Term}
+func (l *Log) Last() EntryID { return l.last }
+
+// Synced returns the last index that is on disk, if the shared log is synced to a position.
+func (l *Log) Synced(position uint64) uint64 {
+	index := l.last.Index
+	if l.lastAt < position {
+		return index
+	}
+	for i := len(l.places) - 1; index > l.Applied() && l.places[i].position >= position; i-- {
+		index--
+	}
+	return index
 }
 
-func (l *Log) lastIndex() uint64 { return l.base() + uint64(len(l.places)) }
-
 // Applied returns the index of the last applied entry.
-func (l *Log) Applied() uint64 { return l.lastIndex() - uint64(len(l.tail)) }
+func (l *Log) Applied() uint64 { return l.last.Index - uint64(len(l.tail)) }
 
 // Unapplied returns the entries that are not yet applied.
-func (l *Log) Unapplied() []*pb.Entry { return l.tail }
+func (l *Log) Unapplied() []Entry { return l.tail }
 
 // Contains reports whether the log has the given entry, or has it as its base.
 func (l *Log) Contains(id EntryID) bool {
@@ -102,8 +105,11 @@ func (l *Log) Contains(id EntryID) bool {
 
 // Term implements raft.Storage.
 func (l *Log) Term(index uint64) (uint64, error) {
-	if index > l.lastIndex() {
+	if index > l.last.Index {
 		return 0, raft.ErrUnavailable
+	}
+	if index >= l.lastTermFrom {
+		return l.last.Term, nil
 	}
 	for _, first := range slices.Backward(l.terms) {
 		if index >= first.Index {
@@ -117,24 +123,26 @@ func (l *Log) Term(index uint64) (uint64, error) {
 func (l *Log) FirstIndex() (uint64, error) { return l.base() + 1, nil }
 
 // LastIndex implements raft.Storage.
-func (l *Log) LastIndex() (uint64, error) { return l.lastIndex(), nil }
+func (l *Log) LastIndex() (uint64, error) { return l.last.Index, nil }
 
 // add appends e, in place of any entries from its index on.
-func (l *Log) add(e *pb.Entry, at place) {
-	index := e.GetIndex()
-	if replaced := int(l.lastIndex() + 1 - index); replaced > 0 {
+func (l *Log) add(e *Entry, at place) {
+	if replaced := int(l.last.Index + 1 - e.Index); replaced > 0 {
 		l.places = l.places[:len(l.places)-replaced]
 		l.tail = slices.Delete(l.tail, len(l.tail)-replaced, len(l.tail))
-		l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index >= index })
+		l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index >= e.Index })
+		kept := l.terms[len(l.terms)-1]
+		l.last.Term, l.lastTermFrom = kept.Term, kept.Index
 	}
-	if e.GetTerm() != l.terms[len(l.terms)-1].Term {
-		l.terms = append(l.terms, EntryID{Index: index, Term: e.GetTerm()})
+	if e.Term != l.last.Term {
+		l.terms, l.lastTermFrom = append(l.terms, e.EntryID), e.Index
 	}
 	if len(l.places) == cap(l.places) {
 		l.trimmed = 0
 	}
+	l.last, l.lastAt = e.EntryID, at.position
 	l.places = append(l.places, at)
-	l.tail = append(l.tail, e)
+	l.tail = append(l.tail, *e)
 }
 
 // Release lets go of the entries up to index, which are applied.
@@ -159,6 +167,7 @@ func (l *Log) Trim(position uint64) {
 	term, _ := l.Term(index)
 	l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index <= index })
 	l.terms = slices.Insert(l.terms, 0, EntryID{Index: index, Term: term})
+	l.lastTermFrom = max(l.lastTermFrom, index)
 	// Moving every shard's places down would hold up a round. A busy one's move when they next grow.
 	l.places, l.trimmed = l.places[count:], l.trimmed+count
 	if l.trimmed+cap(l.places) > 4*len(l.places) {
@@ -167,45 +176,20 @@ func (l *Log) Trim(position uint64) {
 }
 
 // Entries returns as many of the entries in [lo, hi) as fit maxSize, and at least
-// one, or none if entry lo is not in memory.
-func (l *Log) Entries(lo, hi, maxSize uint64) []*pb.Entry {
-	var entries []*pb.Entry
+// one, or none if entry lo is not in memory. They are good until the log next changes.
+func (l *Log) Entries(lo, hi, maxSize uint64) []Entry {
+	var entries []Entry
+	if applied := l.Applied(); lo > applied {
+		entries = l.tail[lo-applied-1:]
+	} else if len(l.fetched) > 0 && lo-l.fetched[0].Index < uint64(len(l.fetched)) {
+		entries = l.fetched[lo-l.fetched[0].Index:]
+	}
+	entries = entries[:min(uint64(len(entries)), hi-lo)]
 	size := uint64(0)
-	for index := lo; index < hi; index++ {
-		e := l.inMemory(index)
-		if e == nil {
-			break
+	for i := range entries {
+		if size += uint64(len(entries[i].Data)); size > maxSize && i > 0 {
+			return entries[:i]
 		}
-		size += uint64(len(e.Data))
-		if size > maxSize && index > lo {
-			break
-		}
-		entries = append(entries, e)
 	}
 	return entries
-}
-
-func (l *Log) inMemory(index uint64) *pb.Entry {
-	if applied := l.Applied(); index > applied {
-		return l.tail[index-applied-1]
-	}
-	if len(l.fetched) > 0 {
-		if i := index - l.fetched[0].GetIndex(); i < uint64(len(l.fetched)) {
-			return l.fetched[i]
-		}
-	}
-	return nil
-}
-
-// NewEntry returns an entry in one allocation, where its pointer fields would take four.
-func NewEntry(id EntryID, kind pb.EntryType, data []byte) *pb.Entry {
-	e := &struct {
-		entry pb.Entry
-		id    EntryID
-	}{id: id}
-	e.entry.Index, e.entry.Term, e.entry.Data = &e.id.Index, &e.id.Term, data
-	if kind != pb.EntryNormal {
-		e.entry.Type = kind.Enum()
-	}
-	return &e.entry
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/storage/wal"
@@ -43,9 +42,9 @@ func (r *rig) restate() uint64 {
 }
 
 func (r *rig) append(term uint64, indexes ...uint64) {
-	var entries []*pb.Entry
+	var entries []raftlog.Entry
 	for _, index := range indexes {
-		entries = append(entries, raftlog.NewEntry(at(index, term), pb.EntryNormal, fmt.Appendf(nil, "%d/%d", index, term)))
+		entries = append(entries, raftlog.Entry{EntryID: at(index, term), Data: fmt.Appendf(nil, "%d/%d", index, term)})
 	}
 	r.log.Hard.Term = term
 	r.batch.Append(r.log, entries)
@@ -70,7 +69,7 @@ func (r *rig) finish(f *raftlog.Fetch, from uint64) (entries string, err error) 
 	return entries, err
 }
 
-func show(entries []*pb.Entry) string {
+func show(entries []raftlog.Entry) string {
 	var data [][]byte
 	for _, e := range entries {
 		data = append(data, e.Data)

@@ -66,7 +66,7 @@ func (rec *Recovery) append(r *codec.Reader, recordEnd uint64) {
 		return
 	}
 	index := r.Uint()
-	if index <= l.base() || index > l.lastIndex()+1 {
+	if index <= l.base() || index > l.last.Index+1 {
 		r.Fail()
 		return
 	}
@@ -77,7 +77,8 @@ func (rec *Recovery) append(r *codec.Reader, recordEnd uint64) {
 			return
 		}
 		at := placeOf(stored, recordEnd-uint64(r.Len()+len(stored)))
-		l.add(NewEntry(EntryID{Index: index + i, Term: term}, pb.EntryType(stored[0]), bytes.Clone(stored[1:])), at)
+		id := EntryID{Index: index + i, Term: term}
+		l.add(&Entry{EntryID: id, Type: pb.EntryType(stored[0]), Data: bytes.Clone(stored[1:])}, at)
 	}
 }
 
@@ -95,7 +96,7 @@ func (rec *Recovery) Take(shard uint32, replica uint64, applied EntryID) (*Log, 
 		return nil, fmt.Errorf("%w: the store is behind the log of shard %d", wal.ErrDamaged, shard)
 	case !l.Contains(applied):
 		l.Restart(applied)
-	case l.Hard.Commit > l.lastIndex():
+	case l.Hard.Commit > l.last.Index:
 		return nil, fmt.Errorf("%w: the log of shard %d lacks committed entries", wal.ErrDamaged, shard)
 	default:
 		l.Release(applied.Index)

@@ -3,19 +3,23 @@ package shard
 import (
 	"fmt"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
 
-// Apply takes an entry that is committed, and synced on this node too.
-func (h host) Apply(e *pb.Entry) {
-	h.state.Applied = raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
+// Apply takes entries that are committed, and synced on this node too.
+func (h host) Apply(entries []raftlog.Entry) {
+	for i := range entries {
+		h.apply(&entries[i])
+	}
+}
+
+func (h host) apply(e *raftlog.Entry) {
+	h.state.Applied = e.EntryID
 	var err error
 	switch {
-	case e.GetType() != pb.EntryNormal:
+	case e.ChangesMembers():
 		err = h.applyChange(e)
 	case len(e.Data) > 0:
 		err = h.applyWrites(e.Data)
@@ -23,7 +27,7 @@ func (h host) Apply(e *pb.Entry) {
 	if err != nil {
 		// Checksums passed, so the entry is from a newer version or a bug.
 		// Skipping it would make this replica differ from the others.
-		panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", h.state.Shard, e.GetIndex(), err))
+		panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", h.state.Shard, e.Index, err))
 	}
 	h.roster.env.Stats.EntriesApplied++
 }
@@ -46,7 +50,7 @@ func (h host) applyWrites(data []byte) error {
 	return nil
 }
 
-func (h host) applyChange(e *pb.Entry) error {
+func (h host) applyChange(e *raftlog.Entry) error {
 	group, err := h.raft.ApplyChange(e)
 	if err != nil {
 		return err

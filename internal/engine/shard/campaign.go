@@ -27,6 +27,8 @@ type campaignTimer struct {
 	notBefore time.Duration
 	// withdrawn is set when we give way to a rival, until we campaign again.
 	withdrawn bool
+	// triedAt is when we last did.
+	triedAt time.Duration
 }
 
 // place is what sets one replica's tries apart from another's.
@@ -50,7 +52,7 @@ func (t *campaignTimer) due(now time.Duration) bool { return now >= max(t.at, t.
 // take notes that the replica campaigns, and sets its next try.
 func (t *campaignTimer) take(now time.Duration, p place) {
 	t.backOff(now, p)
-	t.backoff, t.withdrawn = min(2*t.backoff, maxBackoff), false
+	t.backoff, t.withdrawn, t.triedAt = min(2*t.backoff, maxBackoff), false, now
 }
 
 // backOff puts the next try a whole back-off away. The jitter keeps it out of step with a rival that we give way
@@ -68,5 +70,7 @@ func (t *campaignTimer) bringForward(at time.Duration) { t.at = min(t.at, at) }
 // letGoFirst makes room for a rival. The wait is short, as that one may be unable to win.
 func (t *campaignTimer) letGoFirst(now time.Duration, withdraw bool) {
 	t.notBefore = now + stagger
+	// A rival that let our own try go first, and has waited in vain, will not withdraw for it again.
+	withdraw = withdraw || now >= t.triedAt+stagger
 	t.withdrawn = t.withdrawn || withdraw
 }

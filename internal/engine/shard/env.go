@@ -6,6 +6,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
+	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -50,6 +51,14 @@ type Env struct {
 	// write and number are scratch space, for reading entries and for heartbeats.
 	write  entry.Write
 	number [numberSize]byte
+}
+
+// SendRaft sends a message of one of a shard's replicas.
+func (env *Env) SendRaft(shard uint32, m *wire.RaftMessage) {
+	// A node that we have not heard from has not yet had its say about our disk.
+	if to := membership.ReplicaID(m.To).Node(); env.Peers.Answered(to) && to != membership.ReplicaID(m.From).Node() {
+		env.Outbox.SendRaft(to, shard, m)
+	}
 }
 
 func (env *Env) fail(err error) {

@@ -25,10 +25,7 @@ func (h host) Send(m *wire.RaftMessage) {
 	case pb.MsgHeartbeatResp:
 		m.Unwilling = !h.election.mayTakeOver()
 	}
-	// A node that we have not heard from has not yet had its say about our disk.
-	if to := membership.ReplicaID(m.To).Node(); h.roster.env.Peers.Answered(to) && to != h.state.Replica.Node() {
-		h.roster.tell(to, wire.Message{Kind: wire.Raft, Raft: *m})
-	}
+	h.roster.env.SendRaft(h.raft.Log().Shard, m)
 }
 
 func (h host) RoleChanged(was raft.StateType) {
@@ -56,6 +53,8 @@ func (h host) Live(id membership.ReplicaID) bool {
 	m, _ := h.state.Group.Member(id)
 	return h.roster.isLive(m)
 }
+
+func (h host) HasRoom(membership.ReplicaID) bool { return true }
 
 func (h host) Excuses(id membership.ReplicaID, since time.Duration, owesHeartbeat bool) bool {
 	return h.roster.onlyBehind(id.Node(), since) || !owesHeartbeat && h.roster.stillSyncing(id.Node(), since)

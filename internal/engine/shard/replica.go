@@ -46,29 +46,30 @@ func New(env *Env, state Summary, log *raftlog.Log) *Replica {
 	return r
 }
 
-// Step takes a message from another replica's Raft.
-func (r *Replica) Step(m *wire.RaftMessage) {
+// Step takes a message from another replica's Raft, and reports whether a Flush should follow.
+func (r *Replica) Step(m *wire.RaftMessage) (flush bool) {
 	env := r.roster.env
 	if m.To != uint64(r.state.Replica) || r.doubt.silences() {
-		return
+		return false
 	}
 	switch m.Type {
 	case pb.MsgApp:
 		if env.Owners.Congested && len(m.Entries) > 0 {
-			return
+			return false
 		}
 		r.heardLeader(m.Term, m.Commit)
 	case pb.MsgHeartbeat:
 		// A heartbeat's commit index is one that this replica has acknowledged.
 		if m.Commit > r.raft.Last().Index {
 			env.fail(fmt.Errorf("%w: shard %d lacks entries that it acknowledged", identity.ErrStale, r.state.Shard))
-			return
+			return false
 		}
 		r.heardLeader(m.Term, m.LeaderCommit)
 	case pb.MsgHeartbeatResp:
 		r.leader.takeHeartbeatAnswer(m)
+		flush = true // Reads that it has confirmed may have made entries.
 	}
-	r.raft.Step(m)
+	return r.raft.Step(m) || flush
 }
 
 func (r *Replica) heardLeader(term, leaderCommit uint64) {
@@ -89,37 +90,24 @@ func (r *Replica) Flush() {
 	l := &r.leader
 	l.ownership.fresh = false
 	if r.raft.OnFastPath() {
-		r.raft.Advance()
+		r.raft.Advance() // New entries then carry the news of what has committed.
 	}
 	r.advance()
 	if r.raft.Leads() && !l.ownership.owns() {
 		l.maybeOwn()
-		for r.raft.Advance() { // The leader may have begun a transfer instead.
-			l.ownership.propose()
-		}
+		r.advance() // The leader may have begun a transfer instead.
 	}
-	if r.ticked && r.mayTakeFastPath() {
+	if r.ticked {
+		r.ticked = false
 		r.raft.TryFastPath(r.roster.now())
+		r.advance()
 	}
-	r.ticked = false
 }
 
 func (r *Replica) advance() {
-	r.leader.ownership.propose()
-	for r.raft.Advance() {
+	for more := true; more; more = r.raft.Advance() {
 		r.leader.ownership.propose()
 	}
-}
-
-func (r *Replica) mayTakeFastPath() bool {
-	l := &r.leader
-	if r.doubt.active || r.roster.env.Caution != Trusting || l.repair.fetching {
-		return false
-	}
-	if r.raft.Leads() {
-		return l.ownership.owns() && !l.move.proposed && !l.move.isBrisk() && len(l.repair.sending) == 0
-	}
-	return r.election.leaderIsLive()
 }
 
 // Poll acts on the leases and on short timers. It must be called when some

@@ -37,9 +37,9 @@ func unpack(data []byte) (heartbeat liveness.Heartbeat, messages []wire.Message,
 
 // No packet may panic the decoder, and whatever it accepts must survive being sent on.
 func FuzzPacket(f *testing.F) {
-	entry := raftlog.NewEntry(raftlog.EntryID{Index: 8, Term: 2}, pb.EntryNormal, []byte("data"))
+	entry := raftlog.Entry{EntryID: raftlog.EntryID{Index: 8, Term: 2}, Data: []byte("data")}
 	for shard, m := range []wire.Message{
-		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgApp, Term: 2, Index: 7, Entries: []*pb.Entry{entry}}},
+		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgApp, Term: 2, Index: 7, Entries: []raftlog.Entry{entry}}},
 		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgAppResp, Term: 2, Reject: true}},
 		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgHeartbeat, Term: 2, LeaderCommit: 9, HeldBy: 77}},
 		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgHeartbeatResp, Term: 2, Unwilling: true}},

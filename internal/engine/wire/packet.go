@@ -37,6 +37,20 @@ type Outbox struct {
 
 // Send adds a message for a node.
 func (o *Outbox) Send(to cluster.NodeID, m *Message) {
+	if o.open(to) {
+		o.sections[to] = appendMessage(o.sections[to], m)
+	}
+}
+
+// SendRaft is Send for a message between replicas.
+func (o *Outbox) SendRaft(to cluster.NodeID, shard uint32, m *RaftMessage) {
+	if o.open(to) {
+		o.sections[to] = appendRaft(codec.AppendUint(append(o.sections[to], byte(Raft)), shard), m)
+	}
+}
+
+// open reports whether a node's section has room for another message.
+func (o *Outbox) open(to cluster.NodeID) bool {
 	for len(o.sections) <= int(to) {
 		o.sections = append(o.sections, nil)
 	}
@@ -44,9 +58,7 @@ func (o *Outbox) Send(to cluster.NodeID, m *Message) {
 	if len(section) == 0 {
 		o.To = append(o.To, to)
 	}
-	if !o.Limits.Reached(limit.SectionBytes, len(section)) {
-		o.sections[to] = appendMessage(section, m)
-	}
+	return !o.Limits.Reached(limit.SectionBytes, len(section))
 }
 
 // Size returns the bytes that wait for a node.

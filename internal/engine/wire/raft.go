@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -22,7 +20,7 @@ type RaftMessage struct {
 	// Context is the number of a heartbeat and of its answer, or what the
 	// sender of a pre-vote or of its answer has applied.
 	Context []byte
-	Entries []*pb.Entry
+	Entries []raftlog.Entry
 
 	// The library never sees the rest.
 
@@ -40,7 +38,7 @@ func FromLibrary(m *pb.Message) RaftMessage {
 		Type: m.GetType(), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(),
 		LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
 		Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
-		Context: m.Context, Entries: m.Entries,
+		Context: m.Context, Entries: raftlog.FromLibrary(m.Entries),
 	}
 }
 
@@ -51,7 +49,7 @@ func (m *RaftMessage) ToLibrary() *pb.Message {
 		Type: &kept.Type, To: &kept.To, From: &kept.From, Term: &kept.Term,
 		LogTerm: &kept.LogTerm, Index: &kept.Index, Commit: &kept.Commit,
 		Reject: &kept.Reject, RejectHint: &kept.RejectHint,
-		Context: m.Context, Entries: slices.Clone(m.Entries),
+		Context: m.Context, Entries: raftlog.ToLibrary(m.Entries),
 	}
 }
 
@@ -67,8 +65,8 @@ func appendRaft(buf []byte, m *RaftMessage) []byte {
 	buf = codec.AppendBytes(buf, m.Context)
 	buf = codec.AppendUint(buf, len(m.Entries))
 	for _, e := range m.Entries {
-		buf = codec.AppendUint(buf, e.GetTerm())
-		buf = codec.AppendUint(buf, e.GetType())
+		buf = codec.AppendUint(buf, e.Term)
+		buf = codec.AppendUint(buf, e.Type)
 		buf = codec.AppendBytes(buf, e.Data)
 	}
 	switch m.Type {
@@ -94,7 +92,7 @@ func readRaft(r *codec.Reader, m *RaftMessage) {
 	}
 	for i := range uint64(r.Count()) {
 		id := raftlog.EntryID{Index: m.Index + 1 + i, Term: r.Uint()}
-		m.Entries = append(m.Entries, raftlog.NewEntry(id, pb.EntryType(r.Uint()), r.Bytes()))
+		m.Entries = append(m.Entries, raftlog.Entry{EntryID: id, Type: pb.EntryType(r.Uint()), Data: r.Bytes()})
 	}
 	switch m.Type {
 	case pb.MsgHeartbeat:

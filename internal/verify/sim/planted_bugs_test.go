@@ -79,8 +79,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "acknowledged-before-sync", breaks: SyncedOnMajority,
-		file: "engine/core/lane.go",
-		old:  "l.unsynced[0].end <= l.core.syncs.synced", new: "true",
+		file: "engine/consensus/env.go",
+		old:  "env.unsynced[0].end <= synced", new: "true",
 	},
 	{
 		name: "read-without-majority", breaks: StrongReads,
@@ -257,22 +257,42 @@ var plantedBugs = []plantedBug{
 	{
 		name: "fast-commit-without-followers", breaks: SameEntries,
 		file: "engine/consensus/fast_leader.go",
-		old:  "if l.needed == 0 {", new: "if true {",
+		old:  "if lead.needed > 0 {", new: "if false {",
 	},
 	{
 		name: "fast-commit-before-own-sync", breaks: SameEntries,
 		file: "engine/consensus/fast.go",
-		old:  "return min(commit, r.fast.synced)", new: "return min(commit, r.Last().Index)",
+		old:  "min(r.fast.commit, r.synced())", new: "r.fast.commit",
 	},
 	{
 		name: "fast-follower-takes-any-append", breaks: NoPanic,
 		file: "engine/consensus/fast.go",
-		old:  " || m.Index != last.Index || m.LogTerm != last.Term", new: " || m.Index < last.Index",
+		old:  "m.Index != last.Index || m.LogTerm != last.Term", new: "m.Index < last.Index",
+	},
+	{
+		name: "fast-sync-taken-for-the-last-entry", breaks: SameEntries,
+		file: "engine/raftlog/log.go",
+		old:  "if l.lastAt < position {", new: "if l.lastAt < position || len(l.tail) > 1 {",
+	},
+	{
+		name: "fast-commit-of-what-was-only-sent", breaks: SyncedOnMajority,
+		file: "engine/consensus/fast_leader.go",
+		old:  "matches[i] = f.match", new: "matches[i] = f.sent",
+	},
+	{
+		name: "fast-follower-acknowledges-too-much", breaks: NoPanic,
+		file: "engine/consensus/fast.go",
+		old:  "term: m.Term, index: index}", new: "term: m.Term, index: index + 1}",
+	},
+	{
+		name: "fast-follower-never-applies-the-last", breaks: Liveness,
+		file: "engine/consensus/fast.go",
+		old:  "if ready == applied {", new: "if ready == applied || !r.shouldApply() {",
 	},
 	{
 		name: "fallen-back-before-the-sync", breaks: SameEntries,
 		file: "engine/consensus/fallback.go",
-		old:  "case !r.awaitsSync():", new: "case true:",
+		old:  "case !r.fallback.holding:", new: "case true:",
 	},
 	{
 		name: "change-of-members-dropped-on-falling-back", breaks: Liveness,
@@ -435,8 +455,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "stalled-follower-causes-a-fall-back", breaks: Liveness, script: "TestOwnerStaysOnTheFastPathBesideAStalledDisk",
-		file: "engine/consensus/fast.go",
-		old:  "|| stalled", new: "|| stalled && false",
+		file: "engine/consensus/fast_leader.go",
+		old:  "&& !r.host.Live(from)", new: "&& false",
 	},
 	{
 		name: "warm-up-brings-back-an-old-head", breaks: RightResults,

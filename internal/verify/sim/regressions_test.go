@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -389,8 +387,7 @@ func TestOnlyTheOthersKnowOfAPromotion(t *testing.T) {
 		s.place(0, owner.id, staying.id, coming.id)
 		s.until("the learner exists", func() bool { return coming.process.core.Replica(0) != nil })
 		s.until("the promotion is sent", func() bool {
-			isChange := func(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal }
-			return slices.ContainsFunc(owner.process.core.Replica(0).Log().Unapplied(), isChange)
+			return slices.ContainsFunc(owner.process.core.Replica(0).Log().Unapplied(), raftlog.Entry.ChangesMembers)
 		})
 		for _, m := range []*machine{staying, leaving, coming} {
 			s.cut(owner, m, forGood)

@@ -85,7 +85,7 @@ func (w *world) checkPending(m *machine, replica *shard.Replica) {
 	var write entry.Write
 	size, last := 0, 0
 	for _, e := range replica.Log().Unapplied() {
-		if e.Type != nil {
+		if e.ChangesMembers() {
 			continue
 		}
 		for r := entry.Read(e.Data); r.Next(&write); {

@@ -1,0 +1,239 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+)
+
+// The differential test shows that the fast path does nothing that the library would not.
+// These show when it is taken, kept and left, which the library has no opinion on.
+
+// calmRig returns three voters on the fast path, the leader first.
+func calmRig(t *testing.T) (r *rig, leader, first, second *member) {
+	r = newRig(t, 3)
+	leader, first, second = r.members[0], r.members[1], r.members[2]
+	leader.campaign()
+	r.settle(r.voters()...)
+	r.pass(2*HeartbeatTicks, r.voters()...)
+	for _, m := range r.voters() {
+		require.True(t, m.raft.OnFastPath())
+	}
+	return r, leader, first, second
+}
+
+func (m *member) write(count, size int, among ...*member) {
+	for range count {
+		require.NoError(m.t, m.propose(size))
+		m.settle(among...)
+	}
+}
+
+func (m *member) lag() uint64 { return uint64(len(m.chosen) - m.applied) }
+
+func TestCalmShardNeverFallsBack(t *testing.T) {
+	for _, voters := range []int{1, 2, 3, 5} {
+		r := newRig(t, voters)
+		leader := r.members[0]
+		leader.campaign()
+		r.settle(r.voters()...)
+		for range 30 {
+			r.pass(1, r.voters()...)
+			leader.write(2, 100, r.voters()...)
+			require.NoError(t, leader.propose(100)) // This one is under way at the tick.
+			require.False(t, leader.wantsFetch)
+			require.Empty(t, leader.env.unsynced, "a leader on the fast path promises nothing")
+		}
+		for _, m := range r.voters() {
+			require.True(t, m.raft.OnFastPath())
+			require.Zero(t, m.env.Fallbacks)
+		}
+	}
+}
+
+// A loser's request for a vote has the term of the winner, and names a last entry as an append does.
+func TestLateRequestForAVoteIsNoAppend(t *testing.T) {
+	r, _, first, second := calmRig(t)
+	last := first.raft.Last()
+	r.deliver(wire.RaftMessage{Type: pb.MsgVote, From: uint64(second.id), To: uint64(first.id), Term: last.Term, Index: last.Index, LogTerm: last.Term})
+	require.False(t, first.raft.OnFastPath())
+}
+
+// This is figure 8 of the Raft paper: a majority holds an entry of an earlier term, and yet it may be overwritten.
+func TestNewLeaderDoesNotCountEntriesOfEarlierTerms(t *testing.T) {
+	r, old, next, behind := calmRig(t)
+	r.limits.Set(limit.MessageBytes, 1)
+	old.away = true
+	for range 2 {
+		require.NoError(t, old.propose(10))
+	}
+	r.settle(next)
+	for _, m := range slices.Clone(r.sent) {
+		if m.To == uint64(next.id) && m.Type == pb.MsgApp && m.Index == next.raft.Last().Index {
+			r.deliver(m)
+		}
+	}
+	earlier := next.raft.Last()
+	next.campaign(behind)
+	for step := 0; len(r.chosen) < int(earlier.Index); step++ {
+		require.Less(t, step, 100)
+		next.sync(len(next.unsynced))
+		behind.sync(len(behind.unsynced))
+		m := r.flying[0]
+		r.flying = r.flying[1:]
+		if m.To != uint64(old.id) {
+			r.deliver(m)
+		}
+		next.advance()
+		next.tryFastPath() // Its model would not commit what it does.
+	}
+}
+
+func TestFollowerAppliesInBulk(t *testing.T) {
+	r, leader, first, _ := calmRig(t)
+	const size, perBulk = 256, bulkSize / 256
+	for range 3 {
+		leader.write(perBulk-1, size, r.voters()...)
+		require.GreaterOrEqual(t, first.lag(), uint64(perBulk-1))
+		leader.write(1, size, r.voters()...)
+		require.EqualValues(t, 1, first.lag(), "all but the last, of whose commit it has not heard")
+	}
+}
+
+func TestLeaderIsAdvancedOnlyForACommit(t *testing.T) {
+	r, leader, _, _ := calmRig(t)
+	leader.write(1, 1, r.voters()...)
+	ack := r.sent[len(r.sent)-1]
+	require.False(t, leader.raft.Step(&ack))
+}
+
+func TestSyncThatNobodyWaitsForCostsNothing(t *testing.T) {
+	r, leader, first, _ := calmRig(t)
+	require.NoError(t, leader.propose(1))
+	r.deliver(r.flying[0])
+	first.sync(len(first.unsynced))
+	r.deliver(r.flying[len(r.flying)-1])
+	leader.advance()
+	synced := leader.durable.end
+	require.Zero(t, leader.env.Due(synced), "the leader waits for its own disk")
+	leader.env.Synced(synced, nil, nil)
+	require.Equal(t, 1, leader.env.Due(leader.disk.End()))
+	leader.sync(len(leader.unsynced))
+	require.Zero(t, leader.env.Due(leader.disk.End()+1))
+
+	r.settle(r.voters()...)
+	require.NoError(t, leader.propose(1))
+	r.deliver(r.flying[0])
+	require.Zero(t, first.env.Due(first.durable.end), "the follower's acknowledgement waits for its disk")
+}
+
+func TestFollowerWithoutRoomIsFedLater(t *testing.T) {
+	r, leader, first, _ := calmRig(t)
+	first.full = true
+	for range 5 {
+		leader.write(10, 1, r.voters()...)
+		r.pass(1, r.voters()...)
+	}
+	require.EqualValues(t, 50, first.lag())
+	first.full = false
+	r.pass(2*HeartbeatTicks+1, r.voters()...)
+	require.Zero(t, first.lag())
+	require.Zero(t, leader.env.Fallbacks+first.env.Fallbacks)
+}
+
+func TestSilentFollowerIsSentOnlySoMuch(t *testing.T) {
+	r, leader, first, _ := calmRig(t)
+	leader.model = nil // It would take long over so many entries.
+	for range r.maxAhead() + 10 {
+		require.NoError(t, leader.raft.Propose(nil))
+	}
+	sent := 0
+	for _, m := range r.flying {
+		if m.To == uint64(first.id) {
+			sent += len(m.Entries)
+		}
+	}
+	require.EqualValues(t, r.maxAhead(), sent)
+}
+
+func TestLeaderFallsBackForAnUnansweredHeartbeat(t *testing.T) {
+	r, leader, _, second := calmRig(t)
+	r.pass(HeartbeatTicks+1, leader, second)
+	require.NotZero(t, leader.env.Fallbacks)
+}
+
+func TestSlowFollowerIsExcusedForAWhile(t *testing.T) {
+	r, leader, first, second := calmRig(t)
+	first.slow = true
+	for range 2 {
+		for range excuseTime/tick - 2 {
+			leader.tick()
+			leader.write(1, 1, leader, second)
+		}
+		require.Zero(t, leader.env.Fallbacks)
+		// What seemed lost was only late.
+		for _, m := range r.sent {
+			if m.To == uint64(first.id) && m.Type == pb.MsgApp && m.Index == first.raft.Last().Index {
+				r.deliver(m)
+			}
+		}
+		r.settle(r.voters()...)
+		leader.tick()
+		r.settle(r.voters()...)
+	}
+	for range excuseTime/tick + 3 {
+		leader.write(1, 1, leader, second)
+		r.pass(1, leader)
+	}
+	require.NotZero(t, leader.env.Fallbacks)
+}
+
+func TestFollowerThatIsAwayIsLeftOut(t *testing.T) {
+	r, leader, first, second := calmRig(t)
+	first.away = true
+	r.pass(4*HeartbeatTicks, leader, second)
+	require.True(t, leader.raft.OnFastPath())
+
+	answer := wire.RaftMessage{Type: pb.MsgHeartbeatResp, From: uint64(first.id), To: uint64(leader.id), Term: leader.raft.Term()}
+	r.deliver(answer)
+	require.True(t, leader.raft.OnFastPath(), "its disk may have stalled")
+	first.away = false
+	r.deliver(answer)
+	require.False(t, leader.raft.OnFastPath())
+	r.flying = nil
+	r.pass(2*HeartbeatTicks, leader, second)
+	require.False(t, leader.raft.OnFastPath(), "the library has yet to find where the follower's log ends")
+}
+
+func TestLeaderWithoutALeaseKeepsTheLibrary(t *testing.T) {
+	for _, away := range [][]int{{0}, {1, 2}} {
+		r, leader, _, _ := calmRig(t)
+		for _, i := range away {
+			r.members[i].away = true
+		}
+		leader.fallBack()
+		r.pass(2, r.voters()...)
+		require.False(t, leader.raft.OnFastPath())
+	}
+}
+
+func TestMessagesHeldForTheDiskAreBoundedAndKept(t *testing.T) {
+	r, leader, first, _ := calmRig(t)
+	require.NoError(t, leader.propose(1))
+	r.deliver(r.flying[0])
+	first.fallBack()
+	r.flying = nil
+	maxHeld := r.limits.Of(limit.HeldMessages)
+	for range maxHeld + 10 {
+		r.deliver(wire.RaftMessage{Type: pb.MsgHeartbeat, From: uint64(leader.id), To: uint64(first.id), Term: leader.raft.Term()})
+		first.tryFastPath()
+	}
+	require.Empty(t, r.flying)
+	first.sync(len(first.unsynced))
+	require.Len(t, r.flying, 1+maxHeld, "the acknowledgement, and the answers to the heartbeats")
+}
