@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -32,9 +31,6 @@ const (
 	maxStreaming, maxStaging, maxReceiving = 8, 32, 128
 	// memoryPerPlace is the budget that it takes to have one of each. A staging holds up to an eighth of this.
 	memoryPerPlace = 64 << 20
-	// snapshotRate is in bytes a second, for all the snapshots that a node sends.
-	snapshotRate   = 160 << 20
-	snapshotBuffer = 64 << 10
 	maxSummarySize = 64 << 10
 	// roomTime bounds the wait for a place.
 	roomTime = 20 * time.Second
@@ -42,7 +38,8 @@ const (
 
 type snapshotLimits struct {
 	streaming, staging, receiving *semaphore.Weighted
-	sendRate                      *rate.Limiter
+	// urgent has the places of the streams that clients wait for.
+	urgent *semaphore.Weighted
 }
 
 func newSnapshotLimits(memory int64) snapshotLimits {
@@ -51,14 +48,14 @@ func newSnapshotLimits(memory int64) snapshotLimits {
 		streaming: semaphore.NewWeighted(min(places, maxStreaming)),
 		staging:   semaphore.NewWeighted(min(places, maxStaging)),
 		receiving: semaphore.NewWeighted(maxReceiving),
-		sendRate:  rate.NewLimiter(snapshotRate, 16*snapshotBuffer),
+		urgent:    semaphore.NewWeighted(min(places, maxStreaming)),
 	}
 }
 
-func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, done func(bool)) {
+func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool, done func(bool)) {
 	n := h.node
 	h.working.Go(func() {
-		err := errors.Join(h.sendSnapshot(to, summary, snapshot), snapshot.Close())
+		err := errors.Join(h.sendSnapshot(to, summary, snapshot, urgent), snapshot.Close())
 		if errors.Is(err, state.ErrDamaged) {
 			n.fail(err)
 		} else if err != nil {
@@ -68,9 +65,12 @@ func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 	})
 }
 
-func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot) error {
-	ctx := h.node.failed
-	doneStreaming, err := takePlace(ctx, h.snapshots.streaming)
+func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool) error {
+	ctx, places := h.node.failed, h.snapshots.streaming
+	if urgent {
+		places = h.snapshots.urgent
+	}
+	doneStreaming, err := takePlace(ctx, places)
 	if err != nil {
 		return err
 	}
@@ -85,16 +85,16 @@ func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 	if err := awaitProceed(conn); err != nil {
 		return err
 	}
-	w := bufio.NewWriterSize(&throttled{ctx: ctx, w: conn, limiter: h.snapshots.sendRate, budget: &h.node.background, since: time.Now()}, snapshotBuffer)
+	var w io.Writer = conn
+	if !urgent {
+		w = &paced{ctx: ctx, w: conn, budget: &h.node.background, since: time.Now()}
+	}
 	header := binary.LittleEndian.AppendUint32(nil, uint32(len(summary.Data)))
 	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(summary.Data))
 	if _, err := w.Write(append(header, summary.Data...)); err != nil {
 		return err
 	}
 	if _, err := snapshot.WriteTo(w); err != nil {
-		return err
-	}
-	if err := w.Flush(); err != nil {
 		return err
 	}
 	doneStreaming()
@@ -134,7 +134,7 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 	if _, err := conn.Write([]byte{proceed}); err != nil {
 		return err
 	}
-	r := bufio.NewReaderSize(conn, snapshotBuffer)
+	r := bufio.NewReader(conn)
 	summary, err := readSummary(r)
 	if err != nil {
 		return err
@@ -174,25 +174,19 @@ func readSummary(r io.Reader) (shard.Summary, error) {
 	return shard.DecodeSummary(data)
 }
 
-// throttled keeps snapshots from taking the network and the disks from writes.
-type throttled struct {
-	ctx     context.Context
-	w       io.Writer
-	limiter *rate.Limiter
-	budget  *pace.Budget
+// paced charges the time between writes, in which a snapshot is read and merged, to the node's budget.
+type paced struct {
+	ctx    context.Context
+	w      io.Writer
+	budget *pace.Budget
 	// since is when the work on the next bytes began.
 	since time.Time
 }
 
-func (t *throttled) Write(p []byte) (written int, err error) {
-	defer func() { t.since = time.Now() }()
-	err = t.budget.Spend(t.ctx, time.Since(t.since))
-	for written < len(p) && err == nil {
-		size := min(len(p)-written, snapshotBuffer)
-		if err = t.limiter.WaitN(t.ctx, size); err == nil {
-			size, err = t.w.Write(p[written : written+size])
-			written += size
-		}
+func (p *paced) Write(data []byte) (int, error) {
+	if err := p.budget.Spend(p.ctx, time.Since(p.since)); err != nil {
+		return 0, err
 	}
-	return written, err
+	defer func() { p.since = time.Now() }()
+	return p.w.Write(data)
 }

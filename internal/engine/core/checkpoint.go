@@ -6,13 +6,9 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-const (
-	// checkpointInterval is the longest that applied entries wait for a checkpoint.
-	// A node that starts reads the log of up to two intervals, and applies one again.
-	checkpointInterval = 10 * time.Second
-	// While a snapshot is on its way, the log after it is kept up to this many times longer.
-	snapshotRetention = 4
-)
+// checkpointInterval is the longest that applied entries wait for a checkpoint.
+// A node that starts reads the log of up to two intervals, and applies one again.
+const checkpointInterval = 10 * time.Second
 
 // storeJobs runs checkpoints and replacements, one at a time. So a checkpoint
 // never meets a replica that is half replaced.
@@ -108,18 +104,18 @@ func (c *Core) retainFrom(first uint64) uint64 {
 func (c *Core) truncateLog() {
 	end, retained := c.log.End(), c.config.RetainedLog
 	first := min(c.storeJobs.replayFrom, c.retainFrom(end-min(end, retained)))
-	for _, position := range c.snapshots.sending {
-		if end-position <= snapshotRetention*retained {
-			first = min(first, position)
+	start, kept := first, c.keptForRepairs(first)
+	for _, s := range c.slots {
+		from, repairing := kept[s.shard]
+		if !repairing {
+			from = first
+		}
+		if start = min(start, from); s.replica != nil {
+			s.replica.Log().Trim(from)
 		}
 	}
 	for _, l := range c.lanes {
-		l.shards.LogStart = max(l.shards.LogStart, first)
-		for _, s := range l.slots {
-			if s.replica != nil {
-				s.replica.Log().Trim(first)
-			}
-		}
+		l.shards.LogStart = max(l.shards.LogStart, start)
 	}
-	c.host.Go(func() error { return c.log.DropBefore(first) }, func() { c.storeJobs.running = false })
+	c.host.Go(func() error { return c.log.DropBefore(start) }, func() { c.storeJobs.running = false })
 }

@@ -42,7 +42,8 @@ type Host interface {
 	// Load is Go for the reads that calls need. Thousands may wait, but never ahead of other work.
 	Load(read func() error, done func())
 	// SendSnapshot streams a snapshot to a node's ReceiveSnapshot, and closes it.
-	SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, done func(installed bool))
+	// Clients wait for an urgent one, so it must not wait for others.
+	SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool, done func(installed bool))
 	// Parallel calls work(0) to work(n-1), on up to width goroutines, and waits for them.
 	Parallel(n, width int, work func(i int))
 }

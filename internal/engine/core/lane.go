@@ -251,7 +251,7 @@ func (l *lane) collect() error {
 	}
 	l.routes.Suspects = l.routes.Suspects[:0]
 	c.clock.Logged(l.shards.Time)
-	c.snapshots.wishes = append(c.snapshots.wishes, l.shards.Wishes...)
+	c.snapshots.add(l.shards.Wishes)
 	c.standing.rewatch = c.standing.rewatch || l.shards.Regrouped
 	l.removals, l.shards.Wishes, l.shards.Regrouped = nil, nil, false
 	c.fetches.waiting = append(c.fetches.waiting, l.shards.Fetchers...)

@@ -63,7 +63,7 @@ type Stats struct {
 func (c *Core) Stats() Stats {
 	stats := Stats{
 		SnapshotsSent:    c.snapshots.sent,
-		SnapshotsWaiting: uint64(len(c.snapshots.wishes) + len(c.snapshots.sending)),
+		SnapshotsWaiting: uint64(len(c.snapshots.wishes) + c.snapshots.urgent + c.snapshots.other),
 		Pressure:         c.Pressure(),
 		LogBytes:         c.log.End(),
 	}

@@ -1,67 +1,145 @@
 package core
 
 import (
+	"cmp"
+	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// maxSending bounds a node's snapshots, from their export until they are installed.
-const maxSending = 48
+const (
+	// maxSending bounds a node's snapshots, from their export until they are installed.
+	// As many again may be urgent, so that those never wait for the others to end.
+	maxSending = 48
+	// The log that a member will need after its snapshot is kept while it is at most this many times the
+	// bytes sent so far, or the retained log. So a snapshot of any size is enough, unless it crawls.
+	snapshotRetention = 4
+)
 
 // snapshots are those that this node's leaders want to send.
 type snapshots struct {
-	wishes []shard.SnapshotWish
-	// sending has, for each snapshot on its way, where the log ended when it began.
-	sending []uint64
-	sent    uint64
+	wishes []rankedWish
+	// urgent and other count those on their way.
+	urgent, other int
+	sent          uint64
+	// repairs last from a snapshot's export until its member has caught up from the log.
+	repairs []*repair
 }
 
+// rankedWish is a SnapshotWish, with its Spare as of the last beat.
+type rankedWish struct {
+	shard.SnapshotWish
+	spare int
+}
+
+// A repair is a snapshot that counts what is sent of it.
+type repair struct {
+	state.Snapshot
+	wish  shard.SnapshotWish
+	shard uint32
+	// index is the last entry in the snapshot.
+	index     uint64
+	bytes     atomic.Uint64
+	installed bool
+}
+
+func (s *snapshots) add(wishes []shard.SnapshotWish) {
+	for _, w := range wishes {
+		s.wishes = append(s.wishes, rankedWish{w, w.Spare()})
+	}
+}
+
+// sendSnapshots begins with the shards that can least afford to lose another replica.
 func (c *Core) sendSnapshots() {
 	s := &c.snapshots
-	for len(s.sending) < maxSending {
-		i, found := c.nextWish()
-		if !found {
-			return
+	if c.round.beat {
+		for i := range s.wishes {
+			s.wishes[i].spare = s.wishes[i].Spare()
 		}
-		wish := s.wishes[i]
-		s.wishes = slices.Delete(s.wishes, i, i+1)
-		if summary, needed := wish.Summary(); needed {
-			c.sendSnapshot(wish, summary)
+		slices.SortStableFunc(s.wishes, func(a, b rankedWish) int { return cmp.Compare(a.spare, b.spare) })
+	}
+	for len(s.wishes) > 0 && c.maySend(s.wishes[0]) {
+		next := s.wishes[0]
+		s.wishes = slices.Delete(s.wishes, 0, 1)
+		if summary, needed := next.Summary(); needed {
+			c.sendSnapshot(next, summary)
 		} else {
-			wish.Done(0)
+			next.Done(0)
 		}
 	}
 }
 
-// nextWish lets an overloaded node serve its clients first. It still sends the snapshots that they
-// wait for, and always one, so that a lasting overload leaves no shard a replica short.
-func (c *Core) nextWish() (i int, found bool) {
+// urgent reports whether the shard has no majority without the member.
+func (w rankedWish) urgent() bool { return w.spare < 0 }
+
+// maySend lets an overloaded node serve its clients first. It still sends the snapshots that they
+// wait for, and always one other, so that a lasting overload leaves no shard a replica short.
+func (c *Core) maySend(w rankedWish) bool {
+	switch s := &c.snapshots; {
+	case w.urgent():
+		return s.urgent < maxSending
+	case c.round.overloaded:
+		return s.other == 0
+	default:
+		return s.other < maxSending
+	}
+}
+
+func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 	s := &c.snapshots
-	switch {
-	case len(s.wishes) == 0:
-	case !c.round.overloaded || len(s.sending) == 0:
-		return 0, true
-	case c.round.beat:
-		i = slices.IndexFunc(s.wishes, shard.SnapshotWish.Urgent)
-		return i, i >= 0
+	sending := &s.other
+	if w.urgent() {
+		sending = &s.urgent
 	}
-	return 0, false
+	*sending++
+	r := &repair{Snapshot: c.config.Store.Export(summary.Shard), wish: w.SnapshotWish, shard: summary.Shard, index: summary.Applied.Index}
+	s.repairs = append(s.repairs, r)
+	c.host.SendSnapshot(w.To.Node(), summary.Encode(), r, w.urgent(), func(installed bool) {
+		*sending--
+		if r.installed = installed; installed {
+			s.sent++
+			w.Done(r.index)
+		} else {
+			s.repairs = slices.DeleteFunc(s.repairs, func(other *repair) bool { return other == r })
+			w.Done(0)
+		}
+		c.slots[r.shard].touch()
+	})
 }
 
-func (c *Core) sendSnapshot(wish shard.SnapshotWish, summary shard.Summary) {
-	s, logEnd := &c.snapshots, c.log.End()
-	s.sending = append(s.sending, logEnd)
-	snapshot := c.config.Store.Export(summary.Shard)
-	c.host.SendSnapshot(wish.To.Node(), summary.Encode(), snapshot, func(installed bool) {
-		i := slices.Index(s.sending, logEnd)
-		s.sending = slices.Delete(s.sending, i, i+1)
-		if installed {
-			s.sent++
-			wish.Done(summary.Applied.Index)
-		} else {
-			wish.Done(0)
+// WriteTo implements state.Snapshot.
+func (r *repair) WriteTo(w io.Writer) (int64, error) {
+	return r.Snapshot.WriteTo(countingWriter{w, &r.bytes})
+}
+
+type countingWriter struct {
+	io.Writer
+	bytes *atomic.Uint64
+}
+
+func (w countingWriter) Write(p []byte) (int, error) {
+	w.bytes.Add(uint64(len(p)))
+	return w.Writer.Write(p)
+}
+
+// keptForRepairs returns, by shard, where the log must start for the repairs that need more than the rest keep from first on.
+func (c *Core) keptForRepairs(first uint64) map[uint32]uint64 {
+	kept := make(map[uint32]uint64)
+	c.snapshots.repairs = slices.DeleteFunc(c.snapshots.repairs, func(r *repair) (over bool) {
+		position, lags := r.wish.Awaited(r.index)
+		if !lags || position >= first {
+			return r.installed
 		}
-		c.slots[summary.Shard].touch()
+		if c.log.End()-position > snapshotRetention*max(c.config.RetainedLog, r.bytes.Load()) {
+			return true
+		}
+		if other, ok := kept[r.shard]; !ok || position < other {
+			kept[r.shard] = position
+		}
+		return false
 	})
+	return kept
 }

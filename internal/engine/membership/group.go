@@ -109,7 +109,11 @@ func (g *Group) Joint() bool {
 }
 
 // HasMajority reports whether the members that pass the test could decide alone.
-func (g *Group) HasMajority(test func(Member) bool) bool {
+func (g *Group) HasMajority(test func(Member) bool) bool { return g.Spare(test) >= 0 }
+
+// Spare returns how many of the members that pass the test could be lost, with the
+// rest still a majority. It is negative if they are none to begin with.
+func (g *Group) Spare(test func(Member) bool) int {
 	var before, after int
 	for _, m := range g.Members {
 		if !m.Votes() {
@@ -126,7 +130,7 @@ func (g *Group) HasMajority(test func(Member) bool) bool {
 			after += vote
 		}
 	}
-	return before > 0 && after > 0
+	return (min(before, after)+1)/2 - 1
 }
 
 // Append appends the group's encoding to buf.

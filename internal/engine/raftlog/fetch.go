@@ -31,6 +31,14 @@ func (l *Log) Has(index, first uint64) bool {
 	return index > l.base() && l.places[index-l.base()-1].position >= first
 }
 
+// Position returns where an applied entry lies in the shared log, if it is still kept.
+func (l *Log) Position(index uint64) (position uint64, kept bool) {
+	if index <= l.base() || index > l.Applied() {
+		return 0, false
+	}
+	return l.places[index-l.base()-1].position, true
+}
+
 // Fetch plans to read a message's worth of entries, from one that is applied
 // and that the log has. A log allows one fetch at a time, which must be finished.
 func (l *Log) Fetch(from uint64, limits *limit.Table) *Fetch {

@@ -45,8 +45,11 @@ func (r roster) holdsLease() bool {
 }
 
 // needs reports whether the shard has no live majority without a member.
-func (r roster) needs(id membership.ReplicaID) bool {
-	return !r.state.Group.HasMajority(func(m membership.Member) bool { return m.ID != id && r.isLive(m) })
+func (r roster) needs(id membership.ReplicaID) bool { return r.spare(id) < 0 }
+
+// spare returns how many live voters the shard has beyond a majority, not counting one member.
+func (r roster) spare(id membership.ReplicaID) int {
+	return r.state.Group.Spare(func(m membership.Member) bool { return m.ID != id && r.isLive(m) })
 }
 
 // peerNodes returns the other nodes that hold the shard or should.

@@ -40,8 +40,23 @@ func (r *repair) wishForSnapshot(m membership.Member) {
 	}
 }
 
-// Urgent reports whether the shard has no majority without the member.
-func (w SnapshotWish) Urgent() bool { return w.repair.needs(w.To) }
+// Spare returns how many more replicas the shard could lose before the member is back. It is negative if the shard waits for it.
+func (w SnapshotWish) Spare() int { return w.repair.spare(w.To) }
+
+// Awaited returns where in the shared log the first entry lies that the member lacks, given a snapshot up to index.
+// It returns false if the member lacks no applied entry, or none that this replica could send it.
+func (w SnapshotWish) Awaited(index uint64) (position uint64, lags bool) {
+	r := w.repair
+	if _, member := r.state.Group.Member(w.To); !member || !r.raft.Leads() {
+		return 0, false
+	}
+	r.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		if id == w.To {
+			index = max(index, progress.Match)
+		}
+	})
+	return r.raft.Log().Position(index + 1)
+}
 
 // Summary returns the summary that goes with a snapshot taken now, or false if
 // none is needed any longer. Either way the caller must call Done.

@@ -98,7 +98,7 @@ func (p *process) Sync() {
 
 // SendSnapshot implements core.Host. A snapshot may arrive long after its
 // sender has given up on it, or has died.
-func (p *process) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, done func(bool)) {
+func (p *process) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, _ bool, done func(bool)) {
 	w, receiver := p.world, p.world.machine(to)
 	finished := false
 	finish := func(installed bool) {

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// refillSlowly empties a follower's disk, and holds up its snapshot for some writes, with
+// a checkpoint after nearly each. It returns how many snapshots the follower needs.
+func (s script) refillSlowly(writesBefore, writesMeanwhile int) uint64 {
+	owner, follower, _ := s.cast()
+	for range writesBefore {
+		s.apply(owner)
+	}
+	s.wipe(follower)
+	follower.start()
+	s.until("a snapshot is on its way", func() bool { return owner.process.core.Stats().SnapshotsWaiting > 0 })
+	follower.workDelay = time.Duration(writesMeanwhile) * 200 * time.Millisecond
+	for range writesMeanwhile {
+		s.apply(owner)
+		s.runFor(100 * time.Millisecond)
+	}
+	follower.workDelay = 0
+	s.until("the follower has a vote again", func() bool {
+		member, _ := s.ledgers[0].group().On(follower.id, follower.disk.id)
+		return member.Votes()
+	})
+	return owner.process.core.Stats().SnapshotsSent
+}
+
+func keepingNoLog() shape {
+	shape := calmShape(3)
+	shape.segmentSize, shape.checkpointSize, shape.retainedLog = 256, 128, 0
+	return shape
+}
+
+func TestLargeShardNeedsOneSnapshot(t *testing.T) {
+	tellOn(t, keepingNoLog(), func(s script) { s.EqualValues(1, s.refillSlowly(200, 20)) })
+}
+
+// Here a second snapshot is cheaper than the log.
+func TestCrawlingSnapshotDoesNotKeepTheLogForEver(t *testing.T) {
+	tellOn(t, keepingNoLog(), func(s script) { s.EqualValues(2, s.refillSlowly(1, 20)) })
+}
+
+// Many shards begin to move to a new node. Then a disk is lost, which leaves the others a replica short.
+func TestRepairsOvertakeMoves(t *testing.T) {
+	t.Parallel()
+	const moving, harmed = 400, 20
+	shape := manyShards(moving + harmed)
+	shape.nodes, shape.founders = 5, 5
+	result := newWorld(shape, newDice(1), nil).play(func(w *world) {
+		s := script{world: w, Assertions: require.New(t)}
+		sender, newcomer, lost := s.machine(1), s.machine(4), s.machine(5)
+		for shard := range uint32(moving) {
+			s.place(shard, 1, 2, 3)
+		}
+		for shard := range uint32(harmed) {
+			s.place(moving+shard, 1, 2, 5)
+		}
+		s.runFor(15 * time.Second)
+		s.rest()
+
+		newcomer.workDelay = 2 * time.Second
+		before := sender.process.core.Stats().SnapshotsSent
+		for shard := range uint32(moving) {
+			s.place(shard, 1, 2, 4)
+		}
+		s.until("the moves have queued", func() bool { return sender.process.core.Stats().SnapshotsWaiting > moving/2 })
+		s.wipe(lost)
+		lost.start()
+		s.timeToCatchUp(lost)
+		s.Less(sender.process.core.Stats().SnapshotsSent-before, uint64(moving/2))
+		newcomer.workDelay = 0
+		s.settle()
+	})
+	require.Nil(t, result.Failure)
+}
