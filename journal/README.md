@@ -50,6 +50,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 
 | Proof and measurement | |
 |---|---|
+| [The fast path against the library](differential-test.md) | A model, and taking out each guard |
 | [The auditor](auditor.md) | Judging a run from outside |
 | [Faults in drills](drill-faults.md) | Making them with no hook in the program |
 | [The load generator](load-generator.md) | Checking every answer without keeping it |

@@ -94,6 +94,36 @@ func TestNewLeaderDoesNotCountEntriesOfEarlierTerms(t *testing.T) {
 	}
 }
 
+func TestAppendMustNameTheLastEntrysTerm(t *testing.T) {
+	r, old, next, other := calmRig(t)
+	old.write(1, 1, old)
+	next.campaign(other)
+	r.settle(next, other)
+	next.raft.Heartbeat(old.id)
+	r.deliver(r.flying[0])
+	old.tryFastPath()
+	require.True(t, old.raft.OnFastPath())
+
+	last := next.raft.Last()
+	require.Equal(t, old.raft.Last().Index, last.Index)
+	r.deliver(wire.RaftMessage{Type: pb.MsgApp, From: uint64(next.id), To: uint64(old.id), Term: last.Term, Index: last.Index, LogTerm: last.Term})
+	require.False(t, old.raft.OnFastPath())
+}
+
+func TestAppendCommitsNoFurtherThanItReaches(t *testing.T) {
+	r, leader, first, _ := calmRig(t)
+	r.limits.Set(limit.MessageBytes, 1)
+	first.full = true
+	leader.write(3, 10, r.voters()...)
+	first.full = false
+	leader.wantsFetch = true
+	leader.fetch()
+	r.deliver(r.flying[0])
+	first.advance()
+	r.settle(first) // It would wait for its disk to hold entries that it does not have.
+	require.EqualValues(t, 2, first.lag())
+}
+
 func TestFollowerAppliesInBulk(t *testing.T) {
 	r, leader, first, _ := calmRig(t)
 	const size, perBulk = 256, bulkSize / 256

@@ -34,6 +34,7 @@ func TestEachGuardIsMissed(t *testing.T) {
 		data, err := os.ReadFile(name)
 		require.NoError(t, err)
 		files, source := token.NewFileSet(), string(data)
+		require.NotContains(t, testWith(t, name, source), "FAIL", "the tests fail with every guard in place")
 		file, err := parser.ParseFile(files, name, source, 0)
 		require.NoError(t, err)
 		for _, r := range removals(file, source) {
