@@ -119,3 +119,8 @@ func (r *Reader) Bytes() []byte {
 func View(s string) []byte {
 	return unsafe.Slice(unsafe.StringData(s), len(s))
 }
+
+// ViewString returns b as a string without copying it. It must not be changed while the string is in use.
+func ViewString(b []byte) string {
+	return unsafe.String(unsafe.SliceData(b), len(b))
+}

@@ -27,6 +27,8 @@ const (
 	PendingBytes
 	// EntryBytes closes an entry, so that a busy shard's entries stay a modest size.
 	EntryBytes
+	// WholeHeadBytes bounds the heads that a write logs whole. For a larger one it logs a patch.
+	WholeHeadBytes
 	// PatrolRecords bounds the expired records that a shard looks at in one tick.
 	PatrolRecords
 	// OvertakenKeys bounds the keys that one warm-up must leave out. With more it is dropped.
@@ -75,6 +77,7 @@ var limits = [Count]struct {
 	HeldWrites:       {"held_writes", 1024},
 	PendingBytes:     {"pending_bytes", 4 << 20},
 	EntryBytes:       {"entry_bytes", 128 << 10},
+	WholeHeadBytes:   {"whole_head_bytes", 256},
 	PatrolRecords:    {"patrol_records", 1024},
 	OvertakenKeys:    {"overtaken_keys", 4 << 10},
 	RoutedCalls:      {"routed_calls", 32 << 10},

@@ -23,23 +23,18 @@ type patrol struct {
 	reading bool
 }
 
-// eraseIfExpired returns the key's head, which get returned as was, for a write to build on.
-func (o *Owner) eraseIfExpired(key string, was head) head {
-	if !record.Marked(was.latest) || !record.Expired(was.latest, o.times().Time) {
-		return was
+// eraseIfExpired logs the erasure of a record whose time is up.
+func (o *Owner) eraseIfExpired(key string, h *head) {
+	if record.Marked(h.latest()) && record.Expired(h.latest(), o.times().Time) {
+		o.change(key, h, nil)
+		o.add(&entry.Write{Key: codec.View(key)})
 	}
-	open := o.open()
-	open.changes = append(open.changes, change{key: key})
-	o.add(&entry.Write{Key: codec.View(key)})
-	o.heads.change(key, was, nil)
-	erased, _ := o.heads.get(key)
-	return erased
 }
 
 // patrolDeadlines erases the expired records that nobody asks for.
 func (o *Owner) patrolDeadlines() {
 	p, page := &o.patrol, o.env.Limits.Of(limit.PatrolRecords)
-	busy := o.env.Congested || !o.HasRoom() || len(o.heads.loading) >= page
+	busy := o.env.Congested || !o.HasRoom() || len(o.loading) >= page
 	if p.reading || o.env.Now.Mono < p.next || busy {
 		return
 	}
@@ -57,7 +52,7 @@ func (o *Owner) patrolDeadlines() {
 		}
 		// The store's list is as old as its last checkpoint, so only the head can tell.
 		for _, d := range due {
-			if head, ok := o.heads.get(d.Key); ok {
+			if head, ok := o.head(d.Key); ok {
 				o.eraseIfExpired(d.Key, head)
 			} else {
 				o.loadHead(d.Key, &task{})

@@ -1,89 +1,130 @@
 package owner
 
 import (
+	"sync"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // Cache keeps applied heads for all the owners on a node. It may forget a key
-// at any time, but must never return any value but the last one set.
+// at any time, but must never return any value but the last one set. It copies both ways.
 type Cache interface {
 	Get(dst, key []byte) (value []byte, ok bool)
 	Set(key, value []byte)
 }
 
-// head is a record's head as the owner knows it. It is empty for a key never written.
-type head struct {
-	// applied is what reads see, and latest what the next write builds on.
-	applied, latest []byte
-	// pins counts the pending writes that keep the head out of the cache's hands.
-	pins int
-}
-
-// heads holds the heads that an owner has in memory.
+// head is a record's head as an owner knows it. It is empty for a key never written.
 //
-// While a head is being loaded, it is neither pinned nor cached, so no write to
-// its key can be evaluated. What the load returns is therefore still current.
-type heads struct {
-	cache  Cache
-	limits *limit.Table
-	// cacheKey starts with the shard and the ownership, so that heads cached in an
-	// earlier ownership, which another owner may have changed since, are never found.
-	cacheKey []byte
-	prefix   int
-	pinned   map[string]head
-	loading  map[string][]*task
-	warming  warming
+// A head with pending writes is pinned: it is in Env.pinned, and the cache's copy does not count. Any
+// other is only a copy from the cache, which the next look-up overwrites. While a head is being
+// loaded it is neither pinned nor cached, so no write to it is evaluated, and the load stays current.
+type head struct {
+	// name is the key in the cache. It starts with the shard and the ownership, so that
+	// heads which were cached before another owner may have changed them are never found.
+	name []byte
+	// applied is what reads see. While the head is pinned, pending is what the next write builds on.
+	applied, pending []byte
+	pins             int
+	// size is what the head counts for among the pending bytes.
+	size int
 }
 
-func newHeads(env *Env, shard uint32, ownership uint64) heads {
-	prefix := codec.AppendUint(codec.AppendUint(nil, shard), ownership)
-	return heads{
-		cache:    env.Cache,
-		limits:   env.Limits,
-		cacheKey: prefix,
-		prefix:   len(prefix),
-		pinned:   make(map[string]head),
-		loading:  make(map[string][]*task),
+// spareHeads keeps their buffers, as a head may be large and is pinned only for a moment.
+var spareHeads = sync.Pool{New: func() any { return new(head) }}
+
+func (h *head) latest() []byte {
+	if h.pins == 0 {
+		return h.applied
 	}
+	return h.pending
 }
 
-func (h *heads) keyInCache(key string) []byte {
-	h.cacheKey = append(h.cacheKey[:h.prefix], key...)
-	return h.cacheKey
+// looseHead returns the one head that is not pinned, under the name of a key.
+func (o *Owner) looseHead(key string) *head {
+	if o.env.loose == nil {
+		o.env.loose = spareHeads.Get().(*head)
+	}
+	h := o.env.loose
+	h.name = append(codec.AppendUint(codec.AppendUint(h.name[:0], o.shard), o.ownership), key...)
+	return h
 }
 
-func (h *heads) get(key string) (head, bool) {
-	if pinned, ok := h.pinned[key]; ok {
+// head returns a key's head, if it is in memory.
+func (o *Owner) head(key string) (h *head, ok bool) {
+	h = o.looseHead(key)
+	if pinned := o.env.pinned[string(h.name)]; pinned != nil {
 		return pinned, true
 	}
-	cached, ok := h.cache.Get(nil, h.keyInCache(key))
-	return head{applied: cached, latest: cached}, ok
+	h.applied, ok = o.env.Cache.Get(h.applied[:0], h.name)
+	return h, ok
 }
 
-// change pins the key's head, which get returned as was, with a new latest value.
-func (h *heads) change(key string, was head, latest []byte) {
-	h.pinned[key] = head{applied: was.applied, latest: latest, pins: was.pins + 1}
-}
-
-// release undoes the oldest pin, whose value is now applied.
-func (h *heads) release(key string, applied []byte) {
-	h.warming.overtake(key, h.limits)
-	pinned := h.pinned[key]
-	if pinned.pins > 1 {
-		h.pinned[key] = head{applied: applied, latest: pinned.latest, pins: pinned.pins - 1}
+func (o *Owner) pin(h *head) {
+	if h.pins++; h.pins > 1 {
 		return
 	}
-	delete(h.pinned, key)
-	h.cache.Set(h.keyInCache(key), applied)
+	if o.env.pinned == nil {
+		o.env.pinned = make(map[string]*head)
+	}
+	o.env.pinned[codec.ViewString(h.name)], o.env.loose = h, nil
+	h.pending, h.size = append(h.pending[:0], h.applied...), 2*len(h.applied)
+	o.grow(h.size)
+}
+
+// unpin undoes a pin. After the last, all of the head's writes are applied.
+func (o *Owner) unpin(h *head) {
+	if h.pins--; h.pins > 0 {
+		return
+	}
+	if !o.resigned {
+		o.env.Cache.Set(h.name, h.pending)
+	}
+	delete(o.env.pinned, codec.ViewString(h.name))
+	o.grow(-h.size)
+	spareHeads.Put(h)
+}
+
+// change gives a head a patch, or an erasure's empty head, in the open entry. It returns what to log:
+// the patch only if the head is large, since a store reads a whole head from one place.
+func (o *Owner) change(key string, h *head, patch []byte) (logged []byte) {
+	isLarge := o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest()))
+	o.pin(h)
+	h.pending = record.Apply(h.pending, patch)
+	if logged = h.pending; isLarge {
+		logged = patch
+	}
+	open := o.open()
+	open.heads = append(open.heads, logged...)
+	open.changes = append(open.changes, change{key: key, head: h, size: len(logged)})
+	return logged
+}
+
+// applyChanges shows an entry's changes to reads.
+func (o *Owner) applyChanges(e *pendingEntry) {
+	rest := e.heads
+	for _, c := range e.changes {
+		logged := rest[:c.size]
+		rest = rest[c.size:]
+		o.applied.Expiring = o.applied.Expiring || record.Marked(logged)
+		if len(logged) == 0 && o.paging[c.key] != nil {
+			o.paging[c.key].erasures++
+		}
+		if c.head.pins > 1 {
+			c.head.applied = record.Apply(c.head.applied, logged)
+		}
+		o.warming.overtake(c.key, o.env.Limits)
+		o.unpin(c.head)
+	}
 }
 
 // loadHead makes t wait for a head that is not in memory.
 func (o *Owner) loadHead(key string, t *task) {
-	waiting, started := o.heads.loading[key]
-	o.heads.loading[key] = append(waiting, t)
+	waiting, started := o.loading[key]
+	o.loading[key] = append(waiting, t)
 	if started {
 		return
 	}
@@ -97,13 +138,25 @@ func (o *Owner) loadHead(key string, t *task) {
 	o.considerWarmUp()
 }
 
+// prefetchHead has a head loaded that a write will soon need.
+func (o *Owner) prefetchHead(key string) {
+	if _, started := o.loading[key]; started {
+		return
+	}
+	if _, ok := o.head(key); !ok {
+		o.loadHead(key, &task{})
+	}
+}
+
 func (o *Owner) headLoaded(key string, loaded []byte) {
-	waiting := o.heads.loading[key]
-	delete(o.heads.loading, key)
+	waiting := o.loading[key]
+	delete(o.loading, key)
 
 	// The pin keeps even the smallest cache from losing the head before it is used.
-	o.heads.change(key, head{applied: loaded}, loaded)
-	o.eraseIfExpired(key, o.heads.pinned[key])
+	h := o.looseHead(key)
+	h.applied = append(h.applied[:0], loaded...)
+	o.pin(h)
+	o.eraseIfExpired(key, h)
 	for _, t := range waiting {
 		if t.answered() {
 			continue
@@ -114,5 +167,6 @@ func (o *Owner) headLoaded(key string, loaded []byte) {
 			o.readRecord(t)
 		}
 	}
-	o.heads.release(key, loaded)
+	o.warming.overtake(key, o.env.Limits)
+	o.unpin(h)
 }

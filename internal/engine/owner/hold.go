@@ -22,6 +22,10 @@ func (o *Owner) hold(t *task, client once.ClientKey) {
 		o.answer(t, once.Waiting.Answer())
 		return
 	}
+	if write := t.call.Request.GetWrite(); write != nil {
+		// The predecessor may be waiting for its own head. A pipeline would otherwise read them one at a time.
+		o.prefetchHead(write.Key)
+	}
 	o.holding++
 	t.heldUntil = o.env.Now.Mono + holdTime
 	// It must not keep its own predecessor from being admitted.

@@ -46,6 +46,9 @@ type Env struct {
 	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
 	pendingSize int
 	waiting     []*Owner
+	// pinned and loose are the heads of all the owners. One table stays in the processor's cache, where one each would not.
+	pinned map[string]*head
+	loose  *head
 
 	ownerships    uint64
 	warmUps       int
@@ -76,10 +79,11 @@ type Applied struct {
 type Owner struct {
 	env   *Env
 	shard uint32
+	// ownership tells this owner from all others that the node has had.
+	ownership uint64
 
 	applied Applied
 	recent  once.Recent
-	heads   heads
 	pending pending
 	tasks   tasks
 	// held has the writes that wait for their predecessors, in order of seq, and holding counts them.
@@ -90,6 +94,10 @@ type Owner struct {
 	listed  bool
 	// unconfirmed has the reads that wait for a majority's word, in order of arrival.
 	unconfirmed []*task
+
+	// loading has the tasks that wait for each head that is being read from the store.
+	loading map[string][]*task
+	warming warming
 
 	patrol patrol
 	paging map[string]*paging
@@ -103,14 +111,15 @@ type Owner struct {
 func New(env *Env, shard uint32, applied Applied) *Owner {
 	env.ownerships++
 	return &Owner{
-		env:     env,
-		shard:   shard,
-		applied: applied,
-		recent:  once.NewRecent(applied.Highest),
-		heads:   newHeads(env, shard, env.ownerships),
-		held:    make(map[once.ClientKey][]*task),
-		paging:  make(map[string]*paging),
-		reach:   reach{swept: env.Now.Mono},
+		env:       env,
+		shard:     shard,
+		applied:   applied,
+		recent:    once.NewRecent(applied.Highest),
+		ownership: env.ownerships,
+		loading:   make(map[string][]*task),
+		held:      make(map[once.ClientKey][]*task),
+		paging:    make(map[string]*paging),
+		reach:     reach{swept: env.Now.Mono},
 	}
 }
 
@@ -183,6 +192,11 @@ func (o *Owner) Remembered() int { return o.recent.Len() }
 // arrival. Their writes may yet commit; the next owner will find their records.
 func (o *Owner) Resign() []*call.Call {
 	o.resigned = true
+	for _, e := range o.pending.entries {
+		for _, c := range e.changes {
+			o.unpin(c.head)
+		}
+	}
 	o.leaveRoom()
 	var calls []*call.Call
 	for _, t := range o.tasks.unanswered() {

@@ -2,11 +2,11 @@ package owner
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/entry"
-	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 const (
@@ -27,6 +27,8 @@ type pendingEntry struct {
 	highest uint64
 	data    []byte
 	changes []change
+	// heads has what the changes have logged, end to end.
+	heads   []byte
 	answers []*task
 	// retries are other copies of ids that this entry settles.
 	retries []*task
@@ -34,11 +36,15 @@ type pendingEntry struct {
 	reads []*task
 }
 
-// change is a record's new head, which is empty after an erasure.
+// change is a write's pin on a head, and the size of what it has logged of that.
 type change struct {
 	key  string
-	head []byte
+	head *head
+	size int
 }
+
+// spareEntries keeps their buffers. The one that was used last is still in the processor's cache, where a shard's own would not be.
+var spareEntries = sync.Pool{New: func() any { return new(pendingEntry) }}
 
 // pending holds the owner's entries in log order. It numbers them from 1.
 type pending struct {
@@ -50,8 +56,6 @@ type pending struct {
 	size     int
 	// heldBack is set while an entry waits for room on a link.
 	heldBack bool
-	// spare is an applied entry, kept for its buffers.
-	spare *pendingEntry
 }
 
 func (p *pending) numbered(number uint64) *pendingEntry {
@@ -102,11 +106,7 @@ func (o *Owner) open() *pendingEntry {
 	if open := p.open(); open != nil {
 		return open
 	}
-	open := p.spare
-	p.spare = nil
-	if open == nil {
-		open = &pendingEntry{}
-	}
+	open := spareEntries.Get().(*pendingEntry)
 	open.opened, open.times = o.env.Now.Mono, o.times()
 	open.data = entry.AppendTimes(open.data, open.times)
 	p.entries = append(p.entries, open)
@@ -159,13 +159,7 @@ func (o *Owner) Applied() {
 	o.grow(-len(e.data))
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
-	for _, c := range e.changes {
-		o.heads.release(c.key, c.head)
-		o.applied.Expiring = o.applied.Expiring || record.Marked(c.head)
-		if len(c.head) == 0 && o.paging[c.key] != nil {
-			o.paging[c.key].erasures++
-		}
-	}
+	o.applyChanges(e)
 	for _, t := range e.answers {
 		if !t.answered() {
 			o.answer(t, t.answer)
@@ -182,7 +176,7 @@ func (o *Owner) Applied() {
 	if cap(e.data) <= maxSpareSize {
 		clear(e.changes)
 		clear(e.answers)
-		*e = pendingEntry{data: e.data[:0], changes: e.changes[:0], answers: e.answers[:0]}
-		p.spare = e
+		*e = pendingEntry{data: e.data[:0], changes: e.changes[:0], heads: e.heads[:0], answers: e.answers[:0]}
+		spareEntries.Put(e)
 	}
 }

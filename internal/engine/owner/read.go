@@ -70,7 +70,7 @@ func (o *Owner) read(t *task) {
 // readRecord serves a record or a page of one of its histories.
 func (o *Owner) readRecord(t *task) {
 	request := t.call.Request
-	head, ok := o.heads.get(request.Key())
+	head, ok := o.head(request.Key())
 	switch {
 	case !ok:
 		o.loadHead(request.Key(), t)

@@ -3,6 +3,7 @@ package owner_test
 import (
 	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,11 +52,11 @@ type load struct {
 
 type cache map[string][]byte
 
-func (c cache) Set(key, value []byte) { c[string(key)] = value }
+func (c cache) Set(key, value []byte) { c[string(key)] = slices.Clone(value) }
 
-func (c cache) Get(_, key []byte) ([]byte, bool) {
+func (c cache) Get(dst, key []byte) ([]byte, bool) {
 	value, ok := c[string(key)]
-	return value, ok
+	return append(dst, value...), ok
 }
 
 func newRig(t *testing.T) *rig {

@@ -44,7 +44,7 @@ func (w *warming) overtake(key string, limits *limit.Table) {
 
 // considerWarmUp is called for each head that is loaded alone.
 func (o *Owner) considerWarmUp() {
-	w, env := &o.heads.warming, o.env
+	w, env := &o.warming, o.env
 	w.loads++
 	if w.begun || w.loads < env.WarmUp.After || !env.mayWarmUp() {
 		return
@@ -61,7 +61,7 @@ func (o *Owner) considerWarmUp() {
 	env.Load(o.shard, read, func() {
 		env.warmUps--
 		if !o.resigned {
-			o.heads.warm(latest)
+			o.warm(latest)
 		}
 	})
 }
@@ -71,15 +71,15 @@ func (env *Env) mayWarmUp() bool {
 }
 
 // warm caches those of the heads that are known to be current still.
-func (h *heads) warm(latest []state.Head) {
-	overtaken := h.warming.overtaken
+func (o *Owner) warm(latest []state.Head) {
+	overtaken := o.warming.overtaken
 	if overtaken == nil {
 		return
 	}
-	h.warming.overtaken = nil
+	o.warming.overtaken = nil
 	for _, head := range latest {
-		if _, loading := h.loading[head.Key]; !loading && !overtaken[head.Key] {
-			h.cache.Set(h.keyInCache(head.Key), head.Value)
+		if _, loading := o.loading[head.Key]; !loading && !overtaken[head.Key] {
+			o.env.Cache.Set(o.looseHead(head.Key).name, head.Value)
 		}
 	}
 }

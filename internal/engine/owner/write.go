@@ -111,8 +111,9 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 	var answer *api.Answer
 	if write := request.GetWrite(); write == nil {
 		answer = once.Cancelled()
-	} else if head, ok := o.heads.get(write.Key); ok {
-		answer = o.takeEffect(write, o.eraseIfExpired(write.Key, head), &decided)
+	} else if head, ok := o.head(write.Key); ok {
+		o.eraseIfExpired(write.Key, head)
+		answer = o.takeEffect(write, head, &decided)
 	} else {
 		o.loadHead(write.Key, t)
 		return
@@ -128,15 +129,13 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 }
 
 // takeEffect evaluates a write on a head, and gives decided its effect unless a condition fails.
-func (o *Owner) takeEffect(write *api.WriteRequest, head head, decided *entry.Write) *api.Answer {
+func (o *Owner) takeEffect(write *api.WriteRequest, head *head, decided *entry.Write) *api.Answer {
 	open := o.open()
-	effect, err := o.env.evaluator.Evaluate(head.latest, write.Ops, open.times.Time)
+	effect, err := o.env.evaluator.Evaluate(head.latest(), write.Ops, open.times.Time)
 	if err != nil {
 		return api.Refusal(api.Cause_CONDITION_FAILED, err.Error())
 	}
-	decided.Key, decided.Head, decided.Events = codec.View(write.Key), effect.Head, effect.Events
-	o.heads.change(write.Key, head, effect.Head)
-	open.changes = append(open.changes, change{key: write.Key, head: effect.Head})
+	decided.Key, decided.Head, decided.Events = codec.View(write.Key), o.change(write.Key, head, effect.Patch), effect.Events
 	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: effect.Results}
 }
 

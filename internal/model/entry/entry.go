@@ -38,7 +38,7 @@ type Write struct {
 
 	// The effect. Key is empty if the write has none.
 	Key []byte
-	// Head replaces the record's head. It is encoded by package record.
+	// Head is the record's new head, or for a large one a patch to it. Both are encoded by package record.
 	Head   []byte
 	Events []Event
 }

@@ -10,25 +10,27 @@ import (
 
 // Effect is what a write does to its record.
 type Effect struct {
-	Head []byte
-	// Events is valid until the evaluator's next use.
+	// Patch and Events are valid until the evaluator's next use.
+	Patch   []byte
 	Events  []entry.Event
 	Results []*api.Result
 }
 
 // Evaluator works out effects. It only holds scratch space, for one goroutine.
 type Evaluator struct {
+	head []byte
+	// fields are those that the operations have used so far, and added counts the new ones.
 	fields []field
+	added  int
 	events []entry.Event
-	head   []byte
+	patch  []byte
 }
 
 // Evaluate returns the effect of checked operations on a record, or the
 // condition that one of them failed. It does not change head. Now is the
 // shard's time, at which the record must not have expired.
 func (e *Evaluator) Evaluate(head []byte, ops []*api.Op, now uint64) (Effect, error) {
-	e.fields = decodeHead(e.fields[:0], head)
-	e.events = e.events[:0]
+	e.head, e.fields, e.added, e.events = head, e.fields[:0], 0, e.events[:0]
 	expiresAt := ExpiresAt(head)
 	results := make([]*api.Result, len(ops))
 	for i, op := range ops {
@@ -48,11 +50,12 @@ func (e *Evaluator) Evaluate(head []byte, ops []*api.Op, now uint64) (Effect, er
 			return Effect{}, err
 		}
 	}
-	if len(e.fields) == 0 {
+	if len(head) == 0 && len(e.fields) == 0 {
 		return Effect{}, errNoRecord
 	}
-	e.head = encodeHead(AppendExpiry(e.head[:0], ExpiresAt(head), expiresAt), e.fields)
-	return Effect{Head: append([]byte(nil), e.head...), Events: e.events, Results: results}, nil
+	e.patch = AppendExpiry(e.patch[:0], ExpiresAt(head), expiresAt)
+	e.patch = appendFields(append(e.patch, patchMark), e.fields)
+	return Effect{Patch: e.patch, Events: e.events, Results: results}, nil
 }
 
 func (e *Evaluator) add(op *api.Add) (*api.Result, error) {
@@ -98,19 +101,26 @@ func (e *Evaluator) move(op *api.Move) (*api.Result, error) {
 
 // field finds a field, or adds it. Its first use fixes its kind.
 func (e *Evaluator) field(name string, want kind) (*field, error) {
-	for i := range e.fields {
-		f := &e.fields[i]
-		if string(f.name) != name {
-			continue
-		}
-		if f.kind != want {
-			return nil, fmt.Errorf("%s is a %s, not a %s", name, f.kind, want)
-		}
-		return f, nil
+	i := 0
+	for i < len(e.fields) && string(e.fields[i].name) != name {
+		i++
 	}
-	if len(e.fields) == api.MaxFields {
-		return nil, fmt.Errorf("the record already has %d fields, which is the limit", api.MaxFields)
+	if i == len(e.fields) {
+		f, found := decodeField(e.head, name)
+		if !found {
+			if countFields(fieldsOf(e.head))+e.added == api.MaxFields {
+				return nil, fmt.Errorf("the record already has %d fields, which is the limit", api.MaxFields)
+			}
+			f.kind = want
+			e.added++
+		}
+		// The head may be patched while the effect's events still name the field.
+		f.name = codec.View(name)
+		e.fields = append(e.fields, f)
 	}
-	e.fields = append(e.fields, field{kind: want, name: codec.View(name)})
-	return &e.fields[len(e.fields)-1], nil
+	f := &e.fields[i]
+	if f.kind != want {
+		return nil, fmt.Errorf("%s is a %s, not a %s", name, f.kind, want)
+	}
+	return f, nil
 }

@@ -21,6 +21,14 @@ var errNoRecord = errors.New("there is no record to give a time to live")
 // Marked reports whether the write that made head may have set or cleared a deadline.
 func Marked(head []byte) bool { return len(head) >= expirySize && head[0] == expiryMark }
 
+// expirySpan returns how many bytes at the start of head are its mark and deadline.
+func expirySpan(head []byte) int {
+	if Marked(head) {
+		return expirySize
+	}
+	return 0
+}
+
 // ExpiresAt returns the shard time at which a record expires, or 0 for never.
 func ExpiresAt(head []byte) uint64 {
 	if !Marked(head) {

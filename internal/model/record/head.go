@@ -2,10 +2,11 @@
 //
 // A record's head holds its counters, its states and the length of each
 // history. The events are stored apart, so an append costs the same at any length.
+// A write yields a patch to the head, so it costs about the same at any size.
 package record
 
 import (
-	"fmt"
+	"encoding/binary"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -31,29 +32,45 @@ type field struct {
 	state  []byte
 }
 
-// decodeHead appends the fields of head, which is empty for a key never written.
-func decodeHead(fields []field, head []byte) []field {
-	if Marked(head) {
-		head = head[expirySize:]
-	}
-	r := codec.NewReader(head)
-	for r.More() {
-		f := field{kind: kind(r.Uint()), name: r.Bytes()}
-		if f.kind == state {
-			f.state = r.Bytes()
-		} else {
-			f.number = int64(r.Uint())
-		}
-		fields = append(fields, f)
+// A field is encoded as its kind, its name, and its state or number.
+
+func readField(r *codec.Reader) field {
+	f := field{kind: kind(r.Uint()), name: r.Bytes()}
+	if f.kind == state {
+		f.state = r.Bytes()
+	} else {
+		f.number = int64(r.Uint())
 	}
 	if r.Err() != nil {
 		// Heads are checksummed wherever they rest or travel, so this is a bug.
-		panic(fmt.Sprintf("record: malformed head %x", head))
+		panic("record: a head is malformed")
 	}
-	return fields
+	return f
 }
 
-func encodeHead(buf []byte, fields []field) []byte {
+// skimField returns the first field's name and size. It is several times
+// faster than readField, as it relies on a name's length taking one byte.
+func skimField(fields []byte) (name []byte, size int) {
+	const _ = uint8(0x7f - api.MaxFieldSize)
+	value := 2 + int(fields[1])
+	number, width := binary.Uvarint(fields[value:])
+	if size = value + width; kind(fields[0]) == state {
+		size += int(number)
+	}
+	return fields[2:value], size
+}
+
+// decodeField returns the named field of a head, which is empty for a key never written.
+func decodeField(head []byte, name string) (f field, found bool) {
+	from, _ := findField(fieldsOf(head), codec.View(name))
+	if len(from) == 0 {
+		return f, false
+	}
+	r := codec.NewReader(from)
+	return readField(&r), true
+}
+
+func appendFields(buf []byte, fields []field) []byte {
 	for _, f := range fields {
 		buf = codec.AppendUint(buf, f.kind)
 		buf = codec.AppendBytes(buf, f.name)
@@ -69,8 +86,8 @@ func encodeHead(buf []byte, fields []field) []byte {
 // Read returns the record that head describes.
 func Read(head []byte) *api.Record {
 	record := &api.Record{ExpiresAt: ExpiresAt(head)}
-	for _, f := range decodeHead(make([]field, 0, 8), head) {
-		switch f.kind {
+	for r := codec.NewReader(fieldsOf(head)); r.More(); {
+		switch f := readField(&r); f.kind {
 		case counter:
 			put(&record.Counters, f.name, f.number)
 		case state:
@@ -91,10 +108,8 @@ func put[V any](fields *map[string]V, name []byte, value V) {
 
 // HistoryLength returns how many events a history has: none if name is no history.
 func HistoryLength(head []byte, name string) uint64 {
-	for _, f := range decodeHead(make([]field, 0, 8), head) {
-		if f.kind == history && string(f.name) == name {
-			return uint64(f.number)
-		}
+	if f, _ := decodeField(head, name); f.kind == history {
+		return uint64(f.number)
 	}
 	return 0
 }

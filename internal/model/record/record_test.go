@@ -3,6 +3,9 @@ package record_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,10 +15,15 @@ import (
 	"github.com/parcelwise/waybill/internal/model/record"
 )
 
-func evaluate(t *testing.T, head []byte, ops ...*api.Op) record.Effect {
+type outcome struct {
+	record.Effect
+	Head []byte
+}
+
+func evaluate(t testing.TB, head []byte, ops ...*api.Op) outcome {
 	effect, err := new(record.Evaluator).Evaluate(head, ops, 0)
 	require.NoError(t, err)
-	return effect
+	return outcome{Effect: effect, Head: record.Under(effect.Patch, head)}
 }
 
 func TestOperationsSeeEachOther(t *testing.T) {
@@ -60,4 +68,39 @@ func TestRecordHasBoundedFields(t *testing.T) {
 	evaluate(t, head, client.Add("0", 1))
 	_, err := new(record.Evaluator).Evaluate(head, []*api.Op{client.Add("one more", 1)}, 0)
 	require.ErrorContains(t, err, "limit")
+}
+
+// A store adds patches up in whatever groups its segments happen to hold them.
+func TestPatchesAddUpInAnyGrouping(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	want := &api.Record{Counters: map[string]int64{"n": 1}, States: map[string]string{}}
+	base := evaluate(t, nil, client.Add("n", 1)).Head
+	head := base
+	var patches [][]byte
+	for range 2000 {
+		var op *api.Op
+		switch name := fmt.Sprint(random.IntN(40)); random.IntN(5) {
+		case 0, 1:
+			amount := random.Int64N(1<<random.IntN(40)) - 100
+			op = client.Add("c"+name, amount)
+			want.Counters["c"+name] += amount
+		case 2, 3:
+			to := strings.Repeat("s", random.IntN(api.MaxStateSize+1))
+			op = client.Move(name, want.States[name], to)
+			want.States[name] = to
+		default:
+			seconds := random.Uint32N(3)
+			op, want.ExpiresAt = &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: seconds}}}, uint64(seconds)*1e6
+		}
+		next := evaluate(t, head, op)
+		head, patches = next.Head, append(patches, next.Patch)
+		require.False(t, record.IsPatch(head))
+		require.True(t, want.EqualVT(record.Read(head)))
+		require.Equal(t, want.ExpiresAt, record.ExpiresAt(next.Patch))
+	}
+	for len(patches) > 1 {
+		i := random.IntN(len(patches) - 1)
+		patches = slices.Replace(patches, i, i+2, record.Under(patches[i+1], patches[i]))
+	}
+	require.Equal(t, head, record.Under(patches[0], base))
 }

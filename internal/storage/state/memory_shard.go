@@ -72,7 +72,10 @@ func (s *memoryShard) apply(data []byte) error {
 		if key == "" {
 			continue
 		}
-		s.heads[key] = w.Head
+		if record.IsPatch(w.Head) && len(s.heads[key]) == 0 {
+			return fmt.Errorf("%q is patched, and has no head", key)
+		}
+		s.heads[key] = record.Under(w.Head, s.heads[key])
 		for _, event := range w.Events {
 			id := historyID{key, string(event.Field)}
 			if length := uint64(len(s.histories[id])); event.Position != length+1 {

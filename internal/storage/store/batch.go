@@ -32,6 +32,7 @@ type batch struct {
 	events          []event
 	stretches       []stretch
 	key, value      []byte
+	latest          fold
 }
 
 // newBatch is called in a new epoch, for about size bytes of writes. The batch must be ended.
@@ -72,6 +73,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 	var marked, erased bool
 	b.byKey.each(func(at place, last bool) {
 		read(at)
+		b.latest.add(w.Head)
 		marked = marked || fields.Marked(w.Head)
 		if w.Erases() {
 			erased, b.events = true, b.events[:0]
@@ -84,7 +86,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 			if marked || erased {
 				before = b.notePast(w.Key, w.Head, erased)
 			}
-			b.addHead(w.Key, w.Head, b.packEvents(), before)
+			b.addHead(w.Key, b.latest.take(), b.packEvents(), before)
 			marked, erased = false, false
 		}
 	})

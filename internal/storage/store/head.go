@@ -8,10 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	fields "github.com/parcelwise/waybill/internal/model/record"
 )
 
-// A head is what one segment knows of a record. The newest has the record's
-// present value, and the stretches of all of them add up. So a write to a record
+// A head is what one segment knows of a record. The newest has the record's present
+// value, or a patch to the older ones', and the stretches of all of them add up.
+// So a write to a record
 // with short histories costs one head, and no checkpoint has to read what came before.
 type head struct {
 	slot slot
@@ -53,9 +55,34 @@ func (h *head) copyFrom(other *head) {
 
 func (h *head) addOlder(older *head) {
 	if !h.whole {
+		h.value = fields.Under(h.value, older.value)
 		h.stretches = append(h.stretches, older.stretches...)
 		h.whole = older.whole
 	}
+}
+
+// A fold adds up the heads that one record's writes have logged, oldest first. It copies only if it meets a patch.
+type fold struct {
+	value, buffer []byte
+	begun, copied bool
+}
+
+func (f *fold) add(logged []byte) {
+	if !f.begun || !fields.IsPatch(logged) {
+		f.value, f.begun, f.copied = logged, true, false
+		return
+	}
+	if !f.copied {
+		f.buffer, f.copied = append(f.buffer[:0], f.value...), true
+	}
+	f.buffer = fields.Apply(f.buffer, logged)
+	f.value = f.buffer
+}
+
+// take returns the sum, which is good until the next add starts a new one.
+func (f *fold) take() []byte {
+	f.begun = false
+	return f.value
 }
 
 // Head implements state.Reader.
@@ -69,21 +96,31 @@ func (s *Store) Head(shard uint32, key string) (value []byte, err error) {
 		return nil, err
 	}
 	defer r.finish(&err)
+	// sum takes values from new to old, and reports whether it has all that it needs.
+	sum := func(older []byte) bool {
+		if value == nil {
+			value = append([]byte(nil), older...)
+		} else {
+			value = fields.Under(value, older)
+		}
+		return !fields.IsPatch(value)
+	}
 	for _, b := range r.backlogs {
-		if value := b.head(key); len(value) > 0 {
+		if older := b.head(key); older != nil && sum(older) {
 			return value, nil
-		} else if erased := value != nil; erased {
-			return nil, nil
 		}
 	}
 	c, target := newHeadCursor(r.iter), &head{slot: r.slot, key: codec.View(key)}
 	for _, segment := range segments {
-		if c.find(segment, target) {
-			return append([]byte(nil), c.value...), nil
+		if c.find(segment, target) && sum(c.value) {
+			return value, nil
 		}
 		if err := c.err(); err != nil {
 			return nil, err
 		}
+	}
+	if value != nil {
+		return nil, damaged("shard %d has a patch for %q, and no head", shard, key)
 	}
 	return nil, nil
 }

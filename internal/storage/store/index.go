@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	fields "github.com/parcelwise/waybill/internal/model/record"
 )
 
 // A buffer has an index for each way of reading it. An index catches up only
@@ -27,7 +28,9 @@ const indexEntrySize = 32
 
 // An index maps a hash to the last write that has it, among a buffer's first entries.
 type index struct {
-	last    map[uint64]place
+	last map[uint64]place
+	// patches is for byKey, whose last leaves patches out. It has the sum of those that follow there.
+	patches map[string][]byte
 	entries int
 }
 
@@ -64,11 +67,11 @@ func (b backlog) catchUp(kind indexKind) *index {
 	if ix.last == nil {
 		ix.last = map[uint64]place{}
 	}
-	before := len(ix.last)
+	before, grown := len(ix.last), 0
 	for at := range b.blocks.walk(b.entries[ix.entries:], w) {
 		switch kind {
 		case byKey:
-			ix.last[hashBytes(w.Key)] = at
+			grown += ix.addByKey(w, at)
 		case byEvent:
 			for _, event := range w.Events {
 				ix.last[mix(mix(hashBytes(w.Key), hashBytes(event.Field)), event.Position)] = at
@@ -80,8 +83,29 @@ func (b backlog) catchUp(kind indexKind) *index {
 		}
 	}
 	ix.entries = len(b.entries)
-	b.tape.size.Add(int64(len(ix.last)-before) * indexEntrySize)
+	b.tape.size.Add(int64((len(ix.last)-before)*indexEntrySize + grown))
 	return ix
+}
+
+// addByKey returns by how much the patches have grown.
+func (ix *index) addByKey(w *entry.Write, at place) (grown int) {
+	sum, patched := ix.patches[string(w.Key)]
+	switch before := len(sum); {
+	case !fields.IsPatch(w.Head):
+		ix.last[hashBytes(w.Key)] = at
+		delete(ix.patches, string(w.Key))
+		return 0
+	case patched:
+		// The sum changes in place, unless it grows.
+		if sum = fields.Apply(sum, w.Head); len(sum) != before {
+			ix.patches[string(w.Key)] = sum
+		}
+		return len(sum) - before
+	case ix.patches == nil:
+		ix.patches = map[string][]byte{}
+	}
+	ix.patches[string(w.Key)] = bytes.Clone(w.Head)
+	return indexEntrySize + len(w.Key) + len(w.Head)
 }
 
 // search calls visit with every write that may be the last one with the hash, in
@@ -89,6 +113,10 @@ func (b backlog) catchUp(kind indexKind) *index {
 func (b backlog) search(kind indexKind, hash uint64, visit func(*entry.Write) bool) {
 	b.indexing.Lock()
 	defer b.indexing.Unlock()
+	b.searchLocked(kind, hash, visit)
+}
+
+func (b backlog) searchLocked(kind indexKind, hash uint64, visit func(*entry.Write) bool) {
 	if len(b.entries) > len(b.seen.entries) {
 		b.seen = b
 	}
@@ -107,16 +135,25 @@ func (b backlog) search(kind indexKind, hash uint64, visit func(*entry.Write) bo
 	}
 }
 
-// head returns nil if the backlog has no write to key.
+// head returns a head or a patch, or nil if the backlog has no write to key.
 func (b backlog) head(key string) (head []byte) {
-	b.search(byKey, hashString(key), func(w *entry.Write) bool {
-		if len(w.Key) == 0 || string(w.Key) != key {
+	b.indexing.Lock()
+	defer b.indexing.Unlock()
+	b.searchLocked(byKey, hashString(key), func(w *entry.Write) bool {
+		if len(w.Key) == 0 || string(w.Key) != key || fields.IsPatch(w.Head) {
 			return false
 		}
 		head = append([]byte{}, w.Head...)
 		return true
 	})
-	return head
+	switch patch := b.indexes[byKey].patches[key]; {
+	case patch == nil:
+		return head
+	case head == nil:
+		return bytes.Clone(patch)
+	default:
+		return fields.Apply(head, patch)
+	}
 }
 
 func (b backlog) event(key, field string, position uint64) (found *api.Event) {

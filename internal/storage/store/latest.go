@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/model/entry"
+	fields "github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -45,9 +46,14 @@ type latest struct {
 
 func (l *latest) add(key, value []byte) {
 	l.left -= len(key) + len(value)
-	if !l.seen[string(key)] {
-		h := state.Head{Key: string(key), Value: bytes.Clone(value)}
-		l.heads, l.seen[h.Key] = append(l.heads, h), true
+	if l.seen[string(key)] {
+		return
+	}
+	name := string(key)
+	l.seen[name] = true
+	// A large record is left to be read alone, when it is needed.
+	if !fields.IsPatch(value) {
+		l.heads = append(l.heads, state.Head{Key: name, Value: bytes.Clone(value)})
 	}
 }
 

@@ -87,6 +87,12 @@ func (d *disk) crash(keepUnsynced bool) {
 	d.unsynced, d.nextTail = nil, d.tail
 }
 
+func (d *disk) noteWritten(sectors []byte) {
+	for sector := range slices.Chunk(sectors, wal.SectorSize) {
+		d.unsynced = append(d.unsynced, sector[:min(len(sector), wal.SectorContent)]...)
+	}
+}
+
 func (d *disk) noteSync() {
 	d.synced = append(d.synced, d.unsynced...)
 	d.unsynced, d.tail = d.unsynced[:0], d.nextTail
@@ -156,11 +162,13 @@ func (f file) WriteAt(p []byte, offset int64) (int, error) {
 	d := f.disk
 	if d.fuse == 0 && d.dice.chance(0.7) {
 		f.tear(p, offset)
+		// What has reached the file may well be a whole batch.
+		reached := make([]byte, len(p))
+		n, _ := f.File.ReadAt(reached, offset)
+		d.noteWritten(reached[:n])
 		return 0, errDisk
 	}
-	for sector := range slices.Chunk(p, wal.SectorSize) {
-		d.unsynced = append(d.unsynced, sector[:min(len(sector), wal.SectorContent)]...)
-	}
+	d.noteWritten(p)
 	d.nextTail = stretch{name: f.name, offset: int(offset), length: len(p)}
 	return f.File.WriteAt(p, offset)
 }

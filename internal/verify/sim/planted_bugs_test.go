@@ -25,12 +25,12 @@ var plantedBugs = []plantedBug{
 	{
 		name: "expiry-by-the-owners-clock", breaks: OnTime, expiring: true,
 		file: "engine/owner/expiry.go",
-		old:  "record.Expired(was.latest, o.times().Time)", new: "record.Expired(was.latest, o.env.Now.Cluster)",
+		old:  "record.Expired(h.latest(), o.times().Time)", new: "record.Expired(h.latest(), o.env.Now.Cluster)",
 	},
 	{
 		name: "expiry-skipped-by-a-write", breaks: OnTime, expiring: true,
 		file: "engine/owner/write.go",
-		old:  "o.eraseIfExpired(write.Key, head)", new: "head",
+		old:  "o.eraseIfExpired(write.Key, head)", new: "",
 	},
 	{
 		name: "expiry-races-a-page", breaks: StrongReads, expiring: true,
@@ -90,7 +90,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "read-of-pending-state", breaks: StrongReads,
 		file: "engine/owner/read.go",
-		old:  "record.Read(head.applied)", new: "record.Read(head.latest)",
+		old:  "record.Read(head.applied)", new: "record.Read(head.latest())",
 	},
 	{
 		name: "owner-before-own-entry", breaks: StrongReads,
@@ -226,6 +226,21 @@ var plantedBugs = []plantedBug{
 		name: "held-writes-lock-out-their-predecessors", breaks: Liveness, tight: true,
 		file: "engine/owner/hold.go",
 		old:  "2*o.holding+1", new: "0",
+	},
+	{
+		name: "patches-lost-between-segments", breaks: TrueStore, realStore: true,
+		file: "storage/store/head.go",
+		old:  "h.value = fields.Under(h.value, older.value)", new: "if fields.IsPatch(h.value) { h.value = bytes.Clone(older.value) }",
+	},
+	{
+		name: "patches-outlive-an-erasure", breaks: TrueStore, realStore: true,
+		file: "storage/store/index.go",
+		old:  "delete(ix.patches, string(w.Key))", new: "",
+	},
+	{
+		name: "pinned-head-not-patched-for-reads", breaks: StrongReads,
+		file: "engine/owner/heads.go",
+		old:  "c.head.pins > 1", new: "false",
 	},
 	{
 		name: "mark-ahead-of-the-disk", breaks: HealthyDisks,

@@ -17,6 +17,7 @@ var tightLimits = [limit.Count][]int{
 	limit.HeldWrites:       {1, 2},
 	limit.PendingBytes:     {1, 300, 1000},
 	limit.EntryBytes:       {1, 200},
+	limit.WholeHeadBytes:   {1, 12},
 	limit.PatrolRecords:    {1, 2},
 	limit.OvertakenKeys:    {1},
 	limit.RoutedCalls:      {2, 6},

@@ -53,6 +53,10 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed >= ExpiringSeeds {
 		shape.expiry = pick(dice, 0.05, 0.2, 0.6)
 	}
+	if seed >= ExpiringSeeds && seed%2 == 1 {
+		// Simulated heads are small, and would never be patched.
+		shape.limits[limit.WholeHeadBytes] = 1
+	}
 	if seed/ExpiringSeeds == TightSeeds/ExpiringSeeds {
 		shape.tighten(dice)
 	}

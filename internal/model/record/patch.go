@@ -1,0 +1,83 @@
+package record
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// A patch is the part of a head that writes have changed. It is encoded like a head, with
+// patchMark before its fields. Its deadline is the whole head's, so Marked and ExpiresAt read both.
+//
+// A patch holds new values and no operations, so applying one takes no judgement. Patches
+// add up without the head that they are for, and a store can keep them apart until it is read.
+const patchMark = expiryMark + 1
+
+// IsPatch tells a patch from a whole head.
+func IsPatch(head []byte) bool {
+	at := expirySpan(head)
+	return at < len(head) && head[at] == patchMark
+}
+
+// fieldsOf returns the encoded fields of a head or a patch.
+func fieldsOf(head []byte) []byte {
+	if IsPatch(head) {
+		return head[expirySpan(head)+1:]
+	}
+	return head[expirySpan(head):]
+}
+
+// Apply returns head after a write that logged change, which is a patch, a whole head or
+// an erasure's empty one. If head is a patch itself, so may the result be. It reuses head's memory.
+func Apply(head, change []byte) []byte {
+	if !IsPatch(change) {
+		return append(head[:0], change...)
+	}
+	head = splice(head, 0, expirySpan(head), change[:expirySpan(change)])
+	for changed := fieldsOf(change); len(changed) > 0; {
+		r := codec.NewReader(changed)
+		name := readField(&r).name
+		old, size := findField(fieldsOf(head), name)
+		at := len(head) - len(old)
+		head = splice(head, at, at+size, changed[:len(changed)-r.Len()])
+		changed = changed[len(changed)-r.Len():]
+	}
+	return head
+}
+
+// Under returns what newer comes to if older came before it. It changes neither.
+func Under(newer, older []byte) []byte {
+	if !IsPatch(newer) {
+		return newer
+	}
+	return Apply(slices.Clone(older), newer)
+}
+
+// splice replaces head[from:to]. Most values keep their size, and then the rest need not move.
+func splice(head []byte, from, to int, with []byte) []byte {
+	if to-from == len(with) {
+		copy(head[from:], with)
+		return head
+	}
+	return slices.Replace(head, from, to, with...)
+}
+
+// findField returns the fields from the named one on, and that one's size. If it is not there, they are none.
+func findField(fields, name []byte) (from []byte, size int) {
+	for len(fields) > 0 {
+		found, size := skimField(fields)
+		if string(found) == string(name) {
+			return fields, size
+		}
+		fields = fields[size:]
+	}
+	return nil, 0
+}
+
+func countFields(fields []byte) (count int) {
+	for ; len(fields) > 0; count++ {
+		_, size := skimField(fields)
+		fields = fields[size:]
+	}
+	return count
+}
