@@ -1,9 +1,7 @@
 package test
 
 import (
-	"cmp"
 	"context"
-	"flag"
 	"fmt"
 	"strings"
 	"sync"
@@ -21,8 +19,6 @@ import (
 
 // These benchmarks are for shapes of load that `waybill bench` does not make.
 
-var program = flag.String("program", "", "another build of waybill, for the benchmarks to run")
-
 const shapeShards = 64
 
 // A pipeline is one hub server, with as many writes in flight as it may have, and its cluster.
@@ -33,7 +29,7 @@ type pipeline struct {
 }
 
 func newPipeline(b *testing.B) pipeline {
-	c, err := devcluster.Start(b.Context(), devcluster.Config{Dir: b.TempDir(), Shards: shapeShards, Binary: cmp.Or(*program, binary)})
+	c, err := devcluster.Start(b.Context(), devcluster.Config{Dir: b.TempDir(), Shards: shapeShards, Binary: binary})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, c.Close()) })
 	p := pipeline{B: b, cluster: c}

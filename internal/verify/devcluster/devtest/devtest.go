@@ -16,6 +16,12 @@ import (
 
 // Main is a TestMain that first builds the waybill program, and sets binary to its path.
 func Main(m *testing.M, binary *string) {
+	Overlap()
+	flag.StringVar(binary, "program", "", "a build of waybill to run, in place of a fresh one")
+	if flag.Parse(); *binary != "" {
+		m.Run()
+		return
+	}
 	dir, err := os.MkdirTemp("", "waybill-test")
 	if err != nil {
 		log.Panic(err)
@@ -24,7 +30,6 @@ func Main(m *testing.M, binary *string) {
 	if *binary, err = Build(context.Background(), dir); err != nil {
 		log.Panic(err)
 	}
-	Overlap()
 	m.Run()
 }
 
