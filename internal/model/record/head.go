@@ -48,16 +48,22 @@ func readField(r *codec.Reader) field {
 	return f
 }
 
-// skimField returns the first field's name and size. It is several times
-// faster than readField, as it relies on a name's length taking one byte.
+// skimField returns the first field's name and size. It is several times faster than readField, as
+// it relies on a name's length taking one byte. It takes bytes that make no sense for one nameless field.
 func skimField(fields []byte) (name []byte, size int) {
 	const _ = uint8(0x7f - api.MaxFieldSize)
+	if len(fields) < 2 || 2+int(fields[1]) > len(fields) {
+		return nil, len(fields)
+	}
 	value := 2 + int(fields[1])
 	number, width := binary.Uvarint(fields[value:])
-	if size = value + width; kind(fields[0]) == state {
-		size += int(number)
+	if kind(fields[0]) != state {
+		number = 0
 	}
-	return fields[2:value], size
+	if width <= 0 || number > uint64(len(fields)-value-width) {
+		return nil, len(fields)
+	}
+	return fields[2:value], value + width + int(number)
 }
 
 // decodeField returns the named field of a head, which is empty for a key never written.

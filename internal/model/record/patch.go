@@ -1,10 +1,6 @@
 package record
 
-import (
-	"slices"
-
-	"github.com/parcelwise/waybill/internal/base/codec"
-)
+import "slices"
 
 // A patch is the part of a head that writes have changed. It is encoded like a head, with
 // patchMark before its fields. Its deadline is the whole head's, so Marked and ExpiresAt read both.
@@ -35,12 +31,11 @@ func Apply(head, change []byte) []byte {
 	}
 	head = splice(head, 0, expirySpan(head), change[:expirySpan(change)])
 	for changed := fieldsOf(change); len(changed) > 0; {
-		r := codec.NewReader(changed)
-		name := readField(&r).name
+		name, newSize := skimField(changed)
 		old, size := findField(fieldsOf(head), name)
 		at := len(head) - len(old)
-		head = splice(head, at, at+size, changed[:len(changed)-r.Len()])
-		changed = changed[len(changed)-r.Len():]
+		head = splice(head, at, at+size, changed[:newSize])
+		changed = changed[newSize:]
 	}
 	return head
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	fields "github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -133,10 +134,7 @@ func pick[T any](w *writer, list []T) T { return list[w.random.IntN(len(list))] 
 func lengths(model state.Reader, shard uint32, key string) []uint64 {
 	lengths := make([]uint64, len(testFields))
 	head, _ := model.Head(shard, key)
-	if fields.Marked(head) {
-		head = head[len(fields.AppendExpiry(nil, 0, 1)):]
-	}
-	_, _ = fmt.Sscan(string(head), &lengths[0], &lengths[1], &lengths[2])
+	_, _ = fmt.Sscan(fields.Read(head).States["lengths"], &lengths[0], &lengths[1], &lengths[2])
 	return lengths
 }
 
@@ -181,11 +179,25 @@ func (w *writer) next(model state.Reader, shard uint32) *entry.Write {
 		text := bytes.Repeat(fmt.Appendf(nil, "%d.", w.random.Uint32()), pick(w, []int{0, 1, 1, 5}))
 		write.Events = append(write.Events, entry.Event{Field: []byte(testFields[field]), Position: lengths[field], Text: text})
 	}
-	write.Key, write.Head = []byte(key), fmt.Appendln(nil, lengths[0], lengths[1], lengths[2], w.now)
-	if w.expiring {
-		head, _ := model.Head(shard, key)
-		was := fields.ExpiresAt(head)
-		write.Head = append(fields.AppendExpiry(nil, was, pick(w, []uint64{was, was, 0, 50, w.now})), write.Head...)
-	}
+	write.Key, write.Head = []byte(key), w.nextHead(model, shard, key, fmt.Sprintln(lengths[0], lengths[1], lengths[2]))
 	return write
+}
+
+// nextHead returns a whole head or a patch. Either changes one of several counters too, so that old patches matter.
+func (w *writer) nextHead(model state.Reader, shard uint32, key, lengths string) []byte {
+	head, _ := model.Head(shard, key)
+	ops := []*api.Op{
+		{Op: &api.Op_Move{Move: &api.Move{Field: "lengths", From: fields.Read(head).States["lengths"], To: lengths}}},
+		{Op: &api.Op_Add{Add: &api.Add{Field: fmt.Sprint(w.random.IntN(6)), Amount: int64(w.now)}}},
+	}
+	// A deadline is a time to live after the time that the evaluator is given.
+	deadline := pick(w, []uint64{0, 50, w.now})
+	if w.expiring && w.random.IntN(5) >= 2 {
+		ops = append(ops, &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: uint32(min(deadline, 1))}}})
+	}
+	effect, _ := new(fields.Evaluator).Evaluate(head, ops, deadline-1e6)
+	if len(head) > 0 && w.random.IntN(8) > 0 {
+		return effect.Patch
+	}
+	return fields.Under(effect.Patch, head)
 }

@@ -17,7 +17,7 @@ func (s *Store) Latest(shard uint32, limit int) (_ []state.Head, err error) {
 		return nil, err
 	}
 	defer r.finish(&err)
-	l := latest{left: limit, seen: make(map[string]bool)}
+	l := latest{left: limit, seen: make(map[string]int)}
 	for _, b := range r.backlogs {
 		l.addBacklog(b)
 	}
@@ -33,28 +33,27 @@ func (s *Store) Latest(shard uint32, limit int) (_ []state.Head, err error) {
 			return nil, err
 		}
 	}
-	return l.heads, nil
+	// The limit may have come between a patch and its head.
+	return slices.DeleteFunc(l.heads, func(h state.Head) bool { return fields.IsPatch(h.Value) }), nil
 }
 
-// latest collects the first head that it is given of each record.
+// latest collects the first head that it is given of each record, under the patches that came before it.
 type latest struct {
 	heads []state.Head
-	seen  map[string]bool
+	// seen has their places in heads.
+	seen  map[string]int
 	// left is how many more bytes of keys and heads may be looked at.
 	left int
 }
 
 func (l *latest) add(key, value []byte) {
 	l.left -= len(key) + len(value)
-	if l.seen[string(key)] {
+	if i, seen := l.seen[string(key)]; seen {
+		l.heads[i].Value = fields.Under(l.heads[i].Value, value)
 		return
 	}
-	name := string(key)
-	l.seen[name] = true
-	// A large record is left to be read alone, when it is needed.
-	if !fields.IsPatch(value) {
-		l.heads = append(l.heads, state.Head{Key: name, Value: bytes.Clone(value)})
-	}
+	h := state.Head{Key: string(key), Value: bytes.Clone(value)}
+	l.seen[h.Key], l.heads = len(l.heads), append(l.heads, h)
 }
 
 func (l *latest) addBacklog(b backlog) {
