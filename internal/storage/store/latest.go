@@ -41,7 +41,7 @@ func (s *Store) Latest(shard uint32, limit int) (_ []state.Head, err error) {
 type latest struct {
 	heads []state.Head
 	// seen has their places in heads.
-	seen  map[string]int
+	seen map[string]int
 	// left is how many more bytes of keys and heads may be looked at.
 	left int
 }

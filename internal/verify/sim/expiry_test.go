@@ -38,3 +38,22 @@ func TestOneClockExpiresNothingEarly(t *testing.T) {
 		s.Zero(s.count(follower))
 	})
 }
+
+// A page is read from the store after the owner has counted the events. Meanwhile the record expires and starts anew.
+func TestPageOfARecordThatStartsAnew(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		s.apply(owner)
+		wr := s.stamped(owner)
+		wr.request.Ops = append(wr.request.Ops, expireOp(1))
+		s.Equal(api.Outcome_APPLIED, s.ask(owner, wr.copy(), wr).Outcome)
+
+		owner.workDelay = 2 * time.Second
+		history := &api.HistoryRequest{Key: s.keys[0], Field: historyField, Limit: 1}
+		page := s.submit(owner, &api.Request{Request: &api.Request_History{History: history}}, nil, nil)
+		s.runFor(1200 * time.Millisecond)
+		owner.workDelay = 0
+		s.apply(owner)
+		s.Len(s.response(page).GetHistory().GetEvents(), 1)
+	})
+}

@@ -33,7 +33,7 @@ var plantedBugs = []plantedBug{
 		old:  "o.eraseIfExpired(write.Key, head)", new: "",
 	},
 	{
-		name: "expiry-races-a-page", breaks: StrongReads, expiring: true,
+		name: "expiry-races-a-page", breaks: StrongReads, script: "TestPageOfARecordThatStartsAnew",
 		file: "engine/owner/expiry.go",
 		old:  "return p.erasures != before", new: "return p.erasures < before",
 	},
