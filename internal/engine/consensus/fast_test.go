@@ -96,11 +96,10 @@ func TestNewLeaderDoesNotCountEntriesOfEarlierTerms(t *testing.T) {
 
 func TestAppendMustNameTheLastEntrysTerm(t *testing.T) {
 	r, old, next, other := calmRig(t)
-	old.write(1, 1, old)
 	next.campaign(other)
 	r.settle(next, other)
 	next.raft.Heartbeat(old.id)
-	r.deliver(r.flying[0])
+	r.deliver(r.flying[0]) // The old leader adds an entry as it falls back, and then steps down.
 	old.tryFastPath()
 	require.True(t, old.raft.OnFastPath())
 
