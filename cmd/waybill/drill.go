@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,8 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/load/tune"
 )
 
+const inconclusiveStatus = 3
+
 func newDrillCommand() *cobra.Command {
 	config := drill.Defaults()
 	var loadCPUs string
@@ -21,7 +24,9 @@ func newDrillCommand() *cobra.Command {
 		Short: "Run a cluster under load and faults, and audit it",
 		Long: "Drill starts a cluster on this machine, plays the standard load, makes one fault after\n" +
 			"another, and audits all that the clients saw. On a broken promise, or a node that dies or\n" +
-			"does not recover, it exits non-zero and keeps its directory.\n\n" + drill.Help(),
+			"does not recover, it exits with 1 and keeps its directory.\n\n" +
+			"Answers are always judged. Waits are judged only if a calm spell before the faults showed\n" +
+			"room. If it did not, and nothing else failed, the drill is inconclusive and exits with 3.\n\n" + drill.Help(),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
@@ -88,7 +93,11 @@ func runDrill(cmd *cobra.Command, config drill.Config) (err error) {
 		if os.Remove(config.Dir) == nil { // It was empty: nothing ran.
 			return err
 		}
-		return fmt.Errorf("%w\nThe logs, the data and the trace are kept in %s", err, config.Dir)
+		kept := fmt.Errorf("%w\nThe logs, the data and the trace are kept in %s", err, config.Dir)
+		if errors.Is(err, drill.ErrInconclusive) {
+			return &exitError{inconclusiveStatus, kept}
+		}
+		return kept
 	}
 	if temporary {
 		fmt.Fprintln(config.Out, "\nPassed. Give --dir to keep the trace and the chart.")

@@ -58,6 +58,8 @@ type Verdict struct {
 	AcrossFaults int64     `json:"across_faults"`
 	Violations   int64     `json:"violations"`
 	Examples     []Example `json:"examples,omitempty"`
+	// NotJudged is set by a caller who knows that the promise's conditions did not hold.
+	NotJudged bool `json:"not_judged,omitempty"`
 }
 
 // Example is one violation, with the lines of the trace that show it.
@@ -66,9 +68,11 @@ type Example struct {
 	Evidence []string `json:"evidence"`
 }
 
-// Status is "BROKEN", "kept" or "not exercised".
+// Status is "BROKEN", "kept", "not exercised" or "not judged".
 func (v *Verdict) Status() string {
 	switch {
+	case v.NotJudged:
+		return "not judged"
 	case v.Violations > 0:
 		return "BROKEN"
 	case v.Cases > 0:

@@ -46,7 +46,7 @@ func newReport(t *tally, timeline *Timeline, faults []trace.Fault) *Report {
 func (r *Report) Broken() []string {
 	var names []string
 	for _, v := range r.Verdicts {
-		if v.Violations > 0 {
+		if v.Violations > 0 && !v.NotJudged {
 			names = append(names, v.Promise)
 		}
 	}

@@ -33,6 +33,7 @@ type drill struct {
 	scenario scenario
 	trace    *trace.Writer
 	prober   *prober
+	room     room
 	// zero is when the load's warm-up ended.
 	zero time.Time
 	// strikes are the faults made so far.
@@ -46,6 +47,7 @@ type drill struct {
 
 // Run makes one drill and prints its report. It returns an error if a promise
 // was broken, a node died or failed to recover, or a scenario missed its target.
+// Otherwise it returns ErrInconclusive if there was no room: see room.go.
 func Run(ctx context.Context, config Config) error {
 	if err := config.check(); err != nil {
 		return err
@@ -72,6 +74,9 @@ func (d *drill) traceDir() string { return filepath.Join(d.Dir, "trace") }
 func (d *drill) perform(ctx context.Context, kinds []*kind) (result *load.Result, err error) {
 	defer func() { err = errors.Join(err, d.fleet.close()) }()
 	if err := d.fleet.start(ctx); err != nil {
+		return nil, err
+	}
+	if err := d.lookForRoom(ctx); err != nil {
 		return nil, err
 	}
 	header := trace.Header{Shards: d.Shards, Window: d.Window, KeepOutcomes: keepOutcomes}
@@ -104,14 +109,19 @@ func (d *drill) perform(ctx context.Context, kinds []*kind) (result *load.Result
 	return result, errors.Join(err, d.prober.finish(ctx))
 }
 
-func (d *drill) loadConfig(kinds []*kind) load.Config {
-	config := load.Standard(d.Rate, d.Duration.Round(time.Second))
+func (d *drill) standardLoad(rate float64, duration time.Duration) load.Config {
+	config := load.Standard(rate, duration)
 	config.Seed, config.Addrs, config.TraceDir = d.Seed, d.addresses(), d.traceDir()
 	config.TLS, config.Token = d.cluster.TLS(), d.token
 	config.Members = d.addresses // The founders may all be gone by the final reads.
 	config.Hubs = max(1, d.Clients*config.Hubs/(config.Hubs+config.Scanners))
 	config.Scanners = d.Clients - config.Hubs
 	config.Nodes = d.usageSources()
+	return config
+}
+
+func (d *drill) loadConfig(kinds []*kind) load.Config {
+	config := d.standardLoad(d.Rate, d.Duration.Round(time.Second))
 	if len(d.scenario.script) > 0 {
 		config.Duration = scriptLimit(kinds)
 	}
@@ -146,6 +156,8 @@ func (d *drill) judge(ctx context.Context, result *load.Result) error {
 	}
 	var text strings.Builder
 	out := io.MultiWriter(d.Out, &text)
+	report.Verdicts[audit.BoundedWait].NotJudged = d.room.lacking
+	fmt.Fprintln(out, d.room.story)
 	report.Print(out)
 	var failures []string
 	if broken := report.Broken(); len(broken) > 0 {
@@ -171,6 +183,9 @@ func (d *drill) judge(ctx context.Context, result *load.Result) error {
 		os.WriteFile(filepath.Join(d.Dir, "waits.svg"), report.Chart(), 0o644))
 	if len(failures) > 0 {
 		return errors.Join(errors.New(strings.Join(failures, "; ")), err)
+	}
+	if err == nil && d.room.lacking {
+		return ErrInconclusive
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package drill_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +14,7 @@ import (
 )
 
 // TestShortDrill runs the real program, since a drill starts itself again in
-// namespaces. It asserts nothing about speed but the promised 10 s.
+// namespaces. It asserts nothing about speed but the promised 10 s, and that only where there is room.
 func TestShortDrill(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the drills take a minute")
@@ -33,6 +34,11 @@ func requireClean(t *testing.T, program string, flags ...string) {
 	args := []string{"drill", "--dir", dir, "--seed", "1", "--window", "5s", "--shards", "16", "--rate", "500", "--clients", "50"}
 	output, err := exec.CommandContext(t.Context(), program, append(args, flags...)...).CombinedOutput()
 	t.Logf("%s", output)
+	exit, _ := errors.AsType[*exec.ExitError](err)
+	inconclusive := exit != nil && exit.ExitCode() == 3
+	if inconclusive {
+		err = nil
+	}
 	if err != nil {
 		logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 		for _, path := range logs {
@@ -46,8 +52,13 @@ func requireClean(t *testing.T, program string, flags ...string) {
 	report, err := audit.Run(t.Context(), []string{dir}, audit.Options{})
 	require.NoError(t, err)
 	require.NotEmpty(t, report.Impacts)
-	for _, v := range report.Verdicts {
-		require.Equal(t, "kept", v.Status(), v.Promise)
+	for promise, v := range report.Verdicts {
+		if !inconclusive || audit.Promise(promise) != audit.BoundedWait {
+			require.Equal(t, "kept", v.Status(), v.Promise)
+		}
 	}
 	require.Positive(t, report.Verdicts[audit.Saved].AcrossFaults)
+	if inconclusive {
+		t.Skip("inconclusive: every answer was right, but this machine had no room, so waits were not judged")
+	}
 }

@@ -77,7 +77,7 @@ func (s *strike) retryPayments(what string, payments []paid, right func(original
 			count++
 		}
 	}
-	s.figures = append(s.figures, figure{what, fmt.Sprint(count), fmt.Sprint(len(payments)), count == len(payments)})
+	s.figures = append(s.figures, figure{what, fmt.Sprint(count), fmt.Sprint(len(payments)), count == len(payments), false})
 }
 
 func sameResults(original, again *api.Answer) bool {

@@ -33,6 +33,8 @@ type scenario struct {
 type figure struct {
 	what, got, target string
 	met               bool
+	// needsRoom means that a slow machine alone could miss the target.
+	needsRoom bool
 }
 
 // outcome is a finished drill.
@@ -105,13 +107,15 @@ func (d *drill) printFigures(ctx context.Context, out io.Writer, result *load.Re
 	}
 	made, planned := len(d.strikes), len(d.scenario.script)
 	if planned > 0 {
-		figures = append(figures, figure{"faults made", fmt.Sprint(made), fmt.Sprint(planned), made == planned})
+		figures = append(figures, figure{"faults made", fmt.Sprint(made), fmt.Sprint(planned), made == planned, true})
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "\nSCENARIO %s\tMEASURED\tTARGET\t\n", d.Scenario)
 	for _, f := range figures {
 		verdict := "met"
-		if !f.met {
+		if f.needsRoom && d.room.lacking {
+			verdict = "not judged"
+		} else if !f.met {
 			verdict = "MISSED"
 			missed++
 		} else if f.target == "" {
@@ -124,7 +128,7 @@ func (d *drill) printFigures(ctx context.Context, out io.Writer, result *load.Re
 }
 
 func atMost(what string, got, limit time.Duration) figure {
-	return figure{what, audit.Brief(got), "<= " + audit.Brief(limit), got <= limit}
+	return figure{what, audit.Brief(got), "<= " + audit.Brief(limit), got <= limit, true}
 }
 
 func longestWait(what string, limit time.Duration, waits ...audit.Waits) figure {
@@ -158,7 +162,7 @@ func (o *outcome) catalogFigures() (figures []figure) {
 	for _, s := range o.strikes {
 		before := o.report.Timeline.Between(s.fault.Start, s.turn.Add(-afterKill))
 		figures = append(figures,
-			figure{"catalog down: writes answered", fmt.Sprint(before.Answered), "> 0", before.Answered > 0},
+			figure{"catalog down: writes answered", fmt.Sprint(before.Answered), "> 0", before.Answered > 0, false},
 			longestWait("catalog down", afterKill, before),
 			longestWait("catalog down, and a node killed", afterKill, o.report.Timeline.Between(s.turn, s.fault.End)))
 	}
@@ -170,7 +174,7 @@ func (o *outcome) diskFigures() (figures []figure) {
 		figures = append(figures, atMost(s.fault.Kind+": ready again after", s.recovery, readyLimit))
 	}
 	saved := o.report.Verdicts[audit.Saved]
-	return append(figures, figure{"acknowledged writes lost", fmt.Sprintf("%d of %d", saved.Violations, saved.Cases), "0", saved.Violations == 0})
+	return append(figures, figure{"acknowledged writes lost", fmt.Sprintf("%d of %d", saved.Violations, saved.Cases), "0", saved.Violations == 0, false})
 }
 
 func (o *outcome) stormFigures() []figure {
@@ -198,13 +202,13 @@ func (o *outcome) stormFigures() []figure {
 	others := elsewhere.Between(f.Start, hot.succeeded.Add(time.Second))
 	return []figure{
 		{"hot shard: attempts a stranded write", fmt.Sprintf("%.2f over %d writes, and %d at most", stranded.Attempts, stranded.Writes, stranded.MostAttempts),
-			"<= 2", stranded.Attempts <= 2 && stranded.Writes > 0},
-		{"hot shard: longest wait", audit.Brief(onHot.Between(f.Start, f.End).Longest), "", true},
+			"<= 2", stranded.Attempts <= 2 && stranded.Writes > 0, true},
+		{"hot shard: longest wait", audit.Brief(onHot.Between(f.Start, f.End).Longest), "", true, false},
 		atMost("shards owned elsewhere: p99 during the failover", others.P99, 100*time.Millisecond),
 		atMost("latency normal after the new owner starts", max(
 			onHot.Recovery(hot.succeeded, f.End, o.report.Normal),
 			o.report.Timeline.Recovery(hot.succeeded, f.End, o.report.Normal)), 3*time.Second),
-		{"forwards a request", "not visible to clients", "", true},
+		{"forwards a request", "not visible to clients", "", true, false},
 	}
 }
 
@@ -214,7 +218,7 @@ func (o *outcome) calmFigures() []figure {
 
 func (o *outcome) overloadFigures() []figure {
 	goodput, best := o.result.WritesPerSecond, 2*o.Rate
-	figures := []figure{{"goodput", fmt.Sprintf("%.0f writes/s, %.0f%% of twice --rate", goodput, 100*goodput/best), ">= 80%", goodput >= 0.8*best}}
+	figures := []figure{{"goodput", fmt.Sprintf("%.0f writes/s, %.0f%% of twice --rate", goodput, 100*goodput/best), ">= 80%", goodput >= 0.8*best, true}}
 	for _, n := range o.result.Nodes {
 		figures = append(figures, memoryFigure(n))
 	}
@@ -232,7 +236,7 @@ func memoryFigure(n usage.Report) figure {
 		}
 	}
 	got := fmt.Sprintf("%d MiB by three quarters, %d MiB by the end", early>>20, late>>20)
-	return figure{n.Name + ": peak memory", got, "grows <= 10%", early > 0 && late <= early*11/10}
+	return figure{n.Name + ": peak memory", got, "grows <= 10%", early > 0 && late <= early*11/10, false}
 }
 
 // watchOwners counts the shards whose term rose. Any change of owner raises it.
@@ -240,7 +244,7 @@ func watchOwners(ctx context.Context, d *drill, end time.Time) {
 	before, errBefore := d.terms(ctx)
 	_ = sleep.For(ctx, time.Until(end))
 	after, errAfter := d.terms(ctx)
-	f := figure{what: "shards that changed owner or term", target: "0"}
+	f := figure{what: "shards that changed owner or term", target: "0", needsRoom: true}
 	if errBefore != nil || errAfter != nil {
 		f.got = fmt.Sprintf("unknown: %v, %v", errBefore, errAfter)
 	} else {

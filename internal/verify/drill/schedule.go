@@ -74,7 +74,7 @@ func (d *drill) playScript(ctx context.Context, kinds []*kind, end time.Time) {
 	_ = sleep.For(ctx, time.Until(d.zero))
 	for _, k := range kinds {
 		if time.Until(end) < k.takes+2*scriptCalm {
-			d.find("recoveries took so long that the load ended before %s", k.name)
+			d.findLate("recoveries took so long that the load ended before %s", k.name)
 			return
 		}
 		if sleep.For(ctx, scriptCalm) != nil || !d.strike(ctx, k) {
@@ -94,8 +94,9 @@ func (d *drill) strike(ctx context.Context, k *kind) bool {
 		s.begin()
 	}
 	s.end()
+	find := d.find
 	if err = errors.Join(err, d.mend()); err == nil {
-		err = d.cluster.WaitReady(ctx)
+		find, err = d.findLate, d.cluster.WaitReady(ctx) // A node that dies meanwhile is a finding of its own.
 	}
 	s.recovery = audit.Forever
 	if err == nil {
@@ -105,7 +106,7 @@ func (d *drill) strike(ctx context.Context, k *kind) bool {
 	d.trace.Fault(s.fault)
 	d.say("%7s %s", "", s.fault.Detail)
 	if err != nil && ctx.Err() == nil {
-		d.find("after %s %s at %.1fs: %v", k.name, strings.Join(s.fault.Nodes, ","), s.fault.Start.Sub(d.zero).Seconds(), err)
+		find("after %s %s at %.1fs: %v", k.name, strings.Join(s.fault.Nodes, ","), s.fault.Start.Sub(d.zero).Seconds(), err)
 	}
 	return err == nil
 }

@@ -175,6 +175,6 @@ func (s *strike) countBites(baits []*bait) {
 		what := []string{"writes applied", "reads answered"}[i]
 		got := fmt.Sprintf("%d of %d queued (%d got some answer)", c.wrong, c.queued, c.answered)
 		s.note("%s from old state: %s", what, got)
-		s.figures = append(s.figures, figure{s.fault.Kind + ": " + what + " from old state", got, "0", c.wrong == 0 && c.queued > 0})
+		s.figures = append(s.figures, figure{s.fault.Kind + ": " + what + " from old state", got, "0", c.wrong == 0 && c.queued > 0, false})
 	}
 }
