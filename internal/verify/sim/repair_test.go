@@ -14,6 +14,8 @@ func (s script) refillSlowly(writesBefore, writesMeanwhile int) uint64 {
 	for range writesBefore {
 		s.apply(owner)
 	}
+	s.rest()
+	before := owner.process.core.Stats().SnapshotsSent
 	s.wipe(follower)
 	follower.start()
 	s.until("a snapshot is on its way", func() bool { return owner.process.core.Stats().SnapshotsWaiting > 0 })
@@ -23,11 +25,12 @@ func (s script) refillSlowly(writesBefore, writesMeanwhile int) uint64 {
 		s.runFor(100 * time.Millisecond)
 	}
 	follower.workDelay = 0
-	s.until("the follower has a vote again", func() bool {
-		member, _ := s.ledgers[0].group().On(follower.id, follower.disk.id)
-		return member.Votes()
+	last := s.ledgers[0].last.index
+	s.until("the follower has all the writes, and the owner knows", func() bool {
+		replica := follower.process.core.Replica(0)
+		return replica != nil && replica.Summary().Applied.Index >= last && owner.process.core.Stats().SnapshotsWaiting == 0
 	})
-	return owner.process.core.Stats().SnapshotsSent
+	return owner.process.core.Stats().SnapshotsSent - before
 }
 
 func keepingNoLog() shape {
