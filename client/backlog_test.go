@@ -19,7 +19,7 @@ func TestAScannerDoesNotSettleInAZoneThatIsCutOff(t *testing.T) {
 		})
 		c := f.dial(Config{})
 		f.refuse(api.Cause_NO_OWNER, func(n *fakeNode, _ *api.WriteRequest) bool { return n.id%3 == 2 })
-		f.setHealth(isolated)
+		f.setHealth(ownerless)
 		w := issue(t.Context(), c, key, "a")
 		time.Sleep(slowFor)
 		f.setHealth(healthy)
@@ -41,7 +41,7 @@ func TestNodesThatAreAllCutOffAreSparedHandshakes(t *testing.T) {
 func TestANodeWithABacklogIsPingedSeldom(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Config{})
-		f.setHealth(isolated)
+		f.setHealth(ownerless)
 		fill(t, c)
 		time.Sleep(10 * time.Second)
 		require.LessOrEqual(t, f.count(pings), 25, "it would be 50 at the usual pace")
@@ -52,7 +52,7 @@ func TestANodeThatDiesWithABacklogIsStillLeft(t *testing.T) {
 	for at := time.Second; at < 9*time.Second; at += 370 * time.Millisecond {
 		onFake(t, func(t *testing.T, f *fakeCluster) {
 			c := f.dial(Config{})
-			f.setHealth(isolated)
+			f.setHealth(ownerless)
 			w := issue(t.Context(), c, key, "a")
 			time.Sleep(at)
 			f.with(func() {

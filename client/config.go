@@ -14,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/session"
 )
 
 // Config says how to reach a cluster. Only Name and Addrs are required.
@@ -64,7 +65,7 @@ type Config struct {
 }
 
 // maxNameSize leaves room in an identity for the slash and the suffix.
-const maxNameSize = api.MaxClientSize - 1 - suffixSize
+const maxNameSize = api.MaxClientSize - 1 - session.SuffixSize
 
 // Check returns the error that Dial would give for c, without touching the network.
 func (c Config) Check() error {

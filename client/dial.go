@@ -1,134 +1,157 @@
 package client
 
 import (
+	"bufio"
+	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/session"
 )
 
 const (
-	// dialStagger is how long one dial gets before another node is dialled as well.
-	dialStagger = 250 * time.Millisecond
-	// eagerDials is how many dials in a row a search makes before it backs off.
-	eagerDials  = 3
-	firstRedial = 50 * time.Millisecond
-	// settleTime is how long a node then gets to finish a handshake, and again to start serving.
-	settleTime = 3 * time.Second
+	// dialTimeout is what a machine gets to accept a connection, and its node again to answer.
+	dialTimeout = 5 * time.Second
+	// maxHandshakeSize bounds what is read of the answer to the upgrade.
+	maxHandshakeSize = 16 << 10
 )
 
-// search dials one more node, if it is time to. A node that is paused accepts
-// connections and says nothing, so dials overlap.
-func (c *Client) search(avoid *node) {
-	ls := &c.links
-	if ls.awaitsTurn {
-		return
-	}
-	at := ls.searchAt
-	if ls.dials > eagerDials {
-		// A node that is slow to shake hands is busy with others' handshakes, as the next one would be.
-		at = max(at, ls.dialledAt+time.Duration(c.handshakes.Load())*settleTime)
-	}
-	if c.now < at {
-		c.wakeAt(at)
-		return
-	}
-	n := c.bestToDial(avoid)
-	if n == nil {
-		c.awaitRedial()
-		return
-	}
-	if ls.holdTo == 0 {
-		ls.holdTo = c.now + 2*dialStagger
-	}
-	turn := c.takeTurn(func() { c.anyLink(avoid) })
-	if turn == nil {
-		return
-	}
-	c.dial(n, turn)
-	ls.dials = min(ls.dials+1, eagerDials+maxDoublings)
-	ls.dialledAt, ls.searchAt = c.now, c.now+dialStagger
-	if ls.dials > eagerDials {
-		ls.searchAt = c.now + backoff(dialStagger/2, ls.dials-eagerDials)/2
-	}
-	c.wakeAt(ls.searchAt)
+// dialTCP leaves TCP's keep-alives off: they would wake an idle device, and the
+// library finds dead connections by itself.
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
 }
 
-// awaitRedial wakes the client when another node may be dialled.
-func (c *Client) awaitRedial() {
-	dialling := false
-	for _, n := range c.cluster.nodes {
-		dialling = dialling || n.dialling
-		if n.dialAt > c.now {
-			c.wakeAt(n.dialAt)
+// Dial implements [session.Host]. The goroutine that dials goes on to read.
+func (d *driver) Dial(dial *session.Dial) (cancel func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	d.goroutines.Go(func() {
+		c, err := d.dialer.connect(ctx, dial.Addr, func() {
+			d.lock()
+			defer d.unlock()
+			d.session.Accepted(dial)
+		})
+		cancel()
+		if err != nil {
+			d.dialFailed(dial, err)
+			return
 		}
-		if n.shunnedTo > c.now {
-			c.wakeAt(n.shunnedTo)
-		}
-	}
-	if !dialling {
-		c.links.holdTo = 0
-	}
-}
-
-// dialOwner only saves a forward, so it gives way to clients that have no connection at all.
-func (c *Client) dialOwner(n *node) {
-	if c.now < c.links.spareTurnAt {
-		return
-	}
-	if turn := spareTurn(); turn != nil {
-		c.dial(n, turn)
-	} else {
-		c.links.spareTurnAt = c.now + jitter(longestTurn)
-	}
-}
-
-func (c *Client) dial(n *node, turn *turn) {
-	n.dialling = true
-	c.goroutines.Go(func() {
-		link, err := c.connect(n)
-		turn.end()
-		if c.dialled(n, link, err) {
-			c.read(link)
+		c.driver = d
+		c.link = d.session.Dialled(d.lock(), dial, c, c.roundTrip)
+		d.unlock()
+		if c.link != nil {
+			c.read()
 		}
 	})
+	return cancel
 }
 
-// dialled takes the result of a dial, and reports whether the connection is wanted.
-func (c *Client) dialled(n *node, link *link, err error) bool {
-	c.lock()
-	defer c.unlock()
-	ls := &c.links
-	n.dialling = false
-	defer c.sendAll()
+func (d *driver) dialFailed(dial *session.Dial, err error) {
+	now := d.lock()
+	defer d.unlock()
+	if refusal, ok := errors.AsType[*RefusedError](err); ok && !d.session.Connected() {
+		d.refuseAll(refusal)
+	}
+	d.session.DialFailed(now, dial, err)
+}
+
+// dialer opens streams, and holds the client's current token.
+type dialer struct {
+	config *Config
+	// mu is held through a renewal, so that dials which are refused together renew once.
+	mu    sync.Mutex
+	token string
+}
+
+func (d *dialer) openSocket(ctx context.Context, addr string) (socket net.Conn, took time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	began := time.Now()
+	socket, err = d.config.Dialer(ctx, addr)
+	return socket, time.Since(began), err
+}
+
+// connectWith opens a stream to addr. It returns a *RefusedError if the node refuses the token.
+func (d *dialer) connectWith(ctx context.Context, addr, token string, accepted func()) (*conn, error) {
+	socket, roundTrip, err := d.openSocket(ctx, addr)
 	if err != nil {
-		c.nodeFailed(n, err)
-		if ls.dials <= eagerDials {
-			ls.searchAt = c.now
+		return nil, err
+	}
+	accepted()
+	// TLS and the upgrade take a round trip each, and on a bad network that is seconds.
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+2*roundTrip)
+	defer cancel()
+	c := &conn{addr: addr, socket: socket, stream: socket}
+	if config := d.config.TLS; config != nil {
+		if config.ServerName == "" {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(addr)
 		}
-		if refusal, ok := errors.AsType[*RefusedError](err); ok && len(ls.open) == 0 {
-			c.refuseAll(refusal)
-		}
-		return false
+		c.stream = tls.Client(socket, config)
 	}
-	ls.searchAt, ls.holdTo = 0, 0
-	if c.closed || n.gone() || !c.config.Direct && ls.home != nil && c.suits(ls.home.node, nil) {
-		link.Break()
-		return false
+
+	unwatch := context.AfterFunc(ctx, c.Close)
+	began := time.Now()
+	err = c.upgrade(token)
+	c.roundTrip = time.Since(began)
+	if !unwatch() {
+		err = ctx.Err()
 	}
-	if !c.config.Direct && ls.home != nil {
-		c.closeLink(ls.home)
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("opening a stream to %s: %w", addr, err)
 	}
-	link.openedAt, link.silences = c.now, ls.silences
-	c.checkRoundTrip(link)
-	n.link = link
-	ls.open = append(ls.open, link)
-	if ls.home == nil {
-		ls.home = link
-	}
-	return true
+	return c, nil
 }
 
-func (c *Client) nodeFailed(n *node, err error) {
-	c.links.trouble = err
-	n.dialAt = c.now + backoff(firstRedial, n.failures)
-	n.failures = min(n.failures+1, maxDoublings)
+func (c *conn) upgrade(token string) error {
+	request := "GET " + api.StreamPath + " HTTP/1.1\r\nHost: " + c.addr +
+		"\r\nConnection: Upgrade\r\nUpgrade: " + api.StreamProtocol + "\r\n"
+	if token != "" {
+		request += "Authorization: Bearer " + token + "\r\n"
+	}
+	if _, err := io.WriteString(c.stream, request+"\r\n"); err != nil {
+		return err
+	}
+	reader := bufio.NewReaderSize(io.LimitReader(c.stream, maxHandshakeSize), minReadBuffer)
+	response, err := http.ReadResponse(reader, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusSwitchingProtocols:
+		if got := response.Header.Get("Upgrade"); !strings.EqualFold(got, api.StreamProtocol) {
+			return fmt.Errorf("the node speaks %q, not %s", got, api.StreamProtocol)
+		}
+		if reader.Buffered() > 0 {
+			c.early, _ = reader.Peek(reader.Buffered())
+		}
+		return nil
+	case http.StatusUnauthorized:
+		return refused(api.Refusal(api.Cause_UNAUTHENTICATED, reasonIn(response)))
+	case http.StatusForbidden:
+		return refused(api.Refusal(api.Cause_FORBIDDEN, reasonIn(response)))
+	default:
+		return fmt.Errorf("the node answered: %s", reasonIn(response))
+	}
+}
+
+func reasonIn(response *http.Response) string {
+	body, _ := io.ReadAll(response.Body)
+	var answer api.Answer
+	if protojson.Unmarshal(body, &answer) == nil && answer.Reason != "" {
+		return answer.Reason
+	}
+	return strings.TrimSpace(response.Status + " " + string(body))
 }

@@ -14,6 +14,7 @@
 // The library retries until the context ends. It never gives a write a new id.
 //
 // Every [Dial] takes a new identity, so a restarted program needs no saved
-// state to be safe. One that must also finish its writes after a crash wants package
-// outbox. docs/clients/retries.md has the rules that the library follows.
+// state to be safe. One that has saved writes keeps its order with [Client.RetryAsync],
+// and package outbox does the saving too.
+// docs/clients/retries.md has the rules that the library follows.
 package client

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/session"
 )
 
 // The ways in which a write can fail. An error from a write matches exactly one.
@@ -23,8 +24,11 @@ var (
 
 // Reasons that come wrapped in ErrNotSent or ErrUnknown, as a context's error does.
 var (
-	ErrQueueFull = errors.New("too many requests are waiting")
-	ErrClosed    = errors.New("the client is closed")
+	ErrQueueFull = session.ErrQueueFull
+	ErrClosed    = session.ErrClosed
+	// ErrClockAhead ends the writes that got their ids before cluster time stepped back, and
+	// later ones to their shards, until it has caught up. To go on without their order, Dial again.
+	ErrClockAhead = session.ErrClockAhead
 )
 
 // ErrNotFound answers a read of a key that was never written.

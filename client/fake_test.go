@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -23,9 +24,10 @@ import (
 const (
 	fakeShards = 6
 	fakeWindow = 15 * time.Minute
-	fakeCommit = 5 * time.Millisecond // from a decision to its answer
-	fakeHold   = time.Second          // for a predecessor
-	fakePark   = 4 * time.Second      // for an owner
+	fakeCommit = 5 * time.Millisecond    // from a decision to its answer
+	fakeHold   = time.Second             // for a predecessor
+	fakePark   = 4 * time.Second         // for an owner
+	fakeDetour = 1200 * time.Millisecond // until a node finds that others can reach what it cannot
 
 	// Virtual time starts in 2000, so every client's wall clock is decades off.
 	fakeEpoch = 1_800_000_000_000_000
@@ -34,10 +36,11 @@ const (
 type health int
 
 const (
-	healthy  health = iota
-	killed          // refuses connections
-	paused          // accepts connections and says nothing
-	isolated        // answers pings, but reaches no peer
+	healthy   health = iota
+	killed           // refuses connections
+	paused           // accepts connections and says nothing
+	isolated         // answers pings, but reaches no peer
+	ownerless        // parks every request, as when a majority is away
 )
 
 // fakeCluster decides writes by the owner's table, on one copy of the state.
@@ -47,17 +50,18 @@ type fakeCluster struct {
 	wg    sync.WaitGroup
 	done  chan struct{}
 
-	mu      sync.Mutex
-	slept   time.Duration // passed for the cluster and the device's clock, but not for timers
-	token   string
-	gather  time.Duration // that the nodes ask for
-	nodes   []*fakeNode
-	owners  [fakeShards]int
-	terms   [fakeShards]uint64
-	records map[ID]*api.Answer
-	latest  map[laneKey]uint64
-	events  map[string][]string
-	waiting []*fakeCall
+	mu       sync.Mutex
+	slept    time.Duration // passed for the cluster and the device's clock, but not for timers
+	stepBack time.Duration // of cluster time alone
+	token    string
+	gather   time.Duration // that the nodes ask for
+	nodes    []*fakeNode
+	owners   [fakeShards]int
+	terms    [fakeShards]uint64
+	records  map[ID]*api.Answer
+	latest   map[fakeLane]uint64
+	events   map[string][]string
+	waiting  []*fakeCall
 	// answer, if it returns a response, replaces the node's own.
 	answer func(*fakeNode, *api.Request) *api.Response
 }
@@ -75,6 +79,11 @@ type fakeNode struct {
 	dials, pings, maps, writes, forwards int
 }
 
+type fakeLane struct {
+	client string
+	shard  uint32
+}
+
 type fakeCall struct {
 	node    *fakeNode
 	request *api.Request
@@ -90,7 +99,7 @@ type fakeReply struct {
 func newFakeCluster(t testing.TB) *fakeCluster {
 	f := &fakeCluster{
 		t: t, began: time.Now(), done: make(chan struct{}),
-		records: map[ID]*api.Answer{}, latest: map[laneKey]uint64{}, events: map[string][]string{},
+		records: map[ID]*api.Answer{}, latest: map[fakeLane]uint64{}, events: map[string][]string{},
 	}
 	for range 3 {
 		f.addNode()
@@ -155,7 +164,9 @@ func (f *fakeCluster) handOver(from, to int) {
 
 func (f *fakeCluster) elapsed() time.Duration { return time.Since(f.began) + f.slept }
 
-func (f *fakeCluster) now() uint64 { return fakeEpoch + uint64(f.elapsed().Microseconds()) }
+func (f *fakeCluster) now() uint64 {
+	return fakeEpoch + uint64(f.elapsed().Microseconds()) - uint64(f.stepBack.Microseconds())
+}
 
 // dial returns a client that starts at node 0, unless config says otherwise.
 func (f *fakeCluster) dial(config Config) *Client {
@@ -217,11 +228,15 @@ func (f *fakeCluster) upgrade(n *fakeNode, conn net.Conn, reader *bufio.Reader) 
 	health, token, handshake := n.health, f.token, n.handshake
 	f.mu.Unlock()
 	time.Sleep(handshake)
-	switch {
-	case health == paused:
-		io.Copy(io.Discard, reader)
-		return false
-	case token != "" && r.Header.Get("Authorization") != "Bearer "+token:
+	for health == paused {
+		conn.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+		if _, err := reader.Peek(1); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return false
+		}
+		conn.SetReadDeadline(time.Time{})
+		f.with(func() { health = n.health })
+	}
+	if token != "" && r.Header.Get("Authorization") != "Bearer "+token {
 		io.WriteString(conn, "HTTP/1.1 401 Unauthorized\r\n\r\n"+`{"outcome":"INVALID","reason":"bad token"}`)
 		return false
 	}

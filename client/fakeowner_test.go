@@ -32,7 +32,13 @@ func (f *fakeCluster) take(c *fakeCall) {
 	switch {
 	case r.GetPing() != nil:
 		n.pings++
-		f.reply(c, &api.Response{})
+		pong := &api.Pong{}
+		for _, other := range f.waiting {
+			if other.out == c.out {
+				pong.Open = append(pong.Open, other.request.Tag)
+			}
+		}
+		f.reply(c, &api.Response{Response: &api.Response_Pong{Pong: pong}})
 	case r.GetMap() != nil:
 		n.maps++
 		f.reply(c, &api.Response{Response: &api.Response_Map{Map: f.shardMap(r.GetMap().Owners)}})
@@ -44,6 +50,7 @@ func (f *fakeCluster) take(c *fakeCall) {
 	default:
 		f.waiting = append(f.waiting, c)
 		f.later(fakeHold, func() {})
+		f.later(fakeDetour, func() {})
 		f.later(fakePark, func() {})
 	}
 }
@@ -82,7 +89,12 @@ func (f *fakeCluster) serve(c *fakeCall) bool {
 	switch owner := f.nodes[f.owners[api.ShardOf(r.Key(), fakeShards)]]; {
 	case c.node.health == killed || c.node.health == paused:
 		return true
-	case c.node.health == isolated || c.node.cutFrom == owner || owner.health != healthy:
+	case c.node.health == isolated || c.node.cutFrom == owner:
+		if waited < fakeDetour {
+			return false
+		}
+		response = refusal(api.Cause_NO_OWNER)
+	case c.node.health == ownerless || owner.health != healthy:
 		if waited < fakePark {
 			return false
 		}
@@ -127,7 +139,7 @@ func (f *fakeCluster) decide(r *api.Request) *api.Answer {
 			id.Client, id.Seq = other.Client, other.Seq
 		}
 	}
-	lane := laneKey{id.Client, api.ShardOf(id.Key, fakeShards)}
+	lane := fakeLane{id.Client, api.ShardOf(id.Key, fakeShards)}
 	grace := uint64((fakeWindow / 15).Microseconds())
 	horizon := f.now() - uint64(fakeWindow.Microseconds()) - grace
 	switch {

@@ -58,7 +58,7 @@ func TestABusyConnectionGathersOnlyWhenAsked(t *testing.T) {
 		require.Equal(t, fakeCommit, longest)
 
 		_, longest = writeOpenly(t, f, time.Hour, askedGather/2)
-		require.LessOrEqual(t, longest, fakeCommit+maxGather)
+		require.LessOrEqual(t, longest, fakeCommit+25*time.Millisecond)
 	})
 }
 

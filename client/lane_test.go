@@ -24,11 +24,11 @@ func TestAfterNamesTheUnresolvedWriteToTheSameShard(t *testing.T) {
 	})
 }
 
-func TestWaitingResendsThePredecessorFirst(t *testing.T) {
+func TestALostPredecessorIsResentFirst(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Config{Tap: newTap().lose("a", 1, 0)})
 		a, b := issue(t.Context(), c, key, "a"), issue(t.Context(), c, key, "b")
-		require.Less(t, a.applied(t).took, failoverTime, "it did not wait for its own time-out")
+		require.Less(t, a.applied(t).took, 250*time.Millisecond, "the first pong shows the loss")
 		b.applied(t)
 		require.Equal(t, []string{"a", "b"}, f.history(key))
 	})

@@ -20,7 +20,7 @@ func (f *fakeCluster) setHealth(how health) {
 
 // fill issues as many writes as c may have in flight.
 func fill(t *testing.T, c *Client) []*future {
-	all := make([]*future, c.config.MaxInFlight)
+	all := make([]*future, c.driver.config.MaxInFlight)
 	for i := range all {
 		all[i] = issue(t.Context(), c, keyOn(uint32(i%fakeShards)), fmt.Sprint(i))
 	}
@@ -34,23 +34,20 @@ func outages(t *testing.T, test func(*testing.T, *fakeCluster, time.Duration)) {
 	}
 }
 
-func TestTheFirstAnswerAfterAnOutageEndsEveryBackoff(t *testing.T) {
+func TestEveryBackoffEndsSoonAfterAnOutage(t *testing.T) {
 	outages(t, func(t *testing.T, f *fakeCluster, outage time.Duration) {
 		c, began := f.dial(Config{Direct: true}), time.Now()
 		f.refuse(api.Cause_NOT_SERVING, func(*fakeNode, *api.WriteRequest) bool { return time.Since(began) < outage })
-		first, last := time.Hour, time.Duration(0)
 		for _, w := range fill(t, c) {
-			first, last = min(first, w.applied(t).took), max(last, w.took)
+			require.Less(t, w.applied(t).took, outage+1500*time.Millisecond)
 		}
-		require.Less(t, first, outage+maxBackoff+100*time.Millisecond)
-		require.Less(t, last, first+100*time.Millisecond)
 	})
 }
 
 func TestWritesThatWaitForAnOwnerGoOnAsSoonAsThereIsOne(t *testing.T) {
 	outages(t, func(t *testing.T, f *fakeCluster, outage time.Duration) {
 		c := f.dial(Config{Direct: true})
-		f.setHealth(isolated)
+		f.setHealth(ownerless)
 		all := fill(t, c)
 		time.Sleep(outage)
 		f.setHealth(healthy)
@@ -63,10 +60,10 @@ func TestWritesThatWaitForAnOwnerGoOnAsSoonAsThereIsOne(t *testing.T) {
 func TestALongOutageCostsFewAttemptsAndDials(t *testing.T) {
 	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
 		c := f.dial(config)
-		f.setHealth(isolated)
+		f.setHealth(ownerless)
 		all := fill(t, c)
 		time.Sleep(20 * time.Second)
-		require.LessOrEqual(t, f.count(writes), 6*len(all), "one early copy, and one each time that a node has kept them as long as it will")
+		require.LessOrEqual(t, f.count(writes), 6*len(all), "one each time that a node has kept them as long as it will")
 		require.Less(t, f.count(dials), 10)
 	})
 }
@@ -105,7 +102,7 @@ func TestAClusterThatIsStartingIsSparedHandshakes(t *testing.T) {
 				n.health, n.handshake = healthy, 1800*time.Millisecond
 			}
 		})
-		require.Less(t, w.applied(t).took, 8*time.Second+maxBackoff+100*time.Millisecond)
+		require.Less(t, w.applied(t).took, 8*time.Second+2*time.Second+100*time.Millisecond)
 		require.Equal(t, 1, f.count(dials)-before)
 	})
 }

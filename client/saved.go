@@ -13,12 +13,8 @@ type ID struct {
 	Key    string `json:"key"`
 }
 
-func (id ID) message() *api.WriteID {
-	return &api.WriteID{Client: id.Client, Seq: id.Seq, Key: id.Key}
-}
-
-// Receipt describes a write. Beside an error it has no results, and it has no
-// Seq if the write was never sent.
+// Receipt describes a write. Beside an error it has no results, and its ID has no
+// Client and no Seq if the write was never sent.
 type Receipt struct {
 	ID ID
 	// Results has one entry for each operation.

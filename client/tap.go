@@ -31,3 +31,10 @@ type Link interface {
 	// Break closes the connection, as a failing network would.
 	Break()
 }
+
+// tapped is the Link of a connection.
+type tapped struct{ conn *conn }
+
+func (t tapped) Addr() string        { return t.conn.addr }
+func (t tapped) Send(r *api.Request) { t.conn.sendWithin(r, 0) }
+func (t tapped) Break()              { t.conn.Close() }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/session"
 )
 
 func TestARenewedTokenGoesOnWithTheSameID(t *testing.T) {
@@ -46,10 +47,10 @@ func TestARenewedTokenThatIsRefusedLeavesTheOutcomeUnknown(t *testing.T) {
 }
 
 func TestALapsedTokenSaysNothingAboutAnID(t *testing.T) {
-	for _, kind := range []kind{kindWrite, kindRetry, kindCancel, kindOutcome} {
-		w := newWrite(kind, SavedWrite{ID: ID{Seq: 1}})
-		w.attempts = 1
+	for _, kind := range []session.Kind{session.Write, session.Retry, session.Cancel, session.Outcome} {
+		w := newRequest(kind, SavedWrite{ID: ID{Seq: 1}})
+		w.call.Attempts = 1
 		require.True(t, w.mayHideAWrite(api.Cause_UNAUTHENTICATED))
-		require.Equal(t, kind != kindWrite, w.mayHideAWrite(api.Cause_FORBIDDEN))
+		require.Equal(t, kind != session.Write, w.mayHideAWrite(api.Cause_FORBIDDEN))
 	}
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"errors"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
@@ -17,9 +18,17 @@ type delivery struct {
 }
 
 // deliver returns true once the write's result is on disk, or false if the outbox is closed.
-func (o *Outbox) deliver(c *client.Client, number uint64) bool {
+// It calls stepAside if the write must wait for cluster time to catch up, which can take days.
+func (o *Outbox) deliver(c *client.Client, number uint64, stepAside func()) bool {
 	d := &delivery{file: o.file, client: c, life: o.life, number: number}
-	if !o.persist(d.load) || !o.persist(d.obtainAnswer) || !o.persist(d.saveAnswer) {
+	obtainAnswer := func() error {
+		err := d.obtainAnswer()
+		if errors.Is(err, client.ErrClockAhead) {
+			stepAside()
+		}
+		return err
+	}
+	if !o.persist(d.load) || !o.persist(obtainAnswer) || !o.persist(d.saveAnswer) {
 		return false
 	}
 	o.announceResult()

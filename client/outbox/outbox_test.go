@@ -212,3 +212,29 @@ func TestQueueIsBoundedAndResultsOutliveRestarts(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, outbox.Status{Last: 3, Unsettled: 1, Settled: 1}, status)
 }
+
+func TestAnIDFromTheFutureHoldsUpOnlyItsShard(t *testing.T) {
+	t.Parallel()
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	var steppedBack atomic.Bool
+	config.MaxInFlight = 1
+	config.Client.Tap = tap{
+		request: func(r *api.Request) bool {
+			steppedBack.CompareAndSwap(false, r.GetWrite() != nil)
+			return true
+		},
+		response: func(r *api.Response) bool {
+			if !steppedBack.Load() {
+				r.Now += uint64(time.Hour.Microseconds())
+			}
+			return true
+		},
+	}
+	require.NotEqual(t, api.ShardOf("stuck", 8), api.ShardOf("parcel", 8))
+	box := open(t, config)
+	collect(t, box, "stuck")
+	requireTotal(t, box, collect(t, box, "parcel"), 4000)
+	status, err := box.Status()
+	require.NoError(t, err)
+	require.Equal(t, 1, status.Unsettled)
+}

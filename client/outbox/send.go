@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -32,19 +33,23 @@ func (o *Outbox) send() {
 			lanes.add(api.ShardOf(e.Write.ID.Key, c.Shards()), number)
 		})
 	}
-	delivered := make(chan uint32, o.config.MaxInFlight)
+	// Each shard has one delivery at most, and each delivery one place, so neither channel fills.
+	delivered, freed := make(chan uint32, c.Shards()), make(chan struct{}, o.config.MaxInFlight)
 	for inFlight := 0; o.persist(readQueue); {
 		for ; inFlight < o.config.MaxInFlight && len(lanes.ready) > 0; inFlight++ {
 			shard, number := lanes.take()
 			o.sending.Go(func() {
-				if o.deliver(c, number) {
+				free := sync.OnceFunc(func() { freed <- struct{}{} })
+				if o.deliver(c, number, free) {
 					delivered <- shard
+					free()
 				}
 			})
 		}
 		select {
 		case shard := <-delivered:
 			lanes.advance(shard)
+		case <-freed:
 			inFlight--
 		case <-o.queued:
 		case <-o.life.Done():

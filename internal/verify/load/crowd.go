@@ -163,6 +163,9 @@ func (r *run) dial(ctx context.Context, config client.Config) (*client.Client, e
 	defer cancel()
 	config.Name = r.clientName(config.Name)
 	config.Addrs, config.TLS, config.Token = r.addresses(), r.TLS, r.Token
+	if r.TLS != nil {
+		config.Dialer = r.turns.dial
+	}
 	return client.Dial(ctx, config)
 }
 

@@ -34,6 +34,7 @@ type run struct {
 	crowds   []*crowd
 	retries  *retries
 	doubts   doubts
+	turns    turns
 
 	// zero is the end of the warm-up. Other times are offsets from it.
 	zero time.Time
@@ -50,7 +51,7 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 	if err := config.Check(); err != nil {
 		return nil, err
 	}
-	r := &run{Config: config, findings: &ledger.Findings{}, meter: meter.New(config.Warmup)}
+	r := &run{turns: newTurns(), Config: config, findings: &ledger.Findings{}, meter: meter.New(config.Warmup)}
 	if r.cluster, err = dialControl(ctx, config); err != nil {
 		return nil, err
 	}

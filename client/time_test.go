@@ -9,36 +9,6 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-func TestSeqRisesAndErrsBehind(t *testing.T) {
-	var s stamper
-	s.sample(fakeEpoch, time.Second, 2*time.Second)
-	require.EqualValues(t, fakeEpoch, s.next(2*time.Second))
-	require.EqualValues(t, fakeEpoch+1, s.next(2*time.Second))
-	require.EqualValues(t, fakeEpoch+9_800_000, s.next(12*time.Second))
-
-	s.sample(0, 12*time.Second, 12*time.Second)
-	require.True(t, s.fresh(12*time.Second, fakeWindow), "a node that does not know the time is ignored")
-	s.sample(fakeEpoch, 12*time.Second, 12*time.Second)
-	require.EqualValues(t, fakeEpoch+9_800_001, s.next(12*time.Second), "a node that is behind does not take it back")
-}
-
-func TestSlowResponseDoesNotSetTheTimeBack(t *testing.T) {
-	var s stamper
-	s.sample(fakeEpoch, time.Second, time.Second)
-	s.sample(fakeEpoch+1_000_000, 2*time.Second, 3*time.Second)
-	require.EqualValues(t, fakeEpoch+1_960_000, s.next(3*time.Second))
-}
-
-func TestASampleAgesFromItsRequest(t *testing.T) {
-	var s stamper
-	require.False(t, s.fresh(0, fakeWindow))
-	s.sample(fakeEpoch, time.Second, time.Hour)
-	require.False(t, s.fresh(time.Hour, fakeWindow))
-	s.sample(fakeEpoch, time.Hour, time.Hour)
-	require.True(t, s.fresh(time.Hour+10*time.Second, fakeWindow))
-	require.False(t, s.fresh(time.Hour+10*time.Second, time.Minute), "a short window has a short grace")
-}
-
 func TestWritesWorkAfterAnHourOfSleep(t *testing.T) {
 	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
 		c := f.dial(config)

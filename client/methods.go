@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/session"
 )
 
 // Write applies ops to the record at key, all or none of them, and retries
@@ -12,7 +13,7 @@ import (
 // If the window closes meanwhile, as when the device sleeps, Write looks the
 // outcome up. So it returns ErrExpired only once outcomes are no longer kept.
 func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, error) {
-	return c.awaitReceipt(ctx, newWrite(kindWrite, SavedWrite{ID: ID{Client: c.identity, Key: key}, Ops: ops}))
+	return c.awaitReceipt(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops}))
 }
 
 // WriteAsync is Write without the wait. Writes to a shard apply in the order of
@@ -23,9 +24,7 @@ func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, err
 // more asynchronous calls, but must not block. Callbacks run in any order, and
 // perhaps at once. A context that cannot end, such as context.Background, is cheapest.
 func (c *Client) WriteAsync(ctx context.Context, key string, ops []Op, done func(Receipt, error)) error {
-	w := newWrite(kindWrite, SavedWrite{ID: ID{Client: c.identity, Key: key}, Ops: ops})
-	w.onReceipt = done
-	return c.submit(ctx, w)
+	return c.submitWrite(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops}), done)
 }
 
 // Retry sends a saved write again under its own id, and returns its one true
@@ -35,7 +34,16 @@ func (c *Client) WriteAsync(ctx context.Context, key string, ops []Op, done func
 // write whose predecessor is missing ends in ErrUnknown, with cause WAITING:
 // retry or cancel the one that its After names.
 func (c *Client) Retry(ctx context.Context, write SavedWrite) (Receipt, error) {
-	return c.awaitReceipt(ctx, newWrite(kindRetry, write))
+	return c.awaitReceipt(ctx, newRequest(session.Retry, write))
+}
+
+// RetryAsync is Retry without the wait, under the rules of WriteAsync.
+//
+// A program that restarts keeps its order by giving it each saved write, oldest first,
+// before any new one. A write is not sent while an earlier retry to its shard, of a
+// write that was made under the same Config.Name, has no final answer.
+func (c *Client) RetryAsync(ctx context.Context, write SavedWrite, done func(Receipt, error)) error {
+	return c.submitWrite(ctx, newRequest(session.Retry, write), done)
 }
 
 // Cancel settles a write: it returns the write's result if it has applied, and
@@ -44,81 +52,60 @@ func (c *Client) Retry(ctx context.Context, write SavedWrite) (Receipt, error) {
 // That also shuts out the earlier writes of the same client to the same shard
 // that have not arrived. Cancel first waits for those that are open calls here.
 func (c *Client) Cancel(ctx context.Context, id ID) (Receipt, error) {
-	w := newWrite(kindCancel, SavedWrite{ID: id})
-	w.request.Request = &api.Request_Cancel{Cancel: id.message()}
-	return c.awaitReceipt(ctx, w)
+	return c.awaitReceipt(ctx, newRequest(session.Cancel, SavedWrite{ID: id}))
 }
 
 // Outcome looks up what became of a write, also after the window. It changes
 // nothing. A write that could still apply gives ErrUnknown, with cause STILL_OPEN.
 func (c *Client) Outcome(ctx context.Context, id ID) (Receipt, error) {
-	w := newWrite(kindOutcome, SavedWrite{ID: id})
-	w.request.Request = &api.Request_Outcome{Outcome: id.message()}
-	return c.awaitReceipt(ctx, w)
+	return c.awaitReceipt(ctx, newRequest(session.Outcome, SavedWrite{ID: id}))
 }
 
 // Get reads a record. It reflects every write acknowledged before the call.
 func (c *Client) Get(ctx context.Context, key string) (*api.Record, error) {
-	response, err := c.await(ctx, newGet(key))
-	return response.GetRecord(), err
+	r := newGet(key)
+	err := c.driver.await(ctx, r)
+	return r.response.GetRecord(), err
 }
 
 // GetAsync is Get without the wait, under the rules of WriteAsync.
 func (c *Client) GetAsync(ctx context.Context, key string, done func(*api.Record, error)) error {
-	w := newGet(key)
-	w.onResponse = func(response *api.Response, err error) { done(response.GetRecord(), err) }
-	return c.submit(ctx, w)
+	r := newGet(key)
+	r.done = func(r *request) { done(r.response.GetRecord(), r.err) }
+	return c.driver.submit(ctx, r)
 }
 
 // History reads one page of a history: up to limit events (0 for the default),
 // starting at position from. The page's Next is the next page's from, or 0.
 func (c *Client) History(ctx context.Context, key, field string, from uint64, limit int) (*api.HistoryPage, error) {
-	w := &call{kind: kindRead}
-	w.request.Request = &api.Request_History{History: &api.HistoryRequest{
+	r := new(request)
+	r.call.Request.Request = &api.Request_History{History: &api.HistoryRequest{
 		Key: key, Field: field, From: from, Limit: uint32(min(max(limit, 0), api.MaxPageEvents)),
 	}}
-	response, err := c.await(ctx, w)
-	return response.GetHistory(), err
+	err := c.driver.await(ctx, r)
+	return r.response.GetHistory(), err
 }
 
 // Route asks the owner of key where it lives.
 func (c *Client) Route(ctx context.Context, key string) (*api.Route, error) {
-	w := &call{kind: kindRead}
-	w.request.Request = &api.Request_Route{Route: &api.KeyRequest{Key: key}}
-	response, err := c.await(ctx, w)
-	return response.GetRoute(), err
+	r := new(request)
+	r.call.Request.Request = &api.Request_Route{Route: &api.KeyRequest{Key: key}}
+	err := c.driver.await(ctx, r)
+	return r.response.GetRoute(), err
 }
 
-func newGet(key string) *call {
-	w := &call{kind: kindRead}
-	w.request.Request = &api.Request_Record{Record: &api.KeyRequest{Key: key}}
-	return w
+func newGet(key string) *request {
+	r := new(request)
+	r.call.Request.Request = &api.Request_Record{Record: &api.KeyRequest{Key: key}}
+	return r
 }
 
-func (c *Client) awaitReceipt(ctx context.Context, w *call) (Receipt, error) {
-	var receipt Receipt
-	done := make(chan error, 1)
-	w.onReceipt = func(r Receipt, err error) {
-		receipt = r
-		done <- err
-	}
-	if err := c.submit(ctx, w); err != nil {
-		return Receipt{ID: w.id()}, err
-	}
-	err := <-done
-	return receipt, err
+func (c *Client) awaitReceipt(ctx context.Context, r *request) (Receipt, error) {
+	err := c.driver.await(ctx, r)
+	return r.receipt, err
 }
 
-func (c *Client) await(ctx context.Context, w *call) (*api.Response, error) {
-	var response *api.Response
-	done := make(chan error, 1)
-	w.onResponse = func(r *api.Response, err error) {
-		response = r
-		done <- err
-	}
-	if err := c.submit(ctx, w); err != nil {
-		return nil, err
-	}
-	err := <-done
-	return response, err
+func (c *Client) submitWrite(ctx context.Context, r *request, done func(Receipt, error)) error {
+	r.done = func(r *request) { done(r.receipt, r.err) }
+	return c.driver.submit(ctx, r)
 }

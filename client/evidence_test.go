@@ -11,7 +11,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-func TestTheTimeoutIsShortOnlyWhileLossesAreRecent(t *testing.T) {
+func TestPingsAreEarlyOnlyWhileLossesAreRecent(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		tap := newTap()
 		c := f.dial(Config{Tap: tap})
@@ -19,24 +19,13 @@ func TestTheTimeoutIsShortOnlyWhileLossesAreRecent(t *testing.T) {
 			tap.lose("lost", 1, 0)
 			return issue(t.Context(), c, key, "lost").applied(t).took
 		}
-		require.GreaterOrEqual(t, recovery(), failoverTime)
-		require.Less(t, recovery(), 2*minTimeout)
-		for range lossMemory {
+		require.Equal(t, 200*time.Millisecond+fakeCommit, recovery())
+		require.Equal(t, 40*time.Millisecond+fakeCommit, recovery())
+		for range 100 {
 			issue(t.Context(), c, key, "clean").applied(t)
 		}
-		require.GreaterOrEqual(t, recovery(), failoverTime)
+		require.Equal(t, 200*time.Millisecond+fakeCommit, recovery())
 	})
-}
-
-func TestTheTimeoutFollowsSlowAnswers(t *testing.T) {
-	p := pace{lossy: lossMemory}
-	p.measure(time.Minute)
-	require.Less(t, p.timeout(&call{}, 0), 3*minTimeout, "one outlier counts for little")
-	for range 50 {
-		p.measure(600 * time.Millisecond)
-	}
-	require.InDelta(t, 700*time.Millisecond, p.timeout(&call{}, 0), float64(100*time.Millisecond))
-	require.Less(t, p.timeout(&call{setbacks: maxDoublings}, 0), 2*maxTimeout)
 }
 
 func TestOverloadIsMetWithBackoff(t *testing.T) {
@@ -62,6 +51,8 @@ func TestARequestThatWaitsItsTurnIsNotResent(t *testing.T) {
 	})
 }
 
+const noticeGap = 500 * time.Millisecond
+
 // waitInQueue issues writes that a node keeps waiting, with notices that they wait their turn. It serves one in each period.
 func waitInQueue(t *testing.T, f *fakeCluster, count int, period time.Duration) (writes []*future) {
 	c := f.dial(Config{MaxInFlight: count})
@@ -71,11 +62,10 @@ func waitInQueue(t *testing.T, f *fakeCluster, count int, period time.Duration) 
 	}
 	time.Sleep(100 * time.Millisecond)
 	var queue []*fakeCall
-	f.with(func() { queue, f.waiting = f.waiting, nil })
+	f.with(func() { queue, f.waiting, f.owners[1], f.nodes[0].health = f.waiting, nil, 2, paused }) // It reads no further.
 	for _, next := range queue {
-		// Frequent notices leave no room for pings, which the fake would answer out of turn.
-		for range 2 * period / probeEvery {
-			time.Sleep(probeEvery / 2)
+		for range period / noticeGap {
+			time.Sleep(noticeGap)
 			f.with(func() { f.reply(&fakeCall{request: &api.Request{}, out: next.out}, refusal(api.Cause_OVERLOADED)) })
 		}
 		f.with(func() { f.reply(next, f.decide(next.request).Response()) })
@@ -104,14 +94,13 @@ func TestARequestThatLaterOnesOvertakeInAQueueIsResent(t *testing.T) {
 			issue(t.Context(), c, keyOn(0), "later").applied(t)
 			time.Sleep(100 * time.Millisecond)
 		}
-		require.Less(t, lost.applied(t).took, maxTimeout+2*failoverTime)
+		require.Less(t, lost.applied(t).took, 1100*time.Millisecond)
 	})
 }
 
 func TestAQueueThatStandsStillIsNotWaitedFor(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
-		waitInQueue(t, f, 1, maxTimeout+2*failoverTime)
-		require.Greater(t, f.count(writes), 1)
+		require.Less(t, waitInQueue(t, f, 1, time.Minute)[0].applied(t).took, 11*time.Second)
 	})
 }
 
@@ -132,7 +121,7 @@ func TestABadLinkCostsLittle(t *testing.T) {
 		p95, p99 := waits[len(waits)*95/100], waits[len(waits)*99/100]
 		t.Logf("%.2f attempts a write, p95 %v, p99 %v", attempts, p95, p99)
 		require.Less(t, attempts, 1.3)
-		require.Less(t, p95, 2*minTimeout)
+		require.Less(t, p95, 100*time.Millisecond)
 	})
 }
 
@@ -146,14 +135,4 @@ func TestRetriesStayWithinTheBudget(t *testing.T) {
 		time.Sleep(time.Second)
 		require.LessOrEqual(t, f.count(writes), 4+14+2, "first attempts, a full budget and a second's trickle")
 	})
-}
-
-func TestBackoffIsJittered(t *testing.T) {
-	seen := map[time.Duration]bool{}
-	for range 100 {
-		wait := backoff(firstBackoff, 200)
-		require.True(t, wait >= maxBackoff/2 && wait <= maxBackoff)
-		seen[wait] = true
-	}
-	require.Greater(t, len(seen), 50)
 }

@@ -71,10 +71,13 @@ func TestAFullConnectionHoldsWritesBack(t *testing.T) {
 
 func TestALateRefusalCausesNoResend(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
-		c := f.dial(Config{})
+		tap := newTap()
+		c := f.dial(Config{Tap: tap})
 		f.fail(1, killed, 2*time.Second)
 		w := issue(t.Context(), c, keyOn(1), "a")
-		time.Sleep(1800 * time.Millisecond)
+		time.Sleep(100 * time.Millisecond)
+		tap.lastLink.Break()
+		time.Sleep(time.Second)
 		f.with(func() {
 			first, second := f.waiting[0], f.waiting[1]
 			first.out = second.out

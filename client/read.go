@@ -1,0 +1,120 @@
+package client
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+const (
+	// A connection reads into a small buffer, which grows for a large frame or a
+	// burst, and shrinks after it.
+	minReadBuffer   = 512
+	burstReadBuffer = 16 << 10
+	// lastLook is how long the reader of a condemned connection waits for what may be in the socket.
+	lastLook = 5 * time.Millisecond
+)
+
+// read hands c's responses to the session until it fails.
+func (c *conn) read() {
+	err := c.readFrames()
+	c.driver.session.Broke(c.driver.lock(), c.link, err)
+	c.driver.unlock()
+}
+
+// CloseIfSilent leaves the last word to the reader.
+func (c *conn) CloseIfSilent() {
+	c.condemned = true
+	if c.socket.SetReadDeadline(time.Now()) != nil {
+		c.Close()
+	}
+}
+
+// pardon follows a sign of life.
+func (c *conn) pardon() {
+	if c.condemned {
+		c.condemned = false
+		_ = c.socket.SetReadDeadline(time.Time{}) // If that fails, so does the next read.
+	}
+}
+
+func (c *conn) readFrames() error {
+	buf := append(make([]byte, 0, minReadBuffer), c.early...)
+	response := new(api.Response)
+	for {
+		buf = withRoom(buf, len(buf)+1)
+		n, err := c.readSome(buf[len(buf):cap(buf)])
+		if n == 0 && err != nil {
+			return err
+		}
+		buf = buf[:len(buf)+n]
+		rest, need, err := c.deliver(buf, response)
+		if err != nil {
+			return err
+		}
+		switch {
+		case len(buf) == cap(buf):
+			need = max(need, min(2*cap(buf), burstReadBuffer))
+		case len(rest) == 0 && cap(buf) > minReadBuffer && n < cap(buf)/8:
+			buf = make([]byte, 0, max(minReadBuffer, min(cap(buf)/2, burstReadBuffer)))
+		}
+		buf = withRoom(append(buf[:0], rest...), need)
+	}
+}
+
+// readSome looks once more when a condemned connection's read is cut short: a deadline
+// that has passed fails a read even if there is something to read.
+func (c *conn) readSome(buf []byte) (int, error) {
+	n, err := c.stream.Read(buf)
+	if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		return n, err
+	}
+	if err := c.socket.SetReadDeadline(time.Now().Add(lastLook)); err != nil {
+		return 0, err
+	}
+	return c.stream.Read(buf)
+}
+
+func withRoom(buf []byte, size int) []byte {
+	if cap(buf) >= size {
+		return buf
+	}
+	return append(make([]byte, 0, size), buf...)
+}
+
+// deliver handles the whole frames in buf. It returns the rest, and the size of the frame that this begins.
+func (c *conn) deliver(buf []byte, r *api.Response) (rest []byte, need int, err error) {
+	d := c.driver
+	now := d.config.clock()
+	for rest = buf; ; rest = rest[need:] {
+		var message []byte
+		if message, need, err = api.CutFrame(rest); err != nil {
+			return nil, 0, err
+		}
+		if need > len(rest) {
+			if len(rest) == len(buf) {
+				d.session.Heard(d.lockAt(now), c.link)
+				c.pardon()
+				d.unlock()
+			}
+			return rest, need, nil
+		}
+		r.Reset()
+		if err := r.UnmarshalVT(message); err != nil {
+			return nil, 0, err
+		}
+		if tap := d.config.Tap; tap != nil && !tap.Response(tapped{c}, r) {
+			continue
+		}
+		if answer := r.GetAnswer(); d.dialer.renewsAfter(answer.GetCause()) {
+			// The next dial gets a new token, and what was out on this connection is sent again.
+			return nil, 0, refused(answer).text()
+		}
+		now = d.lockAt(now)
+		c.pardon()
+		d.session.Received(now, c.link, r)
+		d.unlock()
+	}
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/session"
+)
+
+// request is a call and its way back to the caller.
+type request struct {
+	call    session.Call
+	unwatch func() bool
+	done    func(*request)
+
+	// The end. None of this changes once the request is on driver.ended.
+	receipt   Receipt
+	response  *api.Response // of a read
+	err       error
+	nextEnded *request
+}
+
+func newRequest(kind session.Kind, s SavedWrite) *request {
+	r := new(request)
+	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, cloneOps(s.Ops))
+	r.receipt.ID = s.ID
+	return r
+}
+
+func newMapRequest() *request {
+	r := new(request)
+	r.call.Kind = session.Map
+	return r
+}
+
+// submit hands r to the session, and then r.done is called exactly once. Or it returns why not.
+func (d *driver) submit(ctx context.Context, r *request) error {
+	if answer := r.call.Check(); answer != nil {
+		return refused(answer)
+	}
+	if err := ctx.Err(); err != nil {
+		return r.unanswered(err)
+	}
+	r.call.Owner = r
+	now := d.lock()
+	defer d.unlock()
+	if err := d.session.Submit(now, &r.call); err != nil {
+		return r.unanswered(err)
+	}
+	if ctx.Done() != nil {
+		r.unwatch = context.AfterFunc(ctx, func() { d.giveUp(r, ctx.Err()) })
+	}
+	return nil
+}
+
+func (d *driver) await(ctx context.Context, r *request) error {
+	done := make(chan struct{})
+	r.done = func(*request) { close(done) }
+	if err := d.submit(ctx, r); err != nil {
+		return err
+	}
+	<-done
+	return r.err
+}
+
+func (d *driver) giveUp(r *request, why error) {
+	now := d.lock()
+	defer d.unlock()
+	if trouble := d.session.Trouble(); trouble != nil {
+		why = fmt.Errorf("%w (last trouble: %v)", why, trouble)
+	}
+	d.session.GiveUp(now, &r.call, why)
+}
+
+// refuseAll ends every call, because the cluster refuses this client's credentials.
+func (d *driver) refuseAll(refusal *RefusedError) {
+	d.session.GiveUpAll(d.now, refusal.text())
+	for r := d.ended; r != nil; r = r.nextEnded {
+		if errors.Is(r.err, ErrNotSent) {
+			own := *refusal
+			r.err = &own
+		}
+	}
+}
+
+// Done implements [session.Host].
+func (d *driver) Done(w *session.Call, response *api.Response, why error) {
+	r := w.Owner.(*request)
+	r.receipt = Receipt{ID: r.id(), Attempts: w.Attempts}
+	r.err = r.take(response, why)
+	r.nextEnded, d.ended = d.ended, r
+}
+
+// take keeps what the caller gets of a response, and returns the call's error.
+func (r *request) take(response *api.Response, why error) error {
+	switch answer := response.GetAnswer(); {
+	case why != nil && answer != nil:
+		return r.unanswered(fmt.Errorf("%w: %w", why, refused(answer)))
+	case why != nil:
+		return r.unanswered(why)
+	case response.GetNotFound() != nil:
+		return ErrNotFound
+	case answer == nil:
+		r.response = &api.Response{Response: response.Response}
+		return nil
+	case answer.Outcome == api.Outcome_APPLIED:
+		r.receipt.Results = answer.Results
+		return nil
+	case answer.Outcome == api.Outcome_UNKNOWN:
+		return r.unanswered(refused(answer))
+	case r.mayHideAWrite(answer.Cause):
+		// Another copy may have been let in.
+		return r.unanswered(refused(answer).text())
+	default:
+		return refused(answer)
+	}
+}
+
+// mayHideAWrite reports whether a refusal of r's credentials leaves open what
+// became of its id. Only a first attempt that the token never allowed does not.
+func (r *request) mayHideAWrite(cause api.Cause) bool {
+	w := &r.call
+	if cause == api.Cause_FORBIDDEN && w.Kind == session.Write && w.Attempts == 1 {
+		return false
+	}
+	return w.Write.Seq != 0 && (cause == api.Cause_UNAUTHENTICATED || cause == api.Cause_FORBIDDEN)
+}
+
+func (r *request) id() ID {
+	return ID{Client: r.call.Write.Client, Seq: r.call.Write.Seq, Key: r.call.Write.Key}
+}
+
+// unanswered returns the error for a call that ends without a final answer.
+func (r *request) unanswered(why error) error {
+	switch w := &r.call; {
+	case w.Write.Seq != 0:
+		// A saved write was sent by someone, even if not by this call.
+		return &UnknownError{Write: SavedWrite{ID: r.id(), After: w.After(), Ops: cloneOps(w.Write.Ops)}, Err: why}
+	case w.Attempts == 0:
+		return notSent(why)
+	default:
+		return unansweredRead(why)
+	}
+}
+
+// report runs the callback, outside the client's lock.
+func (r *request) report() {
+	if r.unwatch != nil {
+		r.unwatch()
+	}
+	r.done(r)
+}

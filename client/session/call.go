@@ -1,0 +1,104 @@
+package session
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// Kind is what a call asks for.
+type Kind uint8
+
+const (
+	// Read is any request that changes nothing and has a key. The host sets Call.Request.
+	Read Kind = iota
+	// Write gets its id at its first send.
+	Write
+	// Retry, Cancel and Outcome are about an id that exists.
+	Retry
+	Cancel
+	Outcome
+	// Map asks for the map and the time. It waits in no queue.
+	Map
+)
+
+// Call is one request, from Submit to its final answer. The zero value is a Read.
+type Call struct {
+	// Owner is the host's, to find its own state by.
+	Owner any
+	// A Write that expires becomes an Outcome.
+	Kind    Kind
+	Request api.Request
+	// Write is the body of a write, so that it needs no allocation, and the id of a cancel or a
+	// look-up. Until a Write is first sent, it has no Client and no Seq.
+	Write    api.WriteRequest
+	Attempts int
+
+	wrapper  api.Request_Write
+	minAfter uint64 // the After of a saved write
+	number   uint64 // counts the calls that have started
+	shard    uint32
+
+	state callState
+	hooks [2]hook
+
+	lane           *lane
+	earlier, later *Call
+
+	// Where the call is: at most one of these is set.
+	link   *Link
+	heap   *callHeap
+	behind bool
+
+	heapIndex           int
+	firstSentAt, sentAt time.Duration
+	due                 time.Duration // the earliest next attempt, or 0
+	avoid               *node         // that sent the latest attempt elsewhere
+	refusals            uint8         // for the backoff
+	waits               uint8         // WAITING answers
+	charged             bool          // the next attempt comes out of the budget
+}
+
+// Init makes w a call of any kind but Read and Map. The session keeps ops, which must never change.
+func (w *Call) Init(kind Kind, client string, seq, after uint64, key string, ops []*api.Op) {
+	w.Kind, w.minAfter = kind, after
+	w.Write.Client, w.Write.Seq, w.Write.After, w.Write.Key, w.Write.Ops = client, seq, after, key, ops
+	switch kind {
+	case Cancel:
+		w.Request.Request = &api.Request_Cancel{Cancel: w.id()}
+	case Outcome:
+		w.Request.Request = &api.Request_Outcome{Outcome: w.id()}
+	default:
+		w.wrapper.Write = &w.Write
+		w.Request.Request = &w.wrapper
+	}
+}
+
+func (w *Call) id() *api.WriteID {
+	return &api.WriteID{Client: w.Write.Client, Seq: w.Write.Seq, Key: w.Write.Key}
+}
+
+// Check refuses what a node would, so that a malformed write need never take a place in a lane.
+func (w *Call) Check() *api.Answer {
+	switch w.Kind {
+	case Map:
+		return nil
+	case Write:
+		const someTime = 1_800_000_000_000_000
+		w.Write.Client, w.Write.Seq = "someone", someTime
+		defer func() { w.Write.Client, w.Write.Seq = "", 0 }()
+	}
+	return w.Request.Check()
+}
+
+func (w *Call) isWrite() bool { return w.Kind == Write || w.Kind == Retry }
+
+func (w *Call) unstamped() bool { return w.Kind == Write && w.Write.Seq == 0 }
+
+// resting reports whether nothing will send w, which is so only if it is abandoned.
+func (w *Call) resting() bool { return w.link == nil && w.heap == nil && !w.behind }
+
+// A tag is a call's number and, in its low bits, the count of its attempts.
+const attemptBits = 16
+
+func (w *Call) tag() uint64 { return w.number<<attemptBits | uint64(uint16(w.Attempts)) }

@@ -1,0 +1,126 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// After manyHints, many more shards have probably moved. To learn of them one by one would take a forward each.
+// A map of very many shards is dear, and takes a hint for every shardsPerHint.
+const manyHints, shardsPerHint = 16, 128
+
+// node is an address that the client may dial.
+type node struct {
+	addr   string
+	zone   string
+	seed   bool // from Config.Addrs, and so kept even if no map lists it
+	listed bool // in the latest map
+
+	link       *Link
+	dialling   bool
+	failures   uint8         // lost and failed connections since it last answered
+	dialAt     time.Duration // the earliest next dial of it as an owner
+	troubledTo time.Duration // when its last trouble is forgotten
+}
+
+func (n *node) gone() bool { return !n.listed && !n.seed }
+
+// clusterMap is what the client knows of the cluster.
+type clusterMap struct {
+	direct bool
+	shards int // fixed by the first map
+	nodes  []*node
+
+	// Only a direct client has these.
+	byID   map[uint32]*node
+	owners []uint32
+	terms  []uint64
+	hints  int // taken since the last map
+}
+
+func newClusterMap(seeds []string, direct bool) clusterMap {
+	m := clusterMap{direct: direct}
+	for _, addr := range seeds {
+		m.nodeAt(addr).seed = true
+	}
+	return m
+}
+
+func (m *clusterMap) nodeAt(addr string) *node {
+	for _, n := range m.nodes {
+		if n.addr == addr {
+			return n
+		}
+	}
+	n := &node{addr: addr}
+	m.nodes = append(m.nodes, n)
+	return n
+}
+
+// takeNodes returns the connections to the nodes that are gone.
+func (m *clusterMap) takeNodes(addresses []*api.NodeAddress) (orphans []*Link) {
+	if len(addresses) == 0 {
+		return nil
+	}
+	for _, n := range m.nodes {
+		n.listed = false
+	}
+	if m.direct {
+		m.byID = make(map[uint32]*node, len(addresses))
+	}
+	for _, address := range addresses {
+		n := m.nodeAt(address.Address)
+		n.listed, n.zone = true, address.Zone
+		if m.direct {
+			m.byID[address.Id] = n
+		}
+	}
+	m.nodes = slices.DeleteFunc(m.nodes, func(n *node) bool {
+		if n.gone() && n.link != nil {
+			orphans = append(orphans, n.link)
+		}
+		return n.gone()
+	})
+	return orphans
+}
+
+func (m *clusterMap) takeOwners(got *api.ShardMap) {
+	if !m.direct || len(got.Owners) != m.shards || len(got.Terms) != m.shards {
+		return
+	}
+	if m.owners == nil {
+		m.owners, m.terms = make([]uint32, m.shards), make([]uint64, m.shards)
+	}
+	m.hints = 0
+	for shard, term := range got.Terms {
+		// A guess may replace another guess.
+		if term > m.terms[shard] || m.terms[shard] == 0 {
+			m.owners[shard], m.terms[shard] = got.Owners[shard], term
+		}
+	}
+}
+
+// takeHint believes only a later term, so that former owners cannot send a client
+// back and forth. If the map seems stale, it returns how soon to ask for another.
+func (m *clusterMap) takeHint(hint *api.Hint) (limit time.Duration, stale bool) {
+	if hint == nil || int(hint.Shard) >= len(m.terms) || hint.Term <= m.terms[hint.Shard] {
+		return 0, false
+	}
+	m.owners[hint.Shard], m.terms[hint.Shard] = hint.Node, hint.Term
+	m.hints++
+	if m.hints >= max(manyHints, m.shards/shardsPerHint) {
+		m.hints = 0
+		return refreshAfterHints, true
+	}
+	return refreshAfterTrouble, m.byID[hint.Node] == nil
+}
+
+// owner returns the node that is thought to own shard, or nil.
+func (m *clusterMap) owner(shard uint32) *node {
+	if m.owners == nil {
+		return nil
+	}
+	return m.byID[m.owners[shard]]
+}

@@ -1,0 +1,32 @@
+// Package session is the Go library without its I/O: one client as a state
+// machine. It starts no goroutine and reads no clock, so the simulator runs the
+// same code as a scanner does. Programs use package client, which drives it.
+//
+// A request is sent again only on evidence that it is needed:
+//
+//   - its connection has broken, or has gone silent (probe.go);
+//   - a pong shows that the node lacks it (probe.go);
+//   - the node has refused it, and perhaps set a delay (retry.go).
+//
+// Lateness is no evidence, since a late request is usually in a queue that a copy
+// would only lengthen. docs/clients/retries.md has the rules for other languages.
+//
+// Each part owns its state:
+//
+//	lanes       the order of writes to a shard        lane.go
+//	stamper     the identity, and seqs                stamper.go
+//	clusterMap  nodes and owners                      clustermap.go
+//	links       connections, and the search for one   links.go, search.go
+//	pace, probe when to ping, and when to give up     probe.go
+//	budget      how many resends                      retry.go
+//
+// A Session moves calls between them. A call that has started is at any time in one
+// of these places, so that no event needs to walk all calls:
+//
+//	out      on a link, until an answer or evidence
+//	timed    until its delay is over
+//	unpaid   until the budget has a resend for it
+//	stalled  until there is a connection, or a fresh sample of cluster time
+//	behind   until its predecessor in the lane is out
+//	nowhere  if its caller has given up, until a later write needs it
+package session

@@ -1,0 +1,178 @@
+package session
+
+import (
+	"errors"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// Reasons for which a call ends without a final answer.
+var (
+	ErrQueueFull  = errors.New("too many requests are waiting")
+	ErrClosed     = errors.New("the client is closed")
+	ErrClockAhead = errors.New("cluster time has stepped back, and a write to this shard must wait for it to catch up")
+)
+
+type callState uint8
+
+const (
+	unlisted  callState = iota
+	queued              // waiting for room among the active
+	active              // being sent and resent
+	abandoned           // a write that its caller gave up on
+)
+
+// calls lists every call that the session knows, by state and oldest first.
+type calls struct {
+	lists    [abandoned + 1]callList
+	byNumber map[uint64]*Call // active and abandoned
+	numbered uint64
+	maps     int // among the active
+}
+
+func newCalls() calls { return calls{byNumber: map[uint64]*Call{}} }
+
+func (cs *calls) inFlight() int { return cs.lists[active].size - cs.maps }
+
+func (cs *calls) move(w *Call, to callState) {
+	if w.state != unlisted {
+		cs.lists[w.state].remove(w)
+	}
+	switch {
+	case to == active:
+		cs.numbered++
+		w.number = cs.numbered
+		cs.byNumber[w.number] = w
+	case to == unlisted:
+		delete(cs.byNumber, w.number)
+	}
+	if w.Kind == Map && to == active {
+		cs.maps++
+	} else if w.Kind == Map {
+		cs.maps--
+	}
+	if w.state = to; to != unlisted {
+		cs.lists[to].push(w)
+	}
+}
+
+// Submit accepts w, which then is Done exactly once, or returns why not.
+func (s *Session) Submit(now time.Duration, w *Call) error {
+	s.begin(now)
+	switch {
+	case s.closed:
+		return ErrClosed
+	case w.Kind == Map:
+		s.start(w)
+	case s.calls.lists[queued].size >= s.config.MaxQueued:
+		return ErrQueueFull
+	default:
+		s.calls.move(w, queued)
+	}
+	s.run()
+	return nil
+}
+
+// admit starts the oldest queued call, if there is room for it.
+func (s *Session) admit() bool {
+	w := s.calls.lists[queued].first
+	if w == nil || s.calls.inFlight() >= s.config.MaxInFlight {
+		return false
+	}
+	if s.cluster.shards == 0 {
+		s.refreshNow()
+		return false
+	}
+	s.start(w)
+	return true
+}
+
+func (s *Session) start(w *Call) {
+	s.calls.move(w, active)
+	if w.Kind == Map {
+		w.Request.Request = &api.Request_Map{Map: &api.MapRequest{Owners: s.config.Direct}}
+	} else {
+		w.shard = api.ShardOf(w.Request.Key(), s.cluster.shards)
+	}
+	if w.isWrite() || w.Kind == Cancel {
+		s.lanes.join(w, s.stamper.identity)
+	}
+	// A retry takes over from the abandoned call. The lane knows better than the saved write what is ahead of it.
+	if p := w.earlier; w.Kind == Retry && p != nil && p.state == abandoned && p.Write.Client == w.Write.Client && p.Write.Seq == w.Write.Seq {
+		w.minAfter = p.minAfter
+		s.forget(p, false)
+	}
+	s.sendFrom(w)
+}
+
+// end tells whoever waits for w.
+func (s *Session) end(w *Call, r *api.Response, why error) {
+	switch {
+	case w.state == abandoned:
+	case w == s.refresh.call:
+		s.refreshEnded()
+	default:
+		s.host.Done(w, r, why)
+	}
+}
+
+// forget drops all trace of w. Recorded says that its shard is known to hold a
+// record of w or of a later write, which is what w's successor waits for.
+func (s *Session) forget(w *Call, recorded bool) {
+	// A record of w settles all that is ahead of it, and nobody wants to hear how.
+	for recorded && w.earlier != nil && w.earlier.state == abandoned && w.earlier.Write.Client == w.Write.Client {
+		s.drop(w.earlier)
+	}
+	next := w.later
+	s.drop(w)
+	switch {
+	case next == nil:
+	case next.behind, !recorded && next.link != nil && next.isWrite() && next.Write.After != next.After():
+		// In the second case the copy that is out waits for a record that may never be written.
+		s.sendAt(next, s.now)
+	}
+}
+
+func (s *Session) drop(w *Call) {
+	w.detach()
+	if w.lane != nil {
+		s.lanes.leave(w)
+	}
+	s.calls.move(w, unlisted)
+}
+
+// GiveUp ends w without a final answer, unless it has ended already.
+func (s *Session) GiveUp(now time.Duration, w *Call, why error) {
+	s.begin(now)
+	if w.state == queued || w.state == active {
+		s.giveUp(w, nil, why)
+	}
+	s.run()
+}
+
+// GiveUpAll goes from the newest call to the oldest, so that each saved write still sees its predecessor.
+func (s *Session) GiveUpAll(now time.Duration, why error) {
+	s.begin(now)
+	for _, state := range []callState{queued, active} {
+		for list := &s.calls.lists[state]; list.last != nil; {
+			s.giveUp(list.last, nil, why)
+		}
+	}
+	s.run()
+}
+
+// giveUp keeps a write of this program in its lane, if it has an id. Otherwise the
+// next write to its shard could overtake it. It is sent again only for the sake of such a write.
+func (s *Session) giveUp(w *Call, refusal *api.Response, why error) {
+	s.end(w, refusal, why)
+	if w.lane == nil || w.lane.key.stranger != "" || !w.isWrite() || w.unstamped() {
+		s.forget(w, false)
+		return
+	}
+	w.lane.wanted--
+	s.calls.move(w, abandoned)
+	if list := &s.calls.lists[abandoned]; list.size > s.config.MaxInFlight+s.config.MaxQueued {
+		s.forget(list.first, false)
+	}
+}

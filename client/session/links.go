@@ -1,0 +1,153 @@
+package session
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Link is a connection, as the session sees it.
+type Link struct {
+	conn     Conn
+	node     *node
+	openedAt time.Duration
+	closed   bool
+	out      callList // the attempts that it owes an answer, in the order of their sending
+	probe    probe
+	flow     flow
+}
+
+// Dial is a connection that is being opened.
+type Dial struct {
+	Addr string
+
+	node     *node
+	cancel   func()
+	accepted bool
+}
+
+// links holds the client's connections.
+type links struct {
+	host   Host
+	rand   *rand.Rand
+	single bool // for a scanner
+
+	open    []*Link
+	pending []*Dial
+	// home takes whatever does not go straight to an owner. It is chosen again after any trouble.
+	home   *Link
+	search search
+	// gathering is set if any connection may have requests that wait for company.
+	gathering bool
+}
+
+// Accepted says that d's machine has taken the connection, and the handshakes have begun.
+func (s *Session) Accepted(d *Dial) { d.accepted = true }
+
+// Dialled takes the stream that d has opened, whose last handshake took roundTrip.
+// It returns nil, and closes the stream, if that is no longer wanted.
+func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.Duration) *Link {
+	s.begin(now)
+	defer s.run()
+	s.unstall()
+	ls := &s.links
+	if !ls.endDial(d) || d.node.gone() {
+		conn.Close()
+		return nil
+	}
+	if ls.single {
+		ls.cancelDials()
+		for len(ls.open) > 0 {
+			s.closeLink(ls.open[0])
+		}
+	}
+	if s.cluster.shards == 0 {
+		s.pace.roundTrip = roundTrip // Later there are better measures: a handshake is slow whenever either end is busy.
+	}
+	link := &Link{conn: conn, node: d.node, openedAt: s.now, out: callList{hook: byLink}}
+	link.probe = probe{askedAt: never, silences: s.pace.silences}
+	ls.open, d.node.link = append(ls.open, link), link
+	return link
+}
+
+// DialFailed ends d.
+func (s *Session) DialFailed(now time.Duration, d *Dial, err error) {
+	s.begin(now)
+	if s.links.endDial(d) {
+		s.trouble = err
+		s.links.failed(d.node, s.now)
+		s.unstall()
+	}
+	s.run()
+}
+
+// Broke says that nothing more can be read from link.
+func (s *Session) Broke(now time.Duration, link *Link, err error) {
+	s.begin(now)
+	if link.probe.condemned() && !link.closed {
+		s.pace.silences = min(s.pace.silences+1, maxDoublings)
+		err = errSilent
+	}
+	s.linkFailed(link, err)
+	s.run()
+}
+
+func (s *Session) linkFailed(link *Link, err error) {
+	if link.closed {
+		return
+	}
+	s.trouble = fmt.Errorf("the connection to %s: %w", link.node.addr, err)
+	s.closeLink(link)
+	s.links.failed(link.node, s.now)
+	if len(s.links.open) == 0 {
+		pardonCutOff(s.cluster.nodes, s.now)
+	}
+	s.refreshWithin(refreshAfterTrouble)
+}
+
+// closeLink resends what was out on link at once, in order, and free of the budget.
+func (s *Session) closeLink(link *Link) {
+	s.links.close(link)
+	for link.out.first != nil {
+		s.sendAt(link.out.first, s.now)
+	}
+}
+
+func (ls *links) close(link *Link) {
+	link.conn.Close()
+	link.closed, link.node.link = true, nil
+	ls.open = slices.DeleteFunc(ls.open, func(other *Link) bool { return other == link })
+	ls.home = nil
+}
+
+func (ls *links) closeAll() {
+	ls.cancelDials()
+	for len(ls.open) > 0 {
+		ls.close(ls.open[0])
+	}
+}
+
+func (ls *links) dial(n *node) {
+	d := &Dial{Addr: n.addr, node: n}
+	n.dialling, ls.pending = true, append(ls.pending, d)
+	d.cancel = ls.host.Dial(d)
+}
+
+// endDial reports whether d was still wanted.
+func (ls *links) endDial(d *Dial) bool {
+	at := slices.Index(ls.pending, d)
+	if at < 0 {
+		return false
+	}
+	d.node.dialling, ls.pending = false, slices.Delete(ls.pending, at, at+1)
+	return true
+}
+
+func (ls *links) cancelDials() {
+	for len(ls.pending) > 0 {
+		d := ls.pending[0]
+		ls.endDial(d)
+		d.cancel()
+	}
+}

@@ -1,0 +1,107 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// Received takes a response. It does not keep r itself.
+func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
+	s.begin(now)
+	if s.closed {
+		return
+	}
+	link.probe.heard()
+	link.flow.asked = min(micros(r.GatherMicros), maxGather)
+	if limit, stale := s.cluster.takeHint(r.Hint); stale {
+		s.refreshWithin(limit)
+	}
+	if r.Tag == 0 || r.Tag&pingTag != 0 {
+		s.takeStatus(link, r)
+	} else if w := s.calls.byNumber[r.Tag>>attemptBits]; w != nil {
+		s.takeAnswer(w, link, r)
+	}
+	s.wakeAt(link.probeAt(&s.pace))
+	s.run()
+}
+
+// Heard is for part of a large frame, which is a sign of life too.
+func (s *Session) Heard(now time.Duration, link *Link) {
+	s.begin(now)
+	link.probe.heard()
+	s.wakeAt(link.probeAt(&s.pace))
+}
+
+func micros(count uint32) time.Duration { return time.Duration(count) * time.Microsecond }
+
+func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
+	latest := r.Tag == w.Request.Tag
+	askedAt := w.firstSentAt
+	if latest {
+		askedAt = w.sentAt
+	}
+	s.stamper.sample(r.Now, askedAt, s.now)
+	link.probe.answeredAt = s.now
+
+	answer := r.GetAnswer()
+	if w.Kind == Map && answer == nil {
+		answer = s.takeMap(r)
+	}
+	switch {
+	case isFinal(w, r, answer):
+		if latest {
+			s.pace.measure(askedAt, s.now)
+		}
+		s.noteService(w, link)
+		s.resolve(w, r)
+	case latest && w.link != nil:
+		s.noteTrouble(link, answer)
+		s.takeRefusal(w, r, answer.GetCause())
+	}
+}
+
+// isFinal reports whether r ends w. What the library does not understand is not final.
+func isFinal(w *Call, r *api.Response, answer *api.Answer) bool {
+	switch answer.GetOutcome() {
+	case api.Outcome_INVALID:
+		return true
+	case api.Outcome_APPLIED, api.Outcome_NOT_APPLIED, api.Outcome_EXPIRED:
+		return w.Write.Seq != 0
+	}
+	if answer != nil {
+		return w.Kind == Outcome && answer.Cause == api.Cause_STILL_OPEN
+	}
+	return w.Write.Seq == 0 && r.Response != nil
+}
+
+// noteService learns from a final answer that the way to it works.
+func (s *Session) noteService(w *Call, link *Link) {
+	s.trouble = nil
+	// A node needs no peer and no disk for a map, so that says little if other calls are open.
+	if w.Kind != Map || s.calls.inFlight() == 0 {
+		s.links.served(link)
+		s.pace.silences = 0
+		s.budget.earn(w.Attempts > 1)
+	}
+}
+
+func (s *Session) noteTrouble(link *Link, answer *api.Answer) {
+	s.trouble = fmt.Errorf("%s said %v: %s", link.node.addr, answer.GetCause(), answer.GetReason())
+}
+
+// resolve ends w with its final answer.
+func (s *Session) resolve(w *Call, r *api.Response) {
+	outcome := r.GetAnswer().GetOutcome()
+	if outcome == api.Outcome_EXPIRED && w.Kind == Write && w.state == active {
+		// The look-up gets a new number, so that late answers to the write are not taken for its own.
+		s.forget(w, false)
+		w.Kind, w.refusals, w.charged = Outcome, 0, false
+		w.Request.Request = &api.Request_Outcome{Outcome: w.id()}
+		s.start(w)
+		return
+	}
+	s.end(w, r, nil)
+	s.forget(w, outcome == api.Outcome_APPLIED || outcome == api.Outcome_NOT_APPLIED)
+}

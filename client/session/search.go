@@ -1,0 +1,161 @@
+package session
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// eagerDials is how many dials in a row may fail before the backoff begins.
+	eagerDials = 3
+	// troubleMemory is how long a node that has failed makes its zone a later choice.
+	troubleMemory = 30 * time.Second
+	// failoverTime is a little more than a cluster takes to replace an owner that has gone silent.
+	failoverTime = 1400 * time.Millisecond
+)
+
+// search is the way to a node that will forward, when the client has no connection or must leave its only one.
+type search struct {
+	dials     uint8 // since the last answer
+	latest    *node
+	dialledAt time.Duration
+	jitter    jitter
+	// Until holdTo, redirected calls wait for a dial. Then the old connection is better than none.
+	holdTo time.Duration
+}
+
+// forwarder returns a connection to any node, and to another than avoid if it can.
+// If the caller must wait, it returns nil and when to ask again, unless a dial ends first.
+func (ls *links) forwarder(nodes []*node, avoid *node, now time.Duration) (link *Link, again time.Duration) {
+	if ls.home != nil && ls.home.node != avoid {
+		return ls.home, never
+	}
+	if n := choose(nodes, ls.rand, now, func(n *node) bool { return n.link != nil && n != avoid }); n != nil {
+		ls.home = n.link
+		return ls.home, never
+	}
+	if len(ls.open) == 0 {
+		return nil, ls.dialAnother(nodes, now)
+	}
+	if now < ls.search.holdTo {
+		if again := ls.dialAnother(nodes, now); len(ls.pending) > 0 {
+			return nil, min(again, ls.search.holdTo)
+		}
+	}
+	return ls.open[0], never
+}
+
+// dialAnother dials one more node, if it is time to, and returns when it next may.
+func (ls *links) dialAnother(nodes []*node, now time.Duration) (again time.Duration) {
+	if at := ls.nextDialAt(); now < at {
+		return at
+	}
+	n := choose(nodes, ls.rand, now, func(n *node) bool { return n.link == nil && !n.dialling })
+	if n == nil {
+		return never
+	}
+	ls.dial(n)
+	ls.search = search{dials: oneMore(ls.search.dials), latest: n, dialledAt: now, jitter: newJitter(ls.rand), holdTo: ls.search.holdTo}
+	return ls.nextDialAt()
+}
+
+func (ls *links) nextDialAt() time.Duration {
+	s, limit := &ls.search, maxBackoff
+	// If nodes talk and none serves, the cluster is probably starting, and all
+	// clients' handshakes together would keep it from ever getting done.
+	if len(ls.open) > 0 || slices.ContainsFunc(ls.pending, func(d *Dial) bool { return d.accepted }) {
+		limit = longBackoff
+	}
+	wait := s.jitter.of(backoff(max(s.dials+1, eagerDials)-eagerDials, limit))
+	if s.latest != nil && s.latest.dialling {
+		wait = max(wait, firstBackoff) // A paused node accepts connections and says nothing, so dials overlap.
+	}
+	return s.dialledAt + wait
+}
+
+// dialOwner only saves a forward, so nothing waits for it.
+func (ls *links) dialOwner(n *node, now time.Duration) {
+	if !n.dialling && now >= n.dialAt {
+		ls.dial(n)
+	}
+}
+
+// leave is for a node that has sent a call elsewhere. A client with no other connection looks
+// for one, if it may. It reports whether it is doing so.
+func (ls *links) leave(nodes []*node, link *Link, cutOff bool, now time.Duration) (moving bool) {
+	n, until := link.node, now+troubleMemory
+	if cutOff {
+		if troubleByZone(nodes, now)[n.zone] <= until {
+			ls.search.dialledAt = now - 2*longBackoff // However many nodes have failed before, there is no point in staying.
+		}
+		until += troubleMemory
+	}
+	n.troubledTo, ls.home = max(n.troubledTo, until), nil
+	if len(ls.open) == 1 && now >= ls.search.holdTo && now >= ls.nextDialAt() {
+		ls.search.holdTo = now + 2*firstBackoff
+		ls.dialAnother(nodes, now)
+	}
+	return now < ls.search.holdTo
+}
+
+// pardonCutOff is for a client with no connection left, which cannot afford to pass over any node.
+func pardonCutOff(nodes []*node, now time.Duration) {
+	for _, n := range nodes {
+		n.troubledTo = min(n.troubledTo, now+troubleMemory)
+	}
+}
+
+// failed is for a node whose dial or connection has.
+func (ls *links) failed(n *node, now time.Duration) {
+	n.failures = oneMore(n.failures)
+	n.dialAt = now + newJitter(ls.rand).of(backoff(n.failures, longBackoff))
+	n.troubledTo, ls.home = max(n.troubledTo, now+troubleMemory), nil
+}
+
+func (ls *links) served(link *Link) {
+	link.node.failures, link.node.troubledTo, link.probe.silences, ls.search.dials = 0, 0, 0, 0
+}
+
+// choose returns, of the nodes that fit, one in the zone whose trouble is longest ago, since the nodes of a
+// zone tend to fail together. In it, it goes by each node's own trouble, and then by chance: the
+// clients of a failed node must not all choose the same.
+func choose(nodes []*node, random *rand.Rand, now time.Duration, fits func(*node) bool) (best *node) {
+	var zones map[string]time.Duration
+	ties := 0
+	for _, n := range nodes {
+		if !fits(n) {
+			continue
+		}
+		if best == nil {
+			best, ties, zones = n, 1, troubleByZone(nodes, now)
+			continue
+		}
+		order := cmp.Or(cmp.Compare(zones[n.zone], zones[best.zone]), cmp.Compare(n.trouble(now), best.trouble(now)))
+		if order < 0 {
+			best, ties = n, 1
+		} else if order == 0 {
+			if ties++; random.IntN(ties) == 0 {
+				best = n
+			}
+		}
+	}
+	return best
+}
+
+func troubleByZone(nodes []*node, now time.Duration) map[string]time.Duration {
+	zones := map[string]time.Duration{}
+	for _, n := range nodes {
+		zones[n.zone] = max(zones[n.zone], n.trouble(now))
+	}
+	return zones
+}
+
+// trouble ranks n: the higher, the later its trouble. A dial that has no answer yet counts as failing now.
+func (n *node) trouble(now time.Duration) time.Duration {
+	if n.dialling {
+		return max(n.troubledTo, now+troubleMemory)
+	}
+	return max(n.troubledTo, now)
+}

@@ -1,0 +1,132 @@
+package session
+
+import "time"
+
+// shortPause is the wait for what gives no sign when it is over, such as a full connection.
+const shortPause = 25 * time.Millisecond
+
+// sendNext does one piece of what can be done now, oldest calls first, and reports whether there was any.
+func (s *Session) sendNext() bool {
+	if w := s.timed.first(); w != nil && w.due <= s.now {
+		s.sendFrom(s.timed.take())
+		return true
+	}
+	if s.unpaid.first() != nil && s.budget.spend(s.now) {
+		w := s.unpaid.take()
+		w.charged = false
+		s.sendFrom(w)
+		return true
+	}
+	return s.admit()
+}
+
+// detach takes w from wherever it is. A late answer is still welcome.
+func (w *Call) detach() {
+	switch {
+	case w.link != nil:
+		w.link.out.remove(w)
+	case w.heap != nil:
+		w.heap.remove(w)
+	}
+	w.link, w.behind = nil, false
+}
+
+func (s *Session) sendAt(w *Call, due time.Duration) {
+	w.detach()
+	s.timed.add(w, due)
+}
+
+// unstall is for when a connection or the time may have come, or another dial is allowed.
+func (s *Session) unstall() {
+	for s.stalled.first() != nil {
+		s.timed.add(s.stalled.take(), s.now)
+	}
+}
+
+// sendFrom sends w if it can, and then the writes that waited behind it.
+func (s *Session) sendFrom(w *Call) {
+	for s.send(w) && w.later != nil && w.later.behind {
+		w = w.later
+		w.behind = false
+	}
+}
+
+// send makes an attempt at w, or else puts it where it waits for what stands in its way.
+func (s *Session) send(w *Call) bool {
+	if !s.isNext(w) {
+		return false
+	}
+	if w.charged {
+		s.unpaid.add(w, 0)
+		return false
+	}
+	if w.unstamped() && !s.stamper.fresh(s.now) {
+		s.stalled.add(w, 0)
+		s.refreshNow()
+		return false
+	}
+	switch link := s.pick(w); {
+	case link == nil:
+		s.stalled.add(w, 0)
+	case link.conn.Full():
+		s.sendAt(w, s.now+shortPause)
+	default:
+		s.transmit(w, link)
+		return true
+	}
+	return false
+}
+
+// isNext reports whether w may be sent now, as far as its lane goes. If not, it has seen to w.
+func (s *Session) isNext(w *Call) bool {
+	p := w.earlier
+	switch {
+	case w.state == abandoned && w.lane.wanted == 0:
+		w.rest()
+	case w.Kind == Cancel && w.hasWantedPredecessor():
+		s.sendAt(w, s.now+shortPause)
+	case w.Kind == Cancel, p == nil, p.link != nil && p.Write.Client == w.client(s.stamper.identity):
+		return true
+	case w.state == active && p.state == abandoned && s.stamper.farAhead(p.Write.Seq, s.now):
+		s.giveUp(w, nil, ErrClockAhead)
+	default:
+		// The owner could only hold w, so it waits here.
+		w.behind = true
+		if first := w.rouse(); first != nil {
+			s.sendAt(first, s.now)
+		}
+	}
+	return false
+}
+
+// pick returns the connection for w's next attempt, or nil if w must wait for one.
+func (s *Session) pick(w *Call) *Link {
+	if owner := s.cluster.owner(w.shard); owner != nil && owner != w.avoid && w.Kind != Map {
+		if owner.link != nil {
+			return owner.link
+		}
+		s.links.dialOwner(owner, s.now)
+	}
+	link, again := s.links.forwarder(s.cluster.nodes, w.avoid, s.now)
+	s.wakeAt(again)
+	return link
+}
+
+func (s *Session) transmit(w *Call, link *Link) {
+	if w.unstamped() {
+		w.Write.Client, w.Write.Seq = s.stamper.identity, s.stamper.next(s.now)
+	}
+	if w.isWrite() {
+		w.Write.After = w.After()
+	}
+	if w.Attempts == 0 {
+		w.firstSentAt = s.now
+	}
+	w.Attempts++
+	w.Request.Tag = w.tag()
+	w.link, w.sentAt = link, s.now
+	link.out.push(w)
+	link.probe.asked(s.now)
+	s.wakeAt(link.probeAt(&s.pace))
+	s.dispatch(w, link)
+}

@@ -1,0 +1,85 @@
+package session
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// SuffixSize is what an identity adds to a name and a slash, in base-32 digits: 60 random bits.
+	SuffixSize = 12
+
+	minSampleLife = 2 * time.Second
+	maxSampleLife = time.Minute
+	// nodesDiffer is more than two nodes' ideas of cluster time usually do.
+	nodesDiffer = 100 * time.Millisecond
+)
+
+// stamper makes ids from a sample of cluster time and the device's clock.
+type stamper struct {
+	name     string
+	rand     *rand.Rand
+	identity string
+	last     uint64 // the identity's highest seq
+
+	window      time.Duration
+	clusterTime uint64        // in microseconds, or 0
+	askedAt     time.Duration // the node read its clock between these two
+	heardAt     time.Duration
+}
+
+func newStamper(name string, random *rand.Rand) stamper {
+	s := stamper{name: name, rand: random}
+	s.newIdentity()
+	return s
+}
+
+func (s *stamper) newIdentity() {
+	const digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
+	var suffix [SuffixSize]byte
+	for i := range suffix {
+		suffix[i] = digits[s.rand.IntN(len(digits))]
+	}
+	s.identity, s.last = s.name+"/"+string(suffix[:]), 0
+}
+
+func (s *stamper) sample(clusterTime uint64, askedAt, heardAt time.Duration) {
+	if clusterTime == 0 || askedAt < s.askedAt {
+		return
+	}
+	// A slow response must not set the time back, unless it shows that we are ahead.
+	if s.clusterTime != 0 && s.estimate(askedAt-nodesDiffer) <= clusterTime {
+		clusterTime = max(clusterTime, s.estimate(heardAt))
+	}
+	s.clusterTime, s.askedAt, s.heardAt = clusterTime, askedAt, heardAt
+	// An identity's seqs must rise, or a new write could be taken for a retry. So it cannot follow the time back.
+	if s.farAhead(s.last, heardAt) {
+		s.newIdentity()
+	}
+}
+
+// grace is how far from cluster time an owner lets a seq be.
+func (s *stamper) grace() time.Duration { return s.window / 15 }
+
+// farAhead reports whether owners will refuse seq for longer than a write should wait.
+func (s *stamper) farAhead(seq uint64, now time.Duration) bool {
+	return seq > s.estimate(now)+uint64((s.grace()+stuckTime).Microseconds())
+}
+
+// fresh reports whether a seq would be off by less than the grace. A sample ages from
+// its request, because the response may have lain in the socket while the device slept.
+func (s *stamper) fresh(now time.Duration) bool {
+	return s.clusterTime != 0 && now-s.askedAt <= min(max(s.grace(), minSampleLife), maxSampleLife)
+}
+
+// estimate errs behind: it ignores the response's way here, and counts 2% slow,
+// since cluster time is steered by up to 1%.
+func (s *stamper) estimate(now time.Duration) uint64 {
+	elapsed := now - s.heardAt
+	return uint64(int64(s.clusterTime) + (elapsed - elapsed/50).Microseconds())
+}
+
+func (s *stamper) next(now time.Duration) uint64 {
+	s.last = max(s.last+1, s.estimate(now))
+	return s.last
+}
