@@ -230,9 +230,9 @@ func TestAnIDFromTheFutureHoldsUpOnlyItsShard(t *testing.T) {
 			return true
 		},
 	}
-	require.NotEqual(t, api.ShardOf("stuck", 8), api.ShardOf("parcel", 8))
+	require.NotEqual(t, api.ShardOf("late", 8), api.ShardOf("parcel", 8))
 	box := open(t, config)
-	collect(t, box, "stuck")
+	collect(t, box, "late")
 	requireTotal(t, box, collect(t, box, "parcel"), 4000)
 	status, err := box.Status()
 	require.NoError(t, err)
