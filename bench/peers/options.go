@@ -41,7 +41,7 @@ func parseOptions(args []string) (*options, error) {
 	flags.DurationVar(&o.duration, "duration", 15*time.Second, "how long each trial measures, in whole seconds")
 	flags.DurationVar(&o.warmup, "warmup", 3*time.Second, "load before that, which is left out of the figures")
 	flags.IntVar(&o.maxTrials, "trials", 7, "the most trials for a system")
-	flags.DurationVar(&o.budget, "budget", 12*time.Minute, "start no trial that is likely to end later than this")
+	flags.DurationVar(&o.budget, "budget", 15*time.Minute, "start no trial that is likely to end later than this")
 	rates := flags.StringToInt("start", nil, "first rates, such as nats=50000,etcd=20000 (default: a guess from the cores)")
 	settings := flags.StringArray("set", nil, "change a `setting`, such as nats.streams=4 or postgres.--commit_delay=500")
 	flags.StringVar(&o.serverCPUs, "server-cpus", "", "`CPUs` for storage (default: 12, or half of a machine with under 16)")

@@ -90,6 +90,7 @@ func (b *bench) addShapeFlags(flags *pflag.FlagSet) func() error {
 	s := &b.load.Shape
 	flags.IntVar(&s.Scanners, "scanners", s.Scanners, "clients with one connection each")
 	flags.IntVar(&s.Hubs, "hubs", s.Hubs, "clients that connect to every owner")
+	flags.IntVar(&s.HubInFlight, "hub-in-flight", s.HubInFlight, "requests that each of those may have in flight")
 	flags.Float64Var(&s.BadLinks, "bad-links", s.BadLinks, "share of clients with bad links")
 	flags.Float64Var(&s.Crude, "crude", 0, "share of clients that resend every 50 ms, without backoff")
 	flags.Float64Var(&s.Churn, "churn", 0, "clients a second that vanish, as others appear under new names")

@@ -16,7 +16,7 @@ import (
 const floor, ceiling = 1, 1000
 
 // colors stay apart for colour-blind readers too.
-var colors = []color.RGBA{{0, 114, 178, 255}, {0, 158, 115, 255}, {230, 159, 0, 255}, {204, 121, 167, 255}}
+var colors = []color.RGBA{{0, 114, 178, 255}, {86, 180, 233, 255}, {0, 158, 115, 255}, {230, 159, 0, 255}, {204, 121, 167, 255}}
 
 // Plot draws each system's p99 against its throughput, as SVG.
 func Plot(trials []Trial, systems []string, path string) error {

@@ -30,6 +30,9 @@ type System struct {
 func All() []*System {
 	return []*System{
 		{Name: "waybill", Rate: 120_000, Run: runWaybill, Settings: Settings{}},
+		// As the peers are fed: by a few connections on good links, with many writes in flight on each.
+		{Name: "waybill-gateways", Rate: 240_000, Run: runWaybill,
+			Settings: Settings{"--scanners": "0", "--hubs": "8", "--hub-in-flight": "4096", "--bad-links": "0"}},
 		{Name: "nats", Rate: 55_000, Run: peer(startNATS),
 			Settings: Settings{"streams": "4", "conns": "1", "window": "256", "subjects": "stream", "gogc": "400"}},
 		{Name: "etcd", Rate: 42_000, Run: peer(startEtcd),

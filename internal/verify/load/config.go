@@ -73,6 +73,8 @@ type Shape struct {
 
 	Scanners int `json:"scanners"`
 	Hubs     int `json:"hubs"`
+	// HubInFlight is each hub server's MaxInFlight.
+	HubInFlight int `json:"hub_in_flight"`
 	// BadLinks is the share of clients with bad links.
 	BadLinks float64 `json:"bad_links"`
 	// Crude is the share of clients that resend every 50 ms, without backoff.
@@ -124,7 +126,7 @@ func Standard(rate float64, duration time.Duration) Config {
 		Shape: Shape{
 			Seed: NewSeed(), Parts: 1,
 			Rate: rate, Duration: duration, Warmup: 3 * time.Second,
-			Scanners: 5100, Hubs: 900, BadLinks: 0.1,
+			Scanners: 5100, Hubs: 900, HubInFlight: 256, BadLinks: 0.1,
 			Mix: Mix{Scans: 60, Counts: 25, Cash: 15}, Reads: 0.1,
 			Counters: 100_000, Skew: 0.99, EventSize: 100,
 			RetryRate: 100,
@@ -179,6 +181,8 @@ func (c Config) Check() error {
 		return errors.New("the duration and the warm-up must be whole seconds, and the duration at least one")
 	case c.Part < 0 || c.Part >= c.Parts:
 		return fmt.Errorf("there is no part %d of %d", c.Part+1, c.Parts)
+	case c.HubInFlight < 1:
+		return errors.New("a hub server needs at least one request in flight")
 	case c.Rate > 0 && max(c.Scanners, c.Hubs) < c.Parts:
 		return errors.New("every part needs a scanner or a hub server")
 	case c.Hot.Rate > 0 && (c.Hot.Writers == 0 || c.Hot.Counters == 0):

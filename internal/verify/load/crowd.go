@@ -17,7 +17,6 @@ import (
 const (
 	scannerShare    = 0.12
 	scannerInFlight = 4
-	hubInFlight     = 256
 
 	// A seat's backlog holds backlogTime of its arrivals, which outlasts any
 	// failover. All backlogs together stay under maxBacklog, at 8 bytes each.
@@ -83,7 +82,7 @@ func (r *run) seat(c *crowd, clients int, writeRate, crude float64) {
 	c.backlog = max(minBacklog, int(min(each*backlogTime.Seconds(), float64(maxBacklog/(1+len(c.seats))))))
 	c.inFlight = scannerInFlight
 	if c.direct {
-		c.inFlight = hubInFlight
+		c.inFlight = r.HubInFlight
 	}
 }
 
@@ -148,7 +147,8 @@ func (s *seat) dial(ctx context.Context, seed uint64) (*member, error) {
 	r := s.run
 	tap := link.New(link.Config{Bad: s.bad, Crude: s.crude, Seed: seed, Findings: r.findings, Trace: r.trace})
 	conn, err := r.dial(ctx, client.Config{
-		Name: fmt.Sprintf("%s-%d", s.crowd.name, s.number), Direct: s.crowd.direct, MaxInFlight: s.crowd.inFlight, Tap: tap,
+		Name: fmt.Sprintf("%s-%d", s.crowd.name, s.number), Direct: s.crowd.direct, Tap: tap,
+		MaxInFlight: s.crowd.inFlight, MaxQueued: max(4096, 2*s.crowd.inFlight),
 	})
 	if err != nil {
 		return nil, err
