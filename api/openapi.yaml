@@ -153,6 +153,15 @@ paths:
         "503":
           description: Why it is not.
           content: {text/plain: {schema: {type: string}}}
+  /livez:
+    get:
+      operationId: getLive
+      summary: Ask whether this node's process works, ready or not.
+      security: []
+      responses:
+        "200":
+          description: It does.
+          content: {text/plain: {schema: {type: string}}}
 
 components:
   securitySchemes:

@@ -154,6 +154,7 @@ func TestOpenAPIDescribesRealAnswers(t *testing.T) {
 	d.expect(401, "/v1/write", write(id("a", now), ops))
 	d.expect(401, "/v1/time", "")
 	d.expect(200, "/readyz", "")
+	d.expect(200, "/livez", "")
 	for path := range d.description.Paths.Map() {
 		require.True(t, d.served[path], "%s is described, and was not tried", path)
 	}

@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"os"
 	profiler "runtime/pprof"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -62,7 +63,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&who.Advertise, "advertise", "", "the address by which others reach --listen (default --listen)")
 	flags.StringVar(&who.Zone, "zone", "", "what fails together with this node; a shard's replicas go to different zones")
 	flags.StringVar(&s.founders, "founders", "", "all the nodes that start a new cluster, this one included")
-	flags.StringVar(&who.Join, "join", "", "any node of the cluster to join")
+	flags.StringVar(&who.Join, "join", "", "any node of the cluster to join, unless --founders lists this node")
 	flags.IntVar(&who.Settings.Shards, "shards", 64, "the number of shards of a new cluster")
 	flags.IntVar(&who.Settings.Replicas, "replicas", 3, "the replicas of each shard of a new cluster")
 	flags.DurationVar(&who.Settings.Window, "window", 15*time.Minute, "how long a new cluster answers a retry with its original result")
@@ -86,7 +87,15 @@ func (s *serveCommand) parse() (err error) {
 	if who.Founders, err = catalog.ParseFounders(s.founders); err != nil {
 		return fmt.Errorf("--founders: %w", err)
 	}
-	if (len(who.Founders) == 0) == (who.Join == "") {
+	if len(who.Founders) > 0 && who.Join != "" {
+		// Nodes that are stamped from one template share their flags, and only the name tells a founder.
+		if slices.ContainsFunc(who.Founders, func(f catalog.Founder) bool { return f.Name == who.Name }) {
+			who.Join = ""
+		} else {
+			who.Founders = nil
+		}
+	}
+	if len(who.Founders) == 0 && who.Join == "" {
 		return errors.New("give either --founders, to start a new cluster, or --join with any node of a running one")
 	}
 	if s.node.Balancer.ReplaceAfter <= 0 || s.node.Balancer.MovesPerNode <= 0 {

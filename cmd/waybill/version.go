@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"runtime"
@@ -10,7 +11,10 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// build says which program this is. The go tool records all of it, from Git's tags.
+// version is set by a release's build. Other builds have what the go tool made of Git's tags.
+var version string
+
+// build says which program this is.
 type build struct {
 	Version  string `json:"version"`
 	Go       string `json:"go"`
@@ -21,7 +25,7 @@ type build struct {
 func thisBuild() build {
 	b := build{Version: "(devel)", Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		b.Version = info.Main.Version
+		b.Version = cmp.Or(version, info.Main.Version)
 		for _, setting := range info.Settings {
 			b.Cgo = b.Cgo || setting == debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}
 		}

@@ -57,7 +57,7 @@ func (s *Server) farewell(conn net.Conn) {
 
 // isPublic is true of what tells a stranger nothing about the data.
 func isPublic(r *http.Request) bool {
-	return r.URL.Path == "/readyz" || r.URL.Path == "/" || r.URL.Path == healthCheckPath
+	return r.URL.Path == "/readyz" || r.URL.Path == "/livez" || r.URL.Path == "/" || r.URL.Path == healthCheckPath
 }
 
 // guard lets only good tokens through to next. A stranger gets one answer for

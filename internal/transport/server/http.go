@@ -47,6 +47,7 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	mux.HandleFunc("GET /v1/time", s.serveTime)
 	mux.HandleFunc("GET "+openAPIPath, serveOpenAPI)
 	mux.HandleFunc("GET /readyz", s.serveReady)
+	mux.HandleFunc("GET /livez", serveLive)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.Handle("GET /{$}", console.Handler())
 	if extra != nil {
@@ -173,6 +174,11 @@ func (s *Server) serveTime(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	writeResponse(w, s.refusal(api.Cause_NOT_SERVING, "this node does not know the cluster's time yet"))
+}
+
+// serveLive asks nothing of the cluster, as a restart would not help a node that waits for others.
+func serveLive(w http.ResponseWriter, _ *http.Request) {
+	io.WriteString(w, "alive\n")
 }
 
 func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {

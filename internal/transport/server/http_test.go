@@ -171,6 +171,7 @@ func TestPagesOfTheNode(t *testing.T) {
 	r.backend.starting.Store(true)
 	require.Equal(t, 503, r.fetch("/v1/time", "").status)
 	require.Equal(t, 503, r.fetch("/readyz", "").status)
+	require.Equal(t, 200, r.fetch("/livez", "").status)
 }
 
 func TestStartingNodeGivesNoTimeOfItsOwn(t *testing.T) {

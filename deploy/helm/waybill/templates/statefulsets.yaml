@@ -1,0 +1,122 @@
+{{- range $zone := .Values.zones }}
+{{- with $ }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name }}-{{ $zone }}
+  labels: {{- include "waybill.labels" . | nindent 4 }}
+spec:
+  serviceName: {{ .Release.Name }}-nodes
+  replicas: {{ .Values.nodesPerZone }}
+  podManagementPolicy: Parallel
+  # Each set would roll by itself, and so stop a node in every zone at once. Restart pods one at a time.
+  updateStrategy: {type: OnDelete}
+  selector:
+    matchLabels:
+      {{- include "waybill.labels" . | nindent 6 }}
+      waybill/zone: {{ $zone | quote }}
+  template:
+    metadata:
+      labels:
+        {{- include "waybill.labels" . | nindent 8 }}
+        waybill/zone: {{ $zone | quote }}
+    spec:
+      nodeSelector:
+        {{ .Values.zoneLabel }}: {{ $zone | quote }}
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: {{- include "waybill.labels" . | nindent 20 }}
+      tolerations: {{ toJson .Values.tolerations }}
+      imagePullSecrets: {{ toJson .Values.image.pullSecrets }}
+      automountServiceAccountToken: false
+      # A service named waybill would set WAYBILL_PORT and others, and every flag can come from such a variable.
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 30
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: waybill
+          image: {{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+          env:
+            - name: POD
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+          args:
+            - serve
+            - --name=$(POD)
+            - --zone={{ $zone }}
+            - --dir=/var/lib/waybill/node
+            - --listen=0.0.0.0:7400
+            - --advertise=$(POD).{{ include "waybill.domain" . }}:7400
+            - --founders={{ include "waybill.founders" . }}
+            - --join={{ .Release.Name }}-{{ $zone }}-0.{{ include "waybill.domain" . }}:7400
+            - --shards={{ int .Values.shards }}
+            - --replicas={{ .Values.replicas }}
+            - --window={{ .Values.window }}
+            - --keep-outcomes={{ .Values.keepOutcomes }}
+            - --memory={{ .Values.memory }}
+            - --log-format=json
+            - {{ if .Values.insecure }}--insecure{{ else }}--certs=/etc/waybill/$(POD){{ end }}
+            {{- range .Values.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
+          ports:
+            - {name: client, containerPort: 7400}
+          # A node opens its ports only once it has read its log.
+          startupProbe:
+            httpGet: {path: /livez, port: client, scheme: {{ include "waybill.scheme" . | upper }}}
+            periodSeconds: 2
+            failureThreshold: 300
+          # Patient, as a restart only adds to the work of a node that is slow.
+          livenessProbe:
+            httpGet: {path: /livez, port: client, scheme: {{ include "waybill.scheme" . | upper }}}
+            timeoutSeconds: 5
+            failureThreshold: 12
+          readinessProbe:
+            httpGet: {path: /readyz, port: client, scheme: {{ include "waybill.scheme" . | upper }}}
+            periodSeconds: 2
+            timeoutSeconds: 2
+          resources: {{ toJson .Values.resources }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/waybill}
+      {{- if not .Values.insecure }}
+            - {name: certs, mountPath: /etc/waybill, readOnly: true}
+      volumes:
+        # A directory for each pod of this zone, as pods share one template.
+        - name: certs
+          secret:
+            secretName: {{ .Values.secret }}
+            defaultMode: 0440
+            items:
+              {{- range until (int .Values.nodesPerZone) }}
+              {{- $pod := printf "%s-%s-%d" $.Release.Name $zone . }}
+              - {key: ca.pem, path: {{ $pod }}/ca.pem}
+              - {key: token.pub, path: {{ $pod }}/token.pub}
+              - {key: {{ $pod }}.pem, path: {{ $pod }}/node.pem}
+              {{- end }}
+      {{- end }}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.storage.className }}
+        storageClassName: {{ . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ .Values.storage.size }}}
+{{- end }}
+{{- end }}

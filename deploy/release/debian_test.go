@@ -1,0 +1,45 @@
+package main
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// There is no systemd here to ask, so the script starts the node as the unit says to.
+const installAndRun = `
+mount -t tmpfs scratch "$1"
+for dir in etc usr var; do
+  mkdir "$1/$dir" "$1/$dir.work"
+  mount -t overlay overlay -o "lowerdir=/$dir,upperdir=$1/$dir,workdir=$1/$dir.work" /$dir
+done
+mount -t tmpfs run /run
+
+dpkg --install "$2"
+waybill version
+systemd-analyze verify waybill.service
+
+sed -i -E 's/10\.0\.0\./127.0.76./g; s/,n2=.*//; /CERTS/d; $a WAYBILL_REPLICAS=1' /etc/waybill/waybill.env
+unit() { sed -n "s/^$1=//p" /usr/lib/systemd/system/waybill.service; }
+install -d -o $(unit User) -m $(unit StateDirectoryMode) /var/lib/$(unit StateDirectory)
+env -i $(unit Environment) $(grep '^[A-Z]' $(unit EnvironmentFile)) \
+  $(command -v setpriv) --reuid $(unit User) --regid $(unit User) --clear-groups $(unit ExecStart) &
+trap 'kill $! 2>/dev/null || true' EXIT
+export WAYBILL_ADDR=127.0.76.1:7400
+curl -s --retry 60 --retry-delay 1 --retry-connrefused $WAYBILL_ADDR/livez
+waybill init
+waybill add parcel/1Z9 cod_cents 4000
+kill $!; wait $!
+
+dpkg --purge waybill
+test ! -e /usr/bin/waybill
+echo "kept: $(ls /var/lib/waybill | xargs)"
+`
+
+func TestPackageInstallsRunsAndLeavesTheData(t *testing.T) {
+	output := run(t, inPrivate(t, installAndRun, t.TempDir(), built.debian(runtime.GOARCH)))
+	require.Contains(t, output, "waybill "+built.version+" (")
+	require.Contains(t, output, "APPLIED  total 4000")
+	require.Regexp(t, `kept: .*\bdata\b`, output)
+}
