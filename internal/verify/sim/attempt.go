@@ -32,6 +32,8 @@ type write struct {
 	cancelled, toldExpired bool
 	// orphaned is set if its client gave up on its predecessor, and so must cancel it.
 	orphaned bool
+	// sends counts the attempts of a crude client under load.
+	sends int
 
 	// final is the first APPLIED or NOT_APPLIED that any node gave, and expired is set by the first EXPIRED.
 	final   *api.Answer

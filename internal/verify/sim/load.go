@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -13,12 +15,14 @@ import (
 //
 //   - load_costs.go, load_cpu.go: what work costs, and how a node's threads share its processors.
 //   - load_node.go, load_port.go: a node that pays, and its connections to clients.
-//   - load_crowd.go: the clients, and the writes that they are given.
+//   - load_crowd.go, load_caller.go: the writes, and the clients that send them.
 //   - load_triggers.go, load_sweep.go: what goes wrong, and what a seed picks.
 //   - load_capacity.go, load_verdict.go: what an ideal cluster would do, and the limits.
 
 const (
 	zones = 3
+	// In warmUp, hub servers connect to the owners.
+	warmUp = time.Second
 	// calmTime is how long latency is measured before anything happens, and again at the end.
 	calmTime = 1500 * time.Millisecond
 	// A load above highestCalm is offered only for a while. Before and after it comes easyLoad.
@@ -112,11 +116,15 @@ func (r *loadRun) begin() {
 	r.runFor(time.Second + r.costs[costStartUp])
 	r.await(mendTime, r.unrest)
 	r.gather()
-	r.runFor(time.Second / 10)
+	r.await(mendTime, func() error {
+		if slices.ContainsFunc(slices.Concat(r.hubs, r.scanners), func(c *caller) bool { return c.session.Shards() == 0 }) {
+			return errors.New("a client has no map")
+		}
+		return nil
+	})
 	for _, m := range r.machines {
 		r.runUntil(func() bool { return !r.nodes[m.id].cpu.busy(handshakeThread) })
 	}
-	r.runFor(time.Second / 10)
 }
 
 // Play runs the scenario. If log is not nil, it gets a line for each quarter of a second.
@@ -143,7 +151,7 @@ func (r *loadRun) tell() {
 	r.rate = easy * capacity
 	r.expect(capacity, 0)
 	r.arrive()
-	r.runFor(calmTime / 3)
+	r.runFor(warmUp)
 	t.calm = r.now
 	r.runFor(calmTime)
 

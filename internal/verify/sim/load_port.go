@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/session"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -38,7 +39,10 @@ type port struct {
 // conn is one connection between a client and a process.
 type conn struct {
 	caller *caller
-	node   *chargedNode
+	// link is nil until its dial has ended well.
+	dialling *dialling
+	link     *session.Link
+	node     *chargedNode
 	// unread is the node's socket. Unless it is read, the client is told so at noticeAt.
 	unread   []frame
 	noticeAt time.Duration
@@ -112,7 +116,7 @@ func (c *conn) sever() {
 	c.drop()
 	c.severed = true
 	if r := c.node.run; !c.node.health.dark {
-		r.after(r.costs[costLatency], func() { c.caller.broken(c) })
+		r.after(r.costs[costLatency], c.broke)
 	}
 }
 
@@ -264,7 +268,7 @@ func (p *port) send(replies []reply) {
 	n.world.after(n.costs[costLatency], func() {
 		for _, r := range replies {
 			if !r.conn.closed && !r.conn.severed {
-				r.conn.caller.receive(r.conn, r.response)
+				r.conn.receive(r.response)
 			}
 		}
 	})
