@@ -40,7 +40,7 @@
 // that follows the sync is done for the record as a whole (env.go). A follower visits a
 // shard once for an entry: it checks it, copies it to the record, and notes the
 // acknowledgement in a list. After the sync the list goes out, with no look at any shard.
-// The entries are applied later, a dozen at a time, or at the next tick. A leader is not
+// The entries are applied later, a dozen at a time, or at the next tick or heartbeat. A leader is not
 // told of its own sync: it compares positions when a majority has answered.
 //
 // # Falling back

@@ -79,9 +79,12 @@ func (r *Raft) follow(m *wire.RaftMessage) bool {
 	return true
 }
 
-// shouldApply reports whether it is worth calling Advance.
-func (r *Raft) shouldApply() bool {
-	return r.fast.commit > r.log.Applied() && (r.Leads() || r.fast.gathered >= bulkSize)
+// shouldApply reports whether a message was worth a call of Advance. Heartbeats that confirm reads tell of no commit.
+func (r *Raft) shouldApply(m *wire.RaftMessage) bool {
+	if m.Type == pb.MsgApp {
+		return r.fast.gathered >= bulkSize
+	}
+	return r.fast.commit > r.log.Applied() && (r.Leads() || m.Commit > 0)
 }
 
 // applyFast applies what is both committed and on this node's disk, and reports whether there was any.

@@ -132,6 +132,15 @@ func TestFollowerAppliesInBulk(t *testing.T) {
 		leader.write(1, size, r.voters()...)
 		require.EqualValues(t, 1, first.lag(), "all but the last, of whose commit it has not heard")
 	}
+
+	leader.write(2, size, r.voters()...)
+	r.deliver(wire.RaftMessage{Type: pb.MsgHeartbeat, From: uint64(leader.id), To: uint64(first.id), Term: leader.raft.Term()})
+	require.EqualValues(t, 3, first.lag(), "a heartbeat for a read is no reason to apply")
+	for range HeartbeatTicks {
+		leader.tick()
+		r.settle(r.voters()...)
+	}
+	require.Zero(t, first.lag())
 }
 
 func TestLeaderIsAdvancedOnlyForACommit(t *testing.T) {

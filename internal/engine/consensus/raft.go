@@ -92,7 +92,7 @@ func (r *Raft) Leader() membership.ReplicaID { return r.leader }
 // Step takes a message from another replica, and reports whether Advance should follow soon.
 func (r *Raft) Step(m *wire.RaftMessage) (advance bool) {
 	if r.OnFastPath() && r.stepFast(m) {
-		return r.shouldApply()
+		return r.shouldApply(m)
 	}
 	r.stepOrHold(m.ToLibrary())
 	return true

@@ -22,8 +22,9 @@ type leader struct {
 	repair    repair
 
 	ticks int
-	// quietTicks have passed with no request, no lagging member and no change of leases.
+	// quietTicks have passed with no request, no entry, no lagging member and no change of leases.
 	quietTicks int
+	lastAtTick uint64
 }
 
 func (l *leader) init(roster roster, raft *consensus.Raft) {
@@ -81,8 +82,9 @@ func (l *leader) poll(changed bool) {
 func (l *leader) tick() {
 	l.ticks++
 	l.quietTicks++
-	if l.ownership.requests > 0 || !l.allInStep() {
-		l.quietTicks = 0
+	// Followers hear of the last entry's commit only by a heartbeat, so a new entry ends the quiet too.
+	if last := l.raft.Last().Index; l.ownership.requests > 0 || last != l.lastAtTick || !l.allInStep() {
+		l.quietTicks, l.lastAtTick = 0, last
 	}
 	// Heartbeats are most of an idle node's work, so a quiet shard's clock runs at half speed.
 	// So does that of one with slow disks, where answers to heartbeats may be held until a sync.

@@ -15,6 +15,7 @@ func (s script) refillSlowly(writesBefore, writesMeanwhile int) uint64 {
 		s.apply(owner)
 	}
 	s.rest()
+	s.until("the owner has counted any earlier snapshot", func() bool { return owner.process.core.Stats().SnapshotsWaiting == 0 })
 	before := owner.process.core.Stats().SnapshotsSent
 	s.wipe(follower)
 	follower.start()
