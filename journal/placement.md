@@ -76,3 +76,6 @@ key in a quiet cluster wouldn't push the other shards off its node. The first re
 growth to 12 nodes then ended with 110 to 215 shards owned by each, under a light
 and fairly even load. The floor is now no more than twice the busiest shard's load,
 and the next run ended with 149 to 185.
+
+That test draws new loads at every run, and failed in under one draw of 16,000. A node at the very edge of the tolerance gave a shard to one that was only a little lighter,
+and noise on that one's two heaviest shards then sent it back. A shard now moves only across a gap of the whole tolerance, where half had been enough.

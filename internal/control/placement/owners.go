@@ -23,7 +23,7 @@ const (
 
 // evenOwners changes preferred owners, among the replicas that shards already
 // have. A shard goes only across a gap of twice its weight, so the gap never
-// reverses and nothing invites it back.
+// reverses and nothing invites it back. The gap must also pass the tolerance, or noise alone could reverse it.
 func (l *layout) evenOwners() {
 	var up []*holder
 	for _, h := range l.nodes {
@@ -57,7 +57,7 @@ func (l *layout) evenOwners() {
 		switch {
 		case !s.free() || l.node(to).Status != Up:
 		case weights[from] <= mean+tolerance && weights[to] >= mean-tolerance:
-		case gap < 2*weight-1e-6 || gap < tolerance/2:
+		case gap < 2*weight-1e-6 || gap < tolerance:
 		case max(handOvers[from], handOvers[to]) >= handOversPerNode:
 		default:
 			weights[from] -= weight
