@@ -115,6 +115,7 @@ func (n *Node) Catalog() *catalog.Catalog { return n.catalog }
 // Front is the client port, as far as the node needs it.
 type Front interface {
 	Traffic() cluster.Traffic
+	Behind() bool
 }
 
 // Run serves other nodes on peers, and runs rounds until ctx ends or the node

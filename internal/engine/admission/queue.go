@@ -35,7 +35,7 @@ type Queue struct {
 	// stalled is the part of inProgress that is in stalled shards, as last counted.
 	stalled int
 	// oldest is the rank of the oldest call that the last round had no room for, or 0.
-	// behindSince is since when there has always been one.
+	// behindSince is since when calls have always been queueing, here or in the sockets, or 0.
 	oldest      uint64
 	behindSince time.Duration
 
@@ -69,6 +69,8 @@ type Round struct {
 	Took time.Duration
 	// Received is how many bytes this one has from other nodes.
 	Received int
+	// Unread means that more calls queue in the sockets.
+	Unread bool
 	// Congested means that the node can take on nothing, as its disk is far behind.
 	Congested bool
 }
@@ -86,6 +88,11 @@ func (q *Queue) Begin(round Round, granted func(*Shard)) {
 	}
 
 	room := q.grant(q.room(), granted)
+	if q.oldest == 0 && !round.Unread {
+		q.behindSince = 0
+	} else if q.behindSince == 0 {
+		q.behindSince = now
+	}
 	// Few goroutines use up their allowances, so each may have twice its share of the work.
 	shares := len(q.allowances)
 	share := call.Charge{Work: (2*room.Work + shares - 1) / shares, Bytes: room.Bytes / shares}
@@ -156,7 +163,7 @@ func (q *Queue) grant(room call.Charge, granted func(*Shard)) call.Charge {
 			heap.Pop(&q.ready)
 		}
 	}
-	q.noteBehind()
+	q.findOldest()
 	if q.oldest != 0 && room.Work <= 0 && !q.congested {
 		q.limits.hit(q.inProgress.Work - q.stalled)
 	}
@@ -174,16 +181,12 @@ func (q *Queue) admitOldest(s *Shard) call.Charge {
 	return w.charge
 }
 
-func (q *Queue) noteBehind() {
-	was := q.oldest
+func (q *Queue) findOldest() {
 	q.oldest = 0
 	for _, s := range q.listed {
 		if len(s.waiting) > 0 && !s.stalled(q.now.Mono) && (q.oldest == 0 || s.waiting[0].rank < q.oldest) {
 			q.oldest = s.waiting[0].rank
 		}
-	}
-	if was == 0 {
-		q.behindSince = q.now.Mono
 	}
 }
 
@@ -242,7 +245,7 @@ type Pressure struct {
 func (q *Queue) Pressure() Pressure {
 	limit := q.limits.inProgress()
 	return Pressure{
-		Overloaded: q.oldest != 0 && q.now.Mono-q.behindSince >= timeout.Overloaded,
+		Overloaded: q.behindSince != 0 && q.now.Mono-q.behindSince >= timeout.Overloaded,
 		Delay:      time.Duration(q.waiting) * timeout.InProgress / time.Duration(limit),
 		Waiting:    q.waiting,
 		InProgress: q.inProgress.Work,

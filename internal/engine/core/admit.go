@@ -27,7 +27,7 @@ func (c *Core) arrive(next *call.Call) {
 
 // admit gives the lanes the calls that have waited longest, and leave to admit new ones if there is still room.
 func (c *Core) admit(in *Input) {
-	round := admission.Round{Took: in.Took, Congested: c.standing.congested}
+	round := admission.Round{Took: in.Took, Unread: in.Unread, Congested: c.standing.congested}
 	for _, packet := range in.Packets {
 		round.Received += len(packet.Data)
 	}

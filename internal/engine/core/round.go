@@ -18,6 +18,8 @@ type Input struct {
 	Linger time.Duration
 	// Took is how long the last round ran.
 	Took time.Duration
+	// Unread means that the host has left requests in its sockets, for want of time or of memory.
+	Unread bool
 
 	// Calls must have passed Check, and have a key.
 	Calls   []*call.Call

@@ -120,6 +120,9 @@ func (r *Router) pollFlights() (overdue bool) {
 		f := &r.flights.list[i]
 		switch {
 		case f.call == nil:
+		case r.now() >= f.call.Deadline && r.env.Peers.Live(f.to):
+			// Another node would do no better.
+			r.refuse(r.flights.land(f), api.Cause_TIMED_OUT, "the shard's owner did not settle the request in time")
 		case r.now() >= f.call.Deadline:
 			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
 		case r.now()-f.sent >= overdueTime:

@@ -15,6 +15,8 @@ const (
 	// detourTime is how long we wait for an owner that others can reach and we
 	// cannot, before we send clients to those others. A link may be about to open.
 	detourTime = 2 * searchInterval
+	// Only one in idleSearches is made while the owner is live.
+	idleSearches = 4
 )
 
 // search is the one search for a shard's owner, however many calls wait for it.
@@ -45,13 +47,16 @@ func (r *Router) pollSearch(needed bool) {
 		return
 	}
 	s.asked = r.now()
-	r.env.Stats.Searches++
 	if owner := r.hint.Node; owner != 0 && owner != r.env.Self {
 		r.env.Suspects = append(r.env.Suspects, owner)
 	}
-	// A full link makes every call late. While the owner is live, that is no reason to fill it further.
+	// A full link or a long queue makes every call late. While the owner is live, that is no reason to add much to them.
 	owner, known := r.owner()
 	urgent := !known || !r.env.Peers.Live(owner)
+	if !urgent && (int(r.now()/searchInterval)+int(r.shard))%idleSearches != 0 {
+		return
+	}
+	r.env.Stats.Searches++
 	for _, node := range r.whomToAsk() {
 		if node != r.env.Self && (urgent || r.env.HasRoom(node)) {
 			r.send(node, wire.Message{Kind: wire.WhoOwns})

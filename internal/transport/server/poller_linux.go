@@ -14,6 +14,8 @@ import (
 const (
 	// pollInterval is added, half of it on average, to the way in and to the way out.
 	pollInterval = time.Millisecond
+	// passTime bounds the reading in one pass, so that replies are sent however much there is to read.
+	passTime = 5 * time.Millisecond
 	// idleWait bounds the wait of a poller that is owed no reply. Only input wakes
 	// it, so this is how late it may notice a hang-up or the end of the server.
 	idleWait = 100 * time.Millisecond
@@ -78,7 +80,7 @@ type poller struct {
 
 	links     map[int32]*link
 	queue     []*link // with input, in the order of their turns
-	held      int     // how many at its front are marked as held
+	left      int     // how many at its front the last pass did not get to
 	gathering []*link // with replies that wait for more
 	spare     []*link
 }
@@ -111,14 +113,14 @@ func (p *poller) run() {
 		p.replies.finish()
 		events := p.epoll.poll()
 		p.note(events)
-		waiting := p.giveTurns(started)
+		full := p.giveTurns()
 		p.replies.finish()
 		// This comes first: a reply wakes its link before it ceases to be owed.
 		owed := p.quota.work.Load()
 		p.sendReplies(started)
 
 		switch {
-		case len(events) == maxEvents, len(p.queue) > 0 && !waiting:
+		case len(events) == maxEvents, len(p.queue) > 0 && !full:
 			runtime.Gosched()
 		case owed > 0 || len(p.queue) > 0 || len(p.gathering) > 0:
 			time.Sleep(pollInterval - time.Since(started))
@@ -158,30 +160,27 @@ func (p *poller) enqueue(l *link) {
 	}
 }
 
-// giveTurns gives each link in the queue one turn, and reports whether some have to wait.
-func (p *poller) giveTurns(now time.Time) (waiting bool) {
-	done := 0
-	for _, l := range p.queue {
-		if waiting = p.quota.full(); waiting {
+// giveTurns gives each link in the queue one turn, as far as the pass's time and the quota go. It reports whether the quota is full.
+func (p *poller) giveTurns() (full bool) {
+	now, done, queued := time.Now(), 0, len(p.queue)
+	for ends := now.Add(passTime); done < queued && now.Before(ends); now = time.Now() {
+		if full = p.quota.full(); full {
 			break
 		}
+		l := p.queue[done]
 		l.queued = false
 		l.hold(false)
 		l.receive(now)
 		p.enqueue(l)
 		done++
 	}
-	p.queue = slices.Delete(p.queue, 0, done)
-
-	// Those that are held already are at the front.
-	for i := len(p.queue) - 1; waiting && i >= p.held-done && i >= 0; i-- {
-		p.queue[i].hold(!p.queue[i].closed)
+	// Those that an earlier pass left are marked already.
+	for _, l := range p.queue[min(max(done, p.left), queued):queued] {
+		l.hold(!l.closed)
 	}
-	p.held = 0
-	if waiting {
-		p.held = len(p.queue)
-	}
-	return waiting
+	p.queue, p.left = slices.Delete(p.queue, 0, done), queued-done
+	p.quota.setBehind(p.left > 0)
+	return full
 }
 
 func (p *poller) welcome() {

@@ -27,14 +27,17 @@ type openWork struct {
 
 	work atomic.Int64
 	// held counts the streams that have input, and are not read.
-	held   atomic.Int64
+	held atomic.Int64
+	// behind counts the readers that have left input unread, for want of time or of room.
+	behind atomic.Int64
 	closed atomic.Bool
 }
 
 // quota is one reader's part of the open calls.
 type quota struct {
-	all  *openWork
-	work atomic.Int64
+	all    *openWork
+	work   atomic.Int64
+	behind atomic.Bool
 }
 
 // newQuota must be called before any is used.
@@ -47,6 +50,19 @@ func (q *quota) add(work int64) {
 	q.work.Add(work)
 	q.all.work.Add(work)
 }
+
+func (q *quota) setBehind(behind bool) {
+	switch {
+	case q.behind.Swap(behind) == behind:
+	case behind:
+		q.all.behind.Add(1)
+	default:
+		q.all.behind.Add(-1)
+	}
+}
+
+// Behind reports whether requests are queueing in the sockets.
+func (s *Server) Behind() bool { return s.calls.behind.Load() > 0 || len(s.firstPump) > 0 }
 
 // full reports whether new calls must wait. A quarter of the room is shared out, so that
 // the reader who happens to come first cannot take all of it. A closed port refuses instead.

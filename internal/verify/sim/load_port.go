@@ -14,12 +14,11 @@ import (
 const (
 	turnFrames                  = 64
 	firstNotice, noticeInterval = 250 * time.Millisecond, 450 * time.Millisecond
+	passTime                    = 5 * time.Millisecond
 	fairCopies, maxExcess       = 16, 512
 )
 
 const (
-	// passFrames is how many requests the port reads before it sends replies again.
-	passFrames = 256
 	// A ping, a refusal or a copy of an open request costs this part of a request.
 	choreShare = 3
 )
@@ -33,7 +32,8 @@ type port struct {
 	answered, unsent []reply
 	// open counts the calls that the core has not answered. None is read once there are most.
 	open, most int
-	overloaded bool
+	// behind means that the last pass left connections without a turn.
+	overloaded, behind bool
 }
 
 // conn is one connection between a client and a process.
@@ -168,22 +168,25 @@ func (p *port) work() {
 		return
 	}
 	var calls, chores uint64
-	for turns := len(p.readable); turns > 0 && calls+chores < passFrames && p.open < p.most; turns-- {
+	turns, work := len(p.readable), time.Duration(0)
+	for ; turns > 0 && work < passTime && p.open < p.most; turns-- {
 		c := p.readable[0]
 		p.readable = p.readable[1:]
 		if !c.crude || len(c.open) == 0 {
 			read, made := p.turn(c)
 			calls, chores = calls+made, chores+read-made
+			work = n.costs.of(costRequest, calls) + n.costs.of(costRequest, chores)/choreShare
 		}
 		if len(c.unread) > 0 {
 			p.readable = append(p.readable, c)
 		}
 	}
+	p.behind = turns > 0
 	replies := p.unsent
 	if p.unsent = nil; len(replies) == 0 && calls+chores == 0 {
 		return
 	}
-	n.cpu.run(portThread, n.costs.of(costRequest, calls)+n.costs.of(costRequest, chores)/choreShare, func() {
+	n.cpu.run(portThread, work, func() {
 		p.send(replies)
 		p.work()
 	})
