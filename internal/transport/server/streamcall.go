@@ -30,7 +30,7 @@ type streamCall struct {
 func (c *streamCall) Reply(response *api.Response) {
 	c.response = response
 	// A large response goes straight to the outbox, which has a bound on bytes.
-	large := c.kind == kindRead && response.SizeVT() > keptBufferSize
+	large := response.GetAnswer() == nil && response.SizeVT() > keptBufferSize
 	if large || c.replies == nil || !c.replies.add(c) {
 		c.finish(time.Now())
 	}
