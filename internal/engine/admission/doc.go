@@ -13,7 +13,7 @@
 //     holds back whatever is slow: processors, disks, links or followers.
 //   - The memory of the calls in progress, with the largest answers that they could have.
 //
-// No shard may hold up the others. One that finishes nothing is given nothing, and
+// No shard may hold up the others. One that finishes nothing is given little, and
 // one that is hot gets at most half of a round and of the queue.
 //
 // While nothing waits, calls do not pass through the queue at all. Each of the

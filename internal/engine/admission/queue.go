@@ -130,7 +130,13 @@ func (q *Queue) room() call.Charge {
 
 // takes reports whether a shard may have more in progress, if the node may.
 func (q *Queue) takes(s *Shard) bool {
-	return !s.stalled(q.now.Mono) && s.inProgress.Bytes < q.maxBytes/2
+	return !q.setsAside(s) && s.inProgress.Bytes < q.maxBytes/2
+}
+
+// setsAside reports whether a shard gets no more because it is stalled. Stalled shards together may have as
+// much as an idle node. They may only be waiting for very slow disks, and a sync that carries nothing is lost time.
+func (q *Queue) setsAside(s *Shard) bool {
+	return q.stalled >= q.limits.table.Of(limit.FirstInProgress) && s.stalled(q.now.Mono)
 }
 
 func (q *Queue) isReady(s *Shard) bool { return len(s.waiting) > 0 && q.takes(s) }
@@ -184,7 +190,7 @@ func (q *Queue) admitOldest(s *Shard) call.Charge {
 func (q *Queue) findOldest() {
 	q.oldest = 0
 	for _, s := range q.listed {
-		if len(s.waiting) > 0 && !s.stalled(q.now.Mono) && (q.oldest == 0 || s.waiting[0].rank < q.oldest) {
+		if len(s.waiting) > 0 && !q.setsAside(s) && (q.oldest == 0 || s.waiting[0].rank < q.oldest) {
 			q.oldest = s.waiting[0].rank
 		}
 	}
@@ -213,7 +219,7 @@ func (q *Queue) expire() {
 // countStalled finds the work in progress that must not keep other shards' calls out.
 func (q *Queue) countStalled() {
 	q.stalled = 0
-	if q.waiting == 0 {
+	if q.inProgress.Work == 0 {
 		return
 	}
 	for _, s := range q.shards {

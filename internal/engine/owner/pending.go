@@ -165,9 +165,7 @@ func (o *Owner) Applied() {
 			o.answer(t, t.answer)
 		}
 	}
-	for _, t := range e.retries {
-		o.find(t)
-	}
+	o.decideRetries(e)
 	for _, t := range e.reads {
 		o.read(t)
 	}

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"bytes"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/once"
@@ -54,8 +56,8 @@ func (o *Owner) decide(t *task) {
 // recall answers the query from memory, or from the task's read of the store.
 // If neither can, it makes the task wait and returns false.
 //
-// A record or a supersession comes only from the store, and so from committed
-// state. Memory only ever shows that an id is new.
+// A record or a supersession comes only from the store or an applied entry, and so from
+// committed state. Memory only ever shows that an id is new.
 func (o *Owner) recall(t *task, client once.ClientKey, query state.Query) (found state.Found, known bool) {
 	if t.found != nil && (t.found.Record != nil || t.found.Latest > query.Seq) {
 		return *t.found, true
@@ -79,6 +81,35 @@ func (o *Owner) recall(t *task, client once.ClientKey, query state.Query) (found
 		o.find(t)
 	}
 	return state.Found{}, false
+}
+
+// decideRetries takes up the tasks that waited for an entry. It has the records of most,
+// so a write that was late, and therefore sent again, costs no search of the disk.
+func (o *Owner) decideRetries(e *pendingEntry) {
+	if len(e.retries) == 0 {
+		return
+	}
+	type id struct {
+		client string
+		seq    uint64
+	}
+	records := make(map[id]entry.Completion)
+	var write entry.Write
+	for r := entry.Read(e.data); r.Next(&write); {
+		records[id{string(write.Client), write.Seq}] = write.Completion
+	}
+	for _, t := range e.retries {
+		if t.answered() {
+			continue
+		}
+		if record, ok := records[id{t.attempt().Client, t.attempt().Seq}]; ok {
+			record.Answer = bytes.Clone(record.Answer)
+			t.found = &state.Found{Record: &record}
+			o.decide(t)
+		} else {
+			o.find(t)
+		}
+	}
 }
 
 // find asks the store about the task's client, and then decides again.
