@@ -154,6 +154,7 @@ func (a *attempt) Reply(response *api.Response) {
 		a.then(response)
 	}
 	spoil(a.call)
+	a.call, a.then = nil, nil // A run keeps every attempt.
 }
 
 // spoil wipes an answered call, as the server would by using it again, so that any later use shows.

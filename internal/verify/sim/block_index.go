@@ -9,7 +9,7 @@ import (
 const (
 	indexedBlock = 32
 	// indexFrom is the length up to which a plain search is as quick.
-	indexFrom = 64 << 10
+	indexFrom = 16 << 10
 	// indexSlots hold the blocks of a few MiB.
 	indexSlots = 1 << 18
 )
@@ -33,7 +33,7 @@ func (x *blockIndex) finds(text, piece []byte) bool {
 	for ; (x.blocks+1)*indexedBlock <= len(text); x.blocks++ {
 		*x.slot(text[x.blocks*indexedBlock:]) = uint32(x.blocks)
 	}
-	for offset := 0; offset+indexedBlock <= len(piece) && offset < 8*indexedBlock; offset++ {
+	for offset := 0; offset+indexedBlock <= len(piece) && offset < 3*indexedBlock; offset++ {
 		if at := int(*x.slot(piece[offset:]))*indexedBlock - offset; at >= 0 && bytes.HasPrefix(text[at:], piece) {
 			return true
 		}

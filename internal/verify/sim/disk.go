@@ -94,6 +94,9 @@ func (d *disk) noteWritten(sectors []byte) {
 }
 
 func (d *disk) noteSync() {
+	if len(d.synced)+len(d.unsynced) > cap(d.synced) {
+		d.synced = slices.Grow(d.synced, len(d.synced)) // Append alone would copy a long log many times over.
+	}
 	d.synced = append(d.synced, d.unsynced...)
 	d.unsynced, d.tail = d.unsynced[:0], d.nextTail
 }

@@ -92,6 +92,9 @@ func newLoadRun(s Scenario, log io.Writer) *loadRun {
 	}, newDice(s.seed), log)
 	r.load, r.calm = r, true
 	r.limits.Set(limit.CallMemory, int(s.hardware.memory/waitingShare))
+	for _, count := range []limit.Name{limit.RoundWork, limit.FirstInProgress} {
+		r.limits.Set(count, r.limits.Of(count)/s.hardware.weight)
+	}
 	for id := range r.health {
 		r.health[id].speed = 1
 	}

@@ -48,7 +48,7 @@ func (k probeKey) measure() (c capacity) {
 		for _, m := range r.zone(0)[:k.down] {
 			m.stop(killed)
 		}
-		r.wanted = int(probeWait / (r.costs[costRequest] + r.costs[costKiB]) * time.Duration(k.nodes-k.down))
+		r.wanted = int(probeWait / (2*r.costs[costRequest] + r.costs[costKiB]) * time.Duration(k.nodes-k.down))
 		r.keepFull()
 		if k.down > 0 {
 			r.runFor(probeTime + time.Duration(k.hardware.scannersEach)*r.costs[costHandshake])

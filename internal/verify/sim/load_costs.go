@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -8,7 +9,7 @@ import (
 // cost names something that takes time.
 type cost int
 
-// The first costs are the time of all of a machine's processors. The last three are waits.
+// Those up to costHandshake are work for the processors.
 const (
 	costRound     cost = iota // a round with nothing in it
 	costPacket                // sending or receiving a packet between nodes
@@ -41,28 +42,34 @@ func (c *costs) toTransfer(count int) time.Duration {
 	return c[costTransfer] * time.Duration(count) >> 20
 }
 
-// coreCosts are for one core of the benchmark's machine.
+// coreCosts are for one core, on loopback. bench/costs measures them.
 var coreCosts = costs{
-	costRound:     60 * time.Microsecond,
-	costPacket:    25 * time.Microsecond,
-	costRequest:   13 * time.Microsecond,
-	costDecide:    5 * time.Microsecond,
+	costRound:     190 * time.Microsecond,
+	costPacket:    22 * time.Microsecond,
+	costRequest:   18 * time.Microsecond,
+	costDecide:    7 * time.Microsecond,
 	costForward:   8 * time.Microsecond,
-	costEntry:     3 * time.Microsecond,
-	costKiB:       18 * time.Microsecond,
-	costStoreRead: 15 * time.Microsecond,
+	costEntry:     2500 * time.Nanosecond,
+	costKiB:       15 * time.Microsecond,
+	costStoreRead: 12 * time.Microsecond,
 	costFallBack:  50 * time.Microsecond,
+	costHandshake: 1000 * time.Microsecond,
+	costStartUp:   500 * time.Millisecond,
+	costSync:      time.Millisecond,
+	costLatency:   50 * time.Microsecond,
+	costTransfer:  time.Millisecond,
 }
 
 // hardware is a kind of machine, with its part of the shards and of the clients.
 type hardware struct {
-	name string
-	// cores is how many of the benchmark's cores it is worth.
+	name  string
 	cores float64
-	// weight multiplies the costs that grow with the number of writes.
-	weight                  float64
-	handshake, startUp      time.Duration
-	sync, latency, transfer time.Duration
+	// own has the costs in which it differs from coreCosts.
+	own costs
+	// peers is how many nodes each peer stands for. What would go to several is charged as several packets.
+	peers int
+	// weight is how many real writes each stands for. Costs that grow with writes are multiplied by it, and counts of writes divided.
+	weight int
 	// pace and linger are what package pace chooses for it under load.
 	pace, linger                       time.Duration
 	memory                             int64
@@ -72,24 +79,34 @@ type hardware struct {
 var (
 	// benchmarkNode is one of the three nodes on 12 cores.
 	benchmarkNode = hardware{
-		name: "benchmark", cores: 4, weight: 1, handshake: 100 * time.Microsecond, startUp: 500 * time.Millisecond,
-		sync: time.Millisecond, latency: 50 * time.Microsecond, transfer: time.Millisecond,
-		pace: 2 * time.Millisecond, linger: 6 * time.Millisecond, memory: 4 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
+		name: "benchmark", cores: 4, peers: 1, weight: 1, pace: 2 * time.Millisecond, linger: 6 * time.Millisecond,
+		memory: 4 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
 	}
-	// fleetNode is one of 120 machines of two cores, most of whose time goes to the kernel.
+	// fleetNode is one of 120 machines of two cores. Most of its time goes to packets, as few
+	// requests share one. Their cost is set so that it is saturated at 2,900 writes a second, as those were.
 	fleetNode = hardware{
-		name: "fleet", cores: 0.11, weight: 1, handshake: time.Millisecond, startUp: time.Second,
-		sync: time.Millisecond, latency: 750 * time.Microsecond, transfer: 8 * time.Millisecond,
-		pace: 4 * time.Millisecond, memory: 1 << 30, shardsEach: 17, hubsEach: 8, scannersEach: 500,
+		name: "fleet", cores: 2, peers: 17, weight: 1, pace: 4 * time.Millisecond,
+		own: costs{
+			costPacket: 100 * time.Microsecond, costRequest: 300 * time.Microsecond,
+			costLatency: 750 * time.Microsecond, costTransfer: 8 * time.Millisecond,
+		},
+		memory: 1 << 30, shardsEach: 17, hubsEach: 8, scannersEach: 500,
 	}
-	// thinNode is a fleet node with a quarter of the clients and writes, each of which costs four times
-	// as much. It is as much cheaper to simulate, and any bound that counts calls is four times as long there.
-	thinNode = hardware{
-		name: "thin", cores: 0.11, weight: 4, handshake: 4 * time.Millisecond, startUp: time.Second,
-		sync: time.Millisecond, latency: 750 * time.Microsecond, transfer: 8 * time.Millisecond,
-		pace: 4 * time.Millisecond, memory: 256 << 20, shardsEach: 8, hubsEach: 4, scannersEach: 125,
-	}
+	// thinNode is as much cheaper to simulate as its writes are fewer.
+	thinNode = fleetNode.thinned("thin", 4)
 )
+
+func (h hardware) thinned(name string, weight int) hardware {
+	h.name, h.weight = name, weight
+	h.memory, h.scannersEach = h.memory/int64(weight), h.scannersEach/weight
+	return h
+}
+
+// packets returns how many a packet of the simulator's stands for: one for each entry that would fit, and as many acknowledgements.
+func (h *hardware) packets(size int) int {
+	const heartbeatSize, entrySize = 64, 250
+	return min(1+2*max(size-heartbeatSize, 0)*h.weight/entrySize, 2*h.peers-1)
+}
 
 // skew multiplies one cost, or all of them, so that no verdict rests on a figure that may be wrong.
 type skew struct {
@@ -107,20 +124,19 @@ func (s skew) String() string {
 	return fmt.Sprintf("%s x%v", costNames[s.what], s.by)
 }
 
-func (h hardware) costs(s skew) costs {
-	c := coreCosts
-	for what := range c {
-		c[what] = scale(c[what], 1/h.cores)
-	}
-	for what := costRequest; what <= costStoreRead; what++ {
-		c[what] = scale(c[what], h.weight)
-	}
-	c[costHandshake], c[costStartUp] = h.handshake, h.startUp
-	c[costSync], c[costLatency], c[costTransfer] = h.sync, h.latency, h.transfer
+func (h hardware) costs(s skew) (c costs) {
 	for what := range costCount {
-		if s.what == what || s.what == costCount {
-			c[what] = scale(c[what], s.by)
+		by := 1.0
+		if what <= costHandshake {
+			by /= h.cores
 		}
+		if what >= costRequest && what <= costHandshake && what != costFallBack || what == costTransfer {
+			by *= float64(h.weight)
+		}
+		if s.what == what || s.what == costCount {
+			by *= s.by
+		}
+		c[what] = scale(cmp.Or(h.own[what], coreCosts[what]), by)
 	}
 	return c
 }

@@ -21,7 +21,7 @@ const (
 	badEvery = 10
 )
 
-var event100 = strings.Repeat("0123456789", 10)
+var padding = strings.Repeat("0123456789", 8)
 
 // wait is one write, from when it was due to its final answer.
 type wait struct {
@@ -41,7 +41,7 @@ func (r *loadRun) gather() {
 			*to = append(*to, r.newCaller(config, i%badEvery == badEvery-1 && !r.probing))
 		}
 	}
-	add(&r.hubs, "hub", nodes*h.hubsEach, hubInFlight)
+	add(&r.hubs, "hub", nodes*h.hubsEach, hubInFlight/h.weight)
 	add(&r.scanners, "scanner", nodes*h.scannersEach, scannerInFlight)
 }
 
@@ -70,7 +70,7 @@ func (r *loadRun) issue() {
 		c.submit(&session.Call{Request: api.Request{Request: recordRequest(key).Request}})
 	}
 	ops := []*api.Op{
-		{Op: &api.Op_Append{Append: &api.Append{Field: historyField, Event: event100}}},
+		{Op: &api.Op_Append{Append: &api.Append{Field: historyField, Event: padding + strconv.FormatUint(r.dice.Uint64(), 10)}}},
 		{Op: &api.Op_Add{Add: &api.Add{Field: counterField, Amount: 1}}},
 	}
 	call := &session.Call{Owner: len(r.waits)}

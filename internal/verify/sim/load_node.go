@@ -94,7 +94,10 @@ func (n *chargedNode) round() {
 	in.Linger, in.Took, in.Unread = h.linger, n.took, n.port.behind
 	w.time.highest = max(w.time.highest, n.clusterTime())
 	in.Mono, in.Wall = n.mono(), n.machine.wall()
-	n.packets = len(in.Packets)
+	n.packets = 0
+	for _, packet := range in.Packets {
+		n.packets += h.packets(len(packet.Data))
+	}
 	if err := n.core.Round(&in); err != nil {
 		n.machine.fail(err)
 		return
@@ -148,7 +151,7 @@ func (n *chargedNode) Send(to cluster.NodeID, packet []byte) {
 	w := n.world
 	w.addToDigest(packet)
 	w.inspectPacket(n.machine, w.machine(to), packet)
-	n.packets++
+	n.packets += n.run.scenario.hardware.packets(len(packet))
 	n.hold(func() { n.transmit(to, packet) })
 }
 

@@ -18,10 +18,8 @@ const (
 	fairCopies, maxExcess       = 16, 512
 )
 
-const (
-	// A ping, a refusal or a copy of an open request costs this part of a request.
-	choreShare = 3
-)
+// copyShare is the part of a request's cost that a copy has, as copies are read in bulk and answered from a cache.
+const copyShare = 16
 
 // port stands for package server: a node's connections to its clients.
 type port struct {
@@ -167,15 +165,16 @@ func (p *port) work() {
 	if n.cpu.busy(portThread) || n.cpu.speed == 0 {
 		return
 	}
-	var calls, chores uint64
-	turns, work := len(p.readable), time.Duration(0)
+	// Half of a request's cost is for reading it, and half for its reply.
+	var work time.Duration
+	half := n.costs[costRequest] / 2
+	turns := len(p.readable)
 	for ; turns > 0 && work < passTime && p.open < p.most; turns-- {
 		c := p.readable[0]
 		p.readable = p.readable[1:]
 		if !c.crude || len(c.open) == 0 {
-			read, made := p.turn(c)
-			calls, chores = calls+made, chores+read-made
-			work = n.costs.of(costRequest, calls) + n.costs.of(costRequest, chores)/choreShare
+			requests, copies := p.turn(c)
+			work += time.Duration(requests)*half + time.Duration(copies)*2*half/copyShare
 		}
 		if len(c.unread) > 0 {
 			p.readable = append(p.readable, c)
@@ -183,45 +182,42 @@ func (p *port) work() {
 	}
 	p.behind = turns > 0
 	replies := p.unsent
-	if p.unsent = nil; len(replies) == 0 && calls+chores == 0 {
+	if p.unsent = nil; len(replies) == 0 && work == 0 {
 		return
 	}
-	n.cpu.run(portThread, work, func() {
+	n.cpu.run(portThread, work+time.Duration(len(replies))*half, func() {
 		p.send(replies)
 		p.work()
 	})
 }
 
-// turn returns how many of a connection's requests it read, and how many calls they made.
-func (p *port) turn(c *conn) (read, calls uint64) {
-	c.crude = false
-	for ; len(c.unread) > 0 && calls < turnFrames; c.unread = c.unread[1:] {
-		read++
+// turn returns how many of a connection's requests it has read, and how many copies among them.
+func (p *port) turn(c *conn) (requests, copies int) {
+	for ; len(c.unread) > 0 && requests < turnFrames/p.node.run.scenario.hardware.weight; c.unread = c.unread[1:] {
 		f := c.unread[0]
-		if copies, open := c.copies[f.write]; open && f.after == f.write.request.After {
+		switch others, open := c.copies[f.write]; {
+		case open && f.after == f.write.request.After:
 			if !slices.Contains(c.open, f.tag) {
-				c.open, c.copies[f.write] = append(c.open, f.tag), append(copies, f)
+				c.open, c.copies[f.write] = append(c.open, f.tag), append(others, f)
 			}
-			c.crude = p.overloaded
-			c.excess++
-		} else if f.write != nil && f.write.final != nil && f.pestering {
-			p.unsent = append(p.unsent, p.reply(c, f, f.write.final.Response())) // It has the reply in its cache.
-			c.crude = p.overloaded
-			c.excess++
-		} else if c.excess = max(0, c.excess-fairCopies); p.take(c, f) {
-			calls++
+			copies++
+		case f.pestering && f.write.final != nil:
+			copies++ // The client has the cached reply already, or gets it after its next pong.
+		default:
+			p.take(c, f)
+			requests++
 		}
 	}
+	c.crude, c.excess = p.overloaded && copies > 0, max(0, c.excess+copies-requests*fairCopies)
 	if !p.overloaded || len(c.unread) == 0 {
 		c.excess = 0
 	} else if c.excess > maxExcess && len(c.open) == 0 {
 		c.sever()
 	}
-	return read, calls
+	return requests, copies
 }
 
-// take handles a request, and reports whether that made a call.
-func (p *port) take(c *conn, f frame) bool {
+func (p *port) take(c *conn, f frame) {
 	n, request := p.node, f.request
 	if f.write != nil {
 		f.write.request.After, request = f.after, f.write.copy()
@@ -236,10 +232,10 @@ func (p *port) take(c *conn, f frame) bool {
 			pong.RetryAfterMicros = uint32(noticeInterval.Microseconds())
 		}
 		p.unsent = append(p.unsent, p.reply(c, f, pong))
-		return false
+		return
 	case *api.Request_Map:
 		p.unsent = append(p.unsent, p.reply(c, f, n.shardMap(body.Map.GetOwners())))
-		return false
+		return
 	}
 	p.open++
 	c.open = append(c.open, f.tag)
@@ -251,7 +247,6 @@ func (p *port) take(c *conn, f frame) bool {
 		}
 		delete(c.copies, f.write)
 	})
-	return true
 }
 
 func (p *port) reply(c *conn, to frame, response *api.Response) reply {

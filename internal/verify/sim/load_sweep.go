@@ -28,7 +28,6 @@ func LoadScenario(seed uint64) Scenario {
 		hardware: thinNode,
 		nodes:    pick(d, 3, 3, 3, 6),
 		skew:     pick(d, asMeasured, skew{costCount, 0.5}, skew{costCount, 2}),
-		crude:    d.chance(0.05),
 	}
 	if d.chance(0.5) {
 		s.skew = skew{cost(d.IntN(int(costCount))), pick(d, 0.5, 2)}
@@ -38,9 +37,9 @@ func LoadScenario(seed uint64) Scenario {
 	}
 	// A seed costs as much as it has writes, so the quicker machines get fewer seeds.
 	switch roll := d.Float64(); {
-	case roll < 0.01:
+	case roll < 0.005:
 		s.hardware, s.nodes, s.skew = benchmarkNode, 3, asMeasured
-	case roll < 0.2:
+	case roll < 0.125:
 		s.hardware = fleetNode
 	}
 	return s

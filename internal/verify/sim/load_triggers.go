@@ -260,7 +260,7 @@ func (r *loadRun) withSyncs(machines []*machine, sync time.Duration, story func(
 
 // syncBound is the most that the hub servers can send, if each write waits for two syncs.
 func (r *loadRun) syncBound(sync time.Duration) float64 {
-	return float64(len(r.hubs)*hubInFlight) / (2 * sync).Seconds() / (1 + readShare) / (1 - scannerShare)
+	return float64(len(r.hubs)*hubInFlight/r.scenario.hardware.weight) / (2 * sync).Seconds() / (1 + readShare) / (1 - scannerShare)
 }
 
 func (r *loadRun) slowLinks(between []*machine, rate int) {

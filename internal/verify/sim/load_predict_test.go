@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"flag"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var predict = flag.Bool("predict", false, "print what the simulator expects of real runs")
+
+// smallNode is one of three nodes on three cores.
+var smallNode = hardware{
+	name: "small", cores: 1, peers: 1, weight: 1, pace: 2 * time.Millisecond, linger: 6 * time.Millisecond,
+	memory: 2 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
+}
+
+func TestPredictions(t *testing.T) {
+	if !*predict {
+		t.Skip("this only takes measurements: give -predict")
+	}
+	debug.SetGCPercent(150)
+	for _, h := range []hardware{thinNode, fleetNode, smallNode, benchmarkNode} {
+		t.Run("rate/"+h.name, func(t *testing.T) {
+			t.Parallel()
+			capacity := probeKey{hardware: h, nodes: 3, skew: asMeasured}.measure().writes
+			low, high := 0.0, capacity
+			for range 5 {
+				if rate := (low + high) / 2; p99At(t, h, rate) <= 50*time.Millisecond {
+					low = rate
+				} else {
+					high = rate
+				}
+			}
+			t.Logf("3 %s nodes: saturated at %.0f writes a second, and the best rate is %.0f", h.name, capacity, low)
+		})
+	}
+}
+
+func p99At(t *testing.T, h hardware, rate float64) (p99 time.Duration) {
+	r := newLoadRun(Scenario{hardware: h, nodes: 3, skew: asMeasured}, nil)
+	result := r.play(func(*world) {
+		r.begin()
+		r.rate = rate
+		r.arrive()
+		r.runFor(warmUp)
+		from := r.now
+		r.runFor(3 * time.Second)
+		p99 = r.p99(from, r.now-time.Second/4)
+	})
+	require.Nil(t, result.Failure)
+	return p99
+}
