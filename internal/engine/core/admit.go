@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -44,16 +46,25 @@ func (c *Core) admit(in *Input) {
 	c.round.overloaded = c.queue.Pressure().Overloaded
 }
 
-// submitGranted gives the owner the calls that the queue has admitted. If there is none, flush takes them back.
-func (s *slot) submitGranted() {
-	if s.Owns() {
-		granted := s.queue.TakeGranted()
-		for _, c := range granted {
-			s.replica.Submit(c)
+// submitGranted gives the owners the calls that the queue has admitted. Where there is none, flush takes them back.
+func (l *lane) submitGranted() {
+	for _, s := range l.granted {
+		if s.Owns() {
+			granted := s.queue.TakeGranted()
+			for _, c := range granted {
+				l.admitted = append(l.admitted, arrival{slot: s, call: c})
+			}
+			clear(granted)
 		}
-		clear(granted)
+		s.touch()
 	}
-	s.touch()
+	for calls := range slices.Chunk(l.admitted, readAhead) {
+		prefetchCalls(calls)
+		for _, a := range calls {
+			a.slot.replica.Submit(a.call)
+		}
+	}
+	l.granted, l.admitted = l.granted[:0], emptied(l.admitted)
 }
 
 // Submit takes a call from the router, if this node owns the shard.

@@ -30,8 +30,9 @@ type lane struct {
 	sections []section
 	calls    []arrival
 	// granted has the slots whose calls the queue has admitted.
-	granted []*slot
-	loaded  []load
+	granted  []*slot
+	admitted []arrival
+	loaded   []load
 
 	// dirty has the slots that must be flushed.
 	dirty []*slot
@@ -155,22 +156,20 @@ func (l *lane) run() {
 		l.poll()
 	}
 	l.shards.Raft.Synced(c.syncs.synced, l.shards.SendRaft, func(shard uint32) { c.slots[shard].touch() })
-	for _, s := range l.granted {
-		s.submitGranted()
-	}
-	l.granted = l.granted[:0]
-	for _, s := range l.sections {
-		l.receive(s)
-	}
+	l.submitGranted()
+	l.receive()
 	l.shards.Owners.ResumeWaiting(func(shard uint32) { c.slots[shard].touch() })
 	for _, load := range l.loaded {
 		load.slot.loading--
 		load.done()
 		load.slot.touch()
 	}
-	for _, a := range l.calls {
-		a.slot.router.Submit(a.call)
-		a.slot.touch()
+	for calls := range slices.Chunk(l.calls, readAhead) {
+		prefetchCalls(calls)
+		for _, a := range calls {
+			a.slot.router.Submit(a.call)
+			a.slot.touch()
+		}
 	}
 	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
 
@@ -192,6 +191,9 @@ func (l *lane) flush() {
 	c := l.core
 	// Flushing one slot may touch it again.
 	for i := 0; i < len(l.dirty); i++ {
+		if i%readAhead == 0 {
+			prefetchFlushes(l.dirty[i:min(i+readAhead, len(l.dirty))])
+		}
 		l.dirty[i].flush()
 	}
 	l.dirty = l.dirty[:0]

@@ -3,11 +3,13 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -55,20 +57,50 @@ func (c *Core) warnMalformed(from cluster.NodeID, err error) {
 	c.config.Logger.Warn("dropped a packet that makes no sense", "from", from, "error", err)
 }
 
-// receive gives a section's messages to their slots.
-func (l *lane) receive(s section) {
-	c := l.core
-	var m wire.Message
-	for r := codec.NewReader(s.data); r.More(); {
-		err := wire.ReadMessage(&r, &m)
-		if err != nil || int(m.Shard) >= len(c.slots) || c.lanes[wire.LaneOf(m.Shard)] != l {
-			c.warnMalformed(s.from, err)
-			return
+// received is a message, and what is known of its packet.
+type received struct {
+	wire.Message
+	from    cluster.NodeID
+	trusted bool
+}
+
+// spareReceived is a pool so that a goroutine uses the same memory for all its lanes.
+var spareReceived = sync.Pool{New: func() any { return new([readAhead]received) }}
+
+// receive gives the sections' messages to their slots.
+func (l *lane) receive() {
+	c, count := l.core, 0
+	buffer := spareReceived.Get().(*[readAhead]received)
+	defer spareReceived.Put(buffer)
+	for _, s := range l.sections {
+		prefetch.Slice(s.data)
+	}
+	for _, s := range l.sections {
+		for r := codec.NewReader(s.data); r.More(); {
+			m := &buffer[count]
+			err := wire.ReadMessage(&r, &m.Message)
+			if err != nil || int(m.Shard) >= len(c.slots) || c.lanes[wire.LaneOf(m.Shard)] != l {
+				c.warnMalformed(s.from, err)
+				break
+			}
+			m.from, m.trusted = s.from, s.trusted
+			if count++; count == readAhead {
+				l.deliver(buffer[:count])
+				count = 0
+			}
 		}
-		if m.Kind != wire.Raft {
-			c.slots[m.Shard].receive(s.from, s.trusted, &m)
-		} else if s.trusted && membership.ReplicaID(m.Raft.From).Node() == s.from {
-			c.slots[m.Shard].step(&m.Raft)
+	}
+	l.deliver(buffer[:count])
+}
+
+func (l *lane) deliver(messages []received) {
+	l.prefetchMessages(messages)
+	for i := range messages {
+		m := &messages[i]
+		if s := l.core.slots[m.Shard]; m.Kind != wire.Raft {
+			s.receive(m.from, m.trusted, &m.Message)
+		} else if m.trusted && membership.ReplicaID(m.Raft.From).Node() == m.from {
+			s.step(&m.Raft)
 		}
 	}
 }

@@ -135,6 +135,7 @@ func (c *Core) runLanes() error {
 	}
 	// Waking a goroutine costs about as much as a few calls, so each should get many.
 	const workPerGoroutine = 48
+
 	c.host.Parallel(len(r.busy), 1+work/workPerGoroutine, func(i int) { r.busy[i].run() })
 
 	for _, l := range r.busy {

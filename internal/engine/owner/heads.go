@@ -15,6 +15,8 @@ import (
 type Cache interface {
 	Get(dst, key []byte) (value []byte, ok bool)
 	Set(key, value []byte)
+	// Prefetch is a hint that one of those will soon be called.
+	Prefetch(key []byte)
 }
 
 // head is a record's head as an owner knows it. It is empty for a key never written.

@@ -52,6 +52,8 @@ type load struct {
 
 type cache map[string][]byte
 
+func (c cache) Prefetch([]byte) {}
+
 func (c cache) Set(key, value []byte) { c[string(key)] = slices.Clone(value) }
 
 func (c cache) Get(dst, key []byte) ([]byte, bool) {

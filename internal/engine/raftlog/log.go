@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -192,4 +194,10 @@ func (l *Log) Entries(lo, hi, maxSize uint64) []Entry {
 		}
 	}
 	return entries
+}
+
+// PrefetchEnd fetches where the next entry goes.
+func (l *Log) PrefetchEnd() {
+	prefetch.Next(l.places)
+	prefetch.Next(l.tail)
 }

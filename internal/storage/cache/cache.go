@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/parcelwise/waybill/internal/base/hugepage"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 const (
@@ -105,4 +106,10 @@ func (c *Cache) Set(key, value []byte) {
 	defer s.Unlock()
 	s.set(hash/stripes, key, value)
 	s.stayAhead()
+}
+
+// Prefetch asks the processor for a key's part of the index.
+func (c *Cache) Prefetch(key []byte) {
+	hash := maphash.Bytes(c.seed, key)
+	prefetch.Object(c.stripes[hash%stripes].bucket(hash / stripes))
 }

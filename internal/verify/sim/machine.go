@@ -193,4 +193,6 @@ func (c *cache) Get(dst, key []byte) ([]byte, bool) {
 	return append(dst, head...), ok
 }
 
+func (c *cache) Prefetch([]byte) {}
+
 func (c *cache) Set(key, value []byte) { c.heads[string(key)] = append([]byte(nil), value...) }

@@ -1,0 +1,6 @@
+//go:build amd64 || arm64
+
+package prefetch
+
+// lines fetches every cache line that the range touches.
+func lines(start, size uintptr)

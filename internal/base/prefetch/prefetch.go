@@ -1,0 +1,45 @@
+// Package prefetch asks the processor for memory that will soon be needed.
+//
+// A load that misses the caches waits 150 to 200 ns, and code that follows pointers
+// has one such wait after another. A prefetch does not wait, so twenty overlap.
+// It is only a hint: it changes nothing, and any address will do.
+package prefetch
+
+import "unsafe"
+
+// Object fetches what p points at.
+func Object[T any](p *T) {
+	if p != nil {
+		From(p, unsafe.Sizeof(*p))
+	}
+}
+
+// From fetches so many bytes, starting at p.
+func From[T any](p *T, size uintptr) { lines(uintptr(unsafe.Pointer(p)), size) }
+
+// Between fetches from a struct or one of its fields, up to a later field.
+func Between[A, B any](from *A, to *B) {
+	start := uintptr(unsafe.Pointer(from))
+	lines(start, uintptr(unsafe.Pointer(to))-start)
+}
+
+// maxSlice is where the processor's own prefetcher has taken over.
+const maxSlice = 512
+
+// Slice fetches the first elements of s.
+func Slice[T any](s []T) {
+	var element T
+	lines(uintptr(unsafe.Pointer(unsafe.SliceData(s))), min(uintptr(len(s))*unsafe.Sizeof(element), maxSlice))
+}
+
+// String fetches the first bytes of s.
+func String(s string) {
+	lines(uintptr(unsafe.Pointer(unsafe.StringData(s))), min(uintptr(len(s)), maxSlice))
+}
+
+// Next fetches the place of the next element that is appended to s.
+func Next[T any](s []T) {
+	var element T
+	size := unsafe.Sizeof(element)
+	lines(uintptr(unsafe.Pointer(unsafe.SliceData(s)))+uintptr(len(s))*size, size)
+}

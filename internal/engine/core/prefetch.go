@@ -1,0 +1,81 @@
+package core
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+)
+
+// A shard is visited too seldom to stay in the processor's caches, so a lane would spend
+// a third of its time waiting for one pointer after another. Before each stage it therefore
+// goes over all that stage's shards a few times, and each pass asks for what the last pass's
+// memory points at. The waits then overlap. None of this changes what the lane does.
+
+// readAhead is how many messages, calls or slots are prefetched together. More would push each other out of the cache.
+const readAhead = 32
+
+func (l *lane) prefetchMessages(messages []received) {
+	slots := l.core.slots
+	for i := range messages {
+		prefetch.Object(slots[messages[i].Shard])
+	}
+	for i := range messages {
+		m := &messages[i]
+		if s := slots[m.Shard]; m.mayReachOwner() {
+			s.prefetchWhole()
+		} else if s.replica != nil {
+			s.replica.PrefetchRaft()
+		}
+	}
+	for i := range messages {
+		m := &messages[i]
+		switch replica := slots[m.Shard].replica; {
+		case replica == nil:
+		case m.mayReachOwner():
+			replica.PrefetchOwner()
+		case m.Raft.Type == pb.MsgApp:
+			replica.Log().PrefetchEnd()
+		}
+	}
+}
+
+// mayReachOwner is false for the messages that Raft takes alone.
+func (m *received) mayReachOwner() bool {
+	return m.Kind != wire.Raft || m.Raft.Type == pb.MsgHeartbeatResp
+}
+
+func (s *slot) prefetchWhole() {
+	prefetch.Object(s.replica)
+	prefetch.Object(s.router)
+}
+
+func prefetchCalls(calls []arrival) {
+	for _, a := range calls {
+		prefetch.Object(a.slot)
+	}
+	for _, a := range calls {
+		a.slot.prefetchWhole()
+	}
+	for pass := range shard.SubmitPasses {
+		for _, a := range calls {
+			if a.slot.replica != nil {
+				a.slot.replica.PrefetchSubmit(pass, a.call)
+			}
+		}
+	}
+}
+
+func prefetchFlushes(slots []*slot) {
+	for _, s := range slots {
+		s.prefetchWhole()
+	}
+	for pass := range shard.FlushPasses {
+		for _, s := range slots {
+			if s.replica != nil {
+				s.replica.PrefetchFlush(pass)
+			}
+		}
+	}
+}
