@@ -212,7 +212,7 @@ func (r *loadRun) watch(log io.Writer) {
 		if log == nil || r.over {
 			return
 		}
-		fmt.Fprintf(log, "%6.2f offered %6.0f ideal %6.0f served %6.0f sent %6.0f open %6d (ideal %6d)", r.now.Seconds(), r.rate, r.ideal.capacity,
+		fmt.Fprintf(log, "%5.2f offered %5.0f capacity %5.0f served %5.0f sent %5.0f waiting %5d (ideal %5d)", r.now.Seconds(), r.rate, r.ideal.capacity,
 			float64(r.served-served)/period.Seconds(), float64(r.attemptsMade-attempts)/period.Seconds(), len(r.waits)-r.served, len(r.waits)-r.ideal.next)
 		for _, m := range r.machines {
 			fmt.Fprintf(log, " | %v", r.nodes[m.id].describe())
@@ -231,6 +231,7 @@ func (n *chargedNode) describe() string {
 		unread += len(c.unread)
 	}
 	s, longest := n.core.Stats(), n.longestRound
-	n.longestRound = 0
-	return fmt.Sprintf("owns %2d calls %4d unread %4d round %3d ms", s.Owned, n.port.open, unread, longest.Milliseconds())
+	forwards := s.Forwards - n.forwards
+	n.longestRound, n.forwards = 0, s.Forwards
+	return fmt.Sprintf("own %2d open %4d unread %4d fwd %3d round %3d", s.Owned, n.port.open, unread, forwards, longest.Milliseconds())
 }

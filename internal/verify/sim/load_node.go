@@ -37,11 +37,15 @@ type chargedNode struct {
 	started bool
 	// took is the last round's time, and longestRound the most since the node was last described.
 	took, longestRound time.Duration
+	// forwards is the core's count of them at that time.
+	forwards uint64
 
 	// paidFor is the core's figures after the last round.
 	paidFor core.Stats
 	// applied is the bytes that the present round has stored, and checkpointed those that the next background job writes.
 	applied, checkpointed int
+	// stored is the bytes that this process has stored of each shard.
+	stored []int
 	// held has what leaves at the end of the present round, of which packets go to peers.
 	held    []func()
 	packets int
@@ -57,7 +61,7 @@ type chargedNode struct {
 // charge makes a process that is about to open its core pay for its work.
 func (r *loadRun) charge(p *process, config *core.Config) {
 	id := p.machine.id
-	n := &chargedNode{process: p, run: r, costs: &r.costs, health: &r.health[id]}
+	n := &chargedNode{process: p, run: r, costs: &r.costs, health: &r.health[id], stored: make([]int, r.shape.shards)}
 	n.cpu = cpu{process: p, speed: n.health.speed, at: r.now}
 	n.port.start(n)
 	r.nodes[id] = n
@@ -233,6 +237,17 @@ func (n *chargedNode) Load(read func() error, done func()) {
 	})
 }
 
+// SendSnapshot implements core.Host. Both ends pay for its bytes, in the background.
+func (n *chargedNode) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool, done func(bool)) {
+	bytes := n.stored[summary.Shard]
+	work := n.costs.ofBytes(bytes) / 3
+	n.cpu.run(backgroundThread, work, func() {
+		n.sendingUntil = max(n.sendingUntil, n.world.now) + n.costs.toTransfer(bytes)
+		n.run.nodes[to].cpu.run(backgroundThread, work, func() {})
+		n.after(n.sendingUntil-n.world.now+work, func() { n.process.SendSnapshot(to, summary, snapshot, urgent, done) })
+	})
+}
+
 // memory returns about how much the node holds for work that waits.
 func (n *chargedNode) memory() int64 {
 	const callMemory = 2 << 10
@@ -254,6 +269,7 @@ type chargedStore struct {
 
 func (s chargedStore) Apply(shard uint32, data []byte) {
 	s.node.applied += len(data)
+	s.node.stored[shard] += len(data)
 	s.Store.Apply(shard, data)
 }
 

@@ -255,7 +255,7 @@ func (r *loadRun) withSyncs(machines []*machine, sync time.Duration, story func(
 	r.ideal.service, r.figures.Sync = 2*sync, sync
 	story()
 	r.setSyncs(machines, 0)
-	r.ideal.service = 0
+	r.after(sync, func() { r.ideal.service = 0 }) // The last slow sync is still under way.
 }
 
 // syncBound is the most that the hub servers can send, if each write waits for two syncs.

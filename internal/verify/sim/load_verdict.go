@@ -112,8 +112,9 @@ func (r *loadRun) judge() {
 	f.atMost(Memory, float64(f.Memory), float64(s.hardware.memory/waitingShare), "%d MiB wait", f.Memory>>20)
 	f.within(Normal, f.EndP99, max(normalFactor*f.CalmP99, normalAtLeast))
 	r.judgeWaits()
-	if f.Goodput = r.worstGoodput(); !f.Room {
-		f.atMost(Goodput, leastGoodput, max(f.Goodput, 0.01), "%.0f%%", 100*f.Goodput)
+	var from time.Duration
+	if f.Goodput, from = r.worstGoodput(); !f.Room {
+		f.atMost(Goodput, leastGoodput, max(f.Goodput, 0.01), "%.0f%%, from %.2f", 100*f.Goodput, from.Seconds())
 	}
 	if s.trigger.loadAlone {
 		f.atMost(SameOwners, float64(f.OwnerChanges), 0, "%d changes", f.OwnerChanges)
@@ -135,7 +136,7 @@ func (r *loadRun) judgeWaits() {
 	if trigger.outage {
 		from, until = t.undone, never
 	}
-	var worst, allowed time.Duration
+	var worst, allowed, due time.Duration
 	for _, w := range r.waits {
 		if !w.clean {
 			continue
@@ -148,10 +149,10 @@ func (r *loadRun) judgeWaits() {
 		}
 		promised := f.Room && trigger.promise != 0 && w.due < until
 		if limit := scale(ideal, idealFactor) + idealSlack; !promised && took-limit > worst-allowed {
-			worst, allowed = took, limit
+			worst, allowed, due = took, limit, w.due
 		}
 	}
-	f.within(NearIdeal, worst, allowed)
+	f.atMost(NearIdeal, worst.Seconds(), allowed.Seconds(), "%.3f s, of %.3f, from %.2f", worst.Seconds(), allowed.Seconds(), due.Seconds())
 	if f.Room && trigger.promise != 0 {
 		f.within(Promised, f.AfterFault, trigger.promise)
 	}
@@ -171,7 +172,7 @@ func (r *loadRun) p99(from, to time.Duration) time.Duration {
 
 // worstGoodput slides a window from the surge to the backlog's end, leaving out the grace for each fault.
 // In each it compares the writes served with what capacity would have served of those that were waiting.
-func (r *loadRun) worstGoodput() float64 {
+func (r *loadRun) worstGoodput() (worst float64, at time.Duration) {
 	const step = 250 * time.Millisecond
 	var due, done []time.Duration
 	for _, w := range r.waits {
@@ -184,15 +185,17 @@ func (r *loadRun) worstGoodput() float64 {
 	}
 	// Answers come in bursts, one for each sync.
 	window := max(goodputWindow, 4*r.figures.Sync)
-	worst := 1.0
+	worst = 1
 	for from := r.times.surge; from < r.times.backlogEnd; from += step {
 		to := from + window
 		capacity, service, judged := r.ideal.over(from, to)
 		if could := min(capacity, before(due, to-service)-before(done, from)); judged && could > 0 {
-			worst = min(worst, (before(done, to)-before(done, from))/could)
+			if share := (before(done, to) - before(done, from)) / could; share < worst {
+				worst, at = share, from
+			}
 		}
 	}
-	return worst
+	return worst, at
 }
 
 // over returns how many writes the queue can serve in a span, and its longest service. A span with some grace in it is not judged.
