@@ -3,6 +3,8 @@
 Every node needs the same list of nodes and of where replicas go. We keep that *catalog* in etcd, and the work was in making sure that a fault in etcd never stops a write. etcd ends its process on many errors,
 so we could run it inside the node and trap those, let the node crash with it, or run it as a child process. We chose the child, which costs 9 MB and 0.9% of a core on three nodes.
 
+Founding has since become an operator's act: see [Last copies](last-copies.md).
+
 ## The problem
 
 Every node needs the same list of nodes and placements. Changes to it need an

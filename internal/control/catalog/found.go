@@ -158,12 +158,13 @@ func (c *Catalog) foundHere(ctx context.Context) (Founding, error) {
 	c.chartering.Lock()
 	defer c.chartering.Unlock()
 	var rolls [2][]hello
-	for i := range rolls {
+	// The first call only asks. If it bound them too, an operator who kept asking would keep founders from fetching the map.
+	for i, method := range []string{http.MethodGet, http.MethodPost} {
 		if i > 0 && sleep.For(ctx, foundingPause) != nil {
 			return Founding{}, ctx.Err()
 		}
 		var err error
-		rolls[i], err = c.callRoll(ctx, http.MethodPost)
+		rolls[i], err = c.callRoll(ctx, method)
 		if at := slices.IndexFunc(rolls[i], func(h hello) bool { return h.Cluster != "" }); at >= 0 {
 			return Founding{Cluster: rolls[i][at].Cluster}, nil
 		}
