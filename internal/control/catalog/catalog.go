@@ -167,7 +167,10 @@ func (c *Catalog) Waiting() error {
 
 // Close stops all the catalog's work on this node.
 func (c *Catalog) Close() error {
+	// A founding is no worker, but saves its map under mu, and only while ctx lasts.
+	c.mu.Lock()
 	c.cancel()
+	c.mu.Unlock()
 	c.workers.Wait()
 	c.net.client.CloseIdleConnections()
 	return nil
