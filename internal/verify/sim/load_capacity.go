@@ -26,15 +26,21 @@ type probeKey struct {
 	hardware    hardware
 	nodes, down int
 	skew        skew
+	// The last slow nodes have only speed.
+	slow  int
+	speed float64
 }
 
 // probes remembers capacities. They don't depend on a seed, so runs may share them.
 var probes sync.Map
 
 // capacity returns that of the scenario's cluster, with so many nodes of one zone down.
-func (r *loadRun) capacity(down int) capacity {
+func (r *loadRun) capacity(down int) capacity { return r.slowCapacity(down, 0, 0) }
+
+// slowCapacity is for slow processors too. Half of them carry less than half, as rounds cost the same however little is in them.
+func (r *loadRun) slowCapacity(down, slow int, speed float64) capacity {
 	s := r.scenario
-	key := probeKey{s.hardware, s.nodes, down, s.skew}
+	key := probeKey{s.hardware, s.nodes, down, s.skew, slow, speed}
 	probe, _ := probes.LoadOrStore(key, sync.OnceValue(key.measure))
 	return probe.(func() capacity)()
 }
@@ -48,12 +54,13 @@ func (k probeKey) measure() (c capacity) {
 		for _, m := range r.zone(0)[:k.down] {
 			m.stop(killed)
 		}
+		r.setSpeed(r.machines[k.nodes-k.slow:], k.speed)
 		r.wanted = int(probeWait / (2*r.costs[costRequest] + r.costs[costKiB]) * time.Duration(k.nodes-k.down))
 		r.keepFull()
 		if k.down > 0 {
-			r.runFor(probeTime + time.Duration(k.hardware.scannersEach)*r.costs[costHandshake])
+			r.runFor(probeTime + 2*r.costs.of(costHandshake, uint64(k.hardware.scannersEach)))
 		}
-		for range 3 {
+		for range 4 {
 			served := r.served
 			r.runFor(2 * probeWait)
 			r.wanted = (r.wanted + (r.served-served)/2) / 2

@@ -62,7 +62,7 @@ var (
 	oneSlowCPU = trigger{name: "one slow processor", outlier: true, play: func(r *loadRun) {
 		slow := r.anyNode()
 		r.setSpeed(slow, 0.5)
-		r.awaitEviction(slow[0], r.figures.Capacity/2)
+		r.awaitEviction(slow[0], r.slowCapacity(0, len(r.machines), 0.5).writes)
 		r.setSpeed(slow, 1)
 		r.mended(0)
 	}}
@@ -93,7 +93,7 @@ var (
 func allSlowCPUs(speed float64) trigger {
 	return trigger{name: "all processors slow", loadAlone: true, play: func(r *loadRun) {
 		r.setSpeed(r.machines, speed)
-		r.limit(speed*r.figures.Capacity, 0)
+		r.limit(r.slowCapacity(0, len(r.machines), speed).writes, 0)
 		r.runFor(slowTime)
 		r.setSpeed(r.machines, 1)
 		r.mended(0)
@@ -113,10 +113,10 @@ func allSlowDisks(sync time.Duration) trigger {
 // crashBesideSlowCPU leaves some shards a majority only with a slow machine in it.
 func crashBesideSlowCPU(speed float64) trigger {
 	return trigger{name: "crash and a slow processor", play: func(r *loadRun) {
-		slow := r.machines[1:2]
+		slow := r.machines[len(r.machines)-1:]
 		r.setSpeed(slow, speed)
 		r.after(slowTime, func() { r.setSpeed(slow, 1) })
-		r.endure(speed*r.capacity(1).writes, afterCrash, slowTime, r.kill(r.machines[:1], slowTime))
+		r.endure(r.slowCapacity(1, 1, speed).writes, afterCrash, slowTime, r.kill(r.machines[:1], slowTime))
 	}}
 }
 
