@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -10,7 +11,7 @@ import (
 
 const (
 	// probeWait is the mean wait at which capacity is measured. It is twice the
-	// p99 of the best rate, so the processors have nothing left.
+	// p99 of the best rate, so the processors have nothing left. Slow ones get longer.
 	probeWait = 100 * time.Millisecond
 	probeTime = time.Second
 )
@@ -60,9 +61,10 @@ func (k probeKey) measure() (c capacity) {
 		if k.down > 0 {
 			r.runFor(probeTime + 2*r.costs.of(costHandshake, uint64(k.hardware.scannersEach)))
 		}
+		wait := scale(probeWait, 1/cmp.Or(k.speed, 1))
 		for range 4 {
 			served := r.served
-			r.runFor(2 * probeWait)
+			r.runFor(2 * wait)
 			r.wanted = (r.wanted + (r.served-served)/2) / 2
 		}
 		served := r.served
