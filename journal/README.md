@@ -28,6 +28,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 
 | Load and failure | |
 |---|---|
+| [Admission](admission.md) | One queue at the owner, in place of a gate at each port |
 | [The longest waits](waits.md) | Five that missed their limits, and why |
 | [Coming out of an outage](outages.md) | Capacity that was there, and wasted |
 | [Full links](full-links.md) | Overload with no replica to spare |
@@ -70,3 +71,4 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
 - [Bugs at the client's edges](client-bugs.md)
 - [The end of the log](log-end.md): a flipped bit passed for a torn write
 - [Limits that were never hit](limits.md): small writes to large records crashed nodes for good
+- [Bugs at the client port](port-bugs.md): `INVALID` for a slow retry, and one token that could stall a cluster

@@ -12,7 +12,7 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/revocation"
-	"github.com/parcelwise/waybill/internal/transport/lobby"
+	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/origin"
 )
 
@@ -46,11 +46,11 @@ func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Serve
 		Handler:           origin.NoPages(mux),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          lobby.ErrorLog(n.config.Logger),
+		ErrorLog:          handshake.ErrorLog(n.config.Logger),
 	}
 	if credentials := n.config.Credentials; credentials != nil {
 		n.revocations.Register(mux)
-		listener = lobby.New(listener, lobby.Config{
+		listener = handshake.New(listener, handshake.Config{
 			TLS: credentials.ForNodes(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond,
 		})
 		server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
@@ -59,7 +59,7 @@ func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Serve
 		server.Handler = hangUpIfStale(mux)
 		server.ConnState = func(conn net.Conn, state http.ConnState) {
 			if state == http.StateActive { // It has got past the handshake.
-				lobby.Admit(conn)
+				handshake.Release(conn)
 			}
 		}
 		go credentials.Follow(n.failed, n.config.Logger)

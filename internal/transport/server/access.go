@@ -11,7 +11,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/sleep"
-	"github.com/parcelwise/waybill/internal/transport/lobby"
+	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/origin"
 )
 
@@ -61,19 +61,19 @@ func isPublic(r *http.Request) bool {
 }
 
 // guard lets only good tokens through to next. A stranger gets one answer for
-// each handshake, so the lobby's bound on handshakes is one on all its work.
+// each handshake, so the limit on handshakes is one on all its work.
 func (s *Server) guard(next http.Handler) http.Handler {
 	if s.tokens == nil {
 		return s.refusePages(next)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r, refusal := s.admitRequest(r)
+		r, refusal := s.authenticateRequest(r)
 		if refusal == nil {
 			refusal = payForRequest(r)
 		}
 		if refusal != nil {
 			w.Header().Set("Connection", "close")
-			r, refusal = s.admitEarly(r, refusal)
+			r, refusal = s.authenticateEarly(r, refusal)
 		}
 		if refusal == nil || isPublic(r) {
 			next.ServeHTTP(w, r)
@@ -90,9 +90,9 @@ func (s *Server) guard(next http.Handler) http.Handler {
 	})
 }
 
-// admitEarly lets in the two requests that give a node its cluster. Until one
+// authenticateEarly lets in the two requests that give a node its cluster. Until one
 // of them has come, it may have nobody to ask which tokens were revoked.
-func (s *Server) admitEarly(r *http.Request, refusal *api.Answer) (*http.Request, *api.Answer) {
+func (s *Server) authenticateEarly(r *http.Request, refusal *api.Answer) (*http.Request, *api.Answer) {
 	if refusal.Cause != api.Cause_NOT_SERVING || r.URL.Path != "/v1/admin/init" && r.URL.Path != "/v1/admin/catalog/rebuild" {
 		return r, refusal
 	}
@@ -138,8 +138,8 @@ func (s *Server) refusePages(next http.Handler) http.Handler {
 	})
 }
 
-// admit checks a request's token, and counts its connection as that client's.
-func (s *Server) admit(p *pass, header string) *api.Answer {
+// authenticate checks a request's token, and counts its connection as that client's.
+func (s *Server) authenticate(p *pass, header string) *api.Answer {
 	if p.grant != nil && header == p.header {
 		return s.tokens.Lapsed(p.grant, time.Now())
 	}
@@ -154,7 +154,7 @@ func (s *Server) admit(p *pass, header string) *api.Answer {
 		return overloaded(fmt.Sprintf("%s has its %d connections to this node open", grant.Name, grant.Clients*connectionsPerClient))
 	}
 	p.grant, p.header = grant, header
-	lobby.Admit(p.conn)
+	handshake.Release(p.conn)
 	return nil
 }
 

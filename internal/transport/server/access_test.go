@@ -177,7 +177,7 @@ func TestSilentStrangersCannotKeepClientsOut(t *testing.T) {
 			require.NoError(t, err)
 			defer conn.Close()
 		}
-		r.await("the lobby drops some", func() bool {
+		r.await("the limiter drops some", func() bool {
 			var drops dto.Metric
 			return r.metrics.drops.WithLabelValues(droppedStranger).Write(&drops) == nil && drops.GetCounter().GetValue() >= 50
 		})

@@ -68,12 +68,12 @@ type shared struct {
 	refusal       *api.Answer
 }
 
-// admitRequest checks r's token. Under HTTP/2 it gives r a pass of its own, as
+// authenticateRequest checks r's token. Under HTTP/2 it gives r a pass of its own, as
 // the next request may show another token while r is still open.
-func (s *Server) admitRequest(r *http.Request) (*http.Request, *api.Answer) {
+func (s *Server) authenticateRequest(r *http.Request) (*http.Request, *api.Answer) {
 	p, header := passOf(r), r.Header.Get("Authorization")
 	if r.ProtoMajor == 1 {
-		return r, s.admit(p, header)
+		return r, s.authenticate(p, header)
 	}
 	shared := p.shared
 	shared.mu.Lock()
@@ -81,7 +81,7 @@ func (s *Server) admitRequest(r *http.Request) (*http.Request, *api.Answer) {
 	var refusal *api.Answer
 	switch {
 	case !shared.closing:
-		refusal = s.admit(p, header)
+		refusal = s.authenticate(p, header)
 		if refusal != nil {
 			shared.closing, shared.refusedHeader, shared.refusal = true, header, refusal
 		}

@@ -46,7 +46,7 @@ func newLink(p *poller, pass *pass, socket *socket, early []byte) *link {
 
 // wantsTurn leaves out a client that is behind with its answers.
 func (l *link) wantsTurn() bool {
-	return !l.closed && !l.failed.Load() && !l.resting.Load() && (l.unread || l.in.ready()) && !l.out.backlogged()
+	return !l.closed && !l.failed.Load() && !l.resting.Load() && (l.unread || l.in.ready()) && !l.out.backedUp()
 }
 
 // receive takes a turn, and reads whenever it has no request in hand.

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// With more than backlogSize bytes unsent, a stream is not read. So only
+	// With more than backedUpSize bytes unsent, a stream is not read. So only
 	// the requests that are already open can add to them.
-	backlogSize = 256 << 10
+	backedUpSize = 256 << 10
 	// With more than maxUnsent, or with the node at its limit, an outbox takes only small responses.
 	maxUnsent         = 4 << 20
 	smallResponseSize = 256
@@ -103,4 +103,4 @@ func (o *outbox) count(bytes int) {
 	o.buffered.Add(int64(bytes))
 }
 
-func (o *outbox) backlogged() bool { return o.unsent.Load() > backlogSize }
+func (o *outbox) backedUp() bool { return o.unsent.Load() > backedUpSize }

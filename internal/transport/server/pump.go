@@ -73,7 +73,7 @@ func (p *pump) step() bool {
 		n, err := p.conn.Read(p.room(false))
 		p.in.filled(n)
 		return n > 0 || err == nil
-	case p.out.backlogged():
+	case p.out.backedUp():
 		select {
 		case <-p.drained:
 		case <-p.writeDone:

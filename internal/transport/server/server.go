@@ -19,7 +19,7 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
-	"github.com/parcelwise/waybill/internal/transport/lobby"
+	"github.com/parcelwise/waybill/internal/transport/handshake"
 )
 
 // Backend is the node behind the port. Its methods are called from many goroutines, and none may block.
@@ -144,7 +144,7 @@ func New(config Config) *Server {
 		MaxHeaderBytes:    16 << 10,
 		ConnContext:       s.welcome,
 		ConnState:         s.countConnection,
-		ErrorLog:          lobby.ErrorLog(logger),
+		ErrorLog:          handshake.ErrorLog(logger),
 	}
 	allowHTTP2(s.http)
 	if err := s.pollers.start(s); err != nil {
@@ -158,7 +158,7 @@ func New(config Config) *Server {
 func (s *Server) Serve(listener net.Listener) error {
 	listener = pollable(listener)
 	if s.tls != nil {
-		config := lobby.Config{
+		config := handshake.Config{
 			TLS:                 s.tls,
 			Size:                int(min(maxStrangers, s.maxConnections/4)),
 			HandshakesPerSecond: handshakesPerCore * runtime.GOMAXPROCS(0),
@@ -167,7 +167,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		if s.tokens != nil {
 			config.MaxBytes = maxStrangerBytes
 		}
-		listener = lobby.New(listener, config)
+		listener = handshake.New(listener, config)
 	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -101,7 +101,7 @@ func TestBadFrameEndsTheStream(t *testing.T) {
 // passTime lets the watch see each stream that holds much memory, before and after d has passed.
 func (r *rig) passTime(d time.Duration) {
 	r.eachStream(func(st *stream) {
-		if st.out.backlogged() || st.in.counted.Load() > 0 {
+		if st.out.backedUp() || st.in.counted.Load() > 0 {
 			st.watch(time.Now())
 			st.watch(time.Now().Add(d))
 		}
@@ -160,7 +160,7 @@ func TestSlowReaderGetsEveryAnswer(t *testing.T) {
 		for tag := range uint64(count) {
 			p.send(write(tag+1, "k"))
 		}
-		r.await("answers back up", func() bool { return r.buffered.Load() > backlogSize })
+		r.await("answers back up", func() bool { return r.buffered.Load() > backedUpSize })
 		for tag := range uint64(count) {
 			response := p.receiveAnswer()
 			require.Equal(t, tag+1, response.Tag)

@@ -60,7 +60,7 @@ func (t *turn) take() {
 			st.excess = max(0, st.excess-fairCopies)
 			t.left--
 		}
-		if st.out.backlogged() || st.chores >= turnChores && st.pass.account != nil {
+		if st.out.backedUp() || st.chores >= turnChores && st.pass.account != nil {
 			t.left = 0
 		}
 		st.in.handled(size)

@@ -33,7 +33,7 @@ func (st *stream) watch(now time.Time) {
 	if first || sent != seen.sent || st.out.unsent.Load() == 0 {
 		seen.reading = now
 	}
-	if first || turns != seen.turns || st.in.counted.Load() == 0 || st.held.Load() || st.out.backlogged() {
+	if first || turns != seen.turns || st.in.counted.Load() == 0 || st.held.Load() || st.out.backedUp() {
 		seen.writing = now
 	}
 	if first || !st.failed.Load() {

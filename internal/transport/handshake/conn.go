@@ -1,4 +1,4 @@
-package lobby
+package handshake
 
 import (
 	"container/list"
@@ -7,29 +7,29 @@ import (
 	"time"
 )
 
-// conn is a socket, and its places in the lobby.
+// conn is a socket, and its places in the limiter.
 type conn struct {
 	net.Conn
-	lobby *Lobby
-	turn  chan bool // whether the handshake may go on
-	left  atomic.Bool
-	gone  chan struct{} // closed when it leaves
-	read  int           // bytes, until then
+	limiter *Limiter
+	turn    chan bool // whether the handshake may go on
+	left    atomic.Bool
+	gone    chan struct{} // closed when it leaves
+	read    int           // bytes, until then
 
-	// Under the lobby's lock.
+	// Under the limiter's lock.
 	source         *source
 	progress       time.Time // of its arrival, or of its turn
 	place, waiting *list.Element
 }
 
-func (l *Lobby) newConn(socket net.Conn) *conn {
-	return &conn{Conn: socket, lobby: l, turn: make(chan bool, 1), gone: make(chan struct{})}
+func (l *Limiter) newConn(socket net.Conn) *conn {
+	return &conn{Conn: socket, limiter: l, turn: make(chan bool, 1), gone: make(chan struct{})}
 }
 
 // Read stops at MaxBytes, since HTTP/2 answers pings and settings before anyone
 // sees a request. It then waits, as a good token may be among what it has read.
 func (c *conn) Read(p []byte) (int, error) {
-	limit := c.lobby.config.MaxBytes
+	limit := c.limiter.config.MaxBytes
 	if limit == 0 || c.left.Load() {
 		return c.Conn.Read(p)
 	}
@@ -41,7 +41,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	select {
 	case <-c.gone:
 	case <-time.After(maxWait):
-		c.lobby.drop(c)
+		c.limiter.drop(c)
 	}
 	return c.Conn.Read(p)
 }
@@ -56,8 +56,8 @@ func (c *conn) NetConn() net.Conn { return c.Conn }
 
 func (c *conn) leave() {
 	if !c.left.Load() {
-		c.lobby.mu.Lock()
-		defer c.lobby.mu.Unlock()
-		c.lobby.remove(c)
+		c.limiter.mu.Lock()
+		defer c.limiter.mu.Unlock()
+		c.limiter.remove(c)
 	}
 }

@@ -1,4 +1,4 @@
-package lobby
+package handshake
 
 import (
 	"container/list"

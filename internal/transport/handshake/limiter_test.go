@@ -1,4 +1,4 @@
-package lobby
+package handshake
 
 import (
 	"crypto/tls"
@@ -38,10 +38,10 @@ type visitor struct {
 	inside *conn
 }
 
-// newLobby returns a lobby whose turns the test gives, and the way into it.
+// newLimiter returns a limiter whose turns the test gives, and the way into it.
 // Visitors come a tenth of the grace apart, and all in the past.
-func newLobby(size int) (*Lobby, func(address string) visitor) {
-	l, now := &Lobby{config: Config{Size: size}, sources: map[netip.Prefix]*source{}}, time.Now().Add(-time.Hour)
+func newLimiter(size int) (*Limiter, func(address string) visitor) {
+	l, now := &Limiter{config: Config{Size: size}, sources: map[netip.Prefix]*source{}}, time.Now().Add(-time.Hour)
 	return l, func(address string) visitor {
 		s := &socket{address: address}
 		c := l.newConn(s)
@@ -54,28 +54,28 @@ func newLobby(size int) (*Lobby, func(address string) visitor) {
 }
 
 func TestAFloodDropsOnlyItsOwn(t *testing.T) {
-	l, come := newLobby(4)
-	slow, admitted := come("10.0.0.1"), come("2001:db8::1")
-	Admit(admitted.secure)
+	l, come := newLimiter(4)
+	slow, released := come("10.0.0.1"), come("2001:db8::1")
+	Release(released.secure)
 	var flood []visitor
 	for i := range 50 {
 		flood = append(flood, come("2001:db8::"+string(rune('1'+i%9))))
 	}
 	late := come("10.0.0.2")
-	require.False(t, slow.closed || admitted.closed || late.closed)
+	require.False(t, slow.closed || released.closed || late.closed)
 	for i, v := range flood {
 		// Three fit. Each gave way after its grace, and the stalest at last to the latecomer.
 		require.Equal(t, i != 41 && i != 42, v.closed, i)
 	}
 
-	for _, v := range append(flood, slow, late, admitted) {
+	for _, v := range append(flood, slow, late, released) {
 		require.NoError(t, v.inside.Close())
 	}
 	require.Zero(t, l.size+len(l.sources)+len(l.crowded))
 }
 
 func TestAmongEqualsTheStalestGoes(t *testing.T) {
-	l, come := newLobby(2)
+	l, come := newLimiter(2)
 	a, b := come("10.0.0.1"), come("10.0.0.2")
 	l.queue(a.inside)
 	l.giveTurn()
@@ -85,7 +85,7 @@ func TestAmongEqualsTheStalestGoes(t *testing.T) {
 }
 
 func TestAddressesTakeTurns(t *testing.T) {
-	l, come := newLobby(100)
+	l, come := newLimiter(100)
 	var flood []visitor
 	for i := range 10 {
 		flood = append(flood, come("10.0.0.9"))
@@ -109,7 +109,7 @@ func TestAddressesTakeTurns(t *testing.T) {
 func TestOnlyTheAdmittedAreReadBeyondMaxBytes(t *testing.T) {
 	for _, admit := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			l, come := newLobby(1)
+			l, come := newLimiter(1)
 			l.config.MaxBytes = 10
 			v := come("10.0.0.1")
 			var read atomic.Int64
@@ -122,7 +122,7 @@ func TestOnlyTheAdmittedAreReadBeyondMaxBytes(t *testing.T) {
 			synctest.Wait()
 			require.EqualValues(t, 10, read.Load())
 			if admit {
-				Admit(v.secure)
+				Release(v.secure)
 			} else {
 				time.Sleep(maxWait)
 			}

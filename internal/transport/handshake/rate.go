@@ -1,4 +1,4 @@
-package lobby
+package handshake
 
 import (
 	"container/heap"
@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxWait bounds a handshake's wait for its turn, and a connection's to be admitted once it has sent MaxBytes.
+	// maxWait bounds a handshake's wait for its turn, and a connection's to be released once it has sent MaxBytes.
 	maxWait = 5 * time.Second
 	// burstsPerSecond makes a burst small enough not to hold up the node's other work.
 	burstsPerSecond = 100
@@ -19,7 +19,7 @@ const (
 var errNoTurn = errors.New("too many handshakes are waiting")
 
 func (c *conn) awaitTurn() error {
-	if !c.lobby.queue(c) {
+	if !c.limiter.queue(c) {
 		return errNoTurn
 	}
 	select {
@@ -28,12 +28,12 @@ func (c *conn) awaitTurn() error {
 			return nil
 		}
 	case <-time.After(maxWait):
-		c.lobby.drop(c)
+		c.limiter.drop(c)
 	}
 	return errNoTurn
 }
 
-func (l *Lobby) queue(c *conn) bool {
+func (l *Limiter) queue(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c.left.Load() {
@@ -52,7 +52,7 @@ func (l *Lobby) queue(c *conn) bool {
 }
 
 // endWait needs the lock.
-func (l *Lobby) endWait(c *conn, granted bool) {
+func (l *Limiter) endWait(c *conn, granted bool) {
 	s := c.source
 	s.waiting.Remove(c.waiting)
 	c.waiting = nil
@@ -63,7 +63,7 @@ func (l *Lobby) endWait(c *conn, granted bool) {
 	c.turn <- granted
 }
 
-func (l *Lobby) giveTurns(ctx context.Context) {
+func (l *Limiter) giveTurns(ctx context.Context) {
 	perSecond := l.config.HandshakesPerSecond
 	pace := rate.NewLimiter(rate.Limit(perSecond), max(1, perSecond/burstsPerSecond))
 	for pace.Wait(ctx) == nil {
@@ -78,7 +78,7 @@ func (l *Lobby) giveTurns(ctx context.Context) {
 }
 
 // giveTurn lets one handshake go on, if any waits.
-func (l *Lobby) giveTurn() bool {
+func (l *Limiter) giveTurn() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.turns.Len() == 0 {

@@ -1,12 +1,12 @@
-// Package lobby holds TLS connections that have not yet shown who they are, so
-// that strangers can take only so much of a node's memory and CPU.
+// Package handshake is the handshake limiter. It holds TLS connections that have not
+// yet shown who they are, so that strangers can take only so much of a node's memory and CPU.
 //
 // All that is known of a stranger is its address, so both are shared out by
-// address. In a full lobby, the address that has the most connections loses
+// address. In a full limiter, the address that has the most connections loses
 // one. Handshakes start at a bounded rate, with addresses taking turns.
 // Within an address the newest goes first: the oldest is the next to be dropped,
 // and its client the most likely to have given up.
-package lobby
+package handshake
 
 import (
 	"container/heap"
@@ -30,20 +30,20 @@ const (
 	evictionCost         = 3
 )
 
-// Config sets a lobby's bounds.
+// Config sets a limiter's bounds.
 type Config struct {
 	TLS *tls.Config
-	// Size bounds the connections that have not been admitted.
+	// Size bounds the connections that have not been released.
 	Size                int
 	HandshakesPerSecond int
-	// MaxBytes, if set, bounds what is read from a connection before it is admitted.
+	// MaxBytes, if set, bounds what is read from a connection before it is released.
 	MaxBytes int
-	// OnDrop, if set, is told of each connection that the lobby gives up.
+	// OnDrop, if set, is told of each connection that the limiter gives up.
 	OnDrop func()
 }
 
-// Lobby is a listener whose connections are of type *tls.Conn.
-type Lobby struct {
+// Limiter is a listener whose connections are of type *tls.Conn.
+type Limiter struct {
 	net.Listener
 	config Config
 	stop   context.CancelFunc
@@ -58,15 +58,15 @@ type Lobby struct {
 	turns   list.List // of the sources that have a handshake waiting
 }
 
-// New puts a lobby in front of a listener.
-func New(listener net.Listener, config Config) *Lobby {
+// New puts a limiter in front of a listener.
+func New(listener net.Listener, config Config) *Limiter {
 	config.TLS = config.TLS.Clone()
 	// This runs once the client's first message is in, and before anything costly.
 	config.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, hello.Conn.(*conn).awaitTurn()
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Lobby{Listener: listener, config: config, stop: stop, wake: make(chan struct{}, 1), sources: map[netip.Prefix]*source{}}
+	l := &Limiter{Listener: listener, config: config, stop: stop, wake: make(chan struct{}, 1), sources: map[netip.Prefix]*source{}}
 	refusals := refusalsPerHandshake * config.HandshakesPerSecond
 	l.drops = rate.NewLimiter(rate.Limit(refusals), max(evictionCost, refusals/burstsPerSecond))
 	go l.giveTurns(ctx)
@@ -74,13 +74,13 @@ func New(listener net.Listener, config Config) *Lobby {
 }
 
 // Close closes the listener, and no connection.
-func (l *Lobby) Close() error {
+func (l *Limiter) Close() error {
 	l.stop()
 	return l.Listener.Close()
 }
 
-// Accept returns a connection, which stays in the lobby until Admit or Close.
-func (l *Lobby) Accept() (net.Conn, error) {
+// Accept returns a connection, which stays in the limiter until Release or Close.
+func (l *Limiter) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.Listener.Accept()
 		if err != nil {
@@ -100,13 +100,13 @@ func (l *Lobby) Accept() (net.Conn, error) {
 
 // dropSlowly keeps a flood that redials at once from taking the CPU. What it
 // sends meanwhile waits in the kernel.
-func (l *Lobby) dropSlowly(c *conn, cost int) {
+func (l *Limiter) dropSlowly(c *conn, cost int) {
 	l.drop(c)
 	time.Sleep(l.drops.ReserveN(time.Now(), cost).Delay())
 }
 
-// Admit takes a connection out of its lobby for good, if it is in one.
-func Admit(connection net.Conn) {
+// Release takes a connection out of its limiter for good, if it is in one.
+func Release(connection net.Conn) {
 	if secure, ok := connection.(*tls.Conn); ok {
 		if c, ok := secure.NetConn().(*conn); ok {
 			c.leave()
@@ -114,8 +114,8 @@ func Admit(connection net.Conn) {
 	}
 }
 
-// enter tries to add c. If the lobby is full, it returns the connection to drop, which may be c.
-func (l *Lobby) enter(c *conn, now time.Time) (loser *conn) {
+// enter tries to add c. If the limiter is full, it returns the connection to drop, which may be c.
+func (l *Limiter) enter(c *conn, now time.Time) (loser *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	prefix := prefixOf(c.RemoteAddr())
@@ -143,7 +143,7 @@ func (l *Lobby) enter(c *conn, now time.Time) (loser *conn) {
 }
 
 // remove needs the lock.
-func (l *Lobby) remove(c *conn) {
+func (l *Limiter) remove(c *conn) {
 	if c.left.Swap(true) {
 		return
 	}
@@ -162,7 +162,7 @@ func (l *Lobby) remove(c *conn) {
 	delete(l.sources, s.prefix)
 }
 
-func (l *Lobby) drop(c *conn) {
+func (l *Limiter) drop(c *conn) {
 	c.Close()
 	if l.config.OnDrop != nil {
 		l.config.OnDrop()
