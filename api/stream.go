@@ -10,7 +10,7 @@ package api
 //
 // Requests should have tags other than 0, which the node uses for notices about
 // the stream as a whole. An overloaded node stops reading, pings included, and
-// then sends an OVERLOADED notice at least twice a second: it is alive and has
+// then sends OVERLOADED notices, each of which says when the next is due: it is alive and has
 // lost nothing, so sending again would not help. After a frame that is too long
 // or fails its checksum, it sends an UNKNOWN notice and hangs up.
 //

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -20,8 +21,11 @@ func (n *Node) Submit(c *call.Call) {
 	}
 }
 
-// Overloaded reports whether calls are queueing for admission.
+// Overloaded reports whether calls have been queueing.
 func (n *Node) Overloaded() bool { return n.status.Load().overloaded }
+
+// Room returns how much work the port may have open.
+func (n *Node) Room() int { return cmp.Or(n.status.Load().room, math.MaxInt) }
 
 // Now returns cluster time, or 0 while that is unknown.
 func (n *Node) Now() uint64 { return n.timeAt(n.status.Load().offset) }

@@ -21,6 +21,7 @@ type status struct {
 	offset, wallsOffset uint64
 	ready               error
 	overloaded          bool
+	room                int
 }
 
 func (n *Node) mono() time.Duration { return time.Since(n.started) }
@@ -55,7 +56,8 @@ func (n *Node) runRounds() {
 }
 
 func (n *Node) publishStatus() {
-	was, is := *n.status.Load(), status{ready: n.core.Ready(), overloaded: n.core.Pressure().Overloaded}
+	pressure := n.core.Pressure()
+	was, is := *n.status.Load(), status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room}
 	if is.ready == nil && !n.store.Checked() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking

@@ -179,6 +179,16 @@ func TestAHotShardLeavesRoomForOthers(t *testing.T) {
 	r.True(slices.Contains(r.order, younger))
 }
 
+func TestOnlyALongQueueForSeveralShardsHoldsClientsBack(t *testing.T) {
+	r := newRig(t, hotShards, 1<<30)
+	for shard := range hotShards {
+		r.Equal(r.capacity, r.Pressure().Room)
+		r.offerWrites(shard, 3*minInProgress)
+		r.round(time.Millisecond)
+	}
+	r.Less(r.Pressure().Room, minInProgress)
+}
+
 func TestAStalledShardIsGivenNothingAndHoldsUpNobody(t *testing.T) {
 	r := newRig(t, 2, 1<<30)
 	r.offerWrites(0, 3*minInProgress)

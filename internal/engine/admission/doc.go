@@ -16,6 +16,9 @@
 // No shard may hold up the others. One that finishes nothing is given little, and
 // one that is hot gets at most half of a round and of the queue.
 //
+// The queue holds about half a second's work. Beyond that the host is told to leave
+// calls in their sockets (Pressure.Room), where they have not even been read.
+//
 // While nothing waits, calls do not pass through the queue at all. Each of the
 // round's goroutines has an Allowance, and admits from that as calls arrive.
 //

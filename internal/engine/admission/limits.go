@@ -51,6 +51,9 @@ func (l *limits) perRound() int {
 // timeout.InProgress. While calls take less, each that is finished makes room for two.
 func (l *limits) inProgress() int { return max(int(l.finished), l.table.Of(limit.FirstInProgress)) }
 
+// enoughWaiting returns about half a second's work.
+func (l *limits) enoughWaiting() int { return max(l.inProgress()/4, 2) }
+
 func (l *limits) finish(work int, passed time.Duration) {
 	l.finished.add(float64(work), passed, timeout.InProgress)
 }

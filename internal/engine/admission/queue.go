@@ -16,6 +16,9 @@ import (
 // older ones. They share a log entry, so a node with a queue does more than one without.
 const batch = 16
 
+// hotShards is how many must have long queues before all clients are held back.
+const hotShards = 4
+
 // Queue is a node's admission queue. Only an Allowance may be used while a round's goroutines run.
 type Queue struct {
 	now *clock.Now
@@ -38,6 +41,8 @@ type Queue struct {
 	// behindSince is since when calls have always been queueing, here or in the sockets, or 0.
 	oldest      uint64
 	behindSince time.Duration
+	// long means that enough waits to keep the node busy, whatever else comes.
+	long bool
 
 	// worked is what the present round has done so far.
 	worked           int
@@ -51,7 +56,7 @@ func New(now *clock.Now, table *limit.Table) *Queue {
 	return &Queue{now: now, capacity: call.Capacity(int64(memory)), maxBytes: memory / 2, limits: limits{table: table}}
 }
 
-// Capacity returns how much work may wait. The host should stop reading calls before as much is open.
+// Capacity returns how much work may wait.
 func (q *Queue) Capacity() int { return q.capacity }
 
 // Add makes a shard known to the queue.
@@ -169,7 +174,7 @@ func (q *Queue) grant(room call.Charge, granted func(*Shard)) call.Charge {
 			heap.Pop(&q.ready)
 		}
 	}
-	q.findOldest()
+	q.survey()
 	if q.oldest != 0 && room.Work <= 0 && !q.congested {
 		q.limits.hit(q.inProgress.Work - q.stalled)
 	}
@@ -187,13 +192,19 @@ func (q *Queue) admitOldest(s *Shard) call.Charge {
 	return w.charge
 }
 
-func (q *Queue) findOldest() {
+// survey finds the oldest call that is left, and whether the queue is long enough. One or two hot shards don't make it so.
+func (q *Queue) survey() {
+	enough, spread := q.limits.enoughWaiting(), 0
 	q.oldest = 0
 	for _, s := range q.listed {
+		if !q.setsAside(s) {
+			spread += min(s.work, enough/hotShards+1)
+		}
 		if len(s.waiting) > 0 && !q.setsAside(s) && (q.oldest == 0 || s.waiting[0].rank < q.oldest) {
 			q.oldest = s.waiting[0].rank
 		}
 	}
+	q.long = spread >= enough
 }
 
 // expire refuses the calls that could no longer be answered in time. They have
@@ -241,7 +252,9 @@ type Pressure struct {
 	Overloaded bool
 	// Delay is about how long a new call would wait.
 	Delay time.Duration
-	// These are amounts of work.
+	// Room is how much work the host may have open. It should leave more in its sockets.
+	Room int
+	// These are amounts of work too.
 	Waiting, InProgress, Limit, PerRound int
 	// Queued and Refused count the calls that were admitted after a wait, and those that never were.
 	Queued, Refused uint64
@@ -249,8 +262,13 @@ type Pressure struct {
 
 // Pressure returns the pressure as of the last round.
 func (q *Queue) Pressure() Pressure {
-	limit := q.limits.inProgress()
+	limit, room := q.limits.inProgress(), q.capacity
+	if q.long {
+		// Reading more would take time from the calls that are in, and some would wait past their deadlines.
+		room = min(room, q.limits.enoughWaiting())
+	}
 	return Pressure{
+		Room:       room,
 		Overloaded: q.behindSince != 0 && q.now.Mono-q.behindSince >= timeout.Overloaded,
 		Delay:      time.Duration(q.waiting) * timeout.InProgress / time.Duration(limit),
 		Waiting:    q.waiting,

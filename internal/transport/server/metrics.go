@@ -78,7 +78,7 @@ func newMetrics(registry *prometheus.Registry, s *Server) *metrics {
 	gauge("client_buffered_bytes", "Bytes held in large requests and unsent answers.", s.buffered.Load)
 	gauge("client_streams_held", "Streams that are not being read, as too many requests are open or they send copies.", s.calls.held.Load)
 	gauge("client_work_open", "Requests that await an answer. Each KiB of a request counts as one more.", s.calls.work.Load)
-	gauge("client_work_limit", "The open work that there is memory for.", func() int64 { return s.calls.capacity })
+	gauge("client_work_limit", "The open work that there is room for.", s.calls.limit)
 
 	m := &metrics{
 		causes: counters("refusals_total", "Answers other than APPLIED, by cause.", "cause"),

@@ -51,7 +51,7 @@ func (st *stream) sendPong(tag uint64) {
 	response := &api.Response{Tag: tag, Response: &api.Response_Pong{Pong: pong}}
 	if st.server.overloaded() {
 		// All its clients wait long now, and their pings would be more work.
-		response.RetryAfterMicros = uint32(noticeInterval.Microseconds())
+		response.RetryAfterMicros = uint32((noticeInterval / 2).Microseconds())
 	}
 	st.send(st.server.stamp(response))
 }

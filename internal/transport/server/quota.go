@@ -6,9 +6,9 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// The port decides nothing about load. It reads all that comes, and calls wait
-// at their owners, oldest first (package admission). It bounds only their memory:
-// when too many are open, streams are not read, and TCP holds their clients back.
+// The port decides nothing about load. It reads what comes, and calls wait at their
+// owners, oldest first (package admission). When as many are open as there is
+// room for, streams take turns at being read, and TCP holds their clients back.
 
 const (
 	// defaultCallMemory is for a Config that gives none.
@@ -22,6 +22,7 @@ const (
 // openWork counts the work of the calls that await their replies.
 type openWork struct {
 	capacity int64
+	room     func() int // may be nil
 	// quotas is the number of those who take calls in: each poller, the pumps, and HTTP.
 	quotas int64
 
@@ -67,8 +68,15 @@ func (s *Server) Behind() bool { return s.calls.behind.Load() > 0 || len(s.first
 // full reports whether new calls must wait. A quarter of the room is shared out, so that
 // the reader who happens to come first cannot take all of it. A closed port refuses instead.
 func (q *quota) full() bool {
-	all := q.all
-	return all.work.Load() >= all.capacity*3/4 && q.work.Load() >= all.capacity/4/all.quotas && !all.closed.Load()
+	all, limit := q.all, q.all.limit()
+	return all.work.Load() >= limit*3/4 && q.work.Load() > limit/4/all.quotas && !all.closed.Load()
+}
+
+func (o *openWork) limit() int64 {
+	if o.room == nil {
+		return o.capacity
+	}
+	return min(o.capacity, int64(o.room()))
 }
 
 // refusal returns the answer to a new call, if a client with so much work open may make none.

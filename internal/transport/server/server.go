@@ -41,9 +41,11 @@ type Config struct {
 	Backend Backend
 	// Gather says how long a request and its reply may wait in all to share packets: see gather.go.
 	Gather func() time.Duration
-	// Overloaded, if set, reports whether calls are queueing for admission. Copies then get less: see turn.go.
+	// Overloaded, if set, reports whether calls are queueing. Copies then get less: see turn.go.
 	Overloaded func() bool
-	Logger     *slog.Logger
+	// Room, if set, says how much work may be open, where that is less than CallMemory allows: see quota.go.
+	Room   func() int
+	Logger *slog.Logger
 	// Registry is shown at /metrics. The server adds its own figures and those of the process.
 	Registry *prometheus.Registry
 	// Extra serves /v1/admin/ and /debug/.
@@ -130,6 +132,7 @@ func New(config Config) *Server {
 	}
 	memory := cmp.Or(config.CallMemory, defaultCallMemory)
 	s.calls.capacity, s.buffered.limit = int64(call.Capacity(memory)), memory/2
+	s.calls.room = config.Room
 	s.vacancies.Store(memory / 2 / originalMemory)
 	s.pumps, s.door = s.calls.newQuota(), &door{Server: s, quota: s.calls.newQuota()}
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

@@ -8,9 +8,9 @@ import (
 
 const (
 	watchInterval = 100 * time.Millisecond
-	// A stream that is held back is told after firstNotice, and then every noticeInterval. The library
-	// takes 0.8 s of silence for the death of the node, but in a backlog the notices outnumber the answers' packets.
-	firstNotice, noticeInterval = 250 * time.Millisecond, 450 * time.Millisecond
+	// A stream that is held back is told after firstNotice, and then every noticeInterval, which the notice
+	// names. The library takes 0.8 s of silence for the death of the node, unless it was told to expect that.
+	firstNotice, noticeInterval = 250 * time.Millisecond, time.Second
 	// lingerTime lets a client read why its stream ends.
 	lingerTime = 500 * time.Millisecond
 )
@@ -56,6 +56,8 @@ func (st *stream) watch(now time.Time) {
 	case now.After(seen.noticeAt):
 		// The client's pings lie unread behind its requests, and resends would too.
 		seen.noticeAt = now.Add(noticeInterval)
-		st.notify(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn"))
+		notice := st.server.stamp(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response())
+		notice.RetryAfterMicros = uint32(noticeInterval.Microseconds())
+		st.send(notice)
 	}
 }

@@ -109,6 +109,7 @@ func (n *chargedNode) round() {
 	w.inspect(n.process)
 	n.cpu.run(roundThread, n.bill(), func() {
 		n.took, n.port.overloaded = w.now-began, n.core.Pressure().Overloaded
+		n.port.room = n.core.Pressure().Room
 		n.longestRound = max(n.longestRound, w.now-max(began, n.pausedUntil))
 		n.run.figures.LongestRound = max(n.run.figures.LongestRound, n.longestRound)
 		n.release()

@@ -13,7 +13,7 @@ import (
 // These are as in package server.
 const (
 	turnFrames                  = 64
-	firstNotice, noticeInterval = 250 * time.Millisecond, 450 * time.Millisecond
+	firstNotice, noticeInterval = 250 * time.Millisecond, time.Second
 	passTime                    = 5 * time.Millisecond
 	fairCopies, maxExcess       = 16, 512
 )
@@ -29,7 +29,7 @@ type port struct {
 	// answered has the replies of the present round, and unsent those that wait for the port's thread.
 	answered, unsent []reply
 	// open counts the calls that the core has not answered. None is read once there are most.
-	open, most int
+	open, most, room int
 	// behind means that the last pass left connections without a turn.
 	overloaded, behind bool
 }
@@ -74,6 +74,7 @@ type reply struct {
 
 func (p *port) start(n *chargedNode) {
 	p.node, p.most = n, call.Capacity(n.run.scenario.hardware.memory/waitingShare)*3/4
+	p.room = p.most
 	p.watch()
 }
 
@@ -169,7 +170,7 @@ func (p *port) work() {
 	var work time.Duration
 	half := n.costs[costRequest] / 2
 	turns := len(p.readable)
-	for ; turns > 0 && work < passTime && p.open < p.most; turns-- {
+	for ; turns > 0 && work < passTime && p.open < min(p.most, p.room*3/4+1); turns-- {
 		c := p.readable[0]
 		p.readable = p.readable[1:]
 		if !c.crude || len(c.open) == 0 {
@@ -229,7 +230,7 @@ func (p *port) take(c *conn, f frame) {
 	case *api.Request_Ping:
 		pong := &api.Response{Response: &api.Response_Pong{Pong: &api.Pong{Open: slices.Clone(c.open)}}}
 		if p.overloaded {
-			pong.RetryAfterMicros = uint32(noticeInterval.Microseconds())
+			pong.RetryAfterMicros = uint32((noticeInterval / 2).Microseconds())
 		}
 		p.unsent = append(p.unsent, p.reply(c, f, pong))
 		return
