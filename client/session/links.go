@@ -35,6 +35,7 @@ type links struct {
 
 	open    []*Link
 	pending []*Dial
+	opened  bool // any, ever
 	// home takes whatever does not go straight to an owner. It is chosen again after any trouble.
 	home   *Link
 	search search
@@ -67,7 +68,7 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 	}
 	link := &Link{conn: conn, node: d.node, openedAt: s.now, out: callList{hook: byLink}}
 	link.probe = probe{askedAt: never, silences: s.pace.silences}
-	ls.open, d.node.link = append(ls.open, link), link
+	ls.open, ls.opened, d.node.link = append(ls.open, link), true, link
 	return link
 }
 

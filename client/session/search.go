@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -62,15 +61,25 @@ func (ls *links) dialAnother(nodes []*node, now time.Duration) (again time.Durat
 }
 
 func (ls *links) nextDialAt() time.Duration {
-	s, limit := &ls.search, maxBackoff
+	s, limit, shaking := &ls.search, maxBackoff, uint8(0)
+	for _, d := range ls.pending {
+		if d.accepted {
+			shaking = oneMore(shaking)
+		}
+	}
 	// If nodes talk and none serves, the cluster is probably starting, and all
 	// clients' handshakes together would keep it from ever getting done.
-	if len(ls.open) > 0 || slices.ContainsFunc(ls.pending, func(d *Dial) bool { return d.accepted }) {
+	if len(ls.open) > 0 || shaking > 0 {
 		limit = longBackoff
 	}
 	wait := s.jitter.of(backoff(max(s.dials+1, eagerDials)-eagerDials, limit))
+	// A dead machine never answers, and a paused node accepts connections and says nothing, so dials overlap.
 	if s.latest != nil && s.latest.dialling {
-		wait = max(wait, firstBackoff) // A paused node accepts connections and says nothing, so dials overlap.
+		wait = max(wait, firstBackoff)
+	}
+	// But a client that has lost its node is likely one of thousands, whose handshakes are why its own is slow.
+	if shaking > 0 && ls.opened {
+		wait = max(wait, s.jitter.of(backoff(2*shaking+1, longBackoff)))
 	}
 	return s.dialledAt + wait
 }
