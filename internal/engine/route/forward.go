@@ -115,7 +115,7 @@ func (r *Router) recall(lost func(*flight) bool) {
 
 // pollFlights reports whether any flight is overdue.
 func (r *Router) pollFlights() (overdue bool) {
-	r.recall(func(f *flight) bool { return r.env.Peers.Down(f.to) || r.env.Peers.Isolated() })
+	r.recall(func(f *flight) bool { return r.outOfReach(f.to) })
 	for i := range r.flights.list {
 		f := &r.flights.list[i]
 		switch {

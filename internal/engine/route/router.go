@@ -129,7 +129,12 @@ func (r *Router) owner() (cluster.NodeID, bool) {
 	if r.hint.Term == 0 && r.Local == nil {
 		node = r.env.Map.Placements[r.shard].Nodes[0]
 	}
-	return node, node != 0 && node != r.env.Self && !r.denied && !r.env.Peers.Down(node)
+	return node, node != 0 && node != r.env.Self && !r.denied && !r.outOfReach(node)
+}
+
+// outOfReach does not wait to suspect a node that we do not watch, if all those that we do are silent.
+func (r *Router) outOfReach(node cluster.NodeID) bool {
+	return r.env.Peers.Down(node) || r.env.Peers.Isolated() && !r.env.Peers.Live(node)
 }
 
 // learn takes a hint if it is of a later term, and reports whether it was.

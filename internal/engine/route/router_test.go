@@ -195,8 +195,13 @@ func TestQueuesAreBounded(t *testing.T) {
 }
 
 func TestIsolatedNodeSendsClientsElsewhere(t *testing.T) {
+	t.Run("from an owner that it watches", func(t *testing.T) { testIsolated(t, 2) })
+	t.Run("from one that it does not", func(t *testing.T) { testIsolated(t, 4) })
+}
+
+func testIsolated(t *testing.T, owner cluster.NodeID) {
 	r := newRig(t)
-	r.follow(2, 5)
+	r.follow(owner, 5)
 	before := r.submit(write(1, 1))
 	r.env.Peers.Watch([]cluster.NodeID{2, 3})
 	r.env.Peers.Advance(r.env.Now.Mono, r.env.Peers.Condition(1))
