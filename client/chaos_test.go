@@ -91,3 +91,49 @@ func TestEveryWriteAppliesOnceAndInOrder(t *testing.T) {
 		}
 	})
 }
+
+// A program is stopped again and again with writes open, and saves them. Its order holds across all its identities.
+func TestOrderHoldsThroughRestarts(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		config.Addrs, config.Tap, config.MaxInFlight = allNodes, badLink{f, 0.05, 0.002}, 8
+		f.wg.Go(func() { f.harm(10 * time.Second) })
+		var open []*future
+		var saved []SavedWrite
+		want := map[string][]string{}
+		for life := range 60 {
+			c := f.dial(config)
+			open = nil
+			for _, write := range saved {
+				w := newFuture()
+				require.NoError(t, c.RetryAsync(within(t, rand.N(time.Second)+1), write, w.finish))
+				open = append(open, w)
+			}
+			retries := len(open)
+			for i := range 20 {
+				open = append(open, issue(within(t, rand.N(time.Second)), c, keyOn(rand.N[uint32](3)), fmt.Sprint(life, "/", i)))
+				time.Sleep(rand.N(10 * time.Millisecond))
+			}
+			require.NoError(t, c.Close())
+			saved = nil
+			for i, w := range open {
+				if errors.Is(w.wait(t), ErrNotSent) {
+					continue
+				}
+				if key := w.receipt.ID.Key; i >= retries {
+					want[key] = append(want[key], fmt.Sprint(life, "/", i-retries))
+				}
+				if w.err != nil {
+					saved = append(saved, w.saved(t))
+				}
+			}
+		}
+		c := f.dial(config)
+		for _, write := range saved {
+			_, err := c.Retry(within(t, time.Minute), write)
+			require.NoError(t, err)
+		}
+		for key, events := range want {
+			require.Equal(t, events, f.history(key))
+		}
+	})
+}

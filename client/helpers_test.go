@@ -136,17 +136,21 @@ type future struct {
 	done    chan struct{}
 	receipt Receipt
 	err     error
+	began   time.Time
 	took    time.Duration
 }
 
+func newFuture() *future { return &future{done: make(chan struct{}), began: time.Now()} }
+
+func (w *future) finish(receipt Receipt, err error) {
+	w.receipt, w.err, w.took = receipt, err, time.Since(w.began)
+	close(w.done)
+}
+
 func issue(ctx context.Context, c *Client, key, event string) *future {
-	w, began := &future{done: make(chan struct{})}, time.Now()
-	finish := func(receipt Receipt, err error) {
-		w.receipt, w.err, w.took = receipt, err, time.Since(began)
-		close(w.done)
-	}
-	if err := c.WriteAsync(ctx, key, []Op{Append("log", event)}, finish); err != nil {
-		finish(Receipt{}, err)
+	w := newFuture()
+	if err := c.WriteAsync(ctx, key, []Op{Append("log", event)}, w.finish); err != nil {
+		w.finish(Receipt{}, err)
 	}
 	return w
 }

@@ -64,7 +64,7 @@ func TestAnAbandonedWriteGoesAheadOfItsSuccessor(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		tap := newTap().lose("a", 1, 0)
 		c := f.dial(Config{Tap: tap, MaxInFlight: 1})
-		saved := issue(within(t, 100*time.Millisecond), c, key, "a").saved(t)
+		saved := issue(within(t, 10*time.Millisecond), c, key, "a").saved(t)
 		issue(t.Context(), c, keyOn(1), "elsewhere").applied(t)
 		time.Sleep(time.Minute)
 		require.Len(t, tap.attempts("a"), 1, "by itself it is not sent again")
@@ -79,7 +79,7 @@ func TestAnAbandonedWriteGoesAheadOfItsSuccessor(t *testing.T) {
 func TestAnAbandonedWriteThatExpiredHoldsNothingUp(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Config{Tap: newTap().lose("a", 1, 0)})
-		issue(within(t, 100*time.Millisecond), c, key, "a").saved(t)
+		issue(within(t, 10*time.Millisecond), c, key, "a").saved(t)
 		time.Sleep(2 * fakeWindow)
 		require.Less(t, issue(t.Context(), c, key, "b").applied(t).took, fakeHold)
 		require.Equal(t, []string{"b"}, f.history(key))

@@ -41,7 +41,8 @@ func (c *Client) Retry(ctx context.Context, write SavedWrite) (Receipt, error) {
 //
 // A program that restarts keeps its order by giving it each saved write, oldest first,
 // before any new one. A write is not sent while an earlier retry to its shard, of a
-// write that was made under the same Config.Name, has no final answer.
+// write that was made under the same Config.Name, has no final answer. That holds
+// after ctx has ended too, but not for a retry that was turned away with ErrQueueFull.
 func (c *Client) RetryAsync(ctx context.Context, write SavedWrite, done func(Receipt, error)) error {
 	return c.submitWrite(ctx, newRequest(session.Retry, write), done)
 }

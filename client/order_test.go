@@ -50,6 +50,18 @@ func TestARetryThatWasGivenUpIsNotOvertaken(t *testing.T) {
 	})
 }
 
+func TestARetryThatWasGivenUpInTheQueueIsNotOvertaken(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		saved := crash(t, f, "a")
+		c := f.dial(Config{MaxInFlight: 1})
+		issue(t.Context(), c, keyOn(1), "takes the place in flight")
+		_, err := c.Retry(within(t, 0), saved[0])
+		requireOnly(t, err, ErrUnknown)
+		issue(t.Context(), c, key, "b").applied(t)
+		require.Equal(t, []string{"a", "b"}, f.history(key))
+	})
+}
+
 func TestAStrangersRetryHoldsNothingUp(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		theirs := crash(t, f, "a")[0]

@@ -40,7 +40,8 @@ func (d *driver) submit(ctx context.Context, r *request) error {
 	if answer := r.call.Check(); answer != nil {
 		return refused(answer)
 	}
-	if err := ctx.Err(); err != nil {
+	// A retry takes its place in the order, even if nobody waits for it.
+	if err := ctx.Err(); err != nil && r.call.Kind != session.Retry {
 		return r.unanswered(err)
 	}
 	r.call.Owner = r

@@ -45,7 +45,8 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | Clients | |
 |---|---|
 | [The client protocol](client-protocol.md) | What a message costs |
-| [The library's retries](client-retries.md) | When to resend |
+| [Resending on evidence](resending-on-evidence.md) | The client asks, and does not guess |
+| [The library's first retries](client-retries.md) | Time-outs, and writes that nobody waits for |
 | [gRPC](grpc.md) | A second protocol on the same port |
 | [The outbox](outbox.md) | When a queued write gets its id |
 

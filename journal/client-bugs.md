@@ -58,3 +58,31 @@ The catalog's bbolt file belongs to etcd, is checked at each start, and has copi
 
 **Why the tests missed it.** They killed the process a thousand times, and a kill damages nothing. The docs even said that the
 rest was left to bbolt. The tests now flip and cut each file at every byte, and tear a commit at every byte.
+
+## New writes overtook saved ones
+
+**Cause.** Order is kept within an identity, and each `Dial` is a new one. A program that restarted and retried its saved writes had
+no way to make its new writes wait for them, short of stopping until all were answered.
+
+**Fix.** The library's queue for a shard now belongs to the program's name, and not to one identity. Within an identity the owner
+keeps the order, by `after`. Between two, the library sends nothing until the earlier one's writes to that shard have their answers.
+`RetryAsync` puts saved writes in that queue. The other way was to let a program take its old identity again. That needs its highest
+`seq` on disk, and two copies of a program that both do it would give one id to two writes.
+
+## A client stalled when cluster time stepped back
+
+**Cause.** An identity's `seq` must rise. One that had been stamped from a fast clock kept every later `seq` in the future, and all were refused.
+
+**Fix.** We had [turned down](request-id.md) a new identity, because its writes would overtake the unanswered ones. The queue above
+removes that objection. If the wait would pass 10 s, the library takes a new identity, and all shards without an unanswered write go on.
+The writes with future ids cannot be settled: a copy may still apply, and a cancel is refused too. They end as unknown, and later writes
+to their shards as not sent, so that they fill no places. Letting owners record a future cancel would free those shards too. It would also
+let any client leave records that last until the year 2200, so we did not.
+
+**Sibling.** In the outbox, 16 such writes would have taken every place in flight. One now steps aside.
+
+**Why the tests missed both.** Both were known, and written down as limits, with advice that gave up the order. No test ran two
+identities of one program against one shard, and the fake cluster's time only rose. `client/order_test.go` does both.
+
+A random test of 60 restarts then found a hole in the fix, in 1 run of 150: a retry whose caller gave up while it was still *queued*
+had no place in the order yet, and was overtaken. It now keeps its turn (`TestOrderHoldsThroughRestarts`).

@@ -3,6 +3,8 @@
 A client can't tell a lost request, which it should resend soon, from one that is waiting out a failover, which it should leave alone. We built an eager time-out, a patient one, and one that is patient until it has seen a loss.
 We chose the third: it took 1.3 attempts a write in a failover, where the eager one took 4.3, and had a p99 of 0.3 s on a bad link, where the patient one had 2.9.
 
+Time-outs have since been replaced: clients now [resend on evidence](resending-on-evidence.md).
+
 The library has to meet two demands that pull apart. On a bad link, one request in ten or its answer
 is lost, and should be resent soon. In a failover, 5,000 clients wait at once for requests that are
 *not* lost, only parked, and should not resend at all. From the client the two look the same: the node

@@ -54,6 +54,8 @@ The price is that clients need cluster time. Every answer carries it.
 
 ## Two prices of a time that we kept
 
+The first of these [has since been mended](client-bugs.md#a-client-stalled-when-cluster-time-stepped-back).
+
 **A client stalls if cluster time steps back under it** by more than the grace. That takes wrong clocks on several machines that start together. Each new
 `seq` must pass the last, so all get `CLOCK_AHEAD`. We weighed two cures, and built neither.
 

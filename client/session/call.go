@@ -40,6 +40,7 @@ type Call struct {
 	shard    uint32
 
 	state callState
+	ended bool // the host has been told
 	hooks [2]hook
 
 	lane           *lane

@@ -103,18 +103,24 @@ func (s *Session) start(w *Call) {
 		w.minAfter = p.minAfter
 		s.forget(p, false)
 	}
-	s.sendFrom(w)
+	if w.ended {
+		s.abandon(w)
+	}
+	if w.state != unlisted {
+		s.sendFrom(w)
+	}
 }
 
 // end tells whoever waits for w.
 func (s *Session) end(w *Call, r *api.Response, why error) {
 	switch {
-	case w.state == abandoned:
+	case w.ended:
 	case w == s.refresh.call:
 		s.refreshEnded()
 	default:
 		s.host.Done(w, r, why)
 	}
+	w.ended = true
 }
 
 // forget drops all trace of w. Recorded says that its shard is known to hold a
@@ -145,7 +151,7 @@ func (s *Session) drop(w *Call) {
 // GiveUp ends w without a final answer, unless it has ended already.
 func (s *Session) GiveUp(now time.Duration, w *Call, why error) {
 	s.begin(now)
-	if w.state == queued || w.state == active {
+	if !w.ended {
 		s.giveUp(w, nil, why)
 	}
 	s.run()
@@ -155,17 +161,26 @@ func (s *Session) GiveUp(now time.Duration, w *Call, why error) {
 func (s *Session) GiveUpAll(now time.Duration, why error) {
 	s.begin(now)
 	for _, state := range []callState{queued, active} {
-		for list := &s.calls.lists[state]; list.last != nil; {
-			s.giveUp(list.last, nil, why)
+		for w := s.calls.lists[state].last; w != nil; {
+			before := w.hooks[byState].prev
+			s.giveUp(w, nil, why)
+			w = before
 		}
 	}
 	s.run()
 }
 
-// giveUp keeps a write of this program in its lane, if it has an id. Otherwise the
-// next write to its shard could overtake it. It is sent again only for the sake of such a write.
+// giveUp leaves a queued retry where it is, until its turn comes to take its place in a lane.
 func (s *Session) giveUp(w *Call, refusal *api.Response, why error) {
 	s.end(w, refusal, why)
+	if w.state != queued || w.Kind != Retry {
+		s.abandon(w)
+	}
+}
+
+// abandon keeps a write of this program in its lane, if it has an id. Otherwise the
+// next write to its shard could overtake it. It is sent again only for the sake of such a write.
+func (s *Session) abandon(w *Call) {
 	if w.lane == nil || w.lane.key.stranger != "" || !w.isWrite() || w.unstamped() {
 		s.forget(w, false)
 		return

@@ -11,14 +11,14 @@ import (
 // A connection whose answer is late is pinged. The pong lists what the node still has,
 // and the rest is resent. With no pong the pings are repeated, and then the connection is given up.
 const (
-	// cleanProbe is the least lateness that is worth a ping, and lossyProbe the same on a link that has lately lost a message.
+	// cleanProbe is the least lateness that is worth a ping, and lossyProbe the same on a link that has not proved clean.
 	cleanProbe, lossyProbe = 200 * time.Millisecond, 40 * time.Millisecond
 	// slowestProbe bounds the time between pings, however slow the answers.
 	slowestProbe = time.Second
-	// lossMemory is how many answers in a row must come without a loss before the link counts as clean again.
+	// lossMemory is how many answers in a row must come without a loss before a link counts as clean.
 	lossMemory = 100
 	// Pings go at least 1/patienceShare of the wait apart, so that a long wait costs few.
-	patienceShare = 8
+	patienceShare = 4
 	// maxPings follow each other after lossyProbe, doubling, which gives a node 0.6 s to show life.
 	// They are counted, and not time, so that a pause of this process is not blamed on the node.
 	maxPings = 4

@@ -81,6 +81,7 @@ func New(config Config, host Host) *Session {
 		stamper: newStamper(config.Name, config.Rand),
 		cluster: newClusterMap(config.Addrs, config.Direct),
 		links:   links{host: host, rand: config.Rand, single: !config.Direct},
+		pace:    pace{lossy: lossMemory},
 		budget:  newBudget(config.MaxInFlight),
 		refresh: refresh{at: never},
 	}

@@ -78,13 +78,16 @@ type Figures struct {
 	// MostOwners is the most OwnerChanges of one shard. KeptShards is what a slow node still owned when its time was up.
 	OwnerChanges, MostOwners, KeptShards int
 
+	// BadAfterFault is AfterFault for the writes on bad links. No limit holds for them all: any run of losses has its chance.
+	BadAfterFault time.Duration
+
 	Misses []Miss
 }
 
 func (f Figures) String() string {
 	return fmt.Sprintf("capacity %.0f, room %v, %d writes, longest wait %.2f s (ideal %.2f), goodput %.0f%%, %.2f attempts, %d handshakes, "+
-		"%d owner changes, longest round %d ms, p99 %d ms before and %d after", f.Capacity, f.Room, f.Writes, f.LongestWait.Seconds(), f.LongestIdeal.Seconds(),
-		100*f.Goodput, f.Attempts, f.Handshakes, f.OwnerChanges, f.LongestRound.Milliseconds(), f.CalmP99.Milliseconds(), f.EndP99.Milliseconds())
+		"%d owner changes, longest round %d ms, p99 %d ms before and %d after, %.2f s on bad links", f.Capacity, f.Room, f.Writes, f.LongestWait.Seconds(), f.LongestIdeal.Seconds(),
+		100*f.Goodput, f.Attempts, f.Handshakes, f.OwnerChanges, f.LongestRound.Milliseconds(), f.CalmP99.Milliseconds(), f.EndP99.Milliseconds(), f.BadAfterFault.Seconds())
 }
 
 func (f *Figures) atMost(limit Limit, figure, most float64, format string, args ...any) {
@@ -139,6 +142,9 @@ func (r *loadRun) judgeWaits() {
 	var worst, allowed, due time.Duration
 	for _, w := range r.waits {
 		if !w.clean {
+			if w.due < until {
+				f.BadAfterFault = max(f.BadAfterFault, min(w.done, r.now)-max(w.due, from))
+			}
 			continue
 		}
 		done := min(w.done, r.now)
