@@ -76,7 +76,15 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	counter("entries_applied", "Log entries applied by all replicas here.", stats.EntriesApplied)
 	counter("owner_changes", "Terms won by replicas here.", stats.Elections)
 	counter("raft_fallbacks", "Times that a replica met anything but the next append, and left the fast path.", stats.Fallbacks)
-	counter("ownerships", "Times that a replica here began to own its shard, also after a lapse of its lease.", stats.Ownerships)
+	counter("ownerships", "Times that a replica here began to own its shard.", stats.Ownerships)
+	var slow uint64
+	if stats.Slow {
+		slow = 1
+	}
+	gauge("slow", "1 while this node owns no shards because it is much slower than its peers.", slow)
+	gauge("pace_round_microseconds", "How long work has lately waited for a round or a link, as told to the peers.", uint64(stats.Pace.Round.Microseconds()))
+	gauge("pace_sync_microseconds", "How much longer it has lately waited for the disk.", uint64(stats.Pace.Sync.Microseconds()))
+	counter("suspensions", "Times that an owner here lost its lease.", stats.Suspensions)
 	counter("forwards", "Requests forwarded to an owner.", stats.Forwards)
 	counter("bounces", "Forwarded requests sent back because the owner is elsewhere.", stats.Bounces)
 	counter("parks", "Requests that waited for their shard to have an owner.", stats.Parks)

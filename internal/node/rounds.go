@@ -20,7 +20,7 @@ type status struct {
 	// These turn the monotonic clock into cluster time, and into that of most wall clocks. They are 0 while unknown.
 	offset, wallsOffset uint64
 	ready               error
-	overloaded          bool
+	overloaded, slow    bool
 	room                int
 }
 
@@ -57,7 +57,7 @@ func (n *Node) runRounds() {
 
 func (n *Node) publishStatus() {
 	pressure := n.core.Pressure()
-	was, is := *n.status.Load(), status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room}
+	was, is := *n.status.Load(), status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow()}
 	if is.ready == nil && !n.store.Checked() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking
@@ -72,6 +72,11 @@ func (n *Node) publishStatus() {
 	if n.trusted != nil && n.core.Trusted() {
 		close(n.trusted)
 		n.trusted = nil
+	}
+	if is.slow && !was.slow {
+		n.config.Logger.Warn("this node is much slower than its peers, and gives them its shards", "pace", n.core.Stats().Pace)
+	} else if was.slow && !is.slow {
+		n.config.Logger.Info("this node takes its shards back")
 	}
 	switch {
 	case is.ready == was.ready:

@@ -26,15 +26,42 @@ const (
 	// Heartbeat is how often a node sends something to each peer that watches it.
 	// Ten fit into Contact, so a few may be lost.
 	Heartbeat = 100 * time.Millisecond
-	// Contact is how long a peer counts as in contact, from when we sent the heartbeat that it
+	// Contact is the least that a peer counts as in contact, from when we sent the heartbeat that it
 	// acknowledged. It is the longest that leaves time for an election within 1.5 s.
 	Contact = time.Second
 	// Multiple is how many times as long as it should a thing may take, before it counts as failed.
 	Multiple = 4
 	// Longest is the most that a node waits for others that are slow or missing. Two such waits in a row fit into 10 s.
 	Longest = 4 * time.Second
-	// Memory is how long news of a node counts if nothing renews it: that its process has ended, or that an answer from it is overdue.
+	// Memory is how long news of a node counts if nothing renews it: that its
+	// process has ended, that its disk is slow, or that an answer from it is overdue.
 	Memory = 10 * time.Second
+)
+
+// Scaled returns the time-out for something that has lately taken so long: Multiple
+// times that, but no less than on a sound cluster, and no more than Longest.
+func Scaled(least, takes time.Duration) time.Duration {
+	return min(max(Multiple*takes, least), Longest)
+}
+
+// Who owns a shard.
+const (
+	// Stagger separates candidates, so that the first usually wins alone.
+	Stagger = 150 * time.Millisecond
+	// Election is the least that an election or a transfer is given. Each takes two syncs in a row.
+	Election = 300 * time.Millisecond
+	// Calm is how long a majority must have been live before anyone campaigns. Nodes
+	// come back one by one, and the leader, or the preferred owner, may be the next.
+	Calm = 250 * time.Millisecond
+	// Probation is how long a node must be live before it gets its shards back. They then come
+	// over as long again, as its caches are cold.
+	Probation = 2 * time.Second
+	// Lag is how long a node must be much slower than its peers before it gives its shards
+	// away. A compaction or a collection is over sooner, and the shards are gone within 5 s.
+	Lag = 1500 * time.Millisecond
+	// Rest is how long a node that was short of processors then goes without. It doubles with each
+	// relapse, up to LongestRest. That costs little, as the node takes its shards back if its peers get as slow.
+	Rest, LongestRest = 2 * time.Minute, 32 * time.Minute
 )
 
 // A link between two nodes. These go by what the other machine's kernel

@@ -28,6 +28,8 @@ const (
 	// tolerance is how far, in µs, a node may stray from most of its peers
 	// before it drops its own time for theirs. Of two equal camps, the later gives way.
 	tolerance = 500_000
+	// Fresh is the oldest that a reading should be when it arrives. Its age is an error, and must be within the tolerance.
+	Fresh = 300 * time.Millisecond
 	// sampleLife is how long a peer's reading counts.
 	sampleLife = 2 * time.Second
 	// hearsay is how far, in µs, the wall clocks heard may be off before all the others are wanted too.

@@ -43,6 +43,9 @@ func (r *Raft) FallBack() {
 
 func (r *Raft) resumeAsFollower() {
 	r.startLibrary(r.log.Hard)
+	if r.leader == 0 {
+		return
+	}
 	r.stepFrom(r.leader, pb.MsgHeartbeat, 0)
 	r.library.Ready() // It holds only an answer to that heartbeat, and the role that we know.
 }

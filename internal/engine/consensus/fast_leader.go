@@ -24,17 +24,16 @@ type fastLeader struct {
 	all    [maxFastFollowers]follower
 
 	ticks int
-	// tickedAt is the time of the last tick that found nothing overdue.
-	tickedAt time.Duration
 }
 
 type follower struct {
 	id membership.ReplicaID
 	// sent is how far it has been sent the log, and match how far its disk holds that.
 	sent, match uint64
-	// sentAtTick is what sent was at tickedAt.
+	// tickedAt is the time of the last tick that found it not overdue, and sentAtTick what sent was then.
+	tickedAt   time.Duration
 	sentAtTick uint64
-	// asked is set from a heartbeat until the next answer.
+	// asked is set from a heartbeat at tickedAt until the next answer.
 	asked bool
 }
 
@@ -71,7 +70,7 @@ func (r *Raft) planFastLeader(now time.Duration) bool {
 			ordinary = false
 		case id == r.self():
 		case progress.State == tracker.StateReplicate:
-			lead.all[lead.count] = follower{id: id, sent: progress.Next - 1, match: progress.Match, sentAtTick: progress.Next - 1}
+			lead.all[lead.count] = follower{id: id, sent: progress.Next - 1, match: progress.Match, tickedAt: now, sentAtTick: progress.Next - 1}
 			lead.count++
 			if r.host.Live(id) {
 				live++
@@ -81,7 +80,7 @@ func (r *Raft) planFastLeader(now time.Duration) bool {
 			ordinary = false
 		}
 	})
-	lead.needed, lead.tickedAt = len(members)/2, now
+	lead.needed = len(members) / 2
 	// One without a lease keeps the library, which alone can make it step down.
 	return ordinary && live >= lead.needed && r.host.Live(r.self())
 }
@@ -157,14 +156,12 @@ func (r *Raft) countCommit() {
 // tickFast sends heartbeats. It returns false if anything has gone a whole tick unanswered.
 func (r *Raft) tickFast(now time.Duration) bool {
 	lead := &r.fast.lead
-	unexcused := func(f follower) bool { return f.isOverdue() && !r.host.Excuses(f.id, lead.tickedAt, f.asked) }
-	if slices.ContainsFunc(lead.followers(), unexcused) {
-		return false
-	}
-	if !slices.ContainsFunc(lead.followers(), follower.isOverdue) {
-		lead.tickedAt = now
-		for i := range lead.count {
-			lead.all[i].sentAtTick = lead.all[i].sent
+	for i := range lead.count {
+		switch f := &lead.all[i]; {
+		case !f.isOverdue():
+			f.tickedAt, f.sentAtTick = now, f.sent
+		case !r.host.Excuses(f.id, f.tickedAt):
+			return false
 		}
 	}
 	lead.ticks++
@@ -175,7 +172,7 @@ func (r *Raft) tickFast(now time.Duration) bool {
 		// A heartbeat may tell a follower only of commits that it is known to hold.
 		commit := uint64(0)
 		if f := lead.find(m.ID); f != nil {
-			f.asked, commit = true, min(f.match, r.log.Hard.Commit)
+			f.asked, commit = f.asked || f.tickedAt == now, min(f.match, r.log.Hard.Commit)
 		}
 		r.sendHeartbeat(m.ID, commit)
 	}

@@ -87,10 +87,8 @@ func (r *Raft) handle(ready raft.Ready) {
 		r.role, r.leader = soft.RaftState, membership.ReplicaID(soft.Lead)
 		r.host.RoleChanged(was)
 	}
-	for _, e := range ready.CommittedEntries {
-		r.probing = r.probing || e.GetType() != pb.EntryNormal
-	}
-	probing := r.probing
+	// A change of members may commit some time before we have synced it, and followers must hear of that at once.
+	probing := r.probing || slices.ContainsFunc(r.log.Unapplied(), raftlog.Entry.ChangesMembers)
 	r.probing = false
 
 	for _, m := range ready.Messages {
@@ -143,10 +141,10 @@ func (r *Raft) append(m *pb.Message) {
 	}
 }
 
-// hurryPreVotes may deliver the answers to pre-votes, which promise nothing and so need no sync. It returns the other responses.
+// hurryPreVotes delivers the answers to pre-votes, which promise nothing and so need no sync. It returns the other responses.
 func (r *Raft) hurryPreVotes(responses []*pb.Message) []*pb.Message {
 	return slices.DeleteFunc(responses, func(m *pb.Message) bool {
-		if m.GetType() != pb.MsgPreVoteResp || !r.host.HurriesPreVotes() {
+		if m.GetType() != pb.MsgPreVoteResp {
 			return false
 		}
 		r.deliver(m)

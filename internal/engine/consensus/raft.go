@@ -30,10 +30,8 @@ type Host interface {
 	// HasRoom reports whether a follower may be sent more entries now. If not, the
 	// fast path asks again at the next proposal or answer, or at SendMore.
 	HasRoom(id membership.ReplicaID) bool
-	// Excuses reports whether a follower that has answered nothing sent since a time may only be slow.
-	Excuses(id membership.ReplicaID, since time.Duration, owesHeartbeat bool) bool
-	// HurriesPreVotes reports whether answers to pre-votes should not wait for a sync.
-	HurriesPreVotes() bool
+	// Excuses reports whether a follower that has answered nothing sent since a time is only slow, or away.
+	Excuses(id membership.ReplicaID, since time.Duration) bool
 }
 
 // Raft is one replica's part in its shard's Raft group. The fields that the fast path needs come first.

@@ -122,13 +122,12 @@ func (m *member) Live(id membership.ReplicaID) bool    { return !m.member(id).aw
 func (m *member) HasRoom(id membership.ReplicaID) bool { return !m.member(id).full }
 func (m *member) RoleChanged(raft.StateType)           {}
 func (m *member) MayVote(*pb.Message) bool             { return true }
-func (m *member) HurriesPreVotes() bool                { return false }
 func (m *member) NeedsOldEntries()                     { m.wantsFetch = true }
 
 // excuseTime is how long a slow member is waited for.
 const excuseTime = 10 * tick
 
-func (m *member) Excuses(id membership.ReplicaID, since time.Duration, _ bool) bool {
+func (m *member) Excuses(id membership.ReplicaID, since time.Duration) bool {
 	return m.member(id).slow && m.now < since+excuseTime
 }
 

@@ -124,3 +124,20 @@ func (r *Raft) EachProgress(visit func(membership.ReplicaID, tracker.Progress)) 
 		visit(m.ID, progress)
 	}
 }
+
+// StepDown makes a leader a follower in the same term.
+func (r *Raft) StepDown() {
+	if r.OnFastPath() {
+		r.role, r.leader = raft.StateFollower, 0
+		r.FallBack()
+		r.host.RoleChanged(raft.StateLeader)
+		return
+	}
+	// The library steps down only when a whole check of its majority has heard from nobody.
+	library := r.library
+	for range 2 * QuorumTicks {
+		if library.BasicStatus().RaftState == raft.StateLeader {
+			library.Tick()
+		}
+	}
+}

@@ -89,6 +89,7 @@ func (s *slot) settleCalls(returned []*call.Call) {
 	if s.Owns() {
 		inProgress, finished := s.replica.Progress()
 		allowance.Progress(&s.queue, inProgress, finished)
+		s.lane.served += finished
 	} else {
 		allowance.Progress(&s.queue, call.Charge{}, 0)
 		if s.queue.Holds() {

@@ -1,14 +1,16 @@
 package core
 
 import (
+	"time"
+
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
 // Heartbeats share a link with all else. A node that sends more than the link
-// carries loses its leases, and if no other replica can take over, it gets them
-// back only to send the whole backlog again. So once a node is lost, what a link
-// has no room for (liveness.Table.Room) stays with its shard, and the shard waits its turn.
+// carries loses its leases, and gets them back only to send the whole backlog again.
+// So what a link has no room for (liveness.Table.Room) stays with its shard, and the
+// shard waits its turn. An entry waits only for the links that its majority needs.
 
 const (
 	// minTurn is what a shard may begin to send in one turn, however many wait.
@@ -65,9 +67,6 @@ func (c *Core) backlogTo(to cluster.NodeID) *backlog {
 // hasRoom reports whether cargo may go without waiting. Lanes run side by side, so each has a share of the room.
 func (l *lane) hasRoom(to cluster.NodeID, kind cargo) bool {
 	c := l.core
-	if !c.peers.AnyLost() {
-		return true
-	}
 	overtakes := int(to) < len(c.backlogs) && c.backlogs[to].first() <= kind
 	return !overtakes && l.shards.Outbox.Size(to) < c.peers.Room(to)/wire.Lanes
 }
@@ -83,6 +82,9 @@ func (l *lane) mayUse(shard uint32, to cluster.NodeID, kind cargo) bool {
 	}
 	if !s.waits[kind] {
 		s.waits[kind] = true
+		if kind == entries {
+			s.waitsSince = l.core.now.Mono
+		}
 		l.wishes = append(l.wishes, wish{slot: s, to: to, cargo: kind})
 	}
 	return false
@@ -94,6 +96,16 @@ func (l *lane) collectWishes() {
 		b.waiting[w.cargo] = append(b.waiting[w.cargo], w.slot)
 	}
 	l.wishes = l.wishes[:0]
+}
+
+// linkWait returns how long entries have to wait for room at present.
+func (c *Core) linkWait() (longest time.Duration) {
+	for i := range c.backlogs {
+		if waiting := c.backlogs[i].waiting[entries]; len(waiting) > 0 {
+			longest = max(longest, c.now.Mono-waiting[0].waitsSince)
+		}
+	}
+	return longest
 }
 
 // drainBacklogs gives out the room that the lanes have left.
@@ -114,7 +126,7 @@ func (c *Core) drain(to cluster.NodeID) error {
 		c.backlogs[to].disband()
 		return nil
 	}
-	// Only echoes make room, and a node that shares no shard with us sends none unasked.
+	// Only acknowledgements make room, and a node that shares no shard with us sends none unasked.
 	c.peers.Suspect(to)
 
 	room := min(c.peers.Room(to), maxDrain)

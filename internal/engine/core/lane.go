@@ -42,7 +42,8 @@ type lane struct {
 	lingering []lingering
 	// turn is set while one of the slots takes its turn on a full link.
 	turn turn
-	// wishes, loads and removals are left for the core.
+	// What follows is left for the core.
+	served   int
 	wishes   []wish
 	loads    []load
 	removals []shard.Summary
@@ -88,6 +89,7 @@ func (c *Core) makeLanes() {
 			Nonce:   c.config.Nonce,
 			Outbox:  &c.outboxes[i],
 
+			HasSpareRoom: func(to cluster.NodeID) bool { return l.hasRoom(to, forwards) },
 			MayReplicate: func(shard uint32, to cluster.NodeID) bool { return l.mayUse(shard, to, entries) },
 		}
 		l.routes = route.Env{
@@ -245,6 +247,7 @@ func (l *lane) collect() error {
 	}
 	c.queue.Collect(l.allowance)
 	l.collectWishes()
+	c.round.served, l.served = c.round.served+l.served, 0
 	for _, tombstone := range l.removals {
 		c.queueReplacement(replacement{summary: tombstone})
 	}

@@ -41,7 +41,7 @@ func (c *Core) receive(p Packet) error {
 	if err != nil {
 		return err
 	}
-	if receipt.Prompt || c.settlesForTime(receipt.Age) {
+	if c.takesTime(receipt.Age) {
 		c.clock.Observe(p.From, packet.Heartbeat.Clock, c.now.Mono)
 	}
 	for i, data := range packet.Sections {

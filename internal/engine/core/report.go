@@ -4,6 +4,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/admission"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
@@ -49,12 +50,14 @@ func (c *Core) Report() cluster.Report {
 // Stats are a node's figures. None is by shard or by client.
 type Stats struct {
 	// These count from the node's start.
-	Decided, Duplicates, HeadLoads, Finds            uint64
-	EntriesApplied, Elections, Ownerships, Fallbacks uint64
-	Forwards, Bounces, Parks, Merges, Searches       uint64
-	SnapshotsSent, LogBytes                          uint64
+	Decided, Duplicates, HeadLoads, Finds                         uint64
+	EntriesApplied, Elections, Ownerships, Suspensions, Fallbacks uint64
+	Forwards, Bounces, Parks, Merges, Searches                    uint64
+	SnapshotsSent, LogBytes                                       uint64
 
 	// These are as of now.
+	Pace                                                                  liveness.Pace
+	Slow                                                                  bool
 	Pressure                                                              admission.Pressure
 	Replicas, Owned, Remembered, Parked, WaitingForLink, SnapshotsWaiting uint64
 }
@@ -62,6 +65,8 @@ type Stats struct {
 // Stats returns the node's figures.
 func (c *Core) Stats() Stats {
 	stats := Stats{
+		Pace:             c.peers.Pace(c.config.Self),
+		Slow:             c.Slow(),
 		SnapshotsSent:    c.snapshots.sent,
 		SnapshotsWaiting: uint64(len(c.snapshots.wishes) + c.snapshots.urgent + c.snapshots.other),
 		Pressure:         c.Pressure(),
@@ -76,6 +81,7 @@ func (c *Core) Stats() Stats {
 		stats.EntriesApplied += shards.EntriesApplied
 		stats.Elections += shards.Elections
 		stats.Fallbacks += l.shards.Raft.Fallbacks
+		stats.Suspensions += shards.Suspensions
 		stats.Ownerships += shards.Ownerships
 		stats.Forwards += routes.Forwards
 		stats.Bounces += routes.Bounces

@@ -45,12 +45,17 @@ type round struct {
 	// beat is set if timers are due, and changed if some node's standing is new.
 	beat, changed bool
 
+	// served is the work of the calls that the owners answered.
+	served int
+
 	busy []*lane
 	to   []cluster.NodeID
 }
 
 // Round runs one round. After an error the node must stop.
 func (c *Core) Round(in *Input) error {
+	// A process that is kept from running between its rounds has short ones, but misses its beats.
+	late := max(in.Took, in.Mono-max(c.round.beats.next, c.now.Mono))
 	c.now, c.round.linger = c.clock.At(in.Mono), in.Linger
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {
@@ -74,7 +79,7 @@ func (c *Core) Round(in *Input) error {
 	for _, node := range in.Relinked {
 		c.peers.Relinked(node, in.Mono)
 	}
-	c.updateStanding(in.Wall)
+	c.updateStanding(in.Wall, late)
 	c.admit(in)
 	for _, call := range in.Calls {
 		c.arrive(call)
@@ -151,7 +156,10 @@ func (c *Core) sendPackets(wall uint64) {
 	to := c.peers.Due(c.round.to[:0])
 	for i := range c.outboxes {
 		to = append(to, c.outboxes[i].To...)
-		c.outboxes[i].To = c.outboxes[i].To[:0]
+		for _, node := range c.outboxes[i].Dropped {
+			c.peers.Dropped(node)
+		}
+		c.outboxes[i].To, c.outboxes[i].Dropped = c.outboxes[i].To[:0], nil
 	}
 	slices.Sort(to)
 	for _, node := range slices.Compact(to) {

@@ -18,6 +18,8 @@ type slot struct {
 	dirty, restless, lingers bool
 	// waits is set while the slot is in a backlog with that cargo.
 	waits [cargoes]bool
+	// waitsSince is when it joined one with entries.
+	waitsSince time.Duration
 
 	router  *route.Router
 	queue   admission.Shard

@@ -9,14 +9,12 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
 
 const (
-	// holdTime is how long a starting node waits for every peer's word on its
-	// disk, before it goes on with those that have answered.
-	holdTime = time.Second
 	// maxCheckpointsBehind bounds the store's buffers, in checkpoints.
 	maxCheckpointsBehind = 3
 )
@@ -50,7 +48,7 @@ func (c *Core) startStanding() {
 }
 
 // updateStanding settles the node's clock, its trust in its disk, and its leases for this round.
-func (c *Core) updateStanding(wall uint64) {
+func (c *Core) updateStanding(wall uint64, late time.Duration) {
 	s := &c.standing
 	if s.started == 0 {
 		s.started = c.now.Mono
@@ -74,14 +72,15 @@ func (c *Core) updateStanding(wall uint64) {
 	unsynced := c.log.End() - c.syncs.synced
 	s.congested = c.config.Limits.Reached(limit.UnsyncedBytes, int(unsynced)) || c.config.Store.Buffered() > maxCheckpointsBehind*c.config.CheckpointSize
 
-	c.judgeDisk()
+	c.syncs.stalled = c.syncs.silence(c.now.Mono) > c.peers.StallTime()
 	own := liveness.Condition{
 		Fit:     s.caution != shard.Holding && !c.syncs.stalled,
-		Slow:    c.now.Mono < c.syncs.slowUntil,
 		Ready:   len(s.awaited) == 0,
 		Leaving: s.leaving,
 	}
-	c.round.changed = c.peers.Advance(c.now.Mono, own) || s.caution != before
+	measured := liveness.Pace{Round: max(late, c.linkWait()), Sync: c.syncs.wait(c.now.Mono), Work: uint64(c.round.served)}
+	c.round.served = 0
+	c.round.changed = c.peers.Advance(c.now.Mono, own, measured) || s.caution != before
 }
 
 func (c *Core) adjustClock(wall uint64) {
@@ -94,14 +93,19 @@ func (c *Core) adjustClock(wall uint64) {
 	}
 }
 
-// settlesForTime reports whether a late reading of the time will do. A node that has had no prompt one
-// would otherwise never serve among overloaded peers. Its time may then be behind, by under half the window's grace.
-func (c *Core) settlesForTime(age time.Duration) bool {
-	return c.now.Cluster == 0 && c.hasWaited() && age > 0 && age < min(timeout.Contact, c.layout.Window/30)
+// takesTime reports whether a peer's reading of the time is fresh enough. A node that has had no fresh one
+// would never serve among overloaded peers, and so settles for less. Its time may then be behind, by under half the window's grace.
+func (c *Core) takesTime(age time.Duration) bool {
+	limit := clock.Fresh
+	if c.now.Cluster == 0 && c.hasWaited() {
+		limit = max(limit, min(timeout.Contact, c.layout.Window/30))
+	}
+	return age > 0 && age < limit
 }
 
+// hasWaited reports whether a starting node has waited long enough for every peer's word on its disk.
 func (c *Core) hasWaited() bool {
-	return c.standing.started != 0 && c.now.Mono-c.standing.started >= holdTime
+	return c.standing.started != 0 && c.now.Mono-c.standing.started >= timeout.Contact
 }
 
 func (c *Core) updateCaution(waited bool) {
@@ -229,6 +233,9 @@ func (c *Core) Ready() error {
 
 // Trusted reports whether the node has found no reason to doubt its disk.
 func (c *Core) Trusted() bool { return c.standing.caution == shard.Trusting }
+
+// Slow reports whether the node is so much slower than its peers that they should own its shards.
+func (c *Core) Slow() bool { return c.peers.Condition(c.config.Self).Slow }
 
 // Leave makes the node transfer its shards and campaign for no more.
 func (c *Core) Leave() { c.standing.leaving = true }

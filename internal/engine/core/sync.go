@@ -4,18 +4,11 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-const (
-	// probeInterval is how often an idle node syncs, to show that its disk still does.
-	probeInterval = 250 * time.Millisecond
-	// stallTime is how long a request may wait for a sync before the node tells its peers that it is unfit. If they could
-	// not do without it, giving up its shards would only add elections. It then waits until no sync has ended for longStallTime.
-	stallTime, longStallTime = 900 * time.Millisecond, 4 * time.Second
-	// A disk counts as slow for slowMemory after a request has waited slowSync. That is
-	// well before it stalls, so disks that turn slow together learn of each other in time.
-	slowSync, slowMemory = 300 * time.Millisecond, 3 * time.Second
-)
+// probeInterval is how often an idle node syncs, to show that its disk still does.
+const probeInterval = timeout.Contact / timeout.Multiple
 
 // syncs follows the shared log's progress to the disk.
 type syncs struct {
@@ -26,10 +19,9 @@ type syncs struct {
 	// waiting has what should run once all that is logged by the end of this round is synced.
 	waiting []func()
 
-	// endedAt is when the latest sync ended.
-	endedAt   time.Duration
-	slowUntil time.Duration
-	stalled   bool
+	// endedAt is when the latest sync ended, and took how long its oldest request had waited.
+	endedAt, took time.Duration
+	stalled       bool
 }
 
 type syncRequest struct {
@@ -38,18 +30,20 @@ type syncRequest struct {
 	then []func()
 }
 
-// judgeDisk settles whether the disk is slow, and whether it has stalled.
-func (c *Core) judgeDisk() {
-	s := &c.syncs
-	var waited time.Duration
-	if len(s.outstanding) > 0 {
-		waited = c.now.Mono - s.outstanding[0].at
+// wait returns how long a request waits for the disk at present.
+func (s *syncs) wait(now time.Duration) time.Duration {
+	if len(s.outstanding) == 0 {
+		return s.took
 	}
-	if waited > slowSync {
-		s.slowUntil = c.now.Mono + slowMemory
+	return max(s.took, now-s.outstanding[0].at)
+}
+
+// silence returns how long the disk has had work, and ended no sync.
+func (s *syncs) silence(now time.Duration) time.Duration {
+	if len(s.outstanding) == 0 {
+		return 0
 	}
-	stuck := min(waited, c.now.Mono-s.endedAt) > longStallTime
-	s.stalled = stuck || waited > stallTime && c.peers.MostCouldTakeOver()
+	return now - max(s.outstanding[0].at, s.endedAt)
 }
 
 // afterSync runs then, between rounds, once all that has been logged is durable.
@@ -61,6 +55,9 @@ func (c *Core) noteSynced(position uint64) {
 	s := &c.syncs
 	s.synced = max(s.synced, position)
 	for len(s.outstanding) > 0 && s.outstanding[0].end <= s.synced {
+		if s.endedAt != c.now.Mono {
+			s.took = c.now.Mono - s.outstanding[0].at
+		}
 		for _, then := range s.outstanding[0].then {
 			then()
 		}

@@ -20,10 +20,15 @@ type Heartbeat struct {
 	// Sent is the sender's monotonic time. Ack is the latest Sent that it got
 	// from the boot in Witnessed, which shows that traffic flows both ways now.
 	Sent, Ack time.Duration
+	// Held is how long ago that came.
+	Held time.Duration
+	// Number counts the sender's packets to this peer, and Gaps the breaks that it has seen in the peer's numbers.
+	Number, Gaps uint64
 	// Watching asks for heartbeats in return.
 	Watching bool
 
 	Condition
+	Pace  Pace
 	Clock clock.Reading
 }
 
@@ -31,7 +36,7 @@ type Heartbeat struct {
 type Condition struct {
 	// Fit means that its disk syncs and that it knows cluster time.
 	Fit bool
-	// Slow means that its disk has lately been slow to sync. Peers are told only while it is Fit.
+	// Slow means that it is so much slower than its peers that they should own its shards.
 	Slow bool
 	// Ready means that its replicas have caught up, so it can take shards over.
 	Ready bool
@@ -39,39 +44,20 @@ type Condition struct {
 	Leaving bool
 }
 
-// Fit and Slow share one number, in which older nodes take anything but 0 for Fit.
-const (
-	unfit uint64 = iota
-	fit
-	fitButSlow
-)
-
-func (c Condition) fitness() uint64 {
-	switch {
-	case !c.Fit:
-		return unfit
-	case c.Slow:
-		return fitButSlow
-	}
-	return fit
-}
-
-func readCondition(r *codec.Reader) Condition {
-	fitness := r.Uint()
-	return Condition{Fit: fitness != unfit, Slow: fitness == fitButSlow, Ready: r.Bool(), Leaving: r.Bool()}
-}
-
 // Append appends the heartbeat's encoding to buf.
 func (h *Heartbeat) Append(buf []byte) []byte {
 	buf = h.Mark.Append(buf)
 	buf = h.Witnessed.Append(buf)
 	buf = h.Cleared.Append(buf)
-	buf = codec.AppendUint(buf, h.Sent)
-	buf = codec.AppendUint(buf, h.Ack)
-	buf = codec.AppendBool(buf, h.Watching)
-	buf = codec.AppendUint(buf, h.fitness())
-	buf = codec.AppendBool(buf, h.Ready)
-	buf = codec.AppendBool(buf, h.Leaving)
+	for _, d := range [...]time.Duration{h.Sent, h.Ack, h.Held, h.Pace.Round, h.Pace.Sync} {
+		buf = codec.AppendUint(buf, d)
+	}
+	for _, n := range [...]uint64{h.Pace.Work, h.Number, h.Gaps} {
+		buf = codec.AppendUint(buf, n)
+	}
+	for _, flag := range [...]bool{h.Watching, h.Fit, h.Slow, h.Ready, h.Leaving} {
+		buf = codec.AppendBool(buf, flag)
+	}
 	buf = codec.AppendFixed(buf, h.Clock.Wall)
 	buf = codec.AppendFixed(buf, h.Clock.Cluster)
 	return codec.AppendFixed(buf, h.Clock.Logged)
@@ -85,8 +71,12 @@ func ReadHeartbeat(r *codec.Reader) Heartbeat {
 		Cleared:   identity.ReadMark(r),
 		Sent:      time.Duration(r.Uint()),
 		Ack:       time.Duration(r.Uint()),
+		Held:      time.Duration(r.Uint()),
+		Pace:      Pace{Round: time.Duration(r.Uint()), Sync: time.Duration(r.Uint()), Work: r.Uint()},
+		Number:    r.Uint(),
+		Gaps:      r.Uint(),
 		Watching:  r.Bool(),
-		Condition: readCondition(r),
+		Condition: Condition{Fit: r.Bool(), Slow: r.Bool(), Ready: r.Bool(), Leaving: r.Bool()},
 		Clock:     clock.Reading{Wall: r.Fixed(), Cluster: r.Fixed(), Logged: r.Fixed()},
 	}
 }

@@ -1,8 +1,3 @@
-// Package liveness tracks which nodes are live, from heartbeats between pairs of nodes.
-//
-// An owner holds its lease while it and a majority of its shard are
-// live. The lease says who may accept work and when a successor may stand. It
-// decides no answer: the Raft term is the fence, so a wrong guess here only costs time.
 package liveness
 
 import (
@@ -13,18 +8,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/storage/identity"
-)
-
-const (
-	// promptAck is the oldest acknowledgement that shows a peer to be keeping up, and its clock reading to be fresh.
-	promptAck = 300 * time.Millisecond
-	// A node that has not been live for lostTime is lost. If the fault were in
-	// our own links, our other leases would have lapsed by then too.
-	lostTime = timeout.Contact
-	// maxLateness is how old acknowledgements may get, while nodes are missing, before contact ends all the same.
-	maxLateness = 4 * timeout.Contact
-	// A suspect that acknowledges nothing for suspectTime is down.
-	suspectTime = timeout.Silence
 )
 
 type peer struct {
@@ -38,16 +21,22 @@ type peer struct {
 	cleared  identity.Mark
 	answered bool
 
-	// theirSent is the latest Sent from the witnessed boot, and ack their latest Ack.
-	theirSent, ack time.Duration
-	// ackedAt is when ack last moved on.
-	ackedAt   time.Duration
-	condition Condition
+	// theirSent is the latest Sent from the witnessed boot, which came at heardAt. ack is their latest Ack.
+	theirSent, heardAt, ack time.Duration
 	// excused is how much of the time since ack this node did not run for.
 	excused time.Duration
+	// trip is how long acknowledgements have lately taken at worst, rounds at both ends included.
+	trip      time.Duration
+	condition Condition
+	pace      Pace
 	// Only an acknowledgement of something sent after goneAt is contact. Until endedUntil its process is known to have ended.
 	goneAt, endedUntil time.Duration
-	relinkedAt         time.Duration
+
+	// sent and received are the latest packets' numbers. gaps counts the breaks in the
+	// peer's, and theirGaps those that it has seen in ours. lostAt is when we last learnt of either.
+	sent, received  uint64
+	gaps, theirGaps uint64
+	lostAt          time.Duration
 
 	watched      bool
 	watchesUntil time.Duration
@@ -58,8 +47,7 @@ type peer struct {
 	owed bool
 
 	inContact, live bool
-	// liveSince and liveUntil span the latest time that it was live.
-	liveSince, liveUntil time.Duration
+	liveSince       time.Duration
 
 	window window
 }
@@ -75,15 +63,19 @@ type Table struct {
 	wokeAt time.Duration
 	// alone is set while no watched node is in contact, and isolated if the fault may well be ours.
 	alone, isolated bool
-	anyLost         bool
-	// anyBehind is set while this node or a watched one has yet to catch up.
-	anyBehind bool
+
+	meter   meter
+	outlier outlier
+	// trip is what a majority's acknowledgements take, and contact the time-out
+	// that follows from that. They and others are renewed at each heartbeat.
+	trip, contact time.Duration
+	others        others
 }
 
 // New returns the table of a node that has heard from nobody.
 func New(self cluster.NodeID, id *identity.Identity) *Table {
 	own := &peer{id: self, witnessed: id.Mark(0), answered: true, inContact: true}
-	return &Table{identity: id, self: own, byID: append(make([]*peer, self), own)}
+	return &Table{identity: id, self: own, contact: timeout.Contact, byID: append(make([]*peer, self), own)}
 }
 
 func (t *Table) peer(id cluster.NodeID) *peer {
@@ -124,8 +116,6 @@ func (t *Table) Suspect(id cluster.NodeID) {
 type Receipt struct {
 	// Trusted means that its sender's disk is not known to be stale, so its Raft messages count.
 	Trusted bool
-	// Prompt means that it was sent a moment ago.
-	Prompt bool
 	// Age is the most that it may be old, or 0 if that is not known.
 	Age time.Duration
 }
@@ -151,14 +141,17 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 			return Receipt{}, nil
 		}
 		p.witnessed, p.unlogged = h.Mark, true
-		p.theirSent, p.ack, p.window = 0, 0, newWindow()
+		p.theirSent, p.ack, p.trip, p.window = 0, 0, 0, newWindow()
+		p.received, p.theirGaps, p.lostAt = 0, 0, now
 	}
 	if h.Mark.Position > p.witnessed.Position {
 		p.witnessed.Position, p.unlogged = h.Mark.Position, true
 	}
 	if h.Sent > p.theirSent {
-		p.theirSent, p.condition = h.Sent, h.Condition
+		p.theirSent, p.heardAt, p.pace = h.Sent, now, h.Pace
+		p.condition = h.Condition
 	}
+	p.count(h, knowsUs, now)
 	if !knowsUs || h.Ack == 0 {
 		return Receipt{Trusted: true}, nil
 	}
@@ -167,12 +160,35 @@ func (t *Table) Receive(from cluster.NodeID, h *Heartbeat, now time.Duration) (R
 		p.owed = true
 	}
 	if h.Ack > p.ack {
-		p.ack, p.ackedAt, p.excused = h.Ack, now, min(p.excused, max(t.wokeAt-h.Ack, 0))
+		p.ack, p.excused = h.Ack, min(p.excused, max(t.wokeAt-h.Ack, 0))
+		trip := min(now-h.Ack-h.Held-p.excused-t.absence(now), timeout.Longest)
+		p.trip = max(p.trip, trip)
+		p.window.heard(h.Sent, h.Ack, now, t.excess(trip, now))
 	}
-	p.window.heard(h.Sent, h.Ack, now)
-	age := now - h.Ack
-	return Receipt{Trusted: true, Prompt: age < promptAck, Age: age}, nil
+	return Receipt{Trusted: true, Age: now - h.Ack}, nil
 }
+
+// excess returns how much longer a trip took than it should, going by a majority's and by our own rounds.
+func (t *Table) excess(trip, now time.Duration) time.Duration {
+	if !t.others.able {
+		return 0
+	}
+	return trip - lagFactor*max(t.trip, 2*(now-t.now), 2*t.self.pace.Round)
+}
+
+// count looks for lost packets. One that was only overtaken counts too.
+func (p *peer) count(h *Heartbeat, knowsUs bool, now time.Duration) {
+	if h.Number > p.received+1 {
+		p.gaps, p.lostAt, p.owed = p.gaps+1, now, true
+	}
+	p.received = max(p.received, h.Number)
+	if knowsUs && h.Gaps > p.theirGaps {
+		p.theirGaps, p.lostAt = h.Gaps, now
+	}
+}
+
+// Dropped notes that a message for a node was left out of the next packet. Its number then shows a gap.
+func (t *Table) Dropped(to cluster.NodeID) { t.peer(to).sent++ }
 
 // Silent ends contact with a node whose machine has fallen silent, or whose link has.
 // Only an acknowledgement of something sent after now brings it back.
@@ -186,22 +202,29 @@ func (t *Table) Gone(id cluster.NodeID, now time.Duration) {
 	p.goneAt, p.endedUntil = now, now+timeout.Memory
 }
 
-func (p *peer) ended(now time.Duration) bool { return p.ack <= p.goneAt && now < p.endedUntil }
+func (p *peer) ended(now time.Duration) bool { return now < p.endedUntil }
 
 // Relinked notes that earlier packets, to or from a node, may have been lost with their connection.
 func (t *Table) Relinked(id cluster.NodeID, now time.Duration) {
-	t.peer(id).relinkedAt = now
+	t.peer(id).lostAt = now
 }
 
-// Advance moves to a new moment, with our own condition. It reports whether any
-// node's standing changed.
-func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
-	// A node that does not run hears nothing. So no peer loses contact in fewer than Multiple of our rounds.
-	absence := max(now-t.now-timeout.Contact/timeout.Multiple, 0)
+// absence returns how much of the time since our last round counts against no peer. A node
+// that does not run hears nothing, so none loses contact in fewer than timeout.Multiple of our rounds.
+func (t *Table) absence(now time.Duration) time.Duration {
+	return max(now-t.now-t.contact/timeout.Multiple, 0)
+}
+
+// Advance moves to a new round, with our own condition and what we have measured since the
+// last. The table decides Condition.Slow itself. It reports whether any node's standing changed.
+func (t *Table) Advance(now time.Duration, own Condition, measured Pace) (changed bool) {
+	absence := t.absence(now)
 	t.now = now
 	if absence > 0 {
 		t.wokeAt = now
 	}
+	t.measure(measured)
+	own.Slow = t.outlier.slow()
 	if own != t.self.condition {
 		t.self.condition, changed = own, true
 		for _, p := range t.peers {
@@ -210,33 +233,33 @@ func (t *Table) Advance(now time.Duration, own Condition) (changed bool) {
 	}
 	t.self.setLive(own.Fit, now)
 
-	watched, heard, silent := 0, 0, 0
-	bearWith := t.anyLost || t.anyBehind
-	t.anyLost, t.anyBehind = false, !own.Ready
 	for _, p := range t.peers {
-		if p.ack >= p.suspectedAt || now >= p.suspectedUntil {
-			p.suspectedAt = 0
-		}
-		p.excused = min(p.excused+absence, now-p.ack)
-		inContact := p.ack > p.goneAt && (now < p.ack+p.excused+timeout.Contact && p.inContact || now < p.ack+timeout.Contact || bearWith && p.onlyLate(now))
-		live := inContact && p.condition.Fit
-		changed = changed || inContact != p.inContact || live != p.live
-		p.inContact = inContact
-		p.setLive(live, now)
-		p.window.roundBegins(now)
-		if p.watched {
-			watched++
-			if inContact {
-				heard++
-			} else if !p.ended(now) {
-				silent++
-			}
-		}
-		t.anyLost = t.anyLost || p.watched && p.lost(now)
-		t.anyBehind = t.anyBehind || p.watched && !p.condition.Ready
+		changed = p.advance(now, absence, t.contact) || changed
 	}
-	t.alone = watched > 0 && heard == 0
-	t.isolated = t.alone && 2*silent > watched+1
+	t.checkIsolation()
+	return changed
+}
+
+func (p *peer) advance(now, absence, contact time.Duration) (changed bool) {
+	if p.ack >= p.suspectedAt || now >= p.suspectedUntil {
+		p.suspectedAt = 0
+	}
+	p.window.roundBegins(now)
+
+	// Contact that has ended comes back only with a fresh acknowledgement, however the time-out grows.
+	if p.inContact {
+		p.excused = min(p.excused+absence, now-p.ack)
+	}
+	inContact := p.ack > p.goneAt && now < p.ack+p.excused+contact
+	if inContact {
+		p.endedUntil = 0
+	} else {
+		p.goneAt, p.excused = max(p.goneAt, p.ack), 0
+	}
+	live := inContact && p.condition.Fit
+	changed = inContact != p.inContact || live != p.live
+	p.inContact = inContact
+	p.setLive(live, now)
 	return changed
 }
 
@@ -244,19 +267,25 @@ func (p *peer) setLive(live bool, now time.Duration) {
 	if live && !p.live {
 		p.liveSince = now
 	}
-	if live || p.live {
-		p.liveUntil = now
-	}
 	p.live = live
 }
 
-// onlyLate reports whether a peer's acknowledgements are old, and yet have never stopped coming. It is
-// overloaded then, or its link is. While another is lost or catching up, nobody is likely to do better in its place.
-func (p *peer) onlyLate(now time.Duration) bool {
-	return p.inContact && now < p.ackedAt+timeout.Contact && now < p.ack+maxLateness
+func (t *Table) checkIsolation() {
+	watched, heard, silent := 0, 0, 0
+	for _, p := range t.peers {
+		if !p.watched {
+			continue
+		}
+		watched++
+		if p.inContact {
+			heard++
+		} else if !p.ended(t.now) {
+			silent++
+		}
+	}
+	t.alone = watched > 0 && heard == 0
+	t.isolated = t.alone && 2*silent > watched+1
 }
-
-func (p *peer) lost(now time.Duration) bool { return now >= p.liveUntil+lostTime }
 
 // Due appends the peers that must be sent a packet now, even an empty one.
 func (t *Table) Due(nodes []cluster.NodeID) []cluster.NodeID {
@@ -273,12 +302,17 @@ func (t *Table) Due(nodes []cluster.NodeID) []cluster.NodeID {
 func (t *Table) Heartbeat(to cluster.NodeID, synced uint64) Heartbeat {
 	p := t.peer(to)
 	p.lastSent, p.owed = t.now, false
+	p.sent++
 	return Heartbeat{
 		Mark:      t.identity.Mark(synced),
 		Witnessed: p.witnessed,
 		Cleared:   p.cleared,
 		Sent:      t.now,
 		Ack:       p.theirSent,
+		Held:      t.now - p.heardAt,
+		Number:    p.sent,
+		Gaps:      p.gaps,
+		Pace:      t.self.pace,
 		Watching:  p.watched || p.suspectedAt != 0,
 		Condition: t.self.condition,
 	}

@@ -19,6 +19,7 @@ type node struct {
 	disk   identity.Identity
 	synced uint64
 	own    liveness.Condition
+	pace   liveness.Pace
 }
 
 // pair is nodes 1 and 2, which watch each other.
@@ -49,7 +50,7 @@ func (p *pair) wait(d time.Duration) {
 	p.now += d
 	for _, n := range []*node{p.a, p.b} {
 		if n.Table != nil {
-			n.Advance(p.now, n.own)
+			n.Advance(p.now, n.own, n.pace)
 		}
 	}
 }
@@ -97,7 +98,7 @@ func TestContactLapsesALeaseAfterTheAckedHeartbeat(t *testing.T) {
 	p.True(p.a.Live(2))
 	p.Equal(p.b.disk.Disk, p.a.Disk(2))
 
-	p.True(p.a.Advance(p.now+1, p.a.own), "the change must be reported")
+	p.True(p.a.Advance(p.now+1, p.a.own, p.a.pace), "the change must be reported")
 	p.True(p.a.Down(2) && p.a.Alone())
 	p.Zero(p.a.Disk(2))
 	p.False(p.a.Down(3), "the silence of a node that is not watched tells nothing")
@@ -121,7 +122,7 @@ func TestASleeperGivesItsPeersTheRestOfTheirTime(t *testing.T) {
 
 	receipt, err := p.deliver(p.a, queued)
 	p.NoError(err)
-	p.False(receipt.Prompt)
+	p.GreaterOrEqual(receipt.Age, 20*time.Second)
 	for range timeout.Contact / timeout.Heartbeat {
 		p.wait(timeout.Heartbeat)
 	}
@@ -202,4 +203,23 @@ func TestRollBackIsProvedByAWitnessThatHasItselfRestarted(t *testing.T) {
 	p.False(p.send(p.b, p.a).Trusted)
 	_, err := p.deliver(p.b, p.a.heartbeat())
 	p.ErrorIs(err, identity.ErrStale)
+}
+
+func TestALostPacketShowsAtBothEnds(t *testing.T) {
+	for name, lose := range map[string]func(*node){
+		"on the way":     func(n *node) { n.heartbeat() },
+		"before it left": func(n *node) { n.Dropped(2) },
+	} {
+		p := livePair(t)
+		sent := p.now
+		p.talk()
+		p.False(p.a.LostSince(2, sent) || p.b.LostSince(1, sent))
+		lose(p.a)
+		p.talk()
+		p.True(p.a.LostSince(2, sent) && p.b.LostSince(1, sent), name)
+
+		sent = p.now
+		p.talk()
+		p.False(p.a.LostSince(2, sent) || p.b.LostSince(1, sent), "a loss counts once")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // The methods in this file only read, so many goroutines may call them between
@@ -30,8 +31,19 @@ func (t *Table) LiveFor(id cluster.NodeID, d time.Duration) bool {
 	return p.live && t.now-p.liveSince >= d
 }
 
-// Prompt reports whether a peer has acknowledged something that we sent only a moment ago.
-func (t *Table) Prompt(id cluster.NodeID) bool { return t.now-t.lookUp(id).ack < promptAck }
+// Recent reports whether a peer has acknowledged something so lately that it can hardly have died since.
+func (t *Table) Recent(id cluster.NodeID) bool {
+	return t.now-t.lookUp(id).ack < timeout.Heartbeat+t.contact/timeout.Multiple
+}
+
+// Delay returns how long a node has lately taken to log something that we send it, and say so.
+func (t *Table) Delay(id cluster.NodeID) time.Duration {
+	p := t.lookUp(id)
+	return max(p.trip, 2*p.pace.Round) + p.pace.Sync
+}
+
+// Pace returns what a node last measured of itself.
+func (t *Table) Pace(id cluster.NodeID) Pace { return t.lookUp(id).pace }
 
 // Acked reports whether a peer has had all that we sent it before a time.
 func (t *Table) Acked(id cluster.NodeID, sent time.Duration) bool { return t.lookUp(id).ack >= sent }
@@ -40,13 +52,13 @@ func (t *Table) Acked(id cluster.NodeID, sent time.Duration) bool { return t.loo
 // watch or suspect, silence tells nothing.
 func (t *Table) Down(id cluster.NodeID) bool {
 	p := t.lookUp(id)
-	return !p.live && (p.watched || p.ended(t.now) || p.suspectedAt != 0 && t.now-p.suspectedAt >= suspectTime)
+	return !p.live && (p.watched || p.ended(t.now) || p.suspectedAt != 0 && t.now-p.suspectedAt >= timeout.Silence)
 }
 
-// RelinkedSince reports whether something sent to a node at that time, or its
-// answer, may have been lost with a connection that has since been replaced.
-func (t *Table) RelinkedSince(id cluster.NodeID, sent time.Duration) bool {
-	return t.lookUp(id).relinkedAt > sent
+// LostSince reports whether something sent to a node at that time, or its answer, may have been lost.
+// A loss shows only by a later packet, so a node that is not watched must be suspected meanwhile.
+func (t *Table) LostSince(id cluster.NodeID, sent time.Duration) bool {
+	return t.lookUp(id).lostAt > sent
 }
 
 // Condition returns what a node last said of itself.
@@ -80,25 +92,11 @@ func (t *Table) Alone() bool { return t.alone }
 // cannot if too many of them are known to have ended, and a client then has nowhere better to go.
 func (t *Table) Isolated() bool { return t.isolated }
 
-// MostCouldTakeOver reports whether over half of the nodes that we watch are live, with disks
-// that are not slow. If not, our shards are likely to need us for their majorities.
-func (t *Table) MostCouldTakeOver() bool {
-	watched, able := 0, 0
-	for _, p := range t.peers {
-		if !p.watched {
-			continue
-		}
-		watched++
-		if p.live && !p.condition.Slow {
-			able++
-		}
+// StallTime returns how long our disk may end no sync before we count as unfit. It goes by
+// what the others would take without us, since giving up our shards may only add elections.
+func (t *Table) StallTime() time.Duration {
+	if !t.others.able {
+		return timeout.Longest
 	}
-	return 2*able > watched
+	return timeout.Scaled(timeout.Contact, t.others.delay())
 }
-
-// Lost reports whether a node has been away or unfit for long enough that its shards must do without it.
-func (t *Table) Lost(id cluster.NodeID) bool { return t.lookUp(id).lost(t.now) }
-
-// AnyLost reports whether any node that we watch is lost. Only then are links spared. With
-// replicas to spare, a full link may end a lease, so that nodes with better links take over.
-func (t *Table) AnyLost() bool { return t.anyLost }

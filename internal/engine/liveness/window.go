@@ -1,11 +1,11 @@
 package liveness
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 const (
@@ -27,9 +27,9 @@ const (
 
 // window is how many bytes may be on their way to a peer without making its acknowledgements late.
 //
-// It answers only to the time that packets spend on the way there. A queue on the
-// way back is the peer's to cure. And slow rounds, at either end, mean that a
-// processor is short, which holding finished work back would only make worse.
+// It answers to the time that packets spend on the way there. A queue on the way back is the
+// peer's to cure. Slow rounds count only as far as the peer is slower than a majority, which can
+// do without it. Otherwise processors are short, and holding finished work back would make that worse.
 type window struct {
 	size int
 	// unacked has the packets on their way, oldest first, and inFlight their bytes.
@@ -66,8 +66,9 @@ func (w *window) roundBegins(now time.Duration) {
 	}
 }
 
-// heard takes a heartbeat's times. Packets up to the acknowledged one have arrived, or never will.
-func (w *window) heard(theirSent, ack, now time.Duration) {
+// heard takes a heartbeat's times, and how much later it came than a majority's do.
+// Packets up to the acknowledged one have arrived, or never will.
+func (w *window) heard(theirSent, ack, now, delay time.Duration) {
 	if w.heardAt == 0 {
 		w.lag = now - theirSent
 	}
@@ -84,13 +85,12 @@ func (w *window) heard(theirSent, ack, now time.Duration) {
 	w.unacked = slices.Delete(w.unacked, 0, count)
 	w.inFlight -= size
 	if trip := now - acked.at; w.distance == 0 || trip < w.distance {
-		w.distance = min(trip, promptAck)
+		w.distance = min(trip, timeout.Contact/timeout.Multiple)
 	}
 
 	// The next packet had been on its way for this long when the peer still lacked it.
-	var delay time.Duration
 	if len(w.unacked) > 0 && w.unacked[0].left != 0 {
-		delay = theirSent + w.lag - w.unacked[0].left
+		delay = max(delay, theirSent+w.lag-w.unacked[0].left)
 	}
 	if allowed := w.distance + queueTime; delay > allowed {
 		w.size = min(w.size, minWindow+int(float64(acked.inFlight)*float64(allowed)/float64(delay)))
@@ -105,11 +105,5 @@ func (w *window) room() int { return min(w.size-w.inFlight, w.size/packetsPerWin
 // Sent counts a packet that was headed by the latest Heartbeat for a node.
 func (t *Table) Sent(to cluster.NodeID, size int) { t.peer(to).window.sent(size, t.now) }
 
-// Room returns how large the next packet to a node should be at most, which may
-// be less than nothing. There is no bound until a node is lost: see AnyLost.
-func (t *Table) Room(to cluster.NodeID) int {
-	if !t.anyLost {
-		return math.MaxInt
-	}
-	return t.lookUp(to).window.room()
-}
+// Room returns how large the next packet to a node should be at most, which may be less than nothing.
+func (t *Table) Room(to cluster.NodeID) int { return t.lookUp(to).window.room() }

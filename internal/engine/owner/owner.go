@@ -188,6 +188,17 @@ func (o *Owner) Progress() (inProgress call.Charge, served int) {
 // Remembered returns the number of clients whose latest record is in memory.
 func (o *Owner) Remembered() int { return o.recent.Len() }
 
+// Suspend returns the calls still unanswered, in order of arrival, and keeps all
+// else. Their writes may yet commit, and a call that comes again is a retry like any other.
+func (o *Owner) Suspend() []*call.Call {
+	var calls []*call.Call
+	for _, t := range slices.Clone(o.tasks.unanswered()) {
+		o.unhold(t)
+		calls = append(calls, o.tasks.finish(t))
+	}
+	return calls
+}
+
 // Resign ends the ownership and returns the calls still unanswered, in order of
 // arrival. Their writes may yet commit; the next owner will find their records.
 func (o *Owner) Resign() []*call.Call {

@@ -17,9 +17,6 @@ const (
 	// overdueTime without a reply starts a search for a newer owner. Most nodes
 	// that we forward to are not watched, so this is how their deaths show.
 	overdueTime = 200 * time.Millisecond
-	// resendTime without a reply suggests that a packet was lost. A broken
-	// link is a surer sign, and then an overdue call waits only for the new one.
-	resendTime = 1500 * time.Millisecond
 	// maxFreeReply is the largest answer to a read that needs no room on the link.
 	maxFreeReply = 16 << 10
 )
@@ -127,8 +124,7 @@ func (r *Router) pollFlights() (overdue bool) {
 			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
 		case r.now()-f.sent >= overdueTime:
 			overdue = true
-			maybeLost := r.now()-f.sent >= resendTime || r.env.Peers.RelinkedSince(f.to, f.sent)
-			if maybeLost && r.env.HasRoom(f.to) {
+			if r.env.Peers.LostSince(f.to, f.sent) && r.env.HasRoom(f.to) {
 				r.sendFlight(f)
 			}
 		}

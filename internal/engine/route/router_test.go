@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
@@ -204,7 +205,7 @@ func testIsolated(t *testing.T, owner cluster.NodeID) {
 	r.follow(owner, 5)
 	before := r.submit(write(1, 1))
 	r.env.Peers.Watch([]cluster.NodeID{2, 3})
-	r.env.Peers.Advance(r.env.Now.Mono, r.env.Peers.Condition(1))
+	r.env.Peers.Advance(r.env.Now.Mono, r.env.Peers.Condition(1), liveness.Pace{})
 	r.Poll()
 	for _, got := range []*replies{before, r.submit(write(2, 1))} {
 		r.Len(*got, 1)
@@ -217,6 +218,7 @@ func TestFullLinkGetsNoCallsCopiesOrOvertaking(t *testing.T) {
 	r.follow(2, 1)
 	r.submit(write(1, 1))
 	r.Equal([]uint64{1}, r.forwarded(2))
+	r.env.Peers.Relinked(2, r.env.Now.Mono+1)
 
 	r.linksFull = true
 	r.submit(write(2, 1))

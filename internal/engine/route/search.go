@@ -91,7 +91,7 @@ func (r *Router) Asked(from cluster.NodeID) {
 	} else if r.denied {
 		return
 	}
-	heard := r.env.Peers.Prompt(node)
+	heard := r.env.Peers.Recent(node)
 	if node == r.env.Self {
 		heard = r.Local != nil && r.Local.Owns()
 	}
@@ -116,7 +116,7 @@ func (r *Router) Told(from cluster.NodeID, hint Hint) {
 	case from == hint.Node:
 		// It is the owner after all, or again.
 		r.denied = false
-	case r.search.downSince != 0 && r.now()-r.search.downSince >= detourTime && r.env.Peers.Prompt(from):
+	case r.search.downSince != 0 && r.now()-r.search.downSince >= detourTime && r.env.Peers.Recent(from):
 		r.unpark(func(c *call.Call) bool {
 			r.refuse(c, api.Cause_NO_OWNER, "this node cannot reach the shard's owner: try another")
 			return true

@@ -6,16 +6,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/membership"
-)
-
-const (
-	// stagger separates candidates, so that the first usually wins alone.
-	stagger = 150 * time.Millisecond
-	// A candidate tries again after firstBackoff, and then ever more slowly, so
-	// that votes on slow disks have time to arrive.
-	firstBackoff = 300 * time.Millisecond
-	maxBackoff   = 2 * time.Second
 )
 
 // campaignTimer is when a replica with no leader campaigns.
@@ -36,6 +28,8 @@ type place struct {
 	rank    int
 	replica membership.ReplicaID
 	term    uint64
+	// patience is how long an election may take at present.
+	patience time.Duration
 }
 
 func (t *campaignTimer) planned() bool { return t.at != 0 }
@@ -44,24 +38,24 @@ func (t *campaignTimer) cancel() { t.at = 0 }
 
 // plan sets the first try, after those of rank other replicas.
 func (t *campaignTimer) plan(now time.Duration, rank int) {
-	t.at, t.backoff = now+time.Duration(rank)*stagger, firstBackoff
+	t.at, t.backoff = now+time.Duration(rank)*timeout.Stagger, 0
 }
 
 func (t *campaignTimer) due(now time.Duration) bool { return now >= max(t.at, t.notBefore) }
 
-// take notes that the replica campaigns, and sets its next try.
+// take notes that the replica campaigns, and sets its next try. Those come ever more slowly.
 func (t *campaignTimer) take(now time.Duration, p place) {
 	t.backOff(now, p)
-	t.backoff, t.withdrawn, t.triedAt = min(2*t.backoff, maxBackoff), false, now
+	t.backoff, t.withdrawn, t.triedAt = min(2*t.backoff, timeout.Longest/2), false, now
 }
 
 // backOff puts the next try a whole back-off away. The jitter keeps it out of step with a rival that we give way
 // to, and that cannot win. Rank alone cannot: those that see different members or placements may have the same.
 func (t *campaignTimer) backOff(now time.Duration, p place) {
-	t.backoff = max(t.backoff, firstBackoff)
+	t.backoff = max(t.backoff, p.patience)
 	mixed := xxhash.Sum64(codec.AppendUint(codec.AppendUint(nil, p.replica), p.term))
 	jitter := time.Duration(mixed % uint64(t.backoff/2+1))
-	t.at = now + t.backoff + jitter + time.Duration(p.rank)*stagger/2
+	t.at = now + t.backoff + jitter + time.Duration(p.rank)*timeout.Stagger/2
 }
 
 // bringForward makes the next try come no later than at.
@@ -69,8 +63,8 @@ func (t *campaignTimer) bringForward(at time.Duration) { t.at = min(t.at, at) }
 
 // letGoFirst makes room for a rival. The wait is short, as that one may be unable to win.
 func (t *campaignTimer) letGoFirst(now time.Duration, withdraw bool) {
-	t.notBefore = now + stagger
+	t.notBefore = now + timeout.Stagger
 	// A rival that let our own try go first, and has waited in vain, will not withdraw for it again.
-	withdraw = withdraw || now >= t.triedAt+stagger
+	withdraw = withdraw || now >= t.triedAt+timeout.Stagger
 	t.withdrawn = t.withdrawn || withdraw
 }

@@ -17,7 +17,7 @@
 //	election     election.go, campaign.go: when to campaign; vote.go: meeting rivals
 //	doubt        doubt.go: what a replica may do while its disk may be an old copy
 //	raft         package consensus: the log and the votes. It calls back through host.go.
-//	roster       roster.go, preference.go, slow.go: who is live, needed or preferred; no state
+//	roster       roster.go, preference.go: who is live, quick, needed or preferred; no state
 //
 // prefetch.go has only hints to the processor.
 package shard

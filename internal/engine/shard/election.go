@@ -17,10 +17,6 @@ import (
 // Beneath that, a follower that hears nothing from its own leader for long
 // enough campaigns whatever the leases say.
 const (
-	// calmTime is how long a majority must have been live before anyone
-	// campaigns. A node that has just woken hears its peers come back one by one.
-	calmTime = 250 * time.Millisecond
-
 	// After this many silent ticks even a quiet shard's heartbeat is late, and a follower asks for one.
 	askTicks = 5
 	// After this many it gives up on its leader.
@@ -129,8 +125,8 @@ func (e *election) mayCampaign() bool {
 		return true
 	}
 	self, peers := e.state.Replica.Node(), e.env.Peers
-	calm := func(m membership.Member) bool { return peers.LiveFor(m.ID.Node(), calmTime) }
-	return peers.LiveFor(self, calmTime) && !e.env.Leaving && e.state.Group.HasMajority(calm)
+	calm := func(m membership.Member) bool { return peers.LiveFor(m.ID.Node(), timeout.Calm) }
+	return peers.LiveFor(self, timeout.Calm) && !e.env.Leaving && e.state.Group.HasMajority(calm)
 }
 
 // mayTakeOver reports whether this replica would accept a leadership transfer. To campaign
@@ -141,13 +137,10 @@ func (e *election) mayTakeOver() bool {
 
 // giveElectionTime keeps this replica from disturbing an election that is under way.
 func (e *election) giveElectionTime() {
-	from := e.now()
-	if e.needsSlowDisk() {
-		from += slowVoteTime
-	}
-	e.timer.backOff(from, e.place())
+	e.timer.backOff(e.now(), e.place())
 }
 
 func (e *election) place() place {
-	return place{rank: e.rank(), replica: e.state.Replica, term: e.raft.Term()}
+	patience := timeout.Scaled(timeout.Election, e.majorityDelay())
+	return place{rank: e.rank(), replica: e.state.Replica, term: e.raft.Term(), patience: patience}
 }

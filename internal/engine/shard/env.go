@@ -30,8 +30,10 @@ type Env struct {
 	Leaving bool
 	// Linger is how long an entry may wait for more writes.
 	Linger time.Duration
-	// MayReplicate reports whether the link to a node has room for one more of a
-	// shard's entries. If not, the replica is flushed when it has.
+	// HasSpareRoom reports whether the link to a node has room that nothing else waits for.
+	HasSpareRoom func(to cluster.NodeID) bool
+	// MayReplicate reports whether it has room for one more entry that a shard's
+	// majority needs. If not, the replica is flushed when it has.
 	MayReplicate func(shard uint32, to cluster.NodeID) bool
 
 	// What follows is left for the caller.
@@ -72,6 +74,8 @@ type Stats struct {
 	EntriesApplied uint64
 	// Elections counts the terms won, and Ownerships the times that ownership began.
 	Elections, Ownerships uint64
+	// Suspensions counts the times that an owner lost its lease.
+	Suspensions uint64
 }
 
 // Caution is how far a node that has just started trusts its own disk.

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
@@ -54,10 +55,14 @@ func (h host) Live(id membership.ReplicaID) bool {
 	return h.roster.isLive(m)
 }
 
-func (h host) HasRoom(membership.ReplicaID) bool { return true }
-
-func (h host) Excuses(id membership.ReplicaID, since time.Duration, owesHeartbeat bool) bool {
-	return h.roster.onlyBehind(id.Node(), since) || !owesHeartbeat && h.roster.stillSyncing(id.Node(), since)
+func (h host) HasRoom(id membership.ReplicaID) bool {
+	return h.leader.ownership.hasRoomFor(id)
 }
 
-func (h host) HurriesPreVotes() bool { return h.roster.needsSlowDisk() }
+// Excuses spares the library a follower that it could do nothing for: one that is
+// not live, or that has lost nothing and has not had its packets for as long as it takes.
+func (h host) Excuses(id membership.ReplicaID, since time.Duration) bool {
+	peers, node := h.roster.env.Peers, id.Node()
+	hadTime := peers.Acked(node, since+timeout.Scaled(TickInterval/2, peers.Delay(node)))
+	return !h.Live(id) || !peers.LostSince(node, since) && !hadTime
+}

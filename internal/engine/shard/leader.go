@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -25,6 +26,8 @@ type leader struct {
 	// quietTicks have passed with no request, no entry, no lagging member and no change of leases.
 	quietTicks int
 	lastAtTick uint64
+	// lapsedTicks have passed without a lease.
+	lapsedTicks int
 }
 
 func (l *leader) init(roster roster, raft *consensus.Raft) {
@@ -41,11 +44,17 @@ func (l *leader) reset() {
 	l.transfer.endTerm()
 	l.move.endTerm()
 	l.repair.endTerm()
-	l.ticks, l.quietTicks = 0, 0
+	l.ticks, l.quietTicks, l.lapsedTicks = 0, 0, 0
 }
 
 // maybeOwn makes the leader the owner, if it can be and no other replica should.
 func (l *leader) maybeOwn() {
+	if l.ownership.suspended {
+		if l.holdsLease() {
+			l.ownership.resume()
+		}
+		return
+	}
 	if l.transfer.underWay() || !l.ownership.mayBegin() {
 		return
 	}
@@ -63,6 +72,7 @@ func (l *leader) hasTimers() bool { return l.transfer.underWay() || l.env.Leavin
 func (l *leader) poll(changed bool) {
 	if changed {
 		l.quietTicks = 0
+		l.ownership.feedFollowers()
 	}
 	switch {
 	case l.transfer.underWay():
@@ -70,8 +80,7 @@ func (l *leader) poll(changed bool) {
 	case !l.ownership.owns():
 		// Flush makes it the owner, if the lease is back.
 	case changed && !l.holdsLease():
-		l.ownership.resign()
-		l.raft.FallBack() // Only the library can make a leader step down.
+		l.ownership.suspend()
 	case l.env.Leaving:
 		l.transfer.stepAside()
 	case l.move.isBrisk():
@@ -80,6 +89,11 @@ func (l *leader) poll(changed bool) {
 }
 
 func (l *leader) tick() {
+	if !l.ownership.owns() && !l.holdsLease() {
+		l.tickWithoutLease()
+		return
+	}
+	l.lapsedTicks = 0
 	l.ticks++
 	l.quietTicks++
 	// Followers hear of the last entry's commit only by a heartbeat, so a new entry ends the quiet too.
@@ -87,9 +101,9 @@ func (l *leader) tick() {
 		l.quietTicks, l.lastAtTick = 0, last
 	}
 	// Heartbeats are most of an idle node's work, so a quiet shard's clock runs at half speed.
-	// So does that of one with slow disks, where answers to heartbeats may be held until a sync.
+	// So does that of one whose majority is slow to answer them.
 	due := l.quietTicks < consensus.QuorumTicks || l.quietTicks%2 == 0
-	if l.needsSlowDisk() {
+	if l.majorityDelay() > TickInterval {
 		due = l.ticks%2 == 0
 	}
 	if due {
@@ -101,6 +115,15 @@ func (l *leader) tick() {
 	l.ownership.tick()
 	if l.ownership.owns() {
 		l.move.advance(l.ticks)
+	}
+}
+
+// tickWithoutLease leaves Raft alone, as the lease is likely to come back. But the
+// members may have moved on long ago, and only a follower asks whether it still is one.
+func (l *leader) tickWithoutLease() {
+	l.lapsedTicks++
+	if l.lapsedTicks >= int(timeout.Longest/TickInterval) {
+		l.raft.StepDown()
 	}
 }
 

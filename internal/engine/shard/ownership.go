@@ -13,8 +13,11 @@ type ownership struct {
 	roster
 	raft *consensus.Raft
 
-	// owner is nil unless the replica owns the shard. It has the calls in progress.
+	// owner has the calls in progress. It lasts until the term ends, or a transfer begins.
 	owner *owner.Owner
+	// suspended is set while the owner has no lease. It then has no calls and proposes nothing. Nobody
+	// else can add to the log in its term, so all that it knows stays true while it hears of each commit.
+	suspended bool
 	// fresh is set if a call was submitted since the last Flush.
 	fresh bool
 	// returned has the calls that an owner gave back when it resigned.
@@ -28,7 +31,7 @@ type ownership struct {
 	confirmations confirmations
 }
 
-func (o *ownership) owns() bool { return o.owner != nil }
+func (o *ownership) owns() bool { return o.owner != nil && !o.suspended }
 
 // mayBegin reports whether the leader has a lease and has applied its whole log. That
 // includes an entry of its own term, and so all that any owner acknowledged.
@@ -44,9 +47,23 @@ func (o *ownership) begin() {
 }
 
 func (o *ownership) resign() {
-	if o.owns() {
+	if o.owner != nil {
 		o.returned = append(o.returned, o.owner.Resign()...)
-		o.owner = nil
+		o.owner, o.suspended = nil, false
+	}
+}
+
+// suspend gives the calls back, since another node may be able to serve them.
+func (o *ownership) suspend() {
+	o.returned, o.suspended = append(o.returned, o.owner.Suspend()...), true
+	o.env.Stats.Suspensions++
+}
+
+// resume tells the followers at once, before any of them campaigns.
+func (o *ownership) resume() {
+	o.suspended = false
+	for _, m := range o.state.Group.Members {
+		o.raft.Heartbeat(m.ID)
 	}
 }
 
@@ -85,7 +102,7 @@ func (o *ownership) propose() {
 
 // applied follows each entry that holds writes. While there is an owner, all are its own.
 func (o *ownership) applied() {
-	if o.owns() {
+	if o.owner != nil {
 		o.owner.Applied()
 	}
 }

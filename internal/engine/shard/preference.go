@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 )
 
@@ -32,15 +33,20 @@ func (r roster) byPreference() []membership.Member {
 
 // preference is lower for a node that should sooner own the shard.
 func (r roster) preference(node cluster.NodeID, target []cluster.NodeID) int {
-	switch i := slices.Index(target, node); {
-	case i < 0:
-		return len(target) + 1
-	case i == 0:
-		return 0
-	default:
-		return 1 + (i+int(r.mixedShard()))%(len(target)-1)
+	i := slices.Index(target, node)
+	if i < 0 {
+		return 2 * len(target)
 	}
+	if i > 0 {
+		i = 1 + (i+int(r.mixedShard()))%(len(target)-1)
+	}
+	if r.isSlow(node) {
+		i += len(target)
+	}
+	return i
 }
+
+func (r roster) isSlow(node cluster.NodeID) bool { return r.env.Peers.Condition(node).Slow }
 
 // mixedShard lets shards take turns. Their plain numbers would not do, as placements repeat with those.
 func (r roster) mixedShard() uint32 { return r.state.Shard * 0x9e3779b1 >> 16 }
@@ -61,7 +67,7 @@ func (r roster) heir() cluster.NodeID {
 // isFit waits for a node to settle in, unless every write to the shard depends on it anyway.
 func (r roster) isFit(node cluster.NodeID) bool {
 	peers := r.env.Peers
-	if peers.LiveFor(node, probation) && peers.Condition(node).Ready {
+	if peers.LiveFor(node, timeout.Probation) && peers.Condition(node).Ready {
 		return true
 	}
 	m, ok := r.state.Group.On(node, peers.Disk(node))

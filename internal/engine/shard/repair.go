@@ -57,11 +57,9 @@ func (r *repair) planFetch() (CatchUp, bool) {
 	return c, r.fetching
 }
 
-// mayCatchUp spares a node that answers late: it is behind already, and more might cost it its
-// leases. But if the shard commits nothing without the member, only a full link is a reason to wait.
+// mayCatchUp waits for room on the link, even for a member that the shard commits nothing without.
 func (r *repair) mayCatchUp(m membership.Member) bool {
-	peers, node := r.env.Peers, m.ID.Node()
-	return r.isLive(m) && (peers.Prompt(node) || r.needs(m.ID) && peers.Room(node) > 0)
+	return r.isLive(m) && r.env.Peers.Room(m.ID.Node()) > 0 && r.move.ownership.hasRoomFor(m.ID)
 }
 
 // Send sends what was read. The replica must be flushed afterwards.

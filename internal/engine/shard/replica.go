@@ -65,6 +65,11 @@ func (r *Replica) Step(m *wire.RaftMessage) (flush bool) {
 			return false
 		}
 		r.heardLeader(m.Term, m.LeaderCommit)
+	case pb.MsgPreVote:
+		// A replica that has lost touch with a live leader asks again and again. Raft would ignore it too, after a fall back.
+		if r.raft.OnFastPath() && m.Term > r.raft.Term() && (r.Owns() || r.election.waitsForLeader(m.ToLibrary())) {
+			return false
+		}
 	case pb.MsgHeartbeatResp:
 		r.leader.takeHeartbeatAnswer(m)
 		flush = true // Reads that it has confirmed may have made entries.

@@ -9,40 +9,72 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/membership"
 )
 
-// A shard that has lost a replica sends no more than the links to the others have
-// room for. What waits stays with the owner, so to Raft the links seem quick.
-
-func (r roster) sparesLinks() bool {
-	peers := r.env.Peers
-	lost := func(m membership.Member) bool { return m.Votes() && peers.Lost(m.ID.Node()) }
-	return peers.AnyLost() && slices.ContainsFunc(r.state.Group.Members, lost)
-}
+// An owner proposes no faster than the links to a majority carry. What waits stays with the
+// owner, so to Raft those links seem quick. Any other follower gets what its link has to spare.
 
 // roomForEntry reports whether one more entry may be proposed. If not, a later flush asks again.
 func (o *ownership) roomForEntry() bool {
-	switch {
-	case !o.sparesLinks():
+	if o.raft.OnFastPath() && o.allHaveRoom() {
 		return true
-	case o.raft.HasUnsent():
-		// The last entry has yet to take its room.
-		return false
 	}
-	// Raft keeps entries from a follower that it probes, and would later send them all at once.
-	takers := make([]membership.ReplicaID, 0, 8)
-	o.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
-		if progress.State == tracker.StateReplicate && progress.Next > o.raft.Last().Index {
-			takers = append(takers, id)
-		}
-	})
-	return o.roomToward(func(m membership.Member) bool { return o.isLive(m) && slices.Contains(takers, m.ID) })
+	// The library's last entry may have yet to take its room.
+	return !o.raft.HasUnsent() && o.roomToward(o.inStep())
 }
 
 // roomForReads reports whether heartbeats may be sent to confirm reads.
-func (o *ownership) roomForReads() bool { return !o.sparesLinks() || o.roomToward(o.isLive) }
+func (o *ownership) roomForReads() bool { return o.allHaveRoom() || o.roomToward(o.isLive) }
+
+// hasRoomFor reports whether a follower may be sent entries: there is room to spare,
+// or it is one of those that roomForEntry goes by.
+func (o *ownership) hasRoomFor(id membership.ReplicaID) bool {
+	return o.env.Peers.Live(id.Node()) && (o.env.HasSpareRoom(id.Node()) || o.countsOn(id))
+}
+
+func (o *ownership) countsOn(id membership.ReplicaID) bool {
+	peers, inStep := o.env.Peers, o.inStep()
+	better := func(m membership.Member) bool {
+		return m.ID == o.state.Replica || inStep(m) && peers.Room(m.ID.Node()) > peers.Room(id.Node())
+	}
+	return !o.state.Group.HasMajority(better)
+}
+
+// feedFollowers is for when the majority may have to count on one that was left behind.
+func (o *ownership) feedFollowers() {
+	for _, m := range o.state.Group.Members {
+		if o.owns() && o.raft.OnFastPath() && m.ID != o.state.Replica && o.isLive(m) && !o.inStep()(m) {
+			o.raft.SendMore(m.ID)
+		}
+	}
+}
+
+// inStep picks the live members that would be sent a new entry at once. The others would later get many together.
+func (o *ownership) inStep() func(membership.Member) bool {
+	var ids []membership.ReplicaID
+	o.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		// The last entry may be the one that is being sent.
+		if progress.State == tracker.StateReplicate && progress.Next >= o.raft.Last().Index {
+			ids = append(ids, id)
+		}
+	})
+	return func(m membership.Member) bool { return o.isLive(m) && slices.Contains(ids, m.ID) }
+}
+
+// allHaveRoom is the ordinary case, in which there is nothing to choose.
+func (r roster) allHaveRoom() bool {
+	for _, m := range r.state.Group.Members {
+		if node := m.ID.Node(); m.ID != r.state.Replica && r.env.Peers.Live(node) && !r.env.HasSpareRoom(node) {
+			return false
+		}
+	}
+	return true
+}
 
 // roomToward asks for room on the fullest link that a majority needs, if it is made of usable followers.
 func (r roster) roomToward(usable func(membership.Member) bool) bool {
 	self, group, peers := r.state.Replica, &r.state.Group, r.env.Peers
+	if group.HasMajority(func(m membership.Member) bool { return m.ID == self }) {
+		return true
+	}
 	var needed cluster.NodeID
 	for _, m := range group.Members {
 		if m.ID == self || !usable(m) {

@@ -44,6 +44,19 @@ func (r roster) holdsLease() bool {
 	return r.env.Peers.Live(r.state.Replica.Node()) && r.state.Group.HasMajority(r.isLive)
 }
 
+// majorityDelay returns how long the quickest live majority takes to log something, or 0 if there is none.
+func (r roster) majorityDelay() (least time.Duration) {
+	delay := func(m membership.Member) time.Duration { return r.env.Peers.Delay(m.ID.Node()) }
+	for _, m := range r.state.Group.Members {
+		d := delay(m)
+		asQuick := func(other membership.Member) bool { return r.isLive(other) && delay(other) <= d }
+		if (least == 0 || d < least) && r.state.Group.HasMajority(asQuick) {
+			least = d
+		}
+	}
+	return least
+}
+
 // needs reports whether the shard has no live majority without a member.
 func (r roster) needs(id membership.ReplicaID) bool { return r.spare(id) < 0 }
 

@@ -4,22 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
-)
-
-const (
-	// transferTime bounds how long a shard goes without an owner for the sake of a transfer.
-	// The successor must sync twice, so one with a slow disk gets slowTransferTime.
-	transferTime, slowTransferTime = 300 * time.Millisecond, 2 * time.Second
-	// transferPause follows one that failed.
-	transferPause = time.Second
-	// A preferred node that fails to take over is asked ever more seldom, down to this.
-	maxYieldPause = 30 * time.Second
-	// probation is how long the preferred node must be live before it gets its shards back.
-	probation = 2 * time.Second
-	// returnTime is how long it then takes to get them all.
-	returnTime = 2 * time.Second
 )
 
 // transfer is a leader's part in leadership transfers.
@@ -79,12 +66,12 @@ func (t *transfer) yieldToPreferred(ticksLed int) {
 		return
 	}
 	// Two nodes that see the catalog at different moments may prefer each other.
-	justInherited := t.raft.Term() == t.inherited && ticksLed < int(probation/TickInterval)
+	justInherited := t.raft.Term() == t.inherited && ticksLed < int(timeout.Probation/TickInterval)
 	if justInherited || t.now() < t.yieldAt {
 		return
 	}
 	// A node that answers or syncs late would take so long that a transfer cost more than it gained.
-	quick := peers.Prompt(preferred) && !peers.Condition(preferred).Slow
+	quick := peers.Delay(preferred) < timeout.Election || t.isSlow(t.state.Replica.Node()) && !t.isSlow(preferred)
 	m, ok := t.state.Group.On(preferred, peers.Disk(preferred))
 	if ok && quick && t.canTakeOver(m) && !slices.Contains(t.unwilling, m.ID) {
 		t.begin(m)
@@ -93,8 +80,8 @@ func (t *transfer) yieldToPreferred(ticksLed int) {
 
 // isTimeToYield spreads out the return of a node's shards. All at once they would stall it, as its caches are cold.
 func (t *transfer) isTimeToYield(ticksLed int) bool {
-	const ticks = uint32(returnTime / TickInterval)
-	return (uint32(ticksLed)+t.mixedShard())%ticks == 0
+	const ticks = uint32(timeout.Probation / TickInterval)
+	return (uint32(ticksLed)+t.mixedShard())%ticks == 0 || t.isSlow(t.state.Replica.Node())
 }
 
 func (t *transfer) canTakeOver(m membership.Member) bool {
@@ -108,10 +95,9 @@ func (t *transfer) begin(to membership.Member) {
 		return
 	}
 	t.ownership.resign()
-	t.until = t.now() + transferTime
-	if t.env.Peers.Condition(to.ID.Node()).Slow {
-		t.until = t.now() + slowTransferTime
-	}
+	// We may have to sync before the successor is told.
+	takes := t.env.Peers.Delay(t.state.Replica.Node()) + t.env.Peers.Delay(to.ID.Node())
+	t.until = t.now() + timeout.Scaled(timeout.Election, takes)
 	t.raft.TransferLeadership(to.ID)
 }
 
@@ -121,7 +107,7 @@ func (t *transfer) poll() {
 		return
 	}
 	t.raft.AbortTransfer()
-	t.until, t.next = 0, t.now()+transferPause
-	t.yieldPause = min(2*t.yieldPause+transferPause, maxYieldPause)
+	t.until, t.next = 0, t.now()+timeout.Contact
+	t.yieldPause = min(2*t.yieldPause+timeout.Contact, timeout.Stuck)
 	t.yieldAt = t.next + t.yieldPause
 }

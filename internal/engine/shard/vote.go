@@ -5,6 +5,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
@@ -73,7 +74,7 @@ func (e *election) screenRequest(request *pb.Message) bool {
 			e.timer.letGoFirst(e.now(), e.givesWayTo(request))
 		}
 	case e.splitsOurVote(request) && !e.givesWayTo(request):
-		e.timer.bringForward(e.now() + stagger)
+		e.timer.bringForward(e.now() + timeout.Stagger)
 	default:
 		e.giveElectionTime()
 	}

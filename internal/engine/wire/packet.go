@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -23,7 +24,7 @@ const (
 	// maxKeptSize bounds the buffer that an outbox keeps for a peer between rounds.
 	maxKeptSize = 128 << 10
 	// headerRoom is enough for the version and a heartbeat.
-	headerRoom = 192
+	headerRoom = 256
 )
 
 // Outbox gathers one lane's messages during a round.
@@ -33,6 +34,8 @@ type Outbox struct {
 	sections [][]byte
 	// To lists the nodes that have messages waiting. The caller resets it once it has packed them.
 	To []cluster.NodeID
+	// Dropped lists those that a message was left out for, as their sections were full. The caller resets it too.
+	Dropped []cluster.NodeID
 }
 
 // Send adds a message for a node.
@@ -58,7 +61,11 @@ func (o *Outbox) open(to cluster.NodeID) bool {
 	if len(section) == 0 {
 		o.To = append(o.To, to)
 	}
-	return !o.Limits.Reached(limit.SectionBytes, len(section))
+	full := o.Limits.Reached(limit.SectionBytes, len(section))
+	if full && !slices.Contains(o.Dropped, to) {
+		o.Dropped = append(o.Dropped, to)
+	}
+	return !full
 }
 
 // Size returns the bytes that wait for a node.

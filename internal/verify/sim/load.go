@@ -233,5 +233,10 @@ func (n *chargedNode) describe() string {
 	s, longest := n.core.Stats(), n.longestRound
 	forwards := s.Forwards - n.forwards
 	n.longestRound, n.forwards = 0, s.Forwards
-	return fmt.Sprintf("own %2d open %4d unread %4d fwd %3d round %3d", s.Owned, n.port.open, unread, forwards, longest.Milliseconds())
+	text := fmt.Sprintf("own %2d open %4d unread %4d fwd %3d round %3d", s.Owned, n.port.open, unread, forwards, longest.Milliseconds())
+	text += fmt.Sprintf(" pace %3d+%2d work %4d", s.Pace.Round.Milliseconds(), s.Pace.Sync.Milliseconds(), s.Pace.Work)
+	if s.Slow {
+		text += " SLOW"
+	}
+	return text
 }

@@ -33,10 +33,6 @@ type option struct {
 const (
 	shippedLease = "Contact = time.Second"
 	afterBegin   = "c.makeLanes()"
-
-	skipsSlow                = " && !peers.Condition(preferred).Slow"
-	slowGetsLonger, noLonger = "t.now() + slowTransferTime", "t.now() + transferTime"
-	pausesYielding           = " || t.now() < t.yieldAt"
 )
 
 var options = []option{
@@ -57,12 +53,7 @@ var options = []option{
 	}},
 
 	{topic: "slow-disks", name: "shipped"},
-	{"slow-disks", "always-stalled-after-900ms", "engine/core/sync.go", []string{" && c.peers.MostCouldTakeOver()", ""}},
-	{"slow-disks", "rafts-timers-unchanged", "engine/shard/slow.go", []string{"return !r.state.Group.HasMajority(quick)", "return false && !r.state.Group.HasMajority(quick)"}},
-	{"slow-disks", "late-follower-causes-a-fall-back", "engine/shard/host.go", []string{" || !owesHeartbeat && h.roster.stillSyncing(id.Node(), since)", ""}},
-	{"slow-disks", "transfers-at-once", "engine/shard/transfer.go", []string{skipsSlow, "", slowGetsLonger, noLonger, pausesYielding, ""}},
-	{"slow-disks", "only-the-pause", "engine/shard/transfer.go", []string{skipsSlow, "", slowGetsLonger, noLonger}},
-	{"slow-disks", "only-more-time", "engine/shard/transfer.go", []string{skipsSlow, "", pausesYielding, ""}},
+	{"slow-disks", "fixed-time-outs", "base/timeout/timeout.go", []string{"max(Multiple*takes, least)", "least"}},
 
 	{topic: "old-disks", name: "shipped"},
 	asOption("marks-ignored"),

@@ -320,6 +320,53 @@ var plantedBugs = []plantedBug{
 		old:  "c.of(m.ID).number >= number", new: "c.of(m.ID).number > 0",
 	},
 
+	// These are in suspending an owner, and in telling slow from dead.
+	{
+		name: "suspended-owner-misses-commits", breaks: StrongReads,
+		file: "engine/shard/ownership.go",
+		old:  "o.owner != nil {\n\t\to.owner.Applied()", new: "o.owns() {\n\t\to.owner.Applied()",
+	},
+	{
+		name: "suspended-owner-outlasts-its-term", breaks: RightResults,
+		file: "engine/shard/ownership.go",
+		old:  "o.owner != nil {\n\t\to.returned", new: "o.owns() {\n\t\to.returned",
+	},
+	{
+		name: "calls-dropped-at-suspension", breaks: OneReply,
+		file: "engine/owner/owner.go",
+		old:  "calls = append(calls, o.tasks.finish(t))", new: "o.tasks.finish(t)",
+	},
+	{
+		name: "suspended-owner-keeps-its-calls", breaks: NoPanic,
+		file: "engine/owner/owner.go",
+		old:  "calls = append(calls, o.tasks.finish(t))", new: "calls = append(calls, t.call)",
+	},
+	{
+		name: "suspended-owner-gives-no-vote", breaks: Liveness, script: "TestSuspendedOwnerVotes",
+		file: "engine/shard/questions.go",
+		old:  "r.raft.StepDown()", new: "",
+	},
+	{
+		name: "suspended-for-ever", breaks: Liveness, script: "TestSuspendedOwnerLearnsThatItWasRemoved",
+		file: "engine/shard/leader.go",
+		old:  "l.raft.StepDown()", new: "",
+	},
+	{
+		name: "slow-node-keeps-its-shards", breaks: Liveness, script: "TestSlowDiskGivesUpItsShardsOnce",
+		file: "engine/shard/preference.go",
+		old:  "i += len(target)", new: "",
+	},
+	{
+		name: "slow-node-judged-by-the-quickest", breaks: Liveness, script: "TestNobodyMovesIfMostDisksAreSlow",
+		file: "engine/liveness/pace.go",
+		old:  "t.others.Pace = live[watched/2]", new: "t.others.Pace = live[0]",
+	},
+	{
+		name: "slow-link-is-overfilled", breaks: Liveness, script: "TestFollowerOnASlowLinkHoldsNothingUp",
+		file: "engine/shard/room.go",
+		old:  "|| o.countsOn(id))", new: "|| true)",
+	},
+
 	// These put back bugs of time and routing that an outside review found.
 	{
 		name: "most-of-the-heard-clocks-set-the-time", breaks: FullWindow, script: "TestFastClocksStartFirst",
@@ -406,7 +453,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "voter-campaigns-at-once", breaks: Liveness, script: "TestNewsOfADeathAtAnyDelay",
 		file: "engine/shard/campaign.go",
-		old:  "t.notBefore = now + stagger", new: "",
+		old:  "t.notBefore = now + timeout.Stagger", new: "",
 	},
 	{
 		name: "no-rival-withdraws", breaks: Liveness, script: "TestOneOfTwoRivalsWithdraws",

@@ -1,0 +1,87 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// A write waits for its owner's rounds and its owner's disk, but only for the quicker
+// followers. So one slow node harms nobody once it owns nothing.
+//
+// Each node judges itself, against the pace that most of its peers keep. If all are
+// slow there is no outlier. Nor is a node one that is late because it does more than
+// they do: its load would follow its shards, and make the next node late.
+
+const (
+	// A node lags if it takes over lagFactor times as long as its peers, and lagMargin more. Less would not double a write's wait.
+	lagFactor = 2
+	lagMargin = 5 * time.Millisecond
+	// Peers that do less than leastWork are idle, and their quick rounds prove nothing.
+	leastWork = 4
+)
+
+// evidence is the time for which something has held, less that for which it has not.
+type evidence time.Duration
+
+// weigh reports whether it has held for long enough to act on.
+func (e *evidence) weigh(holds bool, span time.Duration) bool {
+	if !holds {
+		span = -span
+	}
+	*e = evidence(min(max(time.Duration(*e)+span, 0), timeout.Lag))
+	return time.Duration(*e) == timeout.Lag
+}
+
+// outlier decides whether this node should own no shards.
+type outlier struct {
+	lagging, outdone evidence
+	// until is set while the node is slow. delay is what it took when it was found so.
+	until, delay time.Duration
+	// rest is how long it last stayed slow for its rounds. It doubles if the node is found so again before relapseBy.
+	rest, relapseBy time.Duration
+	// bar is what the peers took with our shards, when we last had to take those back. It counts until relapseBy.
+	bar time.Duration
+}
+
+func (o *outlier) slow() bool { return o.until != 0 }
+
+func lags(own, peers time.Duration) bool { return own > lagFactor*peers+lagMargin }
+
+// judge takes the node's pace over a span of time that has just ended.
+func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, peers others) {
+	if now >= o.relapseBy {
+		o.rest, o.bar = 0, 0
+	}
+	usual, idle := max(peers.delay(), o.bar), peers.Work < leastWork
+	// A node that is catching up has long rounds for a reason that will pass.
+	alike := condition.Ready && !idle && own.Work <= peers.Work+peers.Work/4
+	byDisk, byRounds := lags(own.Sync, usual), alike && lags(own.delay(), usual)
+	lagging := o.lagging.weigh(peers.able && (byDisk || byRounds), span)
+	outdone := o.outdone.weigh(o.slow() && peers.able && peers.delay() > o.delay, span)
+
+	switch {
+	case lagging && !o.slow():
+		o.begin(now, own.delay(), byDisk)
+	case lagging:
+		o.until = max(o.until, now+timeout.Memory)
+	case now >= o.until:
+		o.until = 0
+	case outdone:
+		// The peers cannot carry our shards either.
+		o.until, o.bar, o.relapseBy = 0, peers.delay(), max(o.relapseBy, now+timeout.Rest)
+	case peers.able && idle:
+		// With no load, a try costs nothing.
+		o.until = min(o.until, now+timeout.Memory)
+	}
+}
+
+// begin sets how long the verdict stands. A follower syncs as an owner does, so a slow disk
+// goes on showing. Short processors show only under an owner's load, and only a try can tell.
+func (o *outlier) begin(now, delay time.Duration, byDisk bool) {
+	o.until, o.delay = now+timeout.Memory, delay
+	if !byDisk {
+		o.rest = min(max(2*o.rest, timeout.Rest), timeout.LongestRest)
+		o.until, o.relapseBy = now+o.rest, now+2*o.rest
+	}
+}

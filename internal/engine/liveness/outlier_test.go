@@ -1,0 +1,83 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+const ms = time.Millisecond
+
+var (
+	sound     = Pace{Round: 2 * ms, Sync: 2 * ms, Work: 1000}
+	slowDisk  = Pace{Round: 2 * ms, Sync: 200 * ms, Work: 1000}
+	slowCPU   = Pace{Round: 40 * ms, Sync: 2 * ms, Work: 900}
+	hot       = Pace{Round: 40 * ms, Sync: 2 * ms, Work: 2000}
+	swamped   = Pace{Round: 60 * ms, Sync: 2 * ms, Work: 1500}
+	following = Pace{Round: 3 * ms, Sync: 2 * ms, Work: 500}
+)
+
+type judged struct {
+	outlier
+	now time.Duration
+}
+
+// run returns whether the node is slow at the end.
+func (j *judged) run(d time.Duration, own, peers Pace) bool {
+	for range d / timeout.Heartbeat {
+		j.now += timeout.Heartbeat
+		j.judge(j.now, timeout.Heartbeat, own, Condition{Fit: true, Ready: true}, others{able: true, Pace: peers})
+	}
+	return j.slow()
+}
+
+func TestWhoIsAnOutlier(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, peers Pace
+		slow       bool
+	}{
+		"a slow disk":             {slowDisk, sound, true},
+		"short processors":        {slowCPU, sound, true},
+		"all disks slow":          {slowDisk, slowDisk, false},
+		"all processors short":    {slowCPU, slowCPU, false},
+		"more load than the rest": {hot, sound, false},
+		"idle peers":              {Pace{Round: 40 * ms}, Pace{}, false},
+	} {
+		var j judged
+		require.False(t, j.run(timeout.Lag-timeout.Heartbeat, test.own, test.peers), name)
+		require.Equal(t, test.slow, j.run(time.Second, test.own, test.peers), name)
+	}
+}
+
+func TestHiccupsMakeNoOutlier(t *testing.T) {
+	var j judged
+	for range 100 {
+		require.False(t, j.run(time.Second, slowDisk, sound) || j.run(time.Second, sound, sound))
+	}
+}
+
+func TestADiskIsSlowForAsLongAsItShows(t *testing.T) {
+	var j judged
+	require.True(t, j.run(time.Hour, slowDisk, sound))
+	require.True(t, j.run(timeout.Memory/2, sound, sound))
+	require.False(t, j.run(timeout.Memory, sound, sound))
+}
+
+func TestShortProcessorsAreTriedEverMoreSeldom(t *testing.T) {
+	var j judged
+	for rest := timeout.Rest; rest <= timeout.LongestRest; rest *= 2 {
+		require.True(t, j.run(timeout.Lag, slowCPU, sound))
+		require.True(t, j.run(rest-time.Second, following, sound))
+		require.False(t, j.run(2*time.Second, following, sound))
+	}
+}
+
+func TestShardsComeBackForGoodIfThePeersDoWorseWithThem(t *testing.T) {
+	var j judged
+	require.True(t, j.run(timeout.Lag, slowCPU, sound))
+	require.False(t, j.run(2*timeout.Lag, following, swamped))
+	require.False(t, j.run(time.Minute, slowCPU, sound))
+}

@@ -1,0 +1,96 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// smoothing is about how many heartbeats a measurement counts for.
+const smoothing = 4
+
+// Pace is how quick a node is.
+type Pace struct {
+	// Round is how long work waits for its processors or its links, and Sync how much longer for its disk.
+	Round, Sync time.Duration
+	// Work is how many calls its owners serve from one heartbeat to the next. A large one counts as several.
+	Work uint64
+}
+
+// delay is what logging something takes: a round to write it, the sync, and a round to act on that.
+func (p Pace) delay() time.Duration { return 2*p.Round + p.Sync }
+
+// meter sums up the rounds between two heartbeats: their longest waits, and all their work.
+type meter struct {
+	since time.Duration
+	Pace
+	smoothed Pace
+}
+
+// others is how the watched nodes would do without this one.
+type others struct {
+	// able is set if over half of them are live. Over half then keep to the pace.
+	able bool
+	Pace
+}
+
+// measure takes a round's figures. Its Sync is the whole wait, rounds included.
+func (t *Table) measure(round Pace) {
+	m := &t.meter
+	m.Round, m.Sync, m.Work = max(m.Round, round.Round), max(m.Sync, round.Sync), m.Work+round.Work
+	if elapsed := t.now - m.since; elapsed >= timeout.Heartbeat {
+		m.Work = m.Work * uint64(timeout.Heartbeat) / uint64(elapsed)
+		m.Sync = max(m.Sync-2*m.Round, 0)
+		m.smoothed = Pace{
+			Round: smooth(m.smoothed.Round, min(m.Round, timeout.Longest)),
+			Sync:  smooth(m.smoothed.Sync, min(m.Sync, timeout.Longest)),
+			Work:  smooth(m.smoothed.Work, m.Work),
+		}
+		t.review()
+		t.outlier.judge(t.now, min(elapsed, timeout.Contact/timeout.Multiple), m.Pace, t.self.condition, t.others)
+		m.since, m.Pace = t.now, Pace{}
+	}
+	// Disks that stop together must learn of each other before any gives up.
+	t.self.pace = m.smoothed
+	t.self.pace.Sync = max(m.smoothed.Sync, round.Sync-2*m.Round)
+}
+
+func smooth[T time.Duration | uint64](mean, next T) T { return (mean*(smoothing-1) + next) / smoothing }
+
+// review works out what a majority takes, with this node and without it.
+func (t *Table) review() {
+	var watched int
+	var slowest time.Duration
+	var spare []time.Duration
+	var live []Pace
+	for _, p := range t.peers {
+		if p.watched {
+			watched, slowest = watched+1, max(slowest, p.trip)
+		}
+		if p.watched && p.live {
+			live = append(live, p.pace)
+			if p.condition.Ready {
+				spare = append(spare, p.trip)
+			}
+		}
+		p.trip = smooth(p.trip, 0)
+	}
+
+	// With nodes to spare, a late one is left behind. With none, that would help nobody.
+	if needed := (watched + 1) / 2; needed > 0 && len(spare) >= needed {
+		slices.Sort(spare)
+		slowest = spare[needed-1]
+	}
+	t.trip, t.contact = slowest, timeout.Scaled(timeout.Contact, slowest)
+
+	t.others = others{able: 2*len(live) > watched}
+	if t.others.able {
+		slices.SortFunc(live, func(a, b Pace) int { return cmp.Compare(a.Work, b.Work) })
+		work := live[watched/2].Work
+		slices.SortFunc(live, func(a, b Pace) int { return cmp.Compare(a.delay(), b.delay()) })
+		t.others.Pace = live[watched/2]
+		t.others.Work = work
+	}
+}
