@@ -29,6 +29,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | Load and failure | |
 |---|---|
 | [Admission](admission.md) | One queue at the owner, in place of a gate at each port |
+| [Slow is not dead](slow-is-not-dead.md) | Measured time-outs, and a slow node that gives way |
 | [The longest waits](waits.md) | Five that missed their limits, and why |
 | [Coming out of an outage](outages.md) | Capacity that was there, and wasted |
 | [Full links](full-links.md) | Overload with no replica to spare |

@@ -4,6 +4,8 @@ With one zone lost, a shard needs both of its other replicas. If the link betwee
 We weighed a separate path for heartbeats, a limit on bytes in flight for each shard, and one for each pair of nodes. We chose the last, sized to 100 ms of what the link carries.
 Over a link of 10 Mbit/s, that took about 1,100 writes a second to over 7,000, and no owner lost its lease. A *reign* here is one spell of one owner, and an *echo* is the acknowledgement of a heartbeat.
 
+The rules of this page have since been replaced by [one design](slow-is-not-dead.md).
+
 ## The problem
 
 A shard that has lost a replica needs both of the others. [An independent audit](runs/audits.md#findings) cut one zone off, and gave the other two a link of

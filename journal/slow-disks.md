@@ -4,6 +4,8 @@ A slow disk should only make writes slow. But when most disks took about a secon
 We could let time-outs follow measured sync times, or have nodes flag themselves as slow and give such nodes longer. We built the flag. With syncs of up to 1.5 s, the longest simulated wait went from 28 s to 2.6.
 A *hand-over* here is Raft's leadership transfer.
 
+The rules of this page have since been replaced by [one design](slow-is-not-dead.md).
+
 ## The problem
 
 Drills on a starved machine had [waited for minutes](outages.md#what-the-audit-found), and we had put that down to processors, twice. Then we counted one drill's answers by the second.
@@ -29,7 +31,7 @@ Our simulated syncs took a random time, so sooner or later a try got through. Fo
 
 ## The options
 
-    go test ./internal/verify/sim -run TestOptions/slow-disks -options -v
+    go test ./internal/verify/sim -run TestOptions/slow-disks -options -v     # at 7308291
 
 These are simulated waits, as the median and the longest of 3,000 writes, with elections in 30 runs. A run ends after 30 s. Syncs take a random time up to the figure shown.
 
