@@ -83,8 +83,7 @@ func TestOneOfTwoRivalsWithdraws(t *testing.T) {
 	})
 }
 
-// A pre-vote waits so long for the disk that the replica that granted it stands after all.
-// In some timings that splits the vote.
+// A pre-vote waits so long for the disk that the replica that granted it campaigns after all.
 func TestSplitVoteIsSoonRepeated(t *testing.T) {
 	tell(t, 3, func(s script) {
 		// An idle node has begun a sync by the time that the lead-in is over.
@@ -102,6 +101,28 @@ func TestSplitVoteIsSoonRepeated(t *testing.T) {
 		}
 		owner.stop(killed)
 		s.electsWithin(stall + 250*time.Millisecond)
+		s.putRight()
+	})
+}
+
+// Two of five miss each other's pre-votes, and both ask for votes. In some timings each gets one of the other two.
+func TestVoteSplitByTwoDeafRivalsIsSoonRepeated(t *testing.T) {
+	shape := calmShape(5)
+	shape.replicas = 5
+	tellOn(t, shape, func(s script) {
+		owner, _, _ := s.cast()
+		rest := s.survivorsOf(owner)
+		for i, rival := range rest[:2] {
+			other := rest[1-i]
+			s.mislead(rival, rival.id, other.id, rest[2].id, rest[3].id, owner.id)
+			s.cut(rival, other, 20*time.Millisecond)
+			rival.stalledUntil = s.now + 30*time.Millisecond
+		}
+		for _, voter := range rest[2:] {
+			s.mislead(voter, rest[0].id, rest[1].id, rest[2].id, rest[3].id, owner.id)
+		}
+		owner.stop(killed)
+		s.electsWithin(280 * time.Millisecond)
 		s.putRight()
 	})
 }

@@ -295,7 +295,7 @@ var plantedBugs = []plantedBug{
 		old:  "matches[i] = f.match", new: "matches[i] = f.sent",
 	},
 	{
-		name: "fast-follower-acknowledges-too-much", breaks: NoPanic,
+		name: "fast-follower-acknowledges-too-much", breaks: SyncedOnMajority,
 		file: "engine/consensus/fast.go",
 		old:  "term: m.Term, index: index}", new: "term: m.Term, index: index + 1}",
 	},
@@ -461,7 +461,7 @@ var plantedBugs = []plantedBug{
 		old:  "t.withdrawn || withdraw", new: "false",
 	},
 	{
-		name: "split-vote-waits-out-its-backoff", breaks: Liveness, script: "TestSplitVoteIsSoonRepeated",
+		name: "split-vote-waits-out-its-backoff", breaks: Liveness, script: "TestVoteSplitByTwoDeafRivalsIsSoonRepeated",
 		file: "engine/shard/vote.go",
 		old:  "case e.splitsOurVote(request) &&", new: "case false &&",
 	},

@@ -427,7 +427,7 @@ func TestLateWitnessOfAMendedDisk(t *testing.T) {
 }
 
 // An owner on the fast path is cut off and logs entries that another leader then overwrites.
-// It leads again, with a shorter log than it last woke with, and must replace a lost disk.
+// It leads again, with a shorter log than it last fell back with, and must replace a lost disk.
 func TestMembersChangeAfterALogWasCutShort(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, _, _ := s.cast()
@@ -440,7 +440,11 @@ func TestMembersChangeAfterALogWasCutShort(t *testing.T) {
 		}
 		long := last()
 		s.until("the log is cut short", func() bool { return last().Index < long.Index })
-		s.wipe(s.owner(0))
+		successor := s.owner(0)
+		s.wipe(successor)
+		// A follower that still had a leader at its next tick would take the fast path, and forget the longer log.
+		s.breakNews(successor, s.survivorsOf(successor)...)
+		s.until("the first owner is back", func() bool { return s.owner(0) == owner })
 	})
 }
 
