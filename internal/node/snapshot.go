@@ -56,7 +56,7 @@ func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 	n := h.node
 	h.working.Go(func() {
 		err := errors.Join(h.sendSnapshot(to, summary, snapshot, urgent), snapshot.Close())
-		if errors.Is(err, state.ErrDamaged) {
+		if errors.Is(err, state.ErrDamaged) || errors.Is(err, state.ErrBadBlock) {
 			n.fail(err)
 		} else if err != nil {
 			n.config.Logger.Debug("could not send a snapshot", "shard", summary.Shard, "to", to, "error", err)

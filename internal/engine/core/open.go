@@ -115,6 +115,9 @@ func (c *Core) restore(stored state.Summary, recovery *raftlog.Recovery) (uint64
 		return 0, err
 	}
 	s.start(summary, log)
+	if stored.Lost {
+		s.replica.Lose()
+	}
 
 	time := summary.Times.Time
 	for _, e := range log.Unapplied() {

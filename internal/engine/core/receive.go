@@ -139,7 +139,7 @@ func (s *slot) step(m *wire.RaftMessage) {
 	env, to := &s.lane.shards, membership.ReplicaID(m.To)
 	if to > s.lastReplica && m.HeldBy == s.lane.core.config.Identity.Disk {
 		env.Err = cmp.Or(env.Err, fmt.Errorf("%w: it lacks replica %v of shard %d", identity.ErrStale, to, s.shard))
-	} else if s.replica != nil {
+	} else if s.replica != nil && !s.replica.Lost() {
 		if s.replica.Step(m) {
 			s.touch()
 		}
@@ -169,6 +169,8 @@ func (s *slot) receiveFromReplica(from cluster.NodeID, m *wire.Message) {
 		}
 	case wire.LeadsNot:
 		s.flushedReplica().ToldLeadsNot(from, m.Term)
+	case wire.Lost:
+		s.flushedReplica().ToldLost(id, m.Last)
 	case wire.IsMember:
 		s.replica.AskedIfMember(id)
 	case wire.Removed:

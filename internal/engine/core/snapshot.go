@@ -52,7 +52,8 @@ func (s *snapshots) add(wishes []shard.SnapshotWish) {
 	}
 }
 
-// sendSnapshots begins with the shards that can least afford to lose another replica.
+// sendSnapshots begins with the shards that can least afford to lose another replica. Overload is no
+// reason to hold back: the host keeps them to their share of the processors, and a replica that is back takes load.
 func (c *Core) sendSnapshots() {
 	s := &c.snapshots
 	if c.round.beat {
@@ -61,7 +62,7 @@ func (c *Core) sendSnapshots() {
 		}
 		slices.SortStableFunc(s.wishes, func(a, b rankedWish) int { return cmp.Compare(a.spare, b.spare) })
 	}
-	for len(s.wishes) > 0 && c.maySend(s.wishes[0]) {
+	for len(s.wishes) > 0 && *s.sending(s.wishes[0]) < maxSending {
 		next := s.wishes[0]
 		s.wishes = slices.Delete(s.wishes, 0, 1)
 		if summary, needed := next.Summary(); needed {
@@ -75,25 +76,17 @@ func (c *Core) sendSnapshots() {
 // urgent reports whether the shard has no majority without the member.
 func (w rankedWish) urgent() bool { return w.spare < 0 }
 
-// maySend lets an overloaded node serve its clients first. It still sends the snapshots that they
-// wait for, and always one other, so that a lasting overload leaves no shard a replica short.
-func (c *Core) maySend(w rankedWish) bool {
-	switch s := &c.snapshots; {
-	case w.urgent():
-		return s.urgent < maxSending
-	case c.round.overloaded:
-		return s.other == 0
-	default:
-		return s.other < maxSending
+// sending returns the count that a wish belongs to.
+func (s *snapshots) sending(w rankedWish) *int {
+	if w.urgent() {
+		return &s.urgent
 	}
+	return &s.other
 }
 
 func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 	s := &c.snapshots
-	sending := &s.other
-	if w.urgent() {
-		sending = &s.urgent
-	}
+	sending := s.sending(w)
 	*sending++
 	r := &repair{Snapshot: c.config.Store.Export(summary.Shard), wish: w.SnapshotWish, shard: summary.Shard, index: summary.Applied.Index}
 	s.repairs = append(s.repairs, r)

@@ -32,6 +32,9 @@ type doubt struct {
 	// term and last are the highest in their answers.
 	term uint64
 	last raftlog.EntryID
+
+	// lost is set while the applied state is known not to be whole: see lost.go.
+	lost bool
 }
 
 // told takes a peer's answer.
@@ -75,9 +78,9 @@ func (d *doubt) suspects(last raftlog.EntryID) bool {
 }
 
 // silences reports whether the replica must neither vote nor acknowledge,
-// because a peer that could prove its disk stale has not been heard yet.
+// because a peer that could prove its disk stale has not been heard yet, or it is lost.
 func (d *doubt) silences() bool {
-	if d.asking {
+	if d.asking || d.lost {
 		return true
 	}
 	if d.env.Caution != InDoubt {

@@ -137,6 +137,9 @@ func (r *Replica) HasTimers() bool {
 // Tick drives the slow timers.
 func (r *Replica) Tick() {
 	r.ticked = true
+	if r.Lost() {
+		r.askForSnapshot()
+	}
 	if r.raft.Leads() {
 		r.leader.tick()
 	} else {

@@ -53,6 +53,7 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.ThisFar, ID: 7, Term: 3, Last: raftlog.EntryID{Index: 9, Term: 2}},
 		{Kind: wire.StillLeads, ID: 6, Term: 3},
 		{Kind: wire.LeadsNot, ID: 6, Term: 3},
+		{Kind: wire.Lost, ID: 7},
 	} {
 		m.Shard = uint32(shard)
 		packet := pack(&liveness.Heartbeat{Sent: 1, Watching: true}, []wire.Message{m, m})

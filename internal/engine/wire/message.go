@@ -37,6 +37,8 @@ const (
 	StillLeads
 	// LeadsNot is the other answer, with the same ID and Term.
 	LeadsNot
+	// Lost asks for a snapshot beyond the Last entry of the replica with this ID, which has lost data.
+	Lost
 )
 
 // Message is one message about one shard. Its kind says which fields are set.
@@ -67,7 +69,7 @@ func appendMessage(buf []byte, m *Message) []byte {
 		buf = codec.AppendUint(codec.AppendUint(buf, m.Node), m.Term)
 	case IsMember, Removed, HowFar:
 		buf = codec.AppendUint(buf, m.ID)
-	case ThisFar:
+	case ThisFar, Lost:
 		for _, n := range [...]uint64{m.ID, m.Term, m.Last.Index, m.Last.Term} {
 			buf = codec.AppendUint(buf, n)
 		}
@@ -103,7 +105,7 @@ func ReadMessage(r *codec.Reader, m *Message) error {
 		m.Node, m.Term = cluster.NodeID(r.Uint()), r.Uint()
 	case IsMember, Removed, HowFar:
 		m.ID = r.Uint()
-	case ThisFar:
+	case ThisFar, Lost:
 		m.ID, m.Term, m.Last = r.Uint(), r.Uint(), raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}
 	case StillLeads, LeadsNot:
 		m.ID, m.Term = r.Uint(), r.Uint()

@@ -14,6 +14,10 @@ import (
 // ErrDamaged is wrapped by errors that mean the stored bytes cannot be trusted.
 var ErrDamaged = errors.New("the store is damaged")
 
+// ErrBadBlock is wrapped by errors after which the store must be opened again.
+// It then has all its shards but those whose summaries say Lost.
+var ErrBadBlock = errors.New("the store has a block that cannot be read")
+
 // ErrNoEvent is wrapped by the error for an event that does not exist.
 var ErrNoEvent = errors.New("no event")
 
@@ -83,6 +87,9 @@ type Summary struct {
 	KeptFrom uint64
 	// Data belongs to package shard.
 	Data []byte
+	// Lost is set by a store that opens with part of the shard's data missing.
+	// The shard takes entries, but cannot be read or exported until it is replaced.
+	Lost bool
 }
 
 // Checkpoint is the durable part of a store.

@@ -128,13 +128,15 @@ func (s *Store) writeNotes(next *view, summaries map[uint32]state.Summary) *tabl
 	w.set([]byte{kindProgress}, codec.AppendUint(codec.AppendUint(progress, next.replayFrom), next.nextPack))
 	shards, before := slices.Sorted(maps.Keys(next.shards)), s.current()
 	for _, shard := range shards {
-		if slot := next.shards[shard].slot; slot != before.shards[shard].slot {
-			w.set(shardKey(kindSlot, shard), codec.AppendUint(nil, slot))
+		if t := next.shards[shard]; t.slot != before.shards[shard].slot {
+			w.set(shardKey(kindSlot, shard), t.encode())
 		}
 	}
 	for _, shard := range shards {
 		if summary, ok := summaries[shard]; ok {
-			next.shards[shard] = tenancy{next.shards[shard].slot, summary.KeptFrom}
+			t := next.shards[shard]
+			t.keptFrom = summary.KeptFrom
+			next.shards[shard] = t
 			w.set(shardKey(kindSummary, shard), codec.AppendBytes(codec.AppendUint(nil, summary.KeptFrom), summary.Data))
 		}
 	}

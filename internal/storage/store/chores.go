@@ -62,6 +62,24 @@ func wasteful(segments []*segment, live liveSlots) (chores [][]*segment) {
 	return chores
 }
 
+// enoughVacated bounds the cost of getting a byte back, at the copying of nine others.
+const enoughVacated = 0.1
+
+// mostVacated returns the segment to rewrite for the shards that have left, if there is
+// one. Unlike expired records, that garbage will not grow into more by waiting.
+func mostVacated(v *survey) (found []*segment) {
+	most := enoughVacated
+	for _, kind := range segmentKinds {
+		segments := *v.segments(kind)
+		for i, segment := range segments {
+			if share := segment.vacatedShare(v.live); share >= most {
+				found, most = segments[i:i+1], share
+			}
+		}
+	}
+	return found
+}
+
 // merges returns runs of neighbours that are worth merging.
 func (s *Store) merges(segments []*segment, maxSize int) (chores [][]*segment) {
 	fanIn, minGrowth := s.sizes.fanIn, s.sizes.minGrowth

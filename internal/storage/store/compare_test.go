@@ -130,14 +130,17 @@ func (w *writer) compareRecords(s, model state.Reader, shard uint32, client stri
 	return nil
 }
 
-// compareAll compares every shard with what the model has made durable.
-func (w *writer) compareAll(s *Store, checkpoint state.Checkpoint, model *state.Memory) error {
+// compareAll compares every shard but the lost ones with what the model has made durable.
+func (w *writer) compareAll(s *Store, checkpoint state.Checkpoint, model *state.Memory, lost ...uint32) error {
 	model, want := model.Crash()
 	if !reflect.DeepEqual(want, checkpoint) {
 		return fmt.Errorf("%w: checkpoint %+v, not %+v", errDiffers, checkpoint, want)
 	}
 	keptFrom := keptFroms(checkpoint)
 	for shard := range uint32(testShards) {
+		if slices.Contains(lost, shard) {
+			continue
+		}
 		if err := w.compare(s, model, shard, keptFrom[shard]); err != nil {
 			return err
 		}

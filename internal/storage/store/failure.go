@@ -83,10 +83,13 @@ func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", state.ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// classify wraps state.ErrDamaged around Pebble's reports of corruption.
+// classify turns Pebble's reports of corruption into state.ErrBadBlock or state.ErrDamaged.
 func classify(err error) error {
-	if err != nil && pebble.IsCorruptionError(err) && !errors.Is(err, state.ErrDamaged) {
-		return damaged("%v", err)
+	if err == nil || !pebble.IsCorruptionError(err) || errors.Is(err, state.ErrDamaged) {
+		return err
 	}
-	return err
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil && inSegment(info.Bounds.Start) {
+		return badBlock(info.Path, info.Details) // The listener has made the table a suspect.
+	}
+	return damaged("%v", err)
 }

@@ -77,16 +77,35 @@ func files(t *testing.T, disk vfs.FS) []string {
 }
 
 // requireRightOrDamaged opens a disk that was tampered with, and reports whether the store noticed.
+// After a bad block it opens the store again, and then every shard must be right that is not called lost.
 func requireRightOrDamaged(t *testing.T, w *writer, disk vfs.FS, model *state.Memory, what string) bool {
-	s, checkpoint, err := Open(testConfig(disk))
-	if err == nil {
-		err = w.compareAll(s, checkpoint, model)
-		require.NoError(t, s.Close(), what)
+	open := func(mayLose bool) error {
+		s, checkpoint, err := Open(testConfig(disk))
+		if err != nil {
+			return err
+		}
+		defer func() { require.NoError(t, s.Close(), what) }()
+		var lost []uint32
+		for i, summary := range checkpoint.Summaries {
+			if summary.Lost && mayLose {
+				lost, checkpoint.Summaries[i].Lost = append(lost, summary.Shard), false
+			}
+		}
+		return w.compareAll(s, checkpoint, model, lost...)
+	}
+	err := open(false)
+	noticed := err != nil
+	if errors.Is(err, state.ErrBadBlock) {
+		err = open(true)
+	}
+	if errors.Is(err, state.ErrBadBlock) {
+		// Pebble's own look at the table, in the background, came before the salvage was over.
+		err = open(true)
 	}
 	if err != nil {
 		require.ErrorIs(t, err, state.ErrDamaged, what)
 	}
-	return err != nil
+	return noticed
 }
 
 func TestFlippedBitIsHarmlessOrDamage(t *testing.T) {
@@ -141,10 +160,10 @@ func TestDamageIsFoundWithoutReads(t *testing.T) {
 		s, _, err := Open(config)
 		if err == nil {
 			err = await(t, failed)
-			require.ErrorIs(t, s.BeginCheckpoint(state.Checkpoint{})(), state.ErrDamaged)
+			require.ErrorIs(t, s.BeginCheckpoint(state.Checkpoint{})(), err)
 			require.NoError(t, s.Close())
 		}
-		require.ErrorIs(t, err, state.ErrDamaged, name)
+		require.True(t, errors.Is(err, state.ErrDamaged) || errors.Is(err, state.ErrBadBlock), "%s: %v", name, err)
 	}
 }
 

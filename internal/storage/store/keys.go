@@ -15,7 +15,7 @@ import (
 //	h slot key field position      a stretch of later events, up to that position
 //	h slot 0xff time key           a deadline
 //	m                              the last epoch, the last slot, ReplayFrom and the next pack's number
-//	n shard                        the shard's slot
+//	n shard                        the shard's slot, and whether that is lost
 //	o shard                        the shard's summary
 //	p epoch slot key               a pack of heads, up to that one
 //	p epoch filterSlot word        a piece of the segment's filter

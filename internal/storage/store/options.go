@@ -122,7 +122,11 @@ func (s *Store) listener() *pebble.EventListener {
 			}
 		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			s.failure.report(damaged("%s: %v", info.Path, info.Details))
+			if inSegment(info.Bounds.Start) {
+				s.failure.report(s.suspect(info.Path, info.Details))
+			} else {
+				s.failure.report(damaged("%s: %v", info.Path, info.Details))
+			}
 		},
 		CompactionEnd: func(pebble.CompactionInfo) { s.wakeTidier() },
 	}

@@ -70,14 +70,17 @@ func (s *Store) scrub(ctx context.Context, throttle *throttle) error {
 	for _, table := range tables {
 		s.scrubbing.unchecked.Store(unchecked)
 		unchecked -= table.Size
-		file, err := s.fs.Open(s.fs.PathJoin(s.dir, table.BackingSSTNum.String()+".sst"))
+		path := s.fs.PathJoin(s.dir, tableName(&table))
+		file, err := s.fs.Open(path)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // It has been compacted since.
 		}
 		if err != nil {
 			return err
 		}
-		if err := s.scrubTable(ctx, throttledFile{file, throttle}); err != nil {
+		if err := s.scrubTable(ctx, throttledFile{file, throttle}); unreadable(err) && inSegment(table.Smallest.UserKey) {
+			return s.suspect(path, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -87,13 +90,9 @@ func (s *Store) scrub(ctx context.Context, throttle *throttle) error {
 
 // scrubTable checks the checksum of every block, and closes the file.
 func (s *Store) scrubTable(ctx context.Context, file sstable.ReadableFile) error {
-	readable, err := sstable.NewSimpleReadable(file)
+	reader, err := s.newTableReader(ctx, file)
 	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(ctx, readable, s.options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
+		return err
 	}
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }

@@ -41,8 +41,17 @@ const maxSamples = 64
 
 func (s *segment) key() []byte { return packPrefix(nil, s.kind, s.last, noSlot) }
 
-func (s *segment) garbageShare(live liveSlots) float64 {
-	garbage, keeps := 0, live.keeper()
+// garbageShare counts expired records, and what vacatedShare does.
+func (s *segment) garbageShare(live liveSlots) float64 { return s.shareNotKept(live.keeper()) }
+
+// vacatedShare counts the items of slots that are no longer in use.
+func (s *segment) vacatedShare(live liveSlots) float64 {
+	keeps := live.keeper()
+	return s.shareNotKept(func(slot slot, _ uint64) bool { return keeps(slot, neverExpires) })
+}
+
+func (s *segment) shareNotKept(keeps func(slot, uint64) bool) float64 {
+	garbage := 0
 	for _, sample := range s.samples {
 		if !keeps(sample.slot, sample.seq) {
 			garbage++

@@ -152,6 +152,13 @@ func (s *Store) open() (c state.Checkpoint, err error) {
 }
 
 func (s *Store) recover() (state.Checkpoint, error) {
+	scratch := s.fs.PathJoin(s.dir, scratchDir)
+	if err := errors.Join(s.fs.RemoveAll(scratch), s.fs.MkdirAll(scratch, 0o755)); err != nil {
+		return state.Checkpoint{}, err
+	}
+	if err := s.salvage(); err != nil {
+		return state.Checkpoint{}, err
+	}
 	v, c, err := s.load()
 	if err != nil {
 		return c, err
@@ -159,8 +166,7 @@ func (s *Store) recover() (state.Checkpoint, error) {
 	if s.epoch < s.mark.epoch {
 		return c, damaged("the database had reached epoch %d, and is back at %d", s.mark.epoch, s.epoch)
 	}
-	scratch := s.fs.PathJoin(s.dir, scratchDir)
-	if err := errors.Join(s.fs.RemoveAll(scratch), s.fs.MkdirAll(scratch, 0o755)); err != nil {
+	if err := s.forgetSuspects(v); err != nil {
 		return c, err
 	}
 	return c, s.publish(v, nil)

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -113,4 +115,17 @@ func closeTables(writers ...*tableWriter) (paths []string, err error) {
 		_ = writers[0].store.fs.Remove(path) // The next Open removes what is left.
 	}
 	return nil, err
+}
+
+// newTableReader reads a table without Pebble's database or its cache. Closing the reader closes the file, and so does an error.
+func (s *Store) newTableReader(ctx context.Context, file sstable.ReadableFile) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, s.options.MakeReaderOptions())
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return reader, nil
 }

@@ -41,11 +41,13 @@ func (s *Store) tidy(ctx context.Context) (more bool, err error) {
 	err = s.withSurvey(func(v *survey) (err error) {
 		chores := s.chores(v, 0)
 		more, v.waiting = true, lateness(chores)
-		switch {
+		switch emptier := mostVacated(v); {
 		case vacated:
 			err = s.deleteVacatedLists(v.iter, v.live)
 		case len(chores) > 0:
 			err = s.rewrite(ctx, v, chores[0])
+		case emptier != nil:
+			err = s.rewrite(ctx, v, emptier)
 		default:
 			more, err = s.purge(ctx, v)
 		}

@@ -33,7 +33,14 @@ type view struct {
 type tenancy struct {
 	slot     slot
 	keptFrom uint64
+	// lost means that some of the slot's packs are missing: see salvage.go.
+	lost bool
 }
+
+// encode leaves keptFrom to the summary.
+func (t tenancy) encode() []byte { return codec.AppendBool(codec.AppendUint(nil, t.slot), t.lost) }
+
+func readTenancy(r *codec.Reader) tenancy { return tenancy{slot: slot(r.Uint()), lost: r.Bool()} }
 
 // next returns a copy of v to be changed and published.
 func (v *view) next() *view {
@@ -116,6 +123,9 @@ func (s *Store) readIf(shard uint32, needsDisk func(*view, slot) bool) (r readin
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	if s.view.shards[shard].lost {
+		return r, damaged("shard %d has lost some of its data", shard)
+	}
 	for _, tape := range []*tape{s.active.Load(), s.frozen} {
 		if b := tape.backlog(shard); b.buffer != nil {
 			tape.holders.Add(1)
@@ -175,11 +185,13 @@ func (s *Store) load() (v *view, c state.Checkpoint, err error) {
 			s.slots.last = slot(value.Uint())
 			v.replayFrom, v.nextPack = value.Uint(), value.Uint()
 		case kindSlot:
-			v.shards[binary.BigEndian.Uint32(key[1:])] = tenancy{slot: slot(value.Uint())}
+			v.shards[binary.BigEndian.Uint32(key[1:])] = readTenancy(&value)
 		case kindSummary:
 			shard := binary.BigEndian.Uint32(key[1:])
 			summary := state.Summary{Shard: shard, KeptFrom: value.Uint(), Data: bytes.Clone(value.Bytes())}
-			v.shards[shard] = tenancy{v.shards[shard].slot, summary.KeptFrom}
+			t := v.shards[shard]
+			t.keptFrom, summary.Lost = summary.KeptFrom, t.lost
+			v.shards[shard] = t
 			c.Summaries = append(c.Summaries, summary)
 		}
 		if value.Err() != nil {

@@ -157,7 +157,8 @@ func (s script) refillsTogether() (together bool) {
 	return together
 }
 
-func TestOnlyAnOverloadedNodeRefillsAnEmptyDiskOneShardAtATime(t *testing.T) {
+// One at a time, each snapshot would wait for several syncs and rounds, and thousands would take minutes.
+func TestEvenAnOverloadedNodeRefillsManyShardsAtATime(t *testing.T) {
 	tellOn(t, overloadable(30), func(s script) {
 		s.True(s.refillsTogether())
 		s.runFor(15 * time.Second)
@@ -165,6 +166,6 @@ func TestOnlyAnOverloadedNodeRefillsAnEmptyDiskOneShardAtATime(t *testing.T) {
 		sender, _, _ := s.cast()
 		defer s.overload(sender)()
 		s.until("the sender is overloaded", func() bool { return sender.process.core.Pressure().Overloaded })
-		s.False(s.refillsTogether())
+		s.True(s.refillsTogether())
 	})
 }

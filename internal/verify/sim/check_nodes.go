@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // sighting is how a replica stood after a round.
@@ -143,6 +144,7 @@ func (w *world) logMessage(from, to *machine, m *wire.Message) {
 // checkFailure allows a node to stop only for what the simulator has done to its disk.
 func (w *world) checkFailure(m *machine, err error, stale bool) {
 	switch {
+	case errors.Is(err, state.ErrBadBlock) && m.disk.harmed:
 	case stale && !m.disk.harmed:
 		w.violate(HealthyDisks, "%v gives up its disk: %v", m, err)
 	case !stale && !errors.Is(err, errDisk):

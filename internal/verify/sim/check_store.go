@@ -16,15 +16,35 @@ func (s *realStore) differs(what string, got, want any) {
 	s.process.world.violate(TrueStore, "%v has %s as %+v, and the model as %+v", s.process.machine, what, got, want)
 }
 
-// checkRecovered demands the very checkpoint that was last confirmed.
+// checkRecovered demands the very checkpoint that was last confirmed. Only a harmed disk may have lost shards.
 func (s *realStore) checkRecovered(got, want state.Checkpoint) {
-	if !reflect.DeepEqual(got, want) {
+	if !sameCheckpoint(got, want) {
 		s.differs("its checkpoint", got, want)
+	}
+	for _, summary := range got.Summaries {
+		if s.lost[summary.Shard] = summary.Lost; summary.Lost {
+			s.process.world.reach(ShardLost)
+			s.process.world.checkFailure(s.process.machine, state.ErrDamaged, true)
+		}
+	}
+}
+
+func sameCheckpoint(a, b state.Checkpoint) bool {
+	return a.ReplayFrom == b.ReplayFrom && slices.EqualFunc(a.Summaries, b.Summaries, func(a, b state.Summary) bool {
+		return a.Shard == b.Shard && a.KeptFrom == b.KeptFrom && bytes.Equal(a.Data, b.Data)
+	})
+}
+
+// checkNotLost demands that the node asks nothing of a shard that has lost data.
+func (s *realStore) checkNotLost(shard uint32) {
+	if s.lost[shard] {
+		s.process.world.violate(TrueStore, "%v reads shard %d, which has lost data", s.process.machine, shard)
 	}
 }
 
 // Head implements state.Reader.
 func (s *realStore) Head(shard uint32, key string) ([]byte, error) {
+	s.checkNotLost(shard)
 	got, err := s.real.Head(shard, key)
 	if want, _ := s.model.Head(shard, key); err == nil && !reflect.DeepEqual(got, want) {
 		s.differs("the head of "+key, got, want)
@@ -85,6 +105,9 @@ func (s *realStore) Due(shard uint32, after state.Deadline, now uint64, limit in
 func (s *realStore) audit(shard uint32) error {
 	w := s.process.world
 	l := w.ledgers[shard]
+	if s.lost[shard] {
+		return nil
+	}
 	var errs []error
 	note := func(_ any, err error) { errs = append(errs, err) }
 	for _, key := range w.keys {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/storage/directory"
+	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
@@ -168,6 +170,9 @@ func (m *machine) fail(err error) {
 	if stale {
 		w.reach(FoundStale)
 		_ = m.process.directory.Disown() // If the disk fails now, the next run must find the damage again.
+	} else if errors.Is(err, state.ErrBadBlock) {
+		// The next start salvages, and that must be safe to cut off too.
+		m.disk.storeFuse = storeFuse{left: w.dice.IntN(pick(w.dice, 1, 60))}
 	} else {
 		w.reach(DiskFailed)
 	}

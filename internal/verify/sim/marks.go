@@ -56,7 +56,7 @@ var (
 )
 
 // storeMarks are those that only RealStoreSeeds reach.
-var storeMarks = []Mark{HeadsMerged, RecordsMerged, TextsMerged, Purged, StagingBroke, CutInStore, CutAfterCommit, TableSpoilt}
+var storeMarks = []Mark{HeadsMerged, RecordsMerged, TextsMerged, Purged, StagingBroke, CutInStore, CutAfterCommit, TableSpoilt, ShardLost}
 
 // What the real store did, and met.
 const (
@@ -68,6 +68,7 @@ const (
 	CutInStore     Mark = "a process ended in the midst of a change to the store"
 	CutAfterCommit Mark = "a change took effect, though its process never heard"
 	TableSpoilt    Mark = "one of the store's files was spoilt"
+	ShardLost      Mark = "a node started with a shard that a bad block had cost"
 )
 
 // What clients were told.

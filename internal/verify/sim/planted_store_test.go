@@ -73,6 +73,31 @@ var plantedStoreBugs = []plantedBug{
 		old:  `strings.HasPrefix(d.PathBase(name), "marker.")`, new: "false",
 	},
 	{
+		name: "store-snapshot-keeps-the-senders-epochs", breaks: HealthyDisks,
+		file: "storage/store/piece.go",
+		old:  "s.epoch = homes[after-1].epoch", new: "_ = after",
+	},
+	{
+		name: "store-numbers-packs-below-a-snapshots", breaks: NoPanic,
+		file: "storage/store/piece.go",
+		old:  "b.packNumber = max(b.packNumber, number+1)", new: "",
+	},
+	{
+		name: "store-salvages-and-tells-nobody", breaks: TrueStore,
+		file: "storage/store/salvage.go",
+		old:  "t.lost = true", new: "",
+	},
+	{
+		name: "store-lost-replica-serves", breaks: TrueStore,
+		file: "engine/core/open.go",
+		old:  "if stored.Lost {", new: "if false {",
+	},
+	{
+		name: "store-lost-replica-never-mended", breaks: Liveness,
+		file: "engine/shard/replica.go",
+		old:  "r.askForSnapshot()", new: "",
+	},
+	{
 		name: "store-trusts-a-short-manifest", breaks: TrueStore,
 		file: "storage/store/store.go",
 		old:  "s.epoch < s.mark.epoch", new: "false",

@@ -82,3 +82,32 @@ func TestRepairsOvertakeMoves(t *testing.T) {
 	})
 	require.Nil(t, result.Failure)
 }
+
+// Files are spoilt until one has its bad block in a segment. The node must then keep its disk, and get only some shards.
+func TestBadBlockCostsOnlyItsShards(t *testing.T) {
+	t.Parallel()
+	shape := calmShape(3)
+	shape.shards, shape.store = 8, &storeShape{pack: 256, fanIn: 8, cacheSize: 1 << 20, tidyGap: time.Second}
+	result := newWorld(shape, newDice(1), nil).play(func(w *world) {
+		s := script{world: w, Assertions: require.New(t)}
+		s.runFor(2 * time.Second)
+		s.rest()
+		victim := s.machine(2)
+		for try := range 100 {
+			// A checkpoint of only one shard's writes makes tables that hold no other.
+			s.apply(victim)
+			s.runFor(12 * time.Second)
+			disk, lost, installed := victim.disk, s.reached[ShardLost], s.reached[SnapshotInstalled]
+			s.spoilTable(victim)
+			s.runFor(15 * time.Second)
+			s.rest()
+			if lost = s.reached[ShardLost] - lost; victim.disk == disk && 0 < lost && lost < shape.shards {
+				s.LessOrEqual(s.reached[SnapshotInstalled]-installed, lost)
+				break
+			}
+			s.Less(try, 99, "no bad block cost less than the node")
+		}
+		s.settle()
+	})
+	require.Nil(t, result.Failure)
+}

@@ -47,6 +47,7 @@ type realStore struct {
 	model   *state.Memory
 	// keptFrom is by shard. The model has no completion records below it, and the real store may have.
 	keptFrom map[uint32]uint64
+	lost     map[uint32]bool
 
 	tidier *task
 	// cut is what the disk held when it was cut off, in the midst of a call.
@@ -64,7 +65,7 @@ func (p *process) openStore() (state.Store, state.Checkpoint, error) {
 	if w.shape.store == nil {
 		return d.store, checkpoint, nil
 	}
-	s := &realStore{process: p, model: d.store, keptFrom: make(map[uint32]uint64)}
+	s := &realStore{process: p, model: d.store, keptFrom: make(map[uint32]uint64), lost: make(map[uint32]bool)}
 	real, found, err := store.Open(w.shape.store.config(s.mount(), s.interleave))
 	if err != nil {
 		return nil, found, err
@@ -165,6 +166,7 @@ func (s *realStore) Replace(replacements []state.Replacement) error {
 	var real, modelled []state.Replacement
 	var summaries []state.Summary
 	for _, r := range replacements {
+		delete(s.lost, r.Summary.Shard)
 		inReal, inModel := r, r
 		if both, ok := r.Data.(stagedTwice); ok {
 			inReal.Data, inModel.Data = both.real, both.model
@@ -212,6 +214,7 @@ type pinnedTwice struct {
 
 // Export implements state.Store.
 func (s *realStore) Export(shard uint32) state.Snapshot {
+	s.checkNotLost(shard)
 	pinned := &pinnedTwice{store: s, real: s.real.Export(shard), model: s.model.Export(shard)}
 	s.atClose = append(s.atClose, func() { _ = pinned.Close() })
 	return pinned

@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"errors"
 	"io"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -47,6 +47,10 @@ func (s *realStore) mount() vfs.FS {
 		// Pebble deletes old files on a goroutine of its own, so counting those would not replay.
 		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || op.Kind == errorfs.OpRemove {
 			return nil
+		}
+		if op.Kind == errorfs.OpLink && !strings.Contains(op.Path, "scratch") {
+			// A read has met a bad block, and the node may go on for a moment. An image from now would be one from its past.
+			d.storeFuse = storeFuse{}
 		}
 		if p.ended || w.calm || d.storeFuse.left == 0 || !strings.Contains(op.Path, d.storeFuse.only) {
 			return nil
@@ -94,7 +98,7 @@ func (s *realStore) fallBackToCut(follow func()) error {
 	}
 	d.unsynced = nil
 	found, err := w.reopen(d.clone(w.dice, false).files)
-	if _, before := s.model.Crash(); err == nil && !reflect.DeepEqual(found, before) {
+	if _, before := s.model.Crash(); err == nil && !sameCheckpoint(found, before) {
 		w.reach(CutAfterCommit)
 		follow()
 	}
@@ -104,6 +108,9 @@ func (s *realStore) fallBackToCut(follow func()) error {
 // reopen opens a store and closes it, which also deletes the files that it no longer needs.
 func (w *world) reopen(files *vfs.MemFS) (state.Checkpoint, error) {
 	s, checkpoint, err := store.Open(w.shape.store.config(files, nil))
+	if errors.Is(err, state.ErrBadBlock) {
+		return w.reopen(files)
+	}
 	if err == nil {
 		err = s.Close()
 	}
@@ -125,12 +132,17 @@ func (w *world) spoilTable(m *machine) {
 	}
 	w.reach(TableSpoilt)
 	m.disk.harmed = true
-	path := pick(w.dice, storeFiles(files)...)
+	paths := storeFiles(files)
+	if tables := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !strings.HasSuffix(path, ".sst") }); len(tables) > 0 {
+		paths = pick(w.dice, paths, tables)
+	}
+	path := pick(w.dice, paths...)
 	data := readFile(files, path)
 	w.logf("%v has %s spoilt", m, path)
-	if at := int(w.dice.Float64() * float64(len(data))); w.dice.chance(0.8) && len(data) > 0 {
+	// A small table is mostly its index and properties, which lie after its keys.
+	if at := int(w.dice.Float64() * float64(min(len(data), pick(w.dice, 100, 100, len(data))))); w.dice.chance(0.9) && len(data) > 0 {
 		data[at] ^= 1 << w.dice.IntN(8)
-		writeFile(files, path, pick(w.dice, data, data, data[:at]))
+		writeFile(files, path, pick(w.dice, data, data, data, data[:at]))
 	} else {
 		must(files.Remove(path))
 		syncStoreDir(files)

@@ -18,7 +18,8 @@ func TestRealStoreSeeds(t *testing.T) {
 		return sum.add(result)
 	})
 	for _, mark := range storeMarks {
-		if defaultSeeds >= seedsToReachAll && sum.reached[mark] == 0 {
+		// A script has the rarest.
+		if defaultSeeds >= seedsToReachAll && mark != ShardLost && sum.reached[mark] == 0 {
 			t.Errorf("no seed reached this: %s", mark)
 		}
 	}
