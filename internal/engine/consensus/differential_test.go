@@ -79,6 +79,9 @@ func (r *rig) act(dice *rand.Rand) {
 		m.campaign(most...)
 	case n < 91:
 		m.fallBack()
+	case n < 92 && leader.raft.Leads():
+		leader.raft.StepDown()
+		leader.advance()
 	case n < 93:
 		leader.fetch()
 	case n < 97:

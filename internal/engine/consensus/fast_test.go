@@ -260,6 +260,28 @@ func TestLeaderWithoutALeaseKeepsTheLibrary(t *testing.T) {
 	}
 }
 
+func TestLeaderThatStepsDownFollowsNobody(t *testing.T) {
+	_, leader, _, _ := calmRig(t)
+	leader.raft.StepDown()
+	leader.advance()
+	require.Zero(t, leader.raft.library.BasicStatus().Lead)
+}
+
+// A leader is cut off and logs entries that another then overwrites. It leads again, with a shorter log than it fell back with.
+func TestMembersMayChangeAfterALogWasCutShort(t *testing.T) {
+	r, leader, first, second := calmRig(t)
+	leader.write(20, 1, leader)
+	leader.fallBack()
+	first.campaign(second)
+	r.settle(first, second)
+	first.raft.Heartbeat(leader.id)
+	r.settle(r.voters()...)
+	leader.campaign(second)
+	r.settle(leader, second)
+	require.True(t, leader.raft.Leads())
+	require.True(t, leader.raft.MayChangeMembers())
+}
+
 func TestMessagesHeldForTheDiskAreBoundedAndKept(t *testing.T) {
 	r, leader, first, _ := calmRig(t)
 	require.NoError(t, leader.propose(1))

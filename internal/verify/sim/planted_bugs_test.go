@@ -506,11 +506,6 @@ var plantedBugs = []plantedBug{
 		old:  "false, id.Runs[len(id.Runs)-1:]", new: "false, id.Runs",
 	},
 	{
-		name: "waits-for-entries-that-were-cut-off", breaks: Liveness, script: "TestMembersChangeAfterALogWasCutShort",
-		file: "engine/consensus/steer.go",
-		old:  "min(r.fallback.last, r.Last().Index)", new: "r.fallback.last",
-	},
-	{
 		name: "even-camps-keep-their-times", breaks: Liveness, script: "TestEvenCampsAgreeOnTheTime",
 		file: "engine/clock/clock.go",
 		old:  "append(times, c.offset)", new: "append(times, c.offset, c.offset)",

@@ -440,11 +440,7 @@ func TestMembersChangeAfterALogWasCutShort(t *testing.T) {
 		}
 		long := last()
 		s.until("the log is cut short", func() bool { return last().Index < long.Index })
-		successor := s.owner(0)
-		s.wipe(successor)
-		// A follower that still had a leader at its next tick would take the fast path, and forget the longer log.
-		s.breakNews(successor, s.survivorsOf(successor)...)
-		s.until("the first owner is back", func() bool { return s.owner(0) == owner })
+		s.wipe(s.owner(0))
 	})
 }
 
