@@ -36,6 +36,8 @@ func (e *evidence) weigh(holds bool, span time.Duration) bool {
 // outlier decides whether this node should own no shards.
 type outlier struct {
 	lagging, outdone evidence
+	// overrun is set while the node is slow, and its rounds are late all the same.
+	overrun bool
 	// until is set while the node is slow. delay is what it took when it was found so.
 	until, delay time.Duration
 	// rest is how long it last stayed slow for its rounds. It doubles if the node is found so again before relapseBy.
@@ -55,9 +57,10 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	}
 	usual, idle := max(peers.delay(), o.bar), peers.Work < leastWork
 	// A node that is catching up has long rounds for a reason that will pass.
-	alike := condition.Ready && !idle && own.Work <= peers.Work+peers.Work/4
+	alike := condition.Ready && !idle && own.Work <= peers.Work+peers.Work/4+leastWork
 	byDisk, byRounds := lags(own.Sync, usual), alike && lags(own.delay(), usual)
 	lagging := o.lagging.weigh(peers.able && (byDisk || byRounds), span)
+	o.overrun = lagging && o.slow() && byRounds && !byDisk
 	outdone := o.outdone.weigh(o.slow() && peers.able && peers.delay() > o.delay, span)
 
 	switch {

@@ -52,6 +52,16 @@ func TestWhoIsAnOutlier(t *testing.T) {
 	}
 }
 
+func TestOnlyLateRoundsSendClientsAway(t *testing.T) {
+	var disk, processors judged
+	disk.run(2*timeout.Lag, slowDisk, sound)
+	require.False(t, disk.overrun, "it forwards as well as any")
+	processors.run(2*timeout.Lag, slowCPU, sound)
+	require.True(t, processors.overrun)
+	processors.run(timeout.Heartbeat, following, sound)
+	require.False(t, processors.overrun)
+}
+
 func TestHiccupsMakeNoOutlier(t *testing.T) {
 	var j judged
 	for range 100 {

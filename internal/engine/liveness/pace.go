@@ -49,12 +49,12 @@ func (t *Table) measure(round Pace) {
 			Work:  smooth(m.smoothed.Work, m.Work),
 		}
 		t.review()
-		t.outlier.judge(t.now, min(elapsed, timeout.Contact/timeout.Multiple), m.Pace, t.self.condition, t.others)
+		t.outlier.judge(t.now, min(elapsed, timeout.Contact/timeout.Multiple), Pace{Round: m.Round, Sync: m.Sync, Work: m.smoothed.Work}, t.self.condition, t.others)
 		m.since, m.Pace = t.now, Pace{}
 	}
 	// Disks that stop together must learn of each other before any gives up.
 	t.self.pace = m.smoothed
-	t.self.pace.Sync = max(m.smoothed.Sync, round.Sync-2*m.Round)
+	t.self.pace.Sync = max(m.smoothed.Sync, round.Sync-2*max(m.Round, m.smoothed.Round))
 }
 
 func smooth[T time.Duration | uint64](mean, next T) T { return (mean*(smoothing-1) + next) / smoothing }

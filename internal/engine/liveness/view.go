@@ -92,6 +92,9 @@ func (t *Table) Alone() bool { return t.alone }
 // cannot if too many of them are known to have ended, and a client then has nowhere better to go.
 func (t *Table) Isolated() bool { return t.isolated }
 
+// Overrun reports whether this node has given its shards away, and is still too slow even to forward calls.
+func (t *Table) Overrun() bool { return t.outlier.overrun }
+
 // StallTime returns how long our disk may end no sync before we count as unfit. It goes by
 // what the others would take without us, since giving up our shards may only add elections.
 func (t *Table) StallTime() time.Duration {

@@ -107,6 +107,8 @@ func (r *Router) dispatch(c *call.Call) bool {
 	}
 	owner, known := r.owner()
 	switch {
+	case known && !c.Forwarded && r.env.Peers.Overrun():
+		r.refuse(c, api.Cause_NO_OWNER, "this node is much slower than the others: try another")
 	case known && !c.Forwarded:
 		if !r.env.MayForward(r.shard, owner) {
 			return false
