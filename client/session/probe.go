@@ -129,9 +129,13 @@ func (s *Session) probeLinks() {
 // takeStatus takes a pong, or a notice about the whole stream.
 func (s *Session) takeStatus(link *Link, r *api.Response) {
 	p := &link.probe
-	p.quietUntil = s.now + min(micros(r.RetryAfterMicros), longBackoff)
+	if r.RetryAfterMicros != 0 {
+		// The node's next notice may be a little late, and a ping would only lie in front of it.
+		p.quietUntil = s.now + min(micros(r.RetryAfterMicros), longBackoff) + cleanProbe
+	}
 	if notice := r.GetAnswer(); notice != nil {
 		s.noteTrouble(link, notice)
+		s.pace.mean = max(s.pace.mean, micros(r.RetryAfterMicros))
 	}
 	// A tap may send pings under tags of its own.
 	if pingedAt := time.Duration(r.Tag &^ pingTag); r.GetPong() != nil && pingedAt >= link.openedAt && pingedAt <= p.pingedAt {
