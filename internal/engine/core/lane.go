@@ -230,21 +230,28 @@ func (l *lane) queueLoad(shard uint32, read func(state.Reader) error, done func(
 	l.loads = append(l.loads, load{slot: s, read: read, done: done})
 }
 
-// collect hands what a run left behind to the core. It runs between lanes' runs.
-func (l *lane) collect() error {
-	c := l.core
-	if loads := l.loads; len(loads) > 0 {
-		l.loads = nil
+// startLoads joins a few reads into each job. One each would cost more than most
+// reads do, and one for all would have them wait for the disk in turn.
+func (l *lane) startLoads() {
+	const loadsPerJob = 8
+	for loads := range slices.Chunk(l.loads, loadsPerJob) {
 		readAll := func() error {
 			for _, load := range loads {
-				if err := load.read(c.config.Store); err != nil {
+				if err := load.read(l.core.config.Store); err != nil {
 					return err
 				}
 			}
 			return nil
 		}
-		c.host.Load(readAll, func() { l.loaded = append(l.loaded, loads...) })
+		l.core.host.Load(readAll, func() { l.loaded = append(l.loaded, loads...) })
 	}
+	l.loads = nil
+}
+
+// collect hands what a run left behind to the core. It runs between lanes' runs.
+func (l *lane) collect() error {
+	c := l.core
+	l.startLoads()
 	c.queue.Collect(l.allowance)
 	l.collectWishes()
 	c.round.served, l.served = c.round.served+l.served, 0
