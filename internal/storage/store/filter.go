@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A filter has from once to twice this many bits for each key, which lets fewer than one in 200 others through.
-	filterBitsPerKey = 16
+	// A filter has from once to twice this many bits for each key, which lets fewer than one in 2,000 others through.
+	// A new key is tried in every segment, and each that admits it costs a block from the disk. If memory is short, fitFilters halves them.
+	filterBitsPerKey = 32
 	// filterPiece is how many words go under one key.
 	filterPiece = 4 << 10
 )
