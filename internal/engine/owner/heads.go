@@ -31,23 +31,12 @@ type head struct {
 	// applied is what reads see. While the head is pinned, pending is what the next write builds on.
 	applied, pending []byte
 	pins             int
-	// cached is set while the cache was last given pending.
-	cached bool
 	// size is what the head counts for among the pending bytes.
 	size int
 }
 
 // spareHeads keeps their buffers, as a head may be large and is pinned only for a moment.
-var spareHeads = sync.Pool{New: func() any {
-	// A usual head lies in one piece with its buffers.
-	h := new(struct {
-		head
-		name             [48]byte
-		applied, pending [88]byte
-	})
-	h.head = head{name: h.name[:0], applied: h.applied[:0], pending: h.pending[:0]}
-	return &h.head
-}}
+var spareHeads = sync.Pool{New: func() any { return new(head) }}
 
 func (h *head) latest() []byte {
 	if h.pins == 0 {
@@ -85,7 +74,6 @@ func (o *Owner) pin(h *head) {
 	}
 	o.env.pinned[codec.ViewString(h.name)], o.env.loose = h, nil
 	h.pending, h.size = append(h.pending[:0], h.applied...), 2*len(h.applied)
-	h.cached = false
 	o.grow(h.size)
 }
 
@@ -94,7 +82,7 @@ func (o *Owner) unpin(h *head) {
 	if h.pins--; h.pins > 0 {
 		return
 	}
-	if !o.resigned && !h.cached {
+	if !o.resigned {
 		o.env.Cache.Set(h.name, h.pending)
 	}
 	delete(o.env.pinned, codec.ViewString(h.name))
@@ -108,26 +96,22 @@ func (o *Owner) change(key string, h *head, patch []byte) (logged []byte) {
 	isLarge := o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest()))
 	o.pin(h)
 	h.pending = record.Apply(h.pending, patch)
-	// Most heads have one write pending at a time. Their place in the cache has just been read, and will be cold by the commit.
-	if h.cached = h.pins == 1; h.cached {
-		o.env.Cache.Set(h.name, h.pending)
-	}
 	if logged = h.pending; isLarge {
 		logged = patch
 	}
 	open := o.open()
-	open.heads, open.expiring = append(open.heads, logged...), open.expiring || record.Marked(logged)
+	open.heads = append(open.heads, logged...)
 	open.changes = append(open.changes, change{key: key, head: h, size: len(logged)})
 	return logged
 }
 
 // applyChanges shows an entry's changes to reads.
 func (o *Owner) applyChanges(e *pendingEntry) {
-	o.applied.Expiring = o.applied.Expiring || e.expiring
 	rest := e.heads
 	for _, c := range e.changes {
 		logged := rest[:c.size]
 		rest = rest[c.size:]
+		o.applied.Expiring = o.applied.Expiring || record.Marked(logged)
 		if len(logged) == 0 && o.paging[c.key] != nil {
 			o.paging[c.key].erasures++
 		}

@@ -22,12 +22,11 @@ const (
 type pendingEntry struct {
 	opened time.Duration
 	// closed is set when it is full, or its times are too old to decide any more writes by.
-	closed   bool
-	times    entry.Times
-	highest  uint64
-	expiring bool
-	data     []byte
-	changes  []change
+	closed  bool
+	times   entry.Times
+	highest uint64
+	data    []byte
+	changes []change
 	// heads has what the changes have logged, end to end.
 	heads   []byte
 	answers []*task
@@ -45,15 +44,7 @@ type change struct {
 }
 
 // spareEntries keeps their buffers. The one that was used last is still in the processor's cache, where a shard's own would not be.
-var spareEntries = sync.Pool{New: func() any {
-	e := new(struct {
-		pendingEntry
-		changes [2]change
-		answers [2]*task
-	})
-	e.pendingEntry = pendingEntry{changes: e.changes[:0], answers: e.answers[:0]}
-	return &e.pendingEntry
-}}
+var spareEntries = sync.Pool{New: func() any { return new(pendingEntry) }}
 
 // pending holds the owner's entries in log order. It numbers them from 1.
 type pending struct {

@@ -78,9 +78,8 @@ func (o *Owner) warm(latest []state.Head) {
 	}
 	o.warming.overtaken = nil
 	for _, head := range latest {
-		name := o.looseHead(head.Key).name
-		if _, loading := o.loading[head.Key]; !loading && !overtaken[head.Key] && o.env.pinned[string(name)] == nil {
-			o.env.Cache.Set(name, head.Value)
+		if _, loading := o.loading[head.Key]; !loading && !overtaken[head.Key] {
+			o.env.Cache.Set(o.looseHead(head.Key).name, head.Value)
 		}
 	}
 }
