@@ -8,6 +8,8 @@ func Refusal(cause Cause, reason string) *Answer {
 // outcome relies on the schema numbering causes in tens, by outcome.
 func (c Cause) outcome() Outcome {
 	switch {
+	case c >= Cause_LOST:
+		return Outcome_EXPIRED
 	case c >= Cause_MALFORMED:
 		return Outcome_INVALID
 	case c >= Cause_CLOCK_AHEAD:

@@ -96,7 +96,7 @@ const (
 	Cause_CANCELLED        Cause = 2
 	// A later write of the same client reached the shard first.
 	Cause_SUPERSEDED Cause = 3
-	// The window closed before any copy arrived.
+	// The window closed before any copy arrived, or the cluster was restored to before one did.
 	Cause_NEVER_ARRIVED Cause = 4
 	// With UNKNOWN.
 	Cause_CLOCK_AHEAD Cause = 10
@@ -111,12 +111,17 @@ const (
 	Cause_NOT_SERVING Cause = 15
 	// A look-up found the id neither recorded nor shut out.
 	Cause_STILL_OPEN Cause = 16
+	// The shard is being restored or recovered. No other node will do better.
+	Cause_RESTORING Cause = 17
 	// With INVALID.
 	Cause_MALFORMED       Cause = 20
 	Cause_TOO_LARGE       Cause = 21
 	Cause_ID_REUSED       Cause = 22
 	Cause_UNAUTHENTICATED Cause = 23
 	Cause_FORBIDDEN       Cause = 24
+	// With EXPIRED, which has no cause if the id is only old.
+	// A forced recovery may have lost the write.
+	Cause_LOST Cause = 30
 )
 
 // Enum value maps for Cause.
@@ -134,11 +139,13 @@ var (
 		14: "TIMED_OUT",
 		15: "NOT_SERVING",
 		16: "STILL_OPEN",
+		17: "RESTORING",
 		20: "MALFORMED",
 		21: "TOO_LARGE",
 		22: "ID_REUSED",
 		23: "UNAUTHENTICATED",
 		24: "FORBIDDEN",
+		30: "LOST",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -153,11 +160,13 @@ var (
 		"TIMED_OUT":         14,
 		"NOT_SERVING":       15,
 		"STILL_OPEN":        16,
+		"RESTORING":         17,
 		"MALFORMED":         20,
 		"TOO_LARGE":         21,
 		"ID_REUSED":         22,
 		"UNAUTHENTICATED":   23,
 		"FORBIDDEN":         24,
+		"LOST":              30,
 	}
 )
 
@@ -2166,7 +2175,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\vNOT_APPLIED\x10\x02\x12\v\n" +
 	"\aUNKNOWN\x10\x03\x12\v\n" +
 	"\aEXPIRED\x10\x04\x12\v\n" +
-	"\aINVALID\x10\x05*\xa3\x02\n" +
+	"\aINVALID\x10\x05*\xbc\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\r\n" +
@@ -2184,11 +2193,13 @@ const file_waybill_proto_rawDesc = "" +
 	"\vNOT_SERVING\x10\x0f\x12\x0e\n" +
 	"\n" +
 	"STILL_OPEN\x10\x10\x12\r\n" +
+	"\tRESTORING\x10\x11\x12\r\n" +
 	"\tMALFORMED\x10\x14\x12\r\n" +
 	"\tTOO_LARGE\x10\x15\x12\r\n" +
 	"\tID_REUSED\x10\x16\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x17\x12\r\n" +
-	"\tFORBIDDEN\x10\x182\x8d\x03\n" +
+	"\tFORBIDDEN\x10\x18\x12\b\n" +
+	"\x04LOST\x10\x1e2\x8d\x03\n" +
 	"\aWaybill\x125\n" +
 	"\x05Write\x12\x18.waybill.v1.WriteRequest\x1a\x12.waybill.v1.Answer\x121\n" +
 	"\x06Cancel\x12\x13.waybill.v1.WriteID\x1a\x12.waybill.v1.Answer\x125\n" +

@@ -56,4 +56,8 @@ type Map struct {
 	// that each shard started on, and never changes.
 	Placements []Placement `json:"placements"`
 	Founding   [][]NodeID  `json:"founding"`
+	// Generations is indexed by shard, and empty while all are in generation 0.
+	Generations []uint64 `json:"generations,omitempty"`
+	// Restore is set from when the cluster begins to be filled from a backup.
+	Restore *Restore `json:"restore,omitempty"`
 }

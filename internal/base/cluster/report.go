@@ -28,6 +28,9 @@ type OwnedShard struct {
 	// with this Revision, each on its present disk, and no change is under way.
 	Settled  bool   `json:"settled"`
 	Revision uint64 `json:"revision"`
+	// Generation is the owner's own, and Fence the cluster time before which it serves nobody.
+	Generation uint64 `json:"generation,omitempty"`
+	Fence      uint64 `json:"fence,omitempty"`
 	// Load is recent requests a second.
 	Load float64 `json:"load"`
 }

@@ -43,6 +43,18 @@ func (s *State) Place(shard uint32, nodes []cluster.NodeID) {
 	}
 }
 
+// NewGeneration gives shards a generation above any that was ever issued, and above floor. It is for use inside an edit.
+func (s *State) NewGeneration(shards []uint32, floor uint64) uint64 {
+	generations := make([]uint64, s.Shards)
+	copy(generations, s.Generations)
+	next := max(slices.Max(generations), floor) + 1
+	for _, shard := range shards {
+		generations[shard] = next
+	}
+	s.Generations = generations
+	return next
+}
+
 // Seated reports whether a node should run an etcd member.
 func (s *State) Seated(id cluster.NodeID) bool { return slices.Contains(s.Seats, id) }
 

@@ -150,6 +150,7 @@ func (l *lane) estimateWork() int {
 func (l *lane) run() {
 	c := l.core
 	l.shards.Map, l.routes.Map = c.layout, c.layout
+	l.shards.Owners.Closed = c.layout.Restoring()
 	l.shards.Caution, l.shards.Linger = c.standing.caution, c.round.linger
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
 	l.shards.Owners.Overloaded, l.routes.ParkingFull = c.round.overloaded, c.round.parkingFull

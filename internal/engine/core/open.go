@@ -72,6 +72,7 @@ func (c *Core) recover(recovery *raftlog.Recovery, marks liveness.Marks) error {
 	}
 	c.clock = clock.New(loggedTime)
 	c.startStanding()
+	c.retireSuperseded()
 	return recovery.Finish()
 }
 

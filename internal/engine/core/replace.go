@@ -18,14 +18,19 @@ type replacement struct {
 	log *raftlog.Log
 	// purge is set if the state that is replaced may hold records that expire.
 	purge bool
+	// founds is set for the first replica of a generation.
+	founds bool
 }
 
 // ReceiveSnapshot takes a snapshot that has been staged. Reply gets true once
 // the replica durably holds at least the snapshot's state. The caller bounds
 // how many are waiting.
 func (c *Core) ReceiveSnapshot(summary shard.Summary, data state.Staged, reply func(installed bool)) {
-	r := replacement{summary: summary, data: data, reply: reply}
-	if int(summary.Shard) >= len(c.slots) || summary.IsTombstone() || c.standing.caution == shard.Holding {
+	c.receiveState(replacement{summary: summary, data: data, reply: reply})
+}
+
+func (c *Core) receiveState(r replacement) {
+	if int(r.summary.Shard) >= len(c.slots) || r.summary.IsTombstone() || c.standing.caution == shard.Holding {
 		c.decline(r, false)
 		return
 	}
@@ -81,6 +86,11 @@ func (c *Core) accept(r *replacement) bool {
 		if !exists {
 			return false
 		}
+	case r.founds:
+		if !c.mayFound(s, id) {
+			c.decline(*r, false)
+			return false
+		}
 	case ours && exists:
 		r.log = s.replica.Log()
 		if r.log.Contains(r.summary.Applied) || r.log.Hard.Commit >= r.summary.Applied.Index {
@@ -121,5 +131,6 @@ func (c *Core) replaced(r replacement) {
 	}
 	log.Restart(r.summary.Applied)
 	c.slots[r.summary.Shard].start(r.summary, log)
+	c.retireIfSuperseded(c.slots[r.summary.Shard])
 	c.afterSync(func() { r.reply(true) })
 }

@@ -110,6 +110,7 @@ func (c *Core) takeMap(next *cluster.Map) {
 		}
 	}
 	c.layout, c.standing.rewatch = next, true
+	c.retireSuperseded()
 }
 
 // NextRound returns when a round is due even if nothing arrives.

@@ -23,6 +23,15 @@ func (id ReplicaID) Node() cluster.NodeID { return cluster.NodeID(id) }
 
 func (id ReplicaID) serial() uint64 { return uint64(id >> 16) }
 
+// generationShift leaves each generation 16 million serial numbers, and as many terms.
+const generationShift = 24
+
+// Generation returns how often, at most, the replica's shard had been founded anew.
+func (id ReplicaID) Generation() uint64 { return id.serial() >> generationShift }
+
+// FirstTerm returns the term that a generation starts in. Routes to its owners are thus newer than any before.
+func FirstTerm(generation uint64) uint64 { return generation << generationShift }
+
 func (id ReplicaID) String() string { return fmt.Sprintf("%d@%d", id.serial(), id.Node()) }
 
 // Role is a member's part in decisions.
@@ -75,6 +84,13 @@ func Found(m *cluster.Map, shard uint32) Group {
 		group.Members = append(group.Members, member)
 	}
 	return group
+}
+
+// Refound returns the group that a later generation starts with: one voter, which brings in the rest as in
+// any move. All earlier replicas count as removed, and no message passes between them and the new ones.
+func Refound(generation uint64, node cluster.NodeID, disk cluster.DiskID) Group {
+	serial := generation<<generationShift + 1
+	return Group{Members: []Member{{ID: newReplicaID(serial, node), Disk: disk, Role: Voter}}, LastSerial: serial}
 }
 
 // Member returns the member with the given id.

@@ -32,7 +32,18 @@ func (p Policy) Advance(t entry.Times, now uint64) entry.Times {
 	t.Horizon = max(t.Horizon, minus(t.Time, uint64(p.Window.Microseconds())+p.grace()))
 	keptFrom := minus(t.Time, uint64(p.KeepOutcomes.Microseconds())+p.grace())
 	t.KeptFrom = max(t.KeptFrom, min(keptFrom, t.Horizon))
+	if t.Fence <= t.KeptFrom {
+		t.Fence, t.Lost = 0, 0
+	}
 	return t
+}
+
+// clockError is more than the clocks of two clusters, or of two parts of one, are taken to differ.
+const clockError = time.Second
+
+// FenceAt returns a seq above any that an owner with this policy could have decided by a cluster time.
+func (p Policy) FenceAt(now uint64) uint64 {
+	return now + p.grace() + uint64(clockError.Microseconds())
 }
 
 func minus(a, b uint64) uint64 {
@@ -68,9 +79,9 @@ func (a Attempt) Query(t entry.Times) state.Query {
 	return query
 }
 
-// hasPredecessor is false once the predecessor has expired, as it can then never apply.
+// hasPredecessor is false once the predecessor has expired or is fenced, as it can then never apply.
 func (a Attempt) hasPredecessor(t entry.Times) bool {
-	return a.After != 0 && a.After >= t.Horizon
+	return a.After != 0 && a.After >= max(t.Horizon, t.Fence)
 }
 
 // Verdict is a row of the table by which an owner decides an attempt.
@@ -82,8 +93,12 @@ const (
 	Expired Verdict = iota + 1
 	// Recorded: the id has a completion record, which holds its answer.
 	Recorded
+	// Lost: it may have applied in entries that a forced recovery gave up. A later write's record proves nothing then.
+	Lost
 	// Superseded: a later write of the client went first, so this one never can.
 	Superseded
+	// Fenced: it is from before a restore, which may have dropped its refusal. So it must never apply.
+	Fenced
 	// ClockAhead: the seq lies in the future.
 	ClockAhead
 	// Waiting: the predecessor has not been decided.
@@ -93,15 +108,19 @@ const (
 )
 
 // Judge returns the row for a, given the answer to its query. An answer from
-// the first three rows is final, so it must wait until what it rests on has committed.
+// the first five rows is final, so it must wait until what it rests on has committed.
 func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 	switch {
 	case a.Seq < t.Horizon:
 		return Expired
 	case found.Record != nil:
 		return Recorded
+	case a.Seq < t.Lost:
+		return Lost
 	case found.Latest > a.Seq:
 		return Superseded
+	case a.Seq < t.Fence:
+		return Fenced
 	case a.Seq > t.Time+p.grace():
 		return ClockAhead
 	case a.hasPredecessor(t) && found.Latest < a.After:
@@ -121,6 +140,10 @@ func (v Verdict) Answer() *api.Answer {
 		}
 	case Superseded:
 		return api.Refusal(api.Cause_SUPERSEDED, "superseded: a later write of this client reached the shard first")
+	case Lost:
+		return api.Refusal(api.Cause_LOST, "the shard was recovered with a loss of writes, and this one may be among them")
+	case Fenced:
+		return api.Refusal(api.Cause_NEVER_ARRIVED, "the id is from before the cluster was restored, and the restored data does not have it")
 	case ClockAhead:
 		return api.Refusal(api.Cause_CLOCK_AHEAD, "seq is ahead of cluster time: take new seqs from `now`")
 	case Waiting:
@@ -129,17 +152,21 @@ func (v Verdict) Answer() *api.Answer {
 	panic("once: this row's answer depends on the write")
 }
 
-// LookUp says what became of an id, from applied state alone. The horizon must
+// LookUp says what became of an id, from applied state alone. The times must
 // be from before found was read, and keptFrom from after.
-func LookUp(seq uint64, found state.Found, horizon, keptFrom uint64) *api.Answer {
+func LookUp(seq uint64, found state.Found, t entry.Times, keptFrom uint64) *api.Answer {
 	switch {
 	case seq < keptFrom:
 		return &api.Answer{Outcome: api.Outcome_EXPIRED, Reason: "the outcome of this id is no longer kept"}
 	case found.Record != nil:
 		return decodeAnswer(found.Record.Answer)
+	case seq < t.Lost:
+		return Lost.Answer()
 	case found.Latest > seq:
 		return Superseded.Answer()
-	case seq < horizon:
+	case seq < t.Fence:
+		return Fenced.Answer()
+	case seq < t.Horizon:
 		return api.Refusal(api.Cause_NEVER_ARRIVED, "no copy of this write arrived within the window")
 	default:
 		return api.Refusal(api.Cause_STILL_OPEN, "the write has not applied, but a copy still could: retry it or cancel it")

@@ -41,6 +41,8 @@ type Env struct {
 	Congested bool
 	// Overloaded means that calls are queueing for admission.
 	Overloaded bool
+	// Closed means that the cluster is being restored.
+	Closed bool
 	Stats      Stats
 
 	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
@@ -128,6 +130,10 @@ func (o *Owner) Submit(c *call.Call) {
 	t := o.tasks.add(c)
 	if o.env.Limits.Reached(limit.OwnerCalls, o.tasks.open-1) || o.heldTooLong() {
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the owner has too much work in progress"))
+		return
+	}
+	if !o.Serves() {
+		o.answer(t, api.Refusal(api.Cause_RESTORING, "the shard is being restored or recovered, and does not serve yet"))
 		return
 	}
 	switch c.Request.Request.(type) {

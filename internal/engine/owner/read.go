@@ -130,14 +130,14 @@ func (o *Owner) lookUp(t *task) {
 	passed := func(was, is uint64) bool { return was <= attempt.Seq && attempt.Seq < is }
 	switch {
 	case attempt.Seq < applied.KeptFrom:
-		o.answer(t, once.LookUp(attempt.Seq, state.Found{}, applied.Horizon, applied.KeptFrom))
+		o.answer(t, once.LookUp(attempt.Seq, state.Found{}, applied, applied.KeptFrom))
 	case passed(applied.Horizon, now.Horizon) || passed(applied.KeptFrom, now.KeptFrom):
 		// Time has changed the answer, but that counts only once it is in the log.
 		open := o.open()
 		open.reads = append(open.reads, t)
 	default:
 		o.query(attempt.Query(applied), func(found state.Found) {
-			o.answer(t, once.LookUp(attempt.Seq, found, applied.Horizon, o.applied.Times.KeptFrom))
+			o.answer(t, once.LookUp(attempt.Seq, found, applied, o.applied.Times.KeptFrom))
 		})
 	}
 }

@@ -39,7 +39,7 @@ func (o *Owner) decide(t *task) {
 	case once.Recorded:
 		o.env.Stats.Duplicates++
 		o.answer(t, once.Replay(found.Record, o.env.fingerprinter.Of(t.call.Request)))
-	case once.Superseded, once.ClockAhead:
+	case once.Lost, once.Superseded, once.Fenced, once.ClockAhead:
 		o.answer(t, verdict.Answer())
 	case once.Waiting:
 		o.hold(t, client)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
-	"github.com/parcelwise/waybill/internal/model/entry"
-	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 // Apply takes entries that are committed, and synced on this node too.
@@ -35,16 +33,10 @@ func (h host) apply(e *raftlog.Entry) {
 // applyWrites stores the effects that the owner decided. A follower decides nothing.
 func (h host) applyWrites(data []byte) error {
 	env, state := h.roster.env, &h.state
-	reader := entry.Read(data)
-	for w := &env.write; reader.Next(w); {
-		state.Highest = max(state.Highest, w.Seq)
-		state.Expiring = state.Expiring || record.Marked(w.Head)
-	}
-	if err := reader.Err(); err != nil {
+	if err := state.Take(data, &env.write); err != nil {
 		return err
 	}
-	state.Times = reader.Times
-	env.Time = max(env.Time, reader.Times.Time)
+	env.Time = max(env.Time, state.Times.Time)
 	env.Store.Apply(state.Shard, data)
 	h.leader.ownership.applied()
 	return nil

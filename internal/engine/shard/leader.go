@@ -180,6 +180,9 @@ func (l *leader) describe() cluster.OwnedShard {
 		Settled:  l.move.settled(),
 		Revision: l.target().Revision,
 		Load:     l.ownership.load,
+
+		Generation: l.state.Replica.Generation(),
+		Fence:      l.state.Times.Fence,
 	}
 	for _, m := range l.state.Group.Members {
 		if m.Votes() {

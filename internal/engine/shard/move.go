@@ -119,6 +119,9 @@ func (m *move) applied(before *membership.Group) {
 
 // noteIfDeparted makes the owner tell a replica that it was removed, if it was.
 func (m *move) noteIfDeparted(id membership.ReplicaID) {
+	if id.Generation() < m.state.Replica.Generation() && !m.plan().Settled {
+		return // Until this generation has all its replicas, that one may be needed again.
+	}
 	if m.ownership.owns() && m.state.Group.Removed(id) && len(m.departed) < maxDeparted && !slices.Contains(m.departed, id) {
 		m.departed = append(m.departed, id)
 		m.hurry()

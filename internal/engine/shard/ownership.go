@@ -37,7 +37,7 @@ func (o *ownership) owns() bool { return o.owner != nil && !o.suspended }
 // includes an entry of its own term, and so all that any owner acknowledged.
 func (o *ownership) mayBegin() bool {
 	applied := o.state.Applied
-	return applied == o.raft.Last() && applied.Term == o.raft.Term() && o.holdsLease()
+	return applied == o.raft.Last() && applied.Term == o.raft.Term() && o.holdsLease() && !o.superseded()
 }
 
 func (o *ownership) begin() {
@@ -116,6 +116,7 @@ func (o *ownership) tick() {
 	o.requests = 0
 	if o.owns() {
 		o.owner.Tick()
+		o.openIfRestored()
 	}
 }
 

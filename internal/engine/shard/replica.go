@@ -49,7 +49,7 @@ func New(env *Env, state Summary, log *raftlog.Log) *Replica {
 // Step takes a message from another replica's Raft, and reports whether a Flush should follow.
 func (r *Replica) Step(m *wire.RaftMessage) (flush bool) {
 	env := r.roster.env
-	if m.To != uint64(r.state.Replica) || r.doubt.silences() {
+	if m.To != uint64(r.state.Replica) || r.doubt.silences() || r.Superseded() {
 		return false
 	}
 	switch m.Type {
@@ -118,6 +118,9 @@ func (r *Replica) advance() {
 // Poll acts on the leases and on short timers. It must be called when some
 // node's standing has changed, and every few tens of milliseconds while HasTimers.
 func (r *Replica) Poll(changed bool) {
+	if r.Superseded() {
+		return
+	}
 	r.doubt.poll()
 	if r.raft.Leads() {
 		r.leader.poll(changed)
@@ -136,6 +139,10 @@ func (r *Replica) HasTimers() bool {
 
 // Tick drives the slow timers.
 func (r *Replica) Tick() {
+	if r.Superseded() {
+		r.askIfReplaced()
+		return
+	}
 	r.ticked = true
 	if r.Lost() {
 		r.askForSnapshot()

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -40,6 +41,17 @@ func Tombstone(shard uint32, replica membership.ReplicaID) Summary {
 // IsTombstone reports whether the summary is of a removed replica.
 func (s *Summary) IsTombstone() bool { return s.Applied.Index == 0 }
 
+// Take adds a committed entry of writes to the summary. W is scratch space.
+func (s *Summary) Take(data []byte, w *entry.Write) error {
+	reader := entry.Read(data)
+	for reader.Next(w) {
+		s.Highest = max(s.Highest, w.Seq)
+		s.Expiring = s.Expiring || record.Marked(w.Head)
+	}
+	s.Times = reader.Times
+	return reader.Err()
+}
+
 // Encode returns the summary as the store keeps it.
 func (s *Summary) Encode() state.Summary {
 	buf := append(make([]byte, 0, 112), summaryVersion)
@@ -50,9 +62,8 @@ func (s *Summary) Encode() state.Summary {
 		buf = codec.AppendUint(buf, n)
 	}
 	buf = s.Group.Append(buf)
-	if s.Expiring {
-		buf = codec.AppendBool(buf, true)
-	}
+	buf = codec.AppendBool(buf, s.Expiring)
+	buf = codec.AppendUint(codec.AppendUint(buf, s.Times.Fence), s.Times.Lost)
 	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}
 }
 
@@ -70,6 +81,6 @@ func DecodeSummary(data []byte) (Summary, error) {
 		Highest: r.Uint(),
 		Group:   membership.ReadGroup(&r),
 	}
-	s.Expiring = r.More() && r.Uint() != 0
+	s.Expiring, s.Times.Fence, s.Times.Lost = r.Bool(), r.Uint(), r.Uint()
 	return s, r.Err()
 }

@@ -6,13 +6,19 @@
 package entry
 
 import (
+	"math"
+
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
-const version = 1
+// An entry is fenced, and a few bytes longer, for as long as its shard has a fence.
+const plain, fenced = 1, 2
 
-// Times are a shard's replicated clocks, in microseconds. None ever goes back,
-// and KeptFrom <= Horizon <= Time.
+// Closed is the fence of a shard whose restore has not finished.
+const Closed = math.MaxUint64
+
+// Times are a shard's replicated clocks, in microseconds. None of the first three
+// ever goes back, and KeptFrom <= Horizon <= Time.
 type Times struct {
 	// Time is the latest cluster time at which an owner decided anything.
 	Time uint64
@@ -20,6 +26,10 @@ type Times struct {
 	Horizon uint64
 	// KeptFrom is the lowest seq whose completion record is sure to be kept.
 	KeptFrom uint64
+	// Fence is above every id that an earlier generation of the shard may have
+	// decided. Lost is at most Fence, and above those whose decision may have had
+	// effects elsewhere. Both are 0 once KeptFrom has passed the fence.
+	Fence, Lost uint64
 }
 
 // Completion is a completion record, less its id.
@@ -56,7 +66,11 @@ type Event struct {
 
 // AppendTimes starts an entry.
 func AppendTimes(buf []byte, t Times) []byte {
-	buf = append(buf, version)
+	if t.Fence == 0 {
+		buf = append(buf, plain)
+	} else {
+		buf = codec.AppendUint(codec.AppendFixed(append(buf, fenced), t.Fence), t.Lost)
+	}
 	buf = codec.AppendFixed(buf, t.Time)
 	buf = codec.AppendUint(buf, t.Time-t.Horizon)
 	return codec.AppendUint(buf, t.Horizon-t.KeptFrom)
@@ -88,7 +102,11 @@ type Reader struct {
 // Read starts reading the entry in data.
 func Read(data []byte) Reader {
 	r := Reader{codec: codec.NewReader(data)}
-	if r.codec.Uint() != version {
+	switch r.codec.Uint() {
+	case plain:
+	case fenced:
+		r.Times.Fence, r.Times.Lost = r.codec.Fixed(), r.codec.Uint()
+	default:
 		r.codec.Fail()
 	}
 	r.Times.Time = r.codec.Fixed()

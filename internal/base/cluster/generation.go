@@ -1,0 +1,27 @@
+package cluster
+
+// Generation returns a shard's present generation. A restore or a forced recovery
+// founds a shard anew under a higher one, and no earlier replica takes part again.
+func (m *Map) Generation(shard uint32) uint64 {
+	if len(m.Generations) == 0 {
+		return 0
+	}
+	return m.Generations[shard]
+}
+
+// Restore is the catalog's record of filling the cluster from a backup.
+type Restore struct {
+	// Source is the cluster that was backed up, and Cut the shard time that its data is restored to.
+	Source string `json:"source"`
+	Cut    uint64 `json:"cut"`
+	// The generations from First to Last were issued for this cut. Both are 0 before any was.
+	First uint64 `json:"first,omitempty"`
+	Last  uint64 `json:"last,omitempty"`
+	// Fence is set once, when every shard is whole. The restore cannot be undone after that.
+	Fence uint64 `json:"fence,omitempty"`
+	// Reported is set once the operator has been told that the cluster serves.
+	Reported bool `json:"reported,omitempty"`
+}
+
+// Restoring reports whether the cluster is closed to clients for a restore.
+func (m *Map) Restoring() bool { return m.Restore != nil && m.Restore.Fence == 0 }

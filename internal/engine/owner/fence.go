@@ -1,0 +1,22 @@
+package owner
+
+import "github.com/parcelwise/waybill/internal/model/entry"
+
+// Serves reports whether the shard may answer clients, or act on other shards. Before
+// its fence has passed, every id that a client made would be refused for good.
+func (o *Owner) Serves() bool {
+	times := &o.applied.Times
+	return !o.env.Closed && times.Fence <= max(times.Time, o.env.Now.Cluster)
+}
+
+// Open logs the fence of a shard that was restored closed. It has served nobody, so no pending entry holds a write.
+func (o *Owner) Open(fence uint64) {
+	if o.applied.Times.Fence != entry.Closed || len(o.pending.entries) > 0 {
+		return
+	}
+	open := o.open()
+	before := len(open.data)
+	open.times.Fence = fence
+	open.data = entry.AppendTimes(open.data[:0], open.times)
+	o.grow(len(open.data) - before)
+}

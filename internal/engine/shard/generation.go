@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// Refounded returns the summary with which one disk starts a new generation of the shard
+// from s's data. The caller has raised s.Times.Fence, as the data may lack decisions that clients have seen.
+func (s Summary) Refounded(generation uint64, node cluster.NodeID, disk cluster.DiskID, now uint64) Summary {
+	s.Group = membership.Refound(generation, node, disk)
+	s.Replica = s.Group.Members[0].ID
+	s.Applied.Term = max(s.Applied.Term+1, membership.FirstTerm(generation))
+	// No cut by time may take the new generation for an earlier moment of the old.
+	s.Times.Time = max(s.Times.Time, now)
+	return s
+}
+
+func (r roster) superseded() bool {
+	return r.state.Replica.Generation() < r.env.Map.Generation(r.state.Shard)
+}
+
+// Superseded reports whether the shard has a later generation. The replica then only keeps its data.
+func (r *Replica) Superseded() bool { return r.roster.superseded() }
+
+// Retire ends the leadership of a replica that is superseded.
+func (r *Replica) Retire() {
+	r.leader.ownership.resign()
+	if r.raft.Leads() {
+		r.raft.StepDown()
+	} else if r.raft.Leader() != 0 {
+		r.raft.ForgetLeader()
+	}
+}
+
+// askIfReplaced has the new generation's owner tell the replica when to delete itself.
+func (r *Replica) askIfReplaced() {
+	for _, node := range r.roster.peerNodes() {
+		r.roster.tell(node, wire.Message{Kind: wire.IsMember, ID: uint64(r.state.Replica)})
+	}
+}
+
+// Blank reports whether no client can have been told of anything that the replica holds.
+func (r *Replica) Blank() bool {
+	closed := r.state.Times.Fence == entry.Closed
+	if !closed && (r.state.Highest != 0 || r.state.Times.Fence != 0) {
+		return false
+	}
+	return !slices.ContainsFunc(r.Log().Unapplied(), func(e raftlog.Entry) bool {
+		if e.ChangesMembers() || len(e.Data) == 0 {
+			return false
+		}
+		reader := entry.Read(e.Data)
+		return closed && reader.Times.Fence != entry.Closed || !closed && reader.Len() > 0
+	})
+}
+
+// openIfRestored logs the fence, once the catalog says that all shards are whole.
+func (o *ownership) openIfRestored() {
+	if restore := o.env.Map.Restore; restore != nil && restore.Fence != 0 {
+		o.owner.Open(restore.Fence)
+	}
+}
