@@ -43,7 +43,7 @@ type Env struct {
 	Overloaded bool
 	// Closed means that the cluster is being restored.
 	Closed bool
-	Stats      Stats
+	Stats  Stats
 
 	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
 	pendingSize int
