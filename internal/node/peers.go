@@ -26,10 +26,6 @@ func (h peerHandler) Silent(node cluster.NodeID) {
 	h.node.inbox.add(func(in *core.Input) { in.Silent = append(in.Silent, node) })
 }
 
-func (h peerHandler) Relinked(node cluster.NodeID) {
-	h.node.inbox.add(func(in *core.Input) { in.Relinked = append(in.Relinked, node) })
-}
-
 func (h peerHandler) Stream(from cluster.NodeID, conn net.Conn) {
 	if err := h.node.host.receiveSnapshot(conn); err != nil {
 		h.node.config.Logger.Warn("could not receive a snapshot", "from", from, "error", err)

@@ -44,8 +44,22 @@ func Scaled(least, takes time.Duration) time.Duration {
 	return min(max(Multiple*takes, least), Longest)
 }
 
+// Finding a shard's owner.
+const (
+	// Search is the time between questions while calls wait for an owner. An election fits into two.
+	Search = 75 * time.Millisecond
+	// Overdue is how long a forwarded call waits before a search for a newer owner begins. It is also how long a node
+	// that cannot reach an owner, which others can, waits before it sends clients to those: a link may be about to open.
+	Overdue = 2 * Search
+)
+
 // Who owns a shard.
 const (
+	// Tick drives each shard's slow timers, and Raft's. Leases do the quick work, so ticks can be rare.
+	Tick = 500 * time.Millisecond
+	// Leader is how long a follower may hear nothing from its leader before it campaigns, whatever the
+	// leases say. A quiet shard's heartbeats are four ticks apart, and the follower asks twice for a lost one.
+	Leader = 7 * Tick
 	// Stagger separates candidates, so that the first usually wins alone.
 	Stagger = 150 * time.Millisecond
 	// Election is the least that an election or a transfer is given. Each takes two syncs in a row.
@@ -68,7 +82,7 @@ const (
 // does, which answers for a process that is paused or overloaded.
 const (
 	// Silence, plus a few round trips, is how long that machine may owe TCP an
-	// acknowledgement. It leaves time for one retransmission.
+	// acknowledgement. It leaves time for one retransmission. A packet waits as long for a connection.
 	Silence = 500 * time.Millisecond
 	// LastCall, plus two round trips, is how long it then has to answer a dial.
 	// That tells a silent machine from one connection's run of bad luck.

@@ -4,16 +4,13 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
-	"github.com/parcelwise/waybill/internal/engine/shard"
 )
 
 const (
 	// beat is how often timers are polled.
 	beat = 25 * time.Millisecond
 	// beatsPerTick spreads the shards' ticks evenly over time.
-	beatsPerTick = int(shard.TickInterval / beat)
-	// A node at rest wakes only for its heartbeats, and takes several beats at once.
-	restingBeat = timeout.Heartbeat
+	beatsPerTick = int(timeout.Tick / beat)
 )
 
 // beats keep to a grid, or slow rounds would stretch every timer that counts them.
@@ -28,16 +25,17 @@ func (b *beats) advance(now time.Duration) bool {
 	b.due = 0
 	if now >= b.next {
 		grid := now.Truncate(beat)
-		b.due = int(min(max(grid-b.last, beat), restingBeat) / beat)
+		b.due = int(min(max(grid-b.last, beat), timeout.Heartbeat) / beat)
 		b.last, b.count = grid, b.count+b.due
 	}
 	return b.due > 0
 }
 
+// schedule lets a node at rest wake only for its heartbeats, and take several beats at once.
 func (b *beats) schedule(resting bool) {
 	step := beat
 	if resting {
-		step = restingBeat
+		step = timeout.Heartbeat
 	}
 	b.next = b.last.Truncate(step) + step
 }

@@ -26,8 +26,6 @@ type Input struct {
 	Packets []Packet
 	// Gone lists nodes whose processes have ended, and Silent those whose machines answer nothing.
 	Gone, Silent []cluster.NodeID
-	// Relinked lists nodes with a new connection, to or from this one.
-	Relinked []cluster.NodeID
 	// Synced is how far the log is known to be synced.
 	Synced uint64
 	// Done has the done functions of finished work, and anything else that must run between rounds.
@@ -75,9 +73,6 @@ func (c *Core) Round(in *Input) error {
 	}
 	for _, node := range in.Silent {
 		c.peers.Silent(node, in.Mono)
-	}
-	for _, node := range in.Relinked {
-		c.peers.Relinked(node, in.Mono)
 	}
 	c.updateStanding(in.Wall, late)
 	c.admit(in)

@@ -204,11 +204,6 @@ func (t *Table) Gone(id cluster.NodeID, now time.Duration) {
 
 func (p *peer) ended(now time.Duration) bool { return now < p.endedUntil }
 
-// Relinked notes that earlier packets, to or from a node, may have been lost with their connection.
-func (t *Table) Relinked(id cluster.NodeID, now time.Duration) {
-	t.peer(id).lostAt = now
-}
-
 // absence returns how much of the time since our last round counts against no peer. A node
 // that does not run hears nothing, so none loses contact in fewer than timeout.Multiple of our rounds.
 func (t *Table) absence(now time.Duration) time.Duration {

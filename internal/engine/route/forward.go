@@ -13,13 +13,8 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
-const (
-	// overdueTime without a reply starts a search for a newer owner. Most nodes
-	// that we forward to are not watched, so this is how their deaths show.
-	overdueTime = 200 * time.Millisecond
-	// maxFreeReply is the largest answer to a read that needs no room on the link.
-	maxFreeReply = 16 << 10
-)
+// maxFreeReply is the largest answer to a read that needs no room on the link.
+const maxFreeReply = 16 << 10
 
 // flight is a forwarded call. Its call is nil once it has landed.
 type flight struct {
@@ -110,7 +105,8 @@ func (r *Router) recall(lost func(*flight) bool) {
 	r.Return(calls)
 }
 
-// pollFlights reports whether any flight is overdue.
+// pollFlights reports whether any flight is overdue. Most nodes that we
+// forward to are not watched, so that is how their deaths and lost packets show.
 func (r *Router) pollFlights() (overdue bool) {
 	r.recall(func(f *flight) bool { return r.outOfReach(f.to) })
 	for i := range r.flights.list {
@@ -122,7 +118,7 @@ func (r *Router) pollFlights() (overdue bool) {
 			r.refuse(r.flights.land(f), api.Cause_TIMED_OUT, "the shard's owner did not settle the request in time")
 		case r.now() >= f.call.Deadline:
 			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
-		case r.now()-f.sent >= overdueTime:
+		case r.now()-f.sent >= timeout.Overdue:
 			overdue = true
 			if r.env.Peers.LostSince(f.to, f.sent) && r.env.HasRoom(f.to) {
 				r.sendFlight(f)

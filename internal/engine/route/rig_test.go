@@ -71,6 +71,12 @@ func (r *rig) wait(d time.Duration) {
 	}
 }
 
+// losePacket has a node's next packet show a gap in its numbers.
+func (r *rig) losePacket(from cluster.NodeID) {
+	_, err := r.env.Peers.Receive(from, &liveness.Heartbeat{Number: 2}, r.env.Now.Mono)
+	r.NoError(err)
+}
+
 // sent takes all that was sent to a node, and returns the messages of one kind.
 func (r *rig) sent(to cluster.NodeID, kind wire.Kind) (messages []wire.Message) {
 	packet, err := wire.Unpack(wire.Pack(to, &liveness.Heartbeat{}, &r.outboxes))

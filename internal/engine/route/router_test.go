@@ -138,7 +138,7 @@ func TestCallsLostWithALinkGoAgainOnTheNext(t *testing.T) {
 	r.wait(600 * time.Millisecond)
 	r.Equal([]uint64{1, 2}, r.forwarded(2), "a slow owner gets no copies")
 
-	r.env.Peers.Relinked(2, r.env.Now.Mono)
+	r.losePacket(2)
 	r.submit(write(3, 1))
 	r.wait(600 * time.Millisecond)
 	r.Equal([]uint64{3, 1, 2}, r.forwarded(2))
@@ -218,7 +218,8 @@ func TestFullLinkGetsNoCallsCopiesOrOvertaking(t *testing.T) {
 	r.follow(2, 1)
 	r.submit(write(1, 1))
 	r.Equal([]uint64{1}, r.forwarded(2))
-	r.env.Peers.Relinked(2, r.env.Now.Mono+1)
+	r.wait(timeout.Heartbeat)
+	r.losePacket(2)
 
 	r.linksFull = true
 	r.submit(write(2, 1))

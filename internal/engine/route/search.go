@@ -6,17 +6,9 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
-)
-
-const (
-	searchInterval = 75 * time.Millisecond
-	// detourTime is how long we wait for an owner that others can reach and we
-	// cannot, before we send clients to those others. A link may be about to open.
-	detourTime = 2 * searchInterval
-	// Only one in idleSearches is made while the owner is live.
-	idleSearches = 4
 )
 
 // search is the one search for a shard's owner, however many calls wait for it.
@@ -35,7 +27,7 @@ func (r *Router) pollSearch(needed bool) {
 	// Poll is only called while the router is busy, so a search may have been left standing.
 	if !r.env.Peers.Down(r.hint.Node) {
 		s.downSince = 0
-	} else if s.downSince == 0 || r.now()-s.asked > 2*searchInterval {
+	} else if s.downSince == 0 || r.now()-s.asked > 2*timeout.Search {
 		s.downSince = r.now()
 	}
 	// Searches keep to a grid, so that those of all shards share their packets.
@@ -43,7 +35,7 @@ func (r *Router) pollSearch(needed bool) {
 	if s.asked == 0 && len(r.parked.calls) == 0 {
 		s.asked = r.now()
 	}
-	if s.asked != 0 && r.now()/searchInterval == s.asked/searchInterval {
+	if s.asked != 0 && r.now()/timeout.Search == s.asked/timeout.Search {
 		return
 	}
 	s.asked = r.now()
@@ -53,7 +45,7 @@ func (r *Router) pollSearch(needed bool) {
 	// A full link or a long queue makes every call late. While the owner is live, that is no reason to add much to them.
 	owner, known := r.owner()
 	urgent := !known || !r.env.Peers.Live(owner)
-	if !urgent && (int(r.now()/searchInterval)+int(r.shard))%idleSearches != 0 {
+	if !urgent && (int(r.now()/timeout.Search)+int(r.shard))%timeout.Multiple != 0 {
 		return
 	}
 	r.env.Stats.Searches++
@@ -76,7 +68,7 @@ func (r *Router) whomToAsk() []cluster.NodeID {
 	add(r.hint.Node)
 	if all := r.env.Map.Nodes; len(all) > 0 {
 		// All shards ask the same one, and so share a packet.
-		add(all[(int(r.now()/searchInterval)+int(r.env.Self))%len(all)].ID)
+		add(all[(int(r.now()/timeout.Search)+int(r.env.Self))%len(all)].ID)
 	}
 	return nodes
 }
@@ -116,7 +108,7 @@ func (r *Router) Told(from cluster.NodeID, hint Hint) {
 	case from == hint.Node:
 		// It is the owner after all, or again.
 		r.denied = false
-	case r.search.downSince != 0 && r.now()-r.search.downSince >= detourTime && r.env.Peers.Recent(from):
+	case r.search.downSince != 0 && r.now()-r.search.downSince >= timeout.Overdue && r.env.Peers.Recent(from):
 		r.unpark(func(c *call.Call) bool {
 			r.refuse(c, api.Cause_NO_OWNER, "this node cannot reach the shard's owner: try another")
 			return true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -15,8 +16,6 @@ import (
 // for or helped to commit, some other replica has logged too. So it asks them
 // all how far they have got, and then behaves as if it might have got as far:
 // it leaves their terms behind, and helps no older log to win.
-
-const askInterval = 100 * time.Millisecond
 
 // doubt is what a replica may do while its disk may be an old copy.
 type doubt struct {
@@ -65,7 +64,7 @@ func (d *doubt) poll() {
 		return
 	}
 	if d.now() >= d.askAt {
-		d.askAt = d.now() + askInterval
+		d.askAt = d.now() + timeout.Heartbeat
 		for _, node := range unheard {
 			d.tell(node, wire.Message{Kind: wire.HowFar, ID: d.env.Nonce})
 		}

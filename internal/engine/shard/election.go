@@ -16,14 +16,6 @@ import (
 // They campaign when the leader's lease lapses, in an agreed order.
 // Beneath that, a follower that hears nothing from its own leader for long
 // enough campaigns whatever the leases say.
-const (
-	// After this many silent ticks even a quiet shard's heartbeat is late, and a follower asks for one.
-	askTicks = 5
-	// After this many it gives up on its leader.
-	forgetTicks = 7
-	// After this many it campaigns whatever the leases say.
-	campaignTicks = 9
-)
 
 // election decides when a replica that does not lead campaigns, and how it answers others that do (vote.go).
 type election struct {
@@ -31,7 +23,8 @@ type election struct {
 	raft  *consensus.Raft
 	doubt *doubt
 
-	silentTicks int
+	// silence is how long the leader has not been heard for. It counts in ticks, so a pause adds little.
+	silence time.Duration
 	// settled means that a live leader is known, and only a change of standing can alter that.
 	settled bool
 	timer   campaignTimer
@@ -43,10 +36,10 @@ type election struct {
 }
 
 func (e *election) leaderIsLive() bool {
-	return e.raft.Leader() != 0 && e.env.Peers.Live(e.raft.Leader().Node()) && e.silentTicks < forgetTicks
+	return e.raft.Leader() != 0 && e.env.Peers.Live(e.raft.Leader().Node()) && e.silence < timeout.Leader
 }
 
-func (e *election) heardLeader() { e.silentTicks = 0 }
+func (e *election) heardLeader() { e.silence = 0 }
 
 func (e *election) roleChanged(was raft.StateType) {
 	role := e.raft.Role()
@@ -55,7 +48,7 @@ func (e *election) roleChanged(was raft.StateType) {
 		*e = election{roster: e.roster, raft: e.raft, doubt: e.doubt}
 	}
 	if was == raft.StateLeader {
-		e.silentTicks = 0
+		e.silence = 0
 	}
 	if role == raft.StateCandidate && was != role {
 		e.giveElectionTime()
@@ -64,11 +57,11 @@ func (e *election) roleChanged(was raft.StateType) {
 }
 
 func (e *election) tick() {
-	e.silentTicks++
-	if ticks := e.silentTicks; ticks >= forgetTicks && ticks%consensus.HeartbeatTicks == 0 {
+	e.silence += timeout.Tick
+	if e.silence >= timeout.Leader && e.silence%timeout.Contact == 0 {
 		e.askIfMember()
 	}
-	if e.silentTicks >= askTicks && e.leaderIsLive() {
+	if e.silence >= timeout.Leader-2*timeout.Tick && e.leaderIsLive() {
 		e.askLeader()
 	}
 	e.poll()
@@ -121,7 +114,7 @@ func (e *election) mayCampaign() bool {
 	if !e.votes() || e.doubt.silences() || e.doubt.suspects(e.raft.Last()) {
 		return false
 	}
-	if e.silentTicks >= campaignTicks {
+	if e.silence >= timeout.Leader {
 		return true
 	}
 	self, peers := e.state.Replica.Node(), e.env.Peers

@@ -63,6 +63,6 @@ func (h host) HasRoom(id membership.ReplicaID) bool {
 // not live, or that has lost nothing and has not had its packets for as long as it takes.
 func (h host) Excuses(id membership.ReplicaID, since time.Duration) bool {
 	peers, node := h.roster.env.Peers, id.Node()
-	hadTime := peers.Acked(node, since+timeout.Scaled(TickInterval/2, peers.Delay(node)))
+	hadTime := peers.Acked(node, since+timeout.Scaled(timeout.Tick/2, peers.Delay(node)))
 	return !h.Live(id) || !peers.LostSince(node, since) && !hadTime
 }

@@ -103,7 +103,7 @@ func (l *leader) tick() {
 	// Heartbeats are most of an idle node's work, so a quiet shard's clock runs at half speed.
 	// So does that of one whose majority is slow to answer them.
 	due := l.quietTicks < consensus.QuorumTicks || l.quietTicks%2 == 0
-	if l.majorityDelay() > TickInterval {
+	if l.majorityDelay() > timeout.Tick {
 		due = l.ticks%2 == 0
 	}
 	if due {
@@ -122,7 +122,7 @@ func (l *leader) tick() {
 // members may have moved on long ago, and only a follower asks whether it still is one.
 func (l *leader) tickWithoutLease() {
 	l.lapsedTicks++
-	if l.lapsedTicks >= int(timeout.Longest/TickInterval) {
+	if l.lapsedTicks >= int(timeout.Longest/timeout.Tick) {
 		l.raft.StepDown()
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -112,7 +113,7 @@ func (o *ownership) logTime() { o.owner.LogTime() }
 
 func (o *ownership) tick() {
 	const smoothing = 0.25
-	o.load += smoothing * (float64(o.requests)/TickInterval.Seconds() - o.load)
+	o.load += smoothing * (float64(o.requests)/timeout.Tick.Seconds() - o.load)
 	o.requests = 0
 	if o.owns() {
 		o.owner.Tick()

@@ -14,9 +14,6 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
-// TickInterval is how often Tick must be called. Leases do the quick work, so ticks can be rare.
-const TickInterval = 500 * time.Millisecond
-
 // Replica is one member of a shard. It passes each input to the part that it is for.
 type Replica struct {
 	roster roster
@@ -137,7 +134,7 @@ func (r *Replica) HasTimers() bool {
 	return r.doubt.active || !r.election.settled
 }
 
-// Tick drives the slow timers.
+// Tick drives the slow timers. It must be called once in each timeout.Tick.
 func (r *Replica) Tick() {
 	if r.Superseded() {
 		r.askIfReplaced()

@@ -27,15 +27,15 @@ func (o *ownership) roomForReads() bool { return o.allHaveRoom() || o.roomToward
 // hasRoomFor reports whether a follower may be sent entries: there is room to spare,
 // or it is one of those that roomForEntry goes by.
 func (o *ownership) hasRoomFor(id membership.ReplicaID) bool {
-	return o.env.Peers.Live(id.Node()) && (o.env.HasSpareRoom(id.Node()) || o.countsOn(id))
-}
-
-func (o *ownership) countsOn(id membership.ReplicaID) bool {
-	peers, inStep := o.env.Peers, o.inStep()
-	better := func(m membership.Member) bool {
-		return m.ID == o.state.Replica || inStep(m) && peers.Room(m.ID.Node()) > peers.Room(id.Node())
+	peers, node := o.env.Peers, id.Node()
+	if !peers.Live(node) {
+		return false
 	}
-	return !o.state.Group.HasMajority(better)
+	if o.env.HasSpareRoom(node) {
+		return true
+	}
+	needed := o.fullestNeeded(o.inStep())
+	return needed == 0 || peers.Room(node) >= peers.Room(needed)
 }
 
 // feedFollowers is for when the majority may have to count on one that was left behind.
@@ -69,13 +69,18 @@ func (r roster) allHaveRoom() bool {
 	return true
 }
 
-// roomToward asks for room on the fullest link that a majority needs, if it is made of usable followers.
 func (r roster) roomToward(usable func(membership.Member) bool) bool {
-	self, group, peers := r.state.Replica, &r.state.Group, r.env.Peers
-	if group.HasMajority(func(m membership.Member) bool { return m.ID == self }) {
+	if r.state.Group.HasMajority(func(m membership.Member) bool { return m.ID == r.state.Replica }) {
 		return true
 	}
-	var needed cluster.NodeID
+	needed := r.fullestNeeded(usable)
+	return needed != 0 && r.env.MayReplicate(r.state.Shard, needed)
+}
+
+// fullestNeeded makes a majority of the usable followers with the most room, and
+// returns the node that has the least of those, or 0 if there is no majority.
+func (r roster) fullestNeeded(usable func(membership.Member) bool) (needed cluster.NodeID) {
+	self, group, peers := r.state.Replica, &r.state.Group, r.env.Peers
 	for _, m := range group.Members {
 		if m.ID == self || !usable(m) {
 			continue
@@ -88,5 +93,5 @@ func (r roster) roomToward(usable func(membership.Member) bool) bool {
 			needed = m.ID.Node()
 		}
 	}
-	return needed != 0 && r.env.MayReplicate(r.state.Shard, needed)
+	return needed
 }

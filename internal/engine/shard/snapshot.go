@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 )
 
@@ -12,10 +13,6 @@ import (
 // as a stream. Applied state is committed, so the receiver may take it from
 // anyone. It restarts its replica from it, as it would after a crash, and Raft
 // on the sender hears of this as an ordinary acknowledgement.
-
-// learnerTicks is how long a new leader gives a learner to answer, before it
-// takes the learner not to exist yet.
-const learnerTicks = 4
 
 // SnapshotWish asks the node to stream a shard to a member when it has room to.
 type SnapshotWish struct {
@@ -25,7 +22,8 @@ type SnapshotWish struct {
 
 func (r *repair) wishForSnapshots(ticksLed int) {
 	r.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
-		absent := progress.IsLearner && progress.Match == 0 && ticksLed >= learnerTicks
+		// A learner that a new leader has not heard from by now does not exist yet.
+		absent := progress.IsLearner && progress.Match == 0 && ticksLed >= int(timeout.Probation/timeout.Tick)
 		if absent || !r.raft.Log().Has(progress.Next, r.env.LogStart) {
 			m, _ := r.state.Group.Member(id)
 			r.wishForSnapshot(m)

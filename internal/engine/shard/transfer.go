@@ -66,7 +66,7 @@ func (t *transfer) yieldToPreferred(ticksLed int) {
 		return
 	}
 	// Two nodes that see the catalog at different moments may prefer each other.
-	justInherited := t.raft.Term() == t.inherited && ticksLed < int(timeout.Probation/TickInterval)
+	justInherited := t.raft.Term() == t.inherited && ticksLed < int(timeout.Probation/timeout.Tick)
 	if justInherited || t.now() < t.yieldAt {
 		return
 	}
@@ -80,7 +80,7 @@ func (t *transfer) yieldToPreferred(ticksLed int) {
 
 // isTimeToYield spreads out the return of a node's shards. All at once they would stall it, as its caches are cold.
 func (t *transfer) isTimeToYield(ticksLed int) bool {
-	const ticks = uint32(timeout.Probation / TickInterval)
+	const ticks = uint32(timeout.Probation / timeout.Tick)
 	return (uint32(ticksLed)+t.mixedShard())%ticks == 0 || t.isSlow(t.state.Replica.Node())
 }
 

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // cuttable is a listener whose sockets can be made to drop all that reaches
@@ -89,7 +91,7 @@ func TestSilentCutHealsWithoutABacklog(t *testing.T) {
 		require.Less(t, sender.Stats().BytesSent, uint64(maxQueued))
 		require.Zero(t, sender.Stats().DroppedFull)
 	})
-	require.GreaterOrEqual(t, sent, -maxWait-watchInterval)
+	require.GreaterOrEqual(t, sent, -timeout.Silence-timeout.Heartbeat)
 }
 
 func TestSilentMachineIsReported(t *testing.T) {

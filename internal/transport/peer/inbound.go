@@ -46,7 +46,6 @@ func (l *Links) receive(from cluster.NodeID, raw net.Conn) {
 	}
 	in := l.supersede(from, raw, ticket)
 	in.delivering.Lock()
-	l.config.Handler.Relinked(from)
 	err := l.deliver(from, conn)
 	in.delivering.Unlock()
 

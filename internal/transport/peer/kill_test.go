@@ -26,7 +26,6 @@ type victim struct{ *Links }
 
 func (v *victim) Received(_ cluster.NodeID, packet []byte) { v.Send(1, packet) }
 func (v *victim) Silent(cluster.NodeID)                    {}
-func (v *victim) Relinked(cluster.NodeID)                  {}
 func (v *victim) Gone(cluster.NodeID)                      {}
 func (v *victim) Stream(cluster.NodeID, net.Conn)          {}
 

@@ -36,9 +36,6 @@ type Handler interface {
 	// second, and then did not answer a dial. A process that is only paused or
 	// overloaded never causes it, as its kernel answers for it. It too is a hint.
 	Silent(node cluster.NodeID)
-	// Relinked says that a link with a node, in either direction, has a new
-	// connection. What was sent that way before it may have been lost.
-	Relinked(node cluster.NodeID)
 	// Stream runs on its own goroutine. conn is closed when it returns.
 	Stream(from cluster.NodeID, conn net.Conn)
 }

@@ -48,7 +48,6 @@ type node struct {
 	server   *httptest.Server
 	packets  chan []byte
 	gone     chan cluster.NodeID
-	relinks  atomic.Int64
 	silences atomic.Int64
 	stopping chan struct{}
 	stop     func()
@@ -64,8 +63,6 @@ func (n *node) Received(_ cluster.NodeID, packet []byte) {
 func (n *node) Gone(id cluster.NodeID) { n.gone <- id }
 
 func (n *node) Silent(cluster.NodeID) { n.silences.Add(1) }
-
-func (n *node) Relinked(cluster.NodeID) { n.relinks.Add(1) }
 
 func (n *node) Stream(from cluster.NodeID, conn net.Conn) {
 	conn.Write([]byte{byte(from)})
@@ -159,15 +156,6 @@ func TestStoppedNodeIsGone(t *testing.T) {
 	middle.stop()
 	require.EqualValues(t, 2, await(t, sender.gone))
 	require.EqualValues(t, 2, await(t, receiver.gone))
-}
-
-func TestBothEndsHearOfANewConnection(t *testing.T) {
-	var w network
-	a, b := w.start(t, 1), w.start(t, 2)
-	link(t, a, b)
-	sender, receiver := a.relinks.Load(), b.relinks.Load()
-	b.breakLink(1)
-	eventually(t, func() bool { return a.relinks.Load() > sender && b.relinks.Load() > receiver })
 }
 
 func TestStreamCarriesBytesBothWays(t *testing.T) {

@@ -93,7 +93,6 @@ func (o *outbound) run() {
 		} else {
 			o.reached = true
 			l.counters.connects.Add(1)
-			l.config.Handler.Relinked(o.node)
 			o.setSuspect(o.serve(conn) != errGoodbye)
 			if time.Since(began) > timeout.MaxRedial {
 				failures = 0
@@ -156,5 +155,5 @@ func (o *outbound) confirm(s silence) {
 func (o *outbound) dropStale() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.links.counters.droppedUnreachable.Add(uint64(o.mu.queue.dropBefore(time.Now().Add(-maxWait))))
+	o.links.counters.droppedUnreachable.Add(uint64(o.mu.queue.dropBefore(time.Now().Add(-timeout.Silence))))
 }

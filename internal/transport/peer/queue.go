@@ -12,10 +12,6 @@ const (
 
 	// packetOverhead is charged for each packet, to bound their number too.
 	packetOverhead = 64
-
-	// maxWait is how long a packet may wait for a connection. By then its
-	// sender has retried or moved on.
-	maxWait = 500 * time.Millisecond
 )
 
 type queued struct {

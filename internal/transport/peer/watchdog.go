@@ -8,8 +8,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-const watchInterval = timeout.Heartbeat
-
 // silence is why the watchdog gave a connection up.
 type silence struct{ roundTrip time.Duration }
 
@@ -44,7 +42,7 @@ func watch(conn *idleConn, giveUp func(error)) *watchdog {
 	w := &watchdog{conn: conn, socket: socket(conn.Conn), giveUp: giveUp, armed: true, armedAt: time.Now()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.timer = time.AfterFunc(watchInterval, w.check)
+	w.timer = time.AfterFunc(timeout.Heartbeat, w.check)
 	return w
 }
 
@@ -60,7 +58,7 @@ func (w *watchdog) setWriting(writing bool) {
 	w.writing = writing
 	if !w.armed {
 		w.armed, w.armedAt, w.owedSince = true, time.Now(), time.Now()
-		w.timer.Reset(watchInterval)
+		w.timer.Reset(timeout.Heartbeat)
 	}
 }
 
@@ -84,7 +82,7 @@ func (w *watchdog) check() {
 		w.giveUp(silence{state.roundTrip})
 		return
 	}
-	w.timer.Reset(watchInterval)
+	w.timer.Reset(timeout.Heartbeat)
 }
 
 func (w *watchdog) stop() {

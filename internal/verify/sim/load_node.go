@@ -76,12 +76,6 @@ func (r *loadRun) charge(p *process, config *core.Config) {
 func (n *chargedNode) listen() {
 	n.started, n.paidFor = true, n.core.Stats()
 	n.written = n.paidFor.LogBytes
-	for _, other := range n.world.machines {
-		if other != n.machine && !n.world.network.isCut(n.machine, other) {
-			other.relinked(n.machine)
-			n.machine.relinked(other)
-		}
-	}
 	n.earliest = n.world.now
 	n.wake()
 }
@@ -122,7 +116,7 @@ func (n *chargedNode) round() {
 }
 
 func hasInput(in *core.Input) bool {
-	return len(in.Calls)+len(in.Packets)+len(in.Gone)+len(in.Silent)+len(in.Relinked)+len(in.Done) > 0 || in.Synced != 0 || in.Map != nil
+	return len(in.Calls)+len(in.Packets)+len(in.Gone)+len(in.Silent)+len(in.Done) > 0 || in.Synced != 0 || in.Map != nil
 }
 
 // bill returns the work that the last round did.

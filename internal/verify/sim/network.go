@@ -33,13 +33,7 @@ func (w *world) cut(from, to *machine, d time.Duration) {
 	w.logf("%v to %v is cut for %v", from, to, d)
 	l := &w.network[from.id][to.id]
 	l.cuts++
-	w.after(d, func() {
-		l.cuts = max(l.cuts-1, 0)
-		if l.cuts == 0 {
-			from.relinked(to)
-			to.relinked(from)
-		}
-	})
+	w.after(d, func() { l.cuts = max(l.cuts-1, 0) })
 }
 
 // slow lets one direction carry only so many bytes a second for a while. The rest queue without bound.
@@ -47,13 +41,6 @@ func (w *world) slow(from, to *machine, rate int, d time.Duration) {
 	w.logf("%v to %v carries %d bytes a second for %v", from, to, rate, d)
 	l := &w.network[from.id][to.id]
 	l.rate, l.slowUntil, l.busyUntil = rate, w.now+d, min(l.busyUntil, l.slowUntil)
-}
-
-func (m *machine) relinked(other *machine) {
-	if p := m.process; p != nil {
-		p.input.Relinked = append(p.input.Relinked, other.id)
-		p.wake()
-	}
 }
 
 // isolate cuts a machine off from all the others, both ways.

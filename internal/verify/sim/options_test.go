@@ -41,7 +41,7 @@ var options = []option{
 	{"leases", "two-seconds", "base/timeout/timeout.go", []string{shippedLease, "Contact = 2 * time.Second"}},
 	{"leases", "early-pre-vote-dropped", "engine/shard/vote.go", []string{"e.early, e.earlyAt = request, e.now()", ""}},
 	{"leases", "quiet-shards-at-full-speed", "engine/shard/leader.go", []string{"l.quietTicks%2 == 0", "true"}},
-	{"leases", "fallback-after-ten-ticks", "engine/shard/election.go", []string{"forgetTicks = 7", "forgetTicks = 10", "campaignTicks = 9", "campaignTicks = 10"}},
+	{"leases", "fallback-after-ten-ticks", "base/timeout/timeout.go", []string{"Leader = 7", "Leader = 10"}},
 
 	{topic: "storms", name: "shipped"},
 	{"storms", "no-merging", "engine/route/park.go", []string{"write != nil && r.merge(", "false && r.merge("}},

@@ -364,7 +364,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "slow-link-is-overfilled", breaks: Liveness, script: "TestFollowerOnASlowLinkHoldsNothingUp",
 		file: "engine/shard/room.go",
-		old:  "|| o.countsOn(id))", new: "|| true)",
+		old:  "return needed == 0 ||", new: "return true ||",
 	},
 
 	// These put back bugs of time and routing that an outside review found.
@@ -438,7 +438,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "rest-stretches-beats", breaks: OneReply, script: "TestSlowRoundsDoNotStretchTicks",
 		file: "engine/core/beat.go",
-		old:  "int(min(max(grid-b.last, beat), restingBeat) / beat)", new: "1",
+		old:  "int(min(max(grid-b.last, beat), timeout.Heartbeat) / beat)", new: "1",
 	},
 	{
 		name: "stalled-disk-props-up-an-owner", breaks: Liveness, script: "TestFollowerLetsGoOfALeaderWithoutLease",
@@ -493,7 +493,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "lost-heartbeat-deposes", breaks: Liveness, script: "TestQuietShardOutlastsALostHeartbeat",
 		file: "engine/shard/election.go",
-		old:  "silentTicks >= askTicks", new: "silentTicks < 0",
+		old:  "e.silence >= timeout.Leader-2*timeout.Tick", new: "false",
 	},
 	{
 		name: "promotion-not-learnt-from-a-candidate", breaks: Liveness, script: "TestOnlyTheOthersKnowOfAPromotion",

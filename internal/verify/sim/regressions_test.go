@@ -163,7 +163,7 @@ func TestSlowRoundsDoNotStretchTicks(t *testing.T) {
 			wr := s.stamped(owner)
 			began := s.now
 			s.Equal(api.Cause_TIMED_OUT, s.ask(owner, wr.copy(), wr).Cause)
-			if waited := s.now - began; waited > timeout.Call+shard.TickInterval+100*time.Millisecond {
+			if waited := s.now - began; waited > timeout.Call+timeout.Tick+100*time.Millisecond {
 				s.violate(OneReply, "a time-out comes more than a tick late, after %v", waited)
 			}
 			s.runFor(s.dice.between(2*time.Second, 3*time.Second))

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // These are the waits of journal/waits.md. Their times are simulated, so they are the protocol's own.
@@ -63,6 +63,6 @@ func TestMoveWaitsForNoTick(t *testing.T) {
 			m.refreshLayout()
 		}
 		s.until("the shard has moved", func() bool { return s.owner(0) == spare && spare.process.core.Replica(0).Describe().Settled })
-		s.Less(s.now-began, shard.TickInterval)
+		s.Less(s.now-began, timeout.Tick)
 	})
 }
