@@ -41,11 +41,9 @@ func (r *Raft) FallBack() {
 	}
 }
 
+// resumeAsFollower shows the library a heartbeat from the leader. One from replica 0 leaves it with none.
 func (r *Raft) resumeAsFollower() {
 	r.startLibrary(r.log.Hard)
-	if r.leader == 0 {
-		return
-	}
 	r.stepFrom(r.leader, pb.MsgHeartbeat, 0)
 	r.library.Ready() // It holds only an answer to that heartbeat, and the role that we know.
 }

@@ -100,11 +100,3 @@ func (r *Raft) applyFast() bool {
 	r.apply(r.log.Unapplied()[:ready-applied])
 	return true
 }
-
-// Committed returns the entries that Advance may be about to apply.
-func (r *Raft) Committed() []raftlog.Entry {
-	if !r.OnFastPath() {
-		return nil
-	}
-	return r.log.Unapplied()[:r.fast.commit-r.log.Applied()]
-}

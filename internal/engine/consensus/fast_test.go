@@ -231,6 +231,16 @@ func TestSlowFollowerIsExcusedForAWhile(t *testing.T) {
 	require.NotZero(t, leader.env.Fallbacks)
 }
 
+func TestFollowerThatAnswersNoHeartbeatIsNotExcusedForEver(t *testing.T) {
+	r, leader, first, second := calmRig(t)
+	first.slow = true
+	for range excuseTime/tick + 2*HeartbeatTicks {
+		leader.tick()
+		r.settle(leader, second)
+	}
+	require.NotZero(t, leader.env.Fallbacks)
+}
+
 func TestFollowerThatIsAwayIsLeftOut(t *testing.T) {
 	r, leader, first, second := calmRig(t)
 	first.away = true

@@ -125,6 +125,14 @@ func (r *Raft) Advance() bool {
 	return true
 }
 
+// Committed returns the entries that Advance may be about to apply, for prefetching.
+func (r *Raft) Committed() []raftlog.Entry {
+	if !r.OnFastPath() {
+		return nil
+	}
+	return r.log.Unapplied()[:r.fast.commit-r.log.Applied()]
+}
+
 // HasUnsent reports whether a proposal may be waiting for Advance to send it.
 func (r *Raft) HasUnsent() bool { return !r.OnFastPath() && r.library.HasReady() }
 
