@@ -24,6 +24,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [A hot shard](hot-shard.md) | Why the others waited |
 | [Large records, and uncached keys](patches.md) | Logging only what changed |
+| [Writing an event once](events-once.md) | Measured, and not built |
 | [Retention](retention.md) | The log erases, and the store purges |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
 

@@ -2,6 +2,7 @@
 
 A log entry can hold a write's result, which followers store blindly, or the request, which each replica works out again. We built both, and kept results ("effects").
 Requests make the log 15% smaller, but cause three times the reads of the store, and cost 110 µs of CPU a write against 100, or up to 60% more when records are not cached.
+For a large record, the effect has since become [a patch](patches.md).
 
 ## The problem
 

@@ -13,6 +13,8 @@ An owner refused calls once it had 32 MiB pending. But calls that wait for their
 
 ## The fix
 
+Such a write now also logs only [what it changes](patches.md), but large events reach the bound as easily.
+
 A record's length now has 64 bits, so no size is an error, and a checkpoint writes one record for each lane. We did not split one replica's entries over several records:
 a sync may fall between two, and recovery would take the first part for a log that was cut.
 

@@ -1,8 +1,8 @@
 # Large records, and keys that are not in memory
 
-Two shapes of load were ten times slower than the rest. Each write logged its record's whole head, so `add 1` to a record of 25 KB cost about 280 µs of CPU where a small one cost 20 to 35.
+Two shapes of load were ten times slower than the rest. Each write logged its record's whole head, so `add 1` to a record of 25 KB cost 200 to 370 µs of CPU where a small one cost 20 to 35.
 And one client's writes to uncached keys of one shard read their heads one at a time. A write to a large record now logs a *patch* of the fields that it changed, and the store adds
-patches up only when it must. The large record costs 1.3 times the small one. A write that waits for its predecessor now has its head read meanwhile, which took that load from 1,900 to 41,000 writes a second.
+patches up only when it must. The large record costs 1.0 to 1.5 times the small one. A write that waits for its predecessor now has its head read meanwhile, which took that load from 1,900 to 41,000 writes a second.
 
 ## Logging what changed
 

@@ -10,7 +10,8 @@
 // their tables on the bottom level and leaves them there.
 //
 //   - Heads are sorted by key, and say where the first events of their histories
-//     are (head.go). A filter in memory tells which segments lack a key (filter.go).
+//     are (head.go). A large one may be a patch to those in older segments.
+//     A filter in memory tells which segments lack a key (filter.go).
 //   - Completion records are sorted by client (records.go).
 //   - Event texts stay under the keys that they were first given (history.go).
 //
