@@ -22,6 +22,16 @@ func TestPredictions(t *testing.T) {
 		t.Skip("this only takes measurements: give -predict")
 	}
 	debug.SetGCPercent(150)
+	t.Run("outage", func(t *testing.T) {
+		t.Parallel()
+		const rate, length = 14_000, 15 * time.Second
+		s := Scenario{seed: 1, hardware: smallNode, nodes: 3, skew: asMeasured, trigger: outageBy((*loadRun).kill, length)}
+		s.load = rate / probeKey{hardware: smallNode, nodes: 3, skew: asMeasured}.measure().writes
+		figures, result := s.Play(nil)
+		require.Nil(t, result.Failure)
+		t.Logf("3 small nodes at %d writes a second, killed for %v: the longest wait is %.1f s, and none lasts more than %.1f s from their start",
+			rate, length, figures.LongestWait.Seconds(), figures.AfterFault.Seconds())
+	})
 	for _, h := range []hardware{thinNode, fleetNode, smallNode, benchmarkNode} {
 		t.Run("rate/"+h.name, func(t *testing.T) {
 			t.Parallel()

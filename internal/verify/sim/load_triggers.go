@@ -120,9 +120,11 @@ func crashBesideSlowCPU(speed float64) trigger {
 	}}
 }
 
-func outage(length time.Duration) trigger {
+func outage(length time.Duration) trigger { return outageBy((*loadRun).unplug, length) }
+
+func outageBy(how func(*loadRun, []*machine, time.Duration) time.Duration, length time.Duration) trigger {
 	return trigger{name: "outage", promise: afterReturn, outage: true, play: func(r *loadRun) {
-		startUp := r.unplug(r.machines, length)
+		startUp := how(r, r.machines, length)
 		r.expect(0, 0)
 		r.runFor(length)
 		r.mended(startUp)
