@@ -57,7 +57,7 @@ func p99At(t *testing.T, h hardware, rate float64) (p99 time.Duration) {
 		r.arrive()
 		r.runFor(warmUp)
 		from := r.now
-		r.runFor(3 * time.Second)
+		r.runFor(10 * time.Second)
 		p99 = r.p99(from, r.now-time.Second/4)
 	})
 	require.Nil(t, result.Failure)
