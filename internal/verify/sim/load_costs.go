@@ -44,16 +44,16 @@ func (c *costs) toTransfer(count int) time.Duration {
 
 // coreCosts are for one core, on loopback. bench/costs measures them.
 var coreCosts = costs{
-	costRound:     190 * time.Microsecond,
-	costPacket:    22 * time.Microsecond,
-	costRequest:   18 * time.Microsecond,
-	costDecide:    7 * time.Microsecond,
-	costForward:   8 * time.Microsecond,
-	costEntry:     2500 * time.Nanosecond,
-	costKiB:       15 * time.Microsecond,
+	costRound:     170 * time.Microsecond,
+	costPacket:    25 * time.Microsecond,
+	costRequest:   21 * time.Microsecond,
+	costDecide:    9 * time.Microsecond,
+	costForward:   9 * time.Microsecond,
+	costEntry:     2100 * time.Nanosecond,
+	costKiB:       16 * time.Microsecond,
 	costStoreRead: 12 * time.Microsecond,
 	costFallBack:  50 * time.Microsecond,
-	costHandshake: 1000 * time.Microsecond,
+	costHandshake: 1200 * time.Microsecond,
 	costStartUp:   500 * time.Millisecond,
 	costSync:      time.Millisecond,
 	costLatency:   50 * time.Microsecond,
@@ -80,7 +80,7 @@ var (
 	// benchmarkNode is one of the three nodes on 12 cores.
 	benchmarkNode = hardware{
 		name: "benchmark", cores: 4, peers: 1, weight: 1, pace: 2 * time.Millisecond, linger: 6 * time.Millisecond,
-		memory: 4 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
+		memory: 2 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
 	}
 	// fleetNode is one of 120 machines of two cores. Most of its time goes to packets, as few
 	// requests share one. Their cost is set so that it is saturated at 2,900 writes a second, as those were.

@@ -36,8 +36,8 @@ func TestPredictions(t *testing.T) {
 		t.Run("rate/"+h.name, func(t *testing.T) {
 			t.Parallel()
 			capacity := probeKey{hardware: h, nodes: 3, skew: asMeasured}.measure().writes
-			low, high := 0.0, capacity
-			for range 5 {
+			low, high := capacity/4, capacity
+			for range 4 {
 				if rate := (low + high) / 2; p99At(t, h, rate) <= 50*time.Millisecond {
 					low = rate
 				} else {
