@@ -1,1 +1,60 @@
 # Admission
+
+An overloaded node must go on at full speed, keep its heartbeats on time, and serve the oldest write first. Ours had a gate at each client port, which forwarded calls went round,
+and a rule for each symptom: laps, `swamped`, strain, rests. We replaced them with one queue at the owner, as a pure state machine that the simulator runs.
+It was built twice. The first version read everything and let it wait in the queue, and then refused as many calls as it served. The second keeps half a second's work there, and leaves the rest unread.
+NUMBERS
+
+## What was wrong
+
+- **The gate stood at the wrong node.** It counted what a node read, and the work is done at the owner. A forwarded call met no limit there.
+- **Its floor of 4,096 calls** was up to 2 s of work on a small machine, against a lease of 1 s. A round took 2,048 calls whatever they cost. So slow looked like dead.
+- **A call that was refused went to the back.**
+- **It counted requests' bytes**, and a [page of history](port-bugs.md#answers-larger-than-their-charge) is small when it is asked for.
+- **Six things meant "overloaded"**, each with timers of its own. The simulator ran none of them.
+
+## The design
+
+A call goes from its shard's router to [`admission`](../internal/engine/admission/doc.go), and from there to the owner. Three limits decide how many go in a round.
+
+| Limit | How it is set | What it guards |
+|---|---|---|
+| Work in this round | what took 10 ms in the last rounds | heartbeats, on a slow processor |
+| Work in progress | what was finished in the last 2 s | deadlines, when a disk, a link or a follower is slow |
+| Bytes in progress | a twentieth of the memory budget, each call at the most that it could log and return | memory |
+
+The second is Little's law, and needs no threshold on delay. While calls take under 2 s, each that ends makes room for two, so it is never in the way.
+We first thought of following the delay, as Breakwater and CoDel do. But a sync of half a second is a delay that no smaller limit cures, and such a rule would shrink to its floor.
+We also thought of a rule for each shard alone, such as "no more while its oldest entry is late". With 667 shards on a node, each lets in a little before it is late, and together that is too much. Neither was built.
+
+**Order.** The oldest `seq` goes first, so a write that is sent again has kept its place. A shard takes up to 16 calls at once, which then share a log entry. A read has no `seq`,
+and would wait behind retries for ever, so it is never put more than 2 s behind the oldest call.
+
+**No cost while there is room.** Lanes run side by side, and one queue would make them meet. So each lane gets an allowance for the round, and admits from it directly. Only what is left over is queued.
+
+**One shard can't hold up the rest.** A hot one gets half a round and half the queue. Shards that have finished nothing for 2 s share a small fixed amount, which counts against nobody else.
+A write that waits for its predecessor does not count either, or such writes could keep their predecessors out.
+
+**One meaning.** A node is *overloaded* when calls have been queueing for 100 ms, in admission or in its sockets. Then snapshots go one at a time, unless a majority waits for them,
+background work gets a tenth of the processors in place of half, and copies from crude clients are read more sparingly.
+
+## What went wrong
+
+**Waiting is not free once a call has been read.** The first version (`a85419a`) read until memory was full. With 6,000 clients on three cores, that was 70,000 calls a node, or nearly 3 s of work.
+A call is refused once it has waited 3 s. In one span of 3 s a node refused 45,000 calls and applied 42,000, where the old gate applied 78,000. In the simulator, reading ahead
+also took half of the processors at the start of a surge, and goodput fell to 40%. Now the port stops at half a second's work, if at least four shards have a share in it.
+
+**The queue can form before admission.** When reading is the bottleneck, admission sees no queue at all. The simulator showed a port that read for half a second without sending one reply,
+and clients that took the silence for death. The real poller's pass had no bound either. It now reads for 5 ms at most, and tells the engine when it has left requests unread.
+
+**A stalled shard got nothing at first.** With syncs of 3 s every shard looks stalled, and each sync then carried nothing new. The same script showed that a retry of a pending write
+searched the disk for a record that had just been applied. It is now answered from that entry.
+
+**A long queue looked like a lost owner.** A forwarded call that was 200 ms late started a search every 75 ms, and ended with `NO_OWNER`, which sends the client to another node.
+While the owner is live there are a quarter as many searches, and the answer is `TIMED_OUT`.
+
+## Not done
+
+- **Forwarded calls need no credit.** They wait at the owner like any other, and are refused if its memory is full. A node's own port always keeps some room, so they can't shut its clients out.
+- **Replication is not cut short in a round.** The link's window bounds it at the sender.
+- **In the sockets, order is by turns**, of 64 requests a stream, and not by `seq`.
