@@ -41,7 +41,7 @@ func (n *Node) timeAt(offset uint64) uint64 {
 }
 
 // Gather returns how long clients' messages should wait to share packets.
-func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Gather }
+func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Delay }
 
 var errMending = errors.New("this node's catalog member is rejoining")
 

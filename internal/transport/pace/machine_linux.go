@@ -15,7 +15,6 @@ func readMachine() (times machineTimes) {
 	stat, _ := proc.Stat()
 	for id, cpu := range stat.CPU {
 		if allowed.IsSet(int(id)) {
-			times.user += cpu.User + cpu.Nice
 			times.busy += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
 			times.idle += cpu.Idle + cpu.Iowait
 		}

@@ -12,8 +12,6 @@ type use struct {
 	cores float64
 	// share is how much of what it could have had was taken, by it or by others.
 	share float64
-	// kernel is the part of the busy time that went to no program's own code, or 0 if unknown.
-	kernel float64
 }
 
 type meter struct {
@@ -24,7 +22,7 @@ type meter struct {
 
 // machineTimes are totals over the processors that this process may run on.
 type machineTimes struct {
-	user, busy, idle float64
+	busy, idle float64
 }
 
 func newMeter() *meter { return &meter{at: time.Now(), own: ownTime()} }
@@ -34,14 +32,13 @@ func (m *meter) read() use {
 	*m = meter{at: time.Now(), own: ownTime()}
 	cores := (m.own - was.own).Seconds() / m.at.Sub(was.at).Seconds()
 	u := use{cores: cores, share: cores / float64(runtime.GOMAXPROCS(0))}
-	if cores < minCores {
+	if cores < idleCores {
 		return u
 	}
 	m.machine = readMachine()
 	busy, idle := m.machine.busy-was.machine.busy, m.machine.idle-was.machine.idle
 	if was.machine != (machineTimes{}) && busy > 0 {
 		u.share = max(u.share, busy/(busy+idle))
-		u.kernel = 1 - (m.machine.user-was.machine.user)/busy
 	}
 	return u
 }

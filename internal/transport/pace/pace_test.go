@@ -15,14 +15,11 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 		}
 		pacing := p.Pacing()
 		const unit = 10 * time.Microsecond
-		return Pacing{Round: pacing.Round.Round(unit), Linger: pacing.Linger.Round(unit), Gather: pacing.Gather.Round(unit)}
+		return Pacing{Delay: pacing.Delay.Round(unit), Round: pacing.Round.Round(unit)}
 	}
+	pressed := Pacing{Delay: maxDelay, Round: maxDelay / 2}
 	require.Equal(t, pressed, settle(use{cores: 4, share: 0.95}))
-	require.Equal(t, relaxed, settle(use{cores: 1, share: 0.2}))
+	require.Equal(t, Pacing{Round: minRound}, settle(use{cores: 1, share: 0.6}))
 	require.Zero(t, settle(use{cores: 0.1, share: 0.95}), "waiting saves nothing on a node that is nearly idle")
-
-	require.Equal(t, pressed, settle(use{cores: 4, share: 0.95, kernel: 0.3}))
-	require.Equal(t, pressedInKernel, settle(use{cores: 0.2, share: 0.75, kernel: 0.7}))
-	require.Zero(t, settle(use{cores: 0.2, share: 0.1, kernel: 0.7}), "a machine with room to spare need not wait")
-	require.Equal(t, pressed, settle(use{cores: 0.2, share: 1, kernel: 0.3}), "a node that is starved is not idle")
+	require.Equal(t, pressed, settle(use{cores: 0.2, share: 1}), "a node that is starved is not idle")
 }
