@@ -92,8 +92,8 @@ var (
 		},
 		memory: 1 << 30, shardsEach: 17, hubsEach: 8, scannersEach: 500,
 	}
-	// thinNode is as much cheaper to simulate as its writes are fewer.
-	thinNode = fleetNode.thinned("thin", 4)
+	// These are as much cheaper to simulate as their writes are fewer.
+	thinNode, eighthNode = fleetNode.thinned("thin", 4), benchmarkNode.thinned("eighth", 8)
 )
 
 func (h hardware) thinned(name string, weight int) hardware {

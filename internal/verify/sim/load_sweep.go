@@ -37,8 +37,8 @@ func LoadScenario(seed uint64) Scenario {
 	}
 	// A seed costs as much as it has writes, so the quicker machines get fewer seeds.
 	switch roll := d.Float64(); {
-	case roll < 0.005:
-		s.hardware, s.nodes, s.skew = benchmarkNode, 3, asMeasured
+	case roll < 0.02:
+		s.hardware, s.nodes = eighthNode, 3
 	case roll < 0.125:
 		s.hardware = fleetNode
 	}

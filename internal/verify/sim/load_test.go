@@ -21,6 +21,7 @@ import (
 
 var (
 	sweep = flag.Uint64("sweep", 0, "how many seeds to run under load, from -first on")
+	full  = flag.Bool("benchmark", false, "give -seed the benchmark's three nodes at their full rate, which takes minutes and up to 30 GiB")
 	only  = flag.String("only", "", "sweep only the seeds whose scenarios match this")
 )
 
@@ -73,7 +74,11 @@ func playAlone(t *testing.T, s Scenario) {
 
 func TestSweep(t *testing.T) {
 	if *oneSeed != 0 {
-		playAlone(t, LoadScenario(*oneSeed))
+		s := LoadScenario(*oneSeed)
+		if *full {
+			s.hardware, s.nodes, s.skew = benchmarkNode, 3, asMeasured
+		}
+		playAlone(t, s)
 		return
 	}
 	if *sweep == 0 {
