@@ -125,7 +125,7 @@ func outage(length time.Duration) trigger { return outageBy((*loadRun).unplug, l
 func outageBy(how func(*loadRun, []*machine, time.Duration) time.Duration, length time.Duration) trigger {
 	return trigger{name: "outage", promise: afterReturn, outage: true, play: func(r *loadRun) {
 		startUp := how(r, r.machines, length)
-		r.expect(0, 0)
+		r.expect(0, afterCrash)
 		r.runFor(length)
 		r.mended(startUp)
 	}}

@@ -153,6 +153,10 @@ func (r *loadRun) judgeWaits() {
 		if w.due < until {
 			f.AfterFault = max(f.AfterFault, done-max(w.due, from))
 		}
+		if trigger.outage && w.ideal <= t.fault && done > t.undone {
+			// It was under way when the power went. Only a queue that takes no time at all gets it out before.
+			ideal += t.undone - t.fault + r.costs[costStartUp]
+		}
 		promised := f.Room && trigger.promise != 0 && w.due < until
 		if limit := scale(ideal, idealFactor) + idealSlack; !promised && took-limit > worst-allowed {
 			worst, allowed, due = took, limit, w.due
@@ -182,8 +186,12 @@ func (r *loadRun) worstGoodput() (worst float64, at time.Duration) {
 	const step = 250 * time.Millisecond
 	var due, done []time.Duration
 	for _, w := range r.waits {
+		if !w.clean {
+			w.due = w.done // A backlog behind a bad link is not the cluster's to serve until it has got through.
+		}
 		due, done = append(due, w.due), append(done, w.done)
 	}
+	slices.Sort(due)
 	slices.Sort(done)
 	before := func(times []time.Duration, at time.Duration) float64 {
 		count, _ := slices.BinarySearch(times, at)
