@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/admission"
+	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -23,8 +24,9 @@ func (c *Core) arrive(next *call.Call) {
 		return
 	}
 	next.Deadline = c.now.Mono + timeout.Call
-	s := c.slots[api.ShardOf(next.Request.Key(), len(c.slots))]
-	s.lane.calls = append(s.lane.calls, arrival{slot: s, call: next})
+	shard := api.ShardOf(next.Request.Key(), len(c.slots))
+	l := c.lanes[wire.LaneOf(shard)]
+	l.calls = append(l.calls, arrival{slot: c.slots[shard], call: next})
 }
 
 // admit gives the lanes the calls that have waited longest, and leave to admit new ones if there is still room.

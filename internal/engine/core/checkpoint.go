@@ -1,8 +1,10 @@
 package core
 
 import (
+	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -38,15 +40,19 @@ type milestone struct{ position, entriesApplied uint64 }
 func (c *Core) startStoreJob() {
 	switch jobs := &c.storeJobs; {
 	case jobs.running:
-	case c.round.beat && c.checkpointDue():
+	case c.round.checkpoint:
 		c.checkpoint()
 	case len(jobs.queued) > 0:
 		c.replace()
 	}
 }
 
+// checkpointDue is asked before the lanes run, so that followers first apply what they have gathered, and need not log it again.
 func (c *Core) checkpointDue() bool {
 	jobs, size := &c.storeJobs, c.config.CheckpointSize
+	if jobs.running || !c.round.beat {
+		return false
+	}
 	if c.config.Store.Buffered() >= size || c.log.End()-jobs.restatedAt >= jobs.restatedSize+uint64(size) {
 		return true
 	}
@@ -68,21 +74,28 @@ func (c *Core) checkpoint() {
 	jobs.replayFrom, jobs.restatedAt = jobs.restatedAt, c.log.End()
 	checkpoint := state.Checkpoint{ReplayFrom: jobs.replayFrom}
 	c.batch.Note(c.peers.AppendMarks(nil, true))
-	for _, l := range c.lanes {
-		for _, s := range l.slots {
-			if s.replica != nil {
-				c.batch.Restate(s.replica.Log())
-				checkpoint.Summaries = append(checkpoint.Summaries, s.replica.Summary().Encode())
-			}
-		}
-		c.batch.Flush(c.log)
-	}
+	c.batch.Flush(c.log)
+	var summaries [wire.Lanes][]state.Summary
+	c.host.Parallel(wire.Lanes, 1+len(c.slots)/workPerGoroutine, func(i int) { summaries[i] = c.lanes[i].restate() })
+	checkpoint.Summaries = slices.Concat(summaries[:]...)
 	finish := c.config.Store.BeginCheckpoint(checkpoint)
 
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
 	jobs.milestones = append(jobs.milestones, milestone{jobs.restatedAt, jobs.entriesApplied})
 	jobs.restatedSize = c.log.End() - jobs.restatedAt
 	c.afterSync(func() { c.host.Go(finish, c.truncateLog) })
+}
+
+func (l *lane) restate() (summaries []state.Summary) {
+	raft := &l.shards.Raft
+	for _, s := range l.slots {
+		if s.replica != nil {
+			raft.Batch.Restate(s.replica.Log())
+			summaries = append(summaries, s.replica.Summary().Encode())
+		}
+	}
+	raft.Flush(l.core.log)
+	return summaries
 }
 
 // retainFrom returns first, or a later position if the entries since are too many.

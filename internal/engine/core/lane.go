@@ -140,7 +140,7 @@ func (l *lane) estimateWork() int {
 		work += len(s.data) / bytesPerUnit
 	}
 	work += l.shards.Raft.Due(l.core.syncs.synced) / 8
-	if l.core.round.changed {
+	if l.core.round.changed || l.core.round.checkpoint {
 		work += len(l.slots)
 	}
 	return work
@@ -176,6 +176,11 @@ func (l *lane) run() {
 	}
 	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
 
+	if c.round.checkpoint {
+		for _, s := range l.slots {
+			s.touch()
+		}
+	}
 	l.touchRipe()
 	l.flush()
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // A shard is visited too seldom to stay in the processor's caches, so a lane would spend
@@ -49,6 +50,18 @@ func (m *received) mayReachOwner() bool {
 func (s *slot) prefetchWhole() {
 	prefetch.Object(s.replica)
 	prefetch.Object(s.router)
+}
+
+// callSpread is about how far a call's request lies behind it, if a stream made it.
+const callSpread = 448
+
+func prefetchKeys(calls []*call.Call) {
+	for _, c := range calls {
+		prefetch.From(c, callSpread)
+	}
+	for _, c := range calls {
+		prefetch.String(c.Request.Key())
+	}
 }
 
 func prefetchCalls(calls []arrival) {

@@ -42,6 +42,8 @@ type round struct {
 	overloaded, parkingFull bool
 	// beat is set if timers are due, and changed if some node's standing is new.
 	beat, changed bool
+	// checkpoint is set if the round ends with one.
+	checkpoint bool
 
 	// served is the work of the calls that the owners answered.
 	served int
@@ -76,10 +78,14 @@ func (c *Core) Round(in *Input) error {
 	}
 	c.updateStanding(in.Wall, late)
 	c.admit(in)
-	for _, call := range in.Calls {
-		c.arrive(call)
+	for calls := range slices.Chunk(in.Calls, readAhead) {
+		prefetchKeys(calls)
+		for _, call := range calls {
+			c.arrive(call)
+		}
 	}
 
+	c.round.checkpoint = c.checkpointDue()
 	if err := c.runLanes(); err != nil {
 		return err
 	}
@@ -92,7 +98,8 @@ func (c *Core) Round(in *Input) error {
 	c.startStoreJob()
 	c.requestSync()
 	c.sendPackets(in.Wall)
-	c.round.beats.schedule(c.resting())
+	// A node at rest takes several beats at once, which would hold up its calls.
+	c.round.beats.schedule(len(in.Calls) == 0 && c.resting())
 	return nil
 }
 
@@ -123,6 +130,9 @@ func (c *Core) NextRound() time.Duration {
 	return next
 }
 
+// Waking a goroutine costs about as much as a few calls, so each should get many.
+const workPerGoroutine = 48
+
 // runLanes works through the shards. Lanes share nothing that they change, so they run side by side.
 func (c *Core) runLanes() error {
 	r := &c.round
@@ -134,9 +144,6 @@ func (c *Core) runLanes() error {
 			work += l.estimateWork()
 		}
 	}
-	// Waking a goroutine costs about as much as a few calls, so each should get many.
-	const workPerGoroutine = 48
-
 	c.host.Parallel(len(r.busy), 1+work/workPerGoroutine, func(i int) { r.busy[i].run() })
 
 	for _, l := range r.busy {
