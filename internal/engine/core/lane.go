@@ -1,9 +1,7 @@
 package core
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/engine/admission"
 
@@ -38,8 +36,6 @@ type lane struct {
 	dirty []*slot
 	// restless has the slots with short timers running. Others are polled only when leases change.
 	restless []*slot
-	// lingering has the slots whose entries wait for more writes, oldest first.
-	lingering []lingering
 	// turn is set while one of the slots takes its turn on a full link.
 	turn turn
 	// What follows is left for the core.
@@ -52,11 +48,6 @@ type lane struct {
 type arrival struct {
 	slot *slot
 	call *call.Call
-}
-
-type lingering struct {
-	slot   *slot
-	opened time.Duration
 }
 
 // load is an owner's read of the store.
@@ -118,15 +109,7 @@ func (c *Core) makeLanes() {
 
 func (l *lane) hasWork() bool {
 	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty) > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 ||
-		l.ripeAt() <= l.core.now.Mono || l.shards.Owners.CanResume()
-}
-
-// ripeAt returns when the oldest lingering entry must be proposed.
-func (l *lane) ripeAt() time.Duration {
-	if len(l.lingering) == 0 {
-		return math.MaxInt64
-	}
-	return l.lingering[0].opened + l.core.round.linger
+		l.shards.Owners.CanResume()
 }
 
 // estimateWork returns the lane's work, in units of about one call.
@@ -151,7 +134,7 @@ func (l *lane) run() {
 	c := l.core
 	l.shards.Map, l.routes.Map = c.layout, c.layout
 	l.shards.Owners.Closed = c.layout.Restoring()
-	l.shards.Caution, l.shards.Linger = c.standing.caution, c.round.linger
+	l.shards.Caution = c.standing.caution
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
 	l.shards.Owners.Overloaded, l.routes.ParkingFull = c.round.overloaded, c.round.parkingFull
 
@@ -181,17 +164,7 @@ func (l *lane) run() {
 			s.touch()
 		}
 	}
-	l.touchRipe()
 	l.flush()
-}
-
-// touchRipe has the entries proposed that have waited long enough for more writes.
-func (l *lane) touchRipe() {
-	for l.ripeAt() <= l.core.now.Mono {
-		s := l.lingering[0].slot
-		l.lingering, s.lingers = l.lingering[1:], false
-		s.touch()
-	}
 }
 
 // flush has the touched slots act, and adds what they logged to the shared log.

@@ -14,8 +14,6 @@ type Input struct {
 	// Mono is above 0, and never goes back. Wall is in microseconds since 1970.
 	Mono time.Duration
 	Wall uint64
-	// Linger is how long a busy shard's entry may wait for more writes to share its cost.
-	Linger time.Duration
 	// Took is how long the last round ran.
 	Took time.Duration
 	// Unread means that the host has left requests in its sockets, for want of time or of memory.
@@ -36,8 +34,7 @@ type Input struct {
 
 // round is what one round's steps pass to each other.
 type round struct {
-	beats  beats
-	linger time.Duration
+	beats beats
 	// overloaded is admission's word. parkingFull means that no more calls may wait for owners.
 	overloaded, parkingFull bool
 	// beat is set if timers are due, and changed if some node's standing is new.
@@ -56,7 +53,7 @@ type round struct {
 func (c *Core) Round(in *Input) error {
 	// A process that is kept from running between its rounds has short ones, but misses its beats.
 	late := max(in.Took, in.Mono-max(c.round.beats.next, c.now.Mono))
-	c.now, c.round.linger = c.clock.At(in.Mono), in.Linger
+	c.now = c.clock.At(in.Mono)
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {
 		c.takeMap(in.Map)
@@ -120,14 +117,12 @@ func (c *Core) NextRound() time.Duration {
 	if c.queue.Due() {
 		return c.now.Mono
 	}
-	next := c.round.beats.next
 	for _, l := range c.lanes {
 		if l.hasWork() {
 			return c.now.Mono
 		}
-		next = min(next, l.ripeAt())
 	}
-	return next
+	return c.round.beats.next
 }
 
 // Waking a goroutine costs about as much as a few calls, so each should get many.

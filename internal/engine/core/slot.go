@@ -15,7 +15,7 @@ type slot struct {
 	lane  *lane
 	shard uint32
 	// These are set while the slot is in its lane's list of that name.
-	dirty, restless, lingers bool
+	dirty, restless bool
 	// waits is set while the slot is in a backlog with that cargo.
 	waits [cargoes]bool
 	// waitsSince is when it joined one with entries.
@@ -77,9 +77,6 @@ func (s *slot) flush() {
 		s.router.Update()
 		if replica.HasNewCalls() {
 			s.touch()
-		} else if opened, ok := replica.Lingering(); ok && !s.lingers {
-			s.lingers = true
-			s.lane.lingering = append(s.lane.lingering, lingering{slot: s, opened: opened})
 		}
 	}
 	if !s.restless && s.hasTimers() {

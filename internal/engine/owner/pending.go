@@ -12,9 +12,7 @@ import (
 const (
 	// narrowEntrySize closes an entry while entries wait for a link, so that no one of them fills it.
 	narrowEntrySize = 16 << 10
-	// enoughWrites make an entry cheap enough that it need not linger for more.
-	enoughWrites = 16
-	// maxOpenTime is far longer than an entry lingers. Only a pause of the process makes one older.
+	// maxOpenTime bounds how old the times may be that a write is decided by, in an entry that waits for a link.
 	maxOpenTime = 500 * time.Millisecond
 )
 
@@ -117,26 +115,12 @@ func (o *Owner) open() *pendingEntry {
 // LogTime makes sure that an entry is proposed, if only to carry the time.
 func (o *Owner) LogTime() { o.open() }
 
-// Lingering returns when the entry that waits for more writes was opened, if there is one.
-func (o *Owner) Lingering() (opened time.Duration, ok bool) {
-	// One that waits for a link goes in its turn.
-	if open := o.pending.open(); open != nil && !o.pending.heldBack {
-		return open.opened, true
-	}
-	return 0, false
-}
-
 // Propose offers the new entries to Raft, which must copy them, for as long as there
-// is room. The last may linger for more writes, which then share its cost. After an
-// error the pending state no longer matches the log, and the owner must resign.
-func (o *Owner) Propose(linger time.Duration, hasRoom func() bool, propose func(data []byte) error) error {
+// is room. After an error the pending state no longer matches the log, and the owner must resign.
+func (o *Owner) Propose(hasRoom func() bool, propose func(data []byte) error) error {
 	p := &o.pending
-	ripe := len(p.entries)
-	if open := p.open(); open != nil && o.env.Now.Mono < open.opened+linger && len(open.answers) < enoughWrites {
-		ripe--
-	}
 	p.heldBack = false
-	for ; p.proposed < ripe; p.proposed++ {
+	for ; p.proposed < len(p.entries); p.proposed++ {
 		if !hasRoom() {
 			p.heldBack = true
 			break

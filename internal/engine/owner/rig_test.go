@@ -150,7 +150,7 @@ func (r *rig) propose() {
 	for len(r.loads) > 0 {
 		r.readDisk()()
 	}
-	require.NoError(r.t, r.owner.Propose(0, r.hasRoom, func(data []byte) error {
+	require.NoError(r.t, r.owner.Propose(r.hasRoom, func(data []byte) error {
 		r.room--
 		r.log = append(r.log, append([]byte(nil), data...))
 		return nil
@@ -162,7 +162,7 @@ const anyNumber = math.MaxInt
 func (r *rig) hasRoom() bool { return r.room > 0 }
 
 func (r *rig) dropProposals() error {
-	return r.owner.Propose(0, r.hasRoom, func([]byte) error { return errors.New("dropped") })
+	return r.owner.Propose(r.hasRoom, func([]byte) error { return errors.New("dropped") })
 }
 
 func (r *rig) confirmReads() {

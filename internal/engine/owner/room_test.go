@@ -22,8 +22,6 @@ func TestHeldBackOwnerSendsItsBacklogByDegrees(t *testing.T) {
 		r.propose()
 	}
 	require.Empty(t, r.log)
-	_, lingers := r.owner.Lingering()
-	require.False(t, lingers, "the lane would look at the shard in every round")
 
 	for range 3 {
 		r.room = 1
@@ -38,6 +36,14 @@ func TestHeldBackOwnerSendsItsBacklogByDegrees(t *testing.T) {
 	for i, w := range writes {
 		require.Equal(t, int64(i+1), w.total())
 	}
+}
+
+// A node is paused for more than the window while an entry waits for a link.
+func TestEntryThatIsOpenThroughAPauseTakesNoMoreWrites(t *testing.T) {
+	r := newRig(t)
+	r.owner.LogTime()
+	r.wait(2 * window)
+	require.Equal(t, api.Outcome_EXPIRED, r.settled(r.write(start, 0)).answer().Outcome)
 }
 
 // Calls time out, but their writes stay in the entries.

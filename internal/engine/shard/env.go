@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
@@ -28,8 +26,6 @@ type Env struct {
 	Nonce   uint64
 	// Leaving is set when the node is about to stop.
 	Leaving bool
-	// Linger is how long an entry may wait for more writes.
-	Linger time.Duration
 	// HasSpareRoom reports whether the link to a node has room that nothing else waits for.
 	HasSpareRoom func(to cluster.NodeID) bool
 	// MayReplicate reports whether it has room for one more entry that a shard's

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/owner"
@@ -94,7 +92,7 @@ func (o *ownership) propose() {
 	if !o.owns() {
 		return
 	}
-	if err := o.owner.Propose(o.linger(), o.roomForEntry, o.raft.Propose); err != nil {
+	if err := o.owner.Propose(o.roomForEntry, o.raft.Propose); err != nil {
 		o.resign()
 		return
 	}
@@ -119,21 +117,4 @@ func (o *ownership) tick() {
 		o.owner.Tick()
 		o.openIfRestored()
 	}
-}
-
-// linger is how long an entry may wait for more writes: not at all on a shard
-// so quiet that none is likely to come.
-func (o *ownership) linger() time.Duration {
-	const worthwhileWrites = 0.2
-	if o.load*o.env.Linger.Seconds() < worthwhileWrites {
-		return 0
-	}
-	return o.env.Linger
-}
-
-func (o *ownership) lingering() (opened time.Duration, ok bool) {
-	if !o.owns() {
-		return 0, false
-	}
-	return o.owner.Lingering()
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -165,10 +164,6 @@ func (r *Replica) HasNewCalls() bool { return r.leader.ownership.fresh }
 
 // TakeReturned returns the calls that need a new owner.
 func (r *Replica) TakeReturned() []*call.Call { return r.leader.ownership.takeReturned() }
-
-// Lingering returns when the owner opened an entry that waits for more writes.
-// The replica must be flushed once Env.Linger has passed since then.
-func (r *Replica) Lingering() (opened time.Duration, ok bool) { return r.leader.ownership.lingering() }
 
 // PlanFetch returns the fetch for the lagging member that is nearest to the end
 // of the log. If there is none now, Raft's next attempt to send asks again.

@@ -26,8 +26,7 @@ const (
 
 // Pacing is how long to wait.
 type Pacing struct {
-	// Delay is how long a write may wait at each place where others could share its cost: in a busy
-	// shard's open entry, and in a busy client's packets, there and back together.
+	// Delay is how long a busy client's write may wait for others to share its packets, there and back together.
 	Delay time.Duration
 	// Round is the least time from one round's start to the next. A write waits for about three of those.
 	Round time.Duration

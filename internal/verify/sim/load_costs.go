@@ -70,8 +70,8 @@ type hardware struct {
 	peers int
 	// weight is how many real writes each stands for. Costs that grow with writes are multiplied by it, and counts of writes divided.
 	weight int
-	// pace and linger are what package pace chooses for it under load.
-	pace, linger                       time.Duration
+	// pace is what package pace chooses for it under load.
+	pace                               time.Duration
 	memory                             int64
 	shardsEach, hubsEach, scannersEach int
 }
@@ -79,7 +79,7 @@ type hardware struct {
 var (
 	// benchmarkNode is one of the three nodes on 12 cores.
 	benchmarkNode = hardware{
-		name: "benchmark", cores: 4, peers: 1, weight: 1, pace: 2 * time.Millisecond, linger: 6 * time.Millisecond,
+		name: "benchmark", cores: 4, peers: 1, weight: 1, pace: 2 * time.Millisecond,
 		memory: 2 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
 	}
 	// fleetNode is one of 120 machines of two cores. Most of its time goes to packets, as few

@@ -89,7 +89,7 @@ func (n *chargedNode) round() {
 	in, began := n.input, w.now
 	n.input = core.Input{}
 	h := &n.run.scenario.hardware
-	in.Linger, in.Took, in.Unread = h.linger, n.took, n.port.behind
+	in.Took, in.Unread = n.took, n.port.behind
 	w.time.highest = max(w.time.highest, n.clusterTime())
 	in.Mono, in.Wall = n.mono(), n.machine.wall()
 	n.packets = 0

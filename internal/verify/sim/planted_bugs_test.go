@@ -476,11 +476,6 @@ var plantedBugs = []plantedBug{
 		old:  "c.layout.Placements[(int(self)+i)%len(c.slots)].Nodes", new: "[]cluster.NodeID{5, 6, 7}",
 	},
 	{
-		name: "entry-open-through-a-pause", breaks: FullWindow, script: "TestEntryLingersThroughAPause",
-		file: "engine/owner/pending.go",
-		old:  "open.opened > maxOpenTime", new: "open.opened < 0",
-	},
-	{
 		name: "forgotten-replica-keeps-its-seat", breaks: Liveness, script: "TestDiskForgetsAWholeReplica",
 		file: "engine/core/receive.go",
 		old:  "to > s.lastReplica &&", new: "false &&",

@@ -104,7 +104,6 @@ func (p *process) round() {
 	// The round may log this time, and then give it up for its peers'.
 	w.time.highest = max(w.time.highest, p.clusterTime())
 	in.Mono, in.Wall = p.mono(), p.machine.wall()
-	in.Linger = w.dice.between(w.shape.linger/2, w.shape.linger)
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
 		return

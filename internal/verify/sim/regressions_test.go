@@ -274,24 +274,6 @@ func TestIdleNodesTakeTheOwnersTime(t *testing.T) {
 	})
 }
 
-// A lone node, which has no lease to lose, is paused for more than the window while an entry lingers.
-func TestEntryLingersThroughAPause(t *testing.T) {
-	tell(t, 1, func(s script) {
-		m := s.machines[0]
-		s.shape.linger = 400 * time.Millisecond
-		for range 20 {
-			s.apply(m)
-			s.runFor(100 * time.Millisecond)
-		}
-		late := s.stamped(m)
-		s.submitWrite(m, s.stamped(m))
-		s.runFor(10 * time.Millisecond)
-		m.process.pause(2 * s.shape.window)
-		s.runFor(3 * s.shape.window / 2)
-		s.Equal(api.Outcome_EXPIRED, s.ask(m, late.copy(), late).Outcome)
-	})
-}
-
 // A follower misses one write. The owner then checkpoints and restarts, and must still have that entry to send.
 func TestRestartedOwnerCatchesAFollowerUpFromItsLog(t *testing.T) {
 	tell(t, 3, func(s script) {

@@ -25,8 +25,6 @@ type shape struct {
 
 	// pace is the least time between a node's rounds.
 	pace time.Duration
-	// linger is the longest that an entry waits for more writes. It is long, as simulated shards have few.
-	linger time.Duration
 	// latency and diskLatency are what a packet and a use of the disk take at most, as a rule.
 	latency, diskLatency time.Duration
 	// drift is how far the rate of a machine's clocks may be off.
@@ -71,7 +69,6 @@ func drawShape(d dice) shape {
 		forgetting:     pick(d, 0, 0.1, 0.9),
 
 		pace:        pick(d, ms, 5*ms, 10*ms, 25*ms),
-		linger:      pick(d, 0, 20*ms, 60*ms, 400*ms),
 		latency:     pick(d, ms, 5*ms, 30*ms),
 		diskLatency: pick(d, ms, 5*ms, 30*ms),
 		drift:       pick(d, 0, 0.0001, 0.005),
