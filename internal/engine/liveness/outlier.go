@@ -19,18 +19,20 @@ const (
 	lagMargin = 5 * time.Millisecond
 	// Peers that do less than leastWork are idle, and their quick rounds prove nothing.
 	leastWork = 4
+	// Where syncs take seconds, timeout.Lag holds only one or two, and chance would decide. A lag must last this many of the peers'.
+	lagSamples = 10
 )
 
 // evidence is the time for which something has held, less that for which it has not.
 type evidence time.Duration
 
 // weigh reports whether it has held for long enough to act on.
-func (e *evidence) weigh(holds bool, span time.Duration) bool {
+func (e *evidence) weigh(holds bool, span, enough time.Duration) bool {
 	if !holds {
 		span = -span
 	}
-	*e = evidence(min(max(time.Duration(*e)+span, 0), timeout.Lag))
-	return time.Duration(*e) == timeout.Lag
+	*e = evidence(min(max(time.Duration(*e)+span, 0), enough))
+	return time.Duration(*e) == enough
 }
 
 // outlier decides whether this node should own no shards.
@@ -59,9 +61,9 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	// A node that is catching up has long rounds for a reason that will pass.
 	alike := condition.Ready && !idle && own.Work <= peers.Work+peers.Work/4+leastWork
 	byDisk, byRounds := lags(own.Sync, usual), alike && lags(own.delay(), usual)
-	lagging := o.lagging.weigh(peers.able && (byDisk || byRounds), span)
+	lagging := o.lagging.weigh(peers.able && (byDisk || byRounds), span, max(timeout.Lag, lagSamples*usual))
 	o.overrun = lagging && o.slow() && byRounds && !byDisk
-	outdone := o.outdone.weigh(o.slow() && peers.able && peers.delay() > o.delay, span)
+	outdone := o.outdone.weigh(o.slow() && peers.able && peers.delay() > o.delay, span, timeout.Lag)
 
 	switch {
 	case lagging && !o.slow():
