@@ -76,7 +76,7 @@ func TestALateRefusalCausesNoResend(t *testing.T) {
 		f.fail(1, killed, 2*time.Second)
 		w := issue(t.Context(), c, keyOn(1), "a")
 		time.Sleep(100 * time.Millisecond)
-		tap.lastLink.Break()
+		tap.link().Break()
 		time.Sleep(time.Second)
 		f.with(func() {
 			first, second := f.waiting[0], f.waiting[1]

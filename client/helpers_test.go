@@ -124,6 +124,13 @@ func (p *testTap) Response(_ Link, r *api.Response) bool {
 	return p.lostBack[event] < 0
 }
 
+// link returns the connection that was used last.
+func (p *testTap) link() Link {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lastLink
+}
+
 // attempts returns what was sent of one write, dropped or not.
 func (p *testTap) attempts(event string) []*api.WriteRequest {
 	p.mu.Lock()

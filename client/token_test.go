@@ -25,7 +25,7 @@ func TestARenewedTokenGoesOnWithTheSameID(t *testing.T) {
 		a := issue(t.Context(), c, key, "a")
 		time.Sleep(fakeCommit)
 		f.with(func() { f.token = "new" })
-		tap.lastLink.Break()
+		tap.link().Break()
 		b := issue(t.Context(), c, key, "b")
 		a.applied(t)
 		b.applied(t)
@@ -41,7 +41,7 @@ func TestARenewedTokenThatIsRefusedLeavesTheOutcomeUnknown(t *testing.T) {
 		c := f.dial(Config{Token: "old", Tap: tap, RenewToken: func(context.Context) (string, error) { return "wrong", nil }})
 		a := issue(t.Context(), c, key, "a")
 		f.with(func() { f.token = "new" })
-		tap.lastLink.Break()
+		tap.link().Break()
 		a.saved(t)
 	})
 }
