@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -10,7 +11,7 @@ import (
 // Heartbeats share a link with all else. A node that sends more than the link
 // carries loses its leases, and gets them back only to send the whole backlog again.
 // So what a link has no room for (liveness.Table.Room) stays with its shard, and the
-// shard waits its turn. An entry waits only for the links that its majority needs.
+// shard waits its turn: with entries that its majority needs, or with calls to forward.
 
 const (
 	// minTurn is what a shard may begin to send in one turn, however many wait.
@@ -19,90 +20,57 @@ const (
 	maxDrain = 1 << 20
 )
 
-// cargo is what a shard wants a link for. A kind goes only when none of an earlier kind waits.
-type cargo int
-
-const (
-	// entries come first, as a forwarded call is only the start of more work for the links.
-	entries cargo = iota
-	forwards
-	cargoes
-)
-
-// backlog has the slots that wait for the link to one node, longest first.
-type backlog struct {
-	to      cluster.NodeID
-	waiting [cargoes][]*slot
-}
-
-// wish is a slot's request for a place in a backlog.
+// wish is a slot's request for a place in the backlog of the link to a node.
 type wish struct {
-	slot  *slot
-	to    cluster.NodeID
-	cargo cargo
+	slot *slot
+	to   cluster.NodeID
 }
 
-// turn lets a slot send one kind of cargo until its lane has this much for the node.
+// turn lets a slot send until its lane has this much for the node.
 type turn struct {
 	wish
 	until int
 }
 
-// first returns the kind of cargo that goes next, or cargoes if nothing waits.
-func (b *backlog) first() cargo {
-	kind := entries
-	for kind < cargoes && len(b.waiting[kind]) == 0 {
-		kind++
-	}
-	return kind
-}
-
-func (c *Core) backlogTo(to cluster.NodeID) *backlog {
-	for len(c.backlogs) <= int(to) {
-		c.backlogs = append(c.backlogs, backlog{to: cluster.NodeID(len(c.backlogs))})
-	}
-	return &c.backlogs[to]
-}
-
-// hasRoom reports whether cargo may go without waiting. Lanes run side by side, so each has a share of the room.
-func (l *lane) hasRoom(to cluster.NodeID, kind cargo) bool {
+// hasRoom reports whether something may go without waiting. Lanes run side by side, so each has a share of the room.
+func (l *lane) hasRoom(to cluster.NodeID) bool {
 	c := l.core
-	overtakes := int(to) < len(c.backlogs) && c.backlogs[to].first() <= kind
+	overtakes := int(to) < len(c.backlogs) && len(c.backlogs[to]) > 0
 	return !overtakes && l.shards.Outbox.Size(to) < c.peers.Room(to)/wire.Lanes
 }
 
 // mayUse reports whether a shard may send one more entry or call. If not, it is flushed when its turn comes.
-func (l *lane) mayUse(shard uint32, to cluster.NodeID, kind cargo) bool {
+func (l *lane) mayUse(shard uint32, to cluster.NodeID) bool {
 	s, t := l.core.slots[shard], &l.turn
-	if t.slot == s && t.cargo == kind && l.shards.Outbox.Size(t.to) < t.until && l.shards.Outbox.Size(to) < t.until {
+	if t.slot == s && l.shards.Outbox.Size(t.to) < t.until && l.shards.Outbox.Size(to) < t.until {
 		return true
 	}
-	if l.hasRoom(to, kind) {
+	if l.hasRoom(to) {
 		return true
 	}
-	if !s.waits[kind] {
-		s.waits[kind] = true
-		if kind == entries {
-			s.waitsSince = l.core.now.Mono
-		}
-		l.wishes = append(l.wishes, wish{slot: s, to: to, cargo: kind})
+	if s.waitsSince == 0 {
+		s.waitsSince = l.core.now.Mono
+		l.wishes = append(l.wishes, wish{slot: s, to: to})
 	}
 	return false
 }
 
 func (l *lane) collectWishes() {
+	c := l.core
 	for _, w := range l.wishes {
-		b := l.core.backlogTo(w.to)
-		b.waiting[w.cargo] = append(b.waiting[w.cargo], w.slot)
+		for len(c.backlogs) <= int(w.to) {
+			c.backlogs = append(c.backlogs, nil)
+		}
+		c.backlogs[w.to] = append(c.backlogs[w.to], w.slot)
 	}
 	l.wishes = l.wishes[:0]
 }
 
-// linkWait returns how long entries have to wait for room at present.
+// linkWait returns how long an owner's entries have to wait for room at present.
 func (c *Core) linkWait() (longest time.Duration) {
-	for i := range c.backlogs {
-		if waiting := c.backlogs[i].waiting[entries]; len(waiting) > 0 {
-			longest = max(longest, c.now.Mono-waiting[0].waitsSince)
+	for _, backlog := range c.backlogs {
+		if i := slices.IndexFunc(backlog, (*slot).Owns); i >= 0 {
+			longest = max(longest, c.now.Mono-backlog[i].waitsSince)
 		}
 	}
 	return longest
@@ -119,11 +87,16 @@ func (c *Core) drainBacklogs() error {
 }
 
 func (c *Core) drain(to cluster.NodeID) error {
-	if c.backlogs[to].first() == cargoes {
+	if len(c.backlogs[to]) == 0 {
 		return nil
 	}
 	if c.peers.Down(to) {
-		c.backlogs[to].disband()
+		// The link leads nowhere, so the slots must think again.
+		for _, s := range c.backlogs[to] {
+			s.waitsSince = 0
+			s.touch()
+		}
+		c.backlogs[to] = nil
 		return nil
 	}
 	// Only acknowledgements make room, and a node that shares no shard with us sends none unasked.
@@ -133,11 +106,10 @@ func (c *Core) drain(to cluster.NodeID) error {
 	for i := range c.outboxes {
 		room -= c.outboxes[i].Size(to)
 	}
-	for b := &c.backlogs[to]; room > 0 && b.first() < cargoes; b = &c.backlogs[to] {
-		kind := b.first()
-		s, share := b.waiting[kind][0], max(room/len(b.waiting[kind]), minTurn)
-		b.waiting[kind] = b.waiting[kind][1:]
-		room -= s.takeTurn(to, kind, share)
+	for room > 0 && len(c.backlogs[to]) > 0 {
+		s, share := c.backlogs[to][0], max(room/len(c.backlogs[to]), minTurn)
+		c.backlogs[to] = c.backlogs[to][1:]
+		room -= s.takeTurn(to, share)
 		if err := s.lane.collect(); err != nil {
 			return err
 		}
@@ -146,23 +118,12 @@ func (c *Core) drain(to cluster.NodeID) error {
 }
 
 // takeTurn returns the bytes that the slot has sent to the node.
-func (s *slot) takeTurn(to cluster.NodeID, kind cargo, share int) int {
+func (s *slot) takeTurn(to cluster.NodeID, share int) int {
 	l := s.lane
 	before := l.shards.Outbox.Size(to)
-	l.turn, s.waits[kind] = turn{wish: wish{slot: s, to: to, cargo: kind}, until: before + share}, false
+	l.turn, s.waitsSince = turn{wish: wish{slot: s, to: to}, until: before + share}, 0
 	s.touch()
 	l.flush()
 	l.turn = turn{}
 	return l.shards.Outbox.Size(to) - before
-}
-
-// disband has the slots think again, as their link leads nowhere.
-func (b *backlog) disband() {
-	for kind, slots := range b.waiting {
-		for _, s := range slots {
-			s.waits[kind] = false
-			s.touch()
-		}
-		b.waiting[kind] = nil
-	}
 }

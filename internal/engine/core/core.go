@@ -97,8 +97,8 @@ type Core struct {
 	outboxes [wire.Lanes]wire.Outbox
 	// slots is indexed by shard.
 	slots []*slot
-	// backlogs is indexed by node.
-	backlogs []backlog
+	// backlogs has, for each node, the slots that wait for the link to it, longest first.
+	backlogs [][]*slot
 
 	round     round
 	standing  standing

@@ -5,7 +5,6 @@ import (
 
 	"github.com/parcelwise/waybill/internal/engine/admission"
 
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/owner"
@@ -80,8 +79,8 @@ func (c *Core) makeLanes() {
 			Nonce:   c.config.Nonce,
 			Outbox:  &c.outboxes[i],
 
-			HasSpareRoom: func(to cluster.NodeID) bool { return l.hasRoom(to, forwards) },
-			MayReplicate: func(shard uint32, to cluster.NodeID) bool { return l.mayUse(shard, to, entries) },
+			HasSpareRoom: l.hasRoom,
+			MayReplicate: l.mayUse,
 		}
 		l.routes = route.Env{
 			Self:    c.config.Self,
@@ -92,8 +91,8 @@ func (c *Core) makeLanes() {
 			FirstID: c.config.Nonce,
 			Limits:  c.config.Limits,
 
-			MayForward: func(shard uint32, to cluster.NodeID) bool { return l.mayUse(shard, to, forwards) },
-			HasRoom:    func(to cluster.NodeID) bool { return l.hasRoom(to, forwards) },
+			MayForward: l.mayUse,
+			HasRoom:    l.hasRoom,
 		}
 		c.lanes[i] = l
 	}

@@ -91,7 +91,7 @@ func (c *Core) Stats() Stats {
 	}
 	for _, s := range c.slots {
 		stats.Parked += uint64(s.router.Parked())
-		if s.waits[entries] || s.waits[forwards] {
+		if s.waitsSince != 0 {
 			stats.WaitingForLink++
 		}
 		if s.replica == nil {

@@ -16,9 +16,7 @@ type slot struct {
 	shard uint32
 	// These are set while the slot is in its lane's list of that name.
 	dirty, restless bool
-	// waits is set while the slot is in a backlog with that cargo.
-	waits [cargoes]bool
-	// waitsSince is when it joined one with entries.
+	// waitsSince is set while the slot is in a link's backlog.
 	waitsSince time.Duration
 
 	router  *route.Router
