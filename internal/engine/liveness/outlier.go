@@ -59,7 +59,7 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	}
 	usual, idle := max(peers.delay(), o.bar), peers.Work < leastWork
 	// A node that is catching up has long rounds for a reason that will pass.
-	alike := condition.Ready && !idle && own.Work <= peers.Work+peers.Work/4+leastWork
+	alike := condition.Ready && !idle && own.Work <= peers.Work+peers.Work/10
 	byDisk, byRounds := lags(own.Sync, usual), alike && lags(own.delay(), usual)
 	lagging := o.lagging.weigh(peers.able && (byDisk || byRounds), span, max(timeout.Lag, lagSamples*usual))
 	o.overrun = lagging && o.slow() && byRounds && !byDisk

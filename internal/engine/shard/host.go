@@ -19,9 +19,13 @@ func (h host) Send(m *wire.RaftMessage) {
 	switch m.Type {
 	case pb.MsgPreVote, pb.MsgPreVoteResp:
 		m.Context = h.election.commitNews()
-	case pb.MsgHeartbeat:
-		if !h.leader.completeHeartbeat(m) {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		// A leader without a lease must not keep the few that it reaches from voting for another.
+		if !h.Owns() && !h.roster.holdsLease() {
 			return
+		}
+		if m.Type == pb.MsgHeartbeat {
+			h.leader.completeHeartbeat(m)
 		}
 	case pb.MsgHeartbeatResp:
 		m.Unwilling = !h.election.mayTakeOver()

@@ -146,19 +146,14 @@ func (l *leader) regrouped(before *membership.Group) {
 	}
 }
 
-// completeHeartbeat adds to a heartbeat what is not Raft's. It returns false if none should be sent.
-func (l *leader) completeHeartbeat(m *wire.RaftMessage) bool {
-	// A leader without a lease must not keep the few that it reaches from voting for another.
-	if !l.ownership.owns() && !l.holdsLease() {
-		return false
-	}
+// completeHeartbeat adds to a heartbeat what is not Raft's.
+func (l *leader) completeHeartbeat(m *wire.RaftMessage) {
 	m.Context = binary.LittleEndian.AppendUint64(l.env.number[:0], l.ownership.confirmations.asked)
 	m.LeaderCommit = l.raft.Log().Hard.Commit
 	// A member gets a vote, or a commit index, only after it has acknowledged something.
 	if member, _ := l.state.Group.Member(membership.ReplicaID(m.To)); member.Votes() || m.Commit > 0 {
 		m.HeldBy = member.Disk
 	}
-	return true
 }
 
 // takeHeartbeatAnswer takes from an answer what is not for Raft.

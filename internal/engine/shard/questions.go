@@ -10,12 +10,7 @@ import (
 
 // Reassure answers a follower's question with a heartbeat. It returns false if the replica does not lead with a lease.
 func (r *Replica) Reassure(follower membership.ReplicaID) bool {
-	if !r.raft.Leads() {
-		return false
-	}
-	if !r.roster.holdsLease() {
-		// The follower will campaign, and may need our vote.
-		r.raft.StepDown()
+	if !r.raft.Leads() || !r.roster.holdsLease() {
 		return false
 	}
 	// One that was removed must go on to ask whether it is a member.

@@ -62,6 +62,10 @@ func (r *Replica) Step(m *wire.RaftMessage) (flush bool) {
 		}
 		r.heardLeader(m.Term, m.LeaderCommit)
 	case pb.MsgPreVote:
+		if r.raft.Leads() && !r.roster.holdsLease() {
+			// The candidate may need our vote, and a new entry of ours would spoil its election.
+			r.raft.StepDown()
+		}
 		// A replica that has lost touch with a live leader asks again and again. Raft would ignore it too, after a fall back.
 		if r.raft.OnFastPath() && m.Term > r.raft.Term() && (r.Owns() || r.election.waitsForLeader(m.ToLibrary())) {
 			return false

@@ -128,9 +128,12 @@ func TestFollowerOnASlowLinkHoldsNothingUp(t *testing.T) {
 		owner, laggard, _ := s.cast()
 		s.runFor(2 * time.Second)
 		before := owner.process.core.Stats()
-		s.slow(owner, laggard, 25_000, 8*time.Second)
+		s.slow(owner, laggard, 20_000, 8*time.Second)
 		for end := s.now + 7*time.Second; s.now < end; {
 			s.appliesWithin(owner, timeout.Heartbeat)
+			if queue := s.network[owner.id][laggard.id].busyUntil - s.now; queue > timeout.Contact {
+				s.violate(Liveness, "packets queue on the slow link for %v", queue)
+			}
 		}
 		if owner.process.core.Stats().Fallbacks != before.Fallbacks {
 			s.violate(Liveness, "a slow link has made the owner fall back")

@@ -343,7 +343,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "suspended-owner-gives-no-vote", breaks: Liveness, script: "TestSuspendedOwnerVotes",
-		file: "engine/shard/questions.go",
+		file: "engine/shard/replica.go",
 		old:  "r.raft.StepDown()", new: "",
 	},
 	{

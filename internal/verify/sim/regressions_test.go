@@ -345,10 +345,10 @@ func TestQuietShardOutlastsALostHeartbeat(t *testing.T) {
 		_, term := owner.process.core.Replica(0).Leader()
 		for range 8 {
 			s.runFor(6 * time.Second)
-			// The second loss takes what an owner on the fast path sends when it has had no answer.
-			for range 2 {
-				s.cut(owner, first, 300*time.Millisecond)
-				s.cut(owner, second, 300*time.Millisecond)
+			// The later losses take what the owner sends once it knows of the first.
+			for range 4 {
+				s.cut(owner, first, 450*time.Millisecond)
+				s.cut(owner, second, 450*time.Millisecond)
 				s.runFor(time.Second)
 			}
 			s.runFor(250 * time.Millisecond)
