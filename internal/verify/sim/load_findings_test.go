@@ -22,6 +22,12 @@ var (
 		name: "starved", cores: 0.1, peers: 1, weight: 1, pace: 2 * time.Millisecond,
 		memory: 1 << 30, shardsEach: 667, hubsEach: 25, scannersEach: 140,
 	}
+	// crowdedNode has clients that can send more at once than its memory holds.
+	crowdedNode = func() hardware {
+		h := thinNode
+		h.name, h.hubsEach = "crowded", 300
+		return h
+	}()
 	// ninthNode is one of nine that share 2,000 shards, on one core.
 	ninthNode = hardware{
 		name: "ninth", cores: 1, peers: 1, weight: 1, pace: 2 * time.Millisecond,
@@ -40,6 +46,9 @@ func auditFindings() []finding {
 	}
 	return []finding{
 		{"8, 10", on(thinNode, 3, 3, 20*second, noTrigger)},
+		{"8, 10", on(crowdedNode, 3, 3, 10*second, noTrigger)},
+		{"13", on(thinNode, 3, 0.45, 0, oneSlowCPU(2*time.Minute))},
+		{"21", on(thinNode, 3, 0.45, 0, oneSlowDisk(2*time.Minute))},
 		{"13", on(starvedNode, 3, 0.3, 0, stolenTime)},
 		{"13", on(starvedNode, 3, 0.3, 0, crash)},
 		{"13", on(starvedNode, 3, 0.3, 0, outage(second))},

@@ -246,7 +246,12 @@ func (n *chargedNode) SendSnapshot(to cluster.NodeID, summary state.Summary, sna
 // memory returns about how much the node holds for work that waits.
 func (n *chargedNode) memory() int64 {
 	const callMemory = 2 << 10
-	held := n.port.open * callMemory
+	if n.ended {
+		return 0
+	}
+	// The port counts its own clients' calls, and the core those for its own shards. Most are both.
+	s := n.core.Stats()
+	held := max(n.port.open, s.Pressure.Waiting+s.Pressure.InProgress+int(s.Parked)) * callMemory
 	for _, packet := range n.input.Packets {
 		held += len(packet.Data)
 	}

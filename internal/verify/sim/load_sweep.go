@@ -9,7 +9,7 @@ func sweptTriggers(d dice) []trigger {
 	return []trigger{
 		noTrigger, reconnection,
 		crash, powerLoss, longPause, cutOff, stalledDisk, zoneDeath, zoneCut,
-		oneSlowCPU, oneSlowDisk, slowLink,
+		oneSlowCPU(slowTime), oneSlowDisk(slowTime), slowLink,
 		allSlowCPUs(0.5), allSlowDisks(pick(d, 200*time.Millisecond, 500*time.Millisecond)),
 		crashBesideSlowCPU(pick(d, 0.5, 0.33)), zoneAndSlowLinks,
 		outage(d.between(time.Second, 6*time.Second)),

@@ -59,21 +59,6 @@ var (
 		r.lose(r.anyZone(), afterSilence, r.cutFromPeers)
 	}}
 
-	oneSlowCPU = trigger{name: "one slow processor", outlier: true, play: func(r *loadRun) {
-		slow := r.anyNode()
-		r.setSpeed(slow, 0.5)
-		r.awaitEviction(slow[0], r.slowCapacity(0, len(r.machines), 0.5).writes)
-		r.setSpeed(slow, 1)
-		r.mended(0)
-	}}
-	oneSlowDisk = trigger{name: "one slow disk", outlier: true, play: func(r *loadRun) {
-		slow := r.anyNode()
-		r.setSyncs(slow, 200*time.Millisecond)
-		r.awaitEviction(slow[0], min(r.capacity(1).writes, r.syncBound(200*time.Millisecond)))
-		r.setSyncs(slow, 0)
-		r.mended(0)
-	}}
-
 	// The two ends of one link still have a majority each.
 	slowLink = trigger{name: "slow link", play: func(r *loadRun) {
 		r.slowLinks(r.machines[:2], r.capacity(0).linkBytes/4)
@@ -88,6 +73,27 @@ var (
 		r.endure(left.writes/2, afterSilence, faultTime, r.unplug(zone, faultTime))
 	}}
 )
+
+func oneSlowCPU(length time.Duration) trigger {
+	return trigger{name: "one slow processor", outlier: true, play: func(r *loadRun) {
+		slow := r.anyNode()
+		r.setSpeed(slow, 0.5)
+		r.awaitEviction(slow[0], r.slowCapacity(0, len(r.machines), 0.5).writes, length)
+		r.setSpeed(slow, 1)
+		r.mended(0)
+	}}
+}
+
+func oneSlowDisk(length time.Duration) trigger {
+	return trigger{name: "one slow disk", outlier: true, play: func(r *loadRun) {
+		const sync = 200 * time.Millisecond
+		slow := r.anyNode()
+		r.setSyncs(slow, sync)
+		r.awaitEviction(slow[0], min(r.capacity(1).writes, r.syncBound(sync)), length)
+		r.setSyncs(slow, 0)
+		r.mended(0)
+	}}
+}
 
 // allSlowCPUs leaves every machine a part of its processors.
 func allSlowCPUs(speed float64) trigger {
@@ -274,11 +280,11 @@ func (r *loadRun) slowLinks(between []*machine, rate int) {
 }
 
 // awaitEviction holds the cluster to the given capacity while a slow node may keep its shards, and then to that of the others.
-func (r *loadRun) awaitEviction(slow *machine, meanwhile float64) {
+func (r *loadRun) awaitEviction(slow *machine, meanwhile float64, length time.Duration) {
 	r.expect(meanwhile, 0)
 	r.runFor(evictWithin)
 	r.limit(r.capacity(1).writes, 0)
-	for end := r.now + slowTime - evictWithin; r.now < end; r.runFor(time.Second / 10) {
+	for end := r.now + length - evictWithin; r.now < end; r.runFor(time.Second / 10) {
 		r.figures.KeptShards = max(r.figures.KeptShards, int(slow.process.core.Stats().Owned))
 	}
 }
