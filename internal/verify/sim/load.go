@@ -20,9 +20,8 @@ import (
 //   - load_capacity.go, load_verdict.go: what an ideal cluster would do, and the limits.
 
 const (
-	zones = 3
-	// In warmUp, hub servers connect to the owners.
-	warmUp = time.Second
+	zones  = 3
+	warmUp = time.Second / 2
 	// calmTime is how long latency is measured before anything happens, and again at the end.
 	calmTime = 1500 * time.Millisecond
 	// A load above highestCalm is offered only for a while. Before and after it comes easyLoad.
@@ -125,9 +124,14 @@ func (r *loadRun) begin() {
 		}
 		return nil
 	})
-	for _, m := range r.machines {
-		r.runUntil(func() bool { return !r.nodes[m.id].cpu.busy(handshakeThread) })
+	// The first shards are owned by one node each, so these reads make a hub server connect to all.
+	for _, hub := range r.hubs {
+		for _, key := range r.keys[:len(r.machines)] {
+			hub.read(key)
+		}
+		r.runFor(2*r.costs[costHandshake] + r.costs[costRequest])
 	}
+	r.runFor(warmUp)
 }
 
 // Play runs the scenario. If log is not nil, it gets a line for each quarter of a second.

@@ -45,6 +45,10 @@ func (r *loadRun) newCaller(config session.Config, bad bool) *caller {
 
 func (c *caller) submit(call *session.Call) { must(c.session.Submit(c.run.now, call)) }
 
+func (c *caller) read(key string) {
+	c.submit(&session.Call{Request: api.Request{Request: recordRequest(key).Request}})
+}
+
 // Done implements session.Host.
 func (c *caller) Done(call *session.Call, response *api.Response, why error) {
 	number, isWrite := call.Owner.(int)

@@ -67,7 +67,7 @@ func (r *loadRun) issue() {
 	}
 	key := pick(r.dice, r.keys[max(0, len(r.keys)-recentKeys):]...)
 	if r.dice.chance(readShare) {
-		c.submit(&session.Call{Request: api.Request{Request: recordRequest(key).Request}})
+		c.read(key)
 	}
 	ops := []*api.Op{
 		{Op: &api.Op_Append{Append: &api.Append{Field: historyField, Event: padding + strconv.FormatUint(r.dice.Uint64(), 10)}}},
