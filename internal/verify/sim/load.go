@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -119,8 +118,10 @@ func (r *loadRun) begin() {
 	r.await(mendTime, r.unrest)
 	r.gather()
 	r.await(mendTime, func() error {
-		if slices.ContainsFunc(slices.Concat(r.hubs, r.scanners), func(c *caller) bool { return c.session.Shards() == 0 }) {
-			return errors.New("a client has no map")
+		for _, c := range slices.Concat(r.hubs, r.scanners) {
+			if c.session.Shards() == 0 {
+				return fmt.Errorf("%s has no map: %v", c.session.Identity(), c.session.Trouble())
+			}
 		}
 		return nil
 	})
@@ -129,7 +130,7 @@ func (r *loadRun) begin() {
 		for _, key := range r.keys[:len(r.machines)] {
 			hub.read(key)
 		}
-		r.runFor(2*r.costs[costHandshake] + r.costs[costRequest])
+		r.runFor(2*hub.handshake + r.costs[costRequest])
 	}
 	r.runFor(warmUp)
 }

@@ -26,12 +26,17 @@ type caller struct {
 	run     *loadRun
 	session *session.Session
 	bad     bool
+	// handshake is what its connection costs a node.
+	handshake time.Duration
 	// alarm is when its timer fires.
 	alarm time.Duration
 }
 
 func (r *loadRun) newCaller(config session.Config, bad bool) *caller {
-	c := &caller{run: r, bad: bad, alarm: never}
+	c := &caller{run: r, bad: bad, handshake: r.costs[costHandshake], alarm: never}
+	if config.Direct {
+		c.handshake /= time.Duration(r.scenario.hardware.weight) // Hub servers are not thinned.
+	}
 	config.MaxQueued, config.Rand = math.MaxInt32, r.dice.Rand
 	for _, m := range r.machines {
 		config.Addrs = append(config.Addrs, m.String())

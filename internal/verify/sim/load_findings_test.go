@@ -22,7 +22,8 @@ var (
 		name: "starved", cores: 0.1, peers: 1, weight: 1, pace: 2 * time.Millisecond,
 		memory: 1 << 30, shardsEach: 667, hubsEach: 25, scannersEach: 140,
 	}
-	// crowdedNode has clients that can send more at once than its memory holds.
+	sixteenthNode = smallNode.thinned("sixteenth", 16)
+	// crowdedNode has clients that can send more at once than it can read in 10 s.
 	crowdedNode = func() hardware {
 		h := thinNode
 		h.name, h.hubsEach = "crowded", 300
@@ -46,14 +47,15 @@ func auditFindings() []finding {
 	}
 	return []finding{
 		{"8, 10", on(thinNode, 3, 3, 20*second, noTrigger)},
+		{"8, 10", on(sixteenthNode, 3, 3, 10*second, noTrigger)},
 		{"8, 10", on(crowdedNode, 3, 3, 10*second, noTrigger)},
 		{"13", on(thinNode, 3, 0.45, 0, oneSlowCPU(2*time.Minute))},
 		{"21", on(thinNode, 3, 0.45, 0, oneSlowDisk(2*time.Minute))},
 		{"13", on(starvedNode, 3, 0.3, 0, stolenTime)},
 		{"13", on(starvedNode, 3, 0.3, 0, crash)},
 		{"13", on(starvedNode, 3, 0.3, 0, outage(second))},
-		{"14", crude(on(thinNode, 3, 1, 10*second, noTrigger))},
-		{"14", crude(on(thinNode, 3, 3, 10*second, noTrigger))},
+		{"14", crude(on(sixteenthNode, 3, 1, 10*second, noTrigger))},
+		{"14", crude(on(sixteenthNode, 3, 3, 10*second, noTrigger))},
 		{"15", on(thinNode, 9, 0.4, 0, outage(15*second))},
 		{"19", on(thinNode, 3, 0.9, 12*second, crash)},
 		{"19", on(thinNode, 3, 0.9, 12*second, stalledDisk)},

@@ -16,6 +16,8 @@ const (
 	firstNotice, noticeInterval = 250 * time.Millisecond, time.Second
 	passTime                    = 5 * time.Millisecond
 	fairCopies, maxExcess       = 16, 512
+	// readFrames is about how many one read of a socket brings.
+	readFrames = 160
 )
 
 // copyShare is the part of a request's cost that a copy has, as copies are read in bulk and answered from a cache.
@@ -98,7 +100,7 @@ func (p *port) accept(c *conn, then func()) {
 	n := p.node
 	n.run.conns = append(n.run.conns, c)
 	n.run.figures.Handshakes++
-	n.cpu.run(handshakeThread, n.costs[costHandshake], then)
+	n.cpu.run(handshakeThread, c.caller.handshake, then)
 }
 
 // close is for a process that has ended. Its machine resets the connections, if it can.
@@ -194,7 +196,8 @@ func (p *port) work() {
 
 // turn returns how many of a connection's requests it has read, and how many copies among them.
 func (p *port) turn(c *conn) (requests, copies int) {
-	for ; len(c.unread) > 0 && requests < turnFrames/p.node.run.scenario.hardware.weight; c.unread = c.unread[1:] {
+	weight := p.node.run.scenario.hardware.weight
+	for ; len(c.unread) > 0 && requests < turnFrames/weight && copies < readFrames/weight; c.unread = c.unread[1:] {
 		f := c.unread[0]
 		switch others, open := c.copies[f.write]; {
 		case open && f.after == f.write.request.After:
@@ -212,7 +215,7 @@ func (p *port) turn(c *conn) (requests, copies int) {
 	c.crude, c.excess = p.overloaded && copies > 0, max(0, c.excess+copies-requests*fairCopies)
 	if !p.overloaded || len(c.unread) == 0 {
 		c.excess = 0
-	} else if c.excess > maxExcess && len(c.open) == 0 {
+	} else if c.excess > maxExcess/weight && len(c.open) == 0 {
 		c.sever()
 	}
 	return requests, copies

@@ -291,14 +291,14 @@ func (r *loadRun) awaitEviction(slow *machine, meanwhile float64, length time.Du
 
 // reconnectAll breaks every connection. An ideal cluster pays for one handshake for each.
 func (r *loadRun) reconnectAll() {
-	open := 0
+	var work time.Duration
 	for _, c := range r.conns {
 		if !c.closed && !c.severed {
-			open++
+			work += c.caller.handshake
 			c.sever()
 		}
 	}
 	r.expect(r.figures.Capacity/2, 0)
-	r.runFor(2 * r.costs.of(costHandshake, uint64(open/len(r.machines))))
+	r.runFor(2 * work / time.Duration(len(r.machines)))
 	r.mended(0)
 }
