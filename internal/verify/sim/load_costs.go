@@ -69,9 +69,7 @@ type hardware struct {
 	// peers is how many nodes each peer stands for. What would go to several is charged as several packets.
 	peers int
 	// weight is how many real writes each stands for. Costs that grow with writes are multiplied by it, and counts of writes divided.
-	weight int
-	// pace is what package pace chooses for it under load.
-	pace                               time.Duration
+	weight                             int
 	memory                             int64
 	shardsEach, hubsEach, scannersEach int
 }
@@ -79,13 +77,13 @@ type hardware struct {
 var (
 	// benchmarkNode is one of the three nodes on 12 cores.
 	benchmarkNode = hardware{
-		name: "benchmark", cores: 4, peers: 1, weight: 1, pace: 2 * time.Millisecond,
+		name: "benchmark", cores: 4, peers: 1, weight: 1,
 		memory: 2 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
 	}
 	// fleetNode is one of 120 machines of two cores. Most of its time goes to packets, as few
 	// requests share one. Their cost is set so that it is saturated at 2,900 writes a second, as those were.
 	fleetNode = hardware{
-		name: "fleet", cores: 2, peers: 17, weight: 1, pace: 4 * time.Millisecond,
+		name: "fleet", cores: 2, peers: 17, weight: 1,
 		own: costs{
 			costPacket: 100 * time.Microsecond, costRequest: 300 * time.Microsecond,
 			costLatency: 750 * time.Microsecond, costTransfer: 8 * time.Millisecond,

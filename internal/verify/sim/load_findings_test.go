@@ -19,7 +19,7 @@ type finding struct {
 var (
 	// starvedNode gets a tenth of a core, and has a third of 2,000 shards.
 	starvedNode = hardware{
-		name: "starved", cores: 0.1, peers: 1, weight: 1, pace: 2 * time.Millisecond,
+		name: "starved", cores: 0.1, peers: 1, weight: 1,
 		memory: 1 << 30, shardsEach: 667, hubsEach: 25, scannersEach: 140,
 	}
 	sixteenthNode = smallNode.thinned("sixteenth", 16)
@@ -31,7 +31,7 @@ var (
 	}()
 	// ninthNode is one of nine that share 2,000 shards, on one core.
 	ninthNode = hardware{
-		name: "ninth", cores: 1, peers: 1, weight: 1, pace: 2 * time.Millisecond,
+		name: "ninth", cores: 1, peers: 1, weight: 1,
 		memory: 1 << 30, shardsEach: 222, hubsEach: 75, scannersEach: 425,
 	}.thinned("ninth", 4)
 )

@@ -10,8 +10,12 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// maxQueued is the most that waits for a link, as in package peer.
-const maxQueued = 32 << 20
+const (
+	// maxQueued is the most that waits for a link, as in package peer.
+	maxQueued = 32 << 20
+	// roundPace is the least time between rounds that package pace chooses for a busy node.
+	roundPace = 3 * time.Millisecond
+)
 
 // health is what the triggers have done to a machine.
 type health struct {
@@ -107,7 +111,7 @@ func (n *chargedNode) round() {
 		n.longestRound = max(n.longestRound, w.now-max(began, n.pausedUntil))
 		n.run.figures.LongestRound = max(n.run.figures.LongestRound, n.longestRound)
 		n.release()
-		n.earliest = max(began+h.pace, n.pausedUntil)
+		n.earliest = max(began+roundPace, n.pausedUntil)
 		n.roundAt = max(w.now+n.core.NextRound()-n.mono(), w.now, n.earliest)
 		if hasInput(&n.input) {
 			n.wake()

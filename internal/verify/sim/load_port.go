@@ -34,6 +34,7 @@ type port struct {
 	open, most, room int
 	// behind means that the last pass left connections without a turn.
 	overloaded, behind bool
+	passes             int
 }
 
 // conn is one connection between a client and a process.
@@ -53,6 +54,8 @@ type conn struct {
 	// crude is set if its last turn met copies under overload, and excess counts those beyond fairCopies.
 	crude  bool
 	excess int
+	// sentIn is the last of the port's passes that had a reply for it.
+	sentIn int
 	// closed is set once the client has let go of it, and severed once either end may have missed something.
 	closed, severed bool
 }
@@ -168,16 +171,14 @@ func (p *port) work() {
 	if n.cpu.busy(portThread) || n.cpu.speed == 0 {
 		return
 	}
-	// Half of a request's cost is for reading it, and half for its reply.
 	var work time.Duration
-	half := n.costs[costRequest] / 2
 	turns := len(p.readable)
 	for ; turns > 0 && work < passTime && p.open < min(p.most, p.room*3/4+1); turns-- {
 		c := p.readable[0]
 		p.readable = p.readable[1:]
 		if !c.crude || len(c.open) == 0 {
 			requests, copies := p.turn(c)
-			work += time.Duration(requests)*half + time.Duration(copies)*2*half/copyShare
+			work += p.cost(requests, min(requests+copies, 1)) + n.costs.of(costRequest, uint64(copies))/copyShare
 		}
 		if len(c.unread) > 0 {
 			p.readable = append(p.readable, c)
@@ -188,10 +189,27 @@ func (p *port) work() {
 	if p.unsent = nil; len(replies) == 0 && work == 0 {
 		return
 	}
-	n.cpu.run(portThread, work+time.Duration(len(replies))*half, func() {
+	p.passes++
+	conns := 0
+	for _, r := range replies {
+		if r.conn.sentIn != p.passes {
+			r.conn.sentIn = p.passes
+			conns++
+		}
+	}
+	n.cpu.run(portThread, work+p.cost(len(replies), conns), func() {
 		p.send(replies)
 		p.work()
 	})
+}
+
+// cost is that of reading frames from so many connections, or of writing them: half of a request's each.
+// Two thirds of it is the system call, which a connection's frames share, unless it stands for many connections.
+func (p *port) cost(frames, conns int) time.Duration {
+	if p.node.run.scenario.hardware.peers > 1 {
+		conns = frames
+	}
+	return p.node.costs.of(costRequest, uint64(frames+2*conns)) / 6
 }
 
 // turn returns how many of a connection's requests it has read, and how many copies among them.

@@ -13,7 +13,7 @@ var predict = flag.Bool("predict", false, "print what the simulator expects of r
 
 // smallNode is one of three nodes on three cores.
 var smallNode = hardware{
-	name: "small", cores: 1, peers: 1, weight: 1, pace: 2 * time.Millisecond,
+	name: "small", cores: 1, peers: 1, weight: 1,
 	memory: 2 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
 }
 
