@@ -16,24 +16,33 @@ import (
 //
 // It drives a [session.Session] under one lock, from calls, from responses and from
 // one timer. Each connection has a goroutine that reads, and a request has none.
-type Client struct {
-	driver *driver
-	shards int
+type Client struct{ driver *driver }
+
+// New returns a client at once, and connects in the background. It is for devices that may
+// start offline: their calls wait, in order, until a node answers or their contexts end.
+func New(config Config) (*Client, error) {
+	config, err := config.complete()
+	if err != nil {
+		return nil, err
+	}
+	d := newDriver(config)
+	d.session.Connect(d.lock())
+	d.unlock()
+	return &Client{driver: d}, nil
 }
 
-// Dial tries the nodes until one answers or ctx ends. Later, ctx has no effect.
+// Dial is New for a program that has no use for a client without a cluster. It
+// waits until a node answers, or refuses the token, or ctx ends. Later, ctx has no effect.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	config, err := config.complete()
 	if err != nil {
 		return nil, err
 	}
 	c := &Client{driver: newDriver(config)}
-	r := newMapRequest()
-	if err := c.driver.await(ctx, r); err != nil {
+	if err := c.driver.await(ctx, newMapRequest()); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("dialling %v: %w", config.Addrs, err)
 	}
-	c.shards = int(r.response.GetMap().GetShards())
 	return c, nil
 }
 
@@ -44,8 +53,12 @@ func (c *Client) Identity() string {
 	return c.driver.session.Identity()
 }
 
-// Shards returns the number of shards in the cluster.
-func (c *Client) Shards() int { return c.shards }
+// Shards returns the number of shards in the cluster, or 0 until a node has answered.
+func (c *Client) Shards() int {
+	c.driver.lock()
+	defer c.driver.unlock()
+	return c.driver.session.Shards()
+}
 
 // Close ends every open call, as the end of its context would, and returns
 // once the callbacks have run. A callback must not call it.
@@ -77,7 +90,7 @@ func newDriver(config Config) *driver {
 	d := &driver{config: config}
 	d.dialer.config, d.dialer.token = &d.config, config.Token
 	d.session = session.New(session.Config{
-		Name: config.Name, Addrs: config.Addrs, Direct: config.Direct,
+		Name: config.Name, Addrs: config.Addrs, Direct: config.Direct, ReportExpired: config.ReportExpired,
 		MaxInFlight: config.MaxInFlight, MaxQueued: config.MaxQueued,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, d)

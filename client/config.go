@@ -54,6 +54,9 @@ type Config struct {
 	// in ErrUnknown. Any client with a good token of the same name can Retry it.
 	RenewToken func(ctx context.Context) (string, error)
 
+	// ReportExpired makes Retry return ErrExpired once the window has closed, and not look the outcome up.
+	ReportExpired bool
+
 	// Dialer, if set, opens connections in place of a TCP dial.
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
@@ -67,7 +70,7 @@ type Config struct {
 // maxNameSize leaves room in an identity for the slash and the suffix.
 const maxNameSize = api.MaxClientSize - 1 - session.SuffixSize
 
-// Check returns the error that Dial would give for c, without touching the network.
+// Check returns the error that New would give for c, without touching the network.
 func (c Config) Check() error {
 	_, err := c.complete()
 	return err

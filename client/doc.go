@@ -9,12 +9,12 @@
 //	ErrInvalid     malformed or not allowed: mend it
 //	ErrUnknown     the caller stopped waiting: save [UnknownError.Write], and
 //	               give it to [Client.Retry] or [Client.Cancel] in any process
-//	ErrExpired     older than the window: ask [Client.Outcome]
+//	ErrExpired     so old that the cluster no longer knows
 //
 // The library retries until the context ends. It never gives a write a new id.
 //
-// Every [Dial] takes a new identity, so a restarted program needs no saved
-// state to be safe. One that has saved writes keeps its order with [Client.RetryAsync],
-// and package outbox does the saving too.
+// Every [New] or [Dial] takes a new identity, so a restarted program needs no saved
+// state to be safe. One that must finish its writes after a crash has [Client.SaveAndWriteAsync]
+// and [Client.RetryAsync], or package outbox, which does the saving too.
 // docs/clients/retries.md has the rules that the library follows.
 package client

@@ -23,12 +23,29 @@ func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, err
 // Otherwise done is called once, on a goroutine of the library. It may start
 // more asynchronous calls, but must not block. Callbacks run in any order, and
 // perhaps at once. A context that cannot end, such as context.Background, is cheapest.
+//
+// If ctx ends before the write is sent, the later asynchronous writes to its key end in
+// ErrNotSent too. Their callbacks run in issue order, so each may issue its write again.
 func (c *Client) WriteAsync(ctx context.Context, key string, ops []Op, done func(Receipt, error)) error {
-	return c.submitWrite(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops}), done)
+	return c.SaveAndWriteAsync(ctx, key, ops, nil, done)
+}
+
+// SaveAndWriteAsync is WriteAsync for a program that must finish its writes after a crash.
+// Once the write has its id, save is called with it, and may block. No copy leaves until
+// save has returned nil. After a restart, give what has no answer to [Client.RetryAsync].
+//
+// If save fails, it must have kept nothing, and the write ends in ErrNotSent.
+func (c *Client) SaveAndWriteAsync(ctx context.Context, key string, ops []Op, save func(SavedWrite) error, done func(Receipt, error)) error {
+	r := newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops})
+	r.call.Chained = true
+	if save != nil {
+		r.call.Save = func() { c.driver.save(r, save) }
+	}
+	return c.submitWrite(ctx, r, done)
 }
 
 // Retry sends a saved write again under its own id, and returns its one true
-// outcome, or ErrExpired after the window.
+// outcome. After the window it looks that up, as Write does.
 //
 // Retry a client's saved writes in the order of their Seq, or all at once. A
 // write whose predecessor is missing ends in ErrUnknown, with cause WAITING:
@@ -79,12 +96,16 @@ func (c *Client) GetAsync(ctx context.Context, key string, done func(*api.Record
 // History reads one page of a history: up to limit events (0 for the default),
 // starting at position from. The page's Next is the next page's from, or 0.
 func (c *Client) History(ctx context.Context, key, field string, from uint64, limit int) (*api.HistoryPage, error) {
-	r := new(request)
-	r.call.Request.Request = &api.Request_History{History: &api.HistoryRequest{
-		Key: key, Field: field, From: from, Limit: uint32(min(max(limit, 0), api.MaxPageEvents)),
-	}}
+	r := newHistory(key, field, from, limit)
 	err := c.driver.await(ctx, r)
 	return r.response.GetHistory(), err
+}
+
+// HistoryAsync is History without the wait, under the rules of WriteAsync.
+func (c *Client) HistoryAsync(ctx context.Context, key, field string, from uint64, limit int, done func(*api.HistoryPage, error)) error {
+	r := newHistory(key, field, from, limit)
+	r.done = func(r *request) { done(r.response.GetHistory(), r.err) }
+	return c.driver.submit(ctx, r)
 }
 
 // Route asks the owner of key where it lives.
@@ -98,6 +119,14 @@ func (c *Client) Route(ctx context.Context, key string) (*api.Route, error) {
 func newGet(key string) *request {
 	r := new(request)
 	r.call.Request.Request = &api.Request_Record{Record: &api.KeyRequest{Key: key}}
+	return r
+}
+
+func newHistory(key, field string, from uint64, limit int) *request {
+	r := new(request)
+	r.call.Request.Request = &api.Request_History{History: &api.HistoryRequest{
+		Key: key, Field: field, From: from, Limit: uint32(min(max(limit, 0), api.MaxPageEvents)),
+	}}
 	return r
 }
 

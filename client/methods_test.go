@@ -31,6 +31,10 @@ func TestWriteAndRead(t *testing.T) {
 		records := make(chan *api.Record, 1)
 		require.NoError(t, c.GetAsync(ctx, key, func(r *api.Record, _ error) { records <- r }))
 		require.EqualValues(t, 1, (<-records).GetHistories()["log"])
+
+		pages := make(chan *api.HistoryPage, 1)
+		require.NoError(t, c.HistoryAsync(ctx, key, "log", 0, 0, func(page *api.HistoryPage, _ error) { pages <- page }))
+		require.Len(t, (<-pages).GetEvents(), 1)
 	})
 }
 
@@ -176,6 +180,8 @@ func TestCancelAndOutcome(t *testing.T) {
 
 		time.Sleep(2 * fakeWindow)
 		_, err = f.dial(Config{}).Retry(ctx, applied)
+		require.NoError(t, err, "it looks the outcome up")
+		_, err = f.dial(Config{ReportExpired: true}).Retry(ctx, applied)
 		requireOnly(t, err, ErrExpired)
 		_, err = c.Outcome(ctx, applied.ID)
 		require.NoError(t, err)

@@ -75,6 +75,19 @@ func (d *driver) giveUp(r *request, why error) {
 	d.session.GiveUp(now, &r.call, why)
 }
 
+// save runs under the lock, and gives the caller's function a goroutine of its own.
+func (d *driver) save(r *request, save func(SavedWrite) error) {
+	write := r.saved()
+	d.goroutines.Go(func() {
+		err := save(write)
+		if err != nil {
+			err = fmt.Errorf("saving the write: %v", err) // Whatever err is, it must not pass for an outcome.
+		}
+		d.session.Saved(d.lock(), &r.call, err)
+		d.unlock()
+	})
+}
+
 // refuseAll ends every call, because the cluster refuses this client's credentials.
 func (d *driver) refuseAll(refusal *RefusedError) {
 	d.session.GiveUpAll(d.now, refusal.text())
@@ -133,12 +146,16 @@ func (r *request) id() ID {
 	return ID{Client: r.call.Write.Client, Seq: r.call.Write.Seq, Key: r.call.Write.Key}
 }
 
+func (r *request) saved() SavedWrite {
+	return SavedWrite{ID: r.id(), After: r.call.After(), Ops: cloneOps(r.call.Write.Ops)}
+}
+
 // unanswered returns the error for a call that ends without a final answer.
 func (r *request) unanswered(why error) error {
 	switch w := &r.call; {
 	case w.Write.Seq != 0:
 		// A saved write was sent by someone, even if not by this call.
-		return &UnknownError{Write: SavedWrite{ID: r.id(), After: w.After(), Ops: cloneOps(w.Write.Ops)}, Err: why}
+		return &UnknownError{Write: r.saved(), Err: why}
 	case w.Attempts == 0:
 		return notSent(why)
 	default:

@@ -50,6 +50,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The client protocol](client-protocol.md) | What a message costs |
 | [Resending on evidence](resending-on-evidence.md) | The client asks, and does not guess |
 | [The library's first retries](client-retries.md) | Time-outs, and writes that nobody waits for |
+| [What proved awkward in the Go library](library-under-hard-use.md) | Starting offline, saving ids, and writes that end unsent |
 | [gRPC](grpc.md) | A second protocol on the same port |
 | [The outbox](outbox.md) | When a queued write gets its id |
 

@@ -79,7 +79,7 @@ func (d *delivery) takeID() (err error) {
 
 // ask returns the last word on the entry's id, after which no copy can apply.
 func (d *delivery) ask() (*api.Answer, error) {
-	answer, err := d.lookUpIfExpired(answerOf(d.client.Retry(d.life, d.entry.Write)))
+	answer, err := answerOf(d.client.Retry(d.life, d.entry.Write))
 	if err != nil || answer.Outcome != api.Outcome_INVALID || answer.Cause == api.Cause_ID_REUSED {
 		return answer, err
 	}

@@ -65,6 +65,7 @@ func Open(config Config) (*Outbox, error) {
 	config.MaxBytes = cmp.Or(config.MaxBytes, 64<<20)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, 16)
 	config.Client = config.Client.Clone() // It is read later, in the background.
+	config.Client.ReportExpired = false
 	file, err := openFile(config)
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)

@@ -26,22 +26,27 @@ const (
 type Call struct {
 	// Owner is the host's, to find its own state by.
 	Owner any
-	// A Write that expires becomes an Outcome.
+	// A write that expires becomes an Outcome.
 	Kind    Kind
 	Request api.Request
 	// Write is the body of a write, so that it needs no allocation, and the id of a cancel or a
 	// look-up. Until a Write is first sent, it has no Client and no Seq.
 	Write    api.WriteRequest
 	Attempts int
+	// Chained is for a Write. If it ends unsent, so do the later chained ones to its key.
+	Chained bool
+	// Save, if set, is called when a Write has its id. Nothing is sent until the host calls Saved.
+	Save func()
 
 	wrapper  api.Request_Write
 	minAfter uint64 // the After of a saved write
 	number   uint64 // counts the calls that have started
 	shard    uint32
 
-	state callState
-	ended bool // the host has been told
-	hooks [2]hook
+	state  callState
+	ended  bool // the host has been told
+	hooks  [hooks]hook
+	unsent *callList
 
 	lane           *lane
 	earlier, later *Call
@@ -50,6 +55,7 @@ type Call struct {
 	link   *Link
 	heap   *callHeap
 	behind bool
+	saving bool
 
 	heapIndex           int
 	firstSentAt, sentAt time.Duration
@@ -97,7 +103,7 @@ func (w *Call) isWrite() bool { return w.Kind == Write || w.Kind == Retry }
 func (w *Call) unstamped() bool { return w.Kind == Write && w.Write.Seq == 0 }
 
 // resting reports whether nothing will send w, which is so only if it is abandoned.
-func (w *Call) resting() bool { return w.link == nil && w.heap == nil && !w.behind }
+func (w *Call) resting() bool { return w.link == nil && w.heap == nil && !w.behind && !w.saving }
 
 // A tag is a call's number and, in its low bits, the count of its attempts.
 const attemptBits = 16

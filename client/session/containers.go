@@ -5,10 +5,12 @@ import (
 	"time"
 )
 
-// A call can be in two lists at once, through one hook each.
+// A call can be in several lists at once, through one hook each.
 const (
 	byState = iota
 	byLink
+	byKey
+	hooks
 )
 
 type hook struct{ prev, next *Call }

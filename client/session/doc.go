@@ -14,6 +14,7 @@
 // Each part owns its state:
 //
 //	lanes       the order of writes to a shard        lane.go
+//	unsent      which writes fail together            unsent.go
 //	stamper     the identity, and seqs                stamper.go
 //	clusterMap  nodes and owners                      clustermap.go
 //	links       connections, and the search for one   links.go, search.go
@@ -28,5 +29,6 @@
 //	unpaid   until the budget has a resend for it
 //	stalled  until there is a connection, or a fresh sample of cluster time
 //	behind   until its predecessor in the lane is out
+//	saving   until the host has saved its id
 //	nowhere  if its caller has given up, until a later write needs it
 package session

@@ -71,6 +71,9 @@ func (s *Session) Submit(now time.Duration, w *Call) error {
 		s.calls.move(w, queued)
 	}
 	s.run()
+	if w.Chained && w.Attempts == 0 && !w.ended {
+		s.unsent.add(w)
+	}
 	return nil
 }
 
@@ -121,6 +124,7 @@ func (s *Session) end(w *Call, r *api.Response, why error) {
 		s.host.Done(w, r, why)
 	}
 	w.ended = true
+	s.unsent.remove(w)
 }
 
 // forget drops all trace of w. Recorded says that its shard is known to hold a
@@ -172,6 +176,9 @@ func (s *Session) GiveUpAll(now time.Duration, why error) {
 
 // giveUp leaves a queued retry where it is, until its turn comes to take its place in a lane.
 func (s *Session) giveUp(w *Call, refusal *api.Response, why error) {
+	if w.unstamped() {
+		s.dropChain(w)
+	}
 	s.end(w, refusal, why)
 	if w.state != queued || w.Kind != Retry {
 		s.abandon(w)

@@ -94,7 +94,8 @@ func (s *Session) noteTrouble(link *Link, answer *api.Answer) {
 // resolve ends w with its final answer.
 func (s *Session) resolve(w *Call, r *api.Response) {
 	outcome := r.GetAnswer().GetOutcome()
-	if outcome == api.Outcome_EXPIRED && w.Kind == Write && w.state == active {
+	lookUp := w.Kind == Write || w.Kind == Retry && !s.config.ReportExpired
+	if outcome == api.Outcome_EXPIRED && lookUp && w.state == active {
 		// The look-up gets a new number, so that late answers to the write are not taken for its own.
 		s.forget(w, false)
 		w.Kind, w.refusals, w.charged = Outcome, 0, false

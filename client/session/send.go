@@ -70,6 +70,7 @@ func (s *Session) send(w *Call) bool {
 		s.stalled.add(w, 0)
 	case link.conn.Full():
 		s.sendAt(w, s.now+shortPause)
+	case w.unstamped() && !s.stamp(w):
 	default:
 		s.transmit(w, link)
 		return true
@@ -113,14 +114,12 @@ func (s *Session) pick(w *Call) *Link {
 }
 
 func (s *Session) transmit(w *Call, link *Link) {
-	if w.unstamped() {
-		w.Write.Client, w.Write.Seq = s.stamper.identity, s.stamper.next(s.now)
-	}
 	if w.isWrite() {
 		w.Write.After = w.After()
 	}
 	if w.Attempts == 0 {
 		w.firstSentAt = s.now
+		s.unsent.remove(w)
 	}
 	w.Attempts++
 	w.Request.Tag = w.tag()

@@ -14,7 +14,7 @@ const never = time.Duration(math.MaxInt64)
 type Config struct {
 	Name                   string
 	Addrs                  []string
-	Direct                 bool
+	Direct, ReportExpired  bool
 	MaxInFlight, MaxQueued int
 	// Rand makes every choice, the identity among them.
 	Rand *rand.Rand
@@ -59,6 +59,7 @@ type Session struct {
 	timed, unpaid, stalled callHeap
 
 	lanes   lanes
+	unsent  unsent
 	stamper stamper
 	cluster clusterMap
 	links   links
@@ -78,6 +79,7 @@ func New(config Config, host Host) *Session {
 		alarm:   never,
 		calls:   newCalls(),
 		lanes:   newLanes(config.Name),
+		unsent:  unsent{},
 		stamper: newStamper(config.Name, config.Rand),
 		cluster: newClusterMap(config.Addrs, config.Direct),
 		links:   links{host: host, rand: config.Rand, single: !config.Direct},
@@ -105,6 +107,13 @@ func (s *Session) NewID(now, since time.Duration) (client string, seq uint64) {
 		return "", 0
 	}
 	return s.stamper.identity, s.stamper.next(now)
+}
+
+// Connect dials, and asks for the map, before any call needs it.
+func (s *Session) Connect(now time.Duration) {
+	s.begin(now)
+	s.refreshNow()
+	s.run()
 }
 
 // Tick does what has come due.

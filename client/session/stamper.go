@@ -9,8 +9,8 @@ const (
 	// SuffixSize is what an identity adds to a name and a slash, in base-32 digits: 60 random bits.
 	SuffixSize = 12
 
+	// minSampleLife lets a client on a slow link work with a very short window.
 	minSampleLife = 2 * time.Second
-	maxSampleLife = time.Minute
 	// nodesDiffer is more than two nodes' ideas of cluster time usually do.
 	nodesDiffer = 100 * time.Millisecond
 )
@@ -66,10 +66,12 @@ func (s *stamper) farAhead(seq uint64, now time.Duration) bool {
 	return seq > s.estimate(now)+uint64((s.grace()+stuckTime).Microseconds())
 }
 
-// fresh reports whether a seq would be off by less than the grace. A sample ages from
-// its request, because the response may have lain in the socket while the device slept.
+// fresh reports whether a seq would be behind by less than the grace, which by default is
+// so for half an hour. The response may have lain in the socket while the device slept, so its
+// whole round trip counts. Then an estimate loses up to 3%.
 func (s *stamper) fresh(now time.Duration) bool {
-	return s.clusterTime != 0 && now-s.askedAt <= min(max(s.grace(), minSampleLife), maxSampleLife)
+	behind := s.heardAt - s.askedAt + (now-s.heardAt)*3/100
+	return s.clusterTime != 0 && (behind <= s.grace() || now-s.askedAt <= minSampleLife)
 }
 
 // estimate errs behind: it ignores the response's way here, and counts 2% slow,

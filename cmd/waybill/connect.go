@@ -42,7 +42,8 @@ func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, min(dialTimeout, f.timeout))
 	defer cancel()
 	c, err := client.Dial(ctx, client.Config{
-		Name: cmp.Or(f.access.name, "cli"), Addrs: strings.Split(f.addr, ","), TLS: f.access.tls, Token: f.access.token,
+		ReportExpired: true,
+		Name:          cmp.Or(f.access.name, "cli"), Addrs: strings.Split(f.addr, ","), TLS: f.access.tls, Token: f.access.token,
 	})
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && errors.Is(err, client.ErrInvalid) {
 		return nil, fmt.Errorf("%s\nGive a token with --token-file, from `waybill token issue`", refusal.Reason)

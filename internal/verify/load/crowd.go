@@ -161,7 +161,7 @@ func (s *seat) dial(ctx context.Context, seed uint64) (*member, error) {
 func (r *run) dial(ctx context.Context, config client.Config) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	config.Name = r.clientName(config.Name)
+	config.Name, config.ReportExpired = r.clientName(config.Name), true // The window is one of the things to check.
 	config.Addrs, config.TLS, config.Token = r.addresses(), r.TLS, r.Token
 	if r.TLS != nil {
 		config.Dialer = r.turns.dial

@@ -1,0 +1,66 @@
+package session
+
+import (
+	"errors"
+	"time"
+)
+
+// ErrEarlierNotSent ends a write so that it does not overtake one which its caller may issue again.
+var ErrEarlierNotSent = errors.New("an earlier write to this key was not sent")
+
+// unsent lists, by key and in issue order, the Chained writes that could not be sent at once.
+type unsent map[string]*callList
+
+func (u unsent) add(w *Call) {
+	list := u[w.Write.Key]
+	if list == nil {
+		list = &callList{hook: byKey}
+		u[w.Write.Key] = list
+	}
+	list.push(w)
+	w.unsent = list
+}
+
+func (u unsent) remove(w *Call) {
+	if list := w.unsent; list != nil {
+		list.remove(w)
+		w.unsent = nil
+		if list.size == 0 {
+			delete(u, w.Write.Key)
+		}
+	}
+}
+
+// dropChain ends the writes that are chained behind w, newest first.
+func (s *Session) dropChain(w *Call) {
+	for w.unsent != nil && w.unsent.last != w {
+		s.giveUp(w.unsent.last, nil, ErrEarlierNotSent)
+	}
+}
+
+// stamp gives w its id, and reports whether it may be sent at once.
+func (s *Session) stamp(w *Call) bool {
+	w.Write.Client, w.Write.Seq = s.stamper.identity, s.stamper.next(s.now)
+	if w.Save != nil {
+		w.saving = true
+		w.Save()
+	}
+	return !w.saving
+}
+
+// Saved follows w.Save. If that has failed, w ends, and has no id after all.
+func (s *Session) Saved(now time.Duration, w *Call, err error) {
+	s.begin(now)
+	w.saving = false
+	switch {
+	case w.state == unlisted:
+	case err == nil:
+		s.sendAt(w, s.now)
+	default:
+		s.dropChain(w)
+		w.Write.Client, w.Write.Seq = "", 0
+		s.end(w, nil, err)
+		s.forget(w, false)
+	}
+	s.run()
+}
