@@ -101,6 +101,7 @@ func TestAWriteIsSavedBeforeAnyCopyLeaves(t *testing.T) {
 
 				write := <-saved
 				b.applied(t)
+				<-a.done
 				require.Equal(t, a.receipt.ID, write.ID)
 				_, err := f.dial(Config{}).Retry(t.Context(), write)
 				require.NoError(t, err)
