@@ -115,6 +115,7 @@ func TestFindings(t *testing.T) {
 	if !*findings {
 		t.Skip("give -findings")
 	}
+	collectOften()
 	var scenarios []Scenario
 	var numbers []string
 	for _, f := range auditFindings() {

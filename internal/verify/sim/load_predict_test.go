@@ -2,7 +2,6 @@ package sim
 
 import (
 	"flag"
-	"runtime/debug"
 	"testing"
 	"time"
 
@@ -21,7 +20,7 @@ func TestPredictions(t *testing.T) {
 	if !*predict {
 		t.Skip("this only takes measurements: give -predict")
 	}
-	debug.SetGCPercent(150)
+	collectOften()
 	t.Run("outage", func(t *testing.T) {
 		t.Parallel()
 		const rate, length = 14_000, 15 * time.Second

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"regexp"
@@ -16,6 +17,7 @@ import (
 	"testing"
 	"text/tabwriter"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -47,8 +49,6 @@ func (o outcome) String() string {
 
 // playAll runs scenarios on all cores.
 func playAll(scenarios []Scenario) []outcome {
-	// A run under load keeps all its writes, so garbage must not pile up as for other seeds.
-	defer debug.SetGCPercent(debug.SetGCPercent(150))
 	outcomes := make([]outcome, len(scenarios))
 	var taken atomic.Int64
 	var workers sync.WaitGroup
@@ -65,14 +65,20 @@ func playAll(scenarios []Scenario) []outcome {
 }
 
 func playAlone(t *testing.T, s Scenario) {
-	debug.SetGCPercent(150)
 	figures, result := s.Play(os.Stdout)
 	o := outcome{s, figures, result.Failure}
 	t.Log(o)
 	require.True(t, o.passed())
 }
 
+// collectOften is for long runs under load. They keep all their writes, so garbage must not pile up as for other seeds.
+func collectOften() (was int) { return debug.SetGCPercent(150) }
+
 func TestSweep(t *testing.T) {
+	if *sweep == 0 && *oneSeed == 0 {
+		t.Skip("give -sweep or -seed")
+	}
+	collectOften()
 	if *oneSeed != 0 {
 		s := LoadScenario(*oneSeed)
 		if *full {
@@ -80,9 +86,6 @@ func TestSweep(t *testing.T) {
 		}
 		playAlone(t, s)
 		return
-	}
-	if *sweep == 0 {
-		t.Skip("give -sweep")
 	}
 	var scenarios []Scenario
 	for seed, wanted := *firstSeed, regexp.MustCompile(*only); seed < *firstSeed+*sweep; seed++ {
@@ -97,6 +100,38 @@ func TestSweep(t *testing.T) {
 		}
 	}
 	t.Log("\n", summarize(outcomes))
+}
+
+// TestAShareOfTheSweep takes each single fault at 45%, and some at 150%. Double faults are left to the
+// full sweep, as they still miss its limits: see docs/contributors/simulator.md. All run on one
+// kind of machine, so that they share the measurements of its capacity.
+func TestAShareOfTheSweep(t *testing.T) {
+	defer debug.SetGCPercent(collectOften())
+	double := []string{crashBesideSlowCPU(0).name, zoneAndSlowLinks.name}
+	inOverload := []string{noTrigger.name, crash.name, longPause.name, outage(0).name}
+	var scenarios []Scenario
+	for seed := range uint64(len(sweptLoads) * len(sweptTriggers(newDice(0)))) {
+		s := LoadScenario(seed)
+		if s.hardware, s.skew = thinNode, asMeasured; !s.trigger.wholeZone {
+			s.nodes = 3
+		}
+		if s.load == 0.45 && !slices.Contains(double, s.trigger.name) || s.load == 1.5 && slices.Contains(inOverload, s.trigger.name) {
+			scenarios = append(scenarios, s)
+		}
+	}
+	for _, o := range playAll(scenarios[:min(len(scenarios), sweepShare)]) {
+		assert.True(t, o.passed(), "%v", o)
+		// Loads are shares of capacity, so the limits alone would not notice if that fell.
+		assert.Greater(t, o.figures.Capacity, 1500.0, "%v", o)
+	}
+}
+
+func TestLoadReplaysExactly(t *testing.T) {
+	t.Parallel()
+	s := Scenario{seed: 1, hardware: thinNode, nodes: 3, skew: asMeasured, load: 0.1, trigger: powerLoss}
+	_, first := s.Play(nil)
+	_, second := s.Play(io.Discard)
+	require.Equal(t, first.Digest, second.Digest)
 }
 
 // summarize counts the failures by trigger and load, and by limit.

@@ -5,4 +5,5 @@ package sim
 const (
 	defaultSeeds = 30
 	timings      = 2
+	sweepShare   = 1
 )
