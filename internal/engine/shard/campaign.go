@@ -28,8 +28,6 @@ type place struct {
 	rank    int
 	replica membership.ReplicaID
 	term    uint64
-	// patience is how long an election may take at present.
-	patience time.Duration
 }
 
 func (t *campaignTimer) planned() bool { return t.at != 0 }
@@ -45,17 +43,18 @@ func (t *campaignTimer) due(now time.Duration) bool { return now >= max(t.at, t.
 
 // take notes that the replica campaigns, and sets its next try. Those come ever more slowly.
 func (t *campaignTimer) take(now time.Duration, p place) {
-	t.backOff(now, p)
+	t.backOff(now, p, 0)
 	t.backoff, t.withdrawn, t.triedAt = min(2*t.backoff, timeout.Longest/2), false, now
 }
 
-// backOff puts the next try a whole back-off away. The jitter keeps it out of step with a rival that we give way
+// backOff puts the next try a whole back-off away, or as long as votes now take to be synced.
+// The jitter keeps it out of step with a rival that we give way
 // to, and that cannot win. Rank alone cannot: those that see different members or placements may have the same.
-func (t *campaignTimer) backOff(now time.Duration, p place) {
-	t.backoff = max(t.backoff, p.patience)
+func (t *campaignTimer) backOff(now time.Duration, p place, patience time.Duration) {
+	t.backoff = max(t.backoff, timeout.Election)
 	mixed := xxhash.Sum64(codec.AppendUint(codec.AppendUint(nil, p.replica), p.term))
 	jitter := time.Duration(mixed % uint64(t.backoff/2+1))
-	t.at = now + t.backoff + jitter + time.Duration(p.rank)*timeout.Stagger/2
+	t.at = now + max(t.backoff, patience) + jitter + time.Duration(p.rank)*timeout.Stagger/2
 }
 
 // bringForward makes the next try come no later than at.

@@ -13,7 +13,7 @@ import (
 func TestRivalsOfOneRankDoNotTryAgainInStep(t *testing.T) {
 	nextTry := func(replica membership.ReplicaID, term uint64) time.Duration {
 		var timer campaignTimer
-		timer.backOff(time.Second, place{replica: replica, term: term, patience: timeout.Election})
+		timer.backOff(time.Second, place{replica: replica, term: term}, 0)
 		return timer.at
 	}
 	apart := 0

@@ -130,10 +130,9 @@ func (e *election) mayTakeOver() bool {
 
 // giveElectionTime keeps this replica from disturbing an election that is under way.
 func (e *election) giveElectionTime() {
-	e.timer.backOff(e.now(), e.place())
+	e.timer.backOff(e.now(), e.place(), timeout.Scaled(0, e.majorityDelay()))
 }
 
 func (e *election) place() place {
-	patience := timeout.Scaled(timeout.Election, e.majorityDelay())
-	return place{rank: e.rank(), replica: e.state.Replica, term: e.raft.Term(), patience: patience}
+	return place{rank: e.rank(), replica: e.state.Replica, term: e.raft.Term()}
 }

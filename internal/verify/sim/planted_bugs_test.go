@@ -352,6 +352,11 @@ var plantedBugs = []plantedBug{
 		old:  "l.raft.StepDown()", new: "",
 	},
 	{
+		name: "pre-votes-wait-for-a-sync", breaks: Liveness, script: "TestPreVotesWaitForNoSync",
+		file: "engine/consensus/fallback.go",
+		old:  "case m.GetType() == pb.MsgPreVote ||", new: "case false &&",
+	},
+	{
 		name: "slow-node-keeps-its-shards", breaks: Liveness, script: "TestSlowDiskGivesUpItsShardsOnce",
 		file: "engine/shard/preference.go",
 		old:  "i += len(target)", new: "",

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // These are the cases of journal/slow-disks.md. A sync takes up to diskLatency, and half of that on average.
@@ -90,6 +92,25 @@ func TestFailoverEndsAmongSlowDisks(t *testing.T) {
 func TestFailoverEndsAmongVerySlowDisks(t *testing.T) {
 	story := func(s script) (waits, uint64) { return s.failoverAmongSlowDisks(2 * time.Second) }
 	tellOfSlowDisks(t, story, 10*time.Second, 1)
+}
+
+// Under load, every follower has entries on their way to its disk when the owner dies, and each sync waits for the one before.
+func TestPreVotesWaitForNoSync(t *testing.T) {
+	tellOn(t, manyShards(1), func(s script) {
+		owner, first, second := s.cast()
+		for _, m := range s.machines {
+			s.drag(m, time.Second, 12*time.Second)
+		}
+		s.offer(s.machines, 20, 4*time.Second)
+		s.runFor(s.dice.between(0, time.Second))
+		s.offer(s.machines[:1], 20, time.Second)
+		term := s.term(owner)
+		owner.stop(killed)
+		s.runFor(timeout.Election + timeout.Stagger)
+		if max(s.term(first), s.term(second)) == term {
+			s.violate(Liveness, "nobody has got through the pre-vote")
+		}
+	})
 }
 
 func TestAShardIsNotHandedBackToASlowDisk(t *testing.T) {
