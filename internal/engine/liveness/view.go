@@ -36,6 +36,9 @@ func (t *Table) Recent(id cluster.NodeID) bool {
 	return t.now-t.lookUp(id).ack < timeout.Heartbeat+t.contact/timeout.Multiple
 }
 
+// Trip returns how long a node has lately taken to acknowledge a packet.
+func (t *Table) Trip(id cluster.NodeID) time.Duration { return t.lookUp(id).trip }
+
 // Delay returns how long a node has lately taken to log something that we send it, and say so.
 func (t *Table) Delay(id cluster.NodeID) time.Duration {
 	p := t.lookUp(id)

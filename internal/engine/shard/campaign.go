@@ -61,9 +61,10 @@ func (t *campaignTimer) backOff(now time.Duration, p place, patience time.Durati
 func (t *campaignTimer) bringForward(at time.Duration) { t.at = min(t.at, at) }
 
 // letGoFirst makes room for a rival. The wait is short, as that one may be unable to win.
-func (t *campaignTimer) letGoFirst(now time.Duration, withdraw bool) {
+func (t *campaignTimer) letGoFirst(now, trip time.Duration, withdraw bool) {
 	t.notBefore = now + timeout.Stagger
 	// A rival that let our own try go first, and has waited in vain, will not withdraw for it again.
-	withdraw = withdraw || now >= t.triedAt+timeout.Stagger
+	// One whose try has only crossed ours, within a round trip, may have. Both must not.
+	withdraw = withdraw || now >= t.triedAt+max(timeout.Stagger, trip)
 	t.withdrawn = t.withdrawn || withdraw
 }

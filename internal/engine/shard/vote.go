@@ -71,7 +71,8 @@ func (e *election) screenRequest(request *pb.Message) bool {
 	case request.GetType() == pb.MsgPreVote:
 		// One for a term that we have reached already is refused.
 		if request.GetTerm() > e.raft.Term() {
-			e.timer.letGoFirst(e.now(), e.givesWayTo(request))
+			trip := e.env.Peers.Trip(membership.ReplicaID(request.GetFrom()).Node())
+			e.timer.letGoFirst(e.now(), trip, e.givesWayTo(request))
 		}
 	case e.splitsOurVote(request) && !e.givesWayTo(request):
 		e.timer.bringForward(e.now() + timeout.Stagger)
