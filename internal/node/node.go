@@ -168,7 +168,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	case <-ctx.Done():
 	}
 
-	n.handOver()
+	n.transferShards()
 	drain()
 	n.fail(errStopped)
 	return closeWithin(closeTime, func() {
@@ -255,14 +255,14 @@ func listenIP(address string) net.IP {
 }
 
 const (
-	// handOverTime bounds the wait for other nodes to take the shards.
-	handOverTime = 2 * time.Second
+	// transferTime bounds the wait for other nodes to take the shards.
+	transferTime = 2 * time.Second
 	closeTime    = 10 * time.Second
 )
 
-// handOver passes on every shard that another node can take.
-func (n *Node) handOver() {
-	ctx, cancel := context.WithTimeout(context.Background(), handOverTime)
+// transferShards passes on every shard that another node can take.
+func (n *Node) transferShards() {
+	ctx, cancel := context.WithTimeout(context.Background(), transferTime)
 	defer cancel()
 	for done := false; !done && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		done, _ = ask(ctx, n, func(c *core.Core) bool {

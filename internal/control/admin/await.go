@@ -22,8 +22,8 @@ const (
 	pollEvery = 100 * time.Millisecond
 	// outageLimit is how long calls may keep failing before an operation gives up.
 	outageLimit = time.Minute
-	// handOverWait is how long a finished move waits for its preferred owner.
-	handOverWait = 5 * time.Second
+	// transferWait is how long a finished move waits for its preferred owner.
+	transferWait = 5 * time.Second
 )
 
 // Init founds a cluster, unless there is one. It waits for founders that are still starting.
@@ -65,7 +65,7 @@ func (c *Client) Move(ctx context.Context, shard int, to []string) error {
 		if s.Settled && settledAt.IsZero() {
 			settledAt = time.Now()
 		}
-		done := s.Settled && (s.Owner == to[0] || time.Since(settledAt) > handOverWait)
+		done := s.Settled && (s.Owner == to[0] || time.Since(settledAt) > transferWait)
 		return describeMove(s), done, nil
 	})
 }

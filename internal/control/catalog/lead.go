@@ -37,7 +37,7 @@ func (o *Office) Voters(ctx context.Context) ([]cluster.NodeID, error) {
 	return o.c.voters(ctx, o.own)
 }
 
-// Lead stands for election whenever this node has a seat, until ctx ends. Each
+// Lead campaigns whenever this node has a seat, until ctx ends. Each
 // time that it wins it calls work, with a context that ends with the office.
 func (c *Catalog) Lead(ctx context.Context, work func(context.Context, *Office)) {
 	for ctx.Err() == nil {

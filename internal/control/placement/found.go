@@ -106,7 +106,7 @@ func nextCopyset(nodes []cluster.Node, size, perZone int, held map[cluster.NodeI
 // levelOwners passes ownership from nodes to others that own at least two
 // shards fewer, and reports whether it did. The balancer hands over only within
 // one shard, which is stuck where every neighbour is just one apart. Before
-// anything runs, a whole chain of hand-overs costs nothing.
+// anything runs, a whole chain of transfers costs nothing.
 func levelOwners(nodes []cluster.Node, placed [][]cluster.NodeID) (changed bool) {
 	owns := map[cluster.NodeID][]int{}
 	for shard, set := range placed {

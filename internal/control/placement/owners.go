@@ -17,8 +17,8 @@ const (
 	loadSlack = 0.25
 	// smallLoad is too little to move other shards for, if one or two shards carry it.
 	smallLoad = 500
-	// handOversPerNode bounds the shards that a node gains or loses in one plan.
-	handOversPerNode = 16
+	// transfersPerNode bounds the shards that a node gains or loses in one plan.
+	transfersPerNode = 16
 )
 
 // evenOwners changes preferred owners, among the replicas that shards already
@@ -48,7 +48,7 @@ func (l *layout) evenOwners() {
 	mean := idleLoad + meanLoad
 	tolerance := slack*idleLoad + max(loadSlack*meanLoad, min(2*l.Shards[heaviestFirst[0]].Load, smallLoad))
 
-	handOvers := map[cluster.NodeID]int{}
+	transfers := map[cluster.NodeID]int{}
 	for _, i := range heaviestFirst {
 		s := &l.Shards[i]
 		from := s.Nodes[0]
@@ -58,12 +58,12 @@ func (l *layout) evenOwners() {
 		case !s.free() || l.node(to).Status != Up:
 		case weights[from] <= mean+tolerance && weights[to] >= mean-tolerance:
 		case gap < 2*weight-1e-6 || gap < tolerance:
-		case max(handOvers[from], handOvers[to]) >= handOversPerNode:
+		case max(transfers[from], transfers[to]) >= transfersPerNode:
 		default:
 			weights[from] -= weight
 			weights[to] += weight
-			handOvers[from]++
-			handOvers[to]++
+			transfers[from]++
+			transfers[to]++
 			l.place(i, withFirst(s.Nodes, slices.Index(s.Nodes, to)))
 		}
 	}

@@ -26,8 +26,8 @@ type wish struct {
 	to   cluster.NodeID
 }
 
-// turn lets a slot send until its lane has this much for the node.
-type turn struct {
+// linkShare lets a slot send until its lane has this much for the node.
+type linkShare struct {
 	wish
 	until int
 }
@@ -121,9 +121,9 @@ func (c *Core) drain(to cluster.NodeID) error {
 func (s *slot) takeTurn(to cluster.NodeID, share int) int {
 	l := s.lane
 	before := l.shards.Outbox.Size(to)
-	l.turn, s.waitsSince = turn{wish: wish{slot: s, to: to}, until: before + share}, 0
+	l.turn, s.waitsSince = linkShare{wish: wish{slot: s, to: to}, until: before + share}, 0
 	s.touch()
 	l.flush()
-	l.turn = turn{}
+	l.turn = linkShare{}
 	return l.shards.Outbox.Size(to) - before
 }

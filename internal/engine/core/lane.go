@@ -36,7 +36,7 @@ type lane struct {
 	// restless has the slots with short timers running. Others are polled only when leases change.
 	restless []*slot
 	// turn is set while one of the slots takes its turn on a full link.
-	turn turn
+	turn linkShare
 	// What follows is left for the core.
 	served   int
 	wishes   []wish

@@ -13,14 +13,14 @@ import (
 // Writes to different keys leave no results that order them. What can be seen
 // is that one had applied by a time at which the other had not.
 
-// turn is an applied write, as the third pass sees it.
-type turn struct {
+// ordered is an applied write, as the third pass sees it.
+type ordered struct {
 	seq                             uint64
 	sent, settled, earliest, latest micros
 	client, key                     []byte
 }
 
-const turnHeadSize = 6 * 8
+const orderedHeadSize = 6 * 8
 
 func (a *auditor) spillForOrder(key string, w *write) {
 	if a.header.Shards == 0 {
@@ -34,22 +34,22 @@ func (a *auditor) spillForOrder(key string, w *write) {
 	a.byClient.add(xxhash.Sum64String(w.client)+uint64(api.ShardOf(key, a.header.Shards)), a.scratch)
 }
 
-func parseTurn(record []byte) turn {
+func parseOrdered(record []byte) ordered {
 	number := func(i int) micros { return micros(binary.LittleEndian.Uint64(record[8*i:])) }
-	text, split := record[turnHeadSize:], number(5)
-	return turn{uint64(number(0)), number(1), number(2), number(3), number(4), text[:split], text[split:]}
+	text, split := record[orderedHeadSize:], number(5)
+	return ordered{uint64(number(0)), number(1), number(2), number(3), number(4), text[:split], text[split:]}
 }
 
 // checkShardOrder takes one client's applied writes to one shard.
 func (a *auditor) checkShardOrder(records [][]byte) error {
-	turns := make([]turn, len(records))
+	writes := make([]ordered, len(records))
 	for i, record := range records {
-		turns[i] = parseTurn(record)
+		writes[i] = parseOrdered(record)
 	}
-	slices.SortFunc(turns, func(x, y turn) int { return cmp.Or(slices.Compare(x.client, y.client), cmp.Compare(x.seq, y.seq)) })
-	slowest := turns[0] // Among this client's earlier writes, the one known to have applied last.
-	for i := 1; i < len(turns); i++ {
-		previous, t := turns[i-1], turns[i]
+	slices.SortFunc(writes, func(x, y ordered) int { return cmp.Or(slices.Compare(x.client, y.client), cmp.Compare(x.seq, y.seq)) })
+	slowest := writes[0] // Among this client's earlier writes, the one known to have applied last.
+	for i := 1; i < len(writes); i++ {
+		previous, t := writes[i-1], writes[i]
 		if !slices.Equal(previous.client, t.client) {
 			slowest = t
 			continue

@@ -105,8 +105,8 @@ func TestCandidateForgetsItsTerm(t *testing.T) {
 		s.runFor(time.Second)
 		s.cutPower()
 		s.startAll()
-		// The preferred owner stands first.
-		s.until("the owner is about to stand", func() bool { return owner.process.core.Trusted() })
+		// The preferred owner campaigns first.
+		s.until("the owner is about to campaign", func() bool { return owner.process.core.Trusted() })
 		s.runFor(150 * time.Millisecond)
 		owner.stall(time.Second)
 		term := owner.process.seen[0].term
@@ -452,7 +452,7 @@ func TestEvenCampsAgreeOnTheTime(t *testing.T) {
 	})
 }
 
-// The follower whose turn it is to stand first learns of the owner's death only after the other has stood.
+// The follower that should campaign first learns of the owner's death only after the other has.
 func TestLateNewsOfADeathSplitsNoVote(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, first, second := s.cast()
