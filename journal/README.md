@@ -26,6 +26,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Large records, and uncached keys](patches.md) | Logging only what changed |
 | [Writing an event once](events-once.md) | Measured, and not built |
 | [Retention](retention.md) | The log erases, and the store purges |
+| [Repair](repair.md) | Snapshots that need no sorting, and bad blocks that cost a few shards |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
 
 | Load and failure | |
@@ -57,6 +58,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | Proof and measurement | |
 |---|---|
 | [The fast path against the library](differential-test.md) | A model, and taking out each guard |
+| [The real store in the simulator](real-store-in-the-simulator.md) | Replaying a database from a seed |
 | [The auditor](auditor.md) | Judging a run from outside |
 | [Faults in drills](drill-faults.md) | Making them with no hook in the program |
 | [The load generator](load-generator.md) | Checking every answer without keeping it |

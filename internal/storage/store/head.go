@@ -12,9 +12,8 @@ import (
 )
 
 // A head is what one segment knows of a record. The newest has the record's present
-// value, or a patch to the older ones', and the stretches of all of them add up.
-// So a write to a record
-// with short histories costs one head, and no checkpoint has to read what came before.
+// value, or a patch to the older ones', and the stretches of all of them add up. So a write
+// to a record with short histories costs one head, and no checkpoint has to read what came before.
 type head struct {
 	slot slot
 	key  []byte
