@@ -27,6 +27,8 @@ type budget struct {
 	checkpoint int64
 	// The store's filters and the places of the retained log's entries are in the heap.
 	filters, places int64
+	// staging is for snapshots on their way to the disk.
+	staging int64
 	// heap is the limit on Go's heap, and usualHeap the size that garbage may fill it to.
 	heap, usualHeap int64
 }
@@ -38,6 +40,7 @@ func splitMemory(total int64) budget {
 		blocks:     total / 32,
 		checkpoint: min(total/32, 256<<20),
 		filters:    total / 16,
+		staging:    total / 16,
 		places:     total / 10,
 		usualHeap:  total * 2 / 5,
 	}

@@ -197,6 +197,7 @@ func (n *Node) open(budget budget) error {
 		Dir:          n.directory.Store(),
 		CacheSize:    budget.blocks,
 		FilterMemory: budget.filters,
+		StageMemory:  budget.staging,
 		Logger:       logger,
 		Pace:         n.background.Spend,
 		OnFailure:    n.fail,

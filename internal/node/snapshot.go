@@ -26,28 +26,27 @@ import (
 const proceed = 1
 
 const (
-	// Only so many snapshots are streamed or staged at once, as each takes memory. More may wait to be
-	// installed, which takes as long again. If they kept their places, sender and receiver would take turns at idling.
-	maxStreaming, maxStaging, maxReceiving = 8, 32, 128
-	// memoryPerPlace is the budget that it takes to have one of each. A staging holds up to an eighth of this.
-	memoryPerPlace = 64 << 20
-	maxSummarySize = 64 << 10
+	// A snapshot gives up its place among the streams while it waits to be installed, which
+	// takes several times as long. Otherwise sender and receiver would take turns at idling.
+	maxStreaming, maxReceiving = 8, 128
+	// These are the budget that it takes to have a place. A stream holds a few blocks of each segment, and a receiver a frame or two.
+	memoryPerStream, memoryPerReceiver = 64 << 20, 8 << 20
+	maxSummarySize                     = 64 << 10
 	// roomTime bounds the wait for a place.
 	roomTime = 20 * time.Second
 )
 
 type snapshotLimits struct {
-	streaming, staging, receiving *semaphore.Weighted
+	streaming, receiving *semaphore.Weighted
 	// urgent has the places of the streams that clients wait for.
 	urgent *semaphore.Weighted
 }
 
 func newSnapshotLimits(memory int64) snapshotLimits {
-	places := max(memory/memoryPerPlace, 1)
+	places := max(memory/memoryPerStream, 1)
 	return snapshotLimits{
 		streaming: semaphore.NewWeighted(min(places, maxStreaming)),
-		staging:   semaphore.NewWeighted(min(places, maxStaging)),
-		receiving: semaphore.NewWeighted(maxReceiving),
+		receiving: semaphore.NewWeighted(min(max(memory/memoryPerReceiver, 1), maxReceiving)),
 		urgent:    semaphore.NewWeighted(min(places, maxStreaming)),
 	}
 }
@@ -126,11 +125,6 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 		return nil // The sender tries again.
 	}
 	defer doneReceiving()
-	doneStaging, err := takePlace(n.failed, h.snapshots.staging)
-	if err != nil {
-		return nil
-	}
-	defer doneStaging()
 	if _, err := conn.Write([]byte{proceed}); err != nil {
 		return err
 	}
@@ -143,7 +137,6 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	doneStaging()
 
 	verdict := make(chan bool, 1)
 	n.inbox.addDone(func() {

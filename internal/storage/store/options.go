@@ -27,7 +27,7 @@ type sizes struct {
 	listTable, packTable int
 	// gathered is the most of one shard that a checkpoint copies out of the tape.
 	gathered int
-	// stagePiece bounds the memory of a Stage.
+	// stagePiece is when a piece of a snapshot ends.
 	stagePiece int
 	// frame is when a frame of a snapshot ends.
 	frame int
@@ -46,7 +46,7 @@ var defaultSizes = sizes{
 	listTable:        16 << 20,
 	packTable:        128 << 20,
 	gathered:         1 << 20,
-	stagePiece:       8 << 20,
+	stagePiece:       16 << 20,
 	frame:            64 << 10,
 	glance:           32 << 10,
 	minSegment:       64 << 10,

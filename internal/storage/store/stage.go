@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -30,18 +31,21 @@ func (s *staged) Discard() {
 func (s *Store) Stage(shard uint32, r io.Reader) (state.Staged, error) {
 	result := &staged{store: s, slot: s.slots.stage()}
 	p := result.newPiece()
+	defer func() { s.pieces.held.Add(-int64(p.size)) }()
 	var in inspector
 	err := readFrames(r, func(f frame) error {
 		firstWrites := f.part == partWrites && in.part != partWrites
 		if !in.passes(f) {
 			return errCorruptSnapshot
 		}
-		if firstWrites || p.size >= s.sizes.stagePiece {
+		if firstWrites || p.size >= s.sizes.stagePiece || s.pieces.held.Load() >= s.pieces.memory {
 			if err := s.stagePiece(p); err != nil {
 				return err
 			}
+			s.pieces.held.Add(-int64(p.size))
 			p = result.newPiece()
 		}
+		s.pieces.held.Add(int64(len(f.items)))
 		p.frames, p.size = append(p.frames, f), p.size+len(f.items)
 		return nil
 	})
@@ -59,13 +63,17 @@ func (s *staged) newPiece() *piece { return &piece{staged: s, done: make(chan er
 
 // sharedCommit is the size at which a commit takes no more pieces. If it took all,
 // their snapshots would end together, and the disk would idle while the next ones came.
-const sharedCommit = 16 << 20
+const sharedCommit = 32 << 20
 
 // pieces wait for a commit. A commit costs several syncs, and a node that
 // starts empty takes thousands of small snapshots, so those that wait share one.
 type pieces struct {
 	// turn is full while one of the waiting snapshots commits for the others.
 	turn chan struct{}
+
+	// held is the bytes in all pieces. Once that is memory, each snapshot commits what it has before it takes another frame.
+	held   atomic.Int64
+	memory int64
 
 	mu      sync.Mutex
 	waiting []*piece

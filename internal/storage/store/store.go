@@ -20,7 +20,7 @@ import (
 // scratchDir holds tables until they are ingested.
 const scratchDir = "scratch"
 
-const defaultFilterMemory = 64 << 20
+const defaultFilterMemory, defaultStageMemory = 64 << 20, 128 << 20
 
 var errClosed = errors.New("the store is closed")
 
@@ -32,7 +32,9 @@ type Config struct {
 	CacheSize int64
 	// FilterMemory bounds the filters that spare reads of absent heads the disk, in bytes.
 	FilterMemory int64
-	Logger       *slog.Logger
+	// StageMemory bounds what all snapshots that are being staged hold together, but for a frame or two each.
+	StageMemory int64
+	Logger      *slog.Logger
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
@@ -124,7 +126,7 @@ func newStore(config Config) *Store {
 	s.fs = disk{cmp.Or(config.FS, vfs.Default), failure, &s.sublevels}
 	s.options = s.pebbleOptions(config.CacheSize)
 	s.active.Store(newTape())
-	s.pieces.turn = make(chan struct{}, 1)
+	s.pieces.turn, s.pieces.memory = make(chan struct{}, 1), cmp.Or(config.StageMemory, defaultStageMemory)
 	s.slots.staged = map[slot]bool{}
 	// A crash may have left staged snapshots behind.
 	s.slots.vacated.Store(true)

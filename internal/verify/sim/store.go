@@ -88,6 +88,7 @@ func (s *storeShape) config(fs vfs.FS, interleave func() error) store.Config {
 		Dir:          storeDir,
 		CacheSize:    s.cacheSize,
 		FilterMemory: int64(16 * s.pack),
+		StageMemory:  int64(12 * s.pack),
 		Logger:       slog.New(slog.DiscardHandler),
 		Simulation:   &store.Simulation{Pack: s.pack, FanIn: s.fanIn, Interleave: interleave},
 	}
