@@ -48,11 +48,11 @@ func BenchmarkRefill(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 }
 
-// refill sends 16 shards at a time, and installs together those that wait, as a node does.
+// refill has 96 shards on their way, as two senders would, and installs together those that wait, as a node does.
 func refill(b *testing.B, from, to *Store) {
 	staged := make(chan state.Replacement, benchShards)
 	var sending errgroup.Group
-	sending.SetLimit(16)
+	sending.SetLimit(96)
 	go func() {
 		for shard := range uint32(benchShards) {
 			sending.Go(func() error {
