@@ -1,0 +1,73 @@
+# Repair: snapshots that need no sorting, and bad blocks that cost a few shards
+
+A node with an empty disk was refilled at 40 to 50 MB a second, because each shard was retold as single writes, which the receiver sorted and packed again. A shard of gigabytes
+could need one snapshot after another, and one bad block cost a node all its data. Now a snapshot carries the store's packs in the order in which the receiver will keep them,
+which halved its cost, and nothing but a share of the processors limits its rate. The log waits for a snapshot of any size. After a bad block the node starts again, and has only that block's shards copied.
+
+    go test ./internal/storage/store -run '^$' -bench Refill -benchtime 10000000x     # two stores, no network
+    bench/refill ./waybill                                                            # three nodes under load
+
+## What to send
+
+| Option | Why not, or what it gave |
+|---|---|
+| Writes, as before | 3.9 µs a write for both ends, and 77 MB/s. The sender followed each pointer to its event. The receiver sorted twice. |
+| Whole files | A table holds a slice of every shard on the node. Only on a cluster of three would the receiver want all of it. |
+| A set of files for each shard | 2,000 shards would make 6,000 files at each checkpoint. |
+| **Packs, in the receiver's order** | 2.1 µs and 164 MB/s. |
+
+Those two rows are one run each of the first command, on six cores of a busy machine, with 16 shards on their way.
+
+Texts are most of the bytes, and go as they lie. Heads and completion records are merged by the sender, or the receiver would get as many segments as the sender has, for each shard.
+The writes that were still in memory follow as writes, in a commit of their own.
+
+**The difficulty was the pointers.** A head says where its events are by epoch and pack number, and epochs mean nothing in another store. Our first plan was a table from the sender's epochs to the receiver's.
+It would have had an entry for each checkpoint in the shard's life: 100 MB after a year, for each snapshot on its way. So pack numbers now count up through the whole store, and a receiver raises its count past those that it is sent.
+A pack then keeps its number, and the table has one entry for each commit of up to 16 MiB. The price is about three bytes more for each pointer, before compression.
+
+A snapshot used to gather each history into one place, and no longer does. A moved shard reads as it did before the move.
+
+## What held the rate down then
+
+- **One snapshot at a time under overload.** Each waits for about three commits and two rounds, whatever its size, so this was a limit of some 15 to 20 shards a second for each sender.
+  On nodes of two cores, refills of under 1 GB took 8 to 12 s, and then 46 and 79 s, which we put down to this rule. It was also wrong in principle: the survivors are overloaded *because* a node is missing.
+  The budget for background work already leaves clients nine tenths of an overloaded node, so the rule went, with the fixed limit of 160 MiB/s.
+- **32 places at the receiver,** each allowed 8 MiB and using under one. All snapshots now share one allowance of bytes.
+
+## Who goes first
+
+Wishes for snapshots are sorted at each beat by how many more replicas their shard could lose. So a repair overtakes a queue of moves, and a shard with no majority overtakes both.
+Those have places of their own at the sender, and no budget. The receiver still takes all in the order in which they come.
+
+## One snapshot is enough
+
+The log after a snapshot was kept up to four times `--retained-log`, and only until the snapshot was installed. A shard that took longer to send got another, for ever.
+Keeping the log without limit could fill a disk. It is now kept while it is under four times *the bytes sent so far*, and until the member has caught up.
+A snapshot that moves at a quarter of the log's rate is then always enough, a stalled one lets go, and there is no timer. Only that shard's entries keep their places in memory.
+With a shard of 2 GB, 10 MB/s of writes and 16 MiB of retained log, the node was ready after 9 s and one snapshot. Before, it got snapshots until the load ended.
+
+## A bad block
+
+| Option | Why not |
+|---|---|
+| Go on, and work around the hole | Every read, merge and checkpoint would need a path for it, and so would an owner with calls in flight. Those paths would almost never run. |
+| Delete the replicas, and let the owners add new ones | It throws away votes and logs that are fine, and what may be the last copy of the rest. |
+| **Start again, and salvage before anything else runs** | It costs the node's shards a failover. |
+
+The store copies what it can read of the table, from both ends, and marks the shards between as lost. Such a replica keeps its seat and its log, and falls silent. Once the owner's state has passed
+the end of that log, an ordinary snapshot replaces both. Raft's code did not change. In a store of 200 small shards, the test demands that a flipped bit or an unreadable sector costs under 50.
+
+We first gave lost replicas a rule of their own for taking a snapshot. A planted bug showed that removing it broke nothing, so it went.
+
+What still costs the whole node: a table that is short or missing, a bad index or footer, a segment's filter or description, the notes, and the lists of long histories, which Pebble compacts.
+A lost replica does not vote, so a shard with two of three lost waits for an operator, as it did before.
+
+## Space
+
+A segment was rewritten once half of it was garbage. Growing from three nodes to four moves a quarter of the shards, so their space never came back. The rule was made for expired records,
+where waiting makes more garbage. Shards that have left make no more, so for them a tenth is now enough, when there is nothing else to do.
+
+## The store's share of a write
+
+We profiled the standard load in the store alone: 3.3 µs a write on each replica, of which the checkpoint takes 1.4, merges 0.6, and waking goroutines about 0.5, since Pebble hands each block to one.
+No part of the rest is over 0.25. Larger blocks for texts would save some of the third, at most 3% of a write, and [made reading a history half as slow again](store.md#the-design). We left it.
