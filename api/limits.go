@@ -12,9 +12,14 @@ const (
 	MaxFieldSize  = 64
 	MaxStateSize  = 128
 	MaxEventSize  = 64 << 10
-	MaxOps        = 64
 
-	// MaxWriteSize bounds the events of one write, taken together.
+	// MaxOps bounds the operations of a write and its follow-ups, taken together.
+	MaxOps       = 64
+	MaxFollowUps = 4
+	// MaxFollowUpSize bounds the events of one follow-up, taken together.
+	MaxFollowUpSize = MaxEventSize
+
+	// MaxWriteSize bounds the events of a write and its follow-ups, taken together.
 	MaxWriteSize = 256 << 10
 
 	// MaxFields bounds a record. A write that would pass it fails as a condition does.
@@ -76,20 +81,31 @@ func (c *checker) write(w *WriteRequest) {
 	case after != 0 && after < minSeq:
 		c.refuse(Cause_MALFORMED, "after must be 0 or the seq of an earlier write")
 	}
-	switch count := len(w.GetOps()); {
-	case count == 0:
-		c.refuse(Cause_MALFORMED, "ops is empty: give at least one add, append, move or expire")
-	case count > MaxOps:
-		c.refuse(Cause_TOO_LARGE, "ops has %d operations, and the limit is %d", count, MaxOps)
+	count, size := len(w.GetOps()), c.ops(w.GetOps())
+	if len(w.GetThen()) > MaxFollowUps {
+		c.refuse(Cause_TOO_LARGE, "then has %d follow-ups, and the limit is %d", len(w.Then), MaxFollowUps)
 	}
-	size := 0
-	for _, op := range w.GetOps() {
-		c.op(op)
-		size += len(op.GetAppend().GetEvent())
+	for _, f := range w.GetThen() {
+		count, size = count+len(f.GetOps()), size+c.followUp(f)
+	}
+	if count > MaxOps {
+		c.refuse(Cause_TOO_LARGE, "the write has %d operations, and the limit is %d", count, MaxOps)
 	}
 	if size > MaxWriteSize {
 		c.refuse(Cause_TOO_LARGE, "the events come to %d bytes, and the limit is %d", size, MaxWriteSize)
 	}
+}
+
+// ops returns the size of their events.
+func (c *checker) ops(ops []*Op) (size int) {
+	if len(ops) == 0 {
+		c.refuse(Cause_MALFORMED, "ops is empty: give at least one add, append, move or expire")
+	}
+	for _, op := range ops {
+		c.op(op)
+		size += len(op.GetAppend().GetEvent())
+	}
+	return size
 }
 
 func (c *checker) op(op *Op) {

@@ -215,6 +215,17 @@ components:
         after: {$ref: "#/components/schemas/Uint64"}
         key: {$ref: "#/components/schemas/Key"}
         ops: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Op"}}
+        then: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/FollowUp"}}
+    FollowUp:
+      description: |
+        A change to another record. If the write applies, it applies exactly once, a little later.
+        Its operations may have no condition: no `move`, `min` or `max`.
+      type: object
+      additionalProperties: false
+      required: [key, ops]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        ops: {type: array, minItems: 1, maxItems: 63, items: {$ref: "#/components/schemas/Op"}}
     Op:
       type: object
       additionalProperties: false
@@ -282,7 +293,7 @@ components:
     Cause:
       type: string
       enum: [CONDITION_FAILED, CANCELLED, SUPERSEDED, NEVER_ARRIVED,
-        CLOCK_AHEAD, WAITING, NO_OWNER, OVERLOADED, TIMED_OUT, NOT_SERVING, STILL_OPEN, RESTORING,
+        CLOCK_AHEAD, WAITING, NO_OWNER, OVERLOADED, TIMED_OUT, NOT_SERVING, STILL_OPEN, RESTORING, QUEUE_FULL,
         MALFORMED, TOO_LARGE, ID_REUSED, UNAUTHENTICATED, FORBIDDEN, LOST]
     Result:
       description: What one operation left behind.

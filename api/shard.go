@@ -7,6 +7,17 @@ func ShardOf(key string, shards int) uint32 {
 	return uint32(xxhash.Sum64String(key) % uint64(shards))
 }
 
+// Shard returns the shard that r is for. If r names one itself, that may not exist.
+func (r *Request) Shard(shards int) uint32 {
+	switch body := r.Request.(type) {
+	case *Request_Delivery:
+		return body.Delivery.GetTarget()
+	case *Request_Refused:
+		return body.Refused.GetShard()
+	}
+	return ShardOf(r.Key(), shards)
+}
+
 // Key returns the key that r is about, or "" if it is about none.
 func (r *Request) Key() string {
 	switch body := r.Request.(type) {

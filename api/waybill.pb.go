@@ -113,6 +113,8 @@ const (
 	Cause_STILL_OPEN Cause = 16
 	// The shard is being restored or recovered. No other node will do better.
 	Cause_RESTORING Cause = 17
+	// Too many follow-ups wait for a shard that this write has one for. No other node will do better.
+	Cause_QUEUE_FULL Cause = 18
 	// With INVALID.
 	Cause_MALFORMED       Cause = 20
 	Cause_TOO_LARGE       Cause = 21
@@ -140,6 +142,7 @@ var (
 		15: "NOT_SERVING",
 		16: "STILL_OPEN",
 		17: "RESTORING",
+		18: "QUEUE_FULL",
 		20: "MALFORMED",
 		21: "TOO_LARGE",
 		22: "ID_REUSED",
@@ -161,6 +164,7 @@ var (
 		"NOT_SERVING":       15,
 		"STILL_OPEN":        16,
 		"RESTORING":         17,
+		"QUEUE_FULL":        18,
 		"MALFORMED":         20,
 		"TOO_LARGE":         21,
 		"ID_REUSED":         22,
@@ -207,9 +211,11 @@ type WriteRequest struct {
 	Seq uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The seq of this client's previous write to the same shard, if the client
 	// does not know its outcome yet. This write waits for that one.
-	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	Ops           []*Op  `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
+	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	Key   string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Ops   []*Op  `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
+	// If the write applies, each of these applies exactly once, a little later. If not, none does.
+	Then          []*FollowUp `protobuf:"bytes,6,rep,name=then,proto3" json:"then,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +285,66 @@ func (x *WriteRequest) GetOps() []*Op {
 	return nil
 }
 
+func (x *WriteRequest) GetThen() []*FollowUp {
+	if x != nil {
+		return x.Then
+	}
+	return nil
+}
+
+// FollowUp is a change to another record, on any shard. Its operations have no conditions.
+type FollowUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Ops           []*Op                  `protobuf:"bytes,2,rep,name=ops,proto3" json:"ops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowUp) Reset() {
+	*x = FollowUp{}
+	mi := &file_waybill_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowUp) ProtoMessage() {}
+
+func (x *FollowUp) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
+func (*FollowUp) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FollowUp) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *FollowUp) GetOps() []*Op {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
+}
+
 type Op struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Op:
@@ -294,7 +360,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_waybill_proto_msgTypes[1]
+	mi := &file_waybill_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +372,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[1]
+	mi := &file_waybill_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +385,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{1}
+	return file_waybill_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Op) GetOp() isOp_Op {
@@ -406,7 +472,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_waybill_proto_msgTypes[2]
+	mi := &file_waybill_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +484,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[2]
+	mi := &file_waybill_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +497,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{2}
+	return file_waybill_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Add) GetField() string {
@@ -473,7 +539,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_waybill_proto_msgTypes[3]
+	mi := &file_waybill_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +551,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[3]
+	mi := &file_waybill_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +564,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{3}
+	return file_waybill_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Append) GetField() string {
@@ -527,7 +593,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_waybill_proto_msgTypes[4]
+	mi := &file_waybill_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +605,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[4]
+	mi := &file_waybill_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +618,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{4}
+	return file_waybill_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetField() string {
@@ -589,7 +655,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +667,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +680,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{5}
+	return file_waybill_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Expire) GetTtlSeconds() uint32 {
@@ -640,7 +706,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +718,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +731,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{6}
+	return file_waybill_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -755,7 +821,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +833,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +846,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{7}
+	return file_waybill_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -830,7 +896,7 @@ type WriteID struct {
 
 func (x *WriteID) Reset() {
 	*x = WriteID{}
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +908,7 @@ func (x *WriteID) String() string {
 func (*WriteID) ProtoMessage() {}
 
 func (x *WriteID) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +921,7 @@ func (x *WriteID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteID.ProtoReflect.Descriptor instead.
 func (*WriteID) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{8}
+	return file_waybill_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteID) GetClient() string {
@@ -888,7 +954,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +966,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +979,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{9}
+	return file_waybill_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -937,7 +1003,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1015,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1028,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{10}
+	return file_waybill_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetCounters() map[string]int64 {
@@ -1006,7 +1072,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1084,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1097,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{11}
+	return file_waybill_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryRequest) GetKey() string {
@@ -1075,7 +1141,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1153,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1166,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{12}
+	return file_waybill_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -1142,7 +1208,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1220,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1233,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{13}
+	return file_waybill_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryPage) GetEvents() []*Event {
@@ -1197,7 +1263,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1275,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1288,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{14}
+	return file_waybill_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1261,7 +1327,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1339,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1352,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{15}
+	return file_waybill_proto_rawDescGZIP(), []int{16}
 }
 
 type Time struct {
@@ -1298,7 +1364,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1376,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,12 +1389,400 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{16}
+	return file_waybill_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Time) GetNow() uint64 {
 	if x != nil {
 		return x.Now
+	}
+	return 0
+}
+
+// QueuedFollowUp is a follow-up with the id of its write.
+type QueuedFollowUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	FollowUp      *FollowUp              `protobuf:"bytes,3,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueuedFollowUp) Reset() {
+	*x = QueuedFollowUp{}
+	mi := &file_waybill_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueuedFollowUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueuedFollowUp) ProtoMessage() {}
+
+func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueuedFollowUp.ProtoReflect.Descriptor instead.
+func (*QueuedFollowUp) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *QueuedFollowUp) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *QueuedFollowUp) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *QueuedFollowUp) GetFollowUp() *FollowUp {
+	if x != nil {
+		return x.FollowUp
+	}
+	return nil
+}
+
+// Delivery brings the oldest follow-ups that one shard has queued for another. Only nodes send it.
+type Delivery struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target uint32                 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	// These rise. None is below the shard time of the follow-up's write.
+	Numbers []uint64 `protobuf:"fixed64,3,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// An encoded QueuedFollowUp for each number.
+	FollowUps     [][]byte `protobuf:"bytes,4,rep,name=follow_ups,json=followUps,proto3" json:"follow_ups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_waybill_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Delivery) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *Delivery) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *Delivery) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *Delivery) GetFollowUps() [][]byte {
+	if x != nil {
+		return x.FollowUps
+	}
+	return nil
+}
+
+// Delivered acknowledges the follow-ups up to a number, which were all done by a shard time.
+type Delivered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"fixed64,1,opt,name=through,proto3" json:"through,omitempty"`
+	Time          uint64                 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivered) Reset() {
+	*x = Delivered{}
+	mi := &file_waybill_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivered) ProtoMessage() {}
+
+func (x *Delivered) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
+func (*Delivered) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Delivered) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Delivered) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+// RefusedRequest reads a shard's list of the follow-ups that could not apply. It is for operators.
+type RefusedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The first position wanted.
+	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	// If set, those up to this position are dropped for good, and none is read.
+	ClearThrough  uint64 `protobuf:"varint,3,opt,name=clear_through,json=clearThrough,proto3" json:"clear_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedRequest) Reset() {
+	*x = RefusedRequest{}
+	mi := &file_waybill_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedRequest) ProtoMessage() {}
+
+func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedRequest.ProtoReflect.Descriptor instead.
+func (*RefusedRequest) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RefusedRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RefusedRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *RefusedRequest) GetClearThrough() uint64 {
+	if x != nil {
+		return x.ClearThrough
+	}
+	return 0
+}
+
+type RefusedFollowUp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Positions count from 1 in each shard, and are not used again.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// When it was refused: cluster time, in microseconds since 1970.
+	Time   uint64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The id of the write that it followed.
+	Client        string    `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
+	Seq           uint64    `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	FollowUp      *FollowUp `protobuf:"bytes,6,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedFollowUp) Reset() {
+	*x = RefusedFollowUp{}
+	mi := &file_waybill_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedFollowUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedFollowUp) ProtoMessage() {}
+
+func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedFollowUp.ProtoReflect.Descriptor instead.
+func (*RefusedFollowUp) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RefusedFollowUp) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *RefusedFollowUp) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *RefusedFollowUp) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *RefusedFollowUp) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *RefusedFollowUp) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *RefusedFollowUp) GetFollowUp() *FollowUp {
+	if x != nil {
+		return x.FollowUp
+	}
+	return nil
+}
+
+type RefusedPage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Refused []*RefusedFollowUp     `protobuf:"bytes,1,rep,name=refused,proto3" json:"refused,omitempty"`
+	// Where the next page starts, or 0 on the last page.
+	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedPage) Reset() {
+	*x = RefusedPage{}
+	mi := &file_waybill_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedPage) ProtoMessage() {}
+
+func (x *RefusedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedPage.ProtoReflect.Descriptor instead.
+func (*RefusedPage) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RefusedPage) GetRefused() []*RefusedFollowUp {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *RefusedPage) GetNext() uint64 {
+	if x != nil {
+		return x.Next
 	}
 	return 0
 }
@@ -1345,7 +1799,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1811,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1824,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{17}
+	return file_waybill_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -1407,7 +1861,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1873,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1886,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{18}
+	return file_waybill_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1473,7 +1927,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1939,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1952,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{19}
+	return file_waybill_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -1523,7 +1977,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1989,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +2002,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{20}
+	return file_waybill_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -1601,6 +2055,8 @@ type Request struct {
 	//	*Request_Route
 	//	*Request_Map
 	//	*Request_Ping
+	//	*Request_Delivery
+	//	*Request_Refused
 	Request       isRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1608,7 +2064,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +2076,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +2089,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{21}
+	return file_waybill_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1722,6 +2178,24 @@ func (x *Request) GetPing() *Empty {
 	return nil
 }
 
+func (x *Request) GetDelivery() *Delivery {
+	if x != nil {
+		if x, ok := x.Request.(*Request_Delivery); ok {
+			return x.Delivery
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRefused() *RefusedRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Request_Refused); ok {
+			return x.Refused
+		}
+	}
+	return nil
+}
+
 type isRequest_Request interface {
 	isRequest_Request()
 }
@@ -1758,6 +2232,15 @@ type Request_Ping struct {
 	Ping *Empty `protobuf:"bytes,9,opt,name=ping,proto3,oneof"`
 }
 
+type Request_Delivery struct {
+	// No stream takes these two.
+	Delivery *Delivery `protobuf:"bytes,10,opt,name=delivery,proto3,oneof"`
+}
+
+type Request_Refused struct {
+	Refused *RefusedRequest `protobuf:"bytes,11,opt,name=refused,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Request() {}
 
 func (*Request_Cancel) isRequest_Request() {}
@@ -1774,6 +2257,10 @@ func (*Request_Map) isRequest_Request() {}
 
 func (*Request_Ping) isRequest_Request() {}
 
+func (*Request_Delivery) isRequest_Request() {}
+
+func (*Request_Refused) isRequest_Request() {}
+
 // Pong answers a ping. A request that was sent before the ping, has no response
 // yet and is not listed here was lost, or its response was.
 type Pong struct {
@@ -1786,7 +2273,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +2285,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2298,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{22}
+	return file_waybill_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -1838,6 +2325,8 @@ type Response struct {
 	//	*Response_Map
 	//	*Response_NotFound
 	//	*Response_Pong
+	//	*Response_Delivered
+	//	*Response_Refused
 	Response isResponse_Response `protobuf_oneof:"response"`
 	// Set while the node is short of CPU. It asks a busy connection to gather its
 	// requests for up to this long, and to send them together.
@@ -1851,7 +2340,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2352,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2365,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{23}
+	return file_waybill_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1970,6 +2459,24 @@ func (x *Response) GetPong() *Pong {
 	return nil
 }
 
+func (x *Response) GetDelivered() *Delivered {
+	if x != nil {
+		if x, ok := x.Response.(*Response_Delivered); ok {
+			return x.Delivered
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetRefused() *RefusedPage {
+	if x != nil {
+		if x, ok := x.Response.(*Response_Refused); ok {
+			return x.Refused
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetGatherMicros() uint32 {
 	if x != nil {
 		return x.GatherMicros
@@ -2017,6 +2524,14 @@ type Response_Pong struct {
 	Pong *Pong `protobuf:"bytes,12,opt,name=pong,proto3,oneof"`
 }
 
+type Response_Delivered struct {
+	Delivered *Delivered `protobuf:"bytes,13,opt,name=delivered,proto3,oneof"`
+}
+
+type Response_Refused struct {
+	Refused *RefusedPage `protobuf:"bytes,14,opt,name=refused,proto3,oneof"`
+}
+
 func (*Response_Answer) isResponse_Response() {}
 
 func (*Response_Record) isResponse_Response() {}
@@ -2031,18 +2546,26 @@ func (*Response_NotFound) isResponse_Response() {}
 
 func (*Response_Pong) isResponse_Response() {}
 
+func (*Response_Delivered) isResponse_Response() {}
+
+func (*Response_Refused) isResponse_Response() {}
+
 var File_waybill_proto protoreflect.FileDescriptor
 
 const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"\rwaybill.proto\x12\n" +
-	"waybill.v1\"\x82\x01\n" +
+	"waybill.v1\"\xac\x01\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12 \n" +
-	"\x03ops\x18\x05 \x03(\v2\x0e.waybill.v1.OpR\x03ops\"\xb3\x01\n" +
+	"\x03ops\x18\x05 \x03(\v2\x0e.waybill.v1.OpR\x03ops\x12(\n" +
+	"\x04then\x18\x06 \x03(\v2\x14.waybill.v1.FollowUpR\x04then\">\n" +
+	"\bFollowUp\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
+	"\x03ops\x18\x02 \x03(\v2\x0e.waybill.v1.OpR\x03ops\"\xb3\x01\n" +
 	"\x02Op\x12#\n" +
 	"\x03add\x18\x01 \x01(\v2\x0f.waybill.v1.AddH\x00R\x03add\x12,\n" +
 	"\x06append\x18\x02 \x01(\v2\x12.waybill.v1.AppendH\x00R\x06append\x12&\n" +
@@ -2121,7 +2644,34 @@ const file_waybill_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\"\a\n" +
 	"\x05Empty\"\x18\n" +
 	"\x04Time\x12\x10\n" +
-	"\x03now\x18\x01 \x01(\x04R\x03now\"D\n" +
+	"\x03now\x18\x01 \x01(\x04R\x03now\"m\n" +
+	"\x0eQueuedFollowUp\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x121\n" +
+	"\tfollow_up\x18\x03 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\"s\n" +
+	"\bDelivery\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\rR\x06target\x12\x18\n" +
+	"\anumbers\x18\x03 \x03(\x06R\anumbers\x12\x1d\n" +
+	"\n" +
+	"follow_ups\x18\x04 \x03(\fR\tfollowUps\"9\n" +
+	"\tDelivered\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x06R\athrough\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x06R\x04time\"_\n" +
+	"\x0eRefusedRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
+	"\rclear_through\x18\x03 \x01(\x04R\fclearThrough\"\xb6\x01\n" +
+	"\x0fRefusedFollowUp\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06client\x18\x04 \x01(\tR\x06client\x12\x10\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\x121\n" +
+	"\tfollow_up\x18\x06 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\"X\n" +
+	"\vRefusedPage\x125\n" +
+	"\arefused\x18\x01 \x03(\v2\x1b.waybill.v1.RefusedFollowUpR\arefused\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"D\n" +
 	"\x04Hint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -2139,7 +2689,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\rwindow_micros\x18\x02 \x01(\x04R\fwindowMicros\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.waybill.v1.NodeAddressR\x05nodes\x12\x16\n" +
 	"\x06owners\x18\x04 \x03(\rR\x06owners\x12\x14\n" +
-	"\x05terms\x18\x05 \x03(\x04R\x05terms\"\xa7\x03\n" +
+	"\x05terms\x18\x05 \x03(\x04R\x05terms\"\x93\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.waybill.v1.WriteRequestH\x00R\x05write\x12-\n" +
@@ -2149,10 +2699,13 @@ const file_waybill_proto_rawDesc = "" +
 	"\ahistory\x18\x06 \x01(\v2\x1a.waybill.v1.HistoryRequestH\x00R\ahistory\x12.\n" +
 	"\x05route\x18\a \x01(\v2\x16.waybill.v1.KeyRequestH\x00R\x05route\x12*\n" +
 	"\x03map\x18\b \x01(\v2\x16.waybill.v1.MapRequestH\x00R\x03map\x12'\n" +
-	"\x04ping\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\x04pingB\t\n" +
+	"\x04ping\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\x04ping\x122\n" +
+	"\bdelivery\x18\n" +
+	" \x01(\v2\x14.waybill.v1.DeliveryH\x00R\bdelivery\x126\n" +
+	"\arefused\x18\v \x01(\v2\x1a.waybill.v1.RefusedRequestH\x00R\arefusedB\t\n" +
 	"\arequest\"\x1a\n" +
 	"\x04Pong\x12\x12\n" +
-	"\x04open\x18\x01 \x03(\x04R\x04open\"\xf3\x03\n" +
+	"\x04open\x18\x01 \x03(\x04R\x04open\"\xdf\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12$\n" +
@@ -2163,7 +2716,9 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05route\x18\a \x01(\v2\x11.waybill.v1.RouteH\x00R\x05route\x12(\n" +
 	"\x03map\x18\b \x01(\v2\x14.waybill.v1.ShardMapH\x00R\x03map\x120\n" +
 	"\tnot_found\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\bnotFound\x12&\n" +
-	"\x04pong\x18\f \x01(\v2\x10.waybill.v1.PongH\x00R\x04pong\x12#\n" +
+	"\x04pong\x18\f \x01(\v2\x10.waybill.v1.PongH\x00R\x04pong\x125\n" +
+	"\tdelivered\x18\r \x01(\v2\x15.waybill.v1.DeliveredH\x00R\tdelivered\x123\n" +
+	"\arefused\x18\x0e \x01(\v2\x17.waybill.v1.RefusedPageH\x00R\arefused\x12#\n" +
 	"\rgather_micros\x18\n" +
 	" \x01(\rR\fgatherMicros\x12,\n" +
 	"\x12retry_after_micros\x18\v \x01(\rR\x10retryAfterMicrosB\n" +
@@ -2175,7 +2730,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\vNOT_APPLIED\x10\x02\x12\v\n" +
 	"\aUNKNOWN\x10\x03\x12\v\n" +
 	"\aEXPIRED\x10\x04\x12\v\n" +
-	"\aINVALID\x10\x05*\xbc\x02\n" +
+	"\aINVALID\x10\x05*\xcc\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\r\n" +
@@ -2193,7 +2748,9 @@ const file_waybill_proto_rawDesc = "" +
 	"\vNOT_SERVING\x10\x0f\x12\x0e\n" +
 	"\n" +
 	"STILL_OPEN\x10\x10\x12\r\n" +
-	"\tRESTORING\x10\x11\x12\r\n" +
+	"\tRESTORING\x10\x11\x12\x0e\n" +
+	"\n" +
+	"QUEUE_FULL\x10\x12\x12\r\n" +
 	"\tMALFORMED\x10\x14\x12\r\n" +
 	"\tTOO_LARGE\x10\x15\x12\r\n" +
 	"\tID_REUSED\x10\x16\x12\x13\n" +
@@ -2224,87 +2781,103 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_waybill_proto_goTypes = []any{
-	(Outcome)(0),           // 0: waybill.v1.Outcome
-	(Cause)(0),             // 1: waybill.v1.Cause
-	(*WriteRequest)(nil),   // 2: waybill.v1.WriteRequest
-	(*Op)(nil),             // 3: waybill.v1.Op
-	(*Add)(nil),            // 4: waybill.v1.Add
-	(*Append)(nil),         // 5: waybill.v1.Append
-	(*Move)(nil),           // 6: waybill.v1.Move
-	(*Expire)(nil),         // 7: waybill.v1.Expire
-	(*Result)(nil),         // 8: waybill.v1.Result
-	(*Answer)(nil),         // 9: waybill.v1.Answer
-	(*WriteID)(nil),        // 10: waybill.v1.WriteID
-	(*KeyRequest)(nil),     // 11: waybill.v1.KeyRequest
-	(*Record)(nil),         // 12: waybill.v1.Record
-	(*HistoryRequest)(nil), // 13: waybill.v1.HistoryRequest
-	(*Event)(nil),          // 14: waybill.v1.Event
-	(*HistoryPage)(nil),    // 15: waybill.v1.HistoryPage
-	(*Route)(nil),          // 16: waybill.v1.Route
-	(*Empty)(nil),          // 17: waybill.v1.Empty
-	(*Time)(nil),           // 18: waybill.v1.Time
-	(*Hint)(nil),           // 19: waybill.v1.Hint
-	(*NodeAddress)(nil),    // 20: waybill.v1.NodeAddress
-	(*MapRequest)(nil),     // 21: waybill.v1.MapRequest
-	(*ShardMap)(nil),       // 22: waybill.v1.ShardMap
-	(*Request)(nil),        // 23: waybill.v1.Request
-	(*Pong)(nil),           // 24: waybill.v1.Pong
-	(*Response)(nil),       // 25: waybill.v1.Response
-	nil,                    // 26: waybill.v1.Record.CountersEntry
-	nil,                    // 27: waybill.v1.Record.StatesEntry
-	nil,                    // 28: waybill.v1.Record.HistoriesEntry
+	(Outcome)(0),            // 0: waybill.v1.Outcome
+	(Cause)(0),              // 1: waybill.v1.Cause
+	(*WriteRequest)(nil),    // 2: waybill.v1.WriteRequest
+	(*FollowUp)(nil),        // 3: waybill.v1.FollowUp
+	(*Op)(nil),              // 4: waybill.v1.Op
+	(*Add)(nil),             // 5: waybill.v1.Add
+	(*Append)(nil),          // 6: waybill.v1.Append
+	(*Move)(nil),            // 7: waybill.v1.Move
+	(*Expire)(nil),          // 8: waybill.v1.Expire
+	(*Result)(nil),          // 9: waybill.v1.Result
+	(*Answer)(nil),          // 10: waybill.v1.Answer
+	(*WriteID)(nil),         // 11: waybill.v1.WriteID
+	(*KeyRequest)(nil),      // 12: waybill.v1.KeyRequest
+	(*Record)(nil),          // 13: waybill.v1.Record
+	(*HistoryRequest)(nil),  // 14: waybill.v1.HistoryRequest
+	(*Event)(nil),           // 15: waybill.v1.Event
+	(*HistoryPage)(nil),     // 16: waybill.v1.HistoryPage
+	(*Route)(nil),           // 17: waybill.v1.Route
+	(*Empty)(nil),           // 18: waybill.v1.Empty
+	(*Time)(nil),            // 19: waybill.v1.Time
+	(*QueuedFollowUp)(nil),  // 20: waybill.v1.QueuedFollowUp
+	(*Delivery)(nil),        // 21: waybill.v1.Delivery
+	(*Delivered)(nil),       // 22: waybill.v1.Delivered
+	(*RefusedRequest)(nil),  // 23: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil), // 24: waybill.v1.RefusedFollowUp
+	(*RefusedPage)(nil),     // 25: waybill.v1.RefusedPage
+	(*Hint)(nil),            // 26: waybill.v1.Hint
+	(*NodeAddress)(nil),     // 27: waybill.v1.NodeAddress
+	(*MapRequest)(nil),      // 28: waybill.v1.MapRequest
+	(*ShardMap)(nil),        // 29: waybill.v1.ShardMap
+	(*Request)(nil),         // 30: waybill.v1.Request
+	(*Pong)(nil),            // 31: waybill.v1.Pong
+	(*Response)(nil),        // 32: waybill.v1.Response
+	nil,                     // 33: waybill.v1.Record.CountersEntry
+	nil,                     // 34: waybill.v1.Record.StatesEntry
+	nil,                     // 35: waybill.v1.Record.HistoriesEntry
 }
 var file_waybill_proto_depIdxs = []int32{
-	3,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
-	4,  // 1: waybill.v1.Op.add:type_name -> waybill.v1.Add
-	5,  // 2: waybill.v1.Op.append:type_name -> waybill.v1.Append
-	6,  // 3: waybill.v1.Op.move:type_name -> waybill.v1.Move
-	7,  // 4: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
-	0,  // 5: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
-	8,  // 6: waybill.v1.Answer.results:type_name -> waybill.v1.Result
-	1,  // 7: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	26, // 8: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	27, // 9: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	28, // 10: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	14, // 11: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	20, // 12: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	2,  // 13: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	10, // 14: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	10, // 15: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	11, // 16: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	13, // 17: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	11, // 18: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	21, // 19: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	17, // 20: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	19, // 21: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	9,  // 22: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	12, // 23: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	15, // 24: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	16, // 25: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	22, // 26: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	17, // 27: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	24, // 28: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	2,  // 29: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	10, // 30: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	10, // 31: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	11, // 32: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	13, // 33: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	11, // 34: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	17, // 35: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	9,  // 36: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	9,  // 37: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	9,  // 38: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	12, // 39: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	15, // 40: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	16, // 41: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	18, // 42: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	36, // [36:43] is the sub-list for method output_type
-	29, // [29:36] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	4,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
+	3,  // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
+	4,  // 2: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
+	5,  // 3: waybill.v1.Op.add:type_name -> waybill.v1.Add
+	6,  // 4: waybill.v1.Op.append:type_name -> waybill.v1.Append
+	7,  // 5: waybill.v1.Op.move:type_name -> waybill.v1.Move
+	8,  // 6: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
+	0,  // 7: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
+	9,  // 8: waybill.v1.Answer.results:type_name -> waybill.v1.Result
+	1,  // 9: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
+	33, // 10: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	34, // 11: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	35, // 12: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	15, // 13: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	3,  // 14: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	3,  // 15: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	24, // 16: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	27, // 17: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	2,  // 18: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	11, // 19: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	11, // 20: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	12, // 21: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	14, // 22: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	12, // 23: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	28, // 24: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	18, // 25: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	21, // 26: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	23, // 27: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	26, // 28: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	10, // 29: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	13, // 30: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	16, // 31: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	17, // 32: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	29, // 33: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	18, // 34: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	31, // 35: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	22, // 36: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	25, // 37: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	2,  // 38: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	11, // 39: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	11, // 40: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	12, // 41: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	14, // 42: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	12, // 43: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	18, // 44: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	10, // 45: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	10, // 46: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	10, // 47: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	13, // 48: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	16, // 49: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	17, // 50: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	19, // 51: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	45, // [45:52] is the sub-list for method output_type
+	38, // [38:45] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -2312,20 +2885,20 @@ func file_waybill_proto_init() {
 	if File_waybill_proto != nil {
 		return
 	}
-	file_waybill_proto_msgTypes[1].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[2].OneofWrappers = []any{
 		(*Op_Add)(nil),
 		(*Op_Append)(nil),
 		(*Op_Move)(nil),
 		(*Op_Expire)(nil),
 	}
-	file_waybill_proto_msgTypes[2].OneofWrappers = []any{}
-	file_waybill_proto_msgTypes[6].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[3].OneofWrappers = []any{}
+	file_waybill_proto_msgTypes[7].OneofWrappers = []any{
 		(*Result_Total)(nil),
 		(*Result_Position)(nil),
 		(*Result_State)(nil),
 		(*Result_ExpiresAt)(nil),
 	}
-	file_waybill_proto_msgTypes[21].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[28].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -2334,8 +2907,10 @@ func file_waybill_proto_init() {
 		(*Request_Route)(nil),
 		(*Request_Map)(nil),
 		(*Request_Ping)(nil),
+		(*Request_Delivery)(nil),
+		(*Request_Refused)(nil),
 	}
-	file_waybill_proto_msgTypes[23].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[30].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -2343,6 +2918,8 @@ func file_waybill_proto_init() {
 		(*Response_Map)(nil),
 		(*Response_NotFound)(nil),
 		(*Response_Pong)(nil),
+		(*Response_Delivered)(nil),
+		(*Response_Refused)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2350,7 +2927,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

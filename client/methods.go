@@ -44,6 +44,17 @@ func (c *Client) SaveAndWriteAsync(ctx context.Context, key string, ops []Op, sa
 	return c.submitWrite(ctx, r, done)
 }
 
+// WriteThen is Write with follow-ups. If the write applies, each of them applies
+// exactly once, a little later, however long its shard is away. If not, none does.
+func (c *Client) WriteThen(ctx context.Context, key string, ops []Op, then ...FollowUp) (Receipt, error) {
+	return c.awaitReceipt(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops, Then: then}))
+}
+
+// WriteThenAsync is WriteThen without the wait, under the rules of WriteAsync.
+func (c *Client) WriteThenAsync(ctx context.Context, key string, ops []Op, then []FollowUp, done func(Receipt, error)) error {
+	return c.submitWrite(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops, Then: then}), done)
+}
+
 // Retry sends a saved write again under its own id, and returns its one true
 // outcome. After the window it looks that up, as Write does.
 //

@@ -12,15 +12,21 @@ import (
 // caller may share, change or reuse one as soon as the call returns.
 type Op = *api.Op
 
-// cloneOps is for every crossing between the caller's memory and the library's.
+// cloneAll is for every crossing between the caller's memory and the library's.
 // A write can be sent again long after its caller has stopped waiting.
-func cloneOps(ops []Op) []Op {
-	own := slices.Clone(ops)
-	for i, op := range own {
-		own[i] = op.CloneVT()
+func cloneAll[T interface{ CloneVT() T }](parts []T) []T {
+	own := slices.Clone(parts)
+	for i, part := range own {
+		own[i] = part.CloneVT()
 	}
 	return own
 }
+
+// FollowUp is a change to another record that a write brings about. See [Client.WriteThen].
+type FollowUp = *api.FollowUp
+
+// Then makes a follow-up. Its operations may have no condition, so no Move and no AddWithin.
+func Then(key string, ops ...Op) FollowUp { return &api.FollowUp{Key: key, Ops: ops} }
 
 // Add adds amount to a counter. Its result is the new total.
 func Add(field string, amount int64) Op {

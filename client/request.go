@@ -24,7 +24,8 @@ type request struct {
 
 func newRequest(kind session.Kind, s SavedWrite) *request {
 	r := new(request)
-	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, cloneOps(s.Ops))
+	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, cloneAll(s.Ops))
+	r.call.Write.Then = cloneAll(s.Then)
 	r.receipt.ID = s.ID
 	return r
 }
@@ -147,7 +148,7 @@ func (r *request) id() ID {
 }
 
 func (r *request) saved() SavedWrite {
-	return SavedWrite{ID: r.id(), After: r.call.After(), Ops: cloneOps(r.call.Write.Ops)}
+	return SavedWrite{ID: r.id(), After: r.call.After(), Ops: cloneAll(r.call.Write.Ops), Then: cloneAll(r.call.Write.Then)}
 }
 
 // unanswered returns the error for a call that ends without a final answer.

@@ -30,12 +30,13 @@ type SavedWrite struct {
 	// After is the seq of the write that this one waits for, or 0.
 	After uint64
 	Ops   []Op
+	Then  []FollowUp
 }
 
 // MarshalJSON implements [encoding/json.Marshaler].
 func (s SavedWrite) MarshalJSON() ([]byte, error) {
 	return protojson.Marshal(&api.WriteRequest{
-		Client: s.ID.Client, Seq: s.ID.Seq, After: s.After, Key: s.ID.Key, Ops: s.Ops,
+		Client: s.ID.Client, Seq: s.ID.Seq, After: s.After, Key: s.ID.Key, Ops: s.Ops, Then: s.Then,
 	})
 }
 
@@ -45,6 +46,6 @@ func (s *SavedWrite) UnmarshalJSON(data []byte) error {
 	if err := protojson.Unmarshal(data, &w); err != nil {
 		return err
 	}
-	*s = SavedWrite{ID: ID{Client: w.Client, Seq: w.Seq, Key: w.Key}, After: w.After, Ops: w.Ops}
+	*s = SavedWrite{ID: ID{Client: w.Client, Seq: w.Seq, Key: w.Key}, After: w.After, Ops: w.Ops, Then: w.Then}
 	return nil
 }

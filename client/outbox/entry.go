@@ -11,6 +11,8 @@ import (
 type Write struct {
 	Key string
 	Ops []client.Op
+	// Then has the follow-ups. See [client.Client.WriteThen].
+	Then []client.FollowUp
 	// Note stays on the device and comes back in the result, so that a restarted
 	// program knows what the write was for.
 	Note []byte
@@ -39,7 +41,7 @@ type Result struct {
 func (w Write) check() error {
 	const someTime = 1_800_000_000_000_000
 	request := api.Request{Request: &api.Request_Write{
-		Write: &api.WriteRequest{Client: "outbox", Seq: someTime, Key: w.Key, Ops: w.Ops},
+		Write: &api.WriteRequest{Client: "outbox", Seq: someTime, Key: w.Key, Ops: w.Ops, Then: w.Then},
 	}}
 	return errorOf(request.Check())
 }
@@ -54,7 +56,7 @@ type entry struct {
 }
 
 func newEntry(w Write) entry {
-	return entry{Write: client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops}, Note: w.Note}
+	return entry{Write: client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops, Then: w.Then}, Note: w.Note}
 }
 
 func (e entry) result(number uint64) (Result, error) {
@@ -64,7 +66,7 @@ func (e entry) result(number uint64) (Result, error) {
 	}
 	return Result{
 		Number:  number,
-		Write:   Write{Key: e.Write.ID.Key, Ops: e.Write.Ops, Note: e.Note},
+		Write:   Write{Key: e.Write.ID.Key, Ops: e.Write.Ops, Then: e.Write.Then, Note: e.Note},
 		ID:      e.Write.ID,
 		Results: answer.Results,
 		Err:     errorOf(&answer),

@@ -20,5 +20,6 @@ func newMoveCommand() *cobra.Command {
 	}
 	flags.register(cmd)
 	flags.registerExpiry(cmd)
+	flags.registerThen(cmd)
 	return cmd
 }

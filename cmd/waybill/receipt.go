@@ -24,6 +24,7 @@ type writeFlags struct {
 	clientFlags
 	id          client.ID
 	expireAfter string
+	then        []string
 }
 
 func (f *writeFlags) register(cmd *cobra.Command) {
@@ -51,11 +52,15 @@ func (f *writeFlags) write(cmd *cobra.Command, key string, op client.Op) error {
 		}
 		ops = append(ops, expire)
 	}
+	then, err := parseFollowUps(f.then)
+	if err != nil {
+		return err
+	}
 	return f.settle(cmd, key, func(c *client.Client, ctx context.Context, id client.ID) (client.Receipt, error) {
 		if cmd.Flags().Changed("seq") {
-			return c.Retry(ctx, client.SavedWrite{ID: id, Ops: ops})
+			return c.Retry(ctx, client.SavedWrite{ID: id, Ops: ops, Then: then})
 		}
-		return c.Write(ctx, key, ops...)
+		return c.WriteThen(ctx, key, ops, then...)
 	})
 }
 

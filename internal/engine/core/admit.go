@@ -23,6 +23,10 @@ func (c *Core) arrive(next *call.Call) {
 		next.Refuse(api.Cause_NOT_SERVING, "this node is starting, and has not reached the others yet")
 		return
 	}
+	if len(next.Request.GetWrite().GetThen()) > 0 {
+		next.Refuse(api.Cause_MALFORMED, "this version does not serve follow-ups: leave out then")
+		return
+	}
 	next.Deadline = c.now.Mono + timeout.Call
 	shard := api.ShardOf(next.Request.Key(), len(c.slots))
 	l := c.lanes[wire.LaneOf(shard)]

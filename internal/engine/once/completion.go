@@ -19,16 +19,24 @@ type Fingerprinter struct {
 	buf []byte
 }
 
-// Of returns the fingerprint of a write's key and operations, or that of a
-// cancel. `after` is left out because a retry may change it. Fingerprints are
+// Of returns the fingerprint of a write's key, operations and follow-ups, or that
+// of a cancel. `after` is left out because a retry may change it. Fingerprints are
 // stored, so this encoding must never change, which protobuf's does not promise.
 func (f *Fingerprinter) Of(request *api.Request) uint64 {
 	write := request.GetWrite()
 	if write == nil {
 		return anyFingerprint
 	}
-	buf := codec.AppendBytes(f.buf[:0], write.Key)
-	for _, op := range write.Ops {
+	buf := appendOps(codec.AppendBytes(f.buf[:0], write.Key), write.Ops)
+	for _, followUp := range write.Then {
+		buf = appendOps(codec.AppendBytes(append(buf, '>'), followUp.Key), followUp.Ops)
+	}
+	f.buf = buf
+	return max(xxhash.Sum64(buf), anyFingerprint+1)
+}
+
+func appendOps(buf []byte, ops []*api.Op) []byte {
+	for _, op := range ops {
 		switch op := op.Op.(type) {
 		case *api.Op_Add:
 			buf = codec.AppendBytes(append(buf, '+'), op.Add.Field)
@@ -46,8 +54,7 @@ func (f *Fingerprinter) Of(request *api.Request) uint64 {
 			buf = codec.AppendUint(append(buf, 'e'), op.Expire.GetTtlSeconds())
 		}
 	}
-	f.buf = buf
-	return max(xxhash.Sum64(buf), anyFingerprint+1)
+	return buf
 }
 
 func appendBound(buf []byte, bound *int64) []byte {
