@@ -53,6 +53,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The library's first retries](client-retries.md) | Time-outs, and writes that nobody waits for |
 | [What proved awkward in the Go library](library-under-hard-use.md) | Starting offline, saving ids, and writes that end unsent |
 | [gRPC](grpc.md) | A second protocol on the same port |
+| [Libraries for other languages](other-languages.md) | Small ones over HTTP, and one suite for all |
 | [The outbox](outbox.md) | When a queued write gets its id |
 
 | Proof and measurement | |

@@ -1,0 +1,187 @@
+package conformance
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const parcel = "parcel/1Z9 ü&=+"
+
+// cases each get a cluster of their own. Those that never let an id expire have a long window.
+var cases = []struct {
+	name   string
+	window time.Duration
+	run    func(*testing.T, *rig)
+}{
+	{"outcomes-and-reads", time.Hour, outcomesAndReads},
+	{"lost-messages", time.Hour, lostMessages},
+	{"unknown-then-restart", time.Hour, unknownThenRestart},
+	{"offline-past-the-window", window, offlinePastTheWindow},
+	{"token-lapses", time.Hour, tokenLapses},
+	{"false-node", time.Hour, falseNode},
+	{"paused-nodes", time.Hour, pausedNodes},
+	{"bad-network", time.Hour, badNetwork},
+	{"outbox-offline", window, outboxOffline},
+	{"outbox-misused", time.Hour, outboxMisused},
+	{"outbox-killed", window, outboxKilled},
+}
+
+func runCases(t *testing.T, driver string) {
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			c.run(t, newRig(t, driver, c.window))
+		})
+	}
+}
+
+// hasty is for a device that gives up in an outage.
+var hasty = object{"timeout_ms": 3000}
+
+func requireOutcome(t *testing.T, got reply, outcome, cause string) {
+	t.Helper()
+	require.Equal(t, outcome+" "+cause, got.Outcome+" "+got.Cause)
+}
+
+func requireApplied(t *testing.T, got reply, results ...string) {
+	t.Helper()
+	requireOutcome(t, got, "APPLIED", "")
+	require.Equal(t, results, got.Results)
+}
+
+func outcomesAndReads(t *testing.T, r *rig) {
+	const text = "signed: \"Zoë\" \\ 📦\n"
+	large := fmt.Sprint(math.MaxInt64 - 1)
+	d := r.start(nil)
+	require.Nil(t, d.do("get", object{"key": parcel}).Counters)
+
+	first := d.write(parcel, move("state", "", "out"), add("cents", math.MaxInt64-1), appendEvent("history", text), add("none", 0))
+	requireApplied(t, first, "out", large, "1", "0")
+	requireOutcome(t, d.write(parcel, move("state", "", "lost")), "NOT_APPLIED", "CONDITION_FAILED")
+	requireOutcome(t, d.write(parcel, add("", 1)), "INVALID", "MALFORMED")
+	requireOutcome(t, d.do("retry", object{"id": first.ID, "ops": collect("another")}), "INVALID", "ID_REUSED")
+	requireApplied(t, d.write(parcel, appendEvent("history", "second")), "2")
+	requireApplied(t, d.do("outcome", object{"id": first.ID}), first.Results...)
+
+	record := d.do("get", object{"key": parcel})
+	require.Equal(t, map[string]string{"cents": large, "none": "0"}, record.Counters)
+	require.Equal(t, map[string]string{"state": "out"}, record.States)
+	require.Equal(t, map[string]string{"history": "2"}, record.Histories)
+	page := d.do("history", object{"key": parcel, "field": "history", "from": 1, "limit": 1})
+	require.Equal(t, []event{{"1", text, first.ID.Client, first.ID.Seq}}, page.Events)
+	require.Equal(t, "2", page.Next)
+}
+
+func lostMessages(t *testing.T, r *rig) {
+	d := r.start(nil)
+	r.network.trap(leaving, func() {})
+	requireApplied(t, d.write(parcel, collect("lost")...), collected(1)...)
+	r.network.trap(answered, func() {})
+	requireApplied(t, d.write(parcel, collect("unanswered")...), collected(2)...)
+	r.requireStored(parcel, "lost", "unanswered")
+}
+
+// leaveUnknown has a device go offline at that moment of a write, give up, and end.
+func leaveUnknown(t *testing.T, r *rig, at moment, event string) writeID {
+	d := r.start(hasty)
+	defer d.kill()
+	defer r.network.setOnline(true)
+	r.network.trap(at, func() { r.network.setOnline(false) })
+	before := r.network.asked.Load()
+	got := d.write(parcel, collect(event)...)
+	require.Equal(t, "UNKNOWN", got.Outcome)
+	require.Less(t, r.network.asked.Load()-before, int64(30), "a client must back off")
+	return got.ID
+}
+
+func unknownThenRestart(t *testing.T, r *rig) {
+	applied := leaveUnknown(t, r, answered, "applied")
+	lost, unwanted := leaveUnknown(t, r, leaving, "lost"), leaveUnknown(t, r, leaving, "unwanted")
+	require.NotEqual(t, lost.Client, unwanted.Client, "each life needs its own identity")
+
+	d := r.start(nil)
+	requireOutcome(t, d.do("outcome", object{"id": lost}), "UNKNOWN", "STILL_OPEN")
+	requireApplied(t, d.do("retry", object{"id": applied, "ops": collect("applied")}), collected(1)...)
+	requireApplied(t, d.do("cancel", object{"id": applied}), collected(1)...)
+	requireApplied(t, d.do("retry", object{"id": lost, "ops": collect("lost")}), collected(2)...)
+	requireOutcome(t, d.do("cancel", object{"id": unwanted}), "NOT_APPLIED", "CANCELLED")
+	requireOutcome(t, d.do("retry", object{"id": unwanted, "ops": collect("unwanted")}), "NOT_APPLIED", "CANCELLED")
+	r.requireStored(parcel, "applied", "lost")
+}
+
+func (r *rig) goOfflinePastTheWindow() {
+	r.network.setOnline(false)
+	time.AfterFunc(pastWindow, func() { r.network.setOnline(true) })
+}
+
+func offlinePastTheWindow(t *testing.T, r *rig) {
+	d := r.start(nil)
+	r.network.trap(answered, r.goOfflinePastTheWindow)
+	applied := d.write(parcel, collect("applied")...)
+	requireApplied(t, applied, collected(1)...)
+	requireApplied(t, d.do("retry", object{"id": applied.ID, "ops": collect("applied")}), collected(1)...)
+
+	r.network.trap(leaving, r.goOfflinePastTheWindow)
+	requireOutcome(t, d.write(parcel, collect("lost")...), "NOT_APPLIED", "NEVER_ARRIVED")
+	r.requireStored(parcel, "applied")
+}
+
+func tokenLapses(t *testing.T, r *rig) {
+	d := r.start(nil)
+	lapse := func(token string) func() {
+		return func() {
+			r.network.change(func() { r.network.lapsed = token })
+			r.network.setOnline(true)
+		}
+	}
+	renewed := r.issueToken(2)
+	r.network.trap(answered, lapse(r.token))
+	requireApplied(t, d.write(parcel, collect("renewed")...), collected(1)...)
+
+	// No better token is to be had, and the refusal says nothing of the copy that applied.
+	r.network.trap(answered, lapse(renewed))
+	require.Equal(t, "UNKNOWN", d.write(parcel, collect("in doubt")...).Outcome)
+	r.requireStored(parcel, "renewed", "in doubt")
+}
+
+func falseNode(t *testing.T, r *rig) {
+	d := r.start(object{"timeout_ms": 1000, "ca": filepath.Join(r.cluster.KeysDir(), "ca.pem")})
+	requireOutcome(t, d.write(parcel, collect("secret")...), "NOT_APPLIED", "NOT_SENT")
+	require.Zero(t, r.network.asked.Load(), "the token went to a node that the authority did not sign")
+}
+
+// pausedNodes pauses each node in turn, so the device's own falls silent at least once.
+func pausedNodes(t *testing.T, r *rig) {
+	d := r.start(nil)
+	var events []string
+	for _, node := range r.cluster.Nodes() {
+		require.NoError(t, node.Pause())
+		events = append(events, node.Name)
+		requireApplied(t, d.write(parcel, collect(node.Name)...), collected(len(events))...)
+		require.NoError(t, node.Resume())
+		require.NoError(t, r.cluster.WaitReady(t.Context()))
+	}
+	r.requireStored(parcel, events...)
+}
+
+func badNetwork(t *testing.T, r *rig) {
+	d := r.start(nil)
+	r.network.change(func() { r.network.bad = true })
+	var events []string
+	for n := 1; n <= 100; n++ {
+		if n%10 == 0 {
+			r.clock.step()
+		}
+		if n%25 == 0 {
+			r.killOwner(parcel)
+		}
+		events = append(events, fmt.Sprint("scan ", n))
+		requireApplied(t, d.write(parcel, collect(events[n-1])...), collected(n)...)
+	}
+	r.requireStored(parcel, events...)
+}

@@ -1,0 +1,138 @@
+package conformance
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// object is a command, or a part of one.
+type object = map[string]any
+
+func add(field string, amount int64) object {
+	return object{"add": object{"field": field, "amount": fmt.Sprint(amount)}}
+}
+
+func appendEvent(field, event string) object {
+	return object{"append": object{"field": field, "event": event}}
+}
+
+func move(field, from, to string) object {
+	return object{"move": object{"field": field, "from": from, "to": to}}
+}
+
+type writeID struct {
+	Client string `json:"client"`
+	Seq    string `json:"seq"`
+	Key    string `json:"key"`
+}
+
+type event struct{ Position, Event, Client, Seq string }
+
+// reply has the fields of every reply. Numbers are strings, as in the HTTP API.
+type reply struct {
+	Error                       string
+	Outcome, Cause, Note        string
+	Results                     []string
+	ID                          writeID
+	Number                      int
+	Counters, States, Histories map[string]string
+	Events                      []event
+	Next                        string
+}
+
+// driver is one life of the program that uses the library.
+type driver struct {
+	rig      *rig
+	commands io.Writer
+	replies  *bufio.Reader
+	// kill may be called at any time, and returns once the program is gone.
+	kill func()
+}
+
+// start runs the program, and has it open a client with these settings over the usual ones.
+func (r *rig) start(settings object) *driver {
+	d, opened := r.tryStart(settings)
+	require.Empty(r.t, opened.Error)
+	return d
+}
+
+func (r *rig) tryStart(settings object) (*driver, reply) {
+	program := exec.Command("bash", "-c", "exec env "+r.clock.environment()+" "+r.command)
+	program.Stderr = r.t.Output()
+	program.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	commands, err := program.StdinPipe()
+	require.NoError(r.t, err)
+	replies, toUs, err := os.Pipe()
+	require.NoError(r.t, err)
+	program.Stdout = toUs
+	require.NoError(r.t, program.Start())
+	require.NoError(r.t, toUs.Close())
+
+	d := &driver{rig: r, commands: commands, replies: bufio.NewReader(replies)}
+	d.kill = sync.OnceFunc(func() {
+		_ = syscall.Kill(-program.Process.Pid, syscall.SIGKILL)
+		_ = program.Wait() // It says that the program was killed.
+		_ = replies.Close()
+	})
+	r.t.Cleanup(d.kill)
+
+	open := object{
+		"name": device, "nodes": r.network.urls(), "ca": r.network.caFile,
+		"token": r.token, "token_file": r.tokenFile, "timeout_ms": patience.Milliseconds(),
+	}
+	for name, value := range settings {
+		open[name] = value
+	}
+	opened, replied := d.ask("open", open)
+	if !replied {
+		opened.Error = "the driver ended"
+	}
+	return d, opened
+}
+
+// ask returns false if the program ended before it replied.
+func (d *driver) ask(verb string, command object) (r reply, replied bool) {
+	t := d.rig.t
+	hung := time.AfterFunc(2*patience, func() {
+		t.Errorf("no reply to %s %v", verb, command)
+		d.kill()
+	})
+	defer hung.Stop()
+
+	command["do"] = verb
+	if json.NewEncoder(d.commands).Encode(command) != nil {
+		return r, false
+	}
+	line, err := d.replies.ReadBytes('\n')
+	if err != nil {
+		return r, false
+	}
+	require.NoError(t, json.Unmarshal(line, &r), "%s", line)
+	return r, true
+}
+
+// try is ask, for a command that must not fail.
+func (d *driver) try(verb string, command object) (reply, bool) {
+	r, replied := d.ask(verb, command)
+	require.Empty(d.rig.t, r.Error, "%v", command)
+	return r, replied
+}
+
+func (d *driver) do(verb string, command object) reply {
+	r, replied := d.try(verb, command)
+	require.True(d.rig.t, replied, "the driver ended in %v", command)
+	return r
+}
+
+func (d *driver) write(key string, ops ...object) reply {
+	return d.do("write", object{"key": key, "ops": ops})
+}

@@ -1,0 +1,136 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.parcelwise.waybill.*;
+import java.io.*;
+import java.nio.file.*;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.*;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.*;
+import org.json.*;
+
+/** Lets the conformance suite drive the Java library. */
+public final class Driver {
+    private static Client client;
+    private static Outbox outbox;
+
+    public static void main(String[] args) throws Exception {
+        var commands = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        var replies = new PrintStream(System.out, true, UTF_8);
+        for (String line = commands.readLine(); line != null; line = commands.readLine()) {
+            try {
+                replies.println(run(new JSONObject(line)));
+            } catch (Exception e) {
+                replies.println(new JSONObject().put("error", e.toString()));
+            }
+        }
+    }
+
+    private static JSONObject run(JSONObject command) throws Exception {
+        var reply = new JSONObject();
+        String key = command.optString("key");
+        JSONObject saved = command.optJSONObject("id");
+        WriteId id = saved == null ? null : new WriteId(saved.getString("client"), number(saved, "seq"), saved.getString("key"));
+        switch (command.getString("do")) {
+            case "open" -> open(command);
+            case "write" -> reply = show(client.write(writeOf(key, command)));
+            case "retry" -> reply = show(client.retry(id, writeOf(id.key, command)));
+            case "cancel" -> reply = show(client.cancel(id));
+            case "outcome" -> reply = show(client.outcome(id));
+            case "get" -> {
+                StoredRecord record = client.get(key);
+                if (record != null) {
+                    reply.put("counters", strings(record.counters)).put("states", strings(record.states)).put("histories", strings(record.histories));
+                }
+            }
+            case "history" -> {
+                Page page = client.history(key, command.getString("field"), command.getInt("from"), command.getInt("limit"));
+                reply.put("events", show(page.events)).put("next", page.next == 0 ? "" : "" + page.next);
+            }
+            case "put" -> reply.put("number", outbox.put(writeOf(key, command), command.getString("note")));
+            case "last" -> reply.put("number", outbox.last());
+            case "wait" -> {
+                Outbox.Settled settled = outbox.await(command.getInt("number"));
+                reply = show(settled.outcome).put("note", settled.note);
+            }
+            case "forget" -> outbox.forget(command.getInt("number"));
+            default -> throw new IllegalArgumentException("no such command");
+        }
+        return reply;
+    }
+
+    private static void open(JSONObject settings) throws Exception {
+        JSONArray urls = settings.getJSONArray("nodes");
+        String[] nodes = new String[urls.length()];
+        Arrays.setAll(nodes, urls::optString);
+        Path tokenFile = Path.of(settings.getString("token_file"));
+        client = new Client(new Config(settings.getString("name"), nodes)
+                .tls(trusting(settings.getString("ca")))
+                .token(settings.getString("token"))
+                .renewToken(() -> Files.readString(tokenFile))
+                .timeout(settings.getInt("timeout_ms"), TimeUnit.MILLISECONDS));
+        if (settings.has("outbox")) {
+            outbox = new Outbox(new JdbcStorage(settings.getString("outbox")), client);
+        }
+    }
+
+    private static SSLSocketFactory trusting(String authority) throws Exception {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null);
+        try (var pem = new FileInputStream(authority)) {
+            store.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        }
+        var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(store);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        return context.getSocketFactory();
+    }
+
+    private static Write writeOf(String key, JSONObject command) throws JSONException {
+        return Write.of(key, opsOf(command.getJSONArray("ops")));
+    }
+
+    private static Op[] opsOf(JSONArray list) throws JSONException {
+        Op[] ops = new Op[list.length()];
+        for (int i = 0; i < ops.length; i++) {
+            String kind = (String) list.getJSONObject(i).keys().next();
+            JSONObject op = list.getJSONObject(i).getJSONObject(kind);
+            ops[i] = switch (kind) {
+                case "add" -> Op.add(op.getString("field"), number(op, "amount"));
+                case "append" -> Op.append(op.getString("field"), op.getString("event"));
+                default -> Op.move(op.getString("field"), op.getString("from"), op.getString("to"));
+            };
+        }
+        return ops;
+    }
+
+    private static JSONObject show(Outcome outcome) throws JSONException {
+        var results = new JSONArray();
+        outcome.results.forEach(result -> results.put(result.toString()));
+        var reply = new JSONObject().put("outcome", outcome.kind.name()).put("cause", outcome.cause).put("results", results);
+        WriteId id = outcome.id;
+        return id == null ? reply : reply.put("id", strings(Map.of("client", id.client, "seq", id.seq, "key", id.key)));
+    }
+
+    private static JSONArray show(List<Page.Event> events) throws JSONException {
+        var list = new JSONArray();
+        for (Page.Event e : events) {
+            list.put(strings(Map.of("position", e.position, "event", e.event, "client", e.client, "seq", e.seq)));
+        }
+        return list;
+    }
+
+    private static JSONObject strings(Map<String, ?> fields) throws JSONException {
+        var json = new JSONObject();
+        for (var field : fields.entrySet()) {
+            json.put(field.getKey(), field.getValue().toString());
+        }
+        return json;
+    }
+
+    private static long number(JSONObject json, String name) throws JSONException {
+        return Long.parseLong(json.getString(name));
+    }
+}

@@ -1,0 +1,47 @@
+// Lets the conformance suite drive the TypeScript library.
+
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+
+import * as waybill from "@parcelwise/waybill";
+import { Outbox } from "@parcelwise/waybill/outbox";
+
+let client, outbox, timeout;
+
+function opOf({ add, append, move }) {
+  if (add) return waybill.add(add.field, BigInt(add.amount));
+  if (append) return waybill.append(append.field, append.event);
+  return waybill.move(move.field, move.from, move.to);
+}
+
+const inTime = () => ({ signal: AbortSignal.timeout(timeout) });
+
+const verbs = {
+  open({ name, nodes, ca, token, token_file, timeout_ms, outbox: path }) {
+    const renewToken = () => readFileSync(token_file, "utf8");
+    client = new waybill.Client({ name, nodes, tls: { ca: readFileSync(ca) }, token, renewToken });
+    outbox = path && new Outbox(path, client);
+    timeout = timeout_ms;
+  },
+  write: ({ key, ops }) => client.write(key, ops.map(opOf), inTime()),
+  retry: ({ id, ops }) => client.retry(id, ops.map(opOf), inTime()),
+  cancel: ({ id }) => client.cancel(id, inTime()),
+  outcome: ({ id }) => client.outcome(id, inTime()),
+  get: ({ key }) => client.get(key),
+  history: ({ key, field, from, limit }) => client.history(key, field, { from: BigInt(from), limit }),
+  put: ({ key, ops, note }) => ({ number: outbox.put(key, ops.map(opOf), { note }) }),
+  last: () => ({ number: outbox.last() }),
+  wait: ({ number }) => outbox.wait(number),
+  forget: ({ number }) => outbox.forget(number),
+};
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const command = JSON.parse(line);
+  let reply;
+  try {
+    reply = (await verbs[command.do](command)) ?? {};
+  } catch (error) {
+    reply = { error: String(error) };
+  }
+  console.log(JSON.stringify(reply, (_, value) => (typeof value === "bigint" ? String(value) : value)));
+}

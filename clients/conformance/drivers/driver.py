@@ -1,0 +1,82 @@
+"""Lets the conformance suite drive the Python library."""
+
+import json
+import re
+import ssl
+import sys
+from pathlib import Path
+
+import waybill
+
+
+def op_of(op):
+    match op:
+        case {"add": add}:
+            return waybill.add(add["field"], int(add["amount"]))
+        case {"append": append}:
+            return waybill.append(append["field"], append["event"])
+        case {"move": move}:
+            return waybill.move(move["field"], move["from"], move["to"])
+
+
+def strings(fields):
+    return {name: str(value) for name, value in fields.items()}
+
+
+def show(outcome):
+    reply = {"outcome": re.sub("(?<=.)([A-Z])", r"_\1", type(outcome).__name__).upper()}
+    if outcome.id:
+        reply["id"] = strings(vars(outcome.id))
+    if isinstance(outcome, waybill.Applied):
+        return reply | {"results": [str(result) for result in outcome.results]}
+    return reply | {"cause": outcome.cause}
+
+
+def run(command):
+    key, ops, number = command.get("key"), map(op_of, command.get("ops", [])), command.get("number")
+    if id := command.get("id"):
+        id = waybill.WriteID(id["client"], int(id["seq"]), id["key"])
+    match command["do"]:
+        case "write":
+            return show(client.write(key, ops, timeout=timeout))
+        case "retry":
+            return show(client.retry(id, ops, timeout=timeout))
+        case "cancel":
+            return show(client.cancel(id, timeout=timeout))
+        case "outcome":
+            return show(client.outcome(id, timeout=timeout))
+        case "get":
+            record = client.get(key)
+            return {kind: strings(getattr(record, kind)) for kind in ("counters", "states", "histories") if record}
+        case "history":
+            page = client.history(key, command["field"], start=command["from"], limit=command["limit"])
+            return {"events": [strings(vars(event)) for event in page.events], "next": str(page.next or "")}
+        case "put":
+            return {"number": outbox.put(key, ops, note=command["note"])}
+        case "last":
+            return {"number": outbox.last()}
+        case "wait":
+            settled = outbox.wait(number)
+            return show(settled.outcome) | {"note": settled.note}
+        case "forget":
+            outbox.forget(number)
+            return {}
+
+
+settings = json.loads(sys.stdin.readline())
+timeout = settings["timeout_ms"] / 1000
+client = waybill.Client(
+    settings["name"],
+    settings["nodes"],
+    tls=ssl.create_default_context(cafile=settings["ca"]),
+    token=settings["token"],
+    renew_token=Path(settings["token_file"]).read_text,
+)
+outbox = waybill.Outbox(settings["outbox"], client) if "outbox" in settings else None
+print("{}", flush=True)
+for line in sys.stdin:
+    try:
+        reply = run(json.loads(line))
+    except Exception as error:
+        reply = {"error": repr(error)}
+    print(json.dumps(reply), flush=True)

@@ -1,0 +1,159 @@
+// Command golang lets the conformance suite drive the Go library.
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/client/outbox"
+)
+
+type command struct {
+	Do string
+
+	Name, CA, Token, Outbox string
+	Nodes                   []string
+	TokenFile               string `json:"token_file"`
+	TimeoutMillis           int    `json:"timeout_ms"`
+
+	Key, Field, Note string
+	Ops              []op
+	ID               client.ID
+	From, Number     uint64
+	Limit            int
+}
+
+type op struct{ api.Op }
+
+func (o *op) UnmarshalJSON(data []byte) error { return protojson.Unmarshal(data, &o.Op) }
+
+func (c *command) ops() (ops []client.Op) {
+	for i := range c.Ops {
+		ops = append(ops, &c.Ops[i].Op)
+	}
+	return ops
+}
+
+type object = map[string]any
+
+type driver struct {
+	client  *client.Client
+	outbox  *outbox.Outbox
+	timeout time.Duration
+}
+
+func main() {
+	var d driver
+	commands, replies := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	for c := new(command); commands.Decode(c) == nil; c = new(command) {
+		reply, err := d.run(c)
+		if err != nil {
+			reply = object{"error": err.Error()}
+		}
+		if replies.Encode(reply) != nil {
+			return
+		}
+	}
+}
+
+func (d *driver) run(c *command) (any, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), d.timeout)
+	defer cancel()
+	switch c.Do {
+	case "open":
+		return object{}, d.open(c)
+	case "write":
+		return show(d.client.Write(ctx, c.Key, c.ops()...)), nil
+	case "retry":
+		return show(d.client.Retry(ctx, client.SavedWrite{ID: c.ID, Ops: c.ops()})), nil
+	case "cancel":
+		return show(d.client.Cancel(ctx, c.ID)), nil
+	case "outcome":
+		return show(d.client.Outcome(ctx, c.ID)), nil
+	case "get":
+		return showRead(d.client.Get(ctx, c.Key))
+	case "history":
+		return showRead(d.client.History(ctx, c.Key, c.Field, c.From, c.Limit))
+	case "put":
+		number, err := d.outbox.Put(outbox.Write{Key: c.Key, Ops: c.ops(), Note: []byte(c.Note)})
+		return object{"number": number}, err
+	case "last":
+		status, err := d.outbox.Status()
+		return object{"number": status.Last}, err
+	case "wait":
+		result, err := d.outbox.Wait(ctx, c.Number)
+		reply := show(client.Receipt{ID: result.ID, Results: result.Results}, result.Err)
+		reply["note"] = string(result.Write.Note)
+		return reply, err
+	case "forget":
+		return object{}, d.outbox.Forget(c.Number)
+	}
+	return nil, errors.New("no such command")
+}
+
+func (d *driver) open(c *command) error {
+	authority, err := os.ReadFile(c.CA)
+	if err != nil {
+		return err
+	}
+	config := client.Config{Name: c.Name, Addrs: c.Nodes, Token: c.Token, TLS: &tls.Config{RootCAs: x509.NewCertPool()}}
+	config.TLS.RootCAs.AppendCertsFromPEM(authority)
+	config.RenewToken = func(context.Context) (string, error) {
+		token, err := os.ReadFile(c.TokenFile)
+		return string(token), err
+	}
+	d.timeout = time.Duration(c.TimeoutMillis) * time.Millisecond
+	if c.Outbox != "" {
+		d.outbox, err = outbox.Open(outbox.Config{Path: c.Outbox, Client: config})
+	} else {
+		d.client, err = client.New(config)
+	}
+	return err
+}
+
+var outcomes = map[error]string{
+	nil: "APPLIED", client.ErrNotApplied: "NOT_APPLIED", client.ErrNotSent: "NOT_APPLIED",
+	client.ErrInvalid: "INVALID", client.ErrExpired: "EXPIRED", client.ErrUnknown: "UNKNOWN",
+}
+
+func show(receipt client.Receipt, err error) object {
+	reply := object{"id": receipt.ID}
+	for kind, outcome := range outcomes {
+		if errors.Is(err, kind) {
+			reply["outcome"] = outcome
+		}
+	}
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
+		reply["cause"] = refused.Cause.String()
+	} else if errors.Is(err, client.ErrNotSent) {
+		reply["cause"] = "NOT_SENT"
+	}
+	var results []string
+	for _, result := range receipt.Results {
+		message := result.ProtoReflect()
+		results = append(results, fmt.Sprint(message.Get(message.WhichOneof(message.Descriptor().Oneofs().Get(0)))))
+	}
+	reply["results"] = results
+	return reply
+}
+
+func showRead(found proto.Message, err error) (any, error) {
+	if errors.Is(err, client.ErrNotFound) {
+		return object{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	asJSON, err := protojson.Marshal(found)
+	return json.RawMessage(asJSON), err
+}

@@ -1,0 +1,194 @@
+package conformance
+
+import (
+	"bytes"
+	"context"
+	"encoding/pem"
+	"io"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+// moment is a point on the way of a write.
+type moment int
+
+const (
+	leaving  moment = iota // the device has sent it, and no node has it yet
+	answered               // a node has said that it applied, and the device has not heard
+)
+
+// network has a proxy in front of each node, for HTTP and for the stream.
+type network struct {
+	t       *testing.T
+	cluster *devcluster.Cluster
+	web     *http.Client
+	proxies []*httptest.Server
+	caFile  string
+	// asked counts the HTTP requests of the device, refused or not.
+	asked atomic.Int64
+
+	mu sync.Mutex
+	// online ends when the device goes offline.
+	online    context.Context
+	goOffline context.CancelFunc
+	// bad loses, copies and delays messages at random.
+	bad bool
+	// lapsed is a token that no node takes any more.
+	lapsed string
+	traps  map[moment]func()
+}
+
+func newNetwork(t *testing.T, cluster *devcluster.Cluster) *network {
+	n := &network{t: t, cluster: cluster, caFile: filepath.Join(t.TempDir(), "ca.pem"), traps: map[moment]func(){}}
+	n.web = &http.Client{Transport: &http.Transport{TLSClientConfig: cluster.TLS()}}
+	n.setOnline(true)
+	for _, node := range cluster.Nodes() {
+		proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.serve(w, r, node) }))
+		proxy.Config.ErrorLog = log.New(io.Discard, "", 0) // Killed devices leave handshakes unfinished.
+		proxy.StartTLS()
+		t.Cleanup(proxy.Close)
+		n.proxies = append(n.proxies, proxy)
+	}
+	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: n.proxies[0].Certificate().Raw})
+	require.NoError(t, os.WriteFile(n.caFile, authority, 0o600))
+	return n
+}
+
+func (n *network) urls() (urls []string) {
+	for _, proxy := range n.proxies {
+		urls = append(urls, proxy.URL)
+	}
+	return urls
+}
+
+func (n *network) change(edit func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	edit()
+}
+
+// setOnline also breaks whatever is on its way.
+func (n *network) setOnline(online bool) {
+	n.change(func() {
+		if n.goOffline != nil {
+			n.goOffline()
+		}
+		if online {
+			n.online, n.goOffline = context.WithCancel(n.t.Context())
+		}
+	})
+}
+
+// trap loses the next write at that moment, and runs act first.
+func (n *network) trap(at moment, act func()) {
+	n.change(func() { n.traps[at] = act })
+}
+
+// springs reports whether a write that has reached this moment is caught in a trap.
+func (n *network) springs(at moment) bool {
+	var act func()
+	n.change(func() {
+		act = n.traps[at]
+		delete(n.traps, at)
+	})
+	if act != nil {
+		act()
+	}
+	return act != nil
+}
+
+// chance is true this often while the network is bad.
+func (n *network) chance(share float64) (happens bool) {
+	n.change(func() { happens = n.bad && rand.Float64() < share })
+	return happens
+}
+
+// loses may also hold a message up.
+func (n *network) loses() bool {
+	if n.chance(0.1) {
+		time.Sleep(rand.N(100 * time.Millisecond))
+	}
+	return n.chance(0.05)
+}
+
+// mayCopy now and then delivers a write to some node once more, inside the window or after it.
+func (n *network) mayCopy(write []byte, authorization string) {
+	if !n.chance(0.2) {
+		return
+	}
+	nodes := n.cluster.Nodes()
+	time.AfterFunc(rand.N(pastWindow), func() {
+		if response, err := n.send(n.t.Context(), nodes[rand.N(len(nodes))].URL()+"/v1/write", authorization, write); err == nil {
+			response.Body.Close()
+		}
+	})
+}
+
+func (n *network) send(ctx context.Context, url, authorization string, body []byte) (*http.Response, error) {
+	method := http.MethodGet
+	if len(body) > 0 {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", authorization)
+	if request.URL.Path == api.StreamPath {
+		request.Header.Set("Connection", "Upgrade")
+		request.Header.Set("Upgrade", api.StreamProtocol)
+	}
+	return n.web.Do(request)
+}
+
+// serve carries one HTTP request. To lose it or its answer is to hang up.
+func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster.Node) {
+	n.asked.Add(1)
+	var online context.Context
+	authorization := r.Header.Get("Authorization")
+	n.change(func() {
+		if online = n.online; authorization == "Bearer "+n.lapsed {
+			authorization += "x"
+		}
+	})
+	hangUpIf := func(lost bool) {
+		if lost || online.Err() != nil {
+			panic(http.ErrAbortHandler)
+		}
+	}
+
+	isWrite := r.URL.Path == "/v1/write"
+	body, err := io.ReadAll(r.Body)
+	hangUpIf(err != nil)
+	hangUpIf(isWrite && n.springs(leaving))
+	if isWrite {
+		n.mayCopy(body, authorization)
+	}
+	hangUpIf(n.loses())
+	response, err := n.send(online, node.URL()+r.URL.RequestURI(), authorization, body)
+	hangUpIf(err != nil)
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		n.relay(online, w, response, authorization)
+		return
+	}
+	hangUpIf(isWrite && response.StatusCode == http.StatusOK && n.springs(answered) || n.loses())
+	maps.Copy(w.Header(), response.Header)
+	w.WriteHeader(response.StatusCode)
+	_, err = io.Copy(w, response.Body)
+	hangUpIf(err != nil)
+}

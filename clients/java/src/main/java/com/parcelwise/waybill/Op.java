@@ -1,0 +1,46 @@
+package com.parcelwise.waybill;
+
+import org.json.JSONException;
+import org.json.JSONObject;
+
+/** One operation of a write. It is immutable. */
+public final class Op {
+    final String json;
+
+    private Op(String kind, String... namesAndValues) {
+        try {
+            JSONObject fields = new JSONObject();
+            for (int i = 0; i < namesAndValues.length; i += 2) {
+                fields.put(namesAndValues[i], namesAndValues[i + 1]);
+            }
+            json = new JSONObject().put(kind, fields).toString();
+        } catch (JSONException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    /** Adds to a counter. The result is the total. */
+    public static Op add(String field, long amount) {
+        return new Op("add", "field", field, "amount", Long.toString(amount));
+    }
+
+    /** Adds to a counter, unless the total would pass min or max. */
+    public static Op add(String field, long amount, long min, long max) {
+        return new Op("add", "field", field, "amount", Long.toString(amount), "min", Long.toString(min), "max", Long.toString(max));
+    }
+
+    /** Adds an event to a history. The result is its position. */
+    public static Op append(String field, String event) {
+        return new Op("append", "field", field, "event", event);
+    }
+
+    /** Changes a state, if it is {@code from}. One that was never set is "". The result is the new state. */
+    public static Op move(String field, String from, String to) {
+        return new Op("move", "field", field, "from", from, "to", to);
+    }
+
+    /** Sets the record's time to live, or clears it with 0. The result is the deadline, in cluster time. */
+    public static Op expire(int seconds) {
+        return new Op("expire", "ttl_seconds", Integer.toString(seconds));
+    }
+}

@@ -1,0 +1,71 @@
+package com.parcelwise.waybill;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.json.JSONArray;
+import org.json.JSONObject;
+
+/** How a write ended. */
+public final class Outcome {
+    public enum Kind {
+        /** It applied, once. */
+        APPLIED,
+        /** It has not applied and never will, so it may be issued again. */
+        NOT_APPLIED,
+        /** The cluster would not take it. Mend it. */
+        INVALID,
+        /** It may have applied, so long ago that the cluster no longer knows. */
+        EXPIRED,
+        /** It may have applied, or may yet. Retry or cancel its id, and never issue it again. */
+        UNKNOWN
+    }
+
+    public final Kind kind;
+    /** Null only with the cause NOT_SENT. */
+    public final WriteId id;
+    /** For each operation of an applied write: a Long for a total, a position or a deadline, or a String for a state. */
+    public final List<Object> results = new ArrayList<>();
+    /** Why it did not apply: the first for programs, the second for people. */
+    public final String cause, reason;
+    /** The node's answer, if there was one. */
+    JSONObject answer;
+
+    Outcome(Kind kind, WriteId id, String cause, String reason) {
+        this.kind = kind;
+        this.id = id;
+        this.cause = cause;
+        this.reason = reason;
+    }
+
+    static Outcome from(WriteId id, JSONObject answer) {
+        Outcome outcome = new Outcome(kindOf(answer.optString("outcome")), id, answer.optString("cause"), answer.optString("reason"));
+        outcome.answer = answer;
+        JSONArray results = Json.list(answer, "results");
+        for (int i = 0; i < results.length(); i++) {
+            outcome.results.add(resultOf(results.optJSONObject(i)));
+        }
+        return outcome;
+    }
+
+    private static Kind kindOf(String name) {
+        for (Kind kind : Kind.values()) {
+            if (kind.name().equals(name)) {
+                return kind;
+            }
+        }
+        return Kind.UNKNOWN;
+    }
+
+    private static Object resultOf(JSONObject result) {
+        for (Map.Entry<String, String> only : Json.strings(result).entrySet()) {
+            return only.getKey().equals("state") ? only.getValue() : (Object) Long.valueOf(only.getValue());
+        }
+        return null;
+    }
+
+    @Override
+    public String toString() {
+        return kind + " " + (kind == Kind.APPLIED ? results : cause + ": " + reason);
+    }
+}

@@ -1,0 +1,36 @@
+package com.parcelwise.waybill;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.json.JSONArray;
+import org.json.JSONObject;
+
+/** A part of a history. */
+public final class Page {
+    public static final class Event {
+        public final long position;
+        public final String event;
+        /** With seq, the id of the write that appended it. */
+        public final String client;
+        public final long seq;
+
+        Event(JSONObject json) {
+            position = Json.number(json, "position");
+            event = json.optString("event");
+            client = json.optString("client");
+            seq = Json.number(json, "seq");
+        }
+    }
+
+    public final List<Event> events = new ArrayList<>();
+    /** Where the next page starts, or 0 on the last. */
+    public final long next;
+
+    Page(JSONObject body) {
+        JSONArray list = Json.list(body, "events");
+        for (int i = 0; i < list.length(); i++) {
+            events.add(new Event(list.optJSONObject(i)));
+        }
+        next = Json.number(body, "next");
+    }
+}

@@ -1,0 +1,42 @@
+package com.parcelwise.waybill;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.json.JSONArray;
+import org.json.JSONException;
+import org.json.JSONObject;
+
+/** Operations on one record, which apply all or not at all. It has no id yet, and is immutable. */
+public final class Write {
+    private static final int MAX_KEY_BYTES = 512;
+    private static final int MAX_BYTES = 1_000_000;
+
+    public final String key;
+    /** The body of the request, but for the id. */
+    final String json;
+
+    Write(String key, String json) {
+        // A node may hang up on such a write, which would look like an outage.
+        if (key.isEmpty() || key.getBytes(UTF_8).length > MAX_KEY_BYTES || json.getBytes(UTF_8).length > MAX_BYTES) {
+            throw new IllegalArgumentException("a key has 1 to " + MAX_KEY_BYTES + " bytes, and a write at most " + MAX_BYTES);
+        }
+        this.key = key;
+        this.json = json;
+    }
+
+    public static Write of(String key, Op... ops) {
+        try {
+            return new Write(key, toJson(key, ops).toString());
+        } catch (JSONException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    private static JSONObject toJson(String key, Op[] ops) throws JSONException {
+        JSONArray list = new JSONArray();
+        for (Op op : ops) {
+            list.put(new JSONObject(op.json));
+        }
+        return new JSONObject().put("key", key).put("ops", list);
+    }
+}

@@ -1,0 +1,17 @@
+"""A client for Waybill, where every retry is applied exactly once.
+
+Client writes and reads. Outbox queues writes on disk, so that they outlast a kill or a day offline.
+"""
+
+from .client import Client
+from .errors import Damaged, OutboxFull, Refused, Unavailable
+from .ops import Op, add, append, expire, move
+from .outbox import Outbox, Settled
+from .outcomes import Applied, Expired, Invalid, NotApplied, Outcome, Unknown, WriteID
+from .reads import Event, Page, Record
+
+__all__ = [
+    "Applied", "Client", "Damaged", "Event", "Expired", "Invalid", "NotApplied", "Op", "Outbox", "OutboxFull",
+    "Outcome", "Page", "Record", "Refused", "Settled", "Unavailable", "Unknown", "WriteID",
+    "add", "append", "expire", "move",
+]

@@ -1,0 +1,24 @@
+"""A write's outcome is a value. These are for all else."""
+
+
+class _WithCause(Exception):
+    def __init__(self, cause: str, reason: str):
+        super().__init__(reason)
+        self.cause = cause
+        self.reason = reason
+
+
+class Unavailable(_WithCause):
+    """No node answered in time, or none took the token."""
+
+
+class Refused(_WithCause):
+    """The cluster would not take a read. Sending it again will not help."""
+
+
+class OutboxFull(Exception):
+    """The outbox did not take the write. Forget some results first."""
+
+
+class Damaged(Exception):
+    """The outbox's file can't be trusted, so nothing more is sent from it."""

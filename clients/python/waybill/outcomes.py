@@ -1,0 +1,62 @@
+"""The five ways in which a write can end."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class WriteID:
+    """Client and seq name a write, and key finds its shard."""
+
+    client: str
+    seq: int
+    key: str
+
+
+@dataclass(frozen=True)
+class Applied:
+    """The write applied, once. There is a result for each operation."""
+
+    id: WriteID
+    results: list[int | str | None]
+
+
+@dataclass(frozen=True)
+class _Failed:
+    # None only with the cause NOT_SENT.
+    id: WriteID | None
+    cause: str
+    reason: str
+
+
+class NotApplied(_Failed):
+    """The write has not applied and never will, so it may be issued again."""
+
+
+class Invalid(_Failed):
+    """The cluster would not take the write. Mend it."""
+
+
+class Expired(_Failed):
+    """The write may have applied, so long ago that the cluster no longer knows."""
+
+
+class Unknown(_Failed):
+    """The write may have applied, or may yet. Retry or cancel its id, and never issue it again."""
+
+
+Outcome = Applied | NotApplied | Invalid | Expired | Unknown
+
+_FAILURES = {"NOT_APPLIED": NotApplied, "INVALID": Invalid, "EXPIRED": Expired}
+
+
+def outcome_of(id: WriteID, answer: dict) -> Outcome:
+    if answer.get("outcome") == "APPLIED":
+        return Applied(id, [_result_of(result) for result in answer.get("results", [])])
+    failure = _FAILURES.get(answer.get("outcome"), Unknown)
+    return failure(id, answer.get("cause", ""), answer.get("reason", ""))
+
+
+def _result_of(result: dict) -> int | str | None:
+    for name, value in result.items():
+        return value if name == "state" else int(value)
+    return None

@@ -1,0 +1,41 @@
+"""What reads return."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Record:
+    counters: dict[str, int]
+    states: dict[str, str]
+    # The length of each history.
+    histories: dict[str, int]
+    # Cluster time in microseconds, or 0 for never.
+    expires_at: int
+
+
+@dataclass(frozen=True)
+class Event:
+    position: int
+    event: str
+    # The id of the write that appended it.
+    client: str
+    seq: int
+
+
+@dataclass(frozen=True)
+class Page:
+    events: list[Event]
+    # Where the next page starts, or None on the last.
+    next: int | None
+
+
+def record_of(body: dict) -> Record:
+    def numbers(kind: str) -> dict[str, int]:
+        return {field: int(n) for field, n in body.get(kind, {}).items()}
+
+    return Record(numbers("counters"), body.get("states", {}), numbers("histories"), int(body.get("expiresAt", 0)))
+
+
+def page_of(body: dict) -> Page:
+    events = [Event(int(e["position"]), e.get("event", ""), e["client"], int(e["seq"])) for e in body.get("events", [])]
+    return Page(events, int(body.get("next", 0)) or None)

@@ -1,0 +1,35 @@
+// Cluster time. The device's wall clock is never read, as it may be wrong by days.
+
+import os from "node:os";
+
+/** A sample of cluster time is used for this many milliseconds. */
+const freshFor = 1000;
+
+/** Milliseconds on a clock that is never set, and counts through sleep as performance.now does not. */
+export function uptime(): number {
+  return os.uptime() * 1000;
+}
+
+export class ClusterClock {
+  #now = 0n;
+  #asked = -Infinity;
+  #heard = 0;
+
+  /** Takes the time from the answer to a request that was sent at the given uptime. */
+  hear(now: bigint, asked: number): void {
+    if (now > 0n) {
+      [this.#now, this.#asked, this.#heard] = [now, asked, performance.now()];
+    }
+  }
+
+  /** Counted from the request, as its answer may have lain in the socket while the device slept. */
+  fresh(): boolean {
+    return uptime() - this.#asked < freshFor;
+  }
+
+  /** Microseconds since 1970. It runs a little slow, so that it is never ahead of the cluster. */
+  now(): bigint {
+    // Uptime is too coarse for this on some systems.
+    return this.#now + BigInt(Math.floor(980 * (performance.now() - this.#heard)));
+  }
+}

@@ -1,0 +1,50 @@
+// The five ways in which a write can end.
+
+/** Client and seq name a write, and key finds its shard. Seq is a string of digits, so an id can be saved as JSON. */
+export interface WriteID {
+  readonly client: string;
+  readonly seq: string;
+  readonly key: string;
+}
+
+/** A total, a position or a deadline; or a state. */
+export type Result = bigint | string | undefined;
+
+/** The write applied, once. There is a result for each operation. */
+export interface Applied {
+  outcome: "APPLIED";
+  id: WriteID;
+  results: Result[];
+}
+
+export interface Failed {
+  /**
+   * - NOT_APPLIED: it has not applied and never will, so it may be issued again.
+   * - INVALID: the cluster would not take it. Mend it.
+   * - EXPIRED: it may have applied, so long ago that the cluster no longer knows.
+   * - UNKNOWN: it may have applied, or may yet. Retry or cancel its id, and never issue it again.
+   */
+  outcome: "NOT_APPLIED" | "INVALID" | "EXPIRED" | "UNKNOWN";
+  /** Missing only with the cause NOT_SENT. */
+  id?: WriteID;
+  cause: string;
+  reason: string;
+}
+
+export type Outcome = Applied | Failed;
+
+/** The body of a response. */
+export type Body = Record<string, any>;
+
+export function outcomeOf(id: WriteID, answer: Body): Outcome {
+  if (answer.outcome === "APPLIED") {
+    return { outcome: "APPLIED", id, results: (answer.results ?? []).map(resultOf) };
+  }
+  const outcome = ["NOT_APPLIED", "INVALID", "EXPIRED"].includes(answer.outcome) ? answer.outcome : "UNKNOWN";
+  return { outcome, id, cause: answer.cause ?? "", reason: answer.reason ?? "" };
+}
+
+function resultOf(result: Record<string, string>): Result {
+  const number = result.total ?? result.position ?? result.expiresAt;
+  return number === undefined ? result.state : BigInt(number);
+}

@@ -1,0 +1,44 @@
+// What reads return.
+
+import type { Body } from "./outcomes.js";
+
+export interface StoredRecord {
+  counters: Record<string, bigint>;
+  states: Record<string, string>;
+  /** The length of each history. */
+  histories: Record<string, bigint>;
+  /** Cluster time in microseconds, or 0 for never. */
+  expiresAt: bigint;
+}
+
+export interface HistoryEvent {
+  position: bigint;
+  event: string;
+  /** With seq, the id of the write that appended it. */
+  client: string;
+  seq: string;
+}
+
+export interface Page {
+  events: HistoryEvent[];
+  /** Where the next page starts. The last has none. */
+  next?: bigint;
+}
+
+function numbers(fields: Record<string, string> = {}): Record<string, bigint> {
+  return Object.fromEntries(Object.entries(fields).map(([field, n]) => [field, BigInt(n)]));
+}
+
+export function recordOf(body: Body): StoredRecord {
+  return {
+    counters: numbers(body.counters),
+    states: body.states ?? {},
+    histories: numbers(body.histories),
+    expiresAt: BigInt(body.expiresAt ?? 0),
+  };
+}
+
+export function pageOf(body: Body): Page {
+  const eventOf = (e: Body) => ({ position: BigInt(e.position), event: e.event ?? "", client: e.client, seq: e.seq });
+  return { events: (body.events ?? []).map(eventOf), next: body.next && BigInt(body.next) };
+}
