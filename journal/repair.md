@@ -34,6 +34,15 @@ A snapshot used to gather each history into one place, and no longer does. A mov
   The budget for background work already leaves clients nine tenths of an overloaded node, so the rule went, with the fixed limit of 160 MiB/s.
 - **32 places at the receiver,** each allowed 8 MiB and using under one. All snapshots now share one allowance of bytes.
 
+## A store that stopped for good
+
+The benchmark hung once. A commit waits while Pebble has 32 *sublevels* of tables to compact, and Pebble was compacting nothing. It goes by the most tables that any one key is in,
+and we had taken the two for the same. But when shard after shard arrives, each table of lists overlaps only the one before. That is a new sublevel each time, and never more than two deep.
+From then on the node could make no checkpoint. The wait was as old as the store, and needs histories of over 32 events, or deadlines, and a refill of more than 32 commits.
+
+Pebble is now also told to compact at 24 tables, and a commit waits only for a compaction that is running. The store has no other wait on a decision of Pebble's.
+The tests missed it because their few shards all wrote in every commit, and the simulator compacts by itself. `TestAStaircaseOfTablesDoesNotStopCommits` hung before the change.
+
 ## Who goes first
 
 Wishes for snapshots are sorted at each beat by how many more replicas their shard could lose. So a repair overtakes a queue of moves, and a shard with no majority overtakes both.

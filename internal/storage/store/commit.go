@@ -71,7 +71,8 @@ func (s *Store) ingest(paths []string) error {
 		return err
 	}
 	// Pebble never holds back an ingestion, however far its compactions are behind.
-	for s.countSublevels() >= maxSublevels {
+	// We do, but only for one that is running: whether another will start is up to Pebble.
+	for s.countSublevels() >= maxSublevels && s.db.Metrics().Compact.NumInProgress > 0 {
 		if err := s.failure.check(); err != nil {
 			return err
 		}

@@ -244,7 +244,7 @@ func await(t *testing.T, failed <-chan error) error {
 	case err := <-failed:
 		return err
 	case <-time.After(time.Minute):
-		require.FailNow(t, "OnFailure was not called")
+		require.FailNow(t, "waited in vain")
 		return nil
 	}
 }

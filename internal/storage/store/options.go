@@ -17,6 +17,9 @@ const (
 	compactAtSublevels = 8
 	// At maxSublevels, commits wait for compactions.
 	maxSublevels = 32
+	// Pebble goes by the most tables that any one key is in. Tables that each overlap only the
+	// last, as when shard after shard arrives, make sublevels too. So their number must also count.
+	compactAtTables = 24
 )
 
 // sizes are in bytes. None is part of the disk format, and tests shrink them.
@@ -68,6 +71,7 @@ func (s *Store) pebbleOptions(cacheSize int64) *pebble.Options {
 		BytesPerSync:       bytesPerSync,
 		// Pebble compacts at half of its threshold.
 		L0CompactionThreshold:       2 * compactAtSublevels,
+		L0CompactionFileThreshold:   compactAtTables,
 		L0StopWritesThreshold:       2 * maxSublevels,
 		LBaseMaxBytes:               1 << 30,
 		MaxManifestFileSize:         8 << 20,

@@ -225,3 +225,25 @@ func TestReadingKeepsItsBlocksFromReuse(t *testing.T) {
 	r.finish(&err)
 	require.NoError(t, err)
 }
+
+// Each table of lists overlaps only the one before, as when shard after shard arrives. That
+// makes a sublevel each, though no key is in more than two, which is what Pebble goes by.
+func TestAStaircaseOfTablesDoesNotStopCommits(t *testing.T) {
+	t.Parallel()
+	s, _ := mustOpen(t, testConfig(vfs.NewMem()))
+	defer s.Close()
+	for step := range uint32(3 * maxSublevels) {
+		for _, shard := range []uint32{step, step + 1} {
+			for i, key := range []string{"a", "z"} {
+				s.Apply(shard, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{
+					Client: []byte("client"), Seq: uint64(2*int(step) + i + 1), Key: []byte(key), Head: []byte("head"),
+					Events: []entry.Event{{Field: []byte("field"), Position: earlyEvents + 1 + uint64(step)}},
+				}))
+			}
+		}
+		done := make(chan error, 1)
+		go func() { done <- s.BeginCheckpoint(state.Checkpoint{})() }()
+		require.NoError(t, await(t, done))
+	}
+	require.Eventually(t, func() bool { return s.countSublevels() < maxSublevels }, time.Minute, time.Millisecond)
+}
