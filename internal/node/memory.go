@@ -3,7 +3,6 @@ package node
 import (
 	"os"
 	"runtime/debug"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/base/hugepage"
 	"github.com/parcelwise/waybill/internal/engine/owner"
@@ -14,9 +13,6 @@ const MinMemory = 256 << 20
 
 // fixedMemory is for the program's code, its threads and the catalog's process.
 const fixedMemory = 80 << 20
-
-// comebackTime is how long a node that starts again may have a backlog, and no time to wait for huge pages.
-const comebackTime = 15 * time.Second
 
 // budget shares out a node's memory, in bytes.
 type budget struct {
@@ -63,14 +59,15 @@ func (b budget) warmUp(shards int) owner.WarmUp {
 func (n *Node) CallMemory() int64 { return n.config.Memory / 10 }
 
 // prepareHeap lets garbage pile up, so that collections are rare, but only within the budget.
-func (b budget) prepareHeap() hugepage.Heap {
-	// The limit also covers Go's own bookkeeping, which lies elsewhere.
-	heap := hugepage.ForHeap(b.heap - b.heap/16)
+func (b budget) prepareHeap(hugePages bool) {
+	if hugePages {
+		// The limit also covers Go's own bookkeeping, which lies elsewhere.
+		hugepage.ForHeap(b.heap - b.heap/16)
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(100 * garbagePerLive)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.heap)
 	}
-	return heap
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/parcelwise/waybill/internal/base/hugepage"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/core"
 )
@@ -43,15 +42,11 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	calls, packetBytes := n.inbox.depth()
 	gauge("queued_requests", "Requests that wait for a round.", uint64(calls))
 	gauge("queued_peer_bytes", "Bytes from other nodes that wait for a round.", uint64(packetBytes))
-	var overloaded, smallPages uint64
+	var overloaded uint64
 	if n.Overloaded() {
 		overloaded = 1
 	}
 	gauge("overloaded", "1 if requests have been queueing for admission for a tenth of a second.", overloaded)
-	if hugepage.Refused() {
-		smallPages = 1
-	}
-	gauge("huge_pages_refused", "1 while the node takes only small pages of memory.", smallPages)
 	hits := prometheus.NewDesc("waybill_limit_hits_total", "Times that one of the engine's limits was reached.", []string{"limit"}, nil)
 	for name := range limit.Count {
 		out <- prometheus.MustNewConstMetric(hits, prometheus.CounterValue, float64(n.limits.Hits(name)), name.String())

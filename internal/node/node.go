@@ -16,7 +16,6 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/base/hugepage"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/control/balancer"
 	"github.com/parcelwise/waybill/internal/control/catalog"
@@ -43,6 +42,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	// Memory is the budget for the whole process, in bytes.
 	Memory int64
+	// HugePages asks the system for them: see package hugepage.
+	HugePages bool
 	// RetainedLog is how many bytes of log are kept for nodes that have been away.
 	RetainedLog uint64
 	Logger      *slog.Logger
@@ -139,13 +140,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	n.followRevocations(ctx)
 	var loops sync.WaitGroup
 	budget := splitMemory(n.config.Memory)
-	// Replaying the log fills the heap on one core, so another makes its pages ready.
-	heap := budget.prepareHeap()
-	defer hugepage.Restore()
-	if hasRun := len(n.directory.Identity.Runs) > 0; hasRun {
-		hugepage.Postpone(comebackTime)
-	}
-	loops.Go(func() { heap.StayAhead(n.failed, budget.heapGoal) })
+	budget.prepareHeap(n.config.HugePages)
 	if err := n.open(budget); err != nil {
 		return n.judge(err)
 	}
@@ -188,7 +183,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 func (n *Node) open(budget budget) error {
 	layout, logger := n.catalog.Map(), n.config.Logger
 	self, _ := layout.NodeNamed(n.config.Catalog.Name)
-	heads, err := cache.New(int(budget.heads))
+	heads, err := cache.New(int(budget.heads), n.config.HugePages)
 	if err != nil {
 		return err
 	}

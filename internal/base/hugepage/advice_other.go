@@ -5,10 +5,4 @@ package hugepage
 // For does nothing on this system.
 func For([]byte) {}
 
-func populate(uintptr, int) {}
-
 func givenOnRequest() bool { return false }
-
-func refuse(bool) {}
-
-func isRefused() bool { return true }

@@ -90,7 +90,7 @@ func newTrio(b *testing.B, shards int) *trio {
 		stored, _, err := store.Open(store.Config{Dir: b.TempDir()})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, stored.Close()) })
-		heads, err := cache.New(64 << 20)
+		heads, err := cache.New(64<<20, true)
 		require.NoError(b, err)
 		n.core, err = Open(Config{
 			Self: n.id, Map: layout, Host: n, Nonce: uint64(n.id), Limits: &limit.Table{}, Logger: slog.Default(),

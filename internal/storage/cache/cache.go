@@ -38,54 +38,26 @@ type Cache struct {
 type stripe struct {
 	sync.Mutex
 	ring
-	// untouched is the end of the ring's data, which is not yet resident.
-	untouched []byte
-	// lead is how far ahead of its use that memory is touched. It differs among stripes, or the node would grow in leaps.
-	lead int
-}
-
-// stayAhead has the ring's next page made resident before its first lap gets there.
-// The stripes fill at one pace, so they would otherwise all stall at once.
-func (s *stripe) stayAhead() {
-	if len(s.untouched) > 0 && s.written()+s.lead > len(s.data)-len(s.untouched) {
-		size := min(hugepage.Size, len(s.untouched))
-		go s.populate(s.untouched[:size])
-		s.untouched = s.untouched[size:]
-	}
-}
-
-// populate keeps the cache alive meanwhile, or the memory could be unmapped and given to another.
-func (s *stripe) populate(memory []byte) {
-	hugepage.Populate(memory)
-	runtime.KeepAlive(s)
 }
 
 // New returns a cache of about size bytes, most of which it takes from the system only as they are used.
-func New(size int) (*Cache, error) {
+func New(size int, hugePages bool) (*Cache, error) {
 	stripeSize := max(size/stripes, minStripeSize) &^ (indexShare*bucketSize - 1)
 	memory, err := unix.Mmap(-1, 0, stripes*stripeSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for a cache: %w", size, err)
 	}
-	hugepage.For(memory)
+	if hugePages {
+		hugepage.For(memory)
+	}
 	c := &Cache{seed: maphash.MakeSeed()}
 	// Each use of the memory is followed by an Unlock, which keeps c alive until then.
 	runtime.AddCleanup(c, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
-	var first [][]byte
 	for i := range c.stripes {
 		own, indexSize := memory[i*stripeSize:][:stripeSize], stripeSize/indexShare
 		index := unsafe.Slice((*bucket)(unsafe.Pointer(&own[0])), indexSize/bucketSize)
 		c.stripes[i].ring = newRing(index, own[indexSize:])
-		c.stripes[i].lead = hugepage.Size/4 + i*hugepage.Size/stripes
-		// A node's first writes touch all of the index, and the start of each ring.
-		ready := min(indexSize+hugepage.Size/2, stripeSize)
-		first, c.stripes[i].untouched = append(first, own[:ready]), own[ready:]
 	}
-	go func() {
-		for i, memory := range first {
-			c.stripes[i].populate(memory)
-		}
-	}()
 	return c, nil
 }
 
@@ -105,7 +77,6 @@ func (c *Cache) Set(key, value []byte) {
 	s.Lock()
 	defer s.Unlock()
 	s.set(hash/stripes, key, value)
-	s.stayAhead()
 }
 
 // Prefetch asks the processor for a key's part of the index.

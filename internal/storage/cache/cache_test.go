@@ -35,7 +35,7 @@ func TestNeverReturnsAnOldValue(t *testing.T) {
 }
 
 func newCache(t testing.TB, size int) *Cache {
-	c, err := New(size)
+	c, err := New(size, false)
 	require.NoError(t, err)
 	return c
 }

@@ -40,9 +40,6 @@ func newRing(index []bucket, data []byte) ring {
 	return ring{index: index, data: data, end: 2 * uint64(len(data))}
 }
 
-// written returns the bytes that entries have ever taken.
-func (r *ring) written() int { return int(r.end) - 2*len(r.data) }
-
 func (r *ring) get(dst []byte, hash uint64, key []byte) ([]byte, bool) {
 	s, e := r.find(hash, key)
 	if s == nil {
