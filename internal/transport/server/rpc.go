@@ -21,9 +21,6 @@ const (
 	rpcLife = 2*clientTimeout + answerTimeout
 )
 
-// noCompression keeps a request no larger in memory than on the wire, where it is counted.
-var noCompression = connect.WithCompression("gzip", nil, nil)
-
 func isRPC(r *http.Request) bool {
 	contentType := r.Header.Get("Content-Type")
 	return contentType == "application/grpc" || contentType == "application/grpc+proto"
@@ -41,6 +38,8 @@ type rpcService struct {
 type rpcCall struct {
 	pass *pass
 	room room
+	// limit bounds its message, in bytes.
+	limit int64
 	// refusal is set if the guard has turned the request away.
 	refusal *api.Answer
 }
@@ -51,7 +50,7 @@ func newRPCService(s *Server) *rpcService {
 	service := &rpcService{server: s, methods: map[string]http.Handler{}, others: http.NewServeMux(), errors: connect.NewErrorWriter()}
 	service.addMethods()
 	reflector := grpcreflect.NewStaticReflector(serviceName, grpchealth.HealthV1ServiceName)
-	small := connect.WithHandlerOptions(noCompression, connect.WithReadMaxBytes(smallBodySize))
+	small := connect.WithReadMaxBytes(smallBodySize)
 	service.others.Handle(grpcreflect.NewHandlerV1(reflector, small))
 	service.others.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
 	service.others.Handle(grpchealth.NewHandler(service, small))

@@ -57,14 +57,15 @@ func handle[Out any](service *rpcService, name string, k kind, method func(*rpcC
 	path := "/" + serviceName + "/" + name
 	serve := func(ctx context.Context, stream *connect.ClientStream[encoded]) (*connect.Response[Out], error) {
 		call := ctx.Value(rpcCallKey{}).(*rpcCall)
-		call.room.body = http.MaxBytesReader(nil, call.room.body, min(bodyLimit(k), api.MaxFrameSize))
+		call.limit = min(bodyLimit(k), api.MaxFrameSize)
+		call.room.body = http.MaxBytesReader(nil, call.room.body, call.limit)
 		out, err := method(call, stream)
 		if err != nil {
 			return nil, err
 		}
 		return connect.NewResponse(out), nil
 	}
-	service.methods[path] = connect.NewClientStreamHandler(path, serve, noCompression, connect.WithCodec(lateCodec{}))
+	service.methods[path] = connect.NewClientStreamHandler(path, serve, lateGzip, connect.WithCodec(lateCodec{}))
 }
 
 // message is a pointer to one of the schema's messages.
@@ -119,7 +120,7 @@ func (call *rpcCall) receive(stream *connect.ClientStream[encoded]) (encoded, *a
 	if count != 1 {
 		return nil, malformed(errors.New("a call takes exactly one message"))
 	}
-	return data, nil
+	return call.inflate(data)
 }
 
 // asAnswer never gives a status. Clients and proxies retry on some statuses and

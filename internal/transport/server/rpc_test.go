@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding/gzip"
 	health "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -96,6 +97,23 @@ func TestRPCRefusesBadMessagesWithAnswers(t *testing.T) {
 	require.Equal(t, api.Cause_TOO_LARGE, p.write(t.Context(), huge).Cause)
 	require.Equal(t, api.Cause_MALFORMED, p.write(t.Context(), garbage).Cause)
 	require.Equal(t, api.Cause_MALFORMED, p.write(t.Context(), &api.WriteRequest{}).Cause)
+}
+
+func TestRPCInflatesGzipOnlyUpToTheLimit(t *testing.T) {
+	r := startRig(t, transports[0], apply)
+	p := r.dialRPC(grpc.WithDefaultCallOptions(grpc.UseCompressor(gzip.Name)))
+	require.Equal(t, api.Outcome_APPLIED, p.write(t.Context(), bigWrite(1, api.MaxEventSize).GetWrite()).Outcome)
+	require.NoError(t, p.call(t.Context(), "GetTime", &api.Empty{}, &api.Time{}))
+	_, err := health.NewHealthClient(p).Check(t.Context(), &health.HealthCheckRequest{})
+	require.NoError(t, err)
+
+	bomb := bigWrite(1, 100*api.MaxFrameSize).GetWrite()
+	require.Equal(t, api.Cause_TOO_LARGE, p.write(t.Context(), bomb).Cause)
+
+	r.buffered.Add(r.buffered.limit)
+	defer r.buffered.Add(-r.buffered.limit)
+	small := bigWrite(1, api.MaxEventSize).GetWrite()
+	require.Equal(t, api.Cause_OVERLOADED, p.write(t.Context(), small).Cause, "it counts at its inflated size")
 }
 
 func TestRPCChecksEachCallsOwnToken(t *testing.T) {
