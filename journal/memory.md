@@ -148,3 +148,19 @@ Another run of `ae0d34b` carried 150,000, as the host comes and goes. All five h
 - Only the pages that we touch ahead are timed. Those that the kernel merges by itself are not.
 - We have no figure for the CPU that this costs a busy node whose host is only now and then slow. It is a suspect in [the audit's failed `outage`](runs/audits.md#findings).
 - The README's own failure never came again on demand, in 709 starts that followed its steps. So this cause fits the evidence, and is not proven. The test is unchanged.
+
+## One setting for huge pages
+
+By now huge pages had four mechanisms round them: touching the heap ahead, touching the cache ahead, timing each page, and doing without after a restart or a slow page.
+All answered one kind of virtual machine. We ran the node three ways, in turn, on five cores of such a machine at 50,000 writes a second (`985d0c5`):
+
+| | CPU, µs a write | p99, ms |
+|---|---|---|
+| All four mechanisms | 58.4, 54.6, 52.3 | 127, 56, 181 |
+| Only asking for the pages | 54.3, 55.4, 50.5 | 107, 107, 58 |
+| No huge pages | 60.1, 55.5, 55.9 | 122, 87, 89 |
+
+The four gained nothing that these runs could show, and are gone. Asking is worth about 7% here, and was worth [13%](#huge-pages) on a busier node. But without the four, nothing guards against
+a page that takes seconds. So asking is now the operator's choice, `serve --huge-pages`, and is off unless chosen. `d6d600a` still has all of it.
+
+The steering of Go's collector stays. Without it a node's memory [climbs for minutes](storms.md#memory-that-would-not-level-off), and `GOGC` already turns it off.

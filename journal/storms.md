@@ -4,6 +4,8 @@ When a hot shard's owner dies, 5,000 clients are stranded at once. A node could 
 The second part is about *crude* clients, which resend every 50 ms, under three times the load that the nodes can carry. Each wait made more work there, and so longer waits. Answering copies from a cache at the connection, and hanging up on
 the worst senders, took the useful rate from about 32,000 writes a second to about 58,000 on three cores.
 
+The gate that this page describes has since made way for [admission at the owner](admission.md).
+
 ## Storms after a failover
 
 ### The problem
