@@ -21,6 +21,19 @@ const (
 	Overloaded = 100 * time.Millisecond
 )
 
+// A client's connection, on a node.
+const (
+	// Reply is how long the port waits for a node whose rounds are stuck, before it answers UNKNOWN itself.
+	Reply = Call + 500*time.Millisecond
+	// SlowClient is how long a client may leave a request unfinished, or its answers unread. Both hold memory.
+	SlowClient = 10 * time.Second
+	// A stream that is left unread is told so after FirstNotice, well before its client takes the silence for
+	// the node's death. Each notice says that the next is NextNotice away, as there may be thousands to send.
+	FirstNotice, NextNotice = 250 * time.Millisecond, time.Second
+	// LastWords is how long a stream that must end stays open, so that its client can read why.
+	LastWords = 500 * time.Millisecond
+)
+
 // Between nodes.
 const (
 	// Heartbeat is how often a node sends something to each peer that watches it.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/console"
 )
@@ -99,12 +100,12 @@ func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer
 	defer func() { d.metrics.waited(k, time.Since(started)) }()
 	d.backend.Submit(&c.call)
 
-	timeout := time.NewTimer(answerTimeout)
-	defer timeout.Stop()
+	stuck := time.NewTimer(timeout.Reply)
+	defer stuck.Stop()
 	select {
 	case response := <-c.reply:
 		return response
-	case <-timeout.C:
+	case <-stuck.C:
 		return d.refusal(api.Cause_TIMED_OUT, "this node got no answer in time: retry the same id, perhaps on another node")
 	case <-d.stopped:
 		return d.refusal(api.Cause_NOT_SERVING, "this node has stopped: retry the same id on another")
@@ -260,7 +261,7 @@ func writeJSON(w http.ResponseWriter, status int, message proto.Message) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	// If either call fails the client is gone, and nobody is left to tell.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(clientTimeout))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout.SlowClient))
 	w.WriteHeader(status)
 	_, _ = w.Write(body.Bytes())
 }

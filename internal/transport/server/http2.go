@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // HTTP/2 is served for gRPC alone. It lets one connection have many requests at
@@ -28,7 +29,7 @@ func allowHTTP2(server *http.Server) {
 		MaxConcurrentStreams:          maxCallsPerConnection,
 		MaxReadFrameSize:              16 << 10,
 		MaxReceiveBufferPerConnection: 128 << 10,
-		WriteByteTimeout:              clientTimeout,
+		WriteByteTimeout:              timeout.SlowClient,
 	}
 }
 

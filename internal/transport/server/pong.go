@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // tagsPerChore is how many tags in a pong cost about as much as the ping itself.
@@ -51,7 +52,7 @@ func (st *stream) sendPong(tag uint64) {
 	response := &api.Response{Tag: tag, Response: &api.Response_Pong{Pong: pong}}
 	if st.server.overloaded() {
 		// All its clients wait long now, and their pings would be more work.
-		response.RetryAfterMicros = uint32((noticeInterval / 2).Microseconds())
+		response.RetryAfterMicros = uint32((timeout.NextNotice / 2).Microseconds())
 	}
 	st.send(st.server.stamp(response))
 }

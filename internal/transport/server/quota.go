@@ -11,8 +11,6 @@ import (
 // room for, streams take turns at being read, and TCP holds their clients back.
 
 const (
-	// defaultCallMemory is for a Config that gives none.
-	defaultCallMemory = 200 << 20
 	// maxPerClient bounds the open work of a connection, or of all those of a token's name.
 	maxPerClient = 4 << 10
 	// httpWork stands for the goroutine and the buffers of an HTTP request.

@@ -12,13 +12,14 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 const (
 	serviceName     = "waybill.v1.Waybill"
 	healthCheckPath = "/" + grpchealth.HealthV1ServiceName + "/Check"
 	// rpcLife covers reading a request, waiting for its answer, and sending that.
-	rpcLife = 2*clientTimeout + answerTimeout
+	rpcLife = 2*timeout.SlowClient + timeout.Reply
 )
 
 func isRPC(r *http.Request) bool {
@@ -69,7 +70,7 @@ func (service *rpcService) turnAway(w http.ResponseWriter, r *http.Request, refu
 func (service *rpcService) serve(w http.ResponseWriter, r *http.Request, refusal *api.Answer) {
 	// Where a call fails here the client is gone, and nobody is left to tell.
 	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Now().Add(clientTimeout))
+	_ = control.SetReadDeadline(time.Now().Add(timeout.SlowClient))
 	_ = control.SetWriteDeadline(time.Now().Add(rpcLife))
 	switch method := service.methods[r.URL.Path]; {
 	case method != nil:

@@ -17,6 +17,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
@@ -61,13 +62,6 @@ type Config struct {
 	// and unsent answers, and half as many for the writes that are remembered for their copies.
 	CallMemory int64
 }
-
-const (
-	// answerTimeout is how long the server waits for a backend that does not keep its word.
-	answerTimeout = timeout.Call + 500*time.Millisecond
-	// clientTimeout is how long a client may leave answers unread, or a large frame unfinished.
-	clientTimeout = 10 * time.Second
-)
 
 // buffers counts the bytes held for all clients together, in large
 // requests that are still arriving and in answers that are not yet sent.
@@ -130,7 +124,7 @@ func New(config Config) *Server {
 	if s.overloaded == nil {
 		s.overloaded = func() bool { return false }
 	}
-	memory := cmp.Or(config.CallMemory, defaultCallMemory)
+	memory := cmp.Or(config.CallMemory, int64(new(limit.Table).Of(limit.CallMemory)))
 	s.calls.capacity, s.buffered.limit = int64(call.Capacity(memory)), memory/2
 	s.calls.room = config.Room
 	s.vacancies.Store(memory / 2 / originalMemory)
@@ -182,7 +176,7 @@ func (s *Server) Serve(listener net.Listener) error {
 // answered, and closes every connection. It never takes much over timeout.Call.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.calls.closed.Store(true)
-	patient, cancel := context.WithTimeout(ctx, answerTimeout)
+	patient, cancel := context.WithTimeout(ctx, timeout.Reply)
 	defer cancel()
 	// Neither failure matters: a broken connection means UNKNOWN, which is true.
 	_ = s.http.Shutdown(patient)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -127,7 +128,7 @@ func TestClientThatDoesNotReadIsDropped(t *testing.T) {
 		other.send(ping(1))
 		other.receive()
 		r.await("the deaf client is dropped", func() bool {
-			r.passTime(2 * clientTimeout)
+			r.passTime(2 * timeout.SlowClient)
 			return r.connections.Load() == 1
 		})
 		// The other is idle, and no amount of time may end it.
@@ -141,7 +142,7 @@ func TestClientThatDoesNotReadIsDropped(t *testing.T) {
 		})
 		r.eachStream(func(st *stream) {
 			st.watch(time.Now())
-			st.watch(time.Now().Add(2 * clientTimeout))
+			st.watch(time.Now().Add(2 * timeout.SlowClient))
 		})
 		require.Equal(t, before, drops())
 		other.send(ping(2))
@@ -175,7 +176,7 @@ func TestUnfinishedFrameGivesBackItsMemory(t *testing.T) {
 		r.dial().sendBytes(frames(bigWrite(1, api.MaxEventSize))[:api.MaxEventSize/2])
 		r.await("the frame is counted", func() bool { return r.buffered.Load() >= api.MaxEventSize/2 })
 		r.await("the client is dropped", func() bool {
-			r.passTime(2 * clientTimeout)
+			r.passTime(2 * timeout.SlowClient)
 			return r.connections.Load() == 0
 		})
 	})

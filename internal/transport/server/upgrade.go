@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + api.StreamProtocol + "\r\n\r\n"
@@ -38,7 +39,7 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 }
 
 func confirmUpgrade(conn net.Conn) error {
-	if err := conn.SetWriteDeadline(time.Now().Add(clientTimeout)); err != nil {
+	if err := conn.SetWriteDeadline(time.Now().Add(timeout.SlowClient)); err != nil {
 		return err
 	}
 	if _, err := conn.Write([]byte(upgraded)); err != nil {

@@ -4,16 +4,10 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-const (
-	watchInterval = 100 * time.Millisecond
-	// A stream that is held back is told after firstNotice, and then every noticeInterval, which the notice
-	// names. The library takes 0.8 s of silence for the death of the node, unless it was told to expect that.
-	firstNotice, noticeInterval = 250 * time.Millisecond, time.Second
-	// lingerTime lets a client read why its stream ends.
-	lingerTime = 500 * time.Millisecond
-)
+const watchInterval = 100 * time.Millisecond
 
 // sighting is what watch last saw of a stream, and when it last saw all well.
 type sighting struct {
@@ -40,24 +34,24 @@ func (st *stream) watch(now time.Time) {
 		seen.healthy = now
 	}
 	if first || !st.held.Load() {
-		seen.noticeAt = now.Add(firstNotice)
+		seen.noticeAt = now.Add(timeout.FirstNotice)
 	}
 	seen.sent, seen.turns = sent, turns
 
 	switch {
-	case now.Sub(seen.healthy) > lingerTime:
+	case now.Sub(seen.healthy) > timeout.LastWords:
 		st.hangUp()
-	case now.Sub(seen.reading) > clientTimeout:
+	case now.Sub(seen.reading) > timeout.SlowClient:
 		st.server.metrics.dropped(droppedNotReading)
 		st.hangUp()
-	case now.Sub(seen.writing) > clientTimeout:
+	case now.Sub(seen.writing) > timeout.SlowClient:
 		st.server.metrics.dropped(droppedUnfinished)
 		st.hangUp()
 	case now.After(seen.noticeAt):
 		// The client's pings lie unread behind its requests, and resends would too.
-		seen.noticeAt = now.Add(noticeInterval)
+		seen.noticeAt = now.Add(timeout.NextNotice)
 		notice := st.server.stamp(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response())
-		notice.RetryAfterMicros = uint32(noticeInterval.Microseconds())
+		notice.RetryAfterMicros = uint32(timeout.NextNotice.Microseconds())
 		st.send(notice)
 	}
 }

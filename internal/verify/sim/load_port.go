@@ -7,15 +7,15 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client/session"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // These are as in package server.
 const (
-	turnFrames                  = 64
-	firstNotice, noticeInterval = 250 * time.Millisecond, time.Second
-	passTime                    = 5 * time.Millisecond
-	fairCopies, maxExcess       = 16, 512
+	turnFrames            = 64
+	passTime              = 5 * time.Millisecond
+	fairCopies, maxExcess = 16, 512
 	// readFrames is about how many one read of a socket brings.
 	readFrames = 160
 )
@@ -88,9 +88,9 @@ func (p *port) watch() {
 	n := p.node
 	for _, c := range p.readable {
 		if n.cpu.speed > 0 && n.world.now >= c.noticeAt && len(c.unread) > 0 {
-			c.noticeAt = n.world.now + noticeInterval
+			c.noticeAt = n.world.now + timeout.NextNotice
 			notice := api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response()
-			notice.RetryAfterMicros = uint32(noticeInterval.Microseconds())
+			notice.RetryAfterMicros = uint32(timeout.NextNotice.Microseconds())
 			p.unsent = append(p.unsent, reply{c, notice})
 		}
 	}
@@ -148,7 +148,7 @@ func (c *conn) arrive(f frame) {
 	}
 	f.arrived = c.node.world.now
 	if c.unread = append(c.unread, f); len(c.unread) == 1 {
-		p.readable, c.noticeAt = append(p.readable, c), f.arrived+firstNotice
+		p.readable, c.noticeAt = append(p.readable, c), f.arrived+timeout.FirstNotice
 	}
 	p.work()
 }
@@ -251,7 +251,7 @@ func (p *port) take(c *conn, f frame) {
 	case *api.Request_Ping:
 		pong := &api.Response{Response: &api.Response_Pong{Pong: &api.Pong{Open: slices.Clone(c.open)}}}
 		if p.overloaded {
-			pong.RetryAfterMicros = uint32((noticeInterval / 2).Microseconds())
+			pong.RetryAfterMicros = uint32((timeout.NextNotice / 2).Microseconds())
 		}
 		p.unsent = append(p.unsent, p.reply(c, f, pong))
 		return
