@@ -22,7 +22,12 @@ var (
 		name: "starved", cores: 0.1, peers: 1, weight: 1,
 		memory: 1 << 30, shardsEach: 667, hubsEach: 25, scannersEach: 140,
 	}
-	sixteenthNode = smallNode.thinned("sixteenth", 16)
+	// plainNode has no TLS, as in the drills of overload.
+	plainNode = func() hardware {
+		h := smallNode.thinned("plain", 16)
+		h.own[costHandshake] = 100 * time.Microsecond
+		return h
+	}()
 	// crowdedNode has clients that can send more at once than it can read in 10 s.
 	crowdedNode = func() hardware {
 		h := thinNode
@@ -47,15 +52,15 @@ func auditFindings() []finding {
 	}
 	return []finding{
 		{"8, 10", on(thinNode, 3, 3, 20*second, noTrigger)},
-		{"8, 10", on(sixteenthNode, 3, 3, 10*second, noTrigger)},
+		{"8, 10", on(plainNode, 3, 3, 10*second, noTrigger)},
 		{"8, 10", on(crowdedNode, 3, 3, 10*second, noTrigger)},
 		{"13", on(thinNode, 3, 0.45, 0, oneSlowCPU(2*time.Minute))},
 		{"21", on(thinNode, 3, 0.45, 0, oneSlowDisk(2*time.Minute))},
 		{"13", on(starvedNode, 3, 0.3, 0, stolenTime)},
 		{"13", on(starvedNode, 3, 0.3, 0, crash)},
 		{"13", on(starvedNode, 3, 0.3, 0, outage(second))},
-		{"14", crude(on(sixteenthNode, 3, 1, 10*second, noTrigger))},
-		{"14", crude(on(sixteenthNode, 3, 3, 10*second, noTrigger))},
+		{"14", crude(on(plainNode, 3, 1, 10*second, noTrigger))},
+		{"14", crude(on(plainNode, 3, 3, 3*second, noTrigger))},
 		{"15", on(thinNode, 9, 0.4, 0, outage(15*second))},
 		{"19", on(thinNode, 3, 0.9, 12*second, crash)},
 		{"19", on(thinNode, 3, 0.9, 12*second, stalledDisk)},
@@ -99,7 +104,7 @@ func slowMajority(count int, sync time.Duration, and string, also func(*loadRun,
 	return trigger{name: name, loadAlone: count == zones && also == nil, play: func(r *loadRun) {
 		var startUp time.Duration
 		r.withSyncs(r.machines[:count], sync, func() {
-			r.limit(min(r.capacity(1).writes, r.syncBound(sync)), 0)
+			r.limit(min(r.capacity(1).writes, r.syncBound(sync)), r.ideal.service)
 			r.runFor(slowTime)
 			if also != nil {
 				r.limit(r.ideal.capacity, afterSilence)

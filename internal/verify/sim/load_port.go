@@ -21,7 +21,8 @@ const (
 )
 
 // copyShare is the part of a request's cost that a copy has, as copies are read in bulk and answered from a cache.
-const copyShare = 16
+// It is not measured, but set so that goodput under crude clients is about that of the drill `overload`.
+const copyShare = 64
 
 // port stands for package server: a node's connections to its clients.
 type port struct {

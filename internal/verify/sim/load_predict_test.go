@@ -31,7 +31,7 @@ func TestPredictions(t *testing.T) {
 		t.Logf("3 small nodes at %d writes a second, killed for %v: the longest wait is %.1f s, and none lasts more than %.1f s from their start",
 			rate, length, figures.LongestWait.Seconds(), figures.AfterFault.Seconds())
 	})
-	for _, h := range []hardware{thinNode, fleetNode, smallNode, benchmarkNode} {
+	for _, h := range []hardware{fleetNode, smallNode, eighthNode} {
 		t.Run("rate/"+h.name, func(t *testing.T) {
 			t.Parallel()
 			capacity := probeKey{hardware: h, nodes: 3, skew: asMeasured}.measure().writes
@@ -43,7 +43,7 @@ func TestPredictions(t *testing.T) {
 					high = rate
 				}
 			}
-			t.Logf("3 %s nodes: saturated at %.0f writes a second, and the best rate is %.0f", h.name, capacity, low)
+			t.Logf("3 %s nodes, at full weight: saturated at %.0f writes a second, and the best rate is %.0f", h.name, capacity*float64(h.weight), low*float64(h.weight))
 		})
 	}
 }

@@ -109,7 +109,7 @@ func allSlowCPUs(speed float64) trigger {
 func allSlowDisks(sync time.Duration) trigger {
 	return trigger{name: fmt.Sprintf("all syncs take %v", sync), loadAlone: true, play: func(r *loadRun) {
 		r.withSyncs(r.machines, sync, func() {
-			r.limit(min(r.figures.Capacity, r.syncBound(sync)), 0)
+			r.limit(min(r.figures.Capacity, r.syncBound(sync)), r.ideal.service) // Even the ideal queue answers nothing for so long.
 			r.runFor(slowTime)
 		})
 		r.mended(0)
