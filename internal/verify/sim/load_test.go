@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 )
 
 var (
@@ -47,15 +49,29 @@ func (o outcome) String() string {
 	return text
 }
 
+// writesPerCore bounds the writes of the runs under way. Each takes about 6 KB until its run ends.
+const writesPerCore = 250_000
+
+// writes returns about how many the scenario makes.
+func (s Scenario) writes() int64 {
+	capacity := newLoadRun(s, nil).capacity(0).writes
+	return int64(capacity * (15*easyLoad + 1.5*s.load*s.surge.Seconds()))
+}
+
 // playAll runs scenarios on all cores.
 func playAll(scenarios []Scenario) []outcome {
 	outcomes := make([]outcome, len(scenarios))
+	most := int64(writesPerCore * runtime.GOMAXPROCS(0))
+	memory := semaphore.NewWeighted(most)
 	var taken atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := int(taken.Add(1)) - 1; i < len(scenarios); i = int(taken.Add(1)) - 1 {
+				writes := min(scenarios[i].writes(), most)
+				must(memory.Acquire(context.Background(), writes))
 				figures, result := scenarios[i].Play(nil)
+				memory.Release(writes)
 				outcomes[i] = outcome{scenarios[i], figures, result.Failure}
 			}
 		})
@@ -142,7 +158,7 @@ func summarize(outcomes []outcome) string {
 	}
 	runs, failed, triggers := map[cell]int{}, map[cell]int{}, map[string]bool{}
 	missed, worst, worstBy := map[Limit]int{}, map[Limit]string{}, map[Limit]float64{}
-	var failures, broken, writes int
+	var failures, broken, writes, roomy, roomyFailures int
 	for _, o := range outcomes {
 		c := cell{o.trigger.name, o.load}
 		runs[c]++
@@ -151,6 +167,12 @@ func summarize(outcomes []outcome) string {
 		if !o.passed() {
 			failed[c]++
 			failures++
+		}
+		if o.figures.Room {
+			roomy++
+		}
+		if o.figures.Room && !o.passed() {
+			roomyFailures++
 		}
 		if o.failure != nil {
 			broken++
@@ -180,5 +202,6 @@ func summarize(outcomes []outcome) string {
 	}
 	must(table.Flush())
 	fmt.Fprintf(&text, "%d seeds, %d writes: %d failed, of which %d broke a promise of safety or never mended\n", len(outcomes), writes, failures, broken)
+	fmt.Fprintf(&text, "%d seeds, with room: %d failed\n", roomy, roomyFailures)
 	return text.String()
 }
