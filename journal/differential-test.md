@@ -58,4 +58,5 @@ that gets it takes the follower to lack everything, and offers a snapshot, which
 
 The new order of messages also changed the simulator's dice, and a story of five replicas then split a vote. That was an old fault: it showed in 2 of 3,000 timings, before and after.
 A replica granted a pre-vote, waited its 150 ms, and campaigned at the very moment that a third answered the first one's old request. Neither withdrew.
-Now a pre-candidate whose own try is that old withdraws for any rival, and none of the 3,000 fails.
+Now a pre-candidate whose own try is that old withdraws for any rival, and none of the 3,000 fails. That rule was too simple: where messages take longer than 150 ms,
+both rivals withdrew. The sweep of load found it, and "old" now also means older than a round trip.

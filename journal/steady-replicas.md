@@ -3,6 +3,7 @@
 With 2,000 Raft groups, etcd's Raft library cost about 37 µs for each entry, a quarter of all CPU. We could merge groups, write a Raft of our own, or handle only the ordinary case
 ourselves and fall back to the library for the rest. We built the last: a **fast path** for one leader, fixed members and appends in order. A write went from 64 to 52 µs.
 This page calls a replica on the fast path *steady*, and falling back *waking*.
+Since then it has been [tested against the library](differential-test.md), and [prefetching has come back and lingering has gone](by-the-packet.md).
 
 ## The problem
 

@@ -37,11 +37,10 @@
 // # By the packet
 //
 // What a round writes for all its shards is one record of the shared log, and the work
-// that follows the sync is done for the record as a whole (env.go). A follower visits a
-// shard once for an entry: it checks it, copies it to the record, and notes the
-// acknowledgement in a list. After the sync the list goes out, with no look at any shard.
-// The entries are applied later, a dozen at a time, or at the next tick or heartbeat. A leader is not
-// told of its own sync: it compares positions when a majority has answered.
+// that follows the sync is done for the record as a whole (env.go). A follower checks an
+// entry, copies it to the record, and notes the acknowledgement in a list. After the sync
+// the list goes out, with no look at any shard. Nor is a replica told of its own sync: it
+// compares positions when it learns of a commit, and only then waits if it must.
 //
 // # Falling back
 //

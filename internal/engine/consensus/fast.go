@@ -10,16 +10,10 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
-// bulkSize is how many bytes of entries a follower gathers before it asks to apply them.
-// Nobody waits for it to, and a dozen then share the cost of a visit to the shard's cold memory.
-const bulkSize = 4 << 10
-
 // fastPath is all that a replica on the fast path keeps beside its log.
 type fastPath struct {
 	// commit is how far the log is committed, once this node's disk holds it too. Only then does it become the log's.
 	commit uint64
-	// gathered is the size of the entries that a follower has taken since it last applied any.
-	gathered int
 	// lead is for a leader only.
 	lead fastLeader
 }
@@ -69,22 +63,11 @@ func (r *Raft) follow(m *wire.RaftMessage) bool {
 		return false
 	}
 	r.env.Batch.Append(&r.log, m.Entries)
-	for i := range m.Entries {
-		r.fast.gathered += len(m.Entries[i].Data)
-	}
 	index := r.Last().Index
 	r.fast.commit = max(r.fast.commit, min(m.Commit, index))
 	owed := &r.env.owed
 	owed.fast = append(owed.fast, acknowledgement{shard: r.log.Shard, from: r.self(), to: r.leader, term: m.Term, index: index})
 	return true
-}
-
-// shouldApply reports whether a message was worth a call of Advance. Heartbeats that confirm reads tell of no commit.
-func (r *Raft) shouldApply(m *wire.RaftMessage) bool {
-	if m.Type == pb.MsgApp {
-		return r.fast.gathered >= bulkSize
-	}
-	return r.fast.commit > r.log.Applied() && (r.Leads() || m.Commit > 0)
 }
 
 // applyFast applies what is both committed and on this node's disk, and reports whether there was any.
@@ -96,7 +79,7 @@ func (r *Raft) applyFast() bool {
 	if ready == applied {
 		return false
 	}
-	r.log.Hard.Commit, r.fast.gathered = ready, 0
+	r.log.Hard.Commit = ready
 	r.apply(r.log.Unapplied()[:ready-applied])
 	return true
 }

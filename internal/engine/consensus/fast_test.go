@@ -123,26 +123,6 @@ func TestAppendCommitsNoFurtherThanItReaches(t *testing.T) {
 	require.EqualValues(t, 2, first.lag())
 }
 
-func TestFollowerAppliesInBulk(t *testing.T) {
-	r, leader, first, _ := calmRig(t)
-	const size, perBulk = 256, bulkSize / 256
-	for range 3 {
-		leader.write(perBulk-1, size, r.voters()...)
-		require.GreaterOrEqual(t, first.lag(), uint64(perBulk-1))
-		leader.write(1, size, r.voters()...)
-		require.EqualValues(t, 1, first.lag(), "all but the last, of whose commit it has not heard")
-	}
-
-	leader.write(2, size, r.voters()...)
-	r.deliver(wire.RaftMessage{Type: pb.MsgHeartbeat, From: uint64(leader.id), To: uint64(first.id), Term: leader.raft.Term()})
-	require.EqualValues(t, 3, first.lag(), "a heartbeat for a read is no reason to apply")
-	for range HeartbeatTicks {
-		leader.tick()
-		r.settle(r.voters()...)
-	}
-	require.Zero(t, first.lag())
-}
-
 func TestLeaderIsAdvancedOnlyForACommit(t *testing.T) {
 	r, leader, _, _ := calmRig(t)
 	leader.write(1, 1, r.voters()...)

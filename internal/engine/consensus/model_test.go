@@ -173,6 +173,9 @@ func (o *model) advanced() {
 
 // taken follows a message that the replica took without falling back.
 func (o *model) taken(m *wire.RaftMessage, advance bool) {
+	if !advance {
+		o.advanced()
+	}
 	if !o.raft.Leads() {
 		for _, answer := range o.answers {
 			o.must(answer.Type == pb.MsgAppResp, "it does not send %+v, and the library would", answer)
@@ -187,9 +190,6 @@ func (o *model) taken(m *wire.RaftMessage, advance bool) {
 	o.must(streams || !o.Live(from), "it leaves out %v, which is live and answers", from)
 	if match := o.match(from); streams && o.HasRoom(from) && !o.wantsFetch && max(sent, match)-match < o.maxAhead() {
 		o.must(max(sent, match) == o.raft.Last().Index, "it keeps entries from %v", from)
-	}
-	if !advance {
-		o.advanced()
 	}
 }
 

@@ -90,7 +90,7 @@ func (r *Raft) Leader() membership.ReplicaID { return r.leader }
 // Step takes a message from another replica, and reports whether Advance should follow soon.
 func (r *Raft) Step(m *wire.RaftMessage) (advance bool) {
 	if r.OnFastPath() && r.stepFast(m) {
-		return r.shouldApply(m)
+		return r.fast.commit > r.log.Applied()
 	}
 	r.stepOrHold(m.ToLibrary())
 	return true

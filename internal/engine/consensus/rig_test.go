@@ -219,7 +219,7 @@ func (m *member) sync(flushes int) {
 	m.must(len(m.owed) == 0 || m.owed[0].end > m.durable.end, "it owes an acknowledgement of what is synced")
 	if advance {
 		m.advance()
-	} else if m.checked() && m.raft.Leads() {
+	} else if m.checked() {
 		m.model.advanced()
 	}
 }

@@ -40,19 +40,15 @@ type milestone struct{ position, entriesApplied uint64 }
 func (c *Core) startStoreJob() {
 	switch jobs := &c.storeJobs; {
 	case jobs.running:
-	case c.round.checkpoint:
+	case c.round.beat && c.checkpointDue():
 		c.checkpoint()
 	case len(jobs.queued) > 0:
 		c.replace()
 	}
 }
 
-// checkpointDue is asked before the lanes run, so that followers first apply what they have gathered, and need not log it again.
 func (c *Core) checkpointDue() bool {
 	jobs, size := &c.storeJobs, c.config.CheckpointSize
-	if jobs.running || !c.round.beat {
-		return false
-	}
 	if c.config.Store.Buffered() >= size || c.log.End()-jobs.restatedAt >= jobs.restatedSize+uint64(size) {
 		return true
 	}

@@ -122,7 +122,7 @@ func (l *lane) estimateWork() int {
 		work += len(s.data) / bytesPerUnit
 	}
 	work += l.shards.Raft.Due(l.core.syncs.synced) / 8
-	if l.core.round.changed || l.core.round.checkpoint {
+	if l.core.round.changed {
 		work += len(l.slots)
 	}
 	return work
@@ -158,11 +158,6 @@ func (l *lane) run() {
 	}
 	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
 
-	if c.round.checkpoint {
-		for _, s := range l.slots {
-			s.touch()
-		}
-	}
 	l.flush()
 }
 

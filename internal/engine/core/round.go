@@ -39,8 +39,6 @@ type round struct {
 	overloaded, parkingFull bool
 	// beat is set if timers are due, and changed if some node's standing is new.
 	beat, changed bool
-	// checkpoint is set if the round ends with one.
-	checkpoint bool
 
 	// served is the work of the calls that the owners answered.
 	served int
@@ -82,7 +80,6 @@ func (c *Core) Round(in *Input) error {
 		}
 	}
 
-	c.round.checkpoint = c.checkpointDue()
 	if err := c.runLanes(); err != nil {
 		return err
 	}

@@ -302,7 +302,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "fast-follower-never-applies-the-last", breaks: Liveness,
 		file: "engine/consensus/fast.go",
-		old:  "if ready == applied {", new: "if ready == applied || !r.Leads() && r.fast.gathered < bulkSize {",
+		old:  "r.fast.commit = max(r.fast.commit, m.Commit)", new: "",
 	},
 	{
 		name: "fallen-back-before-the-sync", breaks: SameEntries,
