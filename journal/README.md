@@ -43,6 +43,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | The cluster | |
 |---|---|
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
+| [Upgrades](upgrades.md) | Why finalizing takes two steps |
 | [Placement](placement.md) | Where replicas go |
 | [Security](security.md) | TLS, tokens and strangers |
 | [The console](console.md) | Its figures, and the static program |

@@ -69,6 +69,7 @@ func newDrillCommand() *cobra.Command {
 	flags.StringVar(&config.NodeCPUs, "node-cpus", "", "pin the nodes: 0-11 for all, or 0-3/4-7/8-11 for each")
 	flags.StringVar(&loadCPUs, "load-cpus", "", "pin the load and the audit, and any node that --node-cpus does not")
 	flags.StringVar(&config.Dir, "dir", "", "a new directory, which is kept (default a temporary one, kept on failure)")
+	flags.StringVar(&config.OldBinary, "old-program", "", "an older waybill, which founds the cluster for the fault upgrade")
 	flags.BoolVar(&isolate, "isolate", true, "run in namespaces of its own, which cuts and power loss need")
 	return cmd
 }

@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newShardCommand(),
 		newCatalogCommand(),
+		newUpgradeCommand(),
 	)
 	addGroup(root, "Check its promises:",
 		newBenchCommand(),

@@ -35,7 +35,7 @@ func nodeVerb(verb, short, done string, do func(*admin.Client, context.Context, 
 }
 
 func printNodes(w io.Writer, nodes []admin.Node) {
-	fmt.Fprintln(w, "NAME\tZONE\tADDRESS\tSTATE\tREPLICAS\tOWNED\tREQUESTS/S\tCATALOG")
+	fmt.Fprintln(w, "NAME\tZONE\tADDRESS\tSTATE\tREPLICAS\tOWNED\tREQUESTS/S\tVERSION\tCATALOG")
 	for _, n := range nodes {
 		replicas, seat := n.Replicas, ""
 		if !n.Up {
@@ -44,7 +44,7 @@ func printNodes(w io.Writer, nodes []admin.Node) {
 		if n.Catalog {
 			seat = "member"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%s\n", n.Name, n.Zone, n.Addr, nodeState(n), replicas, n.Owned, n.Load, seat)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%s\t%s\n", n.Name, n.Zone, n.Addr, nodeState(n), replicas, n.Owned, n.Load, n.Version, seat)
 	}
 	for _, n := range nodes {
 		if n.Reason != "" {

@@ -128,6 +128,7 @@ func (s *serveCommand) parse() (err error) {
 	}
 	s.node.Logger = logger.With("node", who.Name)
 	slog.SetDefault(s.node.Logger) // for libraries that use package log
+	s.node.Version = thisBuild().Version
 	who.Logger, s.node.Balancer.Logger = s.node.Logger, s.node.Logger
 	return nil
 }

@@ -40,6 +40,9 @@ var exitStatuses = map[admin.Health]int{admin.Degraded: 2, admin.Unavailable: 3}
 func printStatus(w io.Writer, s admin.Status) {
 	fmt.Fprintf(w, "cluster\t%s, map revision %d\n", s.Cluster, s.Revision)
 	fmt.Fprintf(w, "settings\t%d replicas, window %s, outcomes kept %s\n", s.Replicas, s.Window, s.KeepOutcomes)
+	if s.Readable > s.Format {
+		fmt.Fprintf(w, "format\t%d; `waybill upgrade finalize` would raise it to %d\n", s.Format, s.Readable)
+	}
 	fmt.Fprintf(w, "nodes\t%d: %d up, %d ready\n", s.Nodes, s.NodesUp, s.NodesReady)
 	fmt.Fprintf(w, "shards\t%d: %d owned, %d moving, %d short of a replica\n", s.Shards, s.ShardsOwned, s.ShardsMoving, s.ShardsDegraded)
 	fmt.Fprintf(w, "load\t%.0f requests/s\n", s.Load)

@@ -14,7 +14,10 @@ func (f Failure) Unwrap() error { return f.error }
 
 // judge turns an error of the store, the log or the core into a Failure. If the
 // disk can no longer be trusted, it disowns the data, so that the restart sets it aside.
-func (n *Node) judge(err error) Failure {
+func (n *Node) judge(err error) error {
+	if errors.Is(err, directory.ErrFormat) {
+		return err // Only another program can mend that.
+	}
 	if directory.Distrusts(err) {
 		err = errors.Join(err, n.directory.Disown())
 	}

@@ -34,6 +34,8 @@ import (
 // Config describes a node.
 type Config struct {
 	Dir string
+	// Version is the program's, for operators.
+	Version string
 	// Catalog says who the node is and how it finds its cluster. New adds what the directory holds, and the credentials.
 	Catalog catalog.Config
 	// Balancer applies while this node is the elected one.
@@ -183,6 +185,9 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 func (n *Node) open(budget budget) error {
 	layout, logger := n.catalog.Map(), n.config.Logger
 	self, _ := layout.NodeNamed(n.config.Catalog.Name)
+	if err := n.requireFormat(layout); err != nil {
+		return err
+	}
 	heads, err := cache.New(int(budget.heads), n.config.HugePages)
 	if err != nil {
 		return err

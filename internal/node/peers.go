@@ -48,6 +48,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	if report.Ready = why == nil; !report.Ready {
 		report.Reason = why.Error()
 	}
+	report.Version, report.Reads = n.config.Version, cluster.NewestFormat
 	report.Suspended = n.catalog.Suspended()
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()

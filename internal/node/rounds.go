@@ -102,7 +102,12 @@ func (n *Node) followCatalog(stop func()) {
 				n.fail(errDisplaced)
 				return
 			}
-			n.inbox.add(func(in *core.Input) { in.Map = n.catalog.Map() })
+			layout := n.catalog.Map()
+			if err := n.requireFormat(layout); err != nil {
+				n.fail(err)
+				return
+			}
+			n.inbox.add(func(in *core.Input) { in.Map = layout })
 		case <-n.failed.Done():
 			return
 		}

@@ -50,6 +50,7 @@ type Map struct {
 	ID       string `json:"id"`
 	Revision uint64 `json:"revision"`
 	Settings
+	Formats Formats `json:"formats"`
 	// Nodes is sorted by ID.
 	Nodes []Node `json:"nodes"`
 	// Placements and Founding are indexed by shard. Founding lists the nodes

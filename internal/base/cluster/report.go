@@ -4,6 +4,10 @@ package cluster
 type Report struct {
 	Node NodeID `json:"node"`
 	Disk DiskID `json:"disk"`
+	// Version is its program's, and Reads the newest format of that. Formats are those that it acts on.
+	Version string  `json:"version"`
+	Reads   Format  `json:"reads"`
+	Formats Formats `json:"formats"`
 	// Ready is true once the node serves and its replicas have caught up and vote.
 	Ready bool `json:"ready"`
 	// Reason says why it is not ready.

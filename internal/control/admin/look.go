@@ -12,12 +12,14 @@ import (
 
 // Node is one row of the list of nodes.
 type Node struct {
-	ID    cluster.NodeID `json:"id"`
-	Name  string         `json:"name"`
-	Zone  string         `json:"zone"`
-	Addr  string         `json:"addr"`
-	Up    bool           `json:"up"`
-	Ready bool           `json:"ready"`
+	ID   cluster.NodeID `json:"id"`
+	Name string         `json:"name"`
+	Zone string         `json:"zone"`
+	Addr string         `json:"addr"`
+	// Version is that of its program, if it is up.
+	Version string `json:"version,omitempty"`
+	Up      bool   `json:"up"`
+	Ready   bool   `json:"ready"`
 	// Reason says why a node that is up is not ready.
 	Reason   string `json:"reason,omitempty"`
 	Draining bool   `json:"draining"`
@@ -56,7 +58,7 @@ func listNodes(state *catalog.State, seen *survey.Survey) []Node {
 	for _, n := range state.Nodes {
 		report := seen.Reports[n.ID]
 		row := Node{
-			ID: n.ID, Name: n.Name, Zone: n.Zone, Addr: n.ClientAddr,
+			ID: n.ID, Name: n.Name, Zone: n.Zone, Addr: n.ClientAddr, Version: report.Version,
 			Up: seen.Answered(n.ID), Ready: report.Ready, Reason: report.Reason, Draining: n.Draining, Catalog: state.Seated(n.ID),
 			Replicas: report.Replicas, Shards: needed[n.ID], Owned: len(report.Owned),
 		}

@@ -34,6 +34,9 @@ type Status struct {
 	Replicas     int    `json:"replicas"`
 	Window       string `json:"window"`
 	KeepOutcomes string `json:"keep_outcomes"`
+	// Format is in use, and Readable the newest that every node that is up reads.
+	Format   cluster.Format `json:"format"`
+	Readable cluster.Format `json:"readable"`
 
 	Nodes      int `json:"nodes"`
 	NodesUp    int `json:"nodes_up"`
@@ -77,8 +80,9 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		Cluster: state.ID, Revision: state.Revision, Replicas: state.Replicas,
 		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(),
 		Nodes: len(state.Nodes), NodesUp: len(seen.Reports), Shards: state.Shards,
-		Catalog: sumUpCatalog(state, seen, health),
+		Catalog: sumUpCatalog(state, seen, health), Format: state.Formats.InUse,
 	}
+	status.Readable, _ = readable(seen)
 	for _, report := range seen.Reports {
 		if report.Ready {
 			status.NodesReady++

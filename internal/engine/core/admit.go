@@ -23,8 +23,8 @@ func (c *Core) arrive(next *call.Call) {
 		next.Refuse(api.Cause_NOT_SERVING, "this node is starting, and has not reached the others yet")
 		return
 	}
-	if len(next.Request.GetWrite().GetThen()) > 0 {
-		next.Refuse(api.Cause_MALFORMED, "this version does not serve follow-ups: leave out then")
+	if needed := formatFor(next.Request); needed > c.layout.Formats.InUse {
+		c.refuseFormat(next, needed)
 		return
 	}
 	next.Deadline = c.now.Mono + timeout.Call

@@ -31,7 +31,7 @@ func (c *Core) route(shard uint32) *api.Route {
 
 // Report says what the node holds and owns.
 func (c *Core) Report() cluster.Report {
-	report := cluster.Report{Node: c.config.Self, Disk: c.config.Identity.Disk, Ready: c.Ready() == nil}
+	report := cluster.Report{Node: c.config.Self, Disk: c.config.Identity.Disk, Ready: c.Ready() == nil, Formats: c.layout.Formats}
 	for _, l := range c.lanes {
 		report.Traffic.Duplicates += l.shards.Owners.Stats.Duplicates
 	}

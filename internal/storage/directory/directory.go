@@ -1,6 +1,6 @@
 // Package directory keeps a node's place on disk:
 //
-//	waybill-format-N         empty: claims the directory, names its format, and is its lock
+//	waybill-format-N         empty, for each format that it may hold; the first claims the directory, and is its lock
 //	revocations              the revoked tokens, of which an old copy does no harm
 //	data/identity            all else in data belongs to it
 //	data/cluster-ID          empty: names the cluster that the data is of
@@ -61,6 +61,8 @@ type Directory struct {
 	config Config
 	fs     vfs.FS
 	lock   io.Closer
+	// required is the latest that Require has recorded.
+	required cluster.Format
 
 	// Identity is the history of the data.
 	Identity *identity.Identity

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
@@ -63,7 +64,7 @@ func TestOthersFilesAreRefusedUntouched(t *testing.T) {
 		"a stranger's set-aside":        {map[string]string{"set-aside-1/x": "precious"}, ErrForeign},
 		"an earlier format":             {map[string]string{"data/identity": string(earlier)}, ErrFormat},
 		"data of it in a new directory": {map[string]string{formatName: "", "data/identity": string(earlier)}, ErrFormat},
-		"a later format, and damaged":   {map[string]string{fmt.Sprint(formatPrefix, Format+1): "", "data/identity": "?"}, ErrFormat},
+		"a later format, and damaged":   {map[string]string{fmt.Sprint(formatPrefix, cluster.NewestFormat+1): "", "data/identity": "?"}, ErrFormat},
 	} {
 		t.Run(name, func(t *testing.T) {
 			root := t.TempDir()

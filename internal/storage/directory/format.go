@@ -6,14 +6,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// Format is the one number for all that a node writes: the log, its entries,
-// the store and the catalog. Raise it with any change to those that the last
-// release could not read, or whose files this program could not.
-const Format = 2
+// Format is that of the directory's own files, which no later one has changed.
+const Format = int(cluster.OldestFormat)
 
-var formatName = formatPrefix + strconv.Itoa(Format)
+var formatName = nameOf(cluster.OldestFormat)
+
+func nameOf(format cluster.Format) string { return formatPrefix + strconv.Itoa(int(format)) }
 
 // Why a directory is refused. In both cases nothing in it has been changed.
 var (
@@ -28,8 +30,14 @@ func (d *Directory) checkFormat() error {
 		return err
 	}
 	for _, name := range names {
-		if format, ok := strings.CutPrefix(name, formatPrefix); ok && name != formatName {
-			return d.otherFormat(format)
+		text, ok := strings.CutPrefix(name, formatPrefix)
+		if !ok {
+			continue
+		}
+		number, _ := strconv.Atoi(text)
+		format := cluster.Format(number)
+		if format < cluster.OldestFormat || format > cluster.NewestFormat {
+			return d.otherFormat(text)
 		}
 	}
 	reserved := slices.IndexFunc(names, func(name string) bool {
@@ -49,9 +57,21 @@ func (d *Directory) checkFormat() error {
 	return nil
 }
 
+// Require durably keeps programs that can't read format from ever opening the directory.
+func (d *Directory) Require(format cluster.Format) error {
+	if format <= max(d.required, cluster.OldestFormat) {
+		return nil
+	}
+	if err := errors.Join(d.write(d.path(nameOf(format)), nil), d.sync()); err != nil {
+		return err
+	}
+	d.required = format
+	return nil
+}
+
 func (d *Directory) otherFormat(format any) error {
-	return fmt.Errorf("%w: %s has format %v, and this program reads only format %d. Nothing was changed: run the version that wrote it, or give another --dir",
-		ErrFormat, d.config.Root, format, Format)
+	return fmt.Errorf("%w: %s has format %v, and this program reads only %d to %d. Nothing was changed: run the version that wrote it, or give another --dir",
+		ErrFormat, d.config.Root, format, cluster.OldestFormat, cluster.NewestFormat)
 }
 
 func (d *Directory) foreign(name string) error {

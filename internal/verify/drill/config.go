@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -41,7 +43,9 @@ type Config struct {
 	Dir string
 	// Binary is the waybill program.
 	Binary string
-	Out    io.Writer
+	// OldBinary, for the fault upgrade, is one of an older format. It founds the cluster.
+	OldBinary string
+	Out       io.Writer
 }
 
 // Defaults returns a drill that fits on two cores.
@@ -59,6 +63,10 @@ func (c *Config) check() error {
 		return fmt.Errorf("a drill needs %d to 100 nodes, so that one of them is a minority", replicas)
 	case c.Shards < 1 || c.Clients < 2 || c.Rate <= 0 || c.Window <= 0:
 		return errors.New("the shards, the rate and the window must be positive, and the clients at least 2")
+	case slices.Contains(c.Faults, "upgrade") != (c.OldBinary != ""):
+		return errors.New("the fault upgrade and --old-program go together")
+	case c.OldBinary != "" && !filepath.IsAbs(c.OldBinary):
+		return errors.New("--old-program must be an absolute path")
 	case c.Scenario != "" && len(c.Faults) > 0:
 		return errors.New("give a scenario or faults, not both")
 	}

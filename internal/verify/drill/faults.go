@@ -62,9 +62,10 @@ var kinds = []*kind{
 	{"destroy", "kill a node for good, and remove it", 25 * second, 0, (*strike).destroy},
 }
 
-// namedKinds are made only when named. All but the first need six nodes.
+// namedKinds are made only when named. All but the first two need six nodes.
 var namedKinds = []*kind{
 	{"blackout", "kill -9 every node, and start them again after 15 s", 30 * second, 0, (*strike).blackout},
+	{"upgrade", "with --old-program: upgrade one node at a time, go back, upgrade again, and finalize", 40 * second, 0, (*strike).upgrade},
 	{"zone-kill", "kill -9 every node of a zone", 10 * second, 0, (*strike).zoneKill},
 	{"zone-death", "the same, and drop all packets to and from them", 10 * second, needsFirewall, (*strike).zoneDeath},
 	{"zone-cut", "cut a zone off from the others, but not from clients", 10 * second, needsFirewall, (*strike).zoneCut},

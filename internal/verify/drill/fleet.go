@@ -2,6 +2,7 @@ package drill
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,7 +107,7 @@ func (f *fleet) tryVolume() error {
 func (f *fleet) start(ctx context.Context) (err error) {
 	c := f.config
 	f.cluster, err = devcluster.Start(ctx, devcluster.Config{
-		Dir: c.Dir, Binary: c.Binary, Flags: c.ServeFlags, CPUs: c.NodeCPUs, Secure: c.Secure,
+		Dir: c.Dir, Binary: cmp.Or(c.OldBinary, c.Binary), Flags: c.ServeFlags, CPUs: c.NodeCPUs, Secure: c.Secure,
 		Nodes: c.Nodes, Shards: c.Shards, Replicas: replicas, Port: c.Port, Window: c.Window, KeepOutcomes: keepOutcomes,
 		ReadyTimeout: readyLimit, Customize: f.equip, OnExit: f.noteExit,
 	})

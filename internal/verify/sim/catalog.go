@@ -19,6 +19,7 @@ func (w *world) found() {
 	s := &w.shape
 	layout := &cluster.Map{
 		ID:       "simulated",
+		Formats:  cluster.Formats{Required: cluster.NewestFormat, InUse: cluster.NewestFormat},
 		Settings: cluster.Settings{Shards: s.shards, Replicas: s.replicas, Window: s.window, KeepOutcomes: s.keepOutcomes},
 	}
 	for i := range s.nodes {

@@ -1,0 +1,22 @@
+package cluster
+
+// Format numbers what nodes write and send. A new one is used only once every node
+// can read it and an operator has said so. Until then, each node can go back.
+type Format int
+
+const (
+	// OldestFormat is the first that this program reads.
+	OldestFormat Format = 2
+	// FollowUpFormat adds follow-ups.
+	FollowUpFormat Format = 3
+	// NewestFormat is the last that this program reads and writes.
+	NewestFormat = OldestFormat
+)
+
+// Formats is where a cluster, or one node, stands in an upgrade.
+type Formats struct {
+	// Required rises first. A node records it on its disk, and from then on no older program starts there.
+	Required Format `json:"required"`
+	// InUse follows once every node has done so. Nothing newer is written or sent.
+	InUse Format `json:"in_use"`
+}

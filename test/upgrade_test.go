@@ -1,0 +1,86 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	basics "github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+// buildOld builds this program as if it knew only the oldest format.
+func buildOld(t *testing.T) string {
+	path, err := filepath.Abs("../internal/base/cluster/format.go")
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	dir := t.TempDir()
+	edited, overlay, program := filepath.Join(dir, "format.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "old")
+	source = regexp.MustCompile(`NewestFormat = \w+`).ReplaceAll(source, []byte("NewestFormat = OldestFormat"))
+	require.NoError(t, os.WriteFile(edited, source, 0o600))
+	require.NoError(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, path, edited), 0o600))
+	output, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../cmd/waybill").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return program
+}
+
+func TestUpgradeHasAWayBackUntilItIsFinalized(t *testing.T) {
+	if basics.NewestFormat == basics.OldestFormat {
+		t.Skip("there is only one format")
+	}
+	t.Parallel()
+	old := buildOld(t)
+	c, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: old, Shards: 8})
+	require.NoError(t, err)
+	defer c.Close()
+	n1, n3 := c.Node("n1"), c.Node("n3")
+	restart := func(program string, nodes ...*devcluster.Node) {
+		for _, n := range nodes {
+			n.Argv[0] = program
+			require.NoError(t, n.Restart())
+			require.NoError(t, c.WaitReady(t.Context()))
+		}
+	}
+	waybill := func(args ...string) string {
+		output, _ := exec.Command(binary, append(args, "--addr", n1.URL())...).CombinedOutput() // Its words say how it went.
+		return string(output)
+	}
+	collect := []string{"add", parcel, "cents", "4000"}
+	withFollowUp := slices.Concat(collect, []string{"--then", "add driver/17 cents 4000"})
+
+	restart(binary, n1, c.Node("n2"))
+	require.Contains(t, waybill(collect...), "total 4000")
+	require.Contains(t, waybill("upgrade", "finalize"), "n3 can't read format")
+	restart(binary, n3)
+	require.Contains(t, waybill(withFollowUp...), "needs a newer format")
+	require.Contains(t, waybill("status"), "`waybill upgrade finalize` would raise it")
+	restart(old, n3)
+	require.Contains(t, waybill(collect...), "total 8000")
+	n3.Kill()
+	require.Contains(t, waybill("upgrade", "finalize"), "no word from n3")
+
+	restart(binary, n3)
+	for range 2 {
+		require.Contains(t, waybill("upgrade", "finalize"), fmt.Sprint("every node uses format ", basics.NewestFormat))
+	}
+	require.Contains(t, waybill(withFollowUp...), "total 12000")
+
+	n3.Kill()
+	runOld := func() string {
+		output, err := exec.CommandContext(t.Context(), old, n3.Argv[1:]...).CombinedOutput()
+		require.Error(t, err)
+		return string(output)
+	}
+	require.Contains(t, runOld(), "Nothing was changed")
+	require.NoError(t, os.RemoveAll(n3.Dir))
+	require.Contains(t, runOld(), "Run a newer one")
+	restart(binary, n3)
+	require.Contains(t, waybill(collect...), "total 16000")
+}
