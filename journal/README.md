@@ -22,6 +22,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 |---|---|
 | [Speed](speed.md) | Each bottleneck in turn |
 | [Replicating by the packet](by-the-packet.md) | It saved little. Overlapping the waits for memory saved more |
+| [The waits on a write's way](batching-delay.md) | Each stage timed, and one batching delay |
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [A hot shard](hot-shard.md) | Why the others waited |
 | [Large records, and uncached keys](patches.md) | Logging only what changed |

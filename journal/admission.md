@@ -3,7 +3,7 @@
 An overloaded node must go on at full speed, keep its heartbeats on time, and serve the oldest write first. Ours had a gate at each client port, which forwarded calls went round,
 and a rule for each symptom: laps, `swamped`, strain, rests. We replaced them with one queue at the owner, as a pure state machine that the simulator runs.
 It was built twice. The first version read everything and let it wait in the queue, and then refused as many calls as it served. The second keeps half a second's work there, and leaves the rest unread.
-NUMBERS
+On three cores at up to twice what they can carry, it applies 87,000 to 99,000 writes a second, against 64,000 to 80,000 before.
 
 ## What was wrong
 
@@ -52,6 +52,22 @@ searched the disk for a record that had just been applied. It is now answered fr
 
 **A long queue looked like a lost owner.** A forwarded call that was 200 ms late started a search every 75 ms, and ended with `NO_OWNER`, which sends the client to another node.
 While the owner is live there are a quarter as many searches, and the answer is `TIMED_OUT`.
+
+## The numbers
+
+Three nodes on three cores of an 8-core virtual machine, in turn, three times. The new build also has that hour's other changes, and the crude clients' generator could not keep up.
+
+    waybill bench --rate 130000 --duration 10s --warmup 4s --window 1m --server-cpus 0-2 --load-cpus 3-7
+
+| Applied a second | The gate (`06f6c93`) | Admission (`985d0c5`) |
+|---|---|---|
+| The library's clients | 80,444, 73,490, 63,973 | 95,437, 98,647, 87,130 |
+| `--rate 100000 --crude 1 --hubs 200 --scanners 1200` | 77,710, 75,085, 63,864 | 73,355, 73,298, 74,479 |
+
+The first version had lost to the gate, with 53,000 to 80,000 against 79,000 to 107,000 on another machine.
+
+Six meanings of "overloaded" became one, but the port, the node and the pacer have about as many named constants as before: 102 then, and about 100 now. Most are bounds on strangers and on memory, which load does not touch.
+Turns of 256 requests in place of 64 made no difference in the simulator's sweep.
 
 ## Not done
 

@@ -24,7 +24,7 @@ forced in turn (CPU is that of three machines, in percent of one core):
 | 4 ms | 10 ms | 70 to 80 | 36 ms | |
 | 3 ms | 10 ms | | | 51 to 116 ms |
 
-So the pacer now also measures the kernel's part of the busy time. Above about 60% it stops lingering, stretches
+([That regime has since gone.](batching-delay.md)) So the pacer now also measures the kernel's part of the busy time. Above about 60% it stops lingering, stretches
 rounds up to 4 ms, and starts earlier (`edb441a`). The median second's p99 went from about 35 to 24 ms at 25,000.
 
 **A wrong guess.** Links between nodes carry data one way, so we expected a bare acknowledgement for every packet,

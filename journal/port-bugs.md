@@ -1,7 +1,7 @@
 # Bugs at the client port
 
-An outside review found six bugs in how a node meets its clients. One told a caller to give up on a write that had applied, three let one
-token stall a cluster or fill its memory, and two let in what should have been refused. Searching for their siblings found nine more, among them a way for any token to crash a node.
+An outside review found several bugs in how a node meets its clients. One told a caller to give up on a write that had applied. Others let one
+token stall a cluster or fill its memory, or let in what should have been refused. Searching for their siblings found more, among them a way for any token to crash a node.
 They fall into four classes, and each has one rule now. The tests are in `internal/transport/server/refusals_test.go` unless another place is named.
 
 ## `INVALID` for something that a retry would cure
