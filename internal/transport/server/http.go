@@ -79,8 +79,8 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 // lead takes a request to the backend, and waits for the
 // response. Read returns the checked request and its size, or the refusal.
 func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer)) *api.Response {
-	// The refusal comes before decoding, which is most of the cost.
-	if d.quota.full() {
+	// A request can't be left unread here, and waiting costs less than a refusal. So only memory turns one away.
+	if d.quota.exceeds(d.calls.capacity) {
 		return d.stamp(overloaded("this node has too many requests open").Response())
 	}
 	d.quota.add(httpWork)

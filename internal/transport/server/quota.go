@@ -63,10 +63,13 @@ func (q *quota) setBehind(behind bool) {
 // Behind reports whether requests are queueing in the sockets.
 func (s *Server) Behind() bool { return s.calls.behind.Load() > 0 || len(s.firstPump) > 0 }
 
-// full reports whether new calls must wait. A quarter of the room is shared out, so that
-// the reader who happens to come first cannot take all of it. A closed port refuses instead.
-func (q *quota) full() bool {
-	all, limit := q.all, q.all.limit()
+// full reports whether streams must be left unread.
+func (q *quota) full() bool { return q.exceeds(q.all.limit()) }
+
+// exceeds reports whether a limit leaves no room for the reader. A quarter of it is shared out, so that
+// the reader who happens to come first cannot take all. A closed port reads on, to refuse.
+func (q *quota) exceeds(limit int64) bool {
+	all := q.all
 	return all.work.Load() >= limit*3/4 && q.work.Load() > limit/4/all.quotas && !all.closed.Load()
 }
 
