@@ -26,6 +26,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready, so its shards can stand one failure less."
 
+      - alert: WaybillBackupIsOld
+        # For `waybill backup --follow`. With one backup a day, allow 26 hours.
+        expr: min(waybill_backup_age_seconds) > 120
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: The loss of this cluster would now cost more than a few seconds of writes. See the backup's output.
+
       - alert: WaybillWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(waybill_answer_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 10m

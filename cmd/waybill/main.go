@@ -80,6 +80,9 @@ func newRootCommand() *cobra.Command {
 		newShardCommand(),
 		newCatalogCommand(),
 		newUpgradeCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newExportCommand(),
 	)
 	addGroup(root, "Check its promises:",
 		newBenchCommand(),

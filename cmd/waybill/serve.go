@@ -24,6 +24,7 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/control/balancer"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/node"
@@ -178,6 +179,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	registry.MustRegister(n, thisBuild().metric())
 	extra := http.NewServeMux()
 	extra.Handle(admin.Prefix, admin.Handler(n.Catalog()))
+	extra.Handle(admin.Prefix+feed.Prefix, n.Feed())
 	extra.HandleFunc("/debug/pprof/", pprof.Index)
 	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)

@@ -97,6 +97,8 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	gauge("parked_requests", "Requests that now wait for their shard to have an owner.", stats.Parked)
 	gauge("shards_waiting_for_link", "Shards with entries or requests that a link to another node has no room for.", stats.WaitingForLink)
 	gauge("cluster_shards", "Shards in the whole cluster.", uint64(n.catalog.Map().Shards))
+	cut, now := n.catalog.State().LastCut, n.Now()
+	gauge("backup_age_seconds", "Time since the last cut that a backup has told of, or since 1970 if there is none.", (now-min(cut, now))/1e6)
 	gauge("replicas", "Replicas on this node.", stats.Replicas)
 	gauge("shards_owned", "Shards that this node owns.", stats.Owned)
 	gauge("dedup_clients_in_memory", "Clients whose latest record an owner holds in memory.", stats.Remembered)

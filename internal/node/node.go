@@ -73,6 +73,7 @@ type Node struct {
 	pacer   pace.Pacer
 	// background is the one budget for work that no client waits for.
 	background pace.Budget
+	transfers  transfers
 	timings    timings
 	status     atomic.Pointer[status]
 
@@ -170,6 +171,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	n.fail(errStopped)
 	return closeWithin(closeTime, func() {
 		loops.Wait()
+		n.transfers.Lock()
 		n.inbox.close()
 		n.host.close()
 		_ = server.Close()

@@ -40,6 +40,8 @@ type snapshotLimits struct {
 	streaming, receiving *semaphore.Weighted
 	// urgent has the places of the streams that clients wait for.
 	urgent *semaphore.Weighted
+	// Backups, restores and exports have places of their own, for snapshots and for reading the log, so no repair waits for them.
+	copying, extracting *semaphore.Weighted
 }
 
 func newSnapshotLimits(memory int64) snapshotLimits {
@@ -48,6 +50,9 @@ func newSnapshotLimits(memory int64) snapshotLimits {
 		streaming: semaphore.NewWeighted(min(places, maxStreaming)),
 		receiving: semaphore.NewWeighted(min(max(memory/memoryPerReceiver, 1), maxReceiving)),
 		urgent:    semaphore.NewWeighted(min(places, maxStreaming)),
+
+		copying:    semaphore.NewWeighted(min(places, maxStreaming)),
+		extracting: semaphore.NewWeighted(2),
 	}
 }
 

@@ -25,3 +25,8 @@ type Restore struct {
 
 // Restoring reports whether the cluster is closed to clients for a restore.
 func (m *Map) Restoring() bool { return m.Restore != nil && m.Restore.Fence == 0 }
+
+// Fenced reports whether a restore keeps the cluster from serving at a cluster time.
+func (m *Map) Fenced(now uint64) bool {
+	return m.Restoring() || m.Restore != nil && now < m.Restore.Fence
+}

@@ -14,7 +14,13 @@ type Report struct {
 	Reason string `json:"reason,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.
 	Suspended bool `json:"suspended,omitempty"`
-	// Replicas counts the replicas on the node's disk.
+	// Now is its cluster time, and Revision that of the map that it acts on.
+	Now      uint64 `json:"now"`
+	Revision uint64 `json:"revision"`
+	// Idle is true if no owner here has anything in progress.
+	Idle bool `json:"idle"`
+	// Replicas counts the replicas on the node's disk, and Used those that a restore must not overwrite.
+	Used     int          `json:"used"`
 	Replicas int          `json:"replicas"`
 	Owned    []OwnedShard `json:"owned"`
 	Traffic  Traffic      `json:"traffic"`

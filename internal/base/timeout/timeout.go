@@ -111,6 +111,18 @@ const (
 	Stuck = 30 * time.Second
 )
 
+// A backup.
+const (
+	// Barrier is how long a node waits for its shards to log the time. One that is later holds up only the cut, and not the others' log.
+	Barrier = time.Second
+	// Extract is how long a node may be silent about its log, at first. With a failover it fits into the 10 s that a backup may be behind.
+	Extract = 3 * Barrier
+	// Reload is how long a shard that is being restored may lack an owner, before it is sent again. A node restarts sooner.
+	Reload = 15 * time.Second
+	// Outage is how long a verb that copies data goes on trying a cluster that fails it.
+	Outage = 2 * time.Minute
+)
+
 // Reports to operators.
 const (
 	// Ownerless is how long a shard may lack an owner before its nodes stop calling

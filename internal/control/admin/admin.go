@@ -42,12 +42,12 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route := func(method, path string, serve func(*http.Request) (any, error)) {
 		mux.HandleFunc(method+" "+Prefix+path, func(w http.ResponseWriter, r *http.Request) {
 			if c.State() == nil {
-				respond(w, nil, cmp.Or(c.Waiting(), errors.New("this node has not found its cluster yet")))
+				Respond(w, nil, cmp.Or(c.Waiting(), errors.New("this node has not found its cluster yet")))
 				return
 			}
-			r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
+			r.Body = http.MaxBytesReader(w, r.Body, 4<<10+8*int64(c.State().Shards))
 			answer, err := serve(r)
-			respond(w, answer, err)
+			Respond(w, answer, err)
 		})
 	}
 	mux.HandleFunc("POST "+Prefix+"init", h.serveInit)
@@ -63,6 +63,12 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route("POST", "upgrade/finalize", h.finalize)
 	route("POST", "catalog/suspend", h.suspend)
 	route("POST", "catalog/rebuild", h.rebuild)
+	route("GET", "whereabouts", h.whereabouts)
+	route("POST", "backup/saved", h.saved)
+	route("POST", "restore/check", h.restoreStep(h.checkRestore))
+	route("POST", "restore/issue", h.restoreStep(h.issue))
+	route("POST", "restore/open", h.restoreStep(h.open))
+	route("POST", "restore/report", h.restoreStep(h.report))
 	return mux
 }
 
@@ -78,7 +84,8 @@ func refuse(status int, format string, args ...any) error {
 	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
 }
 
-func respond(w http.ResponseWriter, answer any, err error) {
+// Respond writes an answer, or the refusal that err stands for.
+func Respond(w http.ResponseWriter, answer any, err error) {
 	w.Header().Set("Content-Type", "application/json")
 	if err != nil {
 		refusal := &Error{Status: http.StatusServiceUnavailable, Message: err.Error()}

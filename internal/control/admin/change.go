@@ -148,7 +148,7 @@ func (h *handler) serveInit(w http.ResponseWriter, r *http.Request) {
 	if catalog.Refused(err) {
 		err = refuse(http.StatusConflict, "%v", err)
 	}
-	respond(w, founding, err)
+	Respond(w, founding, err)
 }
 
 func (h *handler) suspend(r *http.Request) (any, error) {

@@ -77,6 +77,16 @@ func (c *Client) callNode(ctx context.Context, addr, method, path string, reques
 		}
 		body = bytes.NewReader(text)
 	}
+	response, err := c.Open(ctx, addr, method, path, body)
+	if err != nil {
+		return err
+	}
+	defer response.Close()
+	return json.NewDecoder(response).Decode(answer)
+}
+
+// Open sends one request to one node, and returns the answer's body. A refusal is an *Error.
+func (c *Client) Open(ctx context.Context, addr, method, path string, body io.Reader) (io.ReadCloser, error) {
 	base := strings.TrimSuffix(addr, "/")
 	switch {
 	case strings.Contains(base, "://"):
@@ -87,19 +97,19 @@ func (c *Client) callNode(ctx context.Context, addr, method, path string, reques
 	}
 	req, err := http.NewRequestWithContext(ctx, method, base+Prefix+path, body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	resp, err := cmp.Or(c.HTTP, http.DefaultClient).Do(req)
 	if err != nil {
-		return fmt.Errorf("no node answers at %s: %w", base, err)
+		return nil, fmt.Errorf("no node answers at %s: %w", base, err)
+	}
+	if resp.StatusCode == http.StatusOK {
+		return resp.Body, nil
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode == http.StatusOK {
-		return json.NewDecoder(resp.Body).Decode(answer)
-	}
 	refusal := &Error{Status: resp.StatusCode}
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
 	// The client port refuses a token in its own form, with a reason.
@@ -108,5 +118,5 @@ func (c *Client) callNode(ctx context.Context, addr, method, path string, reques
 	refusal.Message = cmp.Or(said.Error, said.Reason,
 		fmt.Sprintf("%s answered %s, with %.100q. Is that a node's client port, and the right one of http and https?",
 			base, resp.Status, bytes.TrimSpace(text)))
-	return refusal
+	return nil, refusal
 }

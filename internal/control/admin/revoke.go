@@ -33,15 +33,15 @@ func Revocations(spreader *revocation.Spreader, tokens *token.Checker) http.Hand
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case spreader == nil:
-			respond(w, nil, refuse(http.StatusConflict, "this cluster runs without TLS, and so without tokens"))
+			Respond(w, nil, refuse(http.StatusConflict, "this cluster runs without TLS, and so without tokens"))
 		case r.Method == http.MethodGet:
-			respond(w, spreader.List.Entries(), nil)
+			Respond(w, spreader.List.Entries(), nil)
 		case r.Method == http.MethodPost:
 			r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
 			answer, err := revoke(spreader, tokens.LatestDate(time.Now()), r)
-			respond(w, answer, err)
+			Respond(w, answer, err)
 		default:
-			respond(w, nil, refuse(http.StatusMethodNotAllowed, "use GET or POST"))
+			Respond(w, nil, refuse(http.StatusMethodNotAllowed, "use GET or POST"))
 		}
 	})
 }

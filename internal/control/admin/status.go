@@ -52,6 +52,11 @@ type Status struct {
 	Load           float64 `json:"load"`
 
 	Catalog CatalogStatus `json:"catalog"`
+
+	// Restoring is true from when a restore begins until its fence has passed.
+	Restoring bool `json:"restoring,omitempty"`
+	// LastCut is the cluster time of the latest backup, to within half a minute.
+	LastCut uint64 `json:"last_cut,omitempty"`
 }
 
 // CatalogStatus says whether the map can be edited.
@@ -81,6 +86,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(),
 		Nodes: len(state.Nodes), NodesUp: len(seen.Reports), Shards: state.Shards,
 		Catalog: sumUpCatalog(state, seen, health), Format: state.Formats.InUse,
+		Restoring: state.Fenced(seen.Now()), LastCut: state.LastCut,
 	}
 	status.Readable, _ = readable(seen)
 	for _, report := range seen.Reports {
@@ -102,7 +108,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		}
 	}
 	switch status.Problems = status.problems(); {
-	case status.ShardsOwned < status.Shards:
+	case status.ShardsOwned < status.Shards || status.Restoring:
 		status.Health = Unavailable
 	case len(status.Problems) > 0:
 		status.Health = Degraded
@@ -137,6 +143,9 @@ func (s *Status) problems() (list []string) {
 		if count > 0 {
 			list = append(list, fmt.Sprintf("%d of %d %s", count, of, what))
 		}
+	}
+	if s.Restoring {
+		list = append(list, "the cluster is being restored: if `waybill restore` has stopped, run it again")
 	}
 	add(s.Shards-s.ShardsOwned, s.Shards, "shards can't be read or written")
 	add(s.ShardsDegraded, s.Shards, "shards are short of a replica")

@@ -21,6 +21,8 @@ type State struct {
 	// Pins lists the shards that an operator placed by hand, and at which Revision.
 	Pins    map[uint32]uint64 `json:"pins,omitempty"`
 	Charter Charter           `json:"charter"`
+	// LastCut is the cluster time of the latest backup that has said so.
+	LastCut uint64 `json:"last_cut,omitempty"`
 
 	encoded []byte
 }

@@ -79,6 +79,14 @@ func (s *Survey) Answered(id cluster.NodeID) bool {
 	return ok
 }
 
+// Now returns the latest cluster time that any node reported.
+func (s *Survey) Now() (now uint64) {
+	for _, report := range s.Reports {
+		now = max(now, report.Now)
+	}
+	return now
+}
+
 // Settled reports whether a shard is where the map says that it should be.
 func (s *Survey) Settled(shard int) bool {
 	return s.Shards[shard].Settled && s.Shards[shard].Revision == s.Map.Placements[shard].Revision

@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -11,6 +12,12 @@ import (
 func (c *Core) Refound(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
 	summary = summary.Refounded(generation, c.config.Self, c.config.Identity.Disk, c.now.Cluster)
 	c.receiveState(replacement{summary: summary, data: data, reply: reply, founds: true})
+}
+
+// Restore is Refound for data from a backup. The shard stays closed until the catalog has its fence.
+func (c *Core) Restore(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
+	summary.Times.Fence = entry.Closed
+	c.Refound(summary, generation, data, reply)
 }
 
 func (c *Core) mayFound(s *slot, id membership.ReplicaID) bool {

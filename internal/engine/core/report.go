@@ -32,6 +32,7 @@ func (c *Core) route(shard uint32) *api.Route {
 // Report says what the node holds and owns.
 func (c *Core) Report() cluster.Report {
 	report := cluster.Report{Node: c.config.Self, Disk: c.config.Identity.Disk, Ready: c.Ready() == nil, Formats: c.layout.Formats}
+	report.Now, report.Revision, report.Idle = c.now.Cluster, c.layout.Revision, true
 	for _, l := range c.lanes {
 		report.Traffic.Duplicates += l.shards.Owners.Stats.Duplicates
 	}
@@ -40,6 +41,10 @@ func (c *Core) Report() cluster.Report {
 			continue
 		}
 		report.Replicas++
+		report.Idle = report.Idle && s.replica.Idle()
+		if !s.replica.Blank() {
+			report.Used++
+		}
 		if s.replica.Owns() {
 			report.Owned = append(report.Owned, s.replica.Describe())
 		}

@@ -207,6 +207,7 @@ var (
 	errOwnerless  = errors.New("a shard on this node has no owner: see `waybill status`")
 	errIsolated   = errors.New("cut off from the other nodes")
 	errStalled    = errors.New("the disk has stopped syncing")
+	errRestoring  = errors.New("the cluster is being restored")
 	errLeaving    = errors.New("stopping")
 )
 
@@ -223,6 +224,8 @@ func (c *Core) Ready() error {
 		return errIsolated
 	case c.syncs.stalled:
 		return errStalled
+	case c.layout.Fenced(c.now.Cluster):
+		return errRestoring
 	case len(s.awaited) > 0:
 		return errCatchingUp
 	case s.ownerless:

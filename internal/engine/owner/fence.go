@@ -20,3 +20,6 @@ func (o *Owner) Open(fence uint64) {
 	open.data = entry.AppendTimes(open.data[:0], open.times)
 	o.grow(len(open.data) - before)
 }
+
+// Idle reports whether the owner has no call and no entry in progress.
+func (o *Owner) Idle() bool { return o.tasks.open == 0 && len(o.pending.entries) == 0 }

@@ -60,6 +60,12 @@ func (r *Replica) Blank() bool {
 	})
 }
 
+// Idle reports whether all that the replica has decided is in its applied state.
+func (r *Replica) Idle() bool {
+	owner := r.leader.ownership.owner
+	return owner == nil || owner.Idle()
+}
+
 // openIfRestored logs the fence, once the catalog says that all shards are whole.
 func (o *ownership) openIfRestored() {
 	if restore := o.env.Map.Restore; restore != nil && restore.Fence != 0 {

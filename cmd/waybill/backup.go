@@ -1,0 +1,74 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/control/backup"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+)
+
+const s3Help = "For s3://, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or use the machine's role. Another\n" +
+	"server than Amazon's is named in AWS_ENDPOINT_URL."
+
+func newBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup --to DIR|s3://BUCKET/PREFIX [--follow]",
+		Short: "Save the cluster's data, once or continuously",
+		Long: "Backup returns when it has saved a cut: the whole cluster as of one moment, with every write\n" +
+			"that was acknowledged before it began. With --follow it goes on, and saves a cut every few seconds.\n\n" + s3Help,
+		Args: exactArgs(0),
+	}
+	config := backup.Config{Client: adminClient(cmd), Say: sayTo(cmd)}
+	flags := cmd.Flags()
+	to := flags.String("to", "", "a directory, or s3://BUCKET/PREFIX")
+	flags.BoolVar(&config.Follow, "follow", false, "go on until stopped")
+	flags.DurationVar(&config.Interval, "interval", 2*time.Second, "the time between cuts")
+	flags.DurationVar(&config.Keep, "keep", 7*24*time.Hour, "how far back --follow keeps the cluster restorable")
+	flags.DurationVar(&config.ImagesEvery, "images-every", 24*time.Hour, "the longest that --follow goes without a full copy")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if config.To, err = bucket.Open(*to); err != nil {
+			return usageError(cmd, fmt.Errorf("--to: %w", err))
+		}
+		if config.Interval <= 0 || config.Keep <= 0 || config.ImagesEvery <= 0 {
+			return usageError(cmd, errors.New("--interval, --keep and --images-every must be more than 0"))
+		}
+		var shownAt time.Time
+		config.Saved = func(s backup.Summary) {
+			if time.Since(shownAt) >= time.Minute {
+				shownAt = time.Now()
+				fmt.Fprintf(cmd.OutOrStdout(), "saved %v as of %s (%s)\n", s.Series, archive.Describe(s.Cut), s.Volume)
+			}
+		}
+		return backup.Take(cmd.Context(), config)
+	}
+	cmd.AddCommand(newVerifyCommand())
+	return cmd
+}
+
+func newVerifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify --from DIR|s3://BUCKET/PREFIX",
+		Short: "Read every backup in a place, and say what can be restored",
+		Long:  "Verify reads every object of every backup, and fails if one is missing or damaged. It needs no cluster.\n\n" + s3Help,
+		Args:  exactArgs(0),
+	}
+	from := cmd.Flags().String("from", "", "a directory, or s3://BUCKET/PREFIX")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		source, err := bucket.Open(*from)
+		if err != nil {
+			return usageError(cmd, fmt.Errorf("--from: %w", err))
+		}
+		return backup.Verify(cmd.Context(), source, cmd.OutOrStdout(), sayTo(cmd))
+	}
+	return cmd
+}
+
+// sayTo returns what prints a verb's progress.
+func sayTo(cmd *cobra.Command) func(string) {
+	return func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
+}

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/control/backup"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+)
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore --from DIR|s3://BUCKET/PREFIX [--at TIME]",
+		Short: "Fill an empty cluster from a backup",
+		Long: "Restore fills an empty cluster with as many shards as the backup, and returns when it serves.\n" +
+			"No client may use the old cluster after that. If it is interrupted, run it again.\n\n" + s3Help,
+		Args: exactArgs(0),
+	}
+	config := backup.RestoreConfig{Client: adminClient(cmd), Say: sayTo(cmd)}
+	flags := cmd.Flags()
+	from := flags.String("from", "", "a directory, or s3://BUCKET/PREFIX")
+	at := flags.String("at", "", "the `time` to go back to, such as 2027-01-05T17:30:00Z (default the latest cut)")
+	flags.StringVar(&config.Cluster, "cluster", "", "the `id` of the cluster to restore, if there are backups of several")
+	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for the log since the last full copy (default the system's)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if config.From, err = bucket.Open(*from); err != nil {
+			return usageError(cmd, fmt.Errorf("--from: %w", err))
+		}
+		if *at != "" {
+			moment, err := time.Parse(time.RFC3339Nano, *at)
+			if err != nil || moment.UnixMicro() <= 0 {
+				return usageError(cmd, fmt.Errorf("--at is %q, and must be a time with its zone, such as 2027-01-05T17:30:00Z", *at))
+			}
+			config.At = uint64(moment.UnixMicro())
+		}
+		s, err := backup.Restore(cmd.Context(), config)
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "restored %v as of %s (%s); the cluster serves\n", s.Series, archive.Describe(s.Cut), s.Volume)
+		}
+		return err
+	}
+	return cmd
+}

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+)
+
+// Whereabouts tells the verbs that copy data whom to ask for each shard.
+type Whereabouts struct {
+	Cluster  string           `json:"cluster"`
+	Settings cluster.Settings `json:"settings"`
+	Restore  *cluster.Restore `json:"restore,omitempty"`
+	// Now is the latest cluster time that any node reported.
+	Now uint64 `json:"now"`
+	// Addrs has the nodes that answered.
+	Addrs  map[cluster.NodeID]string `json:"addrs"`
+	Shards []ShardWhereabouts        `json:"shards"`
+}
+
+// ShardWhereabouts has only Generation and Placement if that generation has no owner.
+type ShardWhereabouts struct {
+	Generation uint64           `json:"generation,omitempty"`
+	Placement  []cluster.NodeID `json:"placement"`
+	Owner      cluster.NodeID   `json:"owner,omitempty"`
+	Voters     []cluster.NodeID `json:"voters,omitempty"`
+	// Whole means that it is on all the nodes of its placement.
+	Whole bool   `json:"whole,omitempty"`
+	Fence uint64 `json:"fence,omitempty"`
+}
+
+func (h *handler) whereabouts(*http.Request) (any, error) {
+	state, seen := h.look()
+	w := Whereabouts{
+		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore,
+		Now: seen.Now(), Addrs: map[cluster.NodeID]string{},
+	}
+	for _, n := range state.Nodes {
+		if seen.Answered(n.ID) {
+			w.Addrs[n.ID] = n.ClientAddr
+		}
+	}
+	for i, owned := range seen.Shards {
+		shard := ShardWhereabouts{Generation: state.Generation(uint32(i)), Placement: state.Placements[i].Nodes}
+		if owned.Generation == shard.Generation {
+			shard.Owner, shard.Voters, shard.Fence = owned.Owner, owned.Voters, owned.Fence
+			shard.Whole = seen.Settled(i) && seen.Holders(i) == len(owned.Voters)
+		}
+		w.Shards = append(w.Shards, shard)
+	}
+	return w, nil
+}
+
+// Saved tells a cluster that a cut of it is in a backup, for its metrics.
+type Saved struct {
+	Cluster string `json:"cluster"`
+	Cut     uint64 `json:"cut"`
+}
+
+func (h *handler) saved(r *http.Request) (any, error) {
+	var saved Saved
+	if err := decode(r, &saved); err != nil {
+		return nil, err
+	}
+	return h.edit(r, func(s *catalog.State) error {
+		if saved.Cluster != s.ID {
+			return refuse(http.StatusConflict, "this is cluster %s, and not %s", s.ID, saved.Cluster)
+		}
+		s.LastCut = max(s.LastCut, saved.Cut)
+		return nil
+	})
+}

@@ -1,0 +1,207 @@
+package admin
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/survey"
+	"github.com/parcelwise/waybill/internal/engine/once"
+)
+
+// A restore is these edits of the catalog. Each may be made again.
+//
+//	close    no shard serves any more; undone if some node then turns out to hold data
+//	issue    shards get a new generation, which one node then founds from the backup
+//	open     all are whole, and get their fence; only this one cannot be undone
+//	report   the operator has been told
+
+// Origin is what is restored.
+type Origin struct {
+	Cluster  string           `json:"cluster"`
+	Cut      uint64           `json:"cut"`
+	Format   cluster.Format   `json:"format"`
+	Settings cluster.Settings `json:"settings"`
+	// Generation is the highest of any shard in it.
+	Generation uint64 `json:"generation"`
+}
+
+// Began reports whether a catalog's record is of restoring o.
+func (o *Origin) Began(r *cluster.Restore) bool {
+	return r != nil && r.Source == o.Cluster && r.Cut == o.Cut
+}
+
+// RestoreRequest is the body of each step.
+type RestoreRequest struct {
+	Origin Origin `json:"origin"`
+	// Shards are those to issue a generation for. The first time, all get one.
+	Shards []uint32 `json:"shards,omitempty"`
+}
+
+// Issued answers the step "issue".
+type Issued struct {
+	Generation uint64 `json:"generation"`
+}
+
+func (h *handler) restoreStep(step func(*http.Request, *RestoreRequest) (any, error)) func(*http.Request) (any, error) {
+	return func(r *http.Request) (any, error) {
+		var req RestoreRequest
+		if err := decode(r, &req); err != nil {
+			return nil, err
+		}
+		return step(r, &req)
+	}
+}
+
+// checkRestore says whether a restore could begin, or go on.
+func (h *handler) checkRestore(r *http.Request, req *RestoreRequest) (any, error) {
+	if err := h.catalog.Check(r.Context()); err != nil {
+		return nil, err
+	}
+	state, seen := h.look()
+	if err := req.Origin.fits(state); err != nil || state.Restore != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, checkBlank(state, seen, 0)
+}
+
+func (o *Origin) fits(s *catalog.State) error {
+	switch r := s.Restore; {
+	case o.Format > s.Formats.InUse:
+		return refuse(http.StatusConflict, "the backup has format %d, and this cluster only %d: restore it into a cluster of a later version", o.Format, s.Formats.InUse)
+	case o.Format < cluster.OldestFormat:
+		return refuse(http.StatusConflict, "the backup has format %d, which this version no longer reads: restore it with an earlier one, and upgrade", o.Format)
+	case o.Settings.Shards != s.Shards:
+		return refuse(http.StatusConflict, "the backup has %d shards, and this cluster %d: found one with --shards %[1]d", o.Settings.Shards, s.Shards)
+	case r != nil && r.Fence != 0 && (r.Reported || !o.Began(r)):
+		return refuse(http.StatusConflict, "this cluster is not empty: it was already restored from cluster %s, as of %s",
+			r.Source, time.UnixMicro(int64(r.Cut)).UTC().Format(time.RFC3339Nano))
+	}
+	return nil
+}
+
+// checkBlank demands that every node holds nothing, and has come to rest under the map that closed the cluster, if any.
+func checkBlank(s *catalog.State, seen *survey.Survey, revision uint64) error {
+	for _, n := range s.Nodes {
+		if report := seen.Reports[n.ID]; report.Used > 0 {
+			return refuse(http.StatusConflict, "this cluster is not empty: %d shards on %s have taken writes. Restore into a new cluster", report.Used, n.Name)
+		}
+	}
+	for _, n := range s.Nodes {
+		if report, ok := seen.Reports[n.ID]; !ok || report.Revision < revision || revision != 0 && !report.Idle {
+			return refuse(http.StatusServiceUnavailable, "a restore needs every node, and %s does not answer or lags", n.Name)
+		}
+	}
+	return nil
+}
+
+// closeBlank closes the cluster first and looks second, so that no write slips in between.
+func (h *handler) closeBlank(r *http.Request, o *Origin) error {
+	state := h.catalog.State()
+	if state.Restore == nil {
+		var err error
+		state, err = h.catalog.Edit(r.Context(), func(s *catalog.State) error {
+			if s.Restore == nil {
+				s.Restore = &cluster.Restore{Source: o.Cluster, Cut: o.Cut}
+			}
+			return o.fits(s)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if state.Restore.Last != 0 {
+		return nil
+	}
+	refusal := checkBlank(state, survey.Take(r.Context(), h.catalog, &state.Map), state.Revision)
+	if statusOf(refusal) != http.StatusConflict {
+		return refusal
+	}
+	_, err := h.catalog.Edit(r.Context(), func(s *catalog.State) error {
+		if s.Restore != nil && s.Restore.Last == 0 {
+			s.Restore = nil
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return refusal
+}
+
+func (h *handler) issue(r *http.Request, req *RestoreRequest) (any, error) {
+	o := &req.Origin
+	if err := h.closeBlank(r, o); err != nil {
+		return nil, err
+	}
+	var issued Issued
+	_, err := h.catalog.Edit(r.Context(), func(s *catalog.State) error {
+		if !s.Restoring() {
+			return refuse(http.StatusConflict, "another restore has ended meanwhile")
+		}
+		if err := o.fits(s); err != nil {
+			return err
+		}
+		restore, shards := *s.Restore, req.Shards
+		anew := restore.First == 0 || !o.Began(&restore)
+		if anew {
+			shards = allShards(s.Shards)
+		}
+		for _, shard := range shards {
+			if int(shard) >= s.Shards {
+				return refuse(http.StatusNotFound, "there is no shard %d", shard)
+			}
+		}
+		issued.Generation = s.NewGeneration(shards, o.Generation)
+		if restore.Last = issued.Generation; anew {
+			restore.Source, restore.Cut, restore.First = o.Cluster, o.Cut, issued.Generation
+		}
+		s.Restore = &restore
+		return nil
+	})
+	return issued, err
+}
+
+func allShards(count int) []uint32 {
+	shards := make([]uint32, count)
+	for i := range shards {
+		shards[i] = uint32(i)
+	}
+	return shards
+}
+
+func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
+	o := &req.Origin
+	_, seen := h.look()
+	return h.edit(r, func(s *catalog.State) error {
+		if !o.Began(s.Restore) || s.Restore.First == 0 {
+			return refuse(http.StatusConflict, "another restore has taken over")
+		}
+		restore := *s.Restore
+		if restore.Fence != 0 {
+			return nil
+		}
+		for i, shard := range seen.Shards {
+			if shard.Generation != s.Generation(uint32(i)) || !seen.Settled(i) || seen.Holders(i) < len(shard.Voters) {
+				return refuse(http.StatusServiceUnavailable, "shard %d does not have all its replicas", i)
+			}
+		}
+		// It is the old cluster's owners whose decisions must be fenced, so their window counts.
+		restore.Fence = once.Policy{Window: o.Settings.Window}.FenceAt(max(seen.Now(), o.Cut))
+		s.Restore = &restore
+		return nil
+	})
+}
+
+func (h *handler) report(r *http.Request, req *RestoreRequest) (any, error) {
+	return h.edit(r, func(s *catalog.State) error {
+		if !req.Origin.Began(s.Restore) || s.Restoring() {
+			return refuse(http.StatusConflict, "that restore has not ended")
+		}
+		restore := *s.Restore
+		restore.Reported = true
+		s.Restore = &restore
+		return nil
+	})
+}

@@ -1,0 +1,233 @@
+// Package archive is how backups lie in a bucket.
+//
+//	CLUSTER/SERIES/data/STAMP-HASH        a part of a shard's image, or runs of many shards' entries
+//	CLUSTER/SERIES/cuts/CUT-NEEDS-HASH    a manifest: a complete cut, and what it adds to its parent
+//
+// A series stands alone. A single backup makes one with one cut, and --follow adds to the one
+// named "follow". Every object is compressed with zstd, is named after its SHA-256, and never
+// changes. A manifest is written after all that it lists, so whatever is interrupted spoils nothing.
+//
+// An object's stamp is the series' last cut when the object was begun. A cut needs no object
+// with a stamp before its NEEDS, so old ones can be dropped by their names alone.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
+)
+
+// version is that of the layout, the manifests and the runs. The manifest's Format is the latest of any image or entry up to it.
+const version = 1
+
+// Following names the series that --follow adds to.
+const Following = "follow"
+
+const dataFolder, cutsFolder = "data", "cuts"
+
+// Manifest records a complete cut: with its ancestors it has, for each shard,
+// an image from no later than Cut, and the log from there to beyond Cut.
+type Manifest struct {
+	Version  int              `json:"version"`
+	Format   cluster.Format   `json:"format"`
+	Cluster  string           `json:"cluster"`
+	Settings cluster.Settings `json:"settings"`
+	// Cut is a shard time. The cut holds the entries with a time up to it.
+	Cut    uint64 `json:"cut"`
+	Parent string `json:"parent,omitempty"`
+	// KeptFrom is the stamp before which objects may have been dropped.
+	KeptFrom uint64 `json:"kept_from,omitempty"`
+
+	Images []*Image `json:"images,omitempty"`
+	// Log names objects of runs, oldest first.
+	Log []string `json:"log"`
+	// Cursors are where each shard's log goes on.
+	Cursors []feed.Cursor `json:"cursors"`
+}
+
+// Image is a snapshot of one shard.
+type Image struct {
+	Shard uint32 `json:"shard"`
+	feed.ImageHead
+	// Stamp is that of its parts. The entries that follow it are in objects with no earlier one.
+	Stamp uint64   `json:"stamp"`
+	Parts []string `json:"parts"`
+	// Size is before compression.
+	Size int64 `json:"size"`
+	// First means that no log leads to it from an earlier image.
+	First bool `json:"first,omitempty"`
+}
+
+// Series is one folder of backups of one cluster.
+type Series struct {
+	Bucket        bucket.Bucket
+	Cluster, Name string
+}
+
+func (s Series) String() string { return path.Join(s.Cluster, s.Name) }
+
+// Cut is what a manifest's name says.
+type Cut struct {
+	Name        string
+	Time, Needs uint64
+}
+
+const nameTime = "20060102T150405.000000Z"
+
+// Timestamp returns a cluster time as names have it. Those sort by time.
+func Timestamp(micros uint64) string { return time.UnixMicro(int64(micros)).UTC().Format(nameTime) }
+
+// Describe returns a cluster time as an operator reads and gives it.
+func Describe(micros uint64) string {
+	return time.UnixMicro(int64(micros)).UTC().Format("2006-01-02T15:04:05.000000Z")
+}
+
+// stampOf returns the time that a name starts with, or 0.
+func stampOf(name string) uint64 {
+	text, _, _ := strings.Cut(name, "-")
+	t, err := time.Parse(nameTime, text)
+	if err != nil {
+		return 0
+	}
+	return uint64(t.UnixMicro())
+}
+
+func parseCut(name string) (c Cut, ok bool) {
+	_, rest, _ := strings.Cut(name, "-")
+	c = Cut{Name: name, Time: stampOf(name), Needs: stampOf(rest)}
+	return c, c.Time != 0 && c.Needs != 0 && len(name) == 2*len(nameTime+"-")+2*hashSize
+}
+
+const hashSize = 16
+
+func hash(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:hashSize])
+}
+
+// These fail only for bad options.
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))
+		return e
+	})
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(1<<30))
+		return d
+	})
+)
+
+func (s Series) put(ctx context.Context, folder, prefix string, data []byte) (name string, err error) {
+	stored := encoder().EncodeAll(data, nil)
+	name = prefix + "-" + hash(stored)
+	return name, s.Bucket.Put(ctx, path.Join(s.String(), folder, name), stored)
+}
+
+// ErrBroken is wrapped by the errors that mean that a backup is not as it was written.
+var ErrBroken = errors.New("the backup is broken")
+
+func broken(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrBroken, fmt.Sprintf(format, args...))
+}
+
+func (s Series) get(ctx context.Context, folder, name string) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	full := path.Join(s.String(), folder, name)
+	stored, err := s.Bucket.Get(ctx, full)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, broken("%s is missing", full)
+	case err != nil:
+		return nil, err
+	case !strings.HasSuffix(name, "-"+hash(stored)):
+		return nil, broken("%s is damaged or cut short: its %d bytes fail their checksum", full, len(stored))
+	}
+	return decoder().DecodeAll(stored, nil)
+}
+
+// Put stores a part of an image, or runs.
+func (s Series) Put(ctx context.Context, stamp uint64, data []byte) (name string, err error) {
+	return s.put(ctx, dataFolder, Timestamp(stamp), data)
+}
+
+// Get returns what Put stored.
+func (s Series) Get(ctx context.Context, name string) ([]byte, error) {
+	return s.get(ctx, dataFolder, name)
+}
+
+// Commit completes a cut, whose oldest image has the stamp needs.
+func (s Series) Commit(ctx context.Context, m Manifest, needs uint64) (name string, err error) {
+	m.Version = version
+	data, err := json.Marshal(m)
+	if err != nil {
+		return "", err
+	}
+	return s.put(ctx, cutsFolder, Timestamp(m.Cut)+"-"+Timestamp(needs), data)
+}
+
+func (s Series) manifest(ctx context.Context, name string) (*Manifest, error) {
+	data, err := s.get(ctx, cutsFolder, name)
+	if err != nil {
+		return nil, err
+	}
+	var m Manifest
+	if err := json.Unmarshal(data, &m); err != nil || m.Version != version {
+		return nil, errors.Join(fmt.Errorf("%v has a layout of version %d, and this program reads only %d", s, m.Version, version), err)
+	}
+	outside := func(image *Image) bool { return image == nil || int(image.Shard) >= m.Settings.Shards }
+	if m.Cut != stampOf(name) || len(m.Cursors) != m.Settings.Shards || slices.ContainsFunc(m.Images, outside) {
+		return nil, broken("the manifest %s of %v contradicts itself", name, s)
+	}
+	return &m, nil
+}
+
+// Cuts returns the series' cuts, oldest first.
+func (s Series) Cuts(ctx context.Context) (cuts []Cut, err error) {
+	items, err := s.Bucket.List(ctx, path.Join(s.String(), cutsFolder))
+	for _, item := range items {
+		if c, ok := parseCut(item.Name); ok {
+			cuts = append(cuts, c)
+		}
+	}
+	slices.SortFunc(cuts, func(a, b Cut) int { return cmp.Compare(a.Name, b.Name) })
+	return cuts, err
+}
+
+// AllSeries returns the series in a bucket, in order of name.
+func AllSeries(ctx context.Context, b bucket.Bucket) (all []Series, err error) {
+	clusters, err := b.List(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range slices.DeleteFunc(clusters, func(item bucket.Item) bool { return !item.Folder }) {
+		items, err := b.List(ctx, c.Name)
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range items {
+			if item.Folder && (item.Name == Following || stampOf(item.Name) != 0) {
+				all = append(all, Series{Bucket: b, Cluster: c.Name, Name: item.Name})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b Series) int { return cmp.Compare(a.String(), b.String()) })
+	return all, nil
+}

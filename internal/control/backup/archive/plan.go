@@ -1,0 +1,228 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
+)
+
+// Plan is the objects that make up a cluster as of one shard time.
+type Plan struct {
+	Series Series
+	Time   uint64
+	// Manifest is the first that reaches Time, and Name its name.
+	Manifest *Manifest
+	Name     string
+	// Images is indexed by shard.
+	Images []*Image
+	Log    []string
+}
+
+// errNotHeld means that a series is sound, and does not have the time that was asked for.
+var errNotHeld = errors.New("the series does not hold that time")
+
+// Plan returns the plan for a time. Cuts are all of the series', and must reach it.
+func (s Series) Plan(ctx context.Context, cuts []Cut, time uint64) (*Plan, error) {
+	first := slices.IndexFunc(cuts, func(c Cut) bool { return c.Time >= time })
+	p := &Plan{Series: s, Time: time, Name: cuts[first].Name}
+	chain := chain{series: s, cuts: cuts}
+	newest, err := chain.get(ctx, cuts[len(cuts)-1].Name)
+	if err != nil && first == len(cuts)-1 {
+		return nil, err
+	} else if err != nil {
+		newest = &Manifest{} // An earlier time is how to get round a damaged end.
+	}
+
+	var logs [][]string
+	missing, needs := 0, time
+	for name := p.Name; p.Manifest == nil || missing > 0 || stampOf(name) > needs; {
+		if name == "" || stampOf(name) <= newest.KeptFrom {
+			return nil, errNotHeld
+		}
+		m, err := chain.get(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		if p.Manifest == nil {
+			p.Manifest, p.Images, missing = m, make([]*Image, m.Settings.Shards), m.Settings.Shards
+		}
+		for _, image := range m.Images {
+			switch {
+			case p.Images[image.Shard] != nil:
+			case image.Time <= time:
+				p.Images[image.Shard], needs = image, min(needs, image.Stamp)
+				missing--
+			case image.First:
+				return nil, errNotHeld
+			}
+		}
+		logs, name = append(logs, m.Log), m.Parent
+	}
+	if needs < newest.KeptFrom {
+		return nil, errNotHeld
+	}
+	slices.Reverse(logs)
+	p.Log = slices.DeleteFunc(slices.Concat(logs...), func(name string) bool { return stampOf(name) < needs })
+	return p, nil
+}
+
+// chain reads manifests from child to parent. A day has tens of thousands, so it reads the likely next ones ahead.
+type chain struct {
+	series Series
+	cuts   []Cut
+	ahead  map[string]*Manifest
+}
+
+func (c *chain) get(ctx context.Context, name string) (*Manifest, error) {
+	const readAhead = 64
+	if c.ahead[name] == nil {
+		end := slices.IndexFunc(c.cuts, func(cut Cut) bool { return cut.Name == name }) + 1
+		cuts := c.cuts[max(0, end-readAhead):end]
+		found := make([]*Manifest, len(cuts))
+		// Errors count only for the manifests that turn out to be needed.
+		_ = each(ctx, len(cuts), func(ctx context.Context, i int) error {
+			found[i], _ = c.series.manifest(ctx, cuts[i].Name)
+			return nil
+		})
+		c.ahead = map[string]*Manifest{}
+		for i, cut := range cuts {
+			c.ahead[cut.Name] = found[i]
+		}
+	}
+	if m := c.ahead[name]; m != nil {
+		return m, nil
+	}
+	return c.series.manifest(ctx, name)
+}
+
+// readers is how many objects are read at once.
+const readers = 16
+
+func each(ctx context.Context, count int, do func(context.Context, int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	for i := range count {
+		group.Go(func() error { return do(ctx, i) })
+	}
+	return group.Wait()
+}
+
+// Parts returns the names of all the images' parts.
+func (p *Plan) Parts() (names []string) {
+	for _, image := range p.Images {
+		names = append(names, image.Parts...)
+	}
+	return names
+}
+
+// Check reads objects, and tells read how large each was.
+func (s Series) Check(ctx context.Context, names []string, read func(size int)) error {
+	return each(ctx, len(names), func(ctx context.Context, i int) error {
+		data, err := s.Get(ctx, names[i])
+		read(len(data))
+		return err
+	})
+}
+
+// Replay gives take, in each shard's order, the entries between its image and the plan's time.
+// It fails unless every shard's log is unbroken from its image to beyond that time.
+func (p *Plan) Replay(ctx context.Context, read func(size int), take func(shard uint32, data []byte) error) error {
+	next, beyond := make([]uint64, len(p.Images)), make([]bool, len(p.Images))
+	for shard, image := range p.Images {
+		next[shard] = image.Index + 1
+	}
+	replay := func(run *feed.Run) error {
+		shard := run.Shard
+		if int(shard) >= len(next) || run.Generation != p.Images[shard].Generation || run.Next > next[shard] {
+			return nil
+		}
+		for ; !beyond[shard] && next[shard]-run.Next < uint64(len(run.Entries)); next[shard]++ {
+			e := run.Entries[next[shard]-run.Next]
+			if beyond[shard] = e.Time > p.Time; !beyond[shard] && len(e.Data) > 0 {
+				if err := take(shard, e.Data); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	for names := range slices.Chunk(p.Log, readers) {
+		objects := make([][]byte, len(names))
+		err := each(ctx, len(names), func(ctx context.Context, i int) (err error) {
+			objects[i], err = p.Series.Get(ctx, names[i])
+			return err
+		})
+		for i := 0; err == nil && i < len(objects); i++ {
+			read(len(objects[i]))
+			err = feed.EachRun(objects[i], replay)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if shard := slices.Index(beyond, false); shard >= 0 {
+		return broken("in %v, the log of shard %d breaks off at entry %d, before %s", p.Series, shard, next[shard], Describe(p.Time))
+	}
+	return nil
+}
+
+// LogSize returns the stored size of the plan's log, and an error if any of its objects is not there.
+func (p *Plan) LogSize(ctx context.Context) (size int64, err error) {
+	items, err := p.Series.Bucket.List(ctx, path.Join(p.Series.String(), dataFolder))
+	if err != nil {
+		return 0, err
+	}
+	sizes := map[string]int64{}
+	for _, item := range items {
+		sizes[item.Name] = item.Size
+	}
+	for _, name := range append(p.Parts(), p.Log...) {
+		if _, there := sizes[name]; !there {
+			return 0, broken("%s is missing", path.Join(p.Series.String(), dataFolder, name))
+		}
+	}
+	for _, name := range p.Log {
+		size += sizes[name]
+	}
+	return size, nil
+}
+
+// Choose returns the plan for a time, or for the latest cut if that is 0, from the series of one cluster.
+func Choose(ctx context.Context, all []Series, time uint64) (*Plan, error) {
+	cuts := make([][]Cut, len(all))
+	var earliest, latestBefore uint64
+	for i, s := range all {
+		var err error
+		if cuts[i], err = s.Cuts(ctx); err != nil {
+			return nil, err
+		}
+		for _, c := range cuts[i] {
+			if time == 0 || c.Time < time {
+				latestBefore = max(latestBefore, c.Time)
+			}
+			if earliest == 0 || c.Time < earliest {
+				earliest = c.Time
+			}
+		}
+	}
+	if time == 0 {
+		time = latestBefore
+	}
+	for i, s := range all {
+		if len(cuts[i]) > 0 && cuts[i][len(cuts[i])-1].Time >= time {
+			if p, err := s.Plan(ctx, cuts[i], time); !errors.Is(err, errNotHeld) {
+				return p, err
+			}
+		}
+	}
+	if latestBefore == 0 {
+		return nil, fmt.Errorf("no backup holds %s. The earliest cut is %s", Describe(time), Describe(earliest))
+	}
+	return nil, fmt.Errorf("no backup holds %s. The last cut before it is %s: give that as --at, unless it is older than --keep", Describe(time), Describe(latestBefore))
+}

@@ -1,0 +1,42 @@
+// Package bucket keeps whole objects under names, in a directory or in S3.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Bucket is where backups are. Names have slashes, like paths.
+type Bucket interface {
+	// Put durably stores an object, all or nothing.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get returns an object, or an error that wraps fs.ErrNotExist.
+	Get(ctx context.Context, name string) ([]byte, error)
+	// List returns the objects and folders directly in a folder, in any order. The top is "".
+	List(ctx context.Context, folder string) ([]Item, error)
+	// Delete removes an object, if it is there.
+	Delete(ctx context.Context, name string) error
+}
+
+// Item is an object or a folder. Its name has no slash.
+type Item struct {
+	Name   string
+	Folder bool
+	Size   int64
+}
+
+// Open returns the bucket at a directory's path, or at s3://BUCKET/PREFIX.
+func Open(location string) (Bucket, error) {
+	switch scheme, _, isURL := strings.Cut(location, "://"); {
+	case location == "":
+		return nil, errors.New("give a directory, or s3://BUCKET/PREFIX")
+	case !isURL:
+		return directory(location), nil
+	case scheme == "s3":
+		return openS3(location)
+	default:
+		return nil, fmt.Errorf("%s is neither a directory nor s3://BUCKET/PREFIX", location)
+	}
+}

@@ -1,0 +1,84 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/parcelwise/waybill/internal/base/durable"
+)
+
+type directory string
+
+func (d directory) path(name string) string {
+	return filepath.Join(string(d), filepath.FromSlash(name))
+}
+
+// Put may run twice at once for a name, so each has a temporary file of its own.
+func (d directory) Put(_ context.Context, name string, data []byte) error {
+	path := d.path(name)
+	folder := filepath.Dir(path)
+	if err := makeFolder(folder); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(folder, filepath.Base(path)+".*.part")
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return durable.Sync(folder)
+}
+
+// makeFolder makes a folder and its parents, so that they survive a loss of power.
+func makeFolder(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return durable.Sync(filepath.Dir(path))
+}
+
+func (d directory) Get(_ context.Context, name string) ([]byte, error) {
+	return os.ReadFile(d.path(name))
+}
+
+func (d directory) List(_ context.Context, folder string) (items []Item, err error) {
+	entries, err := os.ReadDir(d.path(folder))
+	// A volume's lost+found is not ours to read.
+	if errors.Is(err, fs.ErrNotExist) || folder == "lost+found" {
+		return nil, nil
+	}
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			items = append(items, Item{Name: e.Name(), Folder: e.IsDir(), Size: info.Size()})
+		}
+	}
+	return items, err
+}
+
+// Delete also removes the folders that it leaves empty, as S3 has none.
+func (d directory) Delete(_ context.Context, name string) error {
+	if err := os.Remove(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for folder := filepath.Dir(name); folder != "." && syscall.Rmdir(d.path(folder)) == nil; {
+		folder = filepath.Dir(folder)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	// The container image has no certificate authorities of its own.
+	_ "golang.org/x/crypto/x509roots/fallback"
+)
+
+const (
+	// objectTime bounds one object's way, with its retries. That takes a link of about 1 Mbit/s for each.
+	objectTime = 2 * time.Minute
+	// roleTime bounds the question to a cloud machine for its role, which elsewhere goes unanswered.
+	roleTime = 3 * time.Second
+	attempts = 5
+)
+
+type s3 struct {
+	client         *minio.Client
+	bucket, prefix string
+}
+
+// openS3 takes its settings from the environment, under the names that AWS's own tools use.
+func openS3(location string) (Bucket, error) {
+	name, prefix, _ := strings.Cut(strings.TrimPrefix(location, "s3://"), "/")
+	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	endpoint, err := url.Parse(address)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q, and must be like https://HOST:PORT", address)
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Secure:     endpoint.Scheme == "https",
+		Region:     cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		MaxRetries: attempts,
+		Creds: credentials.NewChainCredentials([]credentials.Provider{
+			&credentials.EnvAWS{},
+			&credentials.FileAWSCredentials{},
+			&credentials.IAM{Client: &http.Client{Timeout: roleTime}},
+		}),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", location, err)
+	}
+	return &s3{client: client, bucket: name, prefix: strings.Trim(prefix, "/")}, nil
+}
+
+func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
+
+func (s *s3) explain(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	switch refusal := minio.ToErrorResponse(err); {
+	case refusal.Code == "NoSuchKey":
+		err = fs.ErrNotExist
+	case refusal.StatusCode == http.StatusForbidden || refusal.StatusCode == http.StatusUnauthorized:
+		err = fmt.Errorf("the credentials were refused (%s): check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and their rights: %w", refusal.Code, err)
+	}
+	return fmt.Errorf("s3://%s: %w", path.Join(s.bucket, s.key(name)), err)
+}
+
+func (s *s3) Put(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	defer cancel()
+	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true, DisableMultipart: true}
+	_, err := s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(data), int64(len(data)), options)
+	return s.explain(name, err)
+}
+
+func (s *s3) Get(ctx context.Context, name string) (data []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	defer cancel()
+	// The library tries a request again, but not a body that breaks off.
+	for range attempts {
+		body, info, _, refusal := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.key(name), minio.GetObjectOptions{})
+		if refusal != nil {
+			return nil, s.explain(name, refusal)
+		}
+		content := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), 64<<20)+bytes.MinRead))
+		_, err = content.ReadFrom(body)
+		if _ = body.Close(); err == nil {
+			return content.Bytes(), nil
+		}
+	}
+	return nil, s.explain(name, err)
+}
+
+func (s *s3) List(ctx context.Context, folder string) (items []Item, err error) {
+	prefix := strings.TrimPrefix(s.key(folder)+"/", "/")
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return nil, s.explain(folder, object.Err)
+		}
+		if name, isFolder := strings.CutSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
+			items = append(items, Item{Name: name, Folder: isFolder, Size: object.Size})
+		}
+	}
+	return items, ctx.Err()
+}
+
+func (s *s3) Delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	defer cancel()
+	return s.explain(name, s.client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{}))
+}

@@ -1,0 +1,117 @@
+// Package feed is how shards' data passes between nodes and the verbs backup, restore and export.
+//
+// Each request goes to one node, about replicas that it holds itself. Each names the
+// cluster, because another may since have taken over the node's address.
+package feed
+
+import (
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// The paths under the operator's API. Their answers, and the request to Load, are streams.
+const (
+	Prefix = "data/"
+	// ImagePath answers with an ImageHead and the shard's snapshot.
+	ImagePath = Prefix + "image"
+	// LogPath takes Cursors. It answers with a LogHead, and a message of Runs.
+	LogPath = Prefix + "log"
+	// LoadPath takes a summary as a message, its snapshot, and each later entry as a message.
+	LoadPath = Prefix + "load"
+	// RecordsPath answers with a message for each record: a line of JSON.
+	RecordsPath = Prefix + "records"
+)
+
+// ImageHead says which state of a shard a snapshot holds.
+type ImageHead struct {
+	// Format is no older than that of anything in it.
+	Format     cluster.Format `json:"format"`
+	Generation uint64         `json:"generation"`
+	// Index is that of the last entry in it, and Time its shard time.
+	Index uint64 `json:"index"`
+	Time  uint64 `json:"time"`
+	// Summary belongs to the engine.
+	Summary []byte `json:"summary"`
+}
+
+// Cursor is a place in a shard's log.
+type Cursor struct {
+	Shard      uint32 `json:"shard"`
+	Generation uint64 `json:"generation,omitempty"`
+	Next       uint64 `json:"next"`
+	// Follows is the checksum of the entry before, or 0. If all of a cluster's disks
+	// are put back to an earlier day, its logs go on from there with other entries.
+	Follows uint32 `json:"follows,omitempty"`
+}
+
+// LogHead has a Progress for each Cursor. No entry in the answer has a later format than Format.
+type LogHead struct {
+	Format   cluster.Format `json:"format"`
+	Progress []Progress     `json:"progress"`
+}
+
+// Progress is what a node could do for a Cursor.
+type Progress struct {
+	// Gone means that this replica will never supply the next entry.
+	Gone bool `json:"gone,omitempty"`
+	// Count is how many entries follow, and Time the latest shard time among them, or 0.
+	Count int    `json:"count,omitempty"`
+	Time  uint64 `json:"time,omitempty"`
+	// Last is the last one's checksum.
+	Last uint32 `json:"last,omitempty"`
+	// More means that they are not all that the replica has.
+	More bool `json:"more,omitempty"`
+	// Current means that they include every write that was acknowledged before the request was sent.
+	Current bool `json:"current,omitempty"`
+}
+
+// Run is committed entries of one shard, from a cursor on.
+type Run struct {
+	Cursor
+	Entries []Entry
+}
+
+// Entry is a log entry. One that changes no data, such as a change of members, has neither field.
+type Entry struct {
+	Time uint64
+	Data []byte
+}
+
+// Append appends the run's encoding. Runs may be joined end to end.
+func (r *Run) Append(buf []byte) []byte {
+	for _, n := range [...]uint64{uint64(r.Shard), r.Generation, r.Next, uint64(len(r.Entries))} {
+		buf = codec.AppendUint(buf, n)
+	}
+	var time uint64
+	for _, e := range r.Entries {
+		if buf = codec.AppendBytes(buf, e.Data); len(e.Data) > 0 {
+			buf, time = codec.AppendUint(buf, e.Time-time), e.Time
+		}
+	}
+	return buf
+}
+
+// EachRun visits the runs in data. Each is good until the next.
+func EachRun(data []byte, visit func(*Run) error) error {
+	var run Run
+	for r := codec.NewReader(data); r.More(); {
+		run.Cursor = Cursor{Shard: uint32(r.Uint()), Generation: r.Uint(), Next: r.Uint()}
+		run.Entries = run.Entries[:0]
+		var time uint64
+		for range r.Count() {
+			e := Entry{Data: r.Bytes()}
+			if len(e.Data) > 0 {
+				time += r.Uint()
+				e.Time = time
+			}
+			run.Entries = append(run.Entries, e)
+		}
+		if err := r.Err(); err != nil {
+			return err
+		}
+		if err := visit(&run); err != nil {
+			return err
+		}
+	}
+	return nil
+}

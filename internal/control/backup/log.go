@@ -1,0 +1,168 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
+)
+
+// A pass asks once for what each shard has logged. It moves no cursor until all that it got is saved.
+type pass struct {
+	*taker
+	patience time.Duration
+	stamp    uint64
+
+	mu sync.Mutex
+	// got has, for each shard, the answer that brought entries or else the owner's.
+	got map[uint32]feed.Progress
+	// runs is not yet in objects.
+	runs    []byte
+	objects []string
+	size    int
+	format  cluster.Format
+	// trouble is a node's, and failure the destination's.
+	trouble, failure error
+}
+
+// followLogs makes a pass, and reports whether the nodes have more.
+func (t *taker) followLogs(ctx context.Context, patience time.Duration) (more bool, err error) {
+	p := &pass{taker: t, patience: patience, got: map[uint32]feed.Progress{}}
+	var cursors []feed.Cursor
+	t.mu.Lock()
+	p.stamp = t.stamp
+	for _, s := range t.shards {
+		if s.following {
+			cursors = append(cursors, s.cursor)
+		}
+	}
+	t.mu.Unlock()
+
+	view := t.cluster.view()
+	p.askAll(ctx, cursors, func(shard uint32) cluster.NodeID { return view.Shards[shard].Owner })
+	// An owner that came by a snapshot lacks entries that the others may still have.
+	for i := range view.Settings.Replicas + 1 {
+		p.askAll(ctx, cursors, func(shard uint32) cluster.NodeID {
+			if s := view.Shards[shard]; p.got[shard].Gone && i < len(s.Voters) && s.Voters[i] != s.Owner {
+				return s.Voters[i]
+			}
+			return 0
+		})
+	}
+	if p.save(ctx, p.runs); p.failure != nil {
+		return false, destination(p.failure)
+	}
+	more, late := p.advance(cursors)
+	if len(late) > 0 {
+		if p.trouble == nil {
+			p.trouble = fmt.Errorf("%d shards have no owner that commits, such as shard %d", len(late), late[0])
+		}
+		p.trouble = errors.Join(p.trouble, t.cluster.look(ctx))
+	}
+	return more, p.trouble
+}
+
+// askAll asks about each shard the node that source names, if any.
+func (p *pass) askAll(ctx context.Context, cursors []feed.Cursor, source func(shard uint32) cluster.NodeID) {
+	const nodesAtOnce = 32
+	byNode := map[cluster.NodeID][]feed.Cursor{}
+	for _, c := range cursors {
+		if node := source(c.Shard); node != 0 {
+			byNode[node] = append(byNode[node], c)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(nodesAtOnce)
+	for node, cursors := range byNode {
+		// An answer has a bound, and the same shards must not always be left out.
+		rand.Shuffle(len(cursors), func(i, j int) { cursors[i], cursors[j] = cursors[j], cursors[i] })
+		group.Go(func() error { return p.ask(ctx, node, cursors) })
+	}
+	if err := group.Wait(); err != nil {
+		p.trouble = fmt.Errorf("reading the log: %w", err)
+	}
+}
+
+func (p *pass) ask(ctx context.Context, node cluster.NodeID, cursors []feed.Cursor) error {
+	var head feed.LogHead
+	var runs []byte
+	req := request{node: node, method: "POST", path: feed.LogPath, query: url.Values{}, body: asJSON(cursors), patience: p.patience}
+	err := p.cluster.stream(ctx, req, func(response io.Reader) (err error) {
+		in := feed.NewReader(response)
+		if err := in.JSON(&head); err != nil || len(head.Progress) != len(cursors) {
+			return errors.Join(errors.New("no answer for each shard"), err)
+		}
+		runs, err = in.Message()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	p.mu.Lock()
+	for i, c := range cursors {
+		if _, asked := p.got[c.Shard]; !asked || head.Progress[i].Count > 0 {
+			p.got[c.Shard] = head.Progress[i]
+		}
+	}
+	p.format = max(p.format, head.Format)
+	// Many nodes share an object, as each costs a request. A pass has one run a shard, so their order is free.
+	var full []byte
+	if p.runs = append(p.runs, runs...); len(p.runs) >= objectSize {
+		full, p.runs = p.runs, nil
+	}
+	p.mu.Unlock()
+	p.save(ctx, full)
+	return nil
+}
+
+func (p *pass) save(ctx context.Context, runs []byte) {
+	if len(runs) == 0 {
+		return
+	}
+	name, err := p.series.Put(ctx, p.stamp, runs)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err != nil {
+		p.failure = err
+	}
+	p.objects, p.size = append(p.objects, name), p.size+len(runs)
+}
+
+// advance moves the cursors over what was saved. Late shards may have more than any node was found to give.
+func (p *pass) advance(cursors []feed.Cursor) (more bool, late []uint32) {
+	t := p.taker
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.next.Log, t.logSize = slices.Concat(t.next.Log, p.objects), t.logSize+int64(p.size)
+	t.next.Format = max(t.next.Format, p.format)
+	t.meter.add(p.size)
+	for _, c := range cursors {
+		s, got := &t.shards[c.Shard], p.got[c.Shard]
+		if got.Gone {
+			*s = shardState{breaks: s.breaks + 1, wanted: true, imaging: s.imaging}
+			continue
+		}
+		if got.Count > 0 {
+			s.cursor.Next, s.cursor.Follows = c.Next+uint64(got.Count), got.Last
+			s.reached = max(s.reached, got.Time)
+		}
+		if got.Current && !s.current {
+			s.current, t.floor = true, max(t.floor, s.reached)
+		}
+		if more = more || got.More; !got.Current && !got.More {
+			late = append(late, c.Shard)
+		}
+	}
+	return more, late
+}

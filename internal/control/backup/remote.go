@@ -1,0 +1,230 @@
+// Package backup copies a cluster's data out, and back in: the verbs backup, restore and export.
+//
+// It is a client with an admin token, so nodes need no way to the destination. It takes an image
+// of each shard (images.go) and follows its committed log from there (log.go). A cut is a shard
+// time that all shards' logs have passed (take.go). What images and entries hold is the engine's affair.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/admin"
+)
+
+// perNode is how many shards go to or from one node at once. A token may have 16 connections to it.
+const perNode = 8
+
+// remote is a cluster, and where its shards were last seen.
+type remote struct {
+	client admin.Client
+	scheme string
+
+	mu   sync.Mutex
+	seen *admin.Whereabouts
+	// addrs has all the nodes that were ever known. One that fails a request goes to the end.
+	addrs []string
+
+	// looking is held while the view is renewed. lookedAt is when that last began.
+	looking  sync.Mutex
+	lookedAt time.Time
+}
+
+func connect(ctx context.Context, client *admin.Client) (*remote, error) {
+	r := &remote{client: *client, addrs: strings.Split(client.Addr, ",")}
+	if scheme, _, ok := strings.Cut(r.addrs[0], "://"); ok {
+		r.scheme = scheme + "://"
+	}
+	transport := &http.Transport{}
+	if client.HTTP != nil {
+		transport = client.HTTP.Transport.(*http.Transport).Clone()
+	}
+	transport.MaxIdleConnsPerHost, transport.IdleConnTimeout = perNode+2, timeout.Stuck
+	r.client.HTTP = &http.Client{Transport: transport}
+	return r, r.look(ctx)
+}
+
+func (r *remote) close() { r.client.HTTP.CloseIdleConnections() }
+
+func (r *remote) view() *admin.Whereabouts {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.seen
+}
+
+// look renews the view. Those who ask at the same time share one answer.
+func (r *remote) look(ctx context.Context) error {
+	wanted := time.Now()
+	r.looking.Lock()
+	defer r.looking.Unlock()
+	if r.lookedAt.After(wanted) {
+		return nil
+	}
+	began := time.Now()
+	var seen admin.Whereabouts
+	if err := r.callAny(ctx, "GET", "whereabouts", timeout.Extract, nil, &seen); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.seen != nil && r.seen.Cluster != seen.Cluster {
+		return final{fmt.Errorf("the nodes' addresses now lead to cluster %s, and no longer to %s", seen.Cluster, r.seen.Cluster)}
+	}
+	for _, addr := range seen.Addrs {
+		if !slices.Contains(r.addrs, r.scheme+addr) {
+			r.addrs = append(r.addrs, r.scheme+addr)
+		}
+	}
+	r.seen, r.lookedAt = &seen, began
+	return nil
+}
+
+// call makes an edit of the catalog, which must be safe to make twice.
+func (r *remote) call(ctx context.Context, path string, request, answer any) error {
+	return r.callAny(ctx, "POST", path, timeout.Stuck, request, answer)
+}
+
+// callAny goes from node to node until one answers.
+func (r *remote) callAny(ctx context.Context, method, path string, patience time.Duration, request, answer any) (err error) {
+	r.mu.Lock()
+	addrs := slices.Clone(r.addrs)
+	r.mu.Unlock()
+	for _, addr := range addrs {
+		if err = r.callNode(ctx, addr, method, path, patience, request, answer); err != nil {
+			r.avoid(addr)
+		}
+		if err == nil || errors.As(err, new(*admin.Error)) {
+			break
+		}
+	}
+	return err
+}
+
+func (r *remote) avoid(addr string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.addrs = append(slices.DeleteFunc(r.addrs, func(other string) bool { return other == addr }), addr)
+}
+
+func (r *remote) callNode(ctx context.Context, addr, method, path string, patience time.Duration, request, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	response, err := r.client.Open(ctx, addr, method, path, asJSON(request))
+	if err != nil {
+		return err
+	}
+	defer response.Close()
+	return json.NewDecoder(response).Decode(answer)
+}
+
+func asJSON(value any) io.Reader {
+	if value == nil {
+		return nil
+	}
+	data, _ := json.Marshal(value) // These are plain structs.
+	return bytes.NewReader(data)
+}
+
+// A request is for one node's own replicas.
+type request struct {
+	node         cluster.NodeID
+	method, path string
+	query        url.Values
+	body         io.Reader
+	// patience is how long the node may take or give no byte.
+	patience time.Duration
+}
+
+var errSilent = errors.New("the node has stopped answering")
+
+// stream makes a request, and has read take the answer.
+func (r *remote) stream(ctx context.Context, req request, read func(io.Reader) error) error {
+	view := r.view()
+	addr, up := view.Addrs[req.node]
+	if !up {
+		return errors.New("it has no owner, or its nodes are down")
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(req.patience, func() { cancel(errSilent) })
+	defer watchdog.Stop()
+	stop, start := func() { watchdog.Stop() }, func() { watchdog.Reset(req.patience) }
+	if req.body != nil {
+		req.body = watched{req.body, stop, start}
+	}
+	req.query.Set("cluster", view.Cluster)
+	response, err := r.client.Open(ctx, r.scheme+addr, req.method, req.path+"?"+req.query.Encode(), req.body)
+	if err != nil {
+		r.avoid(r.scheme + addr)
+		return err
+	}
+	defer response.Close()
+	if err = read(watched{response, start, stop}); err == nil {
+		start()
+		_, _ = io.Copy(io.Discard, response) // Only a connection that was read to its end is used again.
+	}
+	return err
+}
+
+// watched keeps the time that we take ourselves from counting against a node.
+type watched struct {
+	io.Reader
+	before, after func()
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.before()
+	defer w.after()
+	return w.Reader.Read(p)
+}
+
+func shardQuery(shard uint32) url.Values { return url.Values{"shard": {fmt.Sprint(shard)}} }
+
+// final marks an error that trying the cluster again will not mend.
+type final struct{ error }
+
+func (f final) Unwrap() error { return f.error }
+
+func isFinal(err error) bool {
+	refusal, refused := errors.AsType[*admin.Error](err)
+	return refused && refusal.Status != http.StatusServiceUnavailable ||
+		errors.As(err, new(final)) || errors.As(err, new(*tls.CertificateVerificationError))
+}
+
+// retryPause is about the time between two tries of the cluster.
+const retryPause = 200 * time.Millisecond
+
+// persist tries until it succeeds, with a new look at the cluster each time.
+func (r *remote) persist(ctx context.Context, try func() error) error {
+	var failingSince time.Time
+	for {
+		err := try()
+		if failingSince.IsZero() {
+			failingSince = time.Now()
+		}
+		if err == nil || isFinal(err) || time.Since(failingSince) > timeout.Outage {
+			return err
+		}
+		if err := sleep.For(ctx, retryPause/2+rand.N(retryPause)); err != nil {
+			return err
+		}
+		if err := r.look(ctx); isFinal(err) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+)
+
+// RestoreConfig says what to restore, and into which cluster.
+type RestoreConfig struct {
+	Client *admin.Client
+	From   bucket.Bucket
+	// Cluster is needed only if the bucket has backups of several.
+	Cluster string
+	// At is a cluster time, or 0 for the latest cut.
+	At uint64
+	// Scratch is a directory with room for the log since the images, or "" for the system's.
+	Scratch string
+	Say     func(string)
+}
+
+type restorer struct {
+	RestoreConfig
+	cluster *remote
+	plan    *archive.Plan
+	origin  admin.Origin
+	spool   *spool
+	meter   *meter
+	// stage returns the present line of progress.
+	stage atomic.Pointer[func() string]
+}
+
+// Restore fills an empty cluster, and returns when it serves. It touches the cluster only once it has read all
+// that it needs. If it is interrupted, the cluster stays closed, and calling it again goes on from there.
+func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
+	cluster, err := connect(ctx, config.Client)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer cluster.close()
+	r := &restorer{RestoreConfig: config, cluster: cluster, meter: newMeter()}
+	r.show(func() string { return "finding the cut" })
+	defer showProgress(r.Say, func() string { return (*r.stage.Load())() })()
+	if err := r.prepare(ctx); err != nil {
+		return Summary{}, fmt.Errorf("%w\nThe cluster was not changed", err)
+	}
+	defer r.spool.file.Close()
+
+	if err := r.fill(ctx); err != nil {
+		return Summary{}, err
+	}
+	summary := Summary{Series: r.plan.Series, Cut: r.plan.Time, Volume: r.meter.String()}
+	if err := r.step(ctx, "open", nil, new(admin.Edited)); err != nil {
+		return summary, err
+	}
+	if err := r.awaitFence(ctx); err != nil {
+		return summary, err
+	}
+	return summary, r.step(ctx, "report", nil, new(admin.Edited))
+}
+
+func (r *restorer) show(line func() string) { r.stage.Store(&line) }
+
+// step takes one of the steps that package admin describes.
+func (r *restorer) step(ctx context.Context, name string, shards []uint32, answer any) error {
+	shownAt := time.Now()
+	return r.cluster.persist(ctx, func() error {
+		err := r.cluster.call(ctx, "restore/"+name, admin.RestoreRequest{Origin: r.origin, Shards: shards}, answer)
+		if err != nil && !isFinal(err) && time.Since(shownAt) > progressEvery {
+			shownAt = time.Now()
+			r.Say("trying again: " + err.Error())
+		}
+		return err
+	})
+}
+
+// prepare chooses the cut, has the cluster agree to it, and reads all of it.
+func (r *restorer) prepare(ctx context.Context) (err error) {
+	series, err := r.source(ctx)
+	if err != nil {
+		return err
+	}
+	at := r.At
+	if begun := r.cluster.view().Restore; at == 0 && begun != nil && begun.Fence != 0 && begun.Source == series[0].Cluster {
+		at = begun.Cut // It is too late for a newer one.
+	}
+	if r.plan, err = archive.Choose(ctx, series, at); err != nil {
+		return err
+	}
+	m := r.plan.Manifest
+	r.origin = admin.Origin{Cluster: m.Cluster, Cut: r.plan.Time, Format: m.Format, Settings: m.Settings}
+	for _, c := range m.Cursors {
+		r.origin.Generation = max(r.origin.Generation, c.Generation)
+	}
+	if err := r.step(ctx, "check", nil, new(struct{})); err != nil {
+		return err
+	}
+	r.Say(fmt.Sprintf("restoring %v as of %s", r.plan.Series, archive.Describe(r.plan.Time)))
+
+	parts, checked := r.plan.Parts(), newMeter()
+	var objects atomic.Int64
+	read := func(size int) {
+		checked.add(size)
+		objects.Add(1)
+	}
+	r.show(func() string {
+		return fmt.Sprintf("checked %d of %d objects; %v", objects.Load(), len(parts)+len(r.plan.Log), checked)
+	})
+	if err := r.plan.Series.Check(ctx, parts, read); err != nil {
+		return err
+	}
+	if r.spool, err = newSpool(r.Scratch, len(r.plan.Images)); err != nil {
+		return err
+	}
+	if err := r.plan.Replay(ctx, read, r.spool.add); err != nil {
+		return errors.Join(err, r.spool.file.Close())
+	}
+	return nil
+}
+
+// source returns the finished series of one cluster. It never guesses, as the newest may be a test's, or an empty replacement's.
+func (r *restorer) source(ctx context.Context) (series []archive.Series, err error) {
+	all, err := archive.AllSeries(ctx, r.From)
+	if err != nil {
+		return nil, err
+	}
+	var clusters, latest []string
+	for _, s := range all {
+		if r.Cluster != "" && s.Cluster != r.Cluster {
+			continue
+		}
+		cuts, err := s.Cuts(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if len(cuts) == 0 {
+			r.Say(fmt.Sprintf("passing over %v, which did not finish or has lost its manifest", s))
+			continue
+		}
+		series, clusters = append(series, s), append(clusters, s.Cluster)
+		latest = append(latest, fmt.Sprintf("  %v, up to %s", s, archive.Describe(cuts[len(cuts)-1].Time)))
+	}
+	switch len(slices.Compact(clusters)) {
+	case 0:
+		return nil, errNoBackup
+	case 1:
+		return series, nil
+	}
+	return nil, fmt.Errorf("there are backups of several clusters. Name one with --cluster:\n%s", strings.Join(latest, "\n"))
+}
+
+var errNoBackup = errors.New("there is no complete backup there: its manifest is missing, or it never finished")
+
+// awaitFence waits a little longer than the shards do, since a client's idea of cluster time errs behind.
+func (r *restorer) awaitFence(ctx context.Context) error {
+	const behind = time.Second
+	wait := func() time.Duration {
+		view := r.cluster.view()
+		return time.Duration(int64(view.Restore.Fence)-int64(view.Now))*time.Microsecond + behind
+	}
+	r.show(func() string {
+		return fmt.Sprintf("all shards are whole; they serve in %v, once the old cluster's ids are fenced", max(wait(), 0).Round(time.Second))
+	})
+	return r.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
+		closed := func(s admin.ShardWhereabouts) bool { return s.Owner == 0 || s.Fence > view.Now }
+		if view.Restore.Fence == 0 || wait() > 0 {
+			return false, nil
+		}
+		if shard := slices.IndexFunc(view.Shards, closed); shard >= 0 {
+			return false, fmt.Errorf("shard %d has no owner that serves", shard)
+		}
+		return true, nil
+	})
+}

@@ -1,0 +1,265 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
+)
+
+// Config says what to back up, and how.
+type Config struct {
+	Client *admin.Client
+	To     bucket.Bucket
+	// Follow goes on after the first cut. The fields below it apply only then.
+	Follow bool
+	// Interval is the time between cuts, and ImagesEvery the longest between two images of a shard.
+	Interval, ImagesEvery time.Duration
+	// Keep is how far back the cluster stays restorable.
+	Keep time.Duration
+	// Say is told of progress and of trouble, and Saved of each complete cut.
+	Say   func(string)
+	Saved func(Summary)
+}
+
+// Summary describes a backup or a restore.
+type Summary struct {
+	Series archive.Series
+	Cut    uint64
+	// Volume gives the bytes and the rate, in words.
+	Volume string
+}
+
+// taker takes one backup. The passes over the log, and the cuts between them, are one goroutine's.
+type taker struct {
+	Config
+	cluster *remote
+	series  archive.Series
+	meter   *meter
+
+	mu     sync.Mutex
+	shards []shardState
+	// stamp is the last cut, or before the first the time of the start.
+	stamp uint64
+	// next is the manifest that is being gathered.
+	next archive.Manifest
+	// floor is no earlier than any write that was acknowledged before the start, once all shards are current.
+	floor uint64
+	// logSize is the bytes of log since all images were last asked for, at imagesAt.
+	logSize  int64
+	imagesAt uint64
+	// keptFrom is that of the last manifest, and cuts counts those of this run.
+	keptFrom uint64
+	cuts     int
+	trouble  error
+}
+
+// shardState is how far the backup has got with one shard.
+type shardState struct {
+	// following is set while cursor is valid: the log is held without a gap, from an image's start up to there.
+	following bool
+	cursor    feed.Cursor
+	// breaks counts the times that the log broke off, and reached is the latest shard time in it.
+	breaks  int
+	reached uint64
+	// current is set once it has held all that was acknowledged before the start.
+	current bool
+
+	// image is the one that the last cut rests on. newer is saved, and waits for a cut that is not before it.
+	image, newer *archive.Image
+	// wanted asks for an image, and imaging is set while one is on its way.
+	wanted, imaging bool
+}
+
+// Take returns when a whole cut is saved, or with Follow when ctx ends.
+func Take(ctx context.Context, config Config) error {
+	cluster, err := connect(ctx, config.Client)
+	if err != nil {
+		return err
+	}
+	defer cluster.close()
+	t, err := newTaker(ctx, config, cluster)
+	if err != nil {
+		return err
+	}
+	defer showProgress(t.Say, t.progress)()
+
+	work, finish := context.WithCancel(ctx)
+	defer finish()
+	group, work := errgroup.WithContext(work)
+	for range perNode {
+		group.Go(func() error { return t.takeImages(work) })
+	}
+	if t.Follow {
+		group.Go(func() error { return t.keepPruning(work) })
+	}
+	group.Go(func() error { return t.keepTelling(work) })
+	group.Go(func() error {
+		defer finish()
+		return t.makeCuts(work)
+	})
+	err = group.Wait()
+	if t.cuts > 0 && (!t.Follow || ctx.Err() != nil) {
+		t.tell(context.WithoutCancel(ctx), t.stamp)
+		return nil
+	}
+	if !t.Follow {
+		cleanUp, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout.Stuck)
+		defer cancel()
+		_ = t.series.DropBefore(cleanUp, math.MaxUint64) // What stays has no manifest, and does no harm.
+	}
+	return errors.Join(errors.New("no cut was saved"), err)
+}
+
+func newTaker(ctx context.Context, config Config, cluster *remote) (*taker, error) {
+	view := cluster.view()
+	if view.Restore != nil && view.Restore.Fence == 0 {
+		return nil, errors.New("the cluster is being restored, and has nothing to back up yet")
+	}
+	if view.Now == 0 {
+		return nil, errors.New("the cluster is still starting")
+	}
+	t := &taker{
+		Config: config, cluster: cluster, meter: newMeter(), stamp: view.Now, imagesAt: view.Now,
+		series: archive.Series{Bucket: config.To, Cluster: view.Cluster, Name: archive.Following},
+		next:   archive.Manifest{Cluster: view.Cluster, Settings: view.Settings},
+		shards: slices.Repeat([]shardState{{wanted: true}}, view.Settings.Shards),
+	}
+	if t.Follow {
+		return t, t.resume(ctx)
+	}
+	const suffix = 6
+	t.series.Name = archive.Timestamp(view.Now) + "-" + rand.Text()[:suffix]
+	return t, nil
+}
+
+// makeCuts reads the log, and completes a cut whenever it can.
+func (t *taker) makeCuts(ctx context.Context) error {
+	var failingSince time.Time
+	for failures := 0; ; {
+		began := time.Now()
+		// A node that is only slow must get the time that it needs in the end.
+		more, err := t.followLogs(ctx, min(timeout.Extract<<(failures/3), timeout.Stuck))
+		cut, failure := t.cut(ctx)
+		if cut && !t.Follow {
+			return nil
+		}
+		if err = errors.Join(err, failure); err == nil {
+			failures = 0
+		} else if failures = min(failures+1, 12); failures == 1 {
+			failingSince = began
+		}
+		if t.note(err) || err != nil && !t.Follow && time.Since(failingSince) > timeout.Outage {
+			return err
+		}
+		pause := t.Interval - time.Since(began)
+		switch {
+		case more:
+			pause = 0
+		case err != nil || !cut && t.imagesLeft() == 0:
+			pause = retryPause
+		case t.cuts == 0:
+			pause = min(pause, 2*retryPause)
+		}
+		if err := sleep.For(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+// errDestination marks a failure of the bucket.
+var errDestination = errors.New("cannot write to the destination")
+
+func destination(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errDestination, err)
+}
+
+// note keeps an error for the next line of progress, and reports whether it ends the
+// backup. Once one that follows has worked, it waits for its destination as for its cluster.
+func (t *taker) note(err error) (fatal bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err != nil {
+		t.trouble = err
+	}
+	return isFinal(err) || errors.Is(err, errDestination) && t.cuts == 0
+}
+
+// cut writes a manifest, if there is a new time that every shard's log has passed and has an image for.
+func (t *taker) cut(ctx context.Context) (bool, error) {
+	m, needs, complete := t.draft()
+	if !complete {
+		return false, nil
+	}
+	name, err := t.series.Commit(ctx, m, needs)
+	if err != nil {
+		return false, destination(err)
+	}
+	t.mu.Lock()
+	for _, image := range m.Images {
+		t.shards[image.Shard].image, t.shards[image.Shard].newer = image, nil
+	}
+	t.stamp, t.keptFrom, t.next.Parent, t.next.Log = m.Cut, m.KeptFrom, name, nil
+	t.cuts++
+	t.renewImagesIfDue()
+	t.mu.Unlock()
+	if t.Saved != nil {
+		t.Saved(Summary{Series: t.series, Cut: m.Cut, Volume: t.meter.String()})
+	}
+	return true, nil
+}
+
+func (t *taker) draft() (m archive.Manifest, needs uint64, complete bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	m = t.next
+	m.Cut, needs = math.MaxUint64, math.MaxUint64
+	for _, s := range t.shards {
+		if !s.following || !s.current || s.reached == 0 {
+			return m, 0, false
+		}
+		// Further entries may have the very time that was reached.
+		m.Cut = min(m.Cut, s.reached-1)
+	}
+	for _, s := range t.shards {
+		image := s.image
+		if s.newer != nil && s.newer.Time <= m.Cut {
+			image, m.Images = s.newer, append(m.Images, s.newer)
+		}
+		if image == nil {
+			return m, 0, false
+		}
+		needs, m.Cursors = min(needs, image.Stamp), append(m.Cursors, s.cursor)
+	}
+	return m, needs, m.Cut > t.stamp && m.Cut >= t.floor
+}
+
+func (t *taker) progress() string {
+	left := t.imagesLeft()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var line string
+	if left > 0 {
+		line = fmt.Sprintf("images of %d of %d shards; %v", len(t.shards)-left, len(t.shards), t.meter)
+	}
+	if t.trouble != nil {
+		line, t.trouble = fmt.Sprintf("trying again: %v", t.trouble), nil
+	}
+	return line
+}

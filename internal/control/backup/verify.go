@@ -1,0 +1,42 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+)
+
+// Verify reads every backup in a bucket, and writes a line about each that is sound. It needs no cluster.
+func Verify(ctx context.Context, from bucket.Bucket, out io.Writer, say func(string)) (failures error) {
+	all, err := archive.AllSeries(ctx, from)
+	if err != nil {
+		return err
+	}
+	sound := 0
+	for _, series := range all {
+		read := newMeter()
+		stop := showProgress(say, func() string { return fmt.Sprintf("%v: read %v", series, read) })
+		holds, err := series.Verify(ctx, read.add)
+		stop()
+		switch {
+		case err != nil:
+			failures = errors.Join(failures, err)
+		case holds.Cuts == 0:
+			fmt.Fprintf(out, "%v: did not finish, or has lost its manifest; it restores nothing\n", series)
+		case holds.Cuts == 1:
+			sound++
+			fmt.Fprintf(out, "%v: sound; restores %s (read %v)\n", series, archive.Describe(holds.To), read)
+		default:
+			sound++
+			fmt.Fprintf(out, "%v: sound; %d cuts from %s to %s (read %v)\n", series, holds.Cuts, archive.Describe(holds.From), archive.Describe(holds.To), read)
+		}
+	}
+	if sound == 0 && failures == nil {
+		return errNoBackup
+	}
+	return failures
+}

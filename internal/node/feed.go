@@ -1,0 +1,124 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// Feed serves package feed's requests: backup.go, restore.go and export.go.
+func (n *Node) Feed() http.Handler {
+	mux := http.NewServeMux()
+	route := func(method, path string, serve func(*transfer) error) {
+		mux.HandleFunc(method+" "+admin.Prefix+path, func(w http.ResponseWriter, r *http.Request) {
+			t := &transfer{node: n, request: r, response: w, control: http.NewResponseController(w)}
+			t.finish(t.run(serve))
+		})
+	}
+	route("GET", feed.ImagePath, (*transfer).sendImage)
+	route("POST", feed.LogPath, (*transfer).sendLog)
+	route("PUT", feed.LoadPath, (*transfer).load)
+	route("GET", feed.RecordsPath, (*transfer).sendRecords)
+	return mux
+}
+
+// transfers keeps the store open while any is under way.
+type transfers struct{ sync.RWMutex }
+
+// A transfer is one request. It reads the request's body, and writes the response's.
+type transfer struct {
+	node     *Node
+	request  *http.Request
+	response http.ResponseWriter
+	control  *http.ResponseController
+	// begun is set once the response has.
+	begun bool
+}
+
+func (t *transfer) run(serve func(*transfer) error) error {
+	n := t.node
+	if !n.running.Load() || !n.transfers.TryRLock() {
+		return errors.New("this node is starting or stopping")
+	}
+	defer n.transfers.RUnlock()
+	if id, want := n.catalog.Map().ID, t.query("cluster"); id != want {
+		return &admin.Error{Status: http.StatusConflict, Message: fmt.Sprintf("this node is in cluster %s, and not in %s", id, want)}
+	}
+	// The port's limit is on a whole request. Ours is on silence.
+	_ = t.control.SetReadDeadline(time.Time{})
+	return serve(t)
+}
+
+func (t *transfer) finish(err error) {
+	if errors.Is(err, state.ErrDamaged) || errors.Is(err, state.ErrBadBlock) {
+		t.node.fail(err)
+	}
+	// A stream that has begun fails by lacking its end.
+	if !t.begun {
+		admin.Respond(t.response, struct{}{}, err)
+	}
+	_ = t.control.Flush()
+	_ = t.control.SetWriteDeadline(time.Time{})
+}
+
+func (t *transfer) ctx() context.Context { return t.request.Context() }
+
+func (t *transfer) query(name string) string { return t.request.URL.Query().Get(name) }
+
+func (t *transfer) number(name string) uint64 {
+	n, _ := strconv.ParseUint(t.query(name), 10, 64)
+	return n
+}
+
+func (t *transfer) shard() (uint32, error) {
+	shard, err := strconv.ParseUint(t.query("shard"), 10, 32)
+	if err != nil || int(shard) >= t.node.catalog.Map().Shards {
+		return 0, &admin.Error{Status: http.StatusNotFound, Message: fmt.Sprintf("there is no shard %q", t.query("shard"))}
+	}
+	return uint32(shard), nil
+}
+
+func (t *transfer) Read(p []byte) (int, error) {
+	_ = t.control.SetReadDeadline(time.Now().Add(timeout.Stuck))
+	n, err := t.request.Body.Read(p)
+	if err == nil || err == io.EOF {
+		_ = t.control.SetReadDeadline(time.Time{})
+	}
+	return n, err
+}
+
+func (t *transfer) Write(p []byte) (int, error) {
+	t.begun = true
+	_ = t.control.SetWriteDeadline(time.Now().Add(timeout.Stuck))
+	return t.response.Write(p)
+}
+
+// stream starts the response. The work on it yields to clients.
+func (t *transfer) stream() *feed.Writer {
+	return feed.NewWriter(&paced{ctx: t.ctx(), w: t, budget: &t.node.background, since: time.Now()})
+}
+
+// await asks the core until it says yes, or for at most limit.
+func (t *transfer) await(limit time.Duration, question func(*core.Core) bool) (yes bool, err error) {
+	const pause = 10 * time.Millisecond
+	for deadline := time.Now().Add(limit); ; {
+		if yes, err = ask(t.ctx(), t.node, question); yes || err != nil || time.Now().After(deadline) {
+			return yes, err
+		}
+		if err := sleep.For(t.ctx(), pause); err != nil {
+			return false, err
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+func filesIn(t *testing.T, dir string) (paths []string) {
+	require.NoError(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	return paths
+}
+
+func (c cluster) whereabouts() (w admin.Whereabouts) {
+	require.Eventually(c.t, func() bool { return getJSON(c.Node("n1").URL()+admin.Prefix+"whereabouts", &w) }, patience, 10*time.Millisecond)
+	return w
+}
+
+func (c cluster) fill(records int) {
+	for i := range records {
+		c.collect(c.Node("n1"), fmt.Sprint("parcel/", i))
+	}
+}
+
+func TestBadBackupsAndTargetsChangeNothing(t *testing.T) {
+	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: shortWindow})
+	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
+	archive := t.TempDir()
+	restore := func(into cluster, flags ...string) *verb {
+		return begin(t, nil, append([]string{"restore", "--from", archive, into.addr()}, flags...)...)
+	}
+	restore(fresh).fails("no complete backup")
+	old.fill(20)
+	cut := cutIn(t, begin(t, nil, "backup", "--to", archive, old.addr()).succeeds())
+	want := old.export()
+
+	for _, path := range filesIn(t, archive) {
+		sound, err := os.ReadFile(path)
+		require.NoError(t, err)
+		flipped := slices.Clone(sound)
+		flipped[len(flipped)/2] ^= 1
+		for _, content := range [][]byte{flipped, sound[:len(sound)-1], {}, nil} {
+			complaint := "damaged or cut short"
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			if content == nil {
+				complaint = "is missing"
+				require.NoError(t, os.Remove(path))
+			}
+			begin(t, nil, "backup", "verify", "--from", archive).fails(complaint)
+			restore(fresh).fails(complaint)
+		}
+		require.NoError(t, os.WriteFile(path, sound, 0o600))
+	}
+	restore(fresh, "--at", cut.Add(time.Hour).Format(time.RFC3339Nano)).fails("The last cut before it is")
+	restore(fresh, "--at", cut.Add(-time.Hour).Format(time.RFC3339Nano)).fails("The earliest cut is")
+	require.Nil(t, fresh.whereabouts().Restore)
+
+	restore(old.another(devcluster.Config{Nodes: 1, Shards: 3})).fails("--shards 2")
+	restore(old).fails("not empty")
+	require.Equal(t, want, old.export())
+
+	// A backup of the empty replacement is newer, and must not be taken for the one that is meant.
+	begin(t, nil, "backup", "--to", archive, fresh.addr()).succeeds()
+	restore(fresh).fails("--cluster")
+	restore(fresh, "--cluster", old.whereabouts().Cluster).succeeds()
+	require.Equal(t, want, fresh.export())
+	restore(fresh, "--cluster", old.whereabouts().Cluster).fails("not empty")
+}
+
+func TestAFullDestinationSpoilsNoEarlierBackup(t *testing.T) {
+	if exec.Command("unshare", "--mount", "mount", "-t", "tmpfs", "none", t.TempDir()).Run() != nil {
+		t.Skip("a small disk needs root, and a namespace of its own")
+	}
+	c := start(t, devcluster.Config{Nodes: 1})
+	c.fill(20)
+	output := runShell(t, `mkdir small; unshare --mount bash -ec '
+		mount -t tmpfs -o size=1m none small
+		waybill backup --to small `+c.addr()+`
+		head -c 8000 /dev/zero >small/little-room
+		head -c 1048576 /dev/zero >small/ballast || rm small/little-room
+		find small >before
+		if waybill backup --to small `+c.addr()+`; then exit 1; fi
+		find small -type f | grep -vxFf before && exit 1
+		waybill backup verify --from small'`)
+	require.Contains(t, output, "cannot write to the destination")
+	require.Contains(t, output, "no space left on device")
+}
+
+func TestKilledBackupsAndRestoresRunAgain(t *testing.T) {
+	const shards = 64
+	old := start(t, devcluster.Config{Shards: shards, Window: shortWindow})
+	fresh := old.another(devcluster.Config{Nodes: 4, Shards: shards})
+	archive := t.TempDir()
+	old.fill(100)
+	killed := begin(t, nil, "backup", "--to", archive, old.addr())
+	require.Eventually(t, func() bool {
+		begun, _ := filepath.Glob(filepath.Join(archive, "*", "*", "data", "*"))
+		return len(begun) > 0
+	}, patience, time.Millisecond)
+	killed.kill()
+	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+
+	restore := func() *verb { return begin(t, nil, "restore", "--from", archive, fresh.addr()) }
+	interrupt := func(when func(admin.Whereabouts) bool) {
+		running := restore()
+		require.Eventually(t, func() bool { return when(fresh.whereabouts()) }, patience, time.Millisecond)
+		running.kill()
+	}
+	// With a node frozen it cannot get far, and the cluster must stay closed.
+	first := restore()
+	require.Eventually(t, func() bool {
+		r := fresh.whereabouts().Restore
+		return r != nil && r.First != 0
+	}, patience, time.Millisecond)
+	fresh.freeze(fresh.Node("n4"))
+	first.kill()
+	if fresh.whereabouts().Restore.Fence == 0 {
+		node := fresh.Node("n1")
+		require.Equal(t, "UNKNOWN", try(node, "/v1/write", write{Client: "early", Seq: fresh.now(node), Key: "parcel/1", Ops: []op{add(1)}}).Outcome)
+		require.Equal(t, http.StatusServiceUnavailable, try(node, "/v1/record?key=parcel/1", nil).Status)
+		// The next run finds a newer cut, and must not mix the two.
+		old.fill(100)
+		begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+	}
+	// A node also loses its disk, with whatever it was sent.
+	fresh.Node("n4").Kill()
+	require.NoError(t, os.RemoveAll(fresh.Node("n4").Dir))
+	require.NoError(t, fresh.Node("n4").Restart())
+	require.NoError(t, fresh.Node("n2").Restart())
+	interrupt(func(w admin.Whereabouts) bool { return w.Restore.Fence != 0 })
+	restore().succeeds()
+	require.Equal(t, old.export(), fresh.export())
+	require.NoError(t, fresh.WaitReady(t.Context()))
+	begin(t, nil, "backup", "verify", "--from", archive).succeeds()
+}
+
+func TestOnlyAdminsCopyData(t *testing.T) {
+	old := start(t, devcluster.Config{Secure: true, Window: shortWindow})
+	fresh := old.another(devcluster.Config{Secure: true, Shards: 8})
+	archive := t.TempDir()
+	as := func(c cluster, role token.Role, args ...string) *verb {
+		issued, err := c.Token("operator", role, 1)
+		require.NoError(t, err)
+		return begin(t, []string{"WAYBILL_TOKEN=" + issued}, append(args, "--ca", filepath.Join(c.KeysDir(), "ca.pem"), c.addr())...)
+	}
+	as(old, token.Write, "add", "parcel/1", "cod_cents", "4000").succeeds()
+	for _, args := range [][]string{{"backup", "--to", archive}, {"restore", "--from", archive}, {"export"}} {
+		as(old, token.Write, args...).fails("admin")
+	}
+	require.Empty(t, filesIn(t, archive))
+	as(old, token.Admin, "backup", "--to", archive).succeeds()
+	as(fresh, token.Admin, "restore", "--from", archive).succeeds()
+	require.Equal(t, `{"key":"parcel/1","counters":{"cod_cents":"4000"}}`, strings.TrimSpace(as(fresh, token.Admin, "export").succeeds()))
+}
+
+// TestBackupPage runs the commands of the page as they stand, but on free ports.
+func TestBackupPage(t *testing.T) {
+	t.Parallel()
+	ports, err := devcluster.ReservePorts(7)
+	require.NoError(t, err)
+	defer ports.Release()
+	page, err := os.ReadFile("../docs/operators/backup.md")
+	require.NoError(t, err)
+	text := strings.NewReplacer("7400", fmt.Sprint(ports.First), "7500", fmt.Sprint(ports.First+30)).Replace(string(page))
+	runPage(t, "", codeBlock.FindAllStringSubmatch(text, -1))
+}
+
+func getJSON(url string, into any) bool {
+	response, err := http.Get(url)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(into) == nil
+}
