@@ -2,7 +2,7 @@
 
 The [fast path](steady-replicas.md) is a few hundred lines of our own Raft, and an outside review removed three of its checks without any test noticing. We could write a story for
 each check, run more seeds, or compare the fast path with etcd's library step by step. We built the comparison, and a test that takes out each condition in turn.
-All 127 such removals now fail the package's tests, which take 4 s.
+All 125 such removals now fail the package's tests, which take 4 s.
 
 ## Why the simulator missed them
 

@@ -272,6 +272,20 @@ func TestMembersMayChangeAfterALogWasCutShort(t *testing.T) {
 	require.True(t, leader.raft.MayChangeMembers())
 }
 
+func TestPreVotesWaitForNoDisk(t *testing.T) {
+	r, leader, first, second := calmRig(t)
+	require.NoError(t, leader.propose(1))
+	for _, m := range slices.Clone(r.flying) {
+		r.deliver(m)
+	}
+	first.campaign(second)
+	r.flying = slices.DeleteFunc(r.flying, func(m wire.RaftMessage) bool { return m.Type != pb.MsgPreVote || m.To != uint64(second.id) })
+	r.deliver(r.flying[0])
+	require.Len(t, r.flying, 2)
+	r.deliver(r.flying[1])
+	require.Equal(t, leader.raft.Term()+1, first.raft.Term())
+}
+
 func TestMessagesHeldForTheDiskAreBoundedAndKept(t *testing.T) {
 	r, leader, first, _ := calmRig(t)
 	require.NoError(t, leader.propose(1))
