@@ -62,6 +62,15 @@ const (
 	FetchShards
 	Fetches
 
+	// QueueBytes bounds the follow-ups that a shard has queued. A write with more is refused.
+	QueueBytes
+	// QueueMemory bounds those that one lane's owners keep in memory. Others are read from the store.
+	QueueMemory
+	// DeliveryBytes closes a delivery. Later follow-ups wait for its answer.
+	DeliveryBytes
+	// RefusedFollowUps bounds a shard's list of those that could not apply. The next such one waits at its source.
+	RefusedFollowUps
+
 	// Count is the number of limits.
 	Count
 )
@@ -92,6 +101,10 @@ var limits = [Count]struct {
 	FetchEntries:     {"fetch_entries", 1024},
 	FetchShards:      {"fetch_shards", 32},
 	Fetches:          {"fetches", 4},
+	QueueBytes:       {"queue_bytes", 16 << 20},
+	QueueMemory:      {"queue_memory", 1 << 20},
+	DeliveryBytes:    {"delivery_bytes", 64 << 10},
+	RefusedFollowUps: {"refused_follow_ups", 1024},
 }
 
 func (n Name) String() string { return limits[n].name }

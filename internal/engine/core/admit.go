@@ -17,7 +17,7 @@ import (
 // Pressure tells how far the node's room has run out.
 func (c *Core) Pressure() admission.Pressure { return c.queue.Pressure() }
 
-// arrive queues a client's call for its shard's lane.
+// arrive queues a call for its shard's lane.
 func (c *Core) arrive(next *call.Call) {
 	if c.now.Cluster == 0 {
 		next.Refuse(api.Cause_NOT_SERVING, "this node is starting, and has not reached the others yet")
@@ -27,8 +27,12 @@ func (c *Core) arrive(next *call.Call) {
 		c.refuseFormat(next, needed)
 		return
 	}
+	shard := next.Request.Shard(len(c.slots))
+	if int(shard) >= len(c.slots) {
+		next.Refuse(api.Cause_MALFORMED, "the cluster has no such shard")
+		return
+	}
 	next.Deadline = c.now.Mono + timeout.Call
-	shard := api.ShardOf(next.Request.Key(), len(c.slots))
 	l := c.lanes[wire.LaneOf(shard)]
 	l.calls = append(l.calls, arrival{slot: c.slots[shard], call: next})
 }

@@ -36,7 +36,8 @@ type lane struct {
 	// restless has the slots with short timers running. Others are polled only when leases change.
 	restless []*slot
 	// turn is set while one of the slots takes its turn on a full link.
-	turn linkShare
+	turn       linkShare
+	deliveries deliveries
 	// What follows is left for the core.
 	served   int
 	wishes   []wish
@@ -70,6 +71,9 @@ func (c *Core) makeLanes() {
 				Limits: c.config.Limits,
 				Load:   l.queueLoad,
 				Route:  c.route,
+
+				Shards:  c.layout.Shards,
+				Deliver: l.queueDelivery,
 			},
 			Raft:    consensus.Env{Limits: c.config.Limits},
 			Peers:   c.peers,
@@ -107,7 +111,7 @@ func (c *Core) makeLanes() {
 }
 
 func (l *lane) hasWork() bool {
-	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty) > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 ||
+	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty)+l.deliveries.len() > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 ||
 		l.shards.Owners.CanResume()
 }
 
@@ -141,6 +145,7 @@ func (l *lane) run() {
 		l.poll()
 	}
 	l.shards.Raft.Synced(c.syncs.synced, l.shards.SendRaft, func(shard uint32) { c.slots[shard].touch() })
+	l.returnDeliveries()
 	l.submitGranted()
 	l.receive()
 	l.shards.Owners.ResumeWaiting(func(shard uint32) { c.slots[shard].touch() })
@@ -225,6 +230,7 @@ func (l *lane) startLoads() {
 func (l *lane) collect() error {
 	c := l.core
 	l.startLoads()
+	l.collectDeliveries()
 	c.queue.Collect(l.allowance)
 	l.collectWishes()
 	c.round.served, l.served = c.round.served+l.served, 0

@@ -5,6 +5,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/admission"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
+	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
@@ -60,7 +61,10 @@ type Stats struct {
 	Forwards, Bounces, Parks, Merges, Searches                    uint64
 	SnapshotsSent, LogBytes                                       uint64
 
+	FollowUpsQueued, FollowUpsApplied, FollowUpsRefused uint64
+
 	// These are as of now.
+	FollowUps                                                             owner.FollowUpCounts
 	Pace                                                                  liveness.Pace
 	Slow                                                                  bool
 	Pressure                                                              admission.Pressure
@@ -83,6 +87,9 @@ func (c *Core) Stats() Stats {
 		stats.Duplicates += owners.Duplicates
 		stats.HeadLoads += owners.HeadLoads
 		stats.Finds += owners.Finds
+		stats.FollowUpsQueued += owners.FollowUpsQueued
+		stats.FollowUpsApplied += owners.FollowUpsApplied
+		stats.FollowUpsRefused += owners.FollowUpsRefused
 		stats.EntriesApplied += shards.EntriesApplied
 		stats.Elections += shards.Elections
 		stats.Fallbacks += l.shards.Raft.Fallbacks
@@ -106,6 +113,7 @@ func (c *Core) Stats() Stats {
 		if s.replica.Owns() {
 			stats.Owned++
 			stats.Remembered += uint64(s.replica.Remembered())
+			stats.FollowUps.Add(s.replica.FollowUps())
 		}
 	}
 	return stats

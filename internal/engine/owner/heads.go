@@ -3,7 +3,6 @@ package owner
 import (
 	"sync"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/record"
@@ -163,7 +162,7 @@ func (o *Owner) headLoaded(key string, loaded []byte) {
 		if t.answered() {
 			continue
 		}
-		if _, isWrite := t.call.Request.Request.(*api.Request_Write); isWrite {
+		if logs(t.call.Request) {
 			o.decide(t)
 		} else {
 			o.readRecord(t)

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
+	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -37,6 +38,10 @@ type Env struct {
 	Load func(shard uint32, read func(state.Reader) error, done func())
 	// Route describes an owned shard.
 	Route func(shard uint32) *api.Route
+	// Shards is how many the cluster has.
+	Shards int
+	// Deliver takes a delivery to its target, and later calls from.Delivered on this goroutine.
+	Deliver func(d *api.Delivery, from *Owner)
 	// Congested means that the disk is far behind, so work that can wait should.
 	Congested bool
 	// Overloaded means that calls are queueing for admission.
@@ -58,6 +63,11 @@ type Env struct {
 	evaluator     record.Evaluator
 	fingerprinter once.Fingerprinter
 	scratch       []byte
+
+	queueMemory followup.Memory
+	// privateKey and privateHead are scratch space too.
+	privateKey  followup.Key
+	privateHead []byte
 }
 
 // Stats count what owners have done.
@@ -66,6 +76,8 @@ type Stats struct {
 	Duplicates uint64
 	HeadLoads  uint64
 	Finds      uint64
+
+	FollowUpsQueued, FollowUpsApplied, FollowUpsRefused uint64
 }
 
 // Applied is the applied state that an owner starts from.
@@ -75,6 +87,8 @@ type Applied struct {
 	Highest uint64
 	// Expiring is set once any record has had a time to live.
 	Expiring bool
+	// Private is set once the shard has a private record.
+	Private bool
 }
 
 // Owner is one unbroken ownership of one shard.
@@ -104,6 +118,11 @@ type Owner struct {
 	patrol patrol
 	paging map[string]*paging
 
+	// followUps is nil while the shard has had nothing to do with any.
+	followUps *followUps
+	// notBefore is a time in another shard's log, which no later decision may be logged before.
+	notBefore uint64
+
 	reach    reach
 	resigned bool
 }
@@ -112,7 +131,7 @@ type Owner struct {
 // of them must be of the present term.
 func New(env *Env, shard uint32, applied Applied) *Owner {
 	env.ownerships++
-	return &Owner{
+	o := &Owner{
 		env:       env,
 		shard:     shard,
 		applied:   applied,
@@ -123,6 +142,10 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		paging:    make(map[string]*paging),
 		reach:     reach{swept: env.Now.Mono},
 	}
+	if applied.Private {
+		o.loadFollowUps()
+	}
+	return o
 }
 
 // Submit takes a call. The owner either answers it or returns it from Resign.
@@ -136,12 +159,22 @@ func (o *Owner) Submit(c *call.Call) {
 		o.answer(t, api.Refusal(api.Cause_RESTORING, "the shard is being restored or recovered, and does not serve yet"))
 		return
 	}
-	switch c.Request.Request.(type) {
-	case *api.Request_Write, *api.Request_Cancel:
+	if logs(c.Request) {
 		o.decide(t)
-	default:
+	} else {
 		o.awaitConfirmation(t)
 	}
+}
+
+// logs tells the requests that are decided from those that are read.
+func logs(request *api.Request) bool {
+	switch body := request.Request.(type) {
+	case *api.Request_Write, *api.Request_Cancel, *api.Request_Delivery:
+		return true
+	case *api.Request_Refused:
+		return body.Refused.GetClearThrough() != 0
+	}
+	return false
 }
 
 func (o *Owner) heldTooLong() bool {
@@ -171,6 +204,9 @@ func (o *Owner) Tick() {
 	}
 	if o.applied.Expiring {
 		o.patrolDeadlines()
+	}
+	if o.followUps != nil && o.followUps.queue != nil {
+		o.tendQueue()
 	}
 }
 
@@ -215,6 +251,9 @@ func (o *Owner) Resign() []*call.Call {
 		}
 	}
 	o.leaveRoom()
+	if o.followUps != nil && o.followUps.queue != nil {
+		o.followUps.queue.Close()
+	}
 	var calls []*call.Call
 	for _, t := range o.tasks.unanswered() {
 		calls = append(calls, t.call)

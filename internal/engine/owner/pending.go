@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
@@ -31,7 +32,15 @@ type pendingEntry struct {
 	// retries are other copies of ids that this entry settles.
 	retries []*task
 	// reads arrived before the entry was proposed, so its commit confirms them.
-	reads []*task
+	reads   []*task
+	replies []reply
+	// queued is the number of the last follow-up that it queues, or 0.
+	queued uint64
+}
+
+type reply struct {
+	task     *task
+	response *api.Response
 }
 
 // change is a write's pin on a head, and the size of what it has logged of that.
@@ -54,6 +63,8 @@ type pending struct {
 	size     int
 	// heldBack is set while an entry waits for room on a link.
 	heldBack bool
+	// joining is set while the open entry must stay open.
+	joining bool
 }
 
 func (p *pending) numbered(number uint64) *pendingEntry {
@@ -77,16 +88,33 @@ func (o *Owner) add(w *entry.Write) uint64 {
 	before := len(open.data)
 	open.data = entry.AppendWrite(open.data, w)
 	open.highest = max(open.highest, w.Seq)
-	size := len(open.data)
-	open.closed = o.env.Limits.Reached(limit.EntryBytes, size) || p.heldBack && size >= narrowEntrySize
-	o.grow(size - before)
+	if !p.joining {
+		o.closeIfFull(open)
+	}
+	o.grow(len(open.data) - before)
 	return p.applied + uint64(len(p.entries))
+}
+
+func (o *Owner) closeIfFull(open *pendingEntry) {
+	size := len(open.data)
+	open.closed = o.env.Limits.Reached(limit.EntryBytes, size) || o.pending.heldBack && size >= narrowEntrySize
+}
+
+// inOneEntry has all that log adds commit together, or none of it.
+func (o *Owner) inOneEntry(log func()) {
+	o.times() // This closes an entry that is too old.
+	o.pending.joining = true
+	log()
+	o.pending.joining = false
+	if open := o.pending.open(); open != nil {
+		o.closeIfFull(open)
+	}
 }
 
 // times returns the times that a write decided now is logged with.
 func (o *Owner) times() entry.Times {
 	if open := o.pending.open(); open != nil {
-		open.closed = o.env.Now.Mono-open.opened > maxOpenTime
+		open.closed = o.env.Now.Mono-open.opened > maxOpenTime || open.times.Time < o.notBefore
 		if !open.closed {
 			return open.times
 		}
@@ -95,7 +123,7 @@ func (o *Owner) times() entry.Times {
 	if n := len(o.pending.entries); n > 0 {
 		latest = o.pending.entries[n-1].times
 	}
-	return o.env.Policy.Advance(latest, o.env.Now.Cluster)
+	return o.env.Policy.Advance(latest, max(o.env.Now.Cluster, o.notBefore))
 }
 
 // open returns the entry that takes new writes, and starts one if need be.
@@ -148,6 +176,13 @@ func (o *Owner) Applied() {
 		if !t.answered() {
 			o.answer(t, t.answer)
 		}
+	}
+	for _, r := range e.replies {
+		o.reply(r.task, r.response)
+	}
+	if e.queued != 0 {
+		o.followUps.queue.Commit(e.queued)
+		o.sendFollowUps()
 	}
 	o.decideRetries(e)
 	for _, t := range e.reads {

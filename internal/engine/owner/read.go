@@ -62,6 +62,8 @@ func (o *Owner) read(t *task) {
 		o.lookUp(t)
 	case *api.Request_Route:
 		o.reply(t, &api.Response{Response: &api.Response_Route{Route: o.env.Route(o.shard)}})
+	case *api.Request_Refused:
+		o.listRefused(t, t.call.Request.GetRefused().GetFrom())
 	default:
 		o.readRecord(t)
 	}

@@ -10,12 +10,24 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// decide takes a write or a cancel as far as it can go now. Whatever the task
+// decide takes a request that logs as far as it can go now. Whatever the task
 // then waits for, it comes back here and is judged afresh.
 func (o *Owner) decide(t *task) {
 	if t.answered() {
 		return
 	}
+	switch body := t.call.Request.Request.(type) {
+	case *api.Request_Delivery:
+		o.takeDelivery(t, body.Delivery)
+	case *api.Request_Refused:
+		o.clearRefused(t, body.Refused.ClearThrough)
+	default:
+		o.judge(t)
+	}
+}
+
+// judge is decide for a write or a cancel.
+func (o *Owner) judge(t *task) {
 	attempt, times := t.attempt(), o.times()
 	client, query := once.KeyOf(attempt.Client), attempt.Query(times)
 
@@ -96,7 +108,9 @@ func (o *Owner) decideRetries(e *pendingEntry) {
 	records := make(map[id]entry.Completion)
 	var write entry.Write
 	for r := entry.Read(e.data); r.Next(&write); {
-		records[id{string(write.Client), write.Seq}] = write.Completion
+		if write.Completes() {
+			records[id{string(write.Client), write.Seq}] = write.Completion
+		}
 	}
 	for _, t := range e.retries {
 		if t.answered() {
@@ -139,8 +153,12 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 	request := t.call.Request
 	decided := entry.Write{Client: codec.View(attempt.Client), Seq: attempt.Seq}
 
+	write := request.GetWrite()
+	if len(write.GetThen()) > 0 && !o.mayQueue(t, write.Then) {
+		return
+	}
 	var answer *api.Answer
-	if write := request.GetWrite(); write == nil {
+	if write == nil {
 		answer = once.Cancelled()
 	} else if head, ok := o.head(write.Key); ok {
 		o.eraseIfExpired(write.Key, head)
@@ -153,7 +171,15 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 	o.env.scratch = once.AppendAnswer(o.env.scratch[:0], answer)
 	decided.Completion = entry.Completion{Fingerprint: o.env.fingerprinter.Of(request), Answer: o.env.scratch}
 	o.answerOnCommit(t, answer)
-	number := o.add(&decided)
+	var number uint64
+	if len(write.GetThen()) == 0 || answer.Outcome != api.Outcome_APPLIED {
+		number = o.add(&decided)
+	} else {
+		o.inOneEntry(func() {
+			number = o.add(&decided)
+			o.queueFollowUps(write)
+		})
+	}
 	o.recent.Add(client, once.Latest{Seq: attempt.Seq, Entry: number})
 	o.env.Stats.Decided++
 	o.releaseHeld(client)
@@ -175,4 +201,10 @@ func (o *Owner) answerOnCommit(t *task, answer *api.Answer) {
 	t.answer = answer
 	open := o.open()
 	open.answers = append(open.answers, t)
+}
+
+// replyOnCommit is answerOnCommit for any other response.
+func (o *Owner) replyOnCommit(t *task, response *api.Response) {
+	open := o.open()
+	open.replies = append(open.replies, reply{t, response})
 }

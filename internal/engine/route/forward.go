@@ -134,7 +134,7 @@ func (r *Router) Forwarded(from cluster.NodeID, id uint64, request *api.Request)
 	v := &visitor{router: r, from: from, id: id}
 	v.call = call.Call{Request: request, Replier: v, Forwarded: true, Deadline: r.now() + timeout.Call}
 	// The other node has checked it, but nothing that it sends may stop this one.
-	if refusal := request.Check(); refusal != nil || api.ShardOf(request.Key(), r.env.Map.Shards) != r.shard {
+	if refusal := request.CheckFromNode(); refusal != nil || request.Shard(r.env.Map.Shards) != r.shard {
 		r.refuse(&v.call, api.Cause_NO_OWNER, "the forwarded request is not valid for this shard")
 		return
 	}

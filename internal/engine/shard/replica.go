@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
+	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -196,6 +197,9 @@ func (r *Replica) Progress() (call.Charge, int) { return r.leader.ownership.owne
 
 // Remembered returns the number of clients that the owner holds in memory.
 func (r *Replica) Remembered() int { return r.leader.ownership.owner.Remembered() }
+
+// FollowUps returns the owner's counts.
+func (r *Replica) FollowUps() owner.FollowUpCounts { return r.leader.ownership.owner.FollowUps() }
 
 // Describe returns the shard as its owner sees it.
 func (r *Replica) Describe() cluster.OwnedShard { return r.leader.describe() }

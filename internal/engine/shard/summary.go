@@ -25,6 +25,8 @@ type Summary struct {
 	Group   membership.Group
 	// Expiring is set once any record has had a time to live.
 	Expiring bool
+	// Private is set once the shard has a private record, which only follow-ups give it.
+	Private bool
 }
 
 // Founding returns the state that a founding member of a shard starts from.
@@ -47,6 +49,7 @@ func (s *Summary) Take(data []byte, w *entry.Write) error {
 	for reader.Next(w) {
 		s.Highest = max(s.Highest, w.Seq)
 		s.Expiring = s.Expiring || record.Marked(w.Head)
+		s.Private = s.Private || entry.IsPrivate(w.Key)
 	}
 	s.Times = reader.Times
 	return reader.Err()
@@ -64,6 +67,10 @@ func (s *Summary) Encode() state.Summary {
 	buf = s.Group.Append(buf)
 	buf = codec.AppendBool(buf, s.Expiring)
 	buf = codec.AppendUint(codec.AppendUint(buf, s.Times.Fence), s.Times.Lost)
+	if s.Private {
+		// Left out otherwise, so that a version without follow-ups finds what it would have written.
+		buf = codec.AppendBool(buf, true)
+	}
 	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}
 }
 
@@ -82,5 +89,6 @@ func DecodeSummary(data []byte) (Summary, error) {
 		Group:   membership.ReadGroup(&r),
 	}
 	s.Expiring, s.Times.Fence, s.Times.Lost = r.Bool(), r.Uint(), r.Uint()
+	s.Private = r.More() && r.Bool()
 	return s, r.Err()
 }

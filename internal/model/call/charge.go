@@ -48,9 +48,11 @@ func chargeOf(request *api.Request) Charge {
 			return Charge{Work: pageWork, Bytes: limit * maxEventSize}
 		}
 		return Charge{Work: pageWork, Bytes: maxPageSize}
+	case *api.Request_Refused:
+		return Charge{Work: pageWork, Bytes: maxPageSize}
 	case *api.Request_Record:
 		return Charge{Work: 1, Bytes: maxRecordSize}
 	}
 	size := request.SizeVT()
-	return Charge{Work: 1 + size/BytesPerWork, Bytes: memoryPerWork + 2*size}
+	return Charge{Work: max(1, len(request.GetDelivery().GetNumbers())) + size/BytesPerWork, Bytes: memoryPerWork + 2*size}
 }

@@ -2,7 +2,8 @@
 //
 // An entry holds the shard's times and any number of decided writes. Each
 // write is its completion record together with its effect, so no log, store or
-// snapshot can hold one without the other.
+// snapshot can hold one without the other. What an owner writes of its own
+// accord, such as a follow-up, is an effect alone.
 package entry
 
 import (
@@ -56,6 +57,16 @@ type Write struct {
 // Erases reports whether w has a key and nothing else. Such a write is the
 // owner's own: it removes an expired record with its histories, and has no completion record.
 func (w *Write) Erases() bool { return len(w.Client) == 0 && len(w.Head) == 0 && len(w.Key) > 0 }
+
+// Completes reports whether w has a completion record. A follow-up has none:
+// it bears the id of its write only for the sake of its events.
+func (w *Write) Completes() bool { return len(w.Answer) > 0 }
+
+// PrivateMark starts the key of a record that a shard keeps for itself. No client can name one, as it is not UTF-8.
+const PrivateMark = 0xff
+
+// IsPrivate reports whether key starts with PrivateMark.
+func IsPrivate[T string | []byte](key T) bool { return len(key) > 0 && key[0] == PrivateMark }
 
 // Event is one addition to a history of the written record.
 type Event struct {

@@ -9,6 +9,9 @@ import "slices"
 // add up without the head that they are for, and a store can keep them apart until it is read.
 const patchMark = expiryMark + 1
 
+// OpaqueMark starts the head of a private record, which has no fields. It is never a patch, and never expires.
+const OpaqueMark = patchMark + 1
+
 // IsPatch tells a patch from a whole head.
 func IsPatch(head []byte) bool {
 	at := expirySpan(head)

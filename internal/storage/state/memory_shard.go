@@ -64,11 +64,12 @@ func (s *memoryShard) apply(data []byte) error {
 			maps.DeleteFunc(s.histories, func(id historyID, _ []memoryEvent) bool { return id.key == key })
 			continue
 		}
-		records := s.records[client]
-		if n := len(records); n > 0 && records[n-1].seq >= w.Seq {
-			return fmt.Errorf("client %q: seq %d is applied after %d", client, w.Seq, records[n-1].seq)
+		if records := s.records[client]; w.Completes() {
+			if n := len(records); n > 0 && records[n-1].seq >= w.Seq {
+				return fmt.Errorf("client %q: seq %d is applied after %d", client, w.Seq, records[n-1].seq)
+			}
+			s.records[client] = append(records, memoryRecord{w.Seq, w.Completion})
 		}
-		s.records[client] = append(records, memoryRecord{w.Seq, w.Completion})
 		if key == "" {
 			continue
 		}

@@ -104,7 +104,7 @@ func (b *batch) sort(chunks []chunk) {
 			if len(w.Key) > 0 {
 				b.byKey.add(w.Key, at)
 			}
-			if !w.Erases() {
+			if w.Completes() {
 				b.byClient.add(w.Client, at)
 			}
 		}

@@ -77,9 +77,13 @@ func (b backlog) catchUp(kind indexKind) *index {
 				ix.last[mix(mix(hashBytes(w.Key), hashBytes(event.Field)), event.Position)] = at
 			}
 		case byClient:
-			ix.last[hashBytes(w.Client)] = at
+			if w.Completes() {
+				ix.last[hashBytes(w.Client)] = at
+			}
 		case byID:
-			ix.last[mix(hashBytes(w.Client), w.Seq)] = at
+			if w.Completes() {
+				ix.last[mix(hashBytes(w.Client), w.Seq)] = at
+			}
 		}
 	}
 	ix.entries = len(b.entries)
@@ -172,7 +176,7 @@ func (b backlog) event(key, field string, position uint64) (found *api.Event) {
 // latest returns a client's highest seq in the backlog, or 0.
 func (b backlog) latest(client string) (seq uint64) {
 	b.search(byClient, hashString(client), func(w *entry.Write) bool {
-		if string(w.Client) != client {
+		if string(w.Client) != client || !w.Completes() {
 			return false
 		}
 		seq = w.Seq
@@ -183,7 +187,7 @@ func (b backlog) latest(client string) (seq uint64) {
 
 func (b backlog) record(client string, seq uint64) (found *entry.Completion) {
 	b.search(byID, mix(hashString(client), seq), func(w *entry.Write) bool {
-		if w.Seq != seq || string(w.Client) != client {
+		if w.Seq != seq || string(w.Client) != client || !w.Completes() {
 			return false
 		}
 		found = &entry.Completion{Fingerprint: w.Fingerprint, Answer: bytes.Clone(w.Answer)}

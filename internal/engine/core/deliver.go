@@ -1,0 +1,62 @@
+package core
+
+import (
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// delivery is a call that an owner makes, with follow-ups for another shard. It is routed and
+// admitted as a client's is. Lanes share nothing, so it changes lanes between their runs, both ways.
+type delivery struct {
+	call    call.Call
+	request api.Request
+	body    api.Request_Delivery
+
+	from     *owner.Owner
+	target   *lane
+	response *api.Response
+}
+
+// deliveries are a lane's. It leaves the first two for the core.
+type deliveries struct {
+	outgoing, answered []*delivery
+	// returned are its owners' own, with their responses.
+	returned []*delivery
+}
+
+func (l *lane) queueDelivery(body *api.Delivery, from *owner.Owner) {
+	d := &delivery{from: from, target: l.core.lanes[wire.LaneOf(body.Target)]}
+	d.body.Delivery, d.request.Request = body, &d.body
+	d.call.Request, d.call.Replier = &d.request, d
+	l.deliveries.outgoing = append(l.deliveries.outgoing, d)
+}
+
+// Reply is called by the target's lane, or while no lane runs.
+func (d *delivery) Reply(response *api.Response) {
+	d.response = response
+	d.target.deliveries.answered = append(d.target.deliveries.answered, d)
+}
+
+func (ds *deliveries) len() int { return len(ds.outgoing) + len(ds.answered) + len(ds.returned) }
+
+func (l *lane) collectDeliveries() {
+	ds := &l.deliveries
+	for _, d := range ds.outgoing {
+		l.core.arrive(&d.call)
+	}
+	for _, d := range ds.answered {
+		source := &l.core.lanes[wire.LaneOf(d.body.Delivery.Source)].deliveries
+		source.returned = append(source.returned, d)
+	}
+	ds.outgoing, ds.answered = emptied(ds.outgoing), emptied(ds.answered)
+}
+
+// returnDeliveries gives the owners their responses. They log nothing on that, so no slot needs a flush.
+func (l *lane) returnDeliveries() {
+	for _, d := range l.deliveries.returned {
+		d.from.Delivered(d.body.Delivery, d.response)
+	}
+	l.deliveries.returned = emptied(l.deliveries.returned)
+}

@@ -1,0 +1,132 @@
+package followup
+
+import (
+	"encoding/binary"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
+)
+
+// A private record's key is entry.PrivateMark, its kind and an index. Its head
+// starts with record.OpaqueMark. None is ever erased, as an erasure makes
+// the store rewrite its tables. One that is not in use is Blank.
+const (
+	kindState   = 's'
+	kindSlot    = 'q'
+	kindMark    = 'm'
+	kindRefused = 'r'
+
+	// refusedPlaces is the size of the ring that holds the refused, and so at least
+	// limit.RefusedFollowUps. It is part of the format.
+	refusedPlaces = 1 << 10
+)
+
+// Blank is the head of a slot, or of a place in the list of refused follow-ups, that holds nothing.
+var Blank = []byte{record.OpaqueMark}
+
+// Key is the key of a private record.
+type Key [6]byte
+
+func keyOf(kind byte, index uint32) Key {
+	key := Key{entry.PrivateMark, kind}
+	binary.BigEndian.PutUint32(key[2:], index)
+	return key
+}
+
+func (k Key) String() string { return string(k[:]) }
+
+// StateKey is where a shard's State is.
+func StateKey() Key { return keyOf(kindState, 0) }
+
+// SlotKey is where a queued follow-up is.
+func SlotKey(slot uint32) Key { return keyOf(kindSlot, slot) }
+
+// MarkKey is where a target keeps its mark for a source.
+func MarkKey(source uint32) Key { return keyOf(kindMark, source) }
+
+// RefusedKey is where the refused follow-up at a position is, until it is cleared.
+func RefusedKey(position uint64) Key { return keyOf(kindRefused, uint32(position%refusedPlaces)) }
+
+// State tells a new owner where the rest is.
+type State struct {
+	// Last is the highest number ever given, unless a slot has a higher one.
+	Last uint64
+	// Slots is above every slot in use.
+	Slots uint32
+	// The list of refused follow-ups has the positions above Cleared, up to Refused.
+	Cleared, Refused uint64
+}
+
+// Listed returns the length of the list of refused follow-ups.
+func (s State) Listed() int { return int(s.Refused - s.Cleared) }
+
+// Append appends the state's head to buf.
+func (s State) Append(buf []byte) []byte {
+	buf = codec.AppendFixed(append(buf, record.OpaqueMark), s.Last)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buf, s.Slots), s.Cleared), s.Refused)
+}
+
+// ReadState reads what Append wrote, or a head that was never written.
+func ReadState(head []byte) (State, error) {
+	if len(head) == 0 {
+		return State{}, nil
+	}
+	r := codec.NewReader(head[1:])
+	s := State{Last: r.Fixed(), Slots: uint32(r.Uint()), Cleared: r.Uint(), Refused: r.Uint()}
+	return s, r.Err()
+}
+
+// Slot is what a slot holds. A blank one has no Number.
+type Slot struct {
+	Number uint64
+	Target uint32
+	// Data is an encoded api.QueuedFollowUp.
+	Data []byte
+}
+
+// Append appends the slot's head to buf.
+func (s Slot) Append(buf []byte) []byte {
+	buf = codec.AppendFixed(append(buf, record.OpaqueMark), s.Number)
+	return codec.AppendBytes(codec.AppendUint(buf, s.Target), s.Data)
+}
+
+// ReadSlot reads what Append wrote, or Blank. The result shares head's bytes.
+func ReadSlot(head []byte) (Slot, error) {
+	if len(head) <= len(Blank) {
+		return Slot{}, nil
+	}
+	r := codec.NewReader(head[1:])
+	s := Slot{Number: r.Fixed(), Target: uint32(r.Uint()), Data: r.Bytes()}
+	return s, r.Err()
+}
+
+// AppendMark appends a mark's head to buf.
+func AppendMark(buf []byte, number uint64) []byte {
+	return codec.AppendFixed(append(buf, record.OpaqueMark), number)
+}
+
+// ReadMark reads what AppendMark wrote. A mark that was never written is 0.
+func ReadMark(head []byte) (uint64, error) {
+	if len(head) == 0 {
+		return 0, nil
+	}
+	r := codec.NewReader(head[1:])
+	number := r.Fixed()
+	return number, r.Err()
+}
+
+// AppendRefused appends the head of a refused follow-up to buf.
+func AppendRefused(buf []byte, refused *api.RefusedFollowUp) []byte {
+	return api.AppendMessage(append(buf, record.OpaqueMark), refused)
+}
+
+// ReadRefused reads what AppendRefused wrote. Blank has no position.
+func ReadRefused(head []byte) (*api.RefusedFollowUp, error) {
+	refused := &api.RefusedFollowUp{}
+	if len(head) == 0 {
+		return refused, nil
+	}
+	return refused, refused.UnmarshalVT(head[1:])
+}

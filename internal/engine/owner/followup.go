@@ -1,0 +1,134 @@
+package owner
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// Package followup has the rules. An owner is a source (followup_source.go) and
+// a target (followup_target.go), and keeps a list of the refused (followup_refused.go).
+
+// slotsAtOnce bounds the slots that one job reads, and that one tick sweeps.
+const slotsAtOnce = 256
+
+// followUps is what an owner knows of its shard's private records, pending entries included.
+type followUps struct {
+	// queue is nil until the slots have been read. Meanwhile the tasks that need any of this wait.
+	queue   *followup.Queue
+	waiting []*task
+	sweepAt time.Duration
+
+	// marks has those that have been read or written, by source. If allMarks is set, there are no others.
+	marks    map[uint32]uint64
+	allMarks bool
+
+	cleared, refused uint64
+}
+
+// FollowUpCounts describes a shard's follow-ups.
+type FollowUpCounts struct {
+	Queued, Refused int
+	// Oldest is about the shard time at which the oldest of the queued was written, or 0.
+	Oldest uint64
+}
+
+// Add counts another shard's too.
+func (c *FollowUpCounts) Add(other FollowUpCounts) {
+	c.Queued, c.Refused = c.Queued+other.Queued, c.Refused+other.Refused
+	if c.Oldest == 0 || other.Oldest != 0 && other.Oldest < c.Oldest {
+		c.Oldest = other.Oldest
+	}
+}
+
+// FollowUps returns the shard's counts. They are 0 for a moment while a new owner reads them.
+func (o *Owner) FollowUps() FollowUpCounts {
+	f := o.followUps
+	if f == nil || f.queue == nil {
+		return FollowUpCounts{}
+	}
+	return FollowUpCounts{Queued: f.queue.Len(), Refused: f.state().Listed(), Oldest: f.queue.Oldest()}
+}
+
+func (f *followUps) state() followup.State {
+	return followup.State{Last: f.queue.Last(), Slots: f.queue.Slots(), Cleared: f.cleared, Refused: f.refused}
+}
+
+// awaitFollowUps reports whether the private records are known. If not, t is decided again when they are.
+func (o *Owner) awaitFollowUps(t *task) (known bool) {
+	if o.followUps == nil {
+		// Had the shard any, the owner would have begun by reading them.
+		o.followUps = &followUps{allMarks: true}
+		o.startFollowUps(followup.State{}, nil)
+	}
+	if f := o.followUps; f.queue == nil {
+		f.waiting = append(f.waiting, t)
+		return false
+	}
+	return true
+}
+
+// loadFollowUps reads the state and then the slots. Nothing changes them meanwhile.
+func (o *Owner) loadFollowUps() {
+	o.followUps = &followUps{}
+	var kept followup.State
+	o.load(func(store state.Reader) (err error) {
+		kept, err = readPrivate(store, o.shard, followup.StateKey(), followup.ReadState)
+		return err
+	}, func() { o.loadSlots(kept, nil) })
+}
+
+func (o *Owner) loadSlots(kept followup.State, found []followup.Found) {
+	first := uint32(len(found))
+	if first == kept.Slots {
+		o.startFollowUps(kept, found)
+		return
+	}
+	o.load(func(store state.Reader) error {
+		for index := first; index < min(kept.Slots, first+slotsAtOnce); index++ {
+			slot, err := readPrivate(store, o.shard, followup.SlotKey(index), followup.ReadSlot)
+			if err != nil {
+				return err
+			}
+			item := followup.Item{Number: slot.Number, Slot: index, Size: uint32(len(slot.Data))}
+			found = append(found, followup.Found{Item: item, Target: slot.Target})
+		}
+		return nil
+	}, func() { o.loadSlots(kept, found) })
+}
+
+func (o *Owner) startFollowUps(kept followup.State, found []followup.Found) {
+	f := o.followUps
+	f.queue = followup.NewQueue(o.env.Limits, &o.env.queueMemory, kept, found)
+	f.marks, f.cleared, f.refused = map[uint32]uint64{}, kept.Cleared, kept.Refused
+	f.sweepAt = o.env.Now.Mono + sweepSlotsPeriod
+	o.sendFollowUps()
+	for _, t := range f.waiting {
+		o.decide(t)
+	}
+	f.waiting = nil
+}
+
+func readPrivate[T any](store state.Reader, shard uint32, key followup.Key, read func([]byte) (T, error)) (value T, _ error) {
+	head, err := store.Head(shard, key.String())
+	if err != nil {
+		return value, err
+	}
+	return read(head)
+}
+
+// logPrivate puts a private record into the open entry. It takes head as the scratch space for the next.
+func (o *Owner) logPrivate(key followup.Key, head []byte) {
+	o.env.privateKey, o.env.privateHead = key, head[:0]
+	o.add(&entry.Write{Key: o.env.privateKey[:], Head: head})
+}
+
+func (o *Owner) logBlank(key followup.Key) {
+	o.logPrivate(key, append(o.env.privateHead, followup.Blank...))
+}
+
+func (o *Owner) logFollowUpState() {
+	o.logPrivate(followup.StateKey(), o.followUps.state().Append(o.env.privateHead))
+}

@@ -1,0 +1,108 @@
+package owner
+
+import (
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// takeDelivery goes as far as it can now. Whatever the task then waits for, it comes back here and starts from the mark.
+func (o *Owner) takeDelivery(t *task, d *api.Delivery) {
+	if !o.awaitFollowUps(t) || !o.awaitMark(t, d.Source) {
+		return
+	}
+	marks, last := o.followUps.marks, d.Numbers[len(d.Numbers)-1]
+	o.notBefore = max(o.notBefore, last)
+	o.inOneEntry(func() {
+		before := marks[d.Source]
+		for i, number := range d.Numbers {
+			if number <= marks[d.Source] {
+				continue
+			}
+			if !o.takeFollowUp(t, d.FollowUps[i:]) {
+				break
+			}
+			marks[d.Source] = number
+		}
+		if marks[d.Source] != before {
+			o.logPrivate(followup.MarkKey(d.Source), followup.AppendMark(o.env.privateHead, marks[d.Source]))
+		}
+		if marks[d.Source] >= last {
+			// Even a copy waits for a commit, as the mark may be in a pending entry.
+			done := &api.Delivered{Through: last, Time: o.open().times.Time}
+			o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
+		}
+	})
+}
+
+// awaitMark reports whether a source's mark is known. If not, t is decided again when it is.
+func (o *Owner) awaitMark(t *task, source uint32) (known bool) {
+	f := o.followUps
+	if _, known := f.marks[source]; known || f.allMarks {
+		return true
+	}
+	var mark uint64
+	o.load(func(store state.Reader) (err error) {
+		mark, err = readPrivate(store, o.shard, followup.MarkKey(source), followup.ReadMark)
+		return err
+	}, func() {
+		// Another delivery may have read it, and gone on.
+		f.marks[source] = max(f.marks[source], mark)
+		o.decide(t)
+	})
+	return false
+}
+
+// takeFollowUp logs the effect of the first of these, or its refusal. If it cannot, the task waits or is answered.
+func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
+	queued := o.decodeFollowUp(encoded[0])
+	if queued == nil {
+		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the delivery has a follow-up that is not valid for this shard"))
+		return false
+	}
+	if !o.HasRoom() {
+		o.awaitRoom(t)
+		return false
+	}
+	key := queued.FollowUp.Key
+	head, ok := o.head(key)
+	if !ok {
+		o.loadHeads(key, t, encoded[1:])
+		return false
+	}
+	o.eraseIfExpired(key, head)
+	effect, err := o.env.evaluator.Evaluate(head.latest(), queued.FollowUp.Ops, o.times().Time)
+	if err != nil {
+		return o.refuseFollowUp(t, queued, err)
+	}
+	o.add(&entry.Write{
+		Client: codec.View(queued.Client), Seq: queued.Seq,
+		Key: codec.View(key), Head: o.change(key, head, effect.Patch), Events: effect.Events,
+	})
+	o.env.Stats.FollowUpsApplied++
+	return true
+}
+
+// decodeFollowUp returns nil for one that no source could have sent here, as nothing that a node sends may stop another.
+func (o *Owner) decodeFollowUp(encoded []byte) *api.QueuedFollowUp {
+	queued := &api.QueuedFollowUp{}
+	if queued.UnmarshalVT(encoded) != nil || queued.Check() != nil || api.ShardOf(queued.FollowUp.Key, o.env.Shards) != o.shard {
+		return nil
+	}
+	return queued
+}
+
+// loadHeads makes t wait for one head, and has those of the later follow-ups read meanwhile.
+func (o *Owner) loadHeads(key string, t *task, later [][]byte) {
+	_, begun := o.loading[key]
+	if o.loadHead(key, t); begun {
+		return
+	}
+	for _, encoded := range later {
+		if queued := o.decodeFollowUp(encoded); queued != nil {
+			o.prefetchHead(queued.FollowUp.Key)
+		}
+	}
+}
