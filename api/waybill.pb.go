@@ -2766,7 +2766,8 @@ const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"GetHistory\x12\x1a.waybill.v1.HistoryRequest\x1a\x17.waybill.v1.HistoryPage\x125\n" +
 	"\bGetRoute\x12\x16.waybill.v1.KeyRequest\x1a\x11.waybill.v1.Route\x12.\n" +
-	"\aGetTime\x12\x11.waybill.v1.Empty\x1a\x10.waybill.v1.TimeB#Z!github.com/parcelwise/waybill/apib\x06proto3"
+	"\aGetTime\x12\x11.waybill.v1.Empty\x1a\x10.waybill.v1.TimeBv\n" +
+	"\x19com.parcelwise.waybill.v1B\fWaybillProtoP\x01Z!github.com/parcelwise/waybill/api\xa2\x02\x03WBL\xaa\x02\x15Parcelwise.Waybill.V1\xba\x02\aWaybillb\x06proto3"
 
 var (
 	file_waybill_proto_rawDescOnce sync.Once

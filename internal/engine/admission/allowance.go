@@ -74,10 +74,8 @@ func (q *Queue) rank(request *api.Request) uint64 {
 	if seq := max(request.GetWrite().GetSeq(), request.GetCancel().GetSeq()); seq != 0 {
 		return min(seq, q.now.Cluster)
 	}
-	if numbers := request.GetDelivery().GetNumbers(); len(numbers) > 0 {
-		return min(numbers[0], q.now.Cluster)
-	}
-	// A read has no seq to keep its place by, so it must get in at its first attempt.
+	// A read has no seq to keep its place by, so it must get in at its first attempt. A delivery
+	// counts as one: ranked by the age of its follow-ups, a backlog of them would shut out all clients.
 	if q.oldest != 0 {
 		return min(q.now.Cluster, q.oldest+uint64(timeout.InProgress.Microseconds()))
 	}

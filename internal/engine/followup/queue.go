@@ -183,10 +183,11 @@ func (q *Queue) Send(deliver func(target uint32, items []Item)) {
 	q.ready = q.ready[:0]
 }
 
-// Acknowledged ends a delivery, whose follow-ups are done up to a number.
+// Acknowledged ends a delivery, whose follow-ups are done up to a number. That
+// may be beyond what was sent, and beyond what is committed if another owner has taken over.
 func (q *Queue) Acknowledged(target uint32, through uint64) {
 	l := q.lines[target]
-	for len(l.items) > 0 && l.items[0].Number <= through {
+	for len(l.items) > 0 && l.items[0].Number <= min(through, q.committed) {
 		item := &l.items[0]
 		q.count, q.weight, l.weight = q.count-1, q.weight-item.weight(), l.weight-item.weight()
 		q.spent = append(q.spent, item.Slot)

@@ -92,8 +92,7 @@ func (o *Owner) Delivered(d *api.Delivery, response *api.Response) {
 		return
 	}
 	o.notBefore = max(o.notBefore, done.Time)
-	// A target may be further on than this owner has sent, or committed.
-	o.followUps.queue.Acknowledged(d.Target, min(done.Through, d.Numbers[len(d.Numbers)-1]))
+	o.followUps.queue.Acknowledged(d.Target, done.Through)
 	o.sendFollowUps()
 }
 

@@ -31,7 +31,7 @@ func (o *Owner) takeDelivery(t *task, d *api.Delivery) {
 		}
 		if marks[d.Source] >= last {
 			// Even a copy waits for a commit, as the mark may be in a pending entry.
-			done := &api.Delivered{Through: last, Time: o.open().times.Time}
+			done := &api.Delivered{Through: marks[d.Source], Time: o.open().times.Time}
 			o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
 		}
 	})

@@ -40,6 +40,8 @@ type write struct {
 	expired bool
 	// recorded is its completion record in the ledger, or nil.
 	recorded *recorded
+	// followsUp is set if this is no request, but stands for a follow-up among a record's changes.
+	followsUp bool
 }
 
 func (w *world) newWrite(request *api.WriteRequest) *write {
@@ -69,7 +71,11 @@ func (wr *write) lookUp() *api.Request {
 // reuse returns another write under the same id.
 func (wr *write) reuse() *api.Request {
 	other := wr.request.CloneVT()
-	other.Ops[0].GetAppend().Event = "reused"
+	if len(other.Then) > 0 {
+		other.Then = other.Then[1:]
+	} else {
+		other.Ops[0].GetAppend().Event = "reused"
+	}
 	return &api.Request{Request: &api.Request_Write{Write: other}}
 }
 
@@ -162,6 +168,9 @@ func spoil(c *call.Call) {
 	if write := c.Request.GetWrite(); write != nil {
 		for _, op := range write.Ops {
 			*op = api.Op{}
+		}
+		for _, followUp := range write.Then {
+			*followUp = api.FollowUp{}
 		}
 		*write = api.WriteRequest{}
 	}

@@ -120,6 +120,9 @@ func (w *world) inspectPacket(from, to *machine, data []byte) {
 			if m.Kind != wire.Forward {
 				continue
 			}
+			if m.Request.Key() == "" {
+				continue // It is a delivery or an operator's, and not a client's.
+			}
 			if a := w.attempts[m.Request.Tag]; a.process != from.process {
 				w.violate(OneForward, "%v forwards the %v, which %v got from its client", from, a, a.process.machine)
 			}

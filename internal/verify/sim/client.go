@@ -37,6 +37,9 @@ func (w *world) startClients() {
 	for range w.shape.clients {
 		w.newClient().live()
 	}
+	if w.shape.followUps > 0 {
+		w.every(time.Second/2, w.tendRefused)
+	}
 }
 
 // live does one thing after another until the faults stop.
@@ -53,7 +56,7 @@ func (c *client) live() {
 	case roll < 194:
 		for range pick(w.dice, 1, 1, 1, 3) {
 			if len(c.open) < maxOpen {
-				c.issue(c.draft(pick(w.dice, w.keys...)))
+				c.issue(w.addFollowUps(c.draft(pick(w.dice, w.keys...))))
 			}
 		}
 	case roll < 196:

@@ -35,6 +35,8 @@ type ledger struct {
 	latest map[string]uint64
 	// ids are those of all recorded writes.
 	ids []writeID
+
+	books books
 }
 
 // leader is a replica in one run of its node. Even the same replica may not lead a term again after a restart.
@@ -93,6 +95,7 @@ func newLedger(shard uint32, founders membership.Group) *ledger {
 		leaders: make(map[uint64]leader),
 		records: make(map[string]*model),
 		latest:  make(map[string]uint64),
+		books:   books{owed: make(map[*ledger][]*followUp), slots: make(map[string]*followUp)},
 	}
 	l.regroup(0, founders)
 	return l
@@ -146,12 +149,18 @@ func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 
 	var logged entry.Write
 	for reader.Next(&logged) {
-		if len(logged.Client) == 0 {
+		switch {
+		case entry.IsPrivate(logged.Key):
+			w.recordPrivate(l, e, &logged)
+		case len(logged.Client) == 0:
 			w.recordErasure(l, e, string(logged.Key))
-		} else {
+		case len(logged.Answer) == 0:
+			w.recordFollowUp(l, e, &logged)
+		default:
 			w.recordWrite(l, e, &logged)
 		}
 	}
+	w.checkAllQueued(l)
 }
 
 func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
@@ -177,6 +186,9 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	expected := l.record(wr.request.Key).evaluate(wr, e.times.Time)
 	if !agree(answer, expected) || answer.Cause != expected.Cause || (len(logged.Key) > 0) != (answer.Outcome == api.Outcome_APPLIED) {
 		w.violate(RightResults, "%v is recorded as %v, and should be %v", wr, answer, expected)
+	}
+	if answer.Outcome == api.Outcome_APPLIED {
+		w.oweFollowUps(l, wr)
 	}
 }
 

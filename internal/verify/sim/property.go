@@ -20,6 +20,10 @@ const (
 	StrongReads      Property = "a strong read reflects every acknowledged write"
 	SyncedOnMajority Property = "an acknowledged write is synced on a majority"
 	OnTime           Property = "a record lasts until its deadline, and is then erased"
+	FollowUpsOnce    Property = "each follow-up of an applied write is done once, and no other ever"
+	FollowUpOrder    Property = "follow-ups from one shard to another keep their order"
+	RefusedKept      Property = "a follow-up that cannot apply is listed until it is cleared"
+	WholeCuts        Property = "at any one shard time, no follow-up is lost or ahead of its write"
 	OneReply         Property = "every call gets one reply, within 5 s"
 )
 

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/limit"
 )
 
 var (
@@ -58,7 +60,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, TightMarks) {
+	for _, mark := range slices.Concat(Marks, TightMarks, FollowUpMarks) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -136,6 +138,26 @@ func TestTightSeeds(t *testing.T) {
 			t.Errorf("no seed reached this: %s", mark)
 		}
 	}
+}
+
+func TestFollowUpSeeds(t *testing.T) {
+	sum := &tally{reached: make(map[Mark]int)}
+	runSeeds(FollowUpSeeds, defaultSeeds, func(seed uint64, result Result) bool {
+		if result.Failure != nil {
+			t.Errorf("-seed %d: %v", seed, result.Failure)
+		}
+		return sum.add(result)
+	})
+	for _, mark := range FollowUpMarks {
+		if sum.runs >= seedsToReachAll && sum.reached[mark] == 0 {
+			t.Errorf("no seed reached this: %s", mark)
+		}
+	}
+	require.Equal(t, Run(FollowUpSeeds, nil).Digest, Run(FollowUpSeeds, nil).Digest)
+}
+
+func TestEveryLimitIsShrunkBySomeSeeds(t *testing.T) {
+	require.Len(t, slices.Concat(limitMarks(&tightLimits), limitMarks(&followUpLimits)), int(limit.Count))
 }
 
 func TestSeedsReplayExactly(t *testing.T) {

@@ -34,6 +34,7 @@ func (w *world) settle() {
 	for _, l := range w.ledgers {
 		w.probe(w.keys[l.shard])
 	}
+	w.await(mendTime, w.undelivered)
 	w.await(mendTime, w.unerased)
 	w.await(mendTime, w.unrest)
 	for _, m := range w.machines {
@@ -154,6 +155,7 @@ func (w *world) checkStore(m *machine) {
 	if real := m.process.store; real != nil {
 		real.checkAtRest()
 	}
+	w.checkRefusedKept(m)
 	store := m.disk.store
 	for _, key := range w.keys {
 		l := w.ledgerOf(key)
@@ -163,7 +165,9 @@ func (w *world) checkStore(m *machine) {
 		}
 		for _, life := range model.lives(0) {
 			for _, change := range life.events {
-				w.checkKept(m, l, change.write)
+				if !change.write.followsUp {
+					w.checkKept(m, l, change.write)
+				}
 			}
 		}
 		if len(model.events) == 0 {

@@ -52,6 +52,8 @@ type shape struct {
 	lameMinority bool
 	// expiry is the chance that a write sets or clears a time to live.
 	expiry float64
+	// followUps is the chance that a write has some.
+	followUps float64
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
-// tightLimits has, for each of the engine's limits, values that a simulated cluster hits.
+// tightLimits has, for each of the engine's limits but followUpLimits, values that a simulated cluster hits.
 var tightLimits = [limit.Count][]int{
 	limit.CallMemory:       {8 << 10, 32 << 10},
 	limit.RoundWork:        {1, 2},
@@ -34,27 +34,34 @@ var tightLimits = [limit.Count][]int{
 	limit.Fetches:          {1},
 }
 
-// TightMarks are what only TightSeeds reach: first a hit of each limit.
-var TightMarks = append(limitMarks(), TailSpoilt)
+// TightMarks are what only TightSeeds reach.
+var TightMarks = append(limitMarks(&tightLimits), TailSpoilt)
 
 // TailSpoilt is one of the TightMarks.
 const TailSpoilt Mark = "the end of a log was damaged before any peer could witness it"
 
-func limitMarks() (marks []Mark) {
+func limitMark(name limit.Name) Mark { return Mark("the limit on " + name.String() + " was hit") }
+
+func limitMarks(limits *[limit.Count][]int) (marks []Mark) {
 	for name := range limit.Count {
-		marks = append(marks, Mark("the limit on "+name.String()+" was hit"))
+		if limits[name] != nil {
+			marks = append(marks, limitMark(name))
+		}
 	}
 	return marks
 }
 
-// tighten shrinks some of the limits. All at once would leave too little going on to hit most.
-func (s *shape) tighten(d dice) {
-	share := pick(d, 0.1, 0.3, 0.7)
-	for name, values := range tightLimits {
-		if d.chance(share) {
+func (s *shape) shrink(d dice, limits *[limit.Count][]int, share float64) {
+	for name, values := range limits {
+		if values != nil && d.chance(share) {
 			s.limits[name] = pick(d, values...)
 		}
 	}
+}
+
+// tighten shrinks some of the limits. All at once would leave too little going on to hit most.
+func (s *shape) tighten(d dice) {
+	s.shrink(d, &tightLimits, pick(d, 0.1, 0.3, 0.7))
 	if d.chance(0.5) {
 		s.faults = append(s.faults, slices.Repeat([]string{"bad-tail"}, 1+len(s.faults)/4)...)
 	}
@@ -72,12 +79,12 @@ func (s *shape) newLimits() *limit.Table {
 
 func (w *world) reachByLimits() {
 	for name := range limit.Count {
-		w.reached[TightMarks[name]] += int(w.limits.Hits(name))
+		w.reached[limitMark(name)] += int(w.limits.Hits(name))
 	}
 }
 
 // checkPending goes by the log, and not by the owner's own count. The last write may
-// pass the bound, together with the erasure of an expired record that it meets.
+// pass the bound, together with the erasure of an expired record that it meets, and its private records.
 func (w *world) checkPending(m *machine, replica *shard.Replica) {
 	bound := w.shape.limits[limit.PendingBytes]
 	if bound == 0 || !replica.Owns() {
@@ -90,7 +97,7 @@ func (w *world) checkPending(m *machine, replica *shard.Replica) {
 			continue
 		}
 		for r := entry.Read(e.Data); r.Next(&write); {
-			if !write.Erases() && 2*(size-last) >= bound {
+			if len(write.Client) > 0 && 2*(size-last) >= bound {
 				w.violate(Bounded, "%v has logged a write with %d bytes pending", m, size)
 			}
 			encoded := len(entry.AppendWrite(nil, &write))

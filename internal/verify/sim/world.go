@@ -46,6 +46,9 @@ const RealStoreSeeds = 3 * ExpiringSeeds
 // TightSeeds is the first of the seeds that shrink the engine's limits, and damage logs where no peer has witnessed it.
 const TightSeeds = 4 * ExpiringSeeds
 
+// FollowUpSeeds is the first of the seeds whose writes have follow-ups. Some also shrink the limits, or run package store.
+const FollowUpSeeds = 5 * ExpiringSeeds
+
 // Run runs one seed. If log is not nil, it tells the story there.
 func Run(seed uint64, log io.Writer) Result {
 	dice := newDice(seed)
@@ -60,7 +63,9 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed/ExpiringSeeds == TightSeeds/ExpiringSeeds {
 		shape.tighten(dice)
 	}
-	if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
+	if seed/ExpiringSeeds == FollowUpSeeds/ExpiringSeeds {
+		shape.useFollowUps(dice)
+	} else if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
 		shape.useRealStore(dice)
 	} else if seed >= CrowdedSeeds {
 		shape.faults = append(shape.faults, slices.Repeat([]string{"crowd"}, 1+len(shape.faults)/4)...)
@@ -110,6 +115,9 @@ type world struct {
 	// load is nil unless work takes time. See load.go.
 	load *loadRun
 
+	// followUps has every one that was drafted, by the text of its event.
+	followUps map[string]*followUp
+
 	ledgers []*ledger
 	time    timeline
 
@@ -120,14 +128,15 @@ type world struct {
 
 func newWorld(shape shape, dice dice, log io.Writer) *world {
 	return &world{
-		shape:   shape,
-		dice:    dice,
-		log:     log,
-		limits:  shape.newLimits(),
-		disks:   make(map[cluster.DiskID]*disk),
-		writes:  make(map[writeID]*write),
-		digest:  xxhash.New(),
-		reached: make(map[Mark]int),
+		shape:     shape,
+		dice:      dice,
+		log:       log,
+		limits:    shape.newLimits(),
+		disks:     make(map[cluster.DiskID]*disk),
+		writes:    make(map[writeID]*write),
+		followUps: make(map[string]*followUp),
+		digest:    xxhash.New(),
+		reached:   make(map[Mark]int),
 	}
 }
 

@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// Money is conserved if each follow-up of an applied write is always in a slot of its source
+// or done at its target, and is done once. The ledgers check that at every entry, and by shard time too.
+
+// followUp is one follow-up, and all that has been done about it.
+type followUp struct {
+	text string
+	of   *write
+	then *api.FollowUp
+	// doomed is set if it cannot apply.
+	doomed bool
+	// done is the entry that applied or refused it, or nil.
+	done *loggedEntry
+}
+
+func (f *followUp) String() string { return "follow-up " + f.text }
+
+// books are a ledger's account of follow-ups.
+type books struct {
+	// owed has, by target and in order, those of this shard's applied writes that are not done.
+	owed map[*ledger][]*followUp
+	// unqueued has those of the present entry that it has not put into a slot yet.
+	unqueued []*followUp
+	slots    map[string]*followUp
+
+	// refused has all that this shard has refused. The first cleared are gone, and an operator has asked that of mayClear.
+	refused           []*followUp
+	cleared, mayClear int
+}
+
+func (w *world) named(then *api.FollowUp) *followUp {
+	return w.followUps[then.Ops[0].GetAppend().Event]
+}
+
+func (w *world) oweFollowUps(l *ledger, wr *write) {
+	for _, then := range wr.request.Then {
+		f, target := w.named(then), w.ledgerOf(then.Key)
+		l.books.owed[target], l.books.unqueued = append(l.books.owed[target], f), append(l.books.unqueued, f)
+	}
+}
+
+func (w *world) checkAllQueued(l *ledger) {
+	if len(l.books.unqueued) > 0 {
+		w.violate(FollowUpsOnce, "%v is not queued in the entry of its write", l.books.unqueued[0])
+	}
+}
+
+func (w *world) recordPrivate(l *ledger, e *loggedEntry, logged *entry.Write) {
+	switch kind := logged.Key[1]; kind {
+	case followup.SlotKey(0)[1]:
+		w.recordSlot(l, e, logged)
+	case followup.RefusedKey(0)[1]:
+		w.recordRefused(l, e, logged)
+	}
+}
+
+func (w *world) recordSlot(l *ledger, e *loggedEntry, logged *entry.Write) {
+	old := l.books.slots[string(logged.Key)]
+	switch {
+	case old == nil:
+	case old.done == nil:
+		w.violate(FollowUpsOnce, "%v leaves its slot before it is done", old)
+	case old.done.times.Time > e.times.Time:
+		w.violate(WholeCuts, "%v leaves its slot at %d, and is done at %d", old, e.times.Time, old.done.times.Time)
+	}
+	slot, err := followup.ReadSlot(logged.Head)
+	must(err)
+	if slot.Number == 0 {
+		w.reach(SlotSwept)
+		delete(l.books.slots, string(logged.Key))
+		return
+	}
+	if old != nil {
+		w.reach(SlotReused)
+	}
+	var queued api.QueuedFollowUp
+	must(queued.UnmarshalVT(slot.Data))
+	f := w.named(queued.FollowUp)
+	if !slices.Contains(l.books.unqueued, f) {
+		w.violate(FollowUpsOnce, "%v is queued, and its write does not apply in that entry", f)
+	}
+	w.logf("shard %d entry %d queues %v as %d", l.shard, e.index, f, slot.Number)
+	l.books.unqueued = slices.DeleteFunc(l.books.unqueued, func(other *followUp) bool { return other == f })
+	l.books.slots[string(logged.Key)] = f
+}
+
+// settleFollowUp takes one that its target has applied or refused.
+func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client string, seq uint64) {
+	w.logf("shard %d entry %d does %v", l.shard, e.index, f)
+	source := w.ledgerOf(f.of.request.Key)
+	switch owed := source.books.owed[l]; {
+	case f.done != nil:
+		w.violate(FollowUpsOnce, "%v is done again, after entry %d", f, f.done.index)
+	case !slices.Contains(owed, f):
+		w.violate(FollowUpsOnce, "%v is done by shard %d, and no applied write has it for that shard", f, l.shard)
+	case owed[0] != f:
+		w.violate(FollowUpOrder, "%v is done before %v", f, owed[0])
+	case e.times.Time < f.of.recorded.entry.times.Time:
+		w.violate(WholeCuts, "%v is done at %d, and its write at %d", f, e.times.Time, f.of.recorded.entry.times.Time)
+	case idOf(f.of.request) != writeID{client, seq}:
+		w.violate(RightResults, "%v does not bear the id of its write", f)
+	case seq < e.times.Horizon:
+		w.reach(FollowUpLate)
+	}
+	f.done, source.books.owed[l] = e, source.books.owed[l][1:]
+}
+
+func (w *world) recordFollowUp(l *ledger, e *loggedEntry, logged *entry.Write) {
+	f := w.followUps[string(logged.Events[0].Text)]
+	w.settleFollowUp(l, e, f, string(logged.Client), logged.Seq)
+	switch {
+	case f.doomed || string(logged.Key) != f.then.Key:
+		w.violate(RightResults, "%v applies to %s", f, logged.Key)
+	case l.record(f.then.Key).expired(e.times.Time):
+		w.violate(OnTime, "%v applies to a record that has expired", f)
+	}
+	w.reach(FollowUpApplied)
+	l.written++
+	l.record(f.then.Key).evaluate(&write{
+		request:   &api.WriteRequest{Client: f.of.request.Client, Seq: f.of.request.Seq, Key: f.then.Key, Ops: f.then.Ops},
+		recorded:  &recorded{entry: e, position: l.written},
+		followsUp: true,
+	}, e.times.Time)
+}
+
+func (w *world) recordRefused(l *ledger, e *loggedEntry, logged *entry.Write) {
+	refused, err := followup.ReadRefused(logged.Head)
+	must(err)
+	if refused.Position == 0 {
+		w.reach(RefusedCleared)
+		if l.books.cleared++; l.books.cleared > l.books.mayClear {
+			w.violate(RefusedKept, "shard %d drops a refused follow-up that nobody has cleared", l.shard)
+		}
+		return
+	}
+	f := w.named(refused.FollowUp)
+	w.settleFollowUp(l, e, f, refused.Client, refused.Seq)
+	if !f.doomed {
+		w.violate(RightResults, "%v is refused: %s", f, refused.Reason)
+	}
+	w.reach(FollowUpRefused)
+	l.books.refused = append(l.books.refused, f)
+	w.checkRefused(l, refused)
+}
+
+func (w *world) checkRefused(l *ledger, refused *api.RefusedFollowUp) {
+	if at := int(refused.Position) - 1; at < 0 || at >= len(l.books.refused) || !l.books.refused[at].then.EqualVT(refused.FollowUp) {
+		w.violate(RefusedKept, "shard %d lists %v, which it did not refuse at that position", l.shard, refused)
+	}
+}
+
+// checkRefusedPage demands that a page of the whole list skips only what has been cleared.
+func (w *world) checkRefusedPage(l *ledger, page *api.RefusedPage) {
+	last := 0
+	for _, refused := range page.Refused {
+		w.reach(RefusedListed)
+		w.checkRefused(l, refused)
+		if int(refused.Position) > max(last, l.books.cleared)+1 {
+			w.violate(RefusedKept, "shard %d lists position %d after %d, and %d are cleared", l.shard, refused.Position, last, l.books.cleared)
+		}
+		last = int(refused.Position)
+	}
+}
+
+// checkRefusedKept compares a node's lists with the ledgers'.
+func (w *world) checkRefusedKept(m *machine) {
+	for _, l := range w.ledgers {
+		if m.process.core.Replica(l.shard) == nil {
+			continue
+		}
+		for position := l.books.mayClear + 1; position <= len(l.books.refused); position++ {
+			head, err := m.disk.store.Head(l.shard, followup.RefusedKey(uint64(position)).String())
+			must(err)
+			refused, err := followup.ReadRefused(head)
+			must(err)
+			w.checkRefused(l, refused)
+		}
+	}
+}
+
+// undelivered demands that every follow-up is done, that its slot is then given up, and that owners count the refused.
+func (w *world) undelivered() error {
+	for _, l := range w.ledgers {
+		for _, target := range w.ledgers {
+			if owed := l.books.owed[target]; len(owed) > 0 {
+				return fmt.Errorf("%v is not done", owed[0])
+			}
+		}
+		if len(l.books.slots) > 0 {
+			return fmt.Errorf("shard %d still has %d slots in use", l.shard, len(l.books.slots))
+		}
+		listed := len(l.books.refused) - l.books.cleared
+		if m := w.owner(l.shard); m != nil && m.process.core.Replica(l.shard).FollowUps().Refused != listed {
+			return fmt.Errorf("the owner of shard %d does not count %d refused follow-ups", l.shard, listed)
+		}
+	}
+	return nil
+}
