@@ -74,6 +74,19 @@ groups:
         annotations:
           summary: One id came with two different writes. Two devices may share a name.
 
+      - alert: WaybillFollowUpsRefused
+        expr: sum(waybill_follow_ups_refused) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Some follow-ups could not apply, though their writes did. `waybill refused list` shows them.
+
+      - alert: WaybillFollowUpsLate
+        expr: max(waybill_follow_ups_lag_milliseconds) > 60000
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Follow-ups have waited for over a minute. Look for a shard without an owner, a broken link, or a full list of refused ones.
+
       - alert: WaybillCertificateEnds
         expr: waybill_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}

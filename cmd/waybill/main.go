@@ -78,6 +78,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newNodeCommand(),
 		newShardCommand(),
+		newRefusedCommand(),
 		newCatalogCommand(),
 		newUpgradeCommand(),
 		newBackupCommand(),

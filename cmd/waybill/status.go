@@ -46,6 +46,9 @@ func printStatus(w io.Writer, s admin.Status) {
 	fmt.Fprintf(w, "nodes\t%d: %d up, %d ready\n", s.Nodes, s.NodesUp, s.NodesReady)
 	fmt.Fprintf(w, "shards\t%d: %d owned, %d moving, %d short of a replica\n", s.Shards, s.ShardsOwned, s.ShardsMoving, s.ShardsDegraded)
 	fmt.Fprintf(w, "load\t%.0f requests/s\n", s.Load)
+	if f := s.FollowUps; f.Queued+f.Refused > 0 {
+		fmt.Fprintf(w, "follow-ups\t%d queued, the oldest for %.1f s; %d refused\n", f.Queued, f.Lag, f.Refused)
+	}
 	switch c := s.Catalog; {
 	case c.Up:
 		fmt.Fprintf(w, "catalog\tup on %s, balancer %s\n", strings.Join(c.Voters, ","), cmp.Or(c.Balancer, "being elected"))

@@ -42,5 +42,20 @@ type OwnedShard struct {
 	Generation uint64 `json:"generation,omitempty"`
 	Fence      uint64 `json:"fence,omitempty"`
 	// Load is recent requests a second.
-	Load float64 `json:"load"`
+	Load      float64   `json:"load"`
+	FollowUps FollowUps `json:"follow_ups,omitzero"`
+}
+
+// FollowUps describes those of some shards.
+type FollowUps struct {
+	// Queued wait for their targets, the oldest for Lag seconds so far.
+	Queued int     `json:"queued"`
+	Lag    float64 `json:"lag_seconds"`
+	// Refused could not apply, and are kept for an operator.
+	Refused int `json:"refused"`
+}
+
+// Add counts those of more shards.
+func (f *FollowUps) Add(more FollowUps) {
+	f.Queued, f.Lag, f.Refused = f.Queued+more.Queued, max(f.Lag, more.Lag), f.Refused+more.Refused
 }

@@ -47,6 +47,8 @@ type Shard struct {
 	Settled   bool     `json:"settled"`
 	Pinned    bool     `json:"pinned,omitempty"`
 	Load      float64  `json:"load"`
+
+	FollowUps cluster.FollowUps `json:"follow_ups,omitzero"`
 }
 
 func (h *handler) nodes(*http.Request) (any, error) { return listNodes(h.look()), nil }
@@ -106,7 +108,7 @@ func describeShard(state *catalog.State, seen *survey.Survey, i int) Shard {
 		Shard: i, Owner: owner.Name, Term: shard.Term,
 		Replicas: names(state, shard.Voters), Learners: names(state, shard.Learners),
 		Placement: names(state, state.Placements[i].Nodes), Revision: state.Placements[i].Revision,
-		Settled: seen.Settled(i), Pinned: pinned, Load: shard.Load,
+		Settled: seen.Settled(i), Pinned: pinned, Load: shard.Load, FollowUps: shard.FollowUps,
 	}
 }
 

@@ -19,6 +19,8 @@ type Overview struct {
 	Traffic       map[cluster.NodeID]cluster.Traffic `json:"traffic"`
 	LatencyBounds []float64                          `json:"latency_bounds"`
 
+	FollowUps cluster.FollowUps `json:"follow_ups"`
+
 	// These are by shard. Health has one letter for each.
 	Owners []cluster.NodeID `json:"owners"`
 	Loads  []float64        `json:"loads"`
@@ -49,6 +51,7 @@ func (h *handler) overview(*http.Request) (any, error) {
 	health := make([]byte, len(seen.Shards))
 	for i, shard := range seen.Shards {
 		health[i] = healthOf(seen, i)
+		overview.FollowUps.Add(shard.FollowUps)
 		overview.Owners = append(overview.Owners, shard.Owner)
 		overview.Loads = append(overview.Loads, math.Round(shard.Load*10)/10)
 		if shard.Owner == 0 || seen.Settled(i) {

@@ -51,6 +51,9 @@ type Status struct {
 	ShardsDegraded int     `json:"shards_degraded"`
 	Load           float64 `json:"load"`
 
+	// FollowUps are those of the shards that are owned.
+	FollowUps cluster.FollowUps `json:"follow_ups"`
+
 	Catalog CatalogStatus `json:"catalog"`
 
 	// Restoring is true from when a restore begins until its fence has passed.
@@ -100,6 +103,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		}
 		status.ShardsOwned++
 		status.Load += shard.Load
+		status.FollowUps.Add(shard.FollowUps)
 		if !seen.Settled(i) {
 			status.ShardsMoving++
 		}

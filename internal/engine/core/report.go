@@ -5,7 +5,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/admission"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
-	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
@@ -61,10 +60,10 @@ type Stats struct {
 	Forwards, Bounces, Parks, Merges, Searches                    uint64
 	SnapshotsSent, LogBytes                                       uint64
 
-	FollowUpsQueued, FollowUpsApplied, FollowUpsRefused uint64
+	FollowUpsQueued, FollowUpsApplied uint64
 
 	// These are as of now.
-	FollowUps                                                             owner.FollowUpCounts
+	FollowUps                                                             cluster.FollowUps
 	Pace                                                                  liveness.Pace
 	Slow                                                                  bool
 	Pressure                                                              admission.Pressure
@@ -89,7 +88,6 @@ func (c *Core) Stats() Stats {
 		stats.Finds += owners.Finds
 		stats.FollowUpsQueued += owners.FollowUpsQueued
 		stats.FollowUpsApplied += owners.FollowUpsApplied
-		stats.FollowUpsRefused += owners.FollowUpsRefused
 		stats.EntriesApplied += shards.EntriesApplied
 		stats.Elections += shards.Elections
 		stats.Fallbacks += l.shards.Raft.Fallbacks

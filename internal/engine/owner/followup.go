@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -28,28 +29,17 @@ type followUps struct {
 	cleared, refused uint64
 }
 
-// FollowUpCounts describes a shard's follow-ups.
-type FollowUpCounts struct {
-	Queued, Refused int
-	// Oldest is about the shard time at which the oldest of the queued was written, or 0.
-	Oldest uint64
-}
-
-// Add counts another shard's too.
-func (c *FollowUpCounts) Add(other FollowUpCounts) {
-	c.Queued, c.Refused = c.Queued+other.Queued, c.Refused+other.Refused
-	if c.Oldest == 0 || other.Oldest != 0 && other.Oldest < c.Oldest {
-		c.Oldest = other.Oldest
-	}
-}
-
-// FollowUps returns the shard's counts. They are 0 for a moment while a new owner reads them.
-func (o *Owner) FollowUps() FollowUpCounts {
+// FollowUps describes the shard's. It knows of none for a moment, while a new owner reads them.
+func (o *Owner) FollowUps() (counts cluster.FollowUps) {
 	f := o.followUps
 	if f == nil || f.queue == nil {
-		return FollowUpCounts{}
+		return counts
 	}
-	return FollowUpCounts{Queued: f.queue.Len(), Refused: f.state().Listed(), Oldest: f.queue.Oldest()}
+	if oldest, now := f.queue.Oldest(), o.env.Now.Cluster; oldest != 0 && oldest < now {
+		counts.Lag = (time.Duration(now-oldest) * time.Microsecond).Seconds()
+	}
+	counts.Queued, counts.Refused = f.queue.Len(), f.state().Listed()
+	return counts
 }
 
 func (f *followUps) state() followup.State {

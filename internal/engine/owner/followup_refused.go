@@ -20,7 +20,6 @@ func (o *Owner) refuseFollowUp(t *task, queued *api.QueuedFollowUp, why error) (
 		Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp,
 	}))
 	o.logFollowUpState()
-	o.env.Stats.FollowUpsRefused++
 	return true
 }
 

@@ -77,7 +77,7 @@ type Stats struct {
 	HeadLoads  uint64
 	Finds      uint64
 
-	FollowUpsQueued, FollowUpsApplied, FollowUpsRefused uint64
+	FollowUpsQueued, FollowUpsApplied uint64
 }
 
 // Applied is the applied state that an owner starts from.

@@ -179,6 +179,9 @@ func (l *leader) describe() cluster.OwnedShard {
 		Generation: l.state.Replica.Generation(),
 		Fence:      l.state.Times.Fence,
 	}
+	if l.ownership.owner != nil {
+		owned.FollowUps = l.ownership.owner.FollowUps()
+	}
 	for _, m := range l.state.Group.Members {
 		if m.Votes() {
 			owned.Voters, owned.Disks = append(owned.Voters, m.ID.Node()), append(owned.Disks, m.Disk)

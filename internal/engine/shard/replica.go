@@ -7,7 +7,6 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
-	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -199,7 +198,7 @@ func (r *Replica) Progress() (call.Charge, int) { return r.leader.ownership.owne
 func (r *Replica) Remembered() int { return r.leader.ownership.owner.Remembered() }
 
 // FollowUps returns the owner's counts.
-func (r *Replica) FollowUps() owner.FollowUpCounts { return r.leader.ownership.owner.FollowUps() }
+func (r *Replica) FollowUps() cluster.FollowUps { return r.leader.ownership.owner.FollowUps() }
 
 // Describe returns the shard as its owner sees it.
 func (r *Replica) Describe() cluster.OwnedShard { return r.leader.describe() }

@@ -73,6 +73,9 @@ function judge(overview) {
   if (down > 0) return [`${counted(down, "node")} down · every shard has an owner`, "warn"];
   if (degraded > 0) return [`${counted(degraded, "shard")} short of a replica`, "warn"];
   if (behind > 0) return [`${counted(behind, "node")} not ready`, "warn"];
+  const { refused, lag_seconds: lag } = overview.follow_ups;
+  if (refused > 0) return [`${counted(refused, "follow-up")} refused`, "warn"];
+  if (lag > 10) return [`Follow-ups are ${Math.round(lag)} s behind`, "warn"];
   if (catalogTrouble) return [catalogTrouble, "warn"];
   return [overview.moving > 0 ? `Healthy · ${counted(overview.moving, "shard")} moving` : "Healthy", "good"];
 }
@@ -90,6 +93,12 @@ function draw() {
   drawNodes(latest);
   drawShards(latest);
   drawMoves(latest);
+  drawFollowUps(latest.follow_ups);
+}
+
+function drawFollowUps({ queued, refused }) {
+  $("follow-ups").textContent = queued + refused > 0 ? `follow-ups: ${queued} queued, ${refused} refused` : "";
+  $("follow-ups").classList.toggle("warn", refused > 0);
 }
 
 function changeMap(change) {

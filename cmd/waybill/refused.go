@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/control/admin"
+)
+
+func newRefusedCommand() *cobra.Command {
+	list := &cobra.Command{
+		Use: "list", Aliases: []string{"ls"}, Short: "List the follow-ups that could not apply",
+		Long: "List shows each follow-up that its record could not take, with the id of its write.\n" +
+			"With --json it shows their operations too.",
+	}
+	return noun("refused", "List and clear follow-ups that could not apply",
+		showAs(list, listRefused, printRefused), newRefusedClearCommand())
+}
+
+// refusedRow is one refused follow-up, and where it is kept.
+type refusedRow struct {
+	shard int
+	*api.RefusedFollowUp
+}
+
+func (r refusedRow) MarshalJSON() ([]byte, error) {
+	refused, err := protojson.Marshal(r.RefusedFollowUp)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(map[string]any{"shard": r.shard, "refused": json.RawMessage(refused)})
+}
+
+func listRefused(client *admin.Client, ctx context.Context) ([]refusedRow, error) {
+	shards, err := client.Shards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rows := []refusedRow{}
+	for _, shard := range shards {
+		// A shard without an owner may have some too, so that is waited for.
+		if shard.Owner != "" && shard.FollowUps.Refused == 0 {
+			continue
+		}
+		list, err := client.Refused(ctx, shard.Shard)
+		if err != nil {
+			return nil, fmt.Errorf("shard %d: %w", shard.Shard, err)
+		}
+		for _, refused := range list {
+			rows = append(rows, refusedRow{shard.Shard, refused})
+		}
+	}
+	return rows, nil
+}
+
+func printRefused(w io.Writer, rows []refusedRow) {
+	fmt.Fprintln(w, "SHARD\tPOSITION\tTIME\tKEY\tCLIENT\tSEQ\tREASON")
+	for _, r := range rows {
+		at := time.UnixMicro(int64(r.Time)).UTC().Format(time.RFC3339)
+		fmt.Fprintf(w, "%d\t%d\t%s\t%q\t%q\t%d\t%q\n", r.shard, r.Position, at, r.FollowUp.GetKey(), r.Client, r.Seq, r.Reason)
+	}
+}
+
+func newRefusedClearCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "clear SHARD --through POSITION",
+		Short: "Drop refused follow-ups that have been dealt with",
+		Long: "Clear drops a shard's refused follow-ups up to a position, for good. It does not apply them:\n" +
+			"first make what they should have done by ordinary writes.",
+		Args:              exactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	client := adminClient(cmd)
+	through := cmd.Flags().Uint64("through", 0, "the last `position` to drop, as the list shows it")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		shard, err := strconv.Atoi(args[0])
+		if err != nil {
+			return usageError(cmd, fmt.Errorf("%q is not a shard's number", args[0]))
+		}
+		if *through == 0 {
+			return usageError(cmd, errors.New("--through is required"))
+		}
+		if err := client.ClearRefused(cmd.Context(), shard, *through); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "shard %d is cleared through position %d\n", shard, *through)
+		return nil
+	}
+	return cmd
+}

@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// RefusedPath is where RefusedFollowUps expects to be mounted.
+const RefusedPath = Prefix + "refused/"
+
+// RefusedFollowUps serves each shard's list of the follow-ups that could not apply, from the shard's owner.
+func RefusedFollowUps(submit func(*call.Call)) http.Handler {
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		var page json.RawMessage
+		request, err := refusedRequest(r)
+		if err == nil {
+			page, err = askOwner(r.Context(), submit, request)
+		}
+		respond(w, page, err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+RefusedPath+"{shard}", serve)
+	mux.HandleFunc("DELETE "+RefusedPath+"{shard}", serve)
+	return mux
+}
+
+func refusedRequest(r *http.Request) (*api.RefusedRequest, error) {
+	shard, err := strconv.ParseUint(r.PathValue("shard"), 10, 32)
+	if err != nil {
+		return nil, refuse(http.StatusNotFound, "there is no shard %q", r.PathValue("shard"))
+	}
+	request := &api.RefusedRequest{Shard: uint32(shard)}
+	if r.Method == http.MethodDelete {
+		if request.ClearThrough, err = strconv.ParseUint(r.FormValue("through"), 10, 64); err != nil || request.ClearThrough == 0 {
+			return nil, refuse(http.StatusBadRequest, "through must be the last position to clear")
+		}
+	} else if request.From, err = strconv.ParseUint(cmp.Or(r.FormValue("from"), "0"), 10, 64); err != nil {
+		return nil, refuse(http.StatusBadRequest, "from must be a position")
+	}
+	return request, nil
+}
+
+type replies chan *api.Response
+
+func (r replies) Reply(response *api.Response) { r <- response }
+
+func askOwner(ctx context.Context, submit func(*call.Call), request *api.RefusedRequest) (json.RawMessage, error) {
+	reply := make(replies, 1)
+	submit(&call.Call{Request: &api.Request{Request: &api.Request_Refused{Refused: request}}, Replier: reply})
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case response := <-reply:
+		switch answer := response.GetAnswer(); {
+		case answer == nil:
+			return protojson.Marshal(response.GetRefused())
+		case answer.Outcome == api.Outcome_INVALID:
+			return nil, refuse(http.StatusNotFound, "%s", answer.Reason)
+		default:
+			return nil, refuse(http.StatusServiceUnavailable, "%s", answer.Reason)
+		}
+	}
+}
+
+// Refused lists the follow-ups that a shard has refused, and that nobody has cleared.
+func (c *Client) Refused(ctx context.Context, shard int) (list []*api.RefusedFollowUp, _ error) {
+	for from := uint64(1); from != 0; {
+		var text json.RawMessage
+		var page api.RefusedPage
+		if err := c.submit(ctx, "GET", fmt.Sprintf("refused/%d?from=%d", shard, from), nil, &text); err != nil {
+			return nil, err
+		}
+		if err := protojson.Unmarshal(text, &page); err != nil {
+			return nil, err
+		}
+		list, from = append(list, page.Refused...), page.Next
+	}
+	return list, nil
+}
+
+// ClearRefused drops a shard's refused follow-ups up to a position, for good.
+func (c *Client) ClearRefused(ctx context.Context, shard int, through uint64) error {
+	return c.submit(ctx, "DELETE", fmt.Sprintf("refused/%d?through=%d", shard, through), nil, new(struct{}))
+}
