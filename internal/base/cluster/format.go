@@ -10,7 +10,7 @@ const (
 	// FollowUpFormat adds follow-ups.
 	FollowUpFormat Format = 3
 	// NewestFormat is the last that this program reads and writes.
-	NewestFormat = OldestFormat
+	NewestFormat = FollowUpFormat
 )
 
 // Formats is where a cluster, or one node, stands in an upgrade.

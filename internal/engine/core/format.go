@@ -9,7 +9,7 @@ import (
 // formatFor returns the format that a request needs, or 0 if any will do. The node that a client
 // chose must check this, as an older owner would drop what it does not know and apply the rest.
 func formatFor(request *api.Request) cluster.Format {
-	if len(request.GetWrite().GetThen()) > 0 {
+	if len(request.GetWrite().GetThen()) > 0 || request.GetRefused() != nil {
 		return cluster.FollowUpFormat
 	}
 	return 0

@@ -24,7 +24,8 @@ func TestErasedRecordsLeaveTheDisk(t *testing.T) {
 	for n := uint64(1); n <= events; n++ {
 		s.Apply(0, numbered(n, fmt.Sprint("kept ", n)))
 		apply(&entry.Write{
-			Client: []byte("other"), Seq: n, Completion: entry.Completion{Answer: []byte("answer")}, Key: []byte("doomed"), Head: []byte("Zq8vXw2J"),
+			Client: []byte("other"), Seq: n, Completion: entry.Completion{Answer: []byte("answer")},
+			Key: []byte("doomed"), Head: []byte("Zq8vXw2J"),
 			Events: []entry.Event{{Field: []byte("field"), Position: n, Text: []byte("Rk5mPb7Y")}},
 		})
 		if n%earlyEvents == 0 {
@@ -56,7 +57,7 @@ func TestErasedRecordsLeaveTheDisk(t *testing.T) {
 		require.Equal(t, fmt.Sprint("kept ", event.Position), event.Event)
 	}
 	found, err := s.Find(0, state.Query{Client: "other", Seq: 1})
-	require.NoError(t, Completion: entry.Completion{Answer: []byte("answer")}, err)
+	require.NoError(t, err)
 	require.NotNil(t, found.Record, "completion records are untouched")
 }
 
@@ -88,7 +89,8 @@ func TestReplacedStateIsPurged(t *testing.T) {
 	s, _ := mustOpen(t, config)
 	defer s.Close()
 	s.Apply(1, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{
-		Client: []byte("other"), Seq: 1, Completion: entry.Completion{Answer: []byte("answer")}, Key: []byte("doomed"), Head: []byte("Zq8vXw2J"),
+		Client: []byte("other"), Seq: 1, Completion: entry.Completion{Answer: []byte("answer")},
+		Key: []byte("doomed"), Head: []byte("Zq8vXw2J"),
 		Events: []entry.Event{{Field: []byte("field"), Position: 1, Text: []byte("Rk5mPb7Y")}},
 	}))
 	for n := range uint64(100) {
