@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"unicode/utf8"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -36,8 +36,7 @@ func (t *transfer) sendRecords() error {
 	return t.withSnapshot(id, func(summary shard.Summary, snapshot state.Snapshot) error {
 		out := t.stream()
 		err := t.node.store.Scan(snapshot, t.query("after"), func(key, head []byte) error {
-			// No client's key is invalid text. Such records are the engine's own.
-			if !bytes.HasPrefix(key, prefix) || !utf8.Valid(key) || record.Expired(head, summary.Times.Time) {
+			if !bytes.HasPrefix(key, prefix) || entry.IsPrivate(key) || record.Expired(head, summary.Times.Time) {
 				// An empty message for each keeps a search for a rare prefix paced, and its reader patient.
 				return out.Message(nil)
 			}

@@ -25,7 +25,7 @@ func RefusedFollowUps(submit func(*call.Call)) http.Handler {
 		if err == nil {
 			page, err = askOwner(r.Context(), submit, request)
 		}
-		respond(w, page, err)
+		Respond(w, page, err)
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+RefusedPath+"{shard}", serve)
