@@ -2,7 +2,7 @@
 
 Each write touched its shard's cold memory on three replicas, several times on each, and the engine was 36% of a node's CPU. We could do replication's work for a whole packet and
 visit shards less often, or keep the visits and stop waiting for each. We built both. Fewer visits saved about 7% of the engine's time, and prefetching between a tenth and two fifths.
-Together with [patches](patches.md), they took the engine alone from 17 to 8 µs a write. A whole write, at about 45 µs, got only 3 to 7% cheaper by prefetching, as sockets are still 45% of it.
+Together with [patches](patches.md), they took the engine alone from 17 to 8 µs a write. A whole write, at about 45 µs, got only about 5% cheaper by prefetching, and less at the highest rates, as sockets are still 45% of it.
 
 ## Where the time went
 
@@ -74,7 +74,14 @@ Real clusters gain less. These hosts vary by 20% from minute to minute, so the f
 | 180,000 on 12 cores | 8.8, 8.9, 9.1 s | 8.2, 8.3, 8.5 s | another mode's backlog may have been charged to "without" |
 | 200,000 on 12 cores, separate runs | 26.6, 29.8, 33.2 s | 24.2, 26.3, 29.8 s | a write: 48.8, 50.8, 51.6 µs against 49.2, 49.3, 51.1 |
 
-In the last row the gain in a whole write is within the noise. One reason is `pace`: it batches less as processors come free, so a saving shows as more rounds and packets.
+The whole process, switched in the same way on the final code, in µs a request and three runs each:
+
+| On 5 cores | Without | With | A round, without and with |
+|---|--:|--:|--:|
+| 60,000 a second | 54.8, 49.0, 47.5 | 52.0, 46.3, 44.1 | 1.3 and 1.0, 1.6 and 1.2, 0.8 and 0.6 ms |
+| 100,000, which these machines could not carry in time | 34.6, 34.6, 32.0 | 32.5, 34.0, 32.4 | 1.5 and 1.2, 2.8 and 2.2, 13.8 and 11.1 ms |
+
+So we keep it for about 5% of the CPU, and for rounds that are a fifth shorter. At 200,000 the gain in a whole write is within the noise. One reason is `pace`: it batches less as processors come free, so a saving shows as more rounds and packets.
 We do not know for sure why the lanes gain less under full load. There each round starts on several cores whose caches and branch predictors the sockets have just used, and no prefetch helps with that.
 
 ## Lingering is gone (785210b)
