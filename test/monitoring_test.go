@@ -82,14 +82,17 @@ func TestMetricsDoNotGrowWithShardsOrClients(t *testing.T) {
 	}
 }
 
+// ofDashboard undoes JSON's escapes, and drops the label that Prometheus adds.
+var ofDashboard = strings.NewReplacer(`job=\"$job\"`, "", `\"`, `"`)
+
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	c := startSecured(t)
 	series, _ := scrape(t, c.web, c.Node("n1"), c.issue("prometheus", token.Read))
 	selector, label := regexp.MustCompile(`(waybill_\w+)(\{[^}]*\})?`), regexp.MustCompile(`\w+="[^"]*"`)
-	for _, file := range []string{"../deploy/alerts.yml", "../docs/operators/monitoring.md"} {
+	for _, file := range []string{"../deploy/alerts.yml", "../deploy/dashboard.json", "../docs/operators/monitoring.md"} {
 		text, err := os.ReadFile(file)
 		require.NoError(t, err)
-		uses := selector.FindAllStringSubmatch(string(text), -1)
+		uses := selector.FindAllStringSubmatch(ofDashboard.Replace(string(text)), -1)
 		require.NotEmpty(t, uses)
 		for _, use := range uses {
 			matches := func(one string) bool {

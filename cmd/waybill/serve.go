@@ -65,7 +65,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&who.Zone, "zone", "", "what fails together with this node; a shard's replicas go to different zones")
 	flags.StringVar(&s.founders, "founders", "", "all the nodes that start a new cluster, this one included")
 	flags.StringVar(&who.Join, "join", "", "any node of the cluster to join, unless --founders lists this node")
-	flags.IntVar(&who.Settings.Shards, "shards", 64, "the number of shards of a new cluster")
+	flags.IntVar(&who.Settings.Shards, "shards", 2000, "the number of shards of a new cluster, which can never change")
 	flags.IntVar(&who.Settings.Replicas, "replicas", 3, "the replicas of each shard of a new cluster")
 	flags.DurationVar(&who.Settings.Window, "window", 15*time.Minute, "how long a new cluster answers a retry with its original result")
 	flags.DurationVar(&who.Settings.KeepOutcomes, "keep-outcomes", 24*time.Hour, "how long a new cluster keeps outcomes for look-up")
