@@ -19,4 +19,45 @@ Nodes now measure themselves and tell each other. Every wait is a multiple of wh
 The ideas are Lifeguard's (an observer that is late itself accuses nobody), TiKV's (evicting a slow store's leaders) and CockroachDB's (flow control for replication).
 
 **Why suspending is safe.** Nobody else can add to the log in the owner's term, so all that it remembers stays true as long as it hears of each commit, and is thrown away when the term ends.
-A call that comes back is a retry like any other. Each of those three has a planted bug. After 4 s without a lease the leader does step down, as only a follower asks whether it is still a member.
+A call that comes back is a retry like any other. Breaking any of those three is a planted bug. After 4 s without a lease the leader does step down, as only a follower asks whether it is still a member.
+
+## Who is slow?
+
+Disks were easy: a follower syncs as an owner does, so the sign is there before and after. Processors were not. Short ones show only as long rounds, and so does load.
+These are from [the sweep](../docs/contributors/simulator.md) (`-sweep 714 -only 'one slow proc.*thin'`, and its triggers in which no node is worse off than another):
+
+| Tried | What happened |
+|---|---|
+| A sync's wait, as the rounds see it | It holds two rounds, so a busy node passed for a slow disk, and its shards made the next node busy. The rounds are now taken off. |
+| A node may be an outlier only if it does no more work than its peers, counted in bytes | On three nodes all log the same bytes. Work is now the calls that a node's owners serve, which is what would move. |
+| Up to a quarter more work | Near saturation, 17% more made rounds four times as long, and a sound node was evicted. It is now a tenth. |
+| Over 1.5 or 1.75 times the peers' delay | Each caught more robbed nodes at light load, and evicted sound ones in 2 runs of 109. Twice evicted none. |
+| Take the shards back as soon as the peers are slower than we were | One hiccup of theirs did that. It now needs the same 1.5 s of evidence. |
+| Only give the shards away | Scanners stayed, and waited at the slow node. One that still lags now answers `NO_OWNER` to what it would forward. Misses fell from 17 of 28 to 8. |
+| Give a returning node its shards sooner while the others are overloaded | No gain: 4 misses of 40, against 3. Dropped. |
+
+On real processes, three nodes of two cores each at 45,000 writes a second, three runs each on an idle machine (`bench/slow-node ./waybill cpu 45000 10`, at `0c1ab2b`):
+
+| | All shards gone within | p99 before | p99 from 5 s on |
+|---|---|---|---|
+| Syncs of 0.2 s on one node | 2, 2, 2 s | 14, 14, 14 ms | 24, 20, 25 ms |
+| A rival on each of its cores | **over 5**, 5, 5 s | 18, 13, 13 ms | **47**, 18, 19 ms |
+
+Each shard moved once. With no fault, at 95,000 a second, none moved. The threshold was lowered a little after those runs.
+A write's cost did not change: 47.7 to 49.8 µs, against 49.2 to 50.5 before, in alternating runs of `bench/trial 200000 15s`.
+
+## What failed on the way
+
+- **A suspended leader spoilt its successor's election.** A pre-vote made it start the library, which adds an entry, and a follower that got the entry ignored the vote. It now steps down instead, and sends no entries without a lease.
+- **Stretching every election timer made slow elections slower.** With syncs of a second, two rivals' pre-votes both waited for a sync, both rivals withdrew, and the next try came 4 s later.
+  Pre-votes promise nothing, so they now wait for no sync and are soon repeated. Only the votes get the long time-out.
+- **Entries had gone before forwarded calls on a full link**, and starved them. One queue for both is shorter to write, and missed 42 runs of 82 where two missed 46.
+- **The window was blind to processors, on purpose.** That is right when all are slow. But one slow follower was then fed until its rounds took half a second. The window now also counts the time by which a peer is slower than a majority.
+
+## Left
+
+- **Half a processor at light load is often not noticed** (4 of 10 runs at 30%). The rounds are then just twice as long, which is the threshold.
+- **Nor is a robbed node that serves much more than its peers**, such as the owner of the hottest key. From inside, it looks like a node that is only busy. Both would need the kernel's word on who else uses the processors.
+- A failover is three syncs in a row, and each may wait for the one before. With syncs of a second, the longest wait was 9.9 s.
+- On a link that is too slow, shards take equal turns, so the oldest write is not always first. With a zone lost as well, most runs over 45% load wait 0.5 to 4 s longer than the sweep allows.
+- The choice of followers (`shard/room.go`) and the queue for a link (`core/backlog.go`) are still two files: one knows a shard's members, and the other all shards.

@@ -14,7 +14,7 @@ import (
 // they do: its load would follow its shards, and make the next node late.
 
 const (
-	// A node lags if it takes over lagFactor times as long as its peers, and lagMargin more. Less would not double a write's wait.
+	// A node lags if it takes over lagFactor times as long as its peers, and at least lagMargin longer. Less would not double a write's wait.
 	lagFactor = 2
 	lagMargin = 5 * time.Millisecond
 	// Peers that do less than leastWork are idle, and their quick rounds prove nothing.
@@ -50,7 +50,7 @@ type outlier struct {
 
 func (o *outlier) slow() bool { return o.until != 0 }
 
-func lags(own, peers time.Duration) bool { return own > lagFactor*peers+lagMargin }
+func lags(own, peers time.Duration) bool { return own > max(lagFactor*peers, peers+lagMargin) }
 
 // judge takes the node's pace over a span of time that has just ended.
 func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, peers others) {
