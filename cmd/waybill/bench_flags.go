@@ -16,6 +16,8 @@ import (
 // ownClusterFlags describe the cluster that bench starts when it has no --addr.
 var ownClusterFlags = []string{"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus", "secure"}
 
+const followUpsHelp = "give every cash write a follow-up, which adds the cash to a driver's record"
+
 // addFlags returns a function that completes and checks b once the flags are parsed.
 func (b *bench) addFlags(flags *pflag.FlagSet) func() error {
 	c := &b.load
@@ -96,6 +98,7 @@ func (b *bench) addShapeFlags(flags *pflag.FlagSet) func() error {
 	flags.Float64Var(&s.Churn, "churn", 0, "clients a second that vanish, as others appear under new names")
 	flags.DurationVar(&s.ReconnectAt, "reconnect-at", 0, "break the connections of all scanners at once, this long into the run")
 	mix := flags.IntSlice("mix", []int{int(s.Mix.Scans), int(s.Mix.Counts), int(s.Mix.Cash)}, "weights of scans, counter adds and cash on delivery")
+	flags.BoolVar(&s.FollowUps, "follow-ups", false, followUpsHelp)
 	flags.Float64Var(&s.Reads, "reads", s.Reads, "strong reads for each standard write")
 	flags.IntVar(&s.Counters, "counters", s.Counters, "number of counters")
 	flags.Float64Var(&s.Skew, "skew", s.Skew, "Zipf exponent of the counters; 0 is uniform")

@@ -133,6 +133,7 @@ func (a *auditor) take(x *exchange, clockError time.Duration) {
 	x.Sent, x.Received = x.Sent.Add(-clockError), x.Received.Add(clockError)
 	a.scratch = trace.AppendExchange(a.scratch[:0], x)
 	a.byKey.add(x.Request.Key(), a.scratch)
+	a.dealFollowUps(x)
 }
 
 // checkKeys checks the keys that share a hash, which is nearly always one.

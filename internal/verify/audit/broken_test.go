@@ -114,6 +114,17 @@ func expired() *api.Response {
 
 func total(n int64) *api.Record { return &api.Record{Counters: map[string]int64{"c": n}} }
 
+// collect is a write to a key of the client's own, with a follow-up for k.
+func collect(client string, when int) *api.WriteRequest {
+	w := write(client, when, "parcel/"+client, add(40))
+	w.Then = []*api.FollowUp{{Key: "k", Ops: []*api.Op{add(40), event}}}
+	return w
+}
+
+func driver(payments int64) *api.Record {
+	return &api.Record{Counters: map[string]int64{"c": 40 * payments}, Histories: map[string]uint64{"h": uint64(payments)}}
+}
+
 func pick[T any](corrupt bool, right, wrong T) T {
 	if corrupt {
 		return wrong
@@ -307,6 +318,29 @@ var stories = []struct {
 		s.send(0, scan, applied(uint(1)))
 		s.send(10, scanToo, applied(uint(2)))
 		s.page(20, scan).Next = pick[uint64](bad, 2, 3)
+	}},
+	{"a follow-up is doubled", audit.FollowUpsOnce, func(s *story, bad bool) {
+		s.send(0, collect("a", 0), applied(40))
+		s.read(20, "k", driver(pick[int64](bad, 1, 2))).Kind = trace.Final
+	}},
+	{"a follow-up is lost", audit.FollowUpsOnce, func(s *story, bad bool) {
+		s.send(0, collect("a", 0), applied(40))
+		s.read(20, "k", driver(pick[int64](bad, 1, 0))).Kind = trace.Final
+	}},
+	{"a refused write's follow-up applies", audit.FollowUpsOnce, func(s *story, bad bool) {
+		s.send(0, collect("a", 0), pick(bad, nil, refusal(api.Cause_CANCELLED))).Kind = trace.Probe
+		s.read(20, "k", driver(1)).Kind = trace.Final
+	}},
+	{"one follow-up is doubled and another lost", audit.FollowUpsOnce, func(s *story, bad bool) {
+		s.send(0, collect("a", 0), applied(40))
+		s.send(10, collect("b", 10), applied(40))
+		s.read(20, "k", driver(2)).Kind = trace.Final
+		s.page(30, collect("a", 0), pick(bad, collect("b", 10), collect("a", 0)))
+	}},
+	{"a follow-up overtakes another", audit.FollowUpOrder, func(s *story, bad bool) {
+		s.send(0, collect("a", 0), applied(40)).Received = ms(pick(bad, 15, 5))
+		s.send(10, collect("b", 10), applied(40))
+		s.page(30, collect("b", 10), collect("a", 0))
 	}},
 	{"a write waits too long", audit.BoundedWait, func(s *story, bad bool) {
 		s.send(0, pay, applied(40)).Received = ms(pick(bad, 10_000, 10_001))

@@ -14,8 +14,10 @@ type ledger struct {
 	byID   map[id]*write
 	// reads are answered reads of the record, and pages those of a history.
 	reads, pages []*exchange
-	fields       []*field
-	byName       map[fieldName]*field
+	// followUps are other keys' writes, as dealFollowUps has turned them round.
+	followUps []*exchange
+	fields    []*field
+	byName    map[fieldName]*field
 }
 
 type kind int
@@ -72,6 +74,10 @@ func (f *field) show(v value) string {
 func newLedger(key string, exchanges []*exchange) *ledger {
 	l := &ledger{key: key, byID: map[id]*write{}, byName: map[fieldName]*field{}}
 	for _, x := range exchanges {
+		if isFollowUp(x) {
+			l.followUps = append(l.followUps, x)
+			continue
+		}
 		if id, ok := idOf(x.Request); ok {
 			w := l.byID[id]
 			if w == nil {
@@ -99,7 +105,12 @@ func (a *auditor) checkLedger(l *ledger) {
 		a.checkWindow(w)
 		checkable = checkable && (w.fate == refused || !w.ambiguous)
 	}
-	if checkable {
+	switch {
+	case len(l.followUps) > 0 && len(l.writes) > 0:
+		a.counts.Mixed++
+	case len(l.followUps) > 0:
+		a.checkFollowUps(l)
+	case checkable:
 		a.checkEffects(l)
 	}
 	for _, w := range l.writes {

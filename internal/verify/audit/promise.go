@@ -7,40 +7,44 @@ type Promise int
 
 // The promises. Each is checked by the file named beside it.
 const (
-	Saved        Promise = iota // chain.go, balance.go, pages.go
-	Once                        // chain.go, balance.go, pages.go
-	SameAnswer                  // write.go
-	NeverApplied                // chain.go, pages.go
-	IDBound                     // write.go
-	KeyOrder                    // chain.go
-	ShardOrder                  // order.go
-	FreshReads                  // chain.go
-	Atomic                      // atomic.go
-	Linearizable                // linear.go, chain.go
-	WindowKept                  // window.go
-	WindowClosed                // window.go
-	LookUp                      // window.go
-	WellFormed                  // form.go
-	BoundedWait                 // waits.go
+	Saved         Promise = iota // chain.go, balance.go, pages.go
+	Once                         // chain.go, balance.go, pages.go
+	SameAnswer                   // write.go
+	NeverApplied                 // chain.go, pages.go
+	IDBound                      // write.go
+	KeyOrder                     // chain.go
+	ShardOrder                   // order.go
+	FollowUpsOnce                // followups.go
+	FollowUpOrder                // followups.go
+	FreshReads                   // chain.go
+	Atomic                       // atomic.go
+	Linearizable                 // linear.go, chain.go
+	WindowKept                   // window.go
+	WindowClosed                 // window.go
+	LookUp                       // window.go
+	WellFormed                   // form.go
+	BoundedWait                  // waits.go
 	promiseCount
 )
 
 var promises = [promiseCount]struct{ name, text, cases string }{
-	Saved:        {"saved", "An acknowledged write is never lost", "acknowledged writes read back later"},
-	Once:         {"once", "An id applies at most once, and nothing else changes a record", "applied ids sent more than once, and read back"},
-	SameAnswer:   {"same-answer", "Every retry, cancel and look-up gives the original result", "final answers after an id's first"},
-	NeverApplied: {"not-applied", "A write that was refused for good never shows up", "such writes whose key was read later"},
-	IDBound:      {"id-bound", "An id reused with other content is INVALID", "ids sent with two contents"},
-	KeyOrder:     {"key-order", "A client's writes to a key apply in issue order", "pairs of one client's writes to a field"},
-	ShardOrder:   {"shard-order", "A client's writes to a shard apply in issue order", "pairs in flight together, or sent out of order"},
-	FreshReads:   {"fresh-reads", "A read reflects every write acknowledged before it", "reads that followed an acknowledged write"},
-	Atomic:       {"atomic", "A write's operations apply all or not at all", "reads of fields that are written together"},
-	Linearizable: {"linearizable", "Each key behaves as one copy, conditions included", "operations that Porcupine ordered"},
-	WindowKept:   {"window-kept", "No id is EXPIRED inside the window", "answered retries inside the window"},
-	WindowClosed: {"window-closed", "From 1.2 windows on, a retry gets only EXPIRED", "answered retries that old"},
-	LookUp:       {"look-up", "A settled outcome can be looked up while it is kept", "answered look-ups of settled ids"},
-	WellFormed:   {"well-formed", "Every answer has the documented form", "answers"},
-	BoundedWait:  {"bounded-wait", "A write on a clean link gets a final answer within 10 s", "such writes"},
+	Saved:         {"saved", "An acknowledged write is never lost", "acknowledged writes read back later"},
+	Once:          {"once", "An id applies at most once, and nothing else changes a record", "applied ids sent more than once, and read back"},
+	SameAnswer:    {"same-answer", "Every retry, cancel and look-up gives the original result", "final answers after an id's first"},
+	NeverApplied:  {"not-applied", "A write that was refused for good never shows up", "such writes whose key was read later"},
+	IDBound:       {"id-bound", "An id reused with other content is INVALID", "ids sent with two contents"},
+	KeyOrder:      {"key-order", "A client's writes to a key apply in issue order", "pairs of one client's writes to a field"},
+	ShardOrder:    {"shard-order", "A client's writes to a shard apply in issue order", "pairs in flight together, or sent out of order"},
+	FollowUpsOnce: {"follow-ups", "Each follow-up of an applied write applies once, and no other does", "those of settled writes whose records were read in the end"},
+	FollowUpOrder: {"follow-up-order", "Follow-ups from one shard to another keep the order of their writes", "pairs in one history whose writes did not overlap"},
+	FreshReads:    {"fresh-reads", "A read reflects every write acknowledged before it", "reads that followed an acknowledged write"},
+	Atomic:        {"atomic", "A write's operations apply all or not at all", "reads of fields that are written together"},
+	Linearizable:  {"linearizable", "Each key behaves as one copy, conditions included", "operations that Porcupine ordered"},
+	WindowKept:    {"window-kept", "No id is EXPIRED inside the window", "answered retries inside the window"},
+	WindowClosed:  {"window-closed", "From 1.2 windows on, a retry gets only EXPIRED", "answered retries that old"},
+	LookUp:        {"look-up", "A settled outcome can be looked up while it is kept", "answered look-ups of settled ids"},
+	WellFormed:    {"well-formed", "Every answer has the documented form", "answers"},
+	BoundedWait:   {"bounded-wait", "A write on a clean link gets a final answer within 10 s", "such writes"},
 }
 
 func (p Promise) String() string { return promises[p].name }
@@ -94,6 +98,8 @@ type Counts struct {
 	Unread int64 `json:"unread"`
 	// Undecided keys were given to Porcupine, which ran out of time.
 	Undecided int64 `json:"undecided"`
+	// Mixed keys had both writes and follow-ups, whose effects are not checked.
+	Mixed int64 `json:"mixed,omitempty"`
 }
 
 // tally is one worker's share of the findings.
@@ -146,4 +152,5 @@ func (t *tally) merge(other *tally) {
 	c.Open += o.Open
 	c.Unread += o.Unread
 	c.Undecided += o.Undecided
+	c.Mixed += o.Mixed
 }

@@ -64,6 +64,9 @@ func (r *Report) Print(out io.Writer) {
 	if c.Undecided > 0 {
 		fmt.Fprintf(out, "Porcupine ran out of time on %d keys, which have only the ledger's check.\n", c.Undecided)
 	}
+	if c.Mixed > 0 {
+		fmt.Fprintf(out, "%d keys had both writes and follow-ups, so their records were not checked.\n", c.Mixed)
+	}
 	fmt.Fprintf(out, "Clean-link writes: p50 %s, p99 %s, p99.9 %s, longest %s, %d with no final answer.\n\n",
 		Brief(w.P50), Brief(w.P99), Brief(w.P999), Brief(w.Longest), w.Unanswered)
 	r.printVerdicts(out)

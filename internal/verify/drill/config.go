@@ -35,6 +35,8 @@ type Config struct {
 
 	Rate    float64
 	Clients int
+	// FollowUps gives one to every cash write.
+	FollowUps bool
 	// StormClients write to one shard during a storm, StormRate times a second in all.
 	StormClients int
 	StormRate    float64

@@ -116,7 +116,7 @@ func (d *drill) standardLoad(rate float64, duration time.Duration) load.Config {
 	config.Members = d.addresses // The founders may all be gone by the final reads.
 	config.Hubs = max(1, d.Clients*config.Hubs/(config.Hubs+config.Scanners))
 	config.Scanners = d.Clients - config.Hubs
-	config.Nodes = d.usageSources()
+	config.Nodes, config.FollowUps = d.usageSources(), d.FollowUps
 	return config
 }
 
@@ -200,5 +200,8 @@ func (d *drill) reviewLoad(out io.Writer, result *load.Result, report *audit.Rep
 	// Otherwise a store that answered nothing would pass.
 	if report.Verdicts[audit.Saved].Cases == 0 {
 		d.findings = append(d.findings, "no write was acknowledged and read back")
+	}
+	if d.FollowUps && report.Verdicts[audit.FollowUpsOnce].Cases == 0 {
+		d.findings = append(d.findings, "no follow-up was read back")
 	}
 }

@@ -20,15 +20,15 @@ type span struct {
 // write hands w to the library, which retries until the client is closed.
 func (s *seat) write(m *member, a arrival, w ledger.Write) {
 	r := s.run
-	key, ops, began := r.ledger.Key(w.Target), r.ledger.Ops(w), r.now()
+	key, ops, then, began := r.ledger.Key(w.Target), r.ledger.Ops(w), r.ledger.Then(w), r.now()
 	done := func(receipt client.Receipt, err error) {
 		call := span{began, r.now()}
 		if r.trace != nil && receipt.ID.Seq != 0 {
-			s.record(a, call, receipt.Attempts, writeRequest(receipt.ID, ops), answerResponse(receipt, err))
+			s.record(a, call, receipt.Attempts, writeRequest(receipt.ID, ops, then), answerResponse(receipt, err))
 		}
 		s.endWrite(m, a, w, call, receipt, err)
 	}
-	if err := m.client.WriteAsync(context.Background(), key, ops, done); err != nil {
+	if err := m.client.WriteThenAsync(context.Background(), key, ops, then, done); err != nil {
 		done(client.Receipt{}, err)
 	}
 }
@@ -38,6 +38,9 @@ func (s *seat) endWrite(m *member, a arrival, w ledger.Write, call span, receipt
 	wait := call.ended - a.due()
 	if err == nil {
 		r.ledger.Applied(w, receipt.ID, receipt.Results)
+		if r.FollowUps && !s.bad {
+			r.landings.offer(w, receipt.ID, a.due())
+		}
 	} else if !r.failed(w, call, receipt.ID, err) {
 		wait = meter.Never
 	}

@@ -85,6 +85,8 @@ type Shape struct {
 	ReconnectAt time.Duration `json:"reconnect_at_ns,omitempty"`
 
 	Mix Mix `json:"mix"`
+	// FollowUps gives every cash write one, which adds the cash to a driver's record.
+	FollowUps bool `json:"follow_ups,omitempty"`
 	// Reads is the number of strong reads for each standard write.
 	Reads    float64 `json:"reads"`
 	Counters int     `json:"counters"`

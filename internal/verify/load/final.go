@@ -34,6 +34,7 @@ type Final struct {
 	// Settled counts the writes in doubt whose outcomes were found out first.
 	Settled  int64 `json:"settled"`
 	Counters int64 `json:"counters_read"`
+	Drivers  int64 `json:"drivers_read,omitempty"`
 	// Parcels were read with their whole histories, in random order, out of AllParcels.
 	Parcels    int64 `json:"parcels_read"`
 	AllParcels int64 `json:"parcels"`
@@ -99,6 +100,9 @@ func (r *run) check(ctx context.Context, result *Result) (err error) {
 		return err
 	})
 	if err != nil {
+		return err
+	}
+	if final.Drivers, err = each(ctx, clients, r.ledger.Drivers(), reader.checkDriver); err != nil {
 		return err
 	}
 	if r.CheckTime > 0 && r.trace == nil {
@@ -178,12 +182,23 @@ func (c reader) checkParcel(ctx context.Context, parcel ledger.Target) error {
 		return err
 	}
 	var history []*api.Event
-	for from := uint64(1); record != nil && from != 0 && len(history) < maxHistory; {
+	if record != nil {
+		history, err = c.history(ctx, key, maxHistory)
+	}
+	if err == nil {
+		c.ledger.StoredParcel(parcel, record, history)
+	}
+	return err
+}
+
+// history reads pages until it has them all, or so many events.
+func (c reader) history(ctx context.Context, key string, most int) (history []*api.Event, _ error) {
+	for from := uint64(1); from != 0 && len(history) < most; {
 		sent := time.Now()
 		page, err := c.client.History(ctx, key, ledger.FieldHistory, from, 0)
 		c.note(trace.Final, sent, historyRequest(key, ledger.FieldHistory, from), historyResponse(page, err))
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
-			return fmt.Errorf("reading the history of %s: %w", key, err)
+			return nil, fmt.Errorf("reading the history of %s: %w", key, err)
 		}
 		if len(page.GetEvents()) == 0 {
 			break
@@ -191,6 +206,5 @@ func (c reader) checkParcel(ctx context.Context, parcel ledger.Target) error {
 		history = append(history, page.Events...)
 		from = page.Next
 	}
-	c.ledger.StoredParcel(parcel, record, history)
-	return nil
+	return history, nil
 }

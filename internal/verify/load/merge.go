@@ -84,6 +84,7 @@ func (r *Result) add(part *Result) {
 	r.Retried.Expired += part.Retried.Expired
 	r.Final.Settled += part.Final.Settled
 	r.Final.Counters += part.Final.Counters
+	r.Final.Drivers += part.Final.Drivers
 	r.Final.Parcels += part.Final.Parcels
 	r.Final.AllParcels += part.Final.AllParcels
 	r.Final.Failure = cmp.Or(r.Final.Failure, part.Final.Failure)

@@ -16,9 +16,9 @@ func (r *run) note(kind trace.Kind, sent time.Time, request *api.Request, respon
 	r.trace.Record(trace.Exchange{Kind: kind, Sent: sent, Received: time.Now(), Request: request, Response: response})
 }
 
-func writeRequest(id client.ID, ops []client.Op) *api.Request {
+func writeRequest(id client.ID, ops []client.Op, then []client.FollowUp) *api.Request {
 	return &api.Request{Request: &api.Request_Write{
-		Write: &api.WriteRequest{Client: id.Client, Seq: id.Seq, Key: id.Key, Ops: ops},
+		Write: &api.WriteRequest{Client: id.Client, Seq: id.Seq, Key: id.Key, Ops: ops, Then: then},
 	}}
 }
 

@@ -129,10 +129,10 @@ func (rs *retries) next() (retry, bool) {
 func (rs *retries) send(ctx context.Context, old retry) {
 	r := rs.r
 	id := client.ID{Client: old.client, Seq: old.seq, Key: r.ledger.Key(old.write.Target)}
-	ops, began := r.ledger.Ops(old.write), r.now()
-	receipt, err := rs.client.Retry(ctx, client.SavedWrite{ID: id, Ops: ops})
+	ops, then, began := r.ledger.Ops(old.write), r.ledger.Then(old.write), r.now()
+	receipt, err := rs.client.Retry(ctx, client.SavedWrite{ID: id, Ops: ops, Then: then})
 	call := span{began, r.now()}
-	r.note(trace.Probe, r.zero.Add(began), writeRequest(id, ops), answerResponse(receipt, err))
+	r.note(trace.Probe, r.zero.Add(began), writeRequest(id, ops, then), answerResponse(receipt, err))
 	if errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrNotSent) {
 		r.meter.Record(meter.Retries, old.due, meter.Never, false)
 		return

@@ -33,6 +33,7 @@ type run struct {
 	trace    *trace.Writer
 	crowds   []*crowd
 	retries  *retries
+	landings landings
 	doubts   doubts
 	turns    turns
 
@@ -77,7 +78,7 @@ func (r *run) prepare() (err error) {
 	r.ledger = ledger.New(ledger.Config{
 		Prefix: r.name(), Part: r.Part, Parts: r.Parts,
 		LiveParcels: r.liveParcels(), EventSize: r.EventSize, Counters: r.Counters, Skew: r.Skew,
-		HotCounters: r.Hot.Counters, Shards: r.cluster.shards,
+		HotCounters: r.Hot.Counters, Shards: r.cluster.shards, FollowUps: r.FollowUps,
 	}, r.findings)
 	r.retries = newRetries(r)
 	r.crowds = r.newCrowds()
@@ -91,6 +92,10 @@ func (r *run) prepare() (err error) {
 // play returns once every client is closed, with all but the final check in the result.
 func (r *run) play(ctx context.Context) (*Result, error) {
 	err := r.connect(ctx)
+	if err == nil && r.FollowUps {
+		err = r.landings.start(ctx, r)
+	}
+	defer r.landings.stop()
 	if err == nil {
 		err = r.agreeOnStart(ctx)
 	}
@@ -126,6 +131,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	r.disconnect()
 	// A pacer that is still behind finds the seats closed, and so counts the rest as never answered.
 	pacers.Wait()
+	r.landings.stop()
 	result.Counts, result.Retried = r.counts(), r.retries.counts
 
 	r.meter.Collect(r.now())

@@ -59,6 +59,7 @@ func (r *Result) writeWaits(out io.Writer) {
 	row("reads, clean links", f.Reads)
 	row("reads, bad links", f.BadReads)
 	row("retries of old ids", f.Retries)
+	row("follow-ups landed", f.Landings)
 	row("the generator's lateness", f.Lateness)
 	table.Flush()
 
@@ -109,6 +110,9 @@ func (r *Result) writeChecks(out io.Writer) {
 		fmt.Fprintf(out, "THE FINAL CHECK COULD NOT BE FINISHED: %s\n", final.Failure)
 	} else {
 		fmt.Fprintf(out, "Read back %d counters, and %s with their histories\n", final.Counters, parcels)
+	}
+	if final.Drivers > 0 {
+		fmt.Fprintf(out, "          and the cash of %d drivers, which follow-ups had brought them\n", final.Drivers)
 	}
 	if r.Wrong.Count == 0 {
 		fmt.Fprintln(out, "No wrong answer.")

@@ -30,15 +30,22 @@ func digestRequest(r *api.Request) *api.Request {
 	if w == nil {
 		return r
 	}
-	ops := make([]*api.Op, len(w.Ops))
-	for i, op := range w.Ops {
+	short := &api.WriteRequest{Client: w.Client, Seq: w.Seq, After: w.After, Key: w.Key, Ops: digestOps(w.Ops)}
+	for _, f := range w.Then {
+		short.Then = append(short.Then, &api.FollowUp{Key: f.Key, Ops: digestOps(f.Ops)})
+	}
+	return &api.Request{Request: &api.Request_Write{Write: short}}
+}
+
+func digestOps(whole []*api.Op) []*api.Op {
+	ops := make([]*api.Op, len(whole))
+	for i, op := range whole {
 		if a := op.GetAppend(); a != nil {
 			op = &api.Op{Op: &api.Op_Append{Append: &api.Append{Field: a.Field, Event: Digest(a.Event)}}}
 		}
 		ops[i] = op
 	}
-	short := &api.WriteRequest{Client: w.Client, Seq: w.Seq, After: w.After, Key: w.Key, Ops: ops}
-	return &api.Request{Request: &api.Request_Write{Write: short}}
+	return ops
 }
 
 // digestResponse returns r with its events shortened, and leaves r unchanged.

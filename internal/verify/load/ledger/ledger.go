@@ -50,6 +50,8 @@ type Config struct {
 	Skew float64
 	// HotCounters further counters all live in one of Shards shards.
 	HotCounters, Shards int
+	// FollowUps has cash go on to drivers, who belong to one part.
+	FollowUps bool
 }
 
 // Ledger is safe for concurrent use.
@@ -57,6 +59,7 @@ type Ledger struct {
 	config   Config
 	parcels  *parcels
 	counters *counters
+	drivers  drivers
 	findings *Findings
 }
 
@@ -66,6 +69,7 @@ func New(config Config, findings *Findings) *Ledger {
 		config:   config,
 		parcels:  newParcels(fmt.Sprintf("%s/parcel/%d-", config.Prefix, config.Part), config.LiveParcels),
 		counters: newCounters(config),
+		drivers:  newDrivers(config),
 		findings: findings,
 	}
 }
@@ -101,7 +105,11 @@ func (l *Ledger) Begin(kind Kind, random *rand.Rand) Write {
 	if kind == Count || kind == Hot {
 		return l.counters.begin(kind, random)
 	}
-	return l.parcels.begin(kind, random)
+	w := l.parcels.begin(kind, random)
+	if d := l.DriverOf(w); d != nil {
+		d.issued.add(w.amount, 1)
+	}
+	return w
 }
 
 // Ops returns w's operations, the same each time.
@@ -119,6 +127,9 @@ func (l *Ledger) Ops(w Write) []client.Op {
 
 // Applied checks the results of w and enters it in the ledger.
 func (l *Ledger) Applied(w Write, id client.ID, results []*api.Result) {
+	if d := l.DriverOf(w); d != nil {
+		d.acked.add(w.amount, 1)
+	}
 	var err error
 	if w.Target.parcel {
 		err = w.checkParcelResults(results)
@@ -133,6 +144,9 @@ func (l *Ledger) Applied(w Write, id client.ID, results []*api.Result) {
 
 // NotApplied notes that w has had no effect and never will.
 func (l *Ledger) NotApplied(w Write) {
+	if d := l.DriverOf(w); d != nil {
+		d.issued.add(-w.amount, -1)
+	}
 	if w.Target.parcel {
 		l.parcels.notApplied(w)
 	} else {

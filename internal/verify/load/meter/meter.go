@@ -19,6 +19,7 @@ const (
 	HotWrites                 // to the hot counter or shard, on clean links
 	BadHotWrites              // the same, on bad links
 	Retries                   // of old ids
+	Landings                  // of a sample of follow-ups, from when their writes were due
 	Lateness                  // how late the generator itself took up each arrival
 	groups
 )

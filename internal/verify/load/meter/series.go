@@ -19,12 +19,13 @@ type Figures struct {
 	HotWrites    Waits `json:"hot_writes,omitzero"`
 	BadHotWrites Waits `json:"bad_link_hot_writes,omitzero"`
 	Retries      Waits `json:"old_retries,omitzero"`
+	Landings     Waits `json:"follow_ups_landed,omitzero"`
 	Lateness     Waits `json:"generator_lateness,omitzero"`
 }
 
 func (f *Figures) of(g Group) *Waits {
 	return [groups]*Waits{
-		&f.Writes, &f.BadWrites, &f.Reads, &f.BadReads, &f.HotWrites, &f.BadHotWrites, &f.Retries, &f.Lateness,
+		&f.Writes, &f.BadWrites, &f.Reads, &f.BadReads, &f.HotWrites, &f.BadHotWrites, &f.Retries, &f.Landings, &f.Lateness,
 	}[g]
 }
 
