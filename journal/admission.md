@@ -53,6 +53,10 @@ searched the disk for a record that had just been applied. It is now answered fr
 **A long queue looked like a lost owner.** A forwarded call that was 200 ms late started a search every 75 ms, and ended with `NO_OWNER`, which sends the client to another node.
 While the owner is live there are a quarter as many searches, and the answer is `TIMED_OUT`.
 
+**Copies filled the queue.** Fresh seeds with [shrunken limits](limits.md) found clusters that never mended, about one in a thousand. A node that could barely keep up had a queue of 3 s, and clients that resend on a timer kept it full.
+There were four causes. Each copy took its own place, and now copies that wait go in as one. A look-up had no rank by its `seq`, so it went to the back each time. The owner still had a bound of its own, and refused calls that had just been admitted.
+And one lost packet had all forwarded calls sent again, which overflowed the next packet, and so lost it too. 12,000 such seeds then passed.
+
 ## The numbers
 
 Three nodes on three cores of an 8-core virtual machine, in turn, three times. The new build also has that hour's other changes, and the crude clients' generator could not keep up.

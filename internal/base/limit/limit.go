@@ -19,7 +19,8 @@ const (
 	// FirstInProgress is the work that may be in progress on a node that has been idle. More waits.
 	FirstInProgress
 
-	// OwnerCalls bounds the calls in progress at one shard's owner. More are refused.
+	// OwnerCalls bounds the calls at one shard's owner. Half may be in progress, and more wait for admission.
+	// Half may be held for their predecessors, and more are told to resend those.
 	OwnerCalls
 	// HeldWrites bounds one client's writes that wait for their predecessors. More are told to resend those.
 	HeldWrites

@@ -48,8 +48,12 @@ func newRig(t *testing.T, shards int, memory int) *rig {
 
 func (r *rig) Reply(*api.Response) { r.refused++ }
 
+// writes keeps any two from being copies.
+var writes uint64
+
 func write(seq uint64) *api.Request {
-	return &api.Request{Request: &api.Request_Write{Write: &api.WriteRequest{Seq: seq}}}
+	writes++
+	return &api.Request{Request: &api.Request_Write{Write: &api.WriteRequest{Seq: seq, After: writes}}}
 }
 
 var page = &api.Request{Request: &api.Request_History{History: &api.HistoryRequest{}}}
@@ -122,6 +126,19 @@ func TestTheOldestSeqGoesFirst(t *testing.T) {
 	r.True(r.Due())
 	r.round(time.Millisecond)
 	r.Equal([]*call.Call{retried, next, fresh, ahead, sameTime}, r.order)
+}
+
+func TestCopiesThatWaitGoInAsOne(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	request := write(epoch - 1)
+	for range 3 {
+		r.offer(0, request.CloneVT())
+		r.offerWrites(0, 1)
+	}
+	r.Equal(4, r.round(time.Millisecond))
+	r.Zero(r.waiting)
+	r.order[0].Refuse(api.Cause_TIMED_OUT, "")
+	r.Equal(3, r.refused)
 }
 
 func TestRoundsStayShortWhateverACallCosts(t *testing.T) {

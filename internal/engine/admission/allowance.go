@@ -71,7 +71,7 @@ func hasRoom(room call.Charge) bool { return room.Work > 0 && room.Bytes > 0 }
 
 // rank returns the time from which a request counts as having waited.
 func (q *Queue) rank(request *api.Request) uint64 {
-	if seq := max(request.GetWrite().GetSeq(), request.GetCancel().GetSeq()); seq != 0 {
+	if seq := max(request.GetWrite().GetSeq(), request.GetCancel().GetSeq(), request.GetOutcome().GetSeq()); seq != 0 {
 		return min(seq, q.now.Cluster)
 	}
 	// A read has no seq to keep its place by, so it must get in at its first attempt. A delivery

@@ -135,7 +135,7 @@ func (q *Queue) room() call.Charge {
 
 // takes reports whether a shard may have more in progress, if the node may.
 func (q *Queue) takes(s *Shard) bool {
-	return !q.setsAside(s) && s.inProgress.Bytes < q.maxBytes/2
+	return !q.setsAside(s) && s.inProgress.Bytes < q.maxBytes/2 && 2*s.inProgress.Work < q.limits.table.Of(limit.OwnerCalls)
 }
 
 // setsAside reports whether a shard gets no more because it is stalled. Stalled shards together may have as
@@ -183,6 +183,12 @@ func (q *Queue) grant(room call.Charge, granted func(*Shard)) call.Charge {
 
 func (q *Queue) admitOldest(s *Shard) call.Charge {
 	w := s.pop()
+	// A client that resends on a timer has several copies waiting. They have one rank, and go in as one.
+	for len(s.waiting) > 0 && s.waiting[0].rank == w.rank && w.call.IsCopy(s.waiting[0].call) {
+		other := s.pop()
+		q.waiting -= other.charge.Work
+		w.call.Join(other.call)
+	}
 	s.granted = append(s.granted, w.call)
 	s.begin(w.charge, q.now.Mono)
 	q.waiting -= w.charge.Work

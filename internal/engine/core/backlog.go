@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
@@ -36,7 +37,9 @@ type linkShare struct {
 func (l *lane) hasRoom(to cluster.NodeID) bool {
 	c := l.core
 	overtakes := int(to) < len(c.backlogs) && len(c.backlogs[to]) > 0
-	return !overtakes && l.shards.Outbox.Size(to) < c.peers.Room(to)/wire.Lanes
+	// What overflows a section is lost, and a loss has every forwarded call sent again.
+	room := min(c.peers.Room(to)/wire.Lanes, c.config.Limits.Of(limit.SectionBytes)/2)
+	return !overtakes && l.shards.Outbox.Size(to) < room
 }
 
 // mayUse reports whether a shard may send one more entry or call. If not, it is flushed when its turn comes.

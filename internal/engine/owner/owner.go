@@ -151,7 +151,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 // Submit takes a call. The owner either answers it or returns it from Resign.
 func (o *Owner) Submit(c *call.Call) {
 	t := o.tasks.add(c)
-	if o.env.Limits.Reached(limit.OwnerCalls, o.tasks.open-1) || o.heldTooLong() {
+	if o.heldTooLong() {
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the owner has too much work in progress"))
 		return
 	}

@@ -27,19 +27,6 @@ type writeID struct {
 
 func idOf(w *api.WriteRequest) writeID { return writeID{client: w.GetClient(), seq: w.GetSeq()} }
 
-// copies gives one response to a call and to its identical copies.
-type copies struct {
-	first  call.Replier
-	others []*call.Call
-}
-
-func (cs *copies) Reply(response *api.Response) {
-	for _, c := range cs.others {
-		c.Reply(response.CloneVT())
-	}
-	cs.first.Reply(response)
-}
-
 // Parked counts the calls that wait for an owner.
 func (r *Router) Parked() int { return len(r.parked.calls) }
 
@@ -66,20 +53,15 @@ func (r *Router) park(c *call.Call) {
 
 // merge reports whether c is a copy of the parked call, and has been dealt with as one.
 func (r *Router) merge(c, parked *call.Call) bool {
-	if parked == nil || parked.Forwarded != c.Forwarded || !parked.Request.GetWrite().EqualVT(c.Request.GetWrite()) {
+	if parked == nil || !parked.IsCopy(c) {
 		return false
 	}
-	merged, ok := parked.Replier.(*copies)
-	if !ok {
-		merged = &copies{first: parked.Replier}
-		parked.Replier = merged
-	}
-	if r.env.Limits.Reached(limit.MergedCopies, len(merged.others)) {
+	if r.env.Limits.Reached(limit.MergedCopies, parked.Copies()) {
 		r.refuse(c, api.Cause_OVERLOADED, "many copies of this write are already waiting for the shard's owner")
 		return true
 	}
 	r.env.Stats.Merges++
-	merged.others = append(merged.others, c)
+	parked.Join(c)
 	return true
 }
 

@@ -39,3 +39,42 @@ func (c *Call) Reply(response *api.Response) {
 func (c *Call) Refuse(cause api.Cause, reason string) {
 	c.Reply(api.Refusal(cause, reason).Response())
 }
+
+// copies gives one response to a call and to its identical copies.
+type copies struct {
+	first  Replier
+	others []*Call
+}
+
+func (cs *copies) Reply(response *api.Response) {
+	for _, c := range cs.others {
+		c.Reply(response.CloneVT())
+	}
+	cs.first.Reply(response)
+}
+
+// IsCopy reports whether other is about the same write as c, asks the same, and may go the same way.
+func (c *Call) IsCopy(other *Call) bool {
+	a, b := c.Request, other.Request
+	hasID := a.GetWrite() != nil || a.GetCancel() != nil || a.GetOutcome() != nil
+	return hasID && c.Forwarded == other.Forwarded &&
+		a.GetWrite().EqualVT(b.GetWrite()) && a.GetCancel().EqualVT(b.GetCancel()) && a.GetOutcome().EqualVT(b.GetOutcome())
+}
+
+// Copies counts the calls that have joined c.
+func (c *Call) Copies() int {
+	if joined, ok := c.Replier.(*copies); ok {
+		return len(joined.others)
+	}
+	return 0
+}
+
+// Join has a copy get c's response. No owner may have begun on c, or the response could be older than the copy.
+func (c *Call) Join(other *Call) {
+	joined, ok := c.Replier.(*copies)
+	if !ok {
+		joined = &copies{first: c.Replier}
+		c.Replier = joined
+	}
+	joined.others = append(joined.others, other)
+}
