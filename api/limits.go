@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"time"
 	"unicode/utf8"
 )
 
@@ -30,6 +31,9 @@ const (
 	// MaxPageSize ends a page of history early, after at least one event.
 	MaxPageSize = 512 << 10
 
+	// MaxWait bounds how long a read may wait for an event.
+	MaxWait = 5 * time.Minute
+
 	// MaxFrameSize bounds one encoded request or response.
 	MaxFrameSize = 1 << 20
 )
@@ -51,7 +55,7 @@ func (r *Request) Check() *Answer {
 	case *Request_Outcome:
 		c.id(body.Outcome.GetClient(), body.Outcome.GetSeq())
 	case *Request_History:
-		c.name("field", body.History.GetField(), MaxFieldSize)
+		c.history(body.History)
 	case *Request_Record, *Request_Route:
 	case *Request_Map, *Request_Ping:
 		return nil
@@ -99,7 +103,7 @@ func (c *checker) write(w *WriteRequest) {
 // ops returns the size of their events.
 func (c *checker) ops(ops []*Op) (size int) {
 	if len(ops) == 0 {
-		c.refuse(Cause_MALFORMED, "ops is empty: give at least one add, append, move or expire")
+		c.refuse(Cause_MALFORMED, "ops is empty: give at least one, such as add, append or move")
 	}
 	for _, op := range ops {
 		c.op(op)
@@ -123,9 +127,16 @@ func (c *checker) op(op *Op) {
 		c.name("field", body.Move.GetField(), MaxFieldSize)
 		c.text("from", body.Move.GetFrom(), MaxStateSize)
 		c.text("to", body.Move.GetTo(), MaxStateSize)
+	case *Op_Set:
+		c.name("field", body.Set.GetField(), MaxFieldSize)
+		c.text("to", body.Set.GetTo(), MaxStateSize)
+	case *Op_Trim:
+		c.name("field", body.Trim.GetField(), MaxFieldSize)
+	case *Op_Delete:
+		c.name("field", body.Delete.GetField(), MaxFieldSize)
 	case *Op_Expire:
 	default:
-		c.refuse(Cause_MALFORMED, "each operation must be one of add, append, move and expire")
+		c.refuse(Cause_MALFORMED, "each operation must be one of add, append, move, set, trim, delete and expire")
 	}
 }
 

@@ -96,12 +96,24 @@ paths:
         - {name: field, in: query, required: true, schema: {$ref: "#/components/schemas/Field"}}
         - name: from
           in: query
-          description: The first position wanted. Positions count from 1.
+          description: The first position wanted. Positions count from 1, and the default is the first that is kept.
           schema: {$ref: "#/components/schemas/Uint64"}
         - name: limit
           in: query
           description: A page has 1,000 events at most, and ends early once it has 512 KiB.
           schema: {type: integer, minimum: 0, default: 100}
+        - name: last
+          in: query
+          description: In place of `from` and `limit`, the newest events, oldest first.
+          schema: {type: integer, minimum: 0}
+        - name: wait
+          in: query
+          description: If there is no event to return yet, how long to wait for one, such as `10s`. At most `5m`.
+          schema: {type: string}
+        - name: cursor
+          in: query
+          description: In place of `from`, the cursor of an earlier page. Or `new`, to get one.
+          schema: {type: string}
       responses:
         "200":
           description: The page.
@@ -236,6 +248,9 @@ components:
         append: {$ref: "#/components/schemas/Append"}
         move: {$ref: "#/components/schemas/Move"}
         expire: {$ref: "#/components/schemas/Expire"}
+        trim: {$ref: "#/components/schemas/Trim"}
+        set: {$ref: "#/components/schemas/Set"}
+        delete: {$ref: "#/components/schemas/Delete"}
     Add:
       description: Changes a counter. It fails if the total would pass `min` or `max`.
       type: object
@@ -271,6 +286,29 @@ components:
       additionalProperties: false
       properties:
         ttlSeconds: {type: integer, minimum: 0, maximum: 4294967295}
+    Trim:
+      description: Drops the events of a history below a position. The others keep their positions.
+      type: object
+      additionalProperties: false
+      required: [field]
+      properties:
+        field: {$ref: "#/components/schemas/Field"}
+        before: {$ref: "#/components/schemas/Uint64"}
+    Set:
+      description: Changes a state, whatever it was.
+      type: object
+      additionalProperties: false
+      required: [field]
+      properties:
+        field: {$ref: "#/components/schemas/Field"}
+        to: {$ref: "#/components/schemas/State"}
+    Delete:
+      description: Removes a field, if it is there. A record that is left with none reads as never written.
+      type: object
+      additionalProperties: false
+      required: [field]
+      properties:
+        field: {$ref: "#/components/schemas/Field"}
     WriteID:
       type: object
       additionalProperties: false
@@ -285,6 +323,7 @@ components:
         outcome: {$ref: "#/components/schemas/Outcome"}
         cause: {$ref: "#/components/schemas/Cause"}
         reason: {type: string}
+        position: {$ref: "#/components/schemas/Uint64"}
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
         now: {$ref: "#/components/schemas/Uint64"}
     Outcome:
@@ -294,7 +333,7 @@ components:
       type: string
       enum: [CONDITION_FAILED, CANCELLED, SUPERSEDED, NEVER_ARRIVED,
         CLOCK_AHEAD, WAITING, NO_OWNER, OVERLOADED, TIMED_OUT, NOT_SERVING, STILL_OPEN, RESTORING, QUEUE_FULL,
-        MALFORMED, TOO_LARGE, ID_REUSED, UNAUTHENTICATED, FORBIDDEN, LOST]
+        MALFORMED, TOO_LARGE, ID_REUSED, UNAUTHENTICATED, FORBIDDEN, TRIMMED, REPLACED, REWOUND, LOST]
     Result:
       description: What one operation left behind.
       type: object
@@ -305,6 +344,8 @@ components:
         position: {$ref: "#/components/schemas/Uint64"}
         state: {$ref: "#/components/schemas/State"}
         expiresAt: {$ref: "#/components/schemas/Uint64"}
+        first: {$ref: "#/components/schemas/Uint64"}
+        existed: {type: boolean}
     Record:
       description: A record's fields. A history appears as its length.
       type: object
@@ -314,11 +355,12 @@ components:
         histories: {type: object, additionalProperties: {$ref: "#/components/schemas/Uint64"}}
         expiresAt: {$ref: "#/components/schemas/Uint64"}
     HistoryPage:
-      description: "`next` is where the next page starts. The last page has none."
+      description: "`next` is where the next page starts. The last page has none. `cursor` comes if the request had one."
       type: object
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next: {$ref: "#/components/schemas/Uint64"}
+        cursor: {type: string}
     Event:
       description: An event, with the id of the write that appended it.
       type: object

@@ -121,6 +121,12 @@ const (
 	Cause_ID_REUSED       Cause = 22
 	Cause_UNAUTHENTICATED Cause = 23
 	Cause_FORBIDDEN       Cause = 24
+	// A read began below the first event that is kept. The answer's position is that one's.
+	Cause_TRIMMED Cause = 25
+	// The history that a cursor was for is gone: deleted, expired, or not in the backup that was restored.
+	Cause_REPLACED Cause = 26
+	// The history was restored since the cursor was made. The answer's position is the last that the latest restore left.
+	Cause_REWOUND Cause = 27
 	// With EXPIRED, which has no cause if the id is only old.
 	// A forced recovery may have lost the write.
 	Cause_LOST Cause = 30
@@ -148,6 +154,9 @@ var (
 		22: "ID_REUSED",
 		23: "UNAUTHENTICATED",
 		24: "FORBIDDEN",
+		25: "TRIMMED",
+		26: "REPLACED",
+		27: "REWOUND",
 		30: "LOST",
 	}
 	Cause_value = map[string]int32{
@@ -170,6 +179,9 @@ var (
 		"ID_REUSED":         22,
 		"UNAUTHENTICATED":   23,
 		"FORBIDDEN":         24,
+		"TRIMMED":           25,
+		"REPLACED":          26,
+		"REWOUND":           27,
 		"LOST":              30,
 	}
 )
@@ -353,6 +365,9 @@ type Op struct {
 	//	*Op_Append
 	//	*Op_Move
 	//	*Op_Expire
+	//	*Op_Trim
+	//	*Op_Set
+	//	*Op_Delete
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -431,6 +446,33 @@ func (x *Op) GetExpire() *Expire {
 	return nil
 }
 
+func (x *Op) GetTrim() *Trim {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Trim); ok {
+			return x.Trim
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetSet() *Set {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Set); ok {
+			return x.Set
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetDelete() *Delete {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -451,6 +493,18 @@ type Op_Expire struct {
 	Expire *Expire `protobuf:"bytes,4,opt,name=expire,proto3,oneof"`
 }
 
+type Op_Trim struct {
+	Trim *Trim `protobuf:"bytes,5,opt,name=trim,proto3,oneof"`
+}
+
+type Op_Set struct {
+	Set *Set `protobuf:"bytes,6,opt,name=set,proto3,oneof"`
+}
+
+type Op_Delete struct {
+	Delete *Delete `protobuf:"bytes,7,opt,name=delete,proto3,oneof"`
+}
+
 func (*Op_Add) isOp_Op() {}
 
 func (*Op_Append) isOp_Op() {}
@@ -458,6 +512,12 @@ func (*Op_Append) isOp_Op() {}
 func (*Op_Move) isOp_Op() {}
 
 func (*Op_Expire) isOp_Op() {}
+
+func (*Op_Trim) isOp_Op() {}
+
+func (*Op_Set) isOp_Op() {}
+
+func (*Op_Delete) isOp_Op() {}
 
 // Add changes a counter. It fails if the total would pass min or max.
 type Add struct {
@@ -690,6 +750,159 @@ func (x *Expire) GetTtlSeconds() uint32 {
 	return 0
 }
 
+// Trim drops the events of a history below a position, or all that it has if they are fewer.
+// The others keep their positions, and later ones follow on. Without such a field it does nothing.
+type Trim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trim) Reset() {
+	*x = Trim{}
+	mi := &file_waybill_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trim) ProtoMessage() {}
+
+func (x *Trim) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trim.ProtoReflect.Descriptor instead.
+func (*Trim) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Trim) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *Trim) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+// Set changes a state, whatever it was.
+type Set struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Set) Reset() {
+	*x = Set{}
+	mi := &file_waybill_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Set) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Set) ProtoMessage() {}
+
+func (x *Set) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Set.ProtoReflect.Descriptor instead.
+func (*Set) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Set) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *Set) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+// Delete removes a field of any kind, if it is there. A record that is left
+// with no field reads as never written.
+type Delete struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delete) Reset() {
+	*x = Delete{}
+	mi := &file_waybill_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delete) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delete) ProtoMessage() {}
+
+func (x *Delete) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delete.ProtoReflect.Descriptor instead.
+func (*Delete) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Delete) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
 // Result is what one operation left behind.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -699,6 +912,8 @@ type Result struct {
 	//	*Result_Position
 	//	*Result_State
 	//	*Result_ExpiresAt
+	//	*Result_First
+	//	*Result_Existed
 	Result        isResult_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -706,7 +921,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +933,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +946,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{7}
+	return file_waybill_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -777,6 +992,24 @@ func (x *Result) GetExpiresAt() uint64 {
 	return 0
 }
 
+func (x *Result) GetFirst() uint64 {
+	if x != nil {
+		if x, ok := x.Result.(*Result_First); ok {
+			return x.First
+		}
+	}
+	return 0
+}
+
+func (x *Result) GetExisted() bool {
+	if x != nil {
+		if x, ok := x.Result.(*Result_Existed); ok {
+			return x.Existed
+		}
+	}
+	return false
+}
+
 type isResult_Result interface {
 	isResult_Result()
 }
@@ -798,6 +1031,16 @@ type Result_ExpiresAt struct {
 	ExpiresAt uint64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3,oneof"`
 }
 
+type Result_First struct {
+	// After a Trim: the first position that is kept.
+	First uint64 `protobuf:"varint,5,opt,name=first,proto3,oneof"`
+}
+
+type Result_Existed struct {
+	// After a Delete: whether the field was there.
+	Existed bool `protobuf:"varint,6,opt,name=existed,proto3,oneof"`
+}
+
 func (*Result_Total) isResult_Result() {}
 
 func (*Result_Position) isResult_Result() {}
@@ -806,6 +1049,10 @@ func (*Result_State) isResult_Result() {}
 
 func (*Result_ExpiresAt) isResult_Result() {}
 
+func (*Result_First) isResult_Result() {}
+
+func (*Result_Existed) isResult_Result() {}
+
 // Answer answers a write, a cancel or a look-up. It also refuses a read.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -813,15 +1060,17 @@ type Answer struct {
 	Reason  string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Results []*Result              `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	// Cluster time, in microseconds since 1970.
-	Now           uint64 `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
-	Cause         Cause  `protobuf:"varint,5,opt,name=cause,proto3,enum=waybill.v1.Cause" json:"cause,omitempty"`
+	Now   uint64 `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
+	Cause Cause  `protobuf:"varint,5,opt,name=cause,proto3,enum=waybill.v1.Cause" json:"cause,omitempty"`
+	// With TRIMMED and REWOUND.
+	Position      uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +1082,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +1095,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{8}
+	return file_waybill_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -884,6 +1133,13 @@ func (x *Answer) GetCause() Cause {
 	return Cause_CAUSE_UNSPECIFIED
 }
 
+func (x *Answer) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // WriteID names a write to cancel or look up. The key finds its shard.
 type WriteID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -896,7 +1152,7 @@ type WriteID struct {
 
 func (x *WriteID) Reset() {
 	*x = WriteID{}
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1164,7 @@ func (x *WriteID) String() string {
 func (*WriteID) ProtoMessage() {}
 
 func (x *WriteID) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1177,7 @@ func (x *WriteID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteID.ProtoReflect.Descriptor instead.
 func (*WriteID) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{9}
+	return file_waybill_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteID) GetClient() string {
@@ -954,7 +1210,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1222,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1235,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{10}
+	return file_waybill_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -1003,7 +1259,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1271,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1284,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{11}
+	return file_waybill_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Record) GetCounters() map[string]int64 {
@@ -1063,16 +1319,23 @@ type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Field string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
-	// The first position wanted. Positions count from 1, and 0 means 1.
-	From          uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The first position wanted. Positions count from 1, and 0 means the first that is kept.
+	From  uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// In place of from and limit: the newest events, up to so many, oldest first.
+	Last uint32 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	// If there is no event to return yet, how long to wait for one. On the stream,
+	// a node may answer with none after 2 s, and the client asks again.
+	WaitMillis uint32 `protobuf:"varint,6,opt,name=wait_millis,json=waitMillis,proto3" json:"wait_millis,omitempty"`
+	// In place of from: the cursor of an earlier page. Or, with or without from or last, "new" to get one.
+	Cursor        string `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1347,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1360,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{12}
+	return file_waybill_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryRequest) GetKey() string {
@@ -1128,6 +1391,27 @@ func (x *HistoryRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *HistoryRequest) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetWaitMillis() uint32 {
+	if x != nil {
+		return x.WaitMillis
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1141,7 +1425,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1437,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1450,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{13}
+	return file_waybill_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -1201,14 +1485,17 @@ type HistoryPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Where the next page starts, or 0 on the last page.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// If the request had a cursor: one for what follows this page. Unlike a position, it
+	// cannot be taken for a place in another history of the same name.
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1507,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1520,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{14}
+	return file_waybill_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryPage) GetEvents() []*Event {
@@ -1250,6 +1537,13 @@ func (x *HistoryPage) GetNext() uint64 {
 	return 0
 }
 
+func (x *HistoryPage) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 // Route says where a key lives, in the words of its owner.
 type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1263,7 +1557,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1569,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1582,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{15}
+	return file_waybill_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1327,7 +1621,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1633,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1646,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{16}
+	return file_waybill_proto_rawDescGZIP(), []int{19}
 }
 
 type Time struct {
@@ -1364,7 +1658,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1670,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1683,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{17}
+	return file_waybill_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Time) GetNow() uint64 {
@@ -1411,7 +1705,7 @@ type QueuedFollowUp struct {
 
 func (x *QueuedFollowUp) Reset() {
 	*x = QueuedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1717,7 @@ func (x *QueuedFollowUp) String() string {
 func (*QueuedFollowUp) ProtoMessage() {}
 
 func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1730,7 @@ func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedFollowUp.ProtoReflect.Descriptor instead.
 func (*QueuedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{18}
+	return file_waybill_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueuedFollowUp) GetClient() string {
@@ -1475,7 +1769,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1781,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1794,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{19}
+	return file_waybill_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Delivery) GetSource() uint32 {
@@ -1542,7 +1836,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1848,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1861,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{20}
+	return file_waybill_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Delivered) GetThrough() uint64 {
@@ -1598,7 +1892,7 @@ type RefusedRequest struct {
 
 func (x *RefusedRequest) Reset() {
 	*x = RefusedRequest{}
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1904,7 @@ func (x *RefusedRequest) String() string {
 func (*RefusedRequest) ProtoMessage() {}
 
 func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1917,7 @@ func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRequest.ProtoReflect.Descriptor instead.
 func (*RefusedRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{21}
+	return file_waybill_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RefusedRequest) GetShard() uint32 {
@@ -1664,7 +1958,7 @@ type RefusedFollowUp struct {
 
 func (x *RefusedFollowUp) Reset() {
 	*x = RefusedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1970,7 @@ func (x *RefusedFollowUp) String() string {
 func (*RefusedFollowUp) ProtoMessage() {}
 
 func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1983,7 @@ func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedFollowUp.ProtoReflect.Descriptor instead.
 func (*RefusedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{22}
+	return file_waybill_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RefusedFollowUp) GetPosition() uint64 {
@@ -1745,7 +2039,7 @@ type RefusedPage struct {
 
 func (x *RefusedPage) Reset() {
 	*x = RefusedPage{}
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +2051,7 @@ func (x *RefusedPage) String() string {
 func (*RefusedPage) ProtoMessage() {}
 
 func (x *RefusedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +2064,7 @@ func (x *RefusedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPage.ProtoReflect.Descriptor instead.
 func (*RefusedPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{23}
+	return file_waybill_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RefusedPage) GetRefused() []*RefusedFollowUp {
@@ -1799,7 +2093,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +2105,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +2118,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{24}
+	return file_waybill_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -1861,7 +2155,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2167,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2180,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{25}
+	return file_waybill_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1927,7 +2221,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2233,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2246,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{26}
+	return file_waybill_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -1977,7 +2271,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2283,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2296,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27}
+	return file_waybill_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -2064,7 +2358,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2370,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2383,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{28}
+	return file_waybill_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2273,7 +2567,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2579,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2592,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{29}
+	return file_waybill_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -2340,7 +2634,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2646,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2659,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{30}
+	return file_waybill_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2565,12 +2859,15 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04then\x18\x06 \x03(\v2\x14.waybill.v1.FollowUpR\x04then\">\n" +
 	"\bFollowUp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\x03ops\x18\x02 \x03(\v2\x0e.waybill.v1.OpR\x03ops\"\xb3\x01\n" +
+	"\x03ops\x18\x02 \x03(\v2\x0e.waybill.v1.OpR\x03ops\"\xae\x02\n" +
 	"\x02Op\x12#\n" +
 	"\x03add\x18\x01 \x01(\v2\x0f.waybill.v1.AddH\x00R\x03add\x12,\n" +
 	"\x06append\x18\x02 \x01(\v2\x12.waybill.v1.AppendH\x00R\x06append\x12&\n" +
 	"\x04move\x18\x03 \x01(\v2\x10.waybill.v1.MoveH\x00R\x04move\x12,\n" +
-	"\x06expire\x18\x04 \x01(\v2\x12.waybill.v1.ExpireH\x00R\x06expireB\x04\n" +
+	"\x06expire\x18\x04 \x01(\v2\x12.waybill.v1.ExpireH\x00R\x06expire\x12&\n" +
+	"\x04trim\x18\x05 \x01(\v2\x10.waybill.v1.TrimH\x00R\x04trim\x12#\n" +
+	"\x03set\x18\x06 \x01(\v2\x0f.waybill.v1.SetH\x00R\x03set\x12,\n" +
+	"\x06delete\x18\a \x01(\v2\x12.waybill.v1.DeleteH\x00R\x06deleteB\x04\n" +
 	"\x02op\"q\n" +
 	"\x03Add\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x16\n" +
@@ -2588,20 +2885,31 @@ const file_waybill_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\tR\x02to\")\n" +
 	"\x06Expire\x12\x1f\n" +
 	"\vttl_seconds\x18\x01 \x01(\rR\n" +
-	"ttlSeconds\"\x81\x01\n" +
+	"ttlSeconds\"4\n" +
+	"\x04Trim\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"+\n" +
+	"\x03Set\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\x1e\n" +
+	"\x06Delete\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\"\xb5\x01\n" +
 	"\x06Result\x12\x16\n" +
 	"\x05total\x18\x01 \x01(\x03H\x00R\x05total\x12\x1c\n" +
 	"\bposition\x18\x02 \x01(\x04H\x00R\bposition\x12\x16\n" +
 	"\x05state\x18\x03 \x01(\tH\x00R\x05state\x12\x1f\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\x04H\x00R\texpiresAtB\b\n" +
-	"\x06result\"\xb8\x01\n" +
+	"expires_at\x18\x04 \x01(\x04H\x00R\texpiresAt\x12\x16\n" +
+	"\x05first\x18\x05 \x01(\x04H\x00R\x05first\x12\x1a\n" +
+	"\aexisted\x18\x06 \x01(\bH\x00R\aexistedB\b\n" +
+	"\x06result\"\xd4\x01\n" +
 	"\x06Answer\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.waybill.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
 	"\aresults\x18\x03 \x03(\v2\x12.waybill.v1.ResultR\aresults\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x04R\x03now\x12'\n" +
-	"\x05cause\x18\x05 \x01(\x0e2\x11.waybill.v1.CauseR\x05cause\"E\n" +
+	"\x05cause\x18\x05 \x01(\x0e2\x11.waybill.v1.CauseR\x05cause\x12\x1a\n" +
+	"\bposition\x18\x06 \x01(\x04R\bposition\"E\n" +
 	"\aWriteID\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -2623,20 +2931,25 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x01\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"c\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\rR\x04last\x12\x1f\n" +
+	"\vwait_millis\x18\x06 \x01(\rR\n" +
+	"waitMillis\x12\x16\n" +
+	"\x06cursor\x18\a \x01(\tR\x06cursor\"c\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\tR\x05event\x12\x16\n" +
 	"\x06client\x18\x03 \x01(\tR\x06client\x12\x10\n" +
-	"\x03seq\x18\x04 \x01(\x04R\x03seq\"L\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\"d\n" +
 	"\vHistoryPage\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.waybill.v1.EventR\x06events\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"c\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"c\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -2730,7 +3043,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\vNOT_APPLIED\x10\x02\x12\v\n" +
 	"\aUNKNOWN\x10\x03\x12\v\n" +
 	"\aEXPIRED\x10\x04\x12\v\n" +
-	"\aINVALID\x10\x05*\xcc\x02\n" +
+	"\aINVALID\x10\x05*\xf4\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\r\n" +
@@ -2755,7 +3068,10 @@ const file_waybill_proto_rawDesc = "" +
 	"\tTOO_LARGE\x10\x15\x12\r\n" +
 	"\tID_REUSED\x10\x16\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x17\x12\r\n" +
-	"\tFORBIDDEN\x10\x18\x12\b\n" +
+	"\tFORBIDDEN\x10\x18\x12\v\n" +
+	"\aTRIMMED\x10\x19\x12\f\n" +
+	"\bREPLACED\x10\x1a\x12\v\n" +
+	"\aREWOUND\x10\x1b\x12\b\n" +
 	"\x04LOST\x10\x1e2\x8d\x03\n" +
 	"\aWaybill\x125\n" +
 	"\x05Write\x12\x18.waybill.v1.WriteRequest\x1a\x12.waybill.v1.Answer\x121\n" +
@@ -2782,7 +3098,7 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),            // 0: waybill.v1.Outcome
 	(Cause)(0),              // 1: waybill.v1.Cause
@@ -2793,33 +3109,36 @@ var file_waybill_proto_goTypes = []any{
 	(*Append)(nil),          // 6: waybill.v1.Append
 	(*Move)(nil),            // 7: waybill.v1.Move
 	(*Expire)(nil),          // 8: waybill.v1.Expire
-	(*Result)(nil),          // 9: waybill.v1.Result
-	(*Answer)(nil),          // 10: waybill.v1.Answer
-	(*WriteID)(nil),         // 11: waybill.v1.WriteID
-	(*KeyRequest)(nil),      // 12: waybill.v1.KeyRequest
-	(*Record)(nil),          // 13: waybill.v1.Record
-	(*HistoryRequest)(nil),  // 14: waybill.v1.HistoryRequest
-	(*Event)(nil),           // 15: waybill.v1.Event
-	(*HistoryPage)(nil),     // 16: waybill.v1.HistoryPage
-	(*Route)(nil),           // 17: waybill.v1.Route
-	(*Empty)(nil),           // 18: waybill.v1.Empty
-	(*Time)(nil),            // 19: waybill.v1.Time
-	(*QueuedFollowUp)(nil),  // 20: waybill.v1.QueuedFollowUp
-	(*Delivery)(nil),        // 21: waybill.v1.Delivery
-	(*Delivered)(nil),       // 22: waybill.v1.Delivered
-	(*RefusedRequest)(nil),  // 23: waybill.v1.RefusedRequest
-	(*RefusedFollowUp)(nil), // 24: waybill.v1.RefusedFollowUp
-	(*RefusedPage)(nil),     // 25: waybill.v1.RefusedPage
-	(*Hint)(nil),            // 26: waybill.v1.Hint
-	(*NodeAddress)(nil),     // 27: waybill.v1.NodeAddress
-	(*MapRequest)(nil),      // 28: waybill.v1.MapRequest
-	(*ShardMap)(nil),        // 29: waybill.v1.ShardMap
-	(*Request)(nil),         // 30: waybill.v1.Request
-	(*Pong)(nil),            // 31: waybill.v1.Pong
-	(*Response)(nil),        // 32: waybill.v1.Response
-	nil,                     // 33: waybill.v1.Record.CountersEntry
-	nil,                     // 34: waybill.v1.Record.StatesEntry
-	nil,                     // 35: waybill.v1.Record.HistoriesEntry
+	(*Trim)(nil),            // 9: waybill.v1.Trim
+	(*Set)(nil),             // 10: waybill.v1.Set
+	(*Delete)(nil),          // 11: waybill.v1.Delete
+	(*Result)(nil),          // 12: waybill.v1.Result
+	(*Answer)(nil),          // 13: waybill.v1.Answer
+	(*WriteID)(nil),         // 14: waybill.v1.WriteID
+	(*KeyRequest)(nil),      // 15: waybill.v1.KeyRequest
+	(*Record)(nil),          // 16: waybill.v1.Record
+	(*HistoryRequest)(nil),  // 17: waybill.v1.HistoryRequest
+	(*Event)(nil),           // 18: waybill.v1.Event
+	(*HistoryPage)(nil),     // 19: waybill.v1.HistoryPage
+	(*Route)(nil),           // 20: waybill.v1.Route
+	(*Empty)(nil),           // 21: waybill.v1.Empty
+	(*Time)(nil),            // 22: waybill.v1.Time
+	(*QueuedFollowUp)(nil),  // 23: waybill.v1.QueuedFollowUp
+	(*Delivery)(nil),        // 24: waybill.v1.Delivery
+	(*Delivered)(nil),       // 25: waybill.v1.Delivered
+	(*RefusedRequest)(nil),  // 26: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil), // 27: waybill.v1.RefusedFollowUp
+	(*RefusedPage)(nil),     // 28: waybill.v1.RefusedPage
+	(*Hint)(nil),            // 29: waybill.v1.Hint
+	(*NodeAddress)(nil),     // 30: waybill.v1.NodeAddress
+	(*MapRequest)(nil),      // 31: waybill.v1.MapRequest
+	(*ShardMap)(nil),        // 32: waybill.v1.ShardMap
+	(*Request)(nil),         // 33: waybill.v1.Request
+	(*Pong)(nil),            // 34: waybill.v1.Pong
+	(*Response)(nil),        // 35: waybill.v1.Response
+	nil,                     // 36: waybill.v1.Record.CountersEntry
+	nil,                     // 37: waybill.v1.Record.StatesEntry
+	nil,                     // 38: waybill.v1.Record.HistoriesEntry
 }
 var file_waybill_proto_depIdxs = []int32{
 	4,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
@@ -2829,56 +3148,59 @@ var file_waybill_proto_depIdxs = []int32{
 	6,  // 4: waybill.v1.Op.append:type_name -> waybill.v1.Append
 	7,  // 5: waybill.v1.Op.move:type_name -> waybill.v1.Move
 	8,  // 6: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
-	0,  // 7: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
-	9,  // 8: waybill.v1.Answer.results:type_name -> waybill.v1.Result
-	1,  // 9: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	33, // 10: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	34, // 11: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	35, // 12: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	15, // 13: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	3,  // 14: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	3,  // 15: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	24, // 16: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	27, // 17: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	2,  // 18: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	11, // 19: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	11, // 20: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	12, // 21: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	14, // 22: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	12, // 23: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	28, // 24: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	18, // 25: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	21, // 26: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	23, // 27: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	26, // 28: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	10, // 29: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	13, // 30: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	16, // 31: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	17, // 32: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	29, // 33: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	18, // 34: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	31, // 35: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	22, // 36: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	25, // 37: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	2,  // 38: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	11, // 39: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	11, // 40: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	12, // 41: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	14, // 42: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	12, // 43: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	18, // 44: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	10, // 45: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	10, // 46: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	10, // 47: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	13, // 48: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	16, // 49: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	17, // 50: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	19, // 51: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	45, // [45:52] is the sub-list for method output_type
-	38, // [38:45] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	9,  // 7: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
+	10, // 8: waybill.v1.Op.set:type_name -> waybill.v1.Set
+	11, // 9: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
+	0,  // 10: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
+	12, // 11: waybill.v1.Answer.results:type_name -> waybill.v1.Result
+	1,  // 12: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
+	36, // 13: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	37, // 14: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	38, // 15: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	18, // 16: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	3,  // 17: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	3,  // 18: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	27, // 19: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	30, // 20: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	2,  // 21: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	14, // 22: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	14, // 23: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	15, // 24: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	17, // 25: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	15, // 26: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	31, // 27: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	21, // 28: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	24, // 29: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	26, // 30: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	29, // 31: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	13, // 32: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	16, // 33: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	19, // 34: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	20, // 35: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	32, // 36: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	21, // 37: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	34, // 38: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	25, // 39: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	28, // 40: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	2,  // 41: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	14, // 42: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	14, // 43: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	15, // 44: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	17, // 45: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	15, // 46: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	21, // 47: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	13, // 48: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	13, // 49: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	13, // 50: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	16, // 51: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	19, // 52: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	20, // 53: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	22, // 54: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	48, // [48:55] is the sub-list for method output_type
+	41, // [41:48] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -2891,15 +3213,20 @@ func file_waybill_proto_init() {
 		(*Op_Append)(nil),
 		(*Op_Move)(nil),
 		(*Op_Expire)(nil),
+		(*Op_Trim)(nil),
+		(*Op_Set)(nil),
+		(*Op_Delete)(nil),
 	}
 	file_waybill_proto_msgTypes[3].OneofWrappers = []any{}
-	file_waybill_proto_msgTypes[7].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[10].OneofWrappers = []any{
 		(*Result_Total)(nil),
 		(*Result_Position)(nil),
 		(*Result_State)(nil),
 		(*Result_ExpiresAt)(nil),
+		(*Result_First)(nil),
+		(*Result_Existed)(nil),
 	}
-	file_waybill_proto_msgTypes[28].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[31].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -2911,7 +3238,7 @@ func file_waybill_proto_init() {
 		(*Request_Delivery)(nil),
 		(*Request_Refused)(nil),
 	}
-	file_waybill_proto_msgTypes[30].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[33].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -2928,7 +3255,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

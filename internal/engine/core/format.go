@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -12,7 +14,21 @@ func formatFor(request *api.Request) cluster.Format {
 	if len(request.GetWrite().GetThen()) > 0 || request.GetRefused() != nil {
 		return cluster.FollowUpFormat
 	}
+	if h := request.GetHistory(); h.GetLast() != 0 || h.GetWaitMillis() != 0 || h.GetCursor() != "" {
+		return cluster.NewestFormat + 1
+	}
+	if slices.ContainsFunc(request.GetWrite().GetOps(), isNewInFormat3) {
+		return cluster.NewestFormat + 1
+	}
 	return 0
+}
+
+func isNewInFormat3(op *api.Op) bool {
+	switch op.Op.(type) {
+	case *api.Op_Trim, *api.Op_Set, *api.Op_Delete:
+		return true
+	}
+	return false
 }
 
 func (c *Core) refuseFormat(refused *call.Call, needed cluster.Format) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -151,13 +152,16 @@ func decodeRoute(raw []byte) (*api.Request, error) {
 }
 
 func decodeHistory(raw []byte) (*api.Request, error) {
-	q := parseQuery(raw, "key", "field", "from", "limit")
+	q := parseQuery(raw, "key", "field", "from", "limit", "last", "wait", "cursor")
 	history := &api.HistoryRequest{
-		Key:   q.Get("key"),
-		Field: q.Get("field"),
-		From:  q.number("from"),
-		Limit: uint32(min(q.number("limit"), math.MaxUint32)),
+		Key:    q.Get("key"),
+		Field:  q.Get("field"),
+		From:   q.number("from"),
+		Limit:  uint32(min(q.number("limit"), math.MaxUint32)),
+		Last:   uint32(min(q.number("last"), math.MaxUint32)),
+		Cursor: q.Get("cursor"),
 	}
+	history.SetWait(q.duration("wait"))
 	return &api.Request{Request: &api.Request_History{History: history}}, q.err
 }
 
@@ -192,6 +196,19 @@ func (q *query) number(name string) uint64 {
 	value, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
 		q.err = fmt.Errorf("%s must be a whole number that is not negative and fits 64 bits, and is %q", name, text)
+	}
+	return value
+}
+
+// duration takes a parameter that is missing or empty for 0.
+func (q *query) duration(name string) time.Duration {
+	text := q.Get(name)
+	if text == "" {
+		return 0
+	}
+	value, err := time.ParseDuration(text)
+	if err != nil || value < 0 {
+		q.err = fmt.Errorf("%s must be a time such as 10s or 500ms, and is %q", name, text)
 	}
 	return value
 }

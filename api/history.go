@@ -1,0 +1,72 @@
+package api
+
+import (
+	"fmt"
+	"time"
+)
+
+// NewCursor stands in a request for a cursor that the reader does not have yet.
+const NewCursor = "new"
+
+// Cursor is what the text of one holds. Only nodes need look inside.
+type Cursor struct {
+	// Incarnation tells a history from others that have had its name. It is 0 if there was none yet.
+	Incarnation uint64
+	// Lineage tells a shard from those that were restored from it.
+	Lineage uint64
+	// Position is that of the next event.
+	Position uint64
+}
+
+const cursorLayout = "%x-%x-%d"
+
+func (c Cursor) String() string {
+	return fmt.Sprintf(cursorLayout, c.Incarnation, c.Lineage, c.Position)
+}
+
+// Start returns where the request begins, and false if its cursor is malformed. Position 0 is the first that is kept.
+func (r *HistoryRequest) Start() (start Cursor, ok bool) {
+	if !r.resumes() {
+		return Cursor{Position: r.GetFrom()}, true
+	}
+	_, err := fmt.Sscanf(r.Cursor, cursorLayout, &start.Incarnation, &start.Lineage, &start.Position)
+	return start, err == nil && start.String() == r.Cursor
+}
+
+func (r *HistoryRequest) resumes() bool { return r.GetCursor() != "" && r.Cursor != NewCursor }
+
+// Wait returns how long the read may wait for an event.
+func (r *HistoryRequest) Wait() time.Duration {
+	return time.Duration(r.GetWaitMillis()) * time.Millisecond
+}
+
+// SetWait rounds up, so that only no wait is taken for none.
+func (r *HistoryRequest) SetWait(wait time.Duration) {
+	const longest = 1000 * time.Hour
+	r.WaitMillis = uint32((min(max(wait, 0), longest) + time.Millisecond - 1) / time.Millisecond)
+}
+
+// Again returns the request that goes on waiting after an empty page.
+func (r *HistoryRequest) Again(empty *HistoryPage, wait time.Duration) *HistoryRequest {
+	again := r.CloneVT()
+	again.SetWait(wait)
+	if empty.GetCursor() != "" {
+		again.From, again.Cursor = 0, empty.Cursor
+	}
+	return again
+}
+
+func (c *checker) history(r *HistoryRequest) {
+	c.name("field", r.GetField(), MaxFieldSize)
+	_, wellFormed := r.Start()
+	switch {
+	case !wellFormed:
+		c.refuse(Cause_MALFORMED, "cursor must be %q, or come from a page", NewCursor)
+	case r.resumes() && (r.From != 0 || r.Last != 0):
+		c.refuse(Cause_MALFORMED, "a page's cursor says where to start: leave out from and last")
+	case r.GetLast() != 0 && (r.From != 0 || r.Limit != 0 || r.WaitMillis != 0):
+		c.refuse(Cause_MALFORMED, "last goes without from, limit and wait")
+	case r.Wait() > MaxWait:
+		c.refuse(Cause_TOO_LARGE, "wait is %v, and the limit is %v", r.Wait(), MaxWait)
+	}
+}
