@@ -55,6 +55,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps requests waiting for admission. Look for a hot shard, or add nodes."
 
+      - alert: WaybillSlowNode
+        expr: avg_over_time(waybill_slow[10m]) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers, and has given them its shards. Look at its disk and processors."
+
       - alert: WaybillOwnersKeepChanging
         expr: sum(increase(waybill_owner_changes_total[5m])) > 0.1 * max(waybill_cluster_shards)
         for: 30m
