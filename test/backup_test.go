@@ -126,12 +126,15 @@ func (c cluster) export(flags ...string) map[string]exportedRecord {
 }
 
 // runLoad plays the standard load until stop is called, which returns every write that it made.
-func (c cluster) runLoad() (stop func() []*trace.Exchange) {
+func (c cluster) runLoad(shapes ...func(*load.Config)) (stop func() []*trace.Exchange) {
 	const rate = 1000
 	config := load.Standard(rate, 10*patience)
 	stopping, started := make(chan struct{}), make(chan struct{})
 	config.Addrs, config.TraceDir, config.Stop = c.Addresses(), c.t.TempDir(), stopping
 	config.Scanners, config.Hubs, config.Counters, config.Warmup = 60, 10, 500, 0
+	for _, shape := range shapes {
+		shape(&config)
+	}
 	config.OnStart = func(time.Time) { close(started) }
 	ctx, cancel := context.WithCancel(c.t.Context())
 	ended := make(chan struct{})

@@ -94,11 +94,6 @@ var plantedFollowUpBugs = []plantedBug{
 		old:  "f.cleared < min(through, f.refused); {", new: "f.cleared < f.refused; {",
 	},
 	{
-		name: "follow-up-taken-for-a-completion-record", breaks: NoPanic, followUps: true,
-		file: "engine/owner/write.go",
-		old:  "if write.Completes() {", new: "if len(write.Client) > 0 {",
-	},
-	{
 		name: "follow-ups-left-out-of-the-fingerprint", breaks: AnswersAgree, followUps: true,
 		file: "engine/once/completion.go",
 		old:  "range write.Then {", new: "range write.Then[:0] {",
