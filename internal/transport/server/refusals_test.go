@@ -43,6 +43,7 @@ func (r *rig) writeBy(grpc bool, body io.Reader) *api.Answer {
 	}
 	request.URL.Path, request.ProtoMajor = "/"+serviceName+"/Write", 2
 	request.Header.Set("Content-Type", "application/grpc")
+	request.Header.Set("Grpc-Encoding", "gzip")
 	answer := &api.Answer{}
 	require.NoError(r.t, answer.UnmarshalVT(r.handle(request).Body.Bytes()[5:]))
 	return answer

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/gzip"
 	health "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
@@ -107,8 +110,14 @@ func TestRPCInflatesGzipOnlyUpToTheLimit(t *testing.T) {
 	_, err := health.NewHealthClient(p).Check(t.Context(), &health.HealthCheckRequest{})
 	require.NoError(t, err)
 
-	bomb := bigWrite(1, 100*api.MaxFrameSize).GetWrite()
-	require.Equal(t, api.Cause_TOO_LARGE, p.write(t.Context(), bomb).Cause)
+	var part bytes.Buffer
+	zip, _ := encoding.GetCompressor(gzip.Name).Compress(&part)
+	_, err = zip.Write(make([]byte, 1<<20))
+	require.NoError(t, errors.Join(err, zip.Close()))
+	bomb := envelope(rawMessage(bytes.Repeat(part.Bytes(), 500)))
+	bomb[0] = 1 // It is compressed.
+	require.Less(t, len(bomb), api.MaxFrameSize)
+	require.Equal(t, api.Cause_TOO_LARGE, r.writeBy(true, bytes.NewReader(bomb)).Cause)
 
 	r.buffered.Add(r.buffered.limit)
 	defer r.buffered.Add(-r.buffered.limit)
