@@ -255,3 +255,25 @@ func TestWithdrawnCallsKeepTheirOrder(t *testing.T) {
 	r.finish(0, 0)
 	r.Zero(r.waiting + r.inProgress.Work + r.inProgress.Bytes)
 }
+
+func TestWaitersComeOutInOrder(t *testing.T) {
+	var s Shard
+	for i := range uint64(1000) {
+		s.push(waiter{rank: i * 7919 % 300})
+	}
+	for last := s.pop(); len(s.waiting) > 0; {
+		next := s.pop()
+		require.True(t, last.before(&next))
+		last = next
+	}
+}
+
+// BenchmarkLongQueue is what a hot shard's call pays for its wait.
+func BenchmarkLongQueue(b *testing.B) {
+	var s Shard
+	for rank := uint64(0); b.Loop(); rank++ {
+		if s.push(waiter{rank: rank + rank*7919%1000}); len(s.waiting) > 50_000 {
+			s.pop()
+		}
+	}
+}

@@ -228,7 +228,7 @@ func (q *Queue) expire() {
 			return true
 		})
 		if len(s.waiting) < before {
-			heap.Init(&s.waiting)
+			s.waiting.restore()
 		}
 	}
 }

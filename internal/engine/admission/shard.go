@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"container/heap"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -36,36 +35,57 @@ type waiter struct {
 	call   *call.Call
 }
 
-// waiters is a heap, with the oldest on top.
-type waiters []waiter
-
-func (ws waiters) Len() int      { return len(ws) }
-func (ws waiters) Swap(i, j int) { ws[i], ws[j] = ws[j], ws[i] }
-func (ws waiters) Less(i, j int) bool {
-	return ws[i].rank < ws[j].rank || ws[i].rank == ws[j].rank && ws[i].arrival < ws[j].arrival
+func (w *waiter) before(other *waiter) bool {
+	return w.rank < other.rank || w.rank == other.rank && w.arrival < other.arrival
 }
 
-// The heap's own Push and Pop would allocate for each call, so Shard does their work.
-func (*waiters) Push(any) { panic("unused") }
-func (*waiters) Pop() any { panic("unused") }
+// waiters is a heap, with the oldest on top. Package container/heap would allocate for each call, and take twice as long.
+type waiters []waiter
+
+// rise puts w at i, or above it.
+func (ws waiters) rise(i int, w waiter) {
+	for ; i > 0 && w.before(&ws[(i-1)/2]); i = (i - 1) / 2 {
+		ws[i] = ws[(i-1)/2]
+	}
+	ws[i] = w
+}
+
+// replaceTop moves the gap down to a leaf first, as w is among the youngest.
+func (ws waiters) replaceTop(w waiter) {
+	i := 0
+	for child := 1; child < len(ws); i, child = child, 2*child+1 {
+		if child+1 < len(ws) && ws[child+1].before(&ws[child]) {
+			child++
+		}
+		ws[i] = ws[child]
+	}
+	ws.rise(i, w)
+}
+
+func (ws waiters) restore() {
+	for i, w := range ws {
+		ws.rise(i, w)
+	}
+}
 
 func (s *Shard) push(w waiter) {
 	w.arrival = s.arrivals
 	s.arrivals++
 	s.waiting, s.work = append(s.waiting, w), s.work+w.charge.Work
-	heap.Fix(&s.waiting, len(s.waiting)-1)
+	s.waiting.rise(len(s.waiting)-1, w)
 }
 
 func (s *Shard) pop() waiter {
-	w, last := s.waiting[0], len(s.waiting)-1
-	s.waiting[0], s.waiting[last] = s.waiting[last], waiter{}
-	s.waiting, s.work = s.waiting[:last], s.work-w.charge.Work
-	if last > 0 {
-		heap.Fix(&s.waiting, 0)
+	end := len(s.waiting) - 1
+	top, last := s.waiting[0], s.waiting[end]
+	s.waiting[end] = waiter{}
+	s.waiting, s.work = s.waiting[:end], s.work-top.charge.Work
+	if end > 0 {
+		s.waiting.replaceTop(last)
 	} else if cap(s.waiting) > batch {
 		s.waiting = nil
 	}
-	return w
+	return top
 }
 
 // Holds reports whether the shard has calls that its owner has not been given.
