@@ -14,9 +14,10 @@ import (
 )
 
 func newShardCommand() *cobra.Command {
-	return noun("shard", "List and move shards",
+	return noun("shard", "List, move and recover shards",
 		showAs(&cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the shards"}, (*admin.Client).Shards, printShards),
 		newShardMoveCommand(),
+		newShardRecoverCommand(),
 	)
 }
 

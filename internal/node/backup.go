@@ -19,8 +19,13 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// withSnapshot pins a shard for as long as use runs.
-func (t *transfer) withSnapshot(id uint32, use func(shard.Summary, state.Snapshot) error) error {
+// source picks a replica that may be copied out.
+func source(id uint32) func(*core.Core) *shard.Replica {
+	return func(c *core.Core) *shard.Replica { return c.Source(id) }
+}
+
+// withSnapshot pins the replica that pick returns, for as long as use runs.
+func (t *transfer) withSnapshot(id uint32, pick func(*core.Core) *shard.Replica, use func(shard.Summary, state.Snapshot) error) error {
 	n := t.node
 	leave, err := takePlace(t.ctx(), n.host.snapshots.copying)
 	if err != nil {
@@ -30,7 +35,7 @@ func (t *transfer) withSnapshot(id uint32, use func(shard.Summary, state.Snapsho
 	var summary shard.Summary
 	// To give up on the answer would leave the shard pinned.
 	snapshot, err := ask(context.Background(), n, func(c *core.Core) state.Snapshot {
-		replica := c.Source(id)
+		replica := pick(c)
 		if replica == nil {
 			return nil
 		}
@@ -48,7 +53,7 @@ func (t *transfer) sendImage() error {
 	if err != nil {
 		return err
 	}
-	return t.withSnapshot(id, func(summary shard.Summary, snapshot state.Snapshot) error {
+	return t.withSnapshot(id, source(id), func(summary shard.Summary, snapshot state.Snapshot) error {
 		out := t.stream()
 		err := out.JSON(feed.ImageHead{
 			Format: t.node.dataFormat(), Generation: summary.Replica.Generation(), Index: summary.Applied.Index,

@@ -33,7 +33,7 @@ func (t *transfer) sendRecords() error {
 		return errors.Join(fmt.Errorf("this node does not serve shard %d", id), err)
 	}
 	prefix := []byte(t.query("prefix"))
-	return t.withSnapshot(id, func(summary shard.Summary, snapshot state.Snapshot) error {
+	return t.withSnapshot(id, source(id), func(summary shard.Summary, snapshot state.Snapshot) error {
 		out := t.stream()
 		err := t.node.store.Scan(snapshot, t.query("after"), func(key, head []byte) error {
 			if !bytes.HasPrefix(key, prefix) || entry.IsPrivate(key) || record.Expired(head, summary.Times.Time) {

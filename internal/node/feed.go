@@ -18,7 +18,7 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// Feed serves package feed's requests: backup.go, restore.go and export.go.
+// Feed serves package feed's requests: backup.go, restore.go, export.go and recover.go.
 func (n *Node) Feed() http.Handler {
 	mux := http.NewServeMux()
 	route := func(method, path string, serve func(*transfer) error) {
@@ -31,6 +31,8 @@ func (n *Node) Feed() http.Handler {
 	route("POST", feed.LogPath, (*transfer).sendLog)
 	route("PUT", feed.LoadPath, (*transfer).load)
 	route("GET", feed.RecordsPath, (*transfer).sendRecords)
+	route("GET", feed.RemainsPath, (*transfer).sendRemains)
+	route("POST", feed.RevivePath, (*transfer).revive)
 	return mux
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -9,13 +8,12 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
-	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // load founds a generation of a shard on this node, from an image and the entries after it.
 func (t *transfer) load() error {
-	n, generation := t.node, t.number("generation")
+	generation := t.number("generation")
 	id, err := t.shard()
 	if err != nil {
 		return err
@@ -30,18 +28,17 @@ func (t *transfer) load() error {
 	if err != nil {
 		return err
 	}
-	verdict := make(chan bool, 1)
-	_, err = ask(context.Background(), n, func(c *core.Core) bool {
-		c.Restore(summary, generation, staged, func(installed bool) { verdict <- installed })
-		return true
-	})
-	if err != nil {
-		return err
-	}
+	return t.found(id, func(c *core.Core, reply func(bool)) { c.Restore(summary, generation, staged, reply) })
+}
+
+// found returns once the generation that begin offers to the core is durable.
+func (t *transfer) found(id uint32, begin func(c *core.Core, reply func(installed bool))) error {
+	n, verdict := t.node, make(chan bool, 1)
+	n.inbox.addDone(func() { begin(n.core, func(installed bool) { verdict <- installed }) })
 	select {
 	case installed := <-verdict:
 		if !installed {
-			return fmt.Errorf("this node declined generation %d of shard %d", generation, id)
+			return fmt.Errorf("this node declined the new generation of shard %d", id)
 		}
 		return nil
 	case <-n.failed.Done():
@@ -66,16 +63,6 @@ func (t *transfer) stage(id uint32) (summary shard.Summary, staged state.Staged,
 	if staged, err = n.store.Stage(id, in); err != nil {
 		return summary, nil, err
 	}
-	var scratch entry.Write
-	err = n.store.Extend(staged, func() ([]byte, error) {
-		data, err := in.Message()
-		if err != nil {
-			return nil, err
-		}
-		return data, summary.Take(data, &scratch)
-	})
-	if err != nil {
-		staged.Discard()
-	}
+	err = n.extend(&summary, staged, in.Message)
 	return summary, staged, err
 }

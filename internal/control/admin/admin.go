@@ -45,7 +45,7 @@ func Handler(c *catalog.Catalog) http.Handler {
 				Respond(w, nil, cmp.Or(c.Waiting(), errors.New("this node has not found its cluster yet")))
 				return
 			}
-			r.Body = http.MaxBytesReader(w, r.Body, 4<<10+8*int64(c.State().Shards))
+			r.Body = http.MaxBytesReader(w, r.Body, 4<<10+32*int64(c.State().Shards))
 			answer, err := serve(r)
 			Respond(w, answer, err)
 		})
@@ -57,6 +57,7 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route("GET", "shards", h.shards)
 	route("GET", "shards/{shard}", h.shard)
 	route("POST", "shards/{shard}/move", h.move)
+	route("POST", "shards/recover", h.recover)
 	route("POST", "nodes/drain", h.setDraining(true))
 	route("POST", "nodes/undrain", h.setDraining(false))
 	route("DELETE", "nodes/{name}", h.remove)

@@ -10,11 +10,13 @@ import (
 // Whereabouts tells the verbs that copy data whom to ask for each shard.
 type Whereabouts struct {
 	Cluster  string           `json:"cluster"`
+	Revision uint64           `json:"revision"`
 	Settings cluster.Settings `json:"settings"`
 	Restore  *cluster.Restore `json:"restore,omitempty"`
 	// Now is the latest cluster time that any node reported.
 	Now uint64 `json:"now"`
-	// Addrs has the nodes that answered.
+	// Names has all nodes, and Addrs those that answered.
+	Names  map[cluster.NodeID]string `json:"names"`
 	Addrs  map[cluster.NodeID]string `json:"addrs"`
 	Shards []ShardWhereabouts        `json:"shards"`
 }
@@ -25,19 +27,20 @@ type ShardWhereabouts struct {
 	Placement  []cluster.NodeID `json:"placement"`
 	Owner      cluster.NodeID   `json:"owner,omitempty"`
 	Voters     []cluster.NodeID `json:"voters,omitempty"`
-	// Whole means that it is on all the nodes of its placement.
-	Whole bool   `json:"whole,omitempty"`
-	Fence uint64 `json:"fence,omitempty"`
+	// Serves means that a majority holds it, and Whole that all the nodes of its placement do.
+	Serves bool   `json:"serves,omitempty"`
+	Whole  bool   `json:"whole,omitempty"`
+	Fence  uint64 `json:"fence,omitempty"`
 }
 
 func (h *handler) whereabouts(*http.Request) (any, error) {
 	state, seen := h.look()
 	w := Whereabouts{
 		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore,
-		Now: seen.Now(), Addrs: map[cluster.NodeID]string{},
+		Revision: state.Revision, Now: seen.Now(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
 	}
 	for _, n := range state.Nodes {
-		if seen.Answered(n.ID) {
+		if w.Names[n.ID] = n.Name; seen.Answered(n.ID) {
 			w.Addrs[n.ID] = n.ClientAddr
 		}
 	}
@@ -45,6 +48,7 @@ func (h *handler) whereabouts(*http.Request) (any, error) {
 		shard := ShardWhereabouts{Generation: state.Generation(uint32(i)), Placement: state.Placements[i].Nodes}
 		if owned.Generation == shard.Generation {
 			shard.Owner, shard.Voters, shard.Fence = owned.Owner, owned.Voters, owned.Fence
+			shard.Serves = seen.Serves(i)
 			shard.Whole = seen.Settled(i) && seen.Holders(i) == len(owned.Voters)
 		}
 		w.Shards = append(w.Shards, shard)

@@ -13,30 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 )
-
-// watch looks at the cluster until step is done, or has failed for too long.
-func (r *restorer) watch(ctx context.Context, step func(*admin.Whereabouts) (done bool, err error)) error {
-	for done := false; ; {
-		err := r.cluster.persist(ctx, func() (err error) {
-			if err = r.cluster.look(ctx); err == nil {
-				done, err = step(r.cluster.view())
-			}
-			return err
-		})
-		if done || err != nil {
-			return err
-		}
-		if err := sleep.For(ctx, retryPause); err != nil {
-			return err
-		}
-	}
-}
 
 // fill returns when every shard has all its replicas. Each is sent to one node, which brings in the others.
 func (r *restorer) fill(ctx context.Context) error {
@@ -46,7 +27,7 @@ func (r *restorer) fill(ctx context.Context) error {
 	r.show(func() string {
 		return fmt.Sprintf("%d of %d shards are sent, and %d have all their replicas; %v", sent.Load(), len(heldAt), whole.Load(), r.meter)
 	})
-	return r.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
+	return r.cluster.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
 		begun := r.origin.Began(view.Restore) && view.Restore.First != 0
 		if begun && view.Restore.Fence != 0 {
 			return true, nil

@@ -1,4 +1,5 @@
 // Package backup copies a cluster's data out, and back in: the verbs backup, restore and export.
+// A forced recovery (recover.go) is a restore from a surviving replica.
 //
 // It is a client with an admin token, so nodes need no way to the destination. It takes an image
 // of each shard (images.go) and follows its committed log from there (log.go). A cut is a shard
@@ -224,6 +225,24 @@ func (r *remote) persist(ctx context.Context, try func() error) error {
 			return err
 		}
 		if err := r.look(ctx); isFinal(err) {
+			return err
+		}
+	}
+}
+
+// watch looks at the cluster until step is done, or has failed for too long.
+func (r *remote) watch(ctx context.Context, step func(*admin.Whereabouts) (done bool, err error)) error {
+	for done := false; ; {
+		err := r.persist(ctx, func() (err error) {
+			if err = r.look(ctx); err == nil {
+				done, err = step(r.view())
+			}
+			return err
+		})
+		if done || err != nil {
+			return err
+		}
+		if err := sleep.For(ctx, retryPause); err != nil {
 			return err
 		}
 	}

@@ -159,17 +159,18 @@ func (r *restorer) source(ctx context.Context) (series []archive.Series, err err
 
 var errNoBackup = errors.New("there is no complete backup there: its manifest is missing, or it never finished")
 
-// awaitFence waits a little longer than the shards do, since a client's idea of cluster time errs behind.
+// clientsLag is how much longer than the shards a verb waits for a fence, since a client's idea of cluster time errs behind.
+const clientsLag = time.Second
+
 func (r *restorer) awaitFence(ctx context.Context) error {
-	const behind = time.Second
 	wait := func() time.Duration {
 		view := r.cluster.view()
-		return time.Duration(int64(view.Restore.Fence)-int64(view.Now))*time.Microsecond + behind
+		return time.Duration(int64(view.Restore.Fence)-int64(view.Now))*time.Microsecond + clientsLag
 	}
 	r.show(func() string {
 		return fmt.Sprintf("all shards are whole; they serve in %v, once the old cluster's ids are fenced", max(wait(), 0).Round(time.Second))
 	})
-	return r.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
+	return r.cluster.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
 		closed := func(s admin.ShardWhereabouts) bool { return s.Owner == 0 || s.Fence > view.Now }
 		if view.Restore.Fence == 0 || wait() > 0 {
 			return false, nil

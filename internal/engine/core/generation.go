@@ -2,22 +2,56 @@ package core
 
 import (
 	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// Refound starts a generation of a shard on this node, from staged data and its summary. The catalog
+// refound starts a generation of a shard on this node, from staged data and its summary. The catalog
 // must have issued the generation, which may be offered only once, and to one node.
-func (c *Core) Refound(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
+func (c *Core) refound(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
 	summary = summary.Refounded(generation, c.config.Self, c.config.Identity.Disk, c.now.Cluster)
 	c.receiveState(replacement{summary: summary, data: data, reply: reply, founds: true})
 }
 
-// Restore is Refound for data from a backup. The shard stays closed until the catalog has its fence.
+// Restore is refound for data from a backup. The shard stays closed until the catalog has its fence.
 func (c *Core) Restore(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
 	summary.Times.Fence = entry.Closed
-	c.Refound(summary, generation, data, reply)
+	c.refound(summary, generation, data, reply)
+}
+
+// Remains describes all the node's replicas. It returns false while one may be left out, or may be on a disk that is about to be given up.
+func (c *Core) Remains() (all []shard.Remains, known bool) {
+	for _, s := range c.slots {
+		if s.replacing {
+			return nil, false
+		}
+		if s.replica != nil {
+			all = append(all, s.replica.Remains())
+		}
+	}
+	return all, c.standing.caution != shard.Holding
+}
+
+// Survivor returns this node's replica of a shard, if a generation may be founded from it.
+func (c *Core) Survivor(shard uint32, generation uint64) *shard.Replica {
+	r := c.slots[shard].replica
+	if r == nil || r.Lost() || !r.Superseded() || c.layout.Generation(shard) != generation {
+		return nil
+	}
+	return r
+}
+
+// Recover is refound for a survivor's data. The lost replicas may have decided any id up to now.
+func (c *Core) Recover(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
+	times := &summary.Times
+	if times.Fence == entry.Closed {
+		times.Fence = c.layout.Restore.Fence // It had not heard that its restore ended.
+	}
+	times.Lost = max(times.Lost, once.Policy{Window: c.layout.Window}.FenceAt(max(c.now.Cluster, times.Time)))
+	times.Fence = max(times.Fence, times.Lost)
+	c.refound(summary, generation, data, reply)
 }
 
 func (c *Core) mayFound(s *slot, id membership.ReplicaID) bool {

@@ -50,13 +50,12 @@ func (c *Core) replace() {
 	jobs := &c.storeJobs
 	var batch, later []replacement
 	var swaps []state.Replacement
-	taken := make(map[uint32]bool)
 	for _, r := range jobs.queued {
 		switch {
-		case taken[r.summary.Shard] || c.slots[r.summary.Shard].loading > 0:
+		case c.slots[r.summary.Shard].replacing || c.slots[r.summary.Shard].loading > 0:
 			later = append(later, r)
 		case c.accept(&r):
-			taken[r.summary.Shard] = true
+			c.slots[r.summary.Shard].replacing = true
 			batch = append(batch, r)
 			swaps = append(swaps, state.Replacement{Summary: r.summary.Encode(), Data: r.data, Purge: r.purge})
 		}
@@ -122,6 +121,7 @@ func (c *Core) decline(r replacement, haveIt bool) {
 
 // replaced starts the new replica, whose state is now durable in the store.
 func (c *Core) replaced(r replacement) {
+	c.slots[r.summary.Shard].replacing = false
 	if r.summary.IsTombstone() {
 		return
 	}

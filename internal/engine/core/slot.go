@@ -24,6 +24,8 @@ type slot struct {
 	replica *shard.Replica
 	// loading counts the reads of the store under way. The shard's data must stay until they end.
 	loading int
+	// replacing is set while the store swaps the shard's data.
+	replacing bool
 	// lastReplica is the latest that this disk has held. No earlier one may ever be made here.
 	lastReplica membership.ReplicaID
 	// ownerlessSince is when the replica was first seen to know of no owner, or 0.

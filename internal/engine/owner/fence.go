@@ -6,8 +6,11 @@ import "github.com/parcelwise/waybill/internal/model/entry"
 // its fence has passed, every id that a client made would be refused for good.
 func (o *Owner) Serves() bool {
 	times := &o.applied.Times
-	return !o.env.Closed && times.Fence <= max(times.Time, o.env.Now.Cluster)
+	return !o.env.Closed && !o.tooFew && times.Fence <= max(times.Time, o.env.Now.Cluster)
 }
+
+// SetTooFew says whether the shard has so few voters that a write could be acknowledged from fewer disks than is promised.
+func (o *Owner) SetTooFew(tooFew bool) { o.tooFew = tooFew }
 
 // Open logs the fence of a shard that was restored closed. It has served nobody, so no pending entry holds a write.
 func (o *Owner) Open(fence uint64) {

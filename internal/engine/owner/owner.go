@@ -124,6 +124,7 @@ type Owner struct {
 	notBefore uint64
 
 	reach    reach
+	tooFew   bool
 	resigned bool
 }
 

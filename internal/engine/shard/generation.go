@@ -52,7 +52,7 @@ func (r *Replica) Blank() bool {
 		return false
 	}
 	return !slices.ContainsFunc(r.Log().Unapplied(), func(e raftlog.Entry) bool {
-		if e.ChangesMembers() || len(e.Data) == 0 {
+		if !hasWrites(e) {
 			return false
 		}
 		reader := entry.Read(e.Data)
@@ -64,6 +64,19 @@ func (r *Replica) Blank() bool {
 func (r *Replica) Idle() bool {
 	owner := r.leader.ownership.owner
 	return owner == nil || owner.Idle()
+}
+
+// countVoters keeps a new generation from serving until its majority is as large as that of a whole shard.
+func (o *ownership) countVoters() {
+	voters := 0
+	for _, m := range o.state.Group.Members {
+		if m.Role == membership.Voter || m.Role == membership.Outgoing {
+			voters++
+		}
+	}
+	if o.owner != nil {
+		o.owner.SetTooFew(o.state.Replica.Generation() > 0 && voters/2 < o.env.Map.Replicas/2)
+	}
 }
 
 // openIfRestored logs the fence, once the catalog says that all shards are whole.

@@ -139,6 +139,7 @@ func (l *leader) allInStep() bool {
 // regrouped follows up on a change of members that the leader has just applied.
 func (l *leader) regrouped(before *membership.Group) {
 	l.move.applied(before)
+	l.ownership.countVoters()
 	for _, m := range l.state.Group.Members {
 		if _, known := before.Member(m.ID); !known {
 			l.repair.wishForSnapshot(m)

@@ -42,6 +42,7 @@ func (o *ownership) mayBegin() bool {
 func (o *ownership) begin() {
 	start := owner.Applied{Times: o.state.Times, Highest: o.state.Highest, Expiring: o.state.Expiring, Private: o.state.Private}
 	o.owner = owner.New(&o.env.Owners, o.state.Shard, start)
+	o.countVoters()
 	o.env.Stats.Ownerships++
 }
 

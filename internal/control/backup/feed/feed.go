@@ -1,4 +1,4 @@
-// Package feed is how shards' data passes between nodes and the verbs backup, restore and export.
+// Package feed is how shards' data passes between nodes and the verbs backup, restore, export and recover.
 //
 // Each request goes to one node, about replicas that it holds itself. Each names the
 // cluster, because another may since have taken over the node's address.
@@ -7,6 +7,7 @@ package feed
 import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/shard"
 )
 
 // The paths under the operator's API. Their answers, and the request to Load, are streams.
@@ -20,7 +21,17 @@ const (
 	LoadPath = Prefix + "load"
 	// RecordsPath answers with a message for each record: a line of JSON.
 	RecordsPath = Prefix + "records"
+	// RemainsPath answers with Held.
+	RemainsPath = Prefix + "remains"
+	// RevivePath founds a generation from the node's own replica. Its answer is whole if that is done.
+	RevivePath = Prefix + "revive"
 )
+
+// Held is all of a node's replicas, as of a revision of the map.
+type Held struct {
+	Revision uint64          `json:"revision"`
+	Replicas []shard.Remains `json:"replicas"`
+}
 
 // ImageHead says which state of a shard a snapshot holds.
 type ImageHead struct {

@@ -75,11 +75,17 @@ func (w *Writer) send() {
 	w.chunk = w.chunk[:headerSize]
 }
 
-// End marks the stream as whole.
-func (w *Writer) End() error {
+// Flush sends what is written so far.
+func (w *Writer) Flush() error {
 	if len(w.chunk) > headerSize {
 		w.send()
 	}
+	return w.err
+}
+
+// End marks the stream as whole.
+func (w *Writer) End() error {
+	_ = w.Flush() // The error is kept.
 	w.send()
 	return w.err
 }

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/control/backup"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+)
+
+func newShardRecoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover [--accept-loss]",
+		Short: "Revive the shards that have lost most of their disks",
+		Long: "Recover revives each shard that has lost its majority for good, from its most advanced replica.\n" +
+			"Acknowledged writes that only the lost disks had are gone. Without --accept-loss it only says what it would do.\n\n" +
+			"Every node must answer, so first start those that lost their disks, on empty directories.",
+		Args: exactArgs(0),
+	}
+	client := adminClient(cmd)
+	accept := cmd.Flags().Bool("accept-loss", false, "do it, and give up what the survivors lack")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		out := cmd.OutOrStdout()
+		if *accept {
+			count := 0
+			err := backup.Recover(cmd.Context(), client, sayTo(cmd), func(loss backup.Loss) {
+				count++
+				printLoss(out, loss, "revived")
+			})
+			if err == nil {
+				fmt.Fprintf(out, "revived %d shards; all serve\n", count)
+			}
+			return err
+		}
+		losses, err := backup.Losses(cmd.Context(), client)
+		for _, loss := range losses {
+			printLoss(out, loss, "would be revived")
+		}
+		switch {
+		case err != nil:
+			return errors.Join(err, errors.New("nothing was changed"))
+		case len(losses) == 0:
+			fmt.Fprintln(out, "no shard has lost its majority")
+		default:
+			fmt.Fprintf(out, "%d shards have lost their majority. Nothing was changed: give --accept-loss to go ahead\n", len(losses))
+		}
+		return nil
+	}
+	return cmd
+}
+
+func printLoss(w io.Writer, loss backup.Loss, done string) {
+	switch {
+	case loss.Survivor == "":
+		fmt.Fprintf(w, "shard %d: no replica is left\n", loss.Shard)
+	case loss.Time == 0:
+		fmt.Fprintf(w, "shard %d: %s from %s, which has no write of it; any may be missing\n", loss.Shard, done, loss.Survivor)
+	default:
+		fmt.Fprintf(w, "shard %d: %s from %s; writes from %s on may be missing\n", loss.Shard, done, loss.Survivor, archive.Describe(loss.Time))
+	}
+}

@@ -1,0 +1,195 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+)
+
+// Loss is a shard that can never have a majority again.
+type Loss struct {
+	Shard uint32
+	// Survivor names the node with its most advanced replica, and is empty if none is left.
+	Survivor string
+	// Time is the latest shard time that the survivor has. Writes from then on may be missing.
+	Time uint64
+
+	node       cluster.NodeID
+	generation uint64
+}
+
+// Losses returns the shards that have lost their majority. It changes nothing.
+func Losses(ctx context.Context, client *admin.Client) ([]Loss, error) {
+	r, err := connect(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	return r.losses(ctx)
+}
+
+// losses needs the word of every node. One that is only away may hold the rest of a majority, or a later part of the log.
+func (r *remote) losses(ctx context.Context) (losses []Loss, err error) {
+	view := r.view()
+	if view.Restore != nil && view.Restore.Fence == 0 {
+		return nil, final{errors.New("the cluster is being restored: run `waybill restore` again")}
+	}
+	for _, node := range slices.Sorted(maps.Keys(view.Names)) {
+		if view.Addrs[node] == "" {
+			return nil, fmt.Errorf("%s does not answer, and may still have its data. "+
+				"Start it. If its disk is gone, start it on an empty directory, also on another machine", view.Names[node])
+		}
+	}
+	remains, err := r.gatherRemains(ctx, view)
+	if err != nil {
+		return nil, err
+	}
+	for i, all := range remains {
+		loss := Loss{Shard: uint32(i), generation: view.Shards[i].Generation}
+		best, lost := shard.Survivor(all, loss.generation)
+		if best >= 0 {
+			loss.node, loss.Time = all[best].Replica.Node(), all[best].Time
+			loss.Survivor = view.Names[loss.node]
+		}
+		// The nodes answer one after another, and a shard that has an owner may be on the move between them.
+		if lost && !view.Shards[i].Serves {
+			losses = append(losses, loss)
+		}
+	}
+	return losses, nil
+}
+
+// gatherRemains returns each shard's, from nodes that all act on the view's map.
+func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([][]shard.Remains, error) {
+	remains := make([][]shard.Remains, len(view.Shards))
+	var mu sync.Mutex
+	var group errgroup.Group
+	for node, name := range view.Names {
+		group.Go(func() error {
+			var held feed.Held
+			req := request{node: node, method: "GET", path: feed.RemainsPath, query: url.Values{}, patience: timeout.Stuck}
+			if err := r.stream(ctx, req, func(in io.Reader) error { return feed.NewReader(in).JSON(&held) }); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			if held.Revision < view.Revision {
+				return fmt.Errorf("%s does not have the latest map yet", name)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, replica := range held.Replicas {
+				remains[replica.Shard] = append(remains[replica.Shard], replica)
+			}
+			return nil
+		})
+	}
+	return remains, group.Wait()
+}
+
+// Recover revives each lost shard that has a survivor, and returns when they serve. It
+// tells revived of each. If it is interrupted, calling it again goes on from there.
+func Recover(ctx context.Context, client *admin.Client, say func(string), revived func(Loss)) error {
+	r, err := connect(ctx, client)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	var hopeless []Loss
+	var waiting atomic.Int64
+	defer showProgress(say, func() string { return fmt.Sprintf("%d shards do not serve yet", waiting.Load()) })()
+	return r.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
+		losses, err := r.losses(ctx)
+		if err != nil {
+			return false, err
+		}
+		hopeless = slices.DeleteFunc(slices.Clone(losses), func(l Loss) bool { return l.Survivor != "" })
+		losses = slices.DeleteFunc(losses, func(l Loss) bool { return l.Survivor == "" })
+		count := -len(hopeless)
+		for _, s := range view.Shards {
+			if !s.Serves || !s.Whole || s.Fence+uint64(clientsLag.Microseconds()) > view.Now {
+				count++
+			}
+		}
+		if waiting.Store(int64(count)); len(losses) > 0 {
+			return false, r.revive(ctx, losses, say, revived)
+		}
+		if count == 0 && len(hopeless) > 0 {
+			return false, final{fmt.Errorf("%d shards have no replica left, such as shard %d. Only a backup has their data", len(hopeless), hopeless[0].Shard)}
+		}
+		return count == 0, nil
+	})
+}
+
+// revive chooses the survivors only once every node knows of the new generation, as their logs then stand still.
+func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), revived func(Loss)) error {
+	if err := r.mendCatalog(ctx, say); err != nil {
+		return err
+	}
+	req := admin.RecoverRequest{Cluster: r.view().Cluster, Generations: map[uint32]uint64{}}
+	for _, loss := range losses {
+		req.Generations[loss.Shard] = loss.generation
+	}
+	var issued admin.Issued
+	if err := r.call(ctx, "shards/recover", req, &issued); err != nil {
+		return err
+	}
+	err := r.persist(ctx, func() (err error) {
+		if r.view().Shards[losses[0].Shard].Generation < issued.Generation {
+			return errors.New("the node that was asked does not have the latest map yet")
+		}
+		losses, err = r.losses(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(perNode)
+	for _, loss := range slices.DeleteFunc(losses, func(l Loss) bool { return l.generation != issued.Generation || l.Survivor == "" }) {
+		group.Go(func() error {
+			query := shardQuery(loss.Shard)
+			query.Set("generation", fmt.Sprint(issued.Generation))
+			req := request{node: loss.node, method: "POST", path: feed.RevivePath, query: query, patience: timeout.Stuck}
+			err := r.stream(ctx, req, func(in io.Reader) error {
+				_, err := io.Copy(io.Discard, feed.NewReader(in))
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("reviving shard %d on %s: %w", loss.Shard, loss.Survivor, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			revived(loss)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// mendCatalog is for when the lost disks held the catalog's majority too. Every node has answered, so no edit is hidden.
+func (r *remote) mendCatalog(ctx context.Context, say func(string)) error {
+	status, err := r.client.Status(ctx)
+	if err != nil || status.Catalog.Up {
+		return err
+	}
+	say("the catalog has no majority either; rebuilding it")
+	if err := r.client.RebuildCatalog(ctx); err != nil {
+		return fmt.Errorf("rebuilding the catalog: %v", err) // It may have come back by itself, which the next try finds.
+	}
+	return nil
+}

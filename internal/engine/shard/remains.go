@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// Remains is what a replica could give to a forced recovery.
+type Remains struct {
+	Shard   uint32
+	Replica membership.ReplicaID
+	Group   membership.Group
+	// Last is the end of its log, and Time the latest shard time in it.
+	Last raftlog.EntryID
+	Time uint64
+	// Damaged means that its store has lost a part of it.
+	Damaged bool
+}
+
+// Remains describes the replica.
+func (r *Replica) Remains() Remains {
+	s := &r.state
+	remains := Remains{Shard: s.Shard, Replica: s.Replica, Group: s.Group, Last: r.raft.Last(), Time: s.Times.Time, Damaged: r.Lost()}
+	for _, e := range r.Log().Unapplied() {
+		if hasWrites(e) {
+			remains.Time = entry.Read(e.Data).Times.Time
+		}
+	}
+	return remains
+}
+
+func hasWrites(e raftlog.Entry) bool { return !e.ChangesMembers() && len(e.Data) > 0 }
+
+// Tail returns a copy of the entries of writes that are not applied. Any may have been acknowledged, so a recovery keeps all.
+func (r *Replica) Tail() (tail [][]byte) {
+	for _, e := range r.Log().Unapplied() {
+		if hasWrites(e) {
+			tail = append(tail, bytes.Clone(e.Data))
+		}
+	}
+	return tail
+}
+
+// Survivor judges one shard by the remains on all of the cluster's nodes. If the shard can never
+// have an owner again in the given generation, it is lost, and best is the replica to revive it from, or -1.
+func Survivor(all []Remains, generation uint64) (best int, lost bool) {
+	newest := uint64(0)
+	for _, r := range all {
+		newest = max(newest, r.Replica.Generation())
+	}
+	best = -1
+	for i, r := range all {
+		// An earlier generation's log may be longer, and is still of an earlier time.
+		if !r.Damaged && r.Replica.Generation() == newest && (best < 0 || all[best].Last.Before(r.Last)) {
+			best = i
+		}
+	}
+	if best < 0 || newest < generation {
+		return best, true
+	}
+	present := func(m membership.Member) bool {
+		return slices.ContainsFunc(all, func(r Remains) bool { return r.Replica == m.ID && !r.Damaged })
+	}
+	return best, !all[best].Group.HasMajority(present)
+}

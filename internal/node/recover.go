@@ -1,0 +1,111 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+func (t *transfer) sendRemains() error {
+	var held feed.Held
+	known, err := t.await(timeout.Contact, func(c *core.Core) (known bool) {
+		held.Revision = c.Map().Revision
+		held.Replicas, known = c.Remains()
+		return known
+	})
+	if !known {
+		return errors.Join(errors.New("this node is starting, or replacing a replica"), err)
+	}
+	out := t.stream()
+	return errors.Join(out.JSON(held), out.End())
+}
+
+// revive founds a generation of a shard from this node's superseded replica. It makes a copy, so
+// that the replica stays as it is until one step of the store puts the new one in its place.
+func (t *transfer) revive() error {
+	generation := t.number("generation")
+	id, err := t.shard()
+	if err != nil {
+		return err
+	}
+	var tail [][]byte
+	survivor := func(c *core.Core) *shard.Replica {
+		replica := c.Survivor(id, generation)
+		if replica != nil {
+			tail = replica.Tail()
+		}
+		return replica
+	}
+	return t.withSnapshot(id, survivor, func(summary shard.Summary, snapshot state.Snapshot) error {
+		out := t.stream()
+		staged, err := t.restage(id, snapshot, out)
+		if err != nil {
+			return err
+		}
+		err = t.node.extend(&summary, staged, func() (data []byte, err error) {
+			if len(tail) == 0 {
+				return nil, io.EOF
+			}
+			data, tail = tail[0], tail[1:]
+			return data, nil
+		})
+		if err == nil {
+			err = t.found(id, func(c *core.Core, reply func(bool)) { c.Recover(summary, generation, staged, reply) })
+		}
+		if err != nil {
+			return err
+		}
+		return out.End()
+	})
+}
+
+// restage copies a snapshot within the store. Out gets signs of life meanwhile.
+func (t *transfer) restage(id uint32, snapshot state.Snapshot, out *feed.Writer) (state.Staged, error) {
+	reader, writer := io.Pipe()
+	var copying sync.WaitGroup
+	copying.Go(func() {
+		_, err := snapshot.WriteTo(io.MultiWriter(writer, pulse{t, out}))
+		writer.CloseWithError(err)
+	})
+	defer copying.Wait()
+	defer reader.Close()
+	staged, err := t.node.store.Stage(id, reader)
+	if err != nil {
+		return nil, fmt.Errorf("copying the replica: %w", err)
+	}
+	return staged, nil
+}
+
+// A pulse sends a byte of a stream for each write.
+type pulse struct {
+	transfer *transfer
+	out      *feed.Writer
+}
+
+func (p pulse) Write(data []byte) (int, error) {
+	return len(data), errors.Join(p.out.Message(nil), p.out.Flush(), p.transfer.control.Flush())
+}
+
+// extend applies entries to staged data and its summary, or discards the data.
+func (n *Node) extend(summary *shard.Summary, staged state.Staged, next func() ([]byte, error)) error {
+	var scratch entry.Write
+	err := n.store.Extend(staged, func() ([]byte, error) {
+		data, err := next()
+		if err != nil {
+			return nil, err
+		}
+		return data, summary.Take(data, &scratch)
+	})
+	if err != nil {
+		staged.Discard()
+	}
+	return err
+}
