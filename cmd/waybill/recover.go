@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -24,41 +23,38 @@ func newShardRecoverCommand() *cobra.Command {
 	accept := cmd.Flags().Bool("accept-loss", false, "do it, and give up what the survivors lack")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		out := cmd.OutOrStdout()
-		if *accept {
-			count := 0
-			err := backup.Recover(cmd.Context(), client, sayTo(cmd), func(loss backup.Loss) {
-				count++
-				printLoss(out, loss, "revived")
-			})
-			if err == nil {
-				fmt.Fprintf(out, "revived %d shards; all serve\n", count)
-			}
-			return err
-		}
 		losses, err := backup.Losses(cmd.Context(), client)
+		if err != nil {
+			return fmt.Errorf("%w\nNothing was changed", err)
+		}
 		for _, loss := range losses {
-			printLoss(out, loss, "would be revived")
+			printLoss(out, loss)
 		}
 		switch {
-		case err != nil:
-			return errors.Join(err, errors.New("nothing was changed"))
 		case len(losses) == 0:
 			fmt.Fprintln(out, "no shard has lost its majority")
-		default:
-			fmt.Fprintf(out, "%d shards have lost their majority. Nothing was changed: give --accept-loss to go ahead\n", len(losses))
+		case !*accept:
+			fmt.Fprintf(out, "%d shards have lost their majority. Nothing was changed: give --accept-loss to revive them\n", len(losses))
 		}
+		if !*accept {
+			return nil
+		}
+		if err := backup.Recover(cmd.Context(), client, sayTo(cmd)); err != nil {
+			return err
+		}
+		fmt.Fprintln(out, "all shards serve")
 		return nil
 	}
 	return cmd
 }
 
-func printLoss(w io.Writer, loss backup.Loss, done string) {
+func printLoss(w io.Writer, loss backup.Loss) {
 	switch {
 	case loss.Survivor == "":
 		fmt.Fprintf(w, "shard %d: no replica is left\n", loss.Shard)
 	case loss.Time == 0:
-		fmt.Fprintf(w, "shard %d: %s from %s, which has no write of it; any may be missing\n", loss.Shard, done, loss.Survivor)
+		fmt.Fprintf(w, "shard %d: %s survives, and has no write of it; any may be missing\n", loss.Shard, loss.Survivor)
 	default:
-		fmt.Fprintf(w, "shard %d: %s from %s; writes from %s on may be missing\n", loss.Shard, done, loss.Survivor, archive.Describe(loss.Time))
+		fmt.Fprintf(w, "shard %d: %s survives; writes from %s on may be missing\n", loss.Shard, loss.Survivor, archive.Describe(loss.Time))
 	}
 }

@@ -80,7 +80,7 @@ func (t *taker) keepTelling(ctx context.Context) error {
 }
 
 func (t *taker) tell(ctx context.Context, cut uint64) {
-	limited, cancel := context.WithTimeout(ctx, timeout.Longest)
+	limited, cancel := context.WithTimeout(ctx, 3*timeout.Longest)
 	defer cancel()
 	err := t.cluster.call(limited, "backup/saved", admin.Saved{Cluster: t.series.Cluster, Cut: cut}, new(admin.Edited))
 	if err != nil && ctx.Err() == nil {

@@ -8,12 +8,15 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
@@ -32,14 +35,22 @@ type Loss struct {
 	generation uint64
 }
 
-// Losses returns the shards that have lost their majority. It changes nothing.
+// Losses returns the shards that have lost their majority. It changes nothing, and waits a little for nodes that are starting.
 func Losses(ctx context.Context, client *admin.Client) ([]Loss, error) {
 	r, err := connect(ctx, client)
 	if err != nil {
 		return nil, err
 	}
 	defer r.close()
-	return r.losses(ctx)
+	for began := time.Now(); ; {
+		losses, err := r.losses(ctx)
+		if err == nil || isFinal(err) || time.Since(began) > 2*timeout.Longest {
+			return losses, err
+		}
+		if err := errors.Join(sleep.For(ctx, retryPause), r.look(ctx)); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // losses needs the word of every node. One that is only away may hold the rest of a majority, or a later part of the log.
@@ -48,11 +59,15 @@ func (r *remote) losses(ctx context.Context) (losses []Loss, err error) {
 	if view.Restore != nil && view.Restore.Fence == 0 {
 		return nil, final{errors.New("the cluster is being restored: run `waybill restore` again")}
 	}
+	var silent []string
 	for _, node := range slices.Sorted(maps.Keys(view.Names)) {
 		if view.Addrs[node] == "" {
-			return nil, fmt.Errorf("%s does not answer, and may still have its data. "+
-				"Start it. If its disk is gone, start it on an empty directory, also on another machine", view.Names[node])
+			silent = append(silent, view.Names[node])
 		}
+	}
+	if len(silent) > 0 {
+		return nil, fmt.Errorf("no answer from %s. Every node must say what it holds: "+
+			"if its disk is gone, start it on an empty directory, also on another machine", strings.Join(silent, ", "))
 	}
 	remains, err := r.gatherRemains(ctx, view)
 	if err != nil {
@@ -99,9 +114,9 @@ func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([]
 	return remains, group.Wait()
 }
 
-// Recover revives each lost shard that has a survivor, and returns when they serve. It
-// tells revived of each. If it is interrupted, calling it again goes on from there.
-func Recover(ctx context.Context, client *admin.Client, say func(string), revived func(Loss)) error {
+// Recover revives each lost shard that has a survivor, and returns when they serve.
+// If it is interrupted, calling it again goes on from there.
+func Recover(ctx context.Context, client *admin.Client, say func(string)) error {
 	r, err := connect(ctx, client)
 	if err != nil {
 		return err
@@ -124,7 +139,10 @@ func Recover(ctx context.Context, client *admin.Client, say func(string), revive
 			}
 		}
 		if waiting.Store(int64(count)); len(losses) > 0 {
-			return false, r.revive(ctx, losses, say, revived)
+			if err = r.revive(ctx, losses, say); err != nil && !isFinal(err) {
+				say("trying again: " + err.Error())
+			}
+			return false, err
 		}
 		if count == 0 && len(hopeless) > 0 {
 			return false, final{fmt.Errorf("%d shards have no replica left, such as shard %d. Only a backup has their data", len(hopeless), hopeless[0].Shard)}
@@ -134,7 +152,7 @@ func Recover(ctx context.Context, client *admin.Client, say func(string), revive
 }
 
 // revive chooses the survivors only once every node knows of the new generation, as their logs then stand still.
-func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), revived func(Loss)) error {
+func (r *remote) revive(ctx context.Context, losses []Loss, say func(string)) error {
 	if err := r.mendCatalog(ctx, say); err != nil {
 		return err
 	}
@@ -157,7 +175,6 @@ func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), re
 		return err
 	}
 
-	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(perNode)
 	for _, loss := range slices.DeleteFunc(losses, func(l Loss) bool { return l.generation != issued.Generation || l.Survivor == "" }) {
@@ -172,9 +189,6 @@ func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), re
 			if err != nil {
 				return fmt.Errorf("reviving shard %d on %s: %w", loss.Shard, loss.Survivor, err)
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			revived(loss)
 			return nil
 		})
 	}

@@ -79,8 +79,10 @@ func (c *Core) retireIfSuperseded(s *slot) {
 	if s.replica == nil || !s.replica.Superseded() {
 		return
 	}
-	s.flushedReplica().Retire()
-	s.touch()
+	if leader, _ := s.replica.Leader(); leader != 0 {
+		s.flushedReplica().Retire()
+		s.touch()
+	}
 	if c.issuedByRestore(s.shard) && s.replica.Blank() {
 		c.queueReplacement(replacement{summary: shard.Tombstone(s.shard, s.lastReplica)})
 	}

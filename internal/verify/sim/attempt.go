@@ -38,6 +38,8 @@ type write struct {
 	// final is the first APPLIED or NOT_APPLIED that any node gave, and expired is set by the first EXPIRED.
 	final   *api.Answer
 	expired bool
+	// undone is set if it had applied before a disaster, which lost it.
+	undone bool
 	// recorded is its completion record in the ledger, or nil.
 	recorded *recorded
 	// followsUp is set if this is no request, but stands for a follow-up among a record's changes.

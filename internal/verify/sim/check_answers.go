@@ -20,6 +20,7 @@ func (w *world) checkReply(a *attempt, response *api.Response) {
 		w.violate(OneReply, "the %v is answered under another call's tag", a)
 	}
 	w.checkPrompt(a)
+	w.checkOpen(a, response)
 	if answer := response.GetAnswer(); answer != nil {
 		w.reachByAnswer(a, answer)
 	}
@@ -50,6 +51,9 @@ func (w *world) checkOverdue() {
 // checkAnswer judges the answer to a write, a cancel or a look-up.
 func (w *world) checkAnswer(a *attempt, answer *api.Answer) {
 	wr := a.write
+	if w.checkFenced(a, answer) {
+		return
+	}
 	switch answer.GetOutcome() {
 	case api.Outcome_UNKNOWN:
 	case api.Outcome_EXPIRED:
@@ -96,6 +100,7 @@ func (w *world) checkAgainstLedger(a *attempt, answer *api.Answer) {
 // checkSynced looks for an acknowledged write's entry on the disks.
 func (w *world) checkSynced(wr *write) {
 	l, e := w.ledgerOf(wr.request.Key), wr.recorded.entry
+	w.checkEnoughVoters(wr, l)
 	for _, reach := range []int{0, 16 << 10, 1 << 20, math.MaxInt} {
 		holds := func(m membership.Member) bool { return w.disks[l.disks[m.ID]].hasSynced(l.shard, e, reach) }
 		if e.onMajority || slices.ContainsFunc(e.deciders, func(group membership.Group) bool { return isMajority(&group, holds) }) {

@@ -28,7 +28,7 @@ func (w *world) inspect(p *process) {
 	}
 	for _, l := range w.ledgers {
 		replica := p.core.Replica(l.shard)
-		if replica == nil {
+		if replica == nil || l.disowns(replica.Summary().Replica) {
 			continue
 		}
 		w.checkPending(p.machine, replica)

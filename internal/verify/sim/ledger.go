@@ -19,6 +19,10 @@ type ledger struct {
 	shard   uint32
 	entries map[uint64]*loggedEntry
 	last    *loggedEntry
+	// A later generation starts with inherited entries. It is recovered if it is not from a backup.
+	generation uint64
+	inherited  []*loggedEntry
+	recovered  bool
 	// groups has each membership that the shard has had, oldest first.
 	groups []era
 	// settled is the latest of them that an owner has called settled.
@@ -129,6 +133,9 @@ func (l *ledger) record(key string) *model {
 // applied takes an entry that a replica is putting into its store.
 func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 	l, id := w.ledgers[replica.Shard], replica.Applied
+	if l.disowns(replica.Replica) {
+		return
+	}
 	if id.Index <= l.last.index {
 		if known := l.entries[id.Index]; known == nil || known.term != id.Term || !bytes.Equal(known.data, data) {
 			w.violate(SameEntries, "%v applies another entry %d of shard %d than was applied before", m, id.Index, l.shard)
@@ -136,8 +143,7 @@ func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 		return
 	}
 	w.noteGroup(m, replica)
-	reader := entry.Read(data)
-	e := &loggedEntry{index: id.Index, term: id.Term, data: slices.Clone(data), times: reader.Times}
+	e := &loggedEntry{index: id.Index, term: id.Term, data: slices.Clone(data), times: entry.Read(data).Times}
 	// Raft counts votes by the last change that it has applied, which may be one behind the entry's place.
 	for _, era := range l.groups[max(0, len(l.groups)-2):] {
 		e.deciders = append(e.deciders, era.group)
@@ -146,9 +152,12 @@ func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 		w.violate(TrueRefusals, "the times of shard %d go back from %+v to %+v", l.shard, was, is)
 	}
 	l.entries[e.index], l.last = e, e
+	w.recordEntry(l, e)
+}
 
+func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 	var logged entry.Write
-	for reader.Next(&logged) {
+	for reader := entry.Read(e.data); reader.Next(&logged); {
 		switch {
 		case entry.IsPrivate(logged.Key):
 			w.recordPrivate(l, e, &logged)
@@ -196,6 +205,8 @@ func (w *world) checkOnce(wr *write, answer *api.Answer) {
 	switch {
 	case wr.recorded != nil:
 		w.violate(AtMostOnce, "%v is decided again, after entry %d", wr, wr.recorded.entry.index)
+	case wr.undone:
+		w.violate(TrueRefusals, "%v is decided again, after a disaster undid it", wr)
 	case wr.expired:
 		w.violate(TrueRefusals, "%v is decided after it was called expired", wr)
 	case wr.final != nil && answer.Outcome == api.Outcome_APPLIED:
@@ -209,7 +220,7 @@ func (w *world) checkOrder(l *ledger, e *loggedEntry, wr *write, answer *api.Ans
 	switch {
 	case latest > wr.request.Seq:
 		w.violate(IssueOrder, "%v is decided after a later write of its client", wr)
-	case latest < after && after >= e.times.Horizon && answer.Cause != api.Cause_CANCELLED:
+	case latest < after && after >= max(e.times.Horizon, e.times.Fence) && answer.Cause != api.Cause_CANCELLED:
 		w.violate(IssueOrder, "%v is decided before the write that it follows", wr)
 	}
 }

@@ -14,6 +14,8 @@ type plantedBug struct {
 	realStore bool
 	// tight bugs are hunted with TightSeeds.
 	tight bool
+	// disaster bugs are hunted with DisasterSeeds.
+	disaster bool
 	// followUps bugs are hunted with FollowUpSeeds.
 	followUps bool
 }

@@ -61,6 +61,9 @@ func catch(t *testing.T, bug plantedBug, overlay string) {
 	if bug.realStore {
 		command.Args = append(command.Args, "-first", strconv.Itoa(RealStoreSeeds))
 	}
+	if bug.disaster {
+		command.Args = append(command.Args, "-first", strconv.Itoa(DisasterSeeds))
+	}
 	if bug.tight {
 		command.Args = append(command.Args, "-first", strconv.Itoa(TightSeeds))
 	}

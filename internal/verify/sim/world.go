@@ -51,6 +51,9 @@ const FollowUpSeeds = 5 * ExpiringSeeds
 
 // Run runs one seed. If log is not nil, it tells the story there.
 func Run(seed uint64, log io.Writer) Result {
+	if seed/ExpiringSeeds == DisasterSeeds/ExpiringSeeds {
+		return runDisaster(seed, log)
+	}
 	dice := newDice(seed)
 	shape := drawShape(dice)
 	if seed >= ExpiringSeeds {

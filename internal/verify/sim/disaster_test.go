@@ -1,0 +1,78 @@
+package sim
+
+import "testing"
+
+func TestDisasterSeeds(t *testing.T) {
+	sum := &tally{reached: make(map[Mark]int)}
+	runSeeds(DisasterSeeds, *seedCount/3, func(seed uint64, result Result) bool {
+		if result.Failure != nil {
+			t.Errorf("-seed %d: %v", seed, result.Failure)
+		}
+		return sum.add(result)
+	})
+	for _, mark := range DisasterMarks {
+		if sum.runs >= seedsToReachAll/3 && sum.reached[mark] == 0 {
+			t.Errorf("no seed reached this: %s", mark)
+		}
+	}
+}
+
+func init() { plantedBugs = append(plantedBugs, plantedDisasterBugs...) }
+
+var plantedDisasterBugs = []plantedBug{
+	{
+		name: "restore-without-a-fence", breaks: TrueRefusals, disaster: true,
+		file: "engine/once/table.go",
+		old:  "case a.Seq < t.Fence:", new: "case false:",
+	},
+	{
+		name: "fence-without-the-grace", breaks: TrueRefusals, disaster: true,
+		file: "engine/once/table.go",
+		old:  "now + p.grace() + uint64(clockError.Microseconds())", new: "now",
+	},
+	{
+		name: "fence-before-the-record", breaks: TrueRefusals, disaster: true,
+		file: "engine/once/table.go",
+		old:  "case found.Record != nil:\n\t\treturn Recorded", new: "case found.Record != nil && a.Seq >= t.Fence:\n\t\treturn Recorded",
+	},
+	{
+		name: "fence-not-in-the-summary", breaks: SameEntries, disaster: true,
+		file: "engine/shard/summary.go",
+		old:  "codec.AppendUint(buf, s.Times.Fence)", new: "codec.AppendUint(buf, 0)",
+	},
+	{
+		name: "restore-serves-early", breaks: TrueRefusals, disaster: true,
+		file: "engine/owner/owner.go",
+		old:  "if !o.Serves() {", new: "if o.tooFew {",
+	},
+	{
+		name: "lost-id-called-not-applied", breaks: TrueRefusals, disaster: true,
+		file: "engine/once/table.go",
+		old:  "case a.Seq < t.Lost:", new: "case false:",
+	},
+	{
+		name: "lost-id-called-superseded", breaks: TrueRefusals, disaster: true,
+		file: "engine/once/table.go",
+		old:  "case seq < t.Lost:", new: "case seq < t.Lost && found.Latest <= seq:",
+	},
+	{
+		name: "recovery-fences-only-the-survivors-time", breaks: TrueRefusals, disaster: true,
+		file: "engine/core/generation.go",
+		old:  "FenceAt(max(c.now.Cluster, times.Time))", new: "FenceAt(times.Time)",
+	},
+	{
+		name: "recovery-drops-the-tail", breaks: NothingLost, disaster: true,
+		file: "engine/shard/remains.go",
+		old:  "tail = append(tail, bytes.Clone(e.Data))", new: "_ = bytes.Clone(e.Data)",
+	},
+	{
+		name: "recovery-from-any-survivor", breaks: NothingLost, disaster: true,
+		file: "engine/shard/remains.go",
+		old:  "(best < 0 || all[best].Last.Before(r.Last))", new: "best < 0",
+	},
+	{
+		name: "recovery-serves-from-one-disk", breaks: SyncedOnMajority, disaster: true,
+		file: "engine/owner/fence.go",
+		old:  "!o.tooFew && ", new: "",
+	},
+}

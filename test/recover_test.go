@@ -1,0 +1,99 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
+	c := start(t, devcluster.Config{Window: shortWindow})
+	survivor, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	recover := func(flags ...string) *verb {
+		return begin(t, nil, append([]string{"shard", "recover", "--addr", survivor.Listen}, flags...)...)
+	}
+	require.Contains(t, recover().succeeds(), "no shard has lost")
+	require.Contains(t, recover("--accept-loss").succeeds(), "no shard has lost")
+	archive := t.TempDir()
+	following := begin(t, nil, "backup", "--follow", "--to", archive, "--interval=200ms", "--addr", survivor.Listen)
+	following.says("saved")
+
+	// With n3 down, the survivor is part of every majority. Then it is down itself.
+	n3.Kill()
+	kept := map[*write]reply{}
+	for i := range 40 {
+		w, answer := c.collect(survivor, fmt.Sprint("parcel/", i))
+		kept[&w] = answer
+	}
+	want := c.export()
+	c.restart(n3)
+	survivor.Kill()
+	var lost []write
+	for i := range 40 {
+		w, _ := c.collect(n2, fmt.Sprint("parcel/", i))
+		lost = append(lost, w)
+	}
+	awaitCut(t, nil, archive, time.Now())
+	n2.Kill()
+	n3.Kill()
+	require.NoError(t, survivor.Restart())
+	require.Eventually(t, func() bool { return len(c.whereabouts().Addrs) == 1 }, patience, 50*time.Millisecond)
+	recover().fails("no answer from n2, n3.")
+
+	oldDisk := filepath.Join(t.TempDir(), "n2")
+	require.NoError(t, os.Rename(n2.Dir, oldDisk))
+	require.NoError(t, os.RemoveAll(n3.Dir))
+	require.NoError(t, n2.Restart())
+	require.NoError(t, n3.Restart())
+	require.Eventually(t, func() bool { return len(c.whereabouts().Addrs) == 3 }, patience, 50*time.Millisecond)
+	require.Contains(t, recover().succeeds(), "shard 7: n1 survives; writes from")
+	require.Zero(t, c.whereabouts().Shards[0].Generation)
+
+	interrupted := recover("--accept-loss")
+	require.Eventually(t, func() bool { return c.whereabouts().Shards[0].Generation != 0 }, patience, time.Millisecond)
+	interrupted.kill()
+	recover("--accept-loss").succeeds()
+
+	check := func() {
+		for _, node := range c.Nodes() {
+			for w, original := range kept {
+				if again := c.write(node, *w); again.Outcome != "EXPIRED" {
+					c.requireOriginal(node, *w, original)
+				}
+				require.Equal(t, original.Results, c.settle(node, outcomePath(*w), nil).Results)
+			}
+			for _, w := range lost {
+				require.Equal(t, "EXPIRED", c.write(node, w).Outcome)
+				require.Contains(t, c.settle(node, outcomePath(w), nil).Reason, "recovered with a loss")
+			}
+		}
+		require.Equal(t, want, c.export("--prefix=parcel/"))
+	}
+	check()
+	// A later write of the client must not turn a lost one into one that never applied.
+	for i := range 40 {
+		c.collect(n3, fmt.Sprint("later/", i))
+	}
+
+	// The old disk has the lost writes, and a longer log.
+	n2.Kill()
+	require.NoError(t, os.RemoveAll(n2.Dir))
+	require.NoError(t, os.Rename(oldDisk, n2.Dir))
+	require.NoError(t, n2.Restart())
+	check()
+	require.NoError(t, c.WaitReady(t.Context()))
+	check()
+
+	// The backup has the lost writes too, and must not join them to what came after.
+	awaitCut(t, nil, archive, time.Now().Add(clocksDiffer))
+	fresh := c.another(devcluster.Config{Nodes: 1, Shards: 8})
+	begin(t, nil, "restore", "--from", archive, fresh.addr()).succeeds()
+	require.Equal(t, c.export(), fresh.export())
+	require.Equal(t, "EXPIRED", fresh.settle(fresh.Node("n1"), outcomePath(lost[0]), nil).Outcome)
+}
