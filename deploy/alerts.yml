@@ -26,6 +26,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready, so its shards can stand one failure less."
 
+      - alert: WaybillShardsShortOfAReplica
+        # The balancer begins to replace a silent node after 5 minutes.
+        expr: sum(waybill_shards_short_of_a_replica) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards lack a replica, and can stand one failure less. `waybill status` says why."
+
+      - alert: WaybillCatalogDown
+        expr: sum(waybill_catalog_member_up) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Writes go on, but no shard can be placed anew, so a dead node is not replaced.
+
+      - alert: WaybillCatalogShortOfAMember
+        expr: sum(waybill_catalog_member_up) < max(waybill_catalog_seats)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A member of the catalog is down. `waybill status` names it.
+
       - alert: WaybillBackupIsOld
         # For `waybill backup --follow`. With one backup a day, allow 26 hours.
         expr: min(waybill_backup_age_seconds) > 120

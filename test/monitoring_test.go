@@ -143,3 +143,33 @@ func TestStartUpIsCalmAndLoggedAsJSON(t *testing.T) {
 		require.NotZero(t, started)
 	}
 }
+
+func TestMetricsShowWhatIsMissing(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	sumIs := func(name string, want func(float64) bool) {
+		require.Eventually(t, func() bool {
+			sum := 0.0
+			for _, node := range c.Nodes() {
+				if node.Running() {
+					_, text := fetch(t, http.DefaultClient, node.URL()+"/metrics", "")
+					for _, match := range regexp.MustCompile(`(?m)^waybill_`+name+` (\S+)$`).FindAllStringSubmatch(text, -1) {
+						value, _ := strconv.ParseFloat(match[1], 64)
+						sum += value
+					}
+				}
+			}
+			return want(sum)
+		}, patience, 100*time.Millisecond, name)
+	}
+	exactly := func(n float64) func(float64) bool { return func(sum float64) bool { return sum == n } }
+	sumIs("shards_short_of_a_replica", exactly(0))
+	sumIs("catalog_member_up", exactly(3))
+	sumIs("backup_age_seconds", func(sum float64) bool { return sum > 1e9 })
+	begin(t, nil, "backup", "--to", t.TempDir(), c.addr()).succeeds()
+	sumIs("backup_age_seconds", func(sum float64) bool { return sum < 1e3 })
+
+	c.Node("n3").Kill()
+	sumIs("shards_short_of_a_replica", exactly(8))
+	c.Node("n2").Kill()
+	sumIs("catalog_member_up", exactly(0))
+}

@@ -175,6 +175,9 @@ func TestOnlyAdminsCopyData(t *testing.T) {
 // TestBackupPage runs the commands of the page as they stand, but on free ports.
 func TestBackupPage(t *testing.T) {
 	t.Parallel()
+	if _, err := exec.LookPath("jq"); err != nil {
+		t.Skip("the page needs jq")
+	}
 	ports, err := devcluster.ReservePorts(7)
 	require.NoError(t, err)
 	defer ports.Release()

@@ -106,6 +106,13 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	gauge("backup_age_seconds", "Time since the last cut that a backup has told of, or since 1970 if there is none.", (now-min(cut, now))/1e6)
 	gauge("replicas", "Replicas on this node.", stats.Replicas)
 	gauge("shards_owned", "Shards that this node owns.", stats.Owned)
+	gauge("shards_short_of_a_replica", "Shards owned here with a replica that is down, lost or still being made.", stats.Short)
+	var memberWorks uint64
+	if n.catalog.MemberWorks() {
+		memberWorks = 1
+	}
+	gauge("catalog_member_up", "1 if this node runs a member of the catalog that has reached a majority in the last 15 s.", memberWorks)
+	gauge("catalog_seats", "Members that the catalog should have.", uint64(len(n.catalog.State().Seats)))
 	gauge("dedup_clients_in_memory", "Clients whose latest record an owner holds in memory.", stats.Remembered)
 	gauge("snapshots_waiting", "Snapshots queued or on their way.", stats.SnapshotsWaiting)
 

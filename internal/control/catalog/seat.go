@@ -39,6 +39,8 @@ type seat struct {
 	suspendedUntil atomic.Pointer[time.Time]
 	// brokenSince is when the member was found missing or broken, until it votes again.
 	brokenSince atomic.Pointer[time.Time]
+	// readAt is when the member last gave a state that a majority vouched for.
+	readAt atomic.Pointer[time.Time]
 	// rebuilding is the id of a charter whose first member this node is to be.
 	rebuilding atomic.Pointer[string]
 	// wake tells a running member's watcher that suspendedUntil has changed.
@@ -74,6 +76,13 @@ func (c *Catalog) Mending() bool {
 }
 
 // start notes a missing member before it returns, so that Mending is never late.
+// MemberWorks reports whether this node runs a member that has lately reached a majority. It asks nobody.
+func (c *Catalog) MemberWorks() bool {
+	at := c.seat.readAt.Load()
+	self, _ := c.self(c.State())
+	return at != nil && time.Since(*at) < 3*checkEvery && c.State().Seated(self.ID)
+}
+
 func (s *seat) start() {
 	if _, isMember := s.claimFor(s.c.State().Charter); !isMember {
 		s.brokenSince.Store(new(time.Now()))

@@ -63,11 +63,11 @@ type Stats struct {
 	FollowUpsQueued, FollowUpsApplied uint64
 
 	// These are as of now.
-	FollowUps                                                             cluster.FollowUps
-	Pace                                                                  liveness.Pace
-	Slow                                                                  bool
-	Pressure                                                              admission.Pressure
-	Replicas, Owned, Remembered, Parked, WaitingForLink, SnapshotsWaiting uint64
+	FollowUps                                                                    cluster.FollowUps
+	Pace                                                                         liveness.Pace
+	Slow                                                                         bool
+	Pressure                                                                     admission.Pressure
+	Replicas, Owned, Short, Remembered, Parked, WaitingForLink, SnapshotsWaiting uint64
 }
 
 // Stats returns the node's figures.
@@ -110,6 +110,9 @@ func (c *Core) Stats() Stats {
 		stats.Replicas++
 		if s.replica.Owns() {
 			stats.Owned++
+			if s.replica.Short() {
+				stats.Short++
+			}
 			stats.Remembered += uint64(s.replica.Remembered())
 			stats.FollowUps.Add(s.replica.FollowUps())
 		}

@@ -188,6 +188,17 @@ func (r *Replica) Leads() bool { return r.raft.Leads() }
 // Owns reports whether the replica is its shard's owner.
 func (r *Replica) Owns() bool { return r.leader.ownership.owns() }
 
+// Short reports whether the shard has fewer live voters than it should.
+func (r *Replica) Short() bool {
+	live := 0
+	for _, m := range r.state.Group.Members {
+		if m.Votes() && r.roster.isLive(m) {
+			live++
+		}
+	}
+	return live < r.roster.env.Map.Replicas
+}
+
 // InDoubt reports whether the replica may still lack something that it once held.
 func (r *Replica) InDoubt() bool { return r.doubt.active }
 
