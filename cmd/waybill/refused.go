@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/parcelwise/waybill/api"
@@ -40,23 +41,32 @@ func (r refusedRow) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string]any{"shard": r.shard, "refused": json.RawMessage(refused)})
 }
 
+// listRefused asks every shard, as the counts in a survey leave out those that are changing owners.
 func listRefused(client *admin.Client, ctx context.Context) ([]refusedRow, error) {
 	shards, err := client.Shards(ctx)
 	if err != nil {
 		return nil, err
 	}
+	lists := make([][]*api.RefusedFollowUp, len(shards))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	quiet := *client
+	quiet.Progress = nil
+	for shard := range lists {
+		group.Go(func() (err error) {
+			if lists[shard], err = quiet.Refused(ctx, shard); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
 	rows := []refusedRow{}
-	for _, shard := range shards {
-		// A shard without an owner may have some too, so that is waited for.
-		if shard.Owner != "" && shard.FollowUps.Refused == 0 {
-			continue
-		}
-		list, err := client.Refused(ctx, shard.Shard)
-		if err != nil {
-			return nil, fmt.Errorf("shard %d: %w", shard.Shard, err)
-		}
+	for shard, list := range lists {
 		for _, refused := range list {
-			rows = append(rows, refusedRow{shard.Shard, refused})
+			rows = append(rows, refusedRow{shard, refused})
 		}
 	}
 	return rows, nil
