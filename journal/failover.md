@@ -3,6 +3,7 @@
 A dead owner must be replaced within 2 s, but Raft's own heartbeats for 2,000 shards would be 40,000 messages a second on an idle cluster. So heartbeats go between nodes, not shards, and give a *lease*.
 We simulated leases of 0.5, 1 and 2 s, and none. We chose 1 s: it finds a silent owner in 0.93 s, where half a second let a pause of 0.4 s depose a live owner in 57 runs of 100.
 The second part keeps two followers from campaigning at once, which cut the worst election among three replicas from 835 ms to 20.
+The fixed times here have since become [multiples of what peers take](slow-is-not-dead.md).
 
 ## Leases
 

@@ -1,6 +1,6 @@
 # What a hot shard did to the others
 
-One counter that took 105,000 writes a second raised the other shards' p99 from 13 ms to between 19 and 44. We tried capping a shard's share of the node's work, which gained too little to keep.
+One counter that took 105,000 writes a second raised the other shards' p99 from 13 ms to between 19 and 44. We tried capping a shard's share of the node's work, which gained too little to keep: 21 to 23 ms against 22 to 29, on a heavy background.
 The real causes were elsewhere: the first touch of fresh memory, one large copy in each checkpoint, and a batching delay that began too early. With those mended the others' p99 was 14 to 17 ms on a light background,
 and a hot shard needs no special case.
 

@@ -1,4 +1,5 @@
-// Package timeout holds the time-outs, with the reason for each.
+// Package timeout holds the time-outs of calls, failover and load, with the reason for each.
+// The client library has its own in client/session, whose failoverTime must follow Contact.
 //
 // None of them decides an answer: the Raft term is the fence, and completion
 // records make a resend harmless. One that is too short makes needless work, and
