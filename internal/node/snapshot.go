@@ -28,7 +28,7 @@ const proceed = 1
 const (
 	// A snapshot gives up its place among the streams while it waits to be installed, which
 	// takes several times as long. Otherwise sender and receiver would take turns at idling.
-	maxStreaming, maxReceiving = 8, 128
+	maxStreaming, maxReceiving = 8, 256
 	// These are the budget that it takes to have a place. A stream holds a few blocks of each segment, and a receiver a frame or two.
 	memoryPerStream, memoryPerReceiver = 64 << 20, 8 << 20
 	maxSummarySize                     = 64 << 10

@@ -12,8 +12,9 @@ import (
 
 const (
 	// maxSending bounds a node's snapshots, from their export until they are installed.
+	// Each waits for a dozen of the receiver's syncs, so on a slow disk this sets the rate.
 	// As many again may be urgent, so that those never wait for the others to end.
-	maxSending = 48
+	maxSending = 128
 	// The log that a member will need after its snapshot is kept while it is at most this many times the
 	// bytes sent so far, or the retained log. So a snapshot of any size is enough, unless it crawls.
 	snapshotRetention = 4

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -103,8 +104,17 @@ func (w *tableWriter) deleteRange(start, end []byte) {
 
 // closeTables syncs the writers' tables and returns their paths. After an error it removes them.
 func closeTables(writers ...*tableWriter) (paths []string, err error) {
+	// Side by side, the syncs take about as long as one. A simulation needs them in order.
+	var ending sync.WaitGroup
 	for _, w := range writers {
-		w.endTable()
+		if w.table == nil || w.store.simulation != nil {
+			w.endTable()
+		} else {
+			ending.Go(w.endTable)
+		}
+	}
+	ending.Wait()
+	for _, w := range writers {
 		paths = append(paths, w.paths...)
 		err = cmp.Or(err, w.err)
 	}

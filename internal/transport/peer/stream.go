@@ -9,7 +9,7 @@ import (
 )
 
 // maxStreams bounds the streams that a node serves at once.
-const maxStreams = 256
+const maxStreams = 384
 
 // OpenStream opens a connection of its own to a node's Handler.Stream. ctx
 // bounds only the opening. At both ends, a read or write that makes no progress
