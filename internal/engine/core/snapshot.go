@@ -15,6 +15,9 @@ const (
 	// Each waits for a dozen of the receiver's syncs, so on a slow disk this sets the rate.
 	// As many again may be urgent, so that those never wait for the others to end.
 	maxSending = 128
+	// An overloaded node sends fewer. The budget for background work covers only reading
+	// them, and each also costs its receiver, and three changes of members.
+	overloadedSending = 16
 	// The log that a member will need after its snapshot is kept while it is at most this many times the
 	// bytes sent so far, or the retained log. So a snapshot of any size is enough, unless it crawls.
 	snapshotRetention = 4
@@ -53,8 +56,7 @@ func (s *snapshots) add(wishes []shard.SnapshotWish) {
 	}
 }
 
-// sendSnapshots begins with the shards that can least afford to lose another replica. Overload is no
-// reason to hold back: the host keeps them to their share of the processors, and a replica that is back takes load.
+// sendSnapshots begins with the shards that can least afford to lose another replica.
 func (c *Core) sendSnapshots() {
 	s := &c.snapshots
 	if c.round.beat {
@@ -63,7 +65,7 @@ func (c *Core) sendSnapshots() {
 		}
 		slices.SortStableFunc(s.wishes, func(a, b rankedWish) int { return cmp.Compare(a.spare, b.spare) })
 	}
-	for len(s.wishes) > 0 && *s.sending(s.wishes[0]) < maxSending {
+	for len(s.wishes) > 0 && *s.sending(s.wishes[0]) < c.sendingLimit(s.wishes[0]) {
 		next := s.wishes[0]
 		s.wishes = slices.Delete(s.wishes, 0, 1)
 		if summary, needed := next.Summary(); needed {
@@ -76,6 +78,13 @@ func (c *Core) sendSnapshots() {
 
 // urgent reports whether the shard has no majority without the member.
 func (w rankedWish) urgent() bool { return w.spare < 0 }
+
+func (c *Core) sendingLimit(w rankedWish) int {
+	if c.round.overloaded && !w.urgent() {
+		return overloadedSending
+	}
+	return maxSending
+}
 
 // sending returns the count that a wish belongs to.
 func (s *snapshots) sending(w rankedWish) *int {
