@@ -122,7 +122,7 @@ func (d *dialling) connect() {
 	case d.ended:
 	case r.health[d.to.id].dark:
 		r.after(synRetry, d.connect)
-	case n.ended || !n.started:
+	case n.ended:
 		d.fail()
 	default:
 		d.session.Accepted(d.dial)

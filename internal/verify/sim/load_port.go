@@ -242,6 +242,10 @@ func (p *port) turn(c *conn) (requests, copies int) {
 
 func (p *port) take(c *conn, f frame) {
 	n, request := p.node, f.request
+	if !n.started && request.GetPing() == nil {
+		p.unsent = append(p.unsent, p.reply(c, f, api.Refusal(api.Cause_NOT_SERVING, "this node is starting").Response()))
+		return
+	}
 	if f.write != nil {
 		f.write.request.After, request = f.after, f.write.copy()
 		if _, open := c.copies[f.write]; !open {
