@@ -1,0 +1,76 @@
+# One design for load and failure
+
+Short of room, Waybill could collapse: slow was taken for dead, and dead made more work. Each symptom had got a rule of its own, and each was judged by real drills, whose verdicts followed
+how busy the machine was. We could have gone on adding rules and rerunning drills. Instead we made the simulator charge for work, so that waits are judged with no machine to blame, and replaced the rules with one design.
+On the same 306 scenarios the old design missed a limit in 137, with waits of up to 32 s where 4 were allowed, and the new one in 67. **It does not pass the whole sweep**: see [what is still missed](#what-is-still-missed).
+
+## The design
+
+Work waits before admission, where waiting is free. Admitted work finishes. Lateness never makes work.
+
+| A loop that kept an overload going | What broke it |
+|---|---|
+| A long round delayed heartbeats, a lease lapsed, and the next owner began with nothing cached | [Admission](admission.md) keeps rounds short. A lapse [only suspends](slow-is-not-dead.md) an owner. |
+| A late client went through another node, and forwarded calls met no limit | One queue at the owner, and [clients that resend only on evidence](resending-on-evidence.md) |
+| A late follower made its leader fall back to the Raft library | It is fed from the log, and its link always has a window |
+| Each answer earned a whole retry, and a late scanner paid for a handshake | One budget, and no leaving a node that talks |
+
+[The operators' page](../docs/operators/load.md) says what is promised when. [The simulator's](../docs/contributors/simulator.md#under-load) has the scenarios, the limits and the commands.
+
+## Making work take time
+
+A round still runs in an instant. Its bill is then worked out from the core's own counters, and nothing that it sent leaves until the processors have paid. So the engine has no hook for this.
+What had to change was the code that decides: admission and the client's session became state machines with no clock, and the real ones run.
+
+**What we got wrong first.**
+
+- **We took a fleet machine for a slow benchmark machine**, with every cost multiplied. Replaying a log then took a round of 1.2 s, which no real node did. Their time goes to packets, so now only those are dear.
+- **We took half the processors for half the capacity.** It is less, as a round costs the same however little is in it. Capacity is now measured for each fault, in a run of its own.
+- **A starting node refused connections.** A real one shakes hands and then refuses each request. The simulator missed a real regression for that, in which clients sent it their whole backlogs.
+- **The ideal queue was better than ideal**, in four ways, each found by a run that nothing could have passed. It got a write out in no time just before an outage. It answered at once when all disks turned slow, and again
+  when they recovered. And it served a backlog that lay behind a client's own bad link. No limit was changed.
+- **Checking each answer against the disks searched the whole log**, and took three quarters of a run. An index of aligned blocks does it without knowing the log's format.
+
+A write costs the simulator about 100 µs and 6 KB. So most seeds run on *thin* machines, with a quarter of the writes at four times the cost. Even so, 2,000 seeds take over three core-hours, where we had hoped for minutes on a few cores.
+
+## Does it predict?
+
+`bench/costs` divides a real node's profile by its counters. These are for three nodes on three cores of an 8-core virtual machine, with 2,000 shards and 6,000 clients.
+
+| | Simulated | Real |
+|---|--:|--:|
+| Writes a second when saturated | 66,000 | 66,400 (one run) |
+| The best rate with p99 at 50 ms | 38,100 | 29,300, 31,900 and 32,000 |
+| The longest wait beyond an outage of 15 s, at 14,000 a second with TLS | 7.2 s | 8.2, 8.3 and 8.3 s |
+
+    waybill bench --search --rate 32000 --duration 10s --server-cpus 0-2 --load-cpus 3-7
+    waybill drill --secure --faults blackout --duration 36s --shards 2000 --rate 14000 --clients 6000 --window 1m --node-cpus 0-2 --load-cpus 3-7
+
+That is within a third, but it was not so at the first try, and we changed the model after looking. It began 50% too high for the best rate, and then too low for saturation, until requests on one connection shared a system call.
+The simulator has no garbage collector and no compactions, which make the real p99. The costs of a fall-back and of a start are guesses. The fleet's cost of a packet and the cost of a crude client's copy are set to match real runs, so they predict nothing.
+
+## What it found
+
+- Notices from a busy node counted as life, so clients kept adding pings behind unread pings. One node had 3,500 unread, and served nothing.
+- With slow syncs or a full link, pre-votes crossed, and both rivals withdrew for 4 s.
+- A node that was too slow even to forward kept its scanners.
+
+## What is still missed
+
+Of 2,025 seeds at d17f27b, none broke a promise of safety. 31 of the 745 with room missed a limit, and 453 of the 1,280 without.
+
+Most of those have one cause. Where reading a request is what costs, the queue forms in the sockets and not in admission, and a socket knows nothing of `seq`. A write that a fault sends to another node goes to the back there.
+We tried three other designs in the simulator, on the scenarios that miss most:
+
+| Tried | Scenarios that miss | Before |
+|---|--:|--:|
+| Rounds rest twice as long as they ran while requests lie unread, so that the queue moves into admission | 28 of 35, and owners change from load | 26 |
+| The port reads the connection whose request came first, and not each in turn | 23 of 35 | 26 |
+| A client does not count a ping's time in the queue when it judges a silence | 34 of 78 | 34 |
+
+None was worth its code. What should work is for clients to keep less in flight when a node says that it is behind, so that the backlog stays in their own queues, which are in order. That would also keep every request within 10 s. It is not built.
+
+## Is it smaller?
+
+No. There is one meaning of "overloaded" where there were six, and the time-outs between nodes are in one file with their reasons. But we aimed at a third of the 258 named constants on these paths, and there are 227, with 21 more in the table of limits.
+Those that are times went from 128 to 92. The packages grew from 17,200 lines to 21,200, though much of that is other work, such as follow-ups, backups and the new fast path.
