@@ -317,3 +317,19 @@ func TestASlowHandshakeDoesNotExcuseALaterSilence(t *testing.T) {
 		require.LessOrEqual(t, issue(t.Context(), c, keyOn(3), "meets silence").applied(t).took, 2*time.Second)
 	})
 }
+
+func TestManyHintsBringTheWholeMap(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{Direct: true})
+		mapsAfter := func(hints int) int {
+			for range hints {
+				f.with(func() { f.handOver(f.owners[0], (f.owners[0]+1)%3) })
+				issue(t.Context(), c, key, "a").applied(t)
+			}
+			time.Sleep(time.Second)
+			return f.count(func(n *fakeNode) int { return n.maps })
+		}
+		require.Equal(t, 1, mapsAfter(15))
+		require.Equal(t, 2, mapsAfter(5))
+	})
+}
