@@ -13,11 +13,12 @@ import (
 
 const (
 	// The delay goes from 0 to maxDelay as the processors' use goes from easy to tight.
-	maxDelay    = 6 * time.Millisecond
+	// A hub server sends a node a request every 10 ms or so, and a shorter wait finds little company.
+	maxDelay    = 18 * time.Millisecond
 	easy, tight = 0.75, 0.90
-	// minRound is the least time between the starts of a busy node's rounds. Below idleCores, it does not wait at all.
-	minRound  = time.Millisecond
-	idleCores = 0.2
+	// The time between the starts of a busy node's rounds follows it, within these. Below idleCores, it does not wait at all.
+	minRound, maxRound = time.Millisecond, 3 * time.Millisecond
+	idleCores          = 0.2
 
 	period = 100 * time.Millisecond
 	// The delay rises faster than it falls, as too little waiting builds queues.
@@ -71,7 +72,7 @@ func (p *Pacer) observe(use use) {
 	var pacing Pacing
 	if use.cores >= idleCores {
 		pacing.Delay = time.Duration(p.pressure * float64(maxDelay))
-		pacing.Round = max(minRound, pacing.Delay/2)
+		pacing.Round = max(minRound, time.Duration(p.pressure*float64(maxRound)))
 	}
 	p.pacing.Store(&pacing)
 }

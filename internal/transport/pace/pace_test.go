@@ -17,7 +17,7 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 		const unit = 10 * time.Microsecond
 		return Pacing{Delay: pacing.Delay.Round(unit), Round: pacing.Round.Round(unit)}
 	}
-	pressed := Pacing{Delay: maxDelay, Round: maxDelay / 2}
+	pressed := Pacing{Delay: maxDelay, Round: maxRound}
 	require.Equal(t, pressed, settle(use{cores: 4, share: 0.95}))
 	require.Equal(t, Pacing{Round: minRound}, settle(use{cores: 1, share: 0.6}))
 	require.Zero(t, settle(use{cores: 0.1, share: 0.95}), "waiting saves nothing on a node that is nearly idle")

@@ -20,7 +20,7 @@ func (g gather) requests() time.Duration { return g.total() - g.replies() }
 
 func (g gather) micros() uint32 { return uint32(g.requests().Microseconds()) }
 
-func (g gather) replies() time.Duration { return g.total() / 4 }
+func (g gather) replies() time.Duration { return g.total() / 6 }
 
 func (g gather) total() time.Duration {
 	if g == nil {

@@ -16,7 +16,7 @@ func TestAReplyWaitsOnlyForCompanyAndOnlyAsAllowed(t *testing.T) {
 	r.backend.gather.Store(int64(time.Hour))
 	p := r.dial(write(1, "k"))
 	apply(<-calls)
-	require.EqualValues(t, (45 * time.Minute).Microseconds(), p.receive().GatherMicros)
+	require.EqualValues(t, (50 * time.Minute).Microseconds(), p.receive().GatherMicros)
 
 	p.send(write(2, "k"), write(3, "k"))
 	second, third := <-calls, <-calls
