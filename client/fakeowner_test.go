@@ -57,6 +57,9 @@ func (f *fakeCluster) take(c *fakeCall) {
 
 func (f *fakeCluster) reply(c *fakeCall, response *api.Response) {
 	response.Tag, response.Now = c.request.Tag, f.now()
+	if response.GetAnswer().GetCause() == api.Cause_NOT_SERVING {
+		response.Now = 0
+	}
 	response.GatherMicros = uint32(f.gather.Microseconds())
 	at := time.Now()
 	if key := c.request.Key(); key != "" {

@@ -141,3 +141,29 @@ func TestAnswersThatLieUnreadAreNotBlamedOnTheNode(t *testing.T) {
 		require.Equal(t, 1, f.count(dials))
 	})
 }
+
+func TestABacklogWaitsUntilAClusterThatIsStartingKnowsTheTime(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		c := f.dial(config)
+		for id := range f.nodes {
+			f.fail(id, killed, time.Hour)
+		}
+		time.Sleep(time.Millisecond)
+		all := fill(t, c)
+		time.Sleep(5 * time.Second)
+		serving := time.Now().Add(3 * time.Second)
+		f.with(func() {
+			f.answer = func(*fakeNode, *api.Request) *api.Response {
+				if time.Now().Before(serving) {
+					return refusal(api.Cause_NOT_SERVING)
+				}
+				return nil
+			}
+		})
+		f.setHealth(healthy)
+		for _, w := range all {
+			require.Equal(t, 1, w.applied(t).receipt.Attempts)
+			require.Less(t, w.took, 9500*time.Millisecond)
+		}
+	})
+}

@@ -57,6 +57,11 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 		conn.Close()
 		return nil
 	}
+	if len(ls.open) == 0 && ls.search.dials > eagerDials {
+		// The cluster may be starting again, and on another time. New writes wait until a node
+		// has told it, which also spares the nodes a backlog that they could only refuse.
+		s.stamper.doubted = true
+	}
 	if ls.single {
 		ls.cancelDials()
 		for len(ls.open) > 0 {

@@ -26,6 +26,7 @@ type stamper struct {
 	clusterTime uint64        // in microseconds, or 0
 	askedAt     time.Duration // the node read its clock between these two
 	heardAt     time.Duration
+	doubted     bool // until the next sample
 }
 
 func newStamper(name string, random *rand.Rand) stamper {
@@ -52,6 +53,7 @@ func (s *stamper) sample(clusterTime uint64, askedAt, heardAt time.Duration) {
 		clusterTime = max(clusterTime, s.estimate(heardAt))
 	}
 	s.clusterTime, s.askedAt, s.heardAt = clusterTime, askedAt, heardAt
+	s.doubted = false
 	// An identity's seqs must rise, or a new write could be taken for a retry. So it cannot follow the time back.
 	if s.farAhead(s.last, heardAt) {
 		s.newIdentity()
@@ -71,7 +73,7 @@ func (s *stamper) farAhead(seq uint64, now time.Duration) bool {
 // whole round trip counts. Then an estimate loses up to 3%.
 func (s *stamper) fresh(now time.Duration) bool {
 	behind := s.heardAt - s.askedAt + (now-s.heardAt)*3/100
-	return s.clusterTime != 0 && (behind <= s.grace() || now-s.askedAt <= minSampleLife)
+	return s.clusterTime != 0 && !s.doubted && (behind <= s.grace() || now-s.askedAt <= minSampleLife)
 }
 
 // estimate errs behind: it ignores the response's way here, and counts 2% slow,
