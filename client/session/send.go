@@ -102,10 +102,6 @@ func (s *Session) isNext(w *Call) bool {
 
 // pick returns the connection for w's next attempt, or nil if w must wait for one.
 func (s *Session) pick(w *Call) *Link {
-	// While a node asks for full packets, one connection fills them three times as fast as three do.
-	if home := s.links.home; home != nil && home.flow.asked > 0 && home.node != w.avoid {
-		return home
-	}
 	if owner := s.cluster.owner(w.shard); owner != nil && owner != w.avoid && w.Kind != Map {
 		if owner.link != nil {
 			return owner.link
