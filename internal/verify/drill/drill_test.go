@@ -31,7 +31,7 @@ func TestShortDrill(t *testing.T) {
 
 func requireClean(t *testing.T, program string, flags ...string) {
 	dir := filepath.Join(t.TempDir(), "drill")
-	args := []string{"drill", "--dir", dir, "--seed", "1", "--window", "5s", "--shards", "16", "--rate", "500", "--clients", "50"}
+	args := []string{"drill", "--dir", dir, "--seed", "1", "--window", "5s", "--shards", "16", "--rate", "500", "--clients", "50", "--follow-ups"}
 	output, err := exec.CommandContext(t.Context(), program, append(args, flags...)...).CombinedOutput()
 	t.Logf("%s", output)
 	exit, _ := errors.AsType[*exec.ExitError](err)
