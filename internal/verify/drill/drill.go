@@ -106,7 +106,7 @@ func (d *drill) perform(ctx context.Context, kinds []*kind) (result *load.Result
 	result, err = load.Run(ctx, config)
 	loadEnded()
 	background.Wait()
-	return result, errors.Join(err, d.prober.finish(ctx))
+	return result, errors.Join(err, d.prober.finish(ctx), d.readyAtRest(ctx))
 }
 
 func (d *drill) standardLoad(rate float64, duration time.Duration) load.Config {

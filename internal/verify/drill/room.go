@@ -68,6 +68,17 @@ func (d *drill) lookForRoom(ctx context.Context) error {
 	return os.RemoveAll(config.TraceDir)
 }
 
+// readyAtRest tells a node that was only late for lack of room from one that never recovers.
+func (d *drill) readyAtRest(ctx context.Context) error {
+	if !d.room.lacking {
+		return nil
+	}
+	if err := d.cluster.WaitReady(ctx); err != nil {
+		return fmt.Errorf("even with the load over: %w", err)
+	}
+	return nil
+}
+
 // findLate notes a failure that only means that something took too long.
 func (d *drill) findLate(format string, args ...any) {
 	if !d.room.lacking {
