@@ -72,5 +72,5 @@ None was worth its code. What should work is for clients to keep less in flight 
 
 ## Is it smaller?
 
-No. There is one meaning of "overloaded" where there were six, and the time-outs between nodes are in one file with their reasons. But we aimed at a third of the 258 named constants on these paths, and there are 227, with 21 more in the table of limits.
+No. There is one meaning of "overloaded" where there were six, and the time-outs between nodes are in one file with their reasons. But we aimed at a third of the 258 named constants on these paths, and there are 227, with 26 more in the table of limits.
 Those that are times went from 128 to 92. The packages grew from 17,200 lines to 21,200, though much of that is other work, such as follow-ups, backups and the new fast path.

@@ -10,8 +10,8 @@ const (
 	indexedBlock = 32
 	// indexFrom is the length up to which a plain search is as quick.
 	indexFrom = 16 << 10
-	// indexSlots hold the blocks of a few MiB.
-	indexSlots = 1 << 18
+	// maxSlots hold the blocks of a busy node's last second.
+	maxSlots = 1 << 23
 )
 
 // blockIndex finds a recent piece of a text that only grows, whatever its format.
@@ -27,8 +27,8 @@ func (x *blockIndex) finds(text, piece []byte) bool {
 	if len(text) < indexFrom || len(piece) < 2*indexedBlock {
 		return bytes.Contains(text[max(0, len(text)-indexFrom):], piece)
 	}
-	if x.slots == nil {
-		x.slots = make([]uint32, indexSlots)
+	if blocks := len(text) / indexedBlock; blocks > len(x.slots)/2 && len(x.slots) < maxSlots {
+		*x = blockIndex{slots: make([]uint32, min(8*blocks, maxSlots))}
 	}
 	for ; (x.blocks+1)*indexedBlock <= len(text); x.blocks++ {
 		*x.slot(text[x.blocks*indexedBlock:]) = uint32(x.blocks)
@@ -42,5 +42,5 @@ func (x *blockIndex) finds(text, piece []byte) bool {
 }
 
 func (x *blockIndex) slot(block []byte) *uint32 {
-	return &x.slots[xxhash.Sum64(block[:indexedBlock])%indexSlots]
+	return &x.slots[xxhash.Sum64(block[:indexedBlock])%uint64(len(x.slots))]
 }

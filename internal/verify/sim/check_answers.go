@@ -101,7 +101,7 @@ func (w *world) checkAgainstLedger(a *attempt, answer *api.Answer) {
 func (w *world) checkSynced(wr *write) {
 	l, e := w.ledgerOf(wr.request.Key), wr.recorded.entry
 	w.checkEnoughVoters(wr, l)
-	for _, reach := range []int{0, 16 << 10, 1 << 20, math.MaxInt} {
+	for _, reach := range []int{0, 16 << 10, 256 << 10, 4 << 20, math.MaxInt} {
 		holds := func(m membership.Member) bool { return w.disks[l.disks[m.ID]].hasSynced(l.shard, e, reach) }
 		if e.onMajority || slices.ContainsFunc(e.deciders, func(group membership.Group) bool { return isMajority(&group, holds) }) {
 			e.onMajority = true
