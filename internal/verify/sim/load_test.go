@@ -139,6 +139,10 @@ func TestAShareOfTheSweep(t *testing.T) {
 		assert.True(t, o.passed(), "%v", o)
 		// Loads are shares of capacity, so the limits alone would not notice if that fell.
 		assert.Greater(t, o.figures.Capacity, 1500.0, "%v", o)
+		// Nor if a fault left less of it, which would lift the promises that need room.
+		if o.load < 1 && (o.trigger.promise != 0 || o.trigger.outlier) {
+			assert.True(t, o.figures.Room, "%v", o)
+		}
 	}
 }
 
