@@ -26,7 +26,7 @@ type trigger struct {
 	outage bool
 	// loadAlone means that no node is worse off than another, so no owner may change.
 	loadAlone bool
-	// outlier means that one node is slow, and must give up its shards if there is room.
+	// outlier means that one node is slow, and must give up its shards.
 	outlier bool
 	// wholeZone means that the cluster needs more than one node in a zone.
 	wholeZone bool
@@ -66,7 +66,7 @@ var (
 		r.runFor(faultTime)
 		r.mended(0)
 	}}
-	zoneAndSlowLinks = trigger{name: "zone death and slow links", play: func(r *loadRun) {
+	zoneAndSlowLinks = trigger{name: "zone death and slow links", promise: afterSilence, play: func(r *loadRun) {
 		zone := r.anyZone()
 		left := r.capacity(len(zone))
 		r.slowLinks(r.machines, left.linkBytes/2)
@@ -118,7 +118,7 @@ func allSlowDisks(sync time.Duration) trigger {
 
 // crashBesideSlowCPU leaves some shards a majority only with a slow machine in it.
 func crashBesideSlowCPU(speed float64) trigger {
-	return trigger{name: "crash and a slow processor", play: func(r *loadRun) {
+	return trigger{name: "crash and a slow processor", promise: afterCrash, play: func(r *loadRun) {
 		slow := r.machines[len(r.machines)-1:]
 		r.setSpeed(slow, speed)
 		r.after(slowTime, func() { r.setSpeed(slow, 1) })

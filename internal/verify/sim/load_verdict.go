@@ -125,9 +125,9 @@ func (r *loadRun) judge() {
 	if s.trigger.outlier {
 		// A shard may leave once, and come back once.
 		f.atMost(NoFlapping, float64(f.MostOwners), 2, "a shard changed its owner %d times", f.MostOwners)
+		f.atMost(Evicted, float64(f.KeptShards), 0, "it owns %d shards", f.KeptShards)
 	}
 	if s.trigger.outlier && f.Room {
-		f.atMost(Evicted, float64(f.KeptShards), 0, "it owns %d shards", f.KeptShards)
 		f.within(EvictedP99, r.p99(t.fault+evictWithin, t.undone), normalFactor*f.CalmP99)
 	}
 }
