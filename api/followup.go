@@ -7,9 +7,6 @@ func (c *checker) followUp(f *FollowUp) (size int) {
 		c.refuse(Cause_TOO_LARGE, "a follow-up's events come to %d bytes, and the limit is %d", size, MaxFollowUpSize)
 	}
 	for _, op := range f.GetOps() {
-		if op.GetTrim() != nil || op.GetSet() != nil || op.GetDelete() != nil {
-			c.refuse(Cause_MALFORMED, "this version has no trim, set or delete")
-		}
 		if op.hasCondition() {
 			c.refuse(Cause_MALFORMED, "a follow-up can have no condition, as its write has been answered by then: "+
 				"leave out move, min and max")

@@ -9,6 +9,8 @@ const (
 	OldestFormat Format = 2
 	// FollowUpFormat adds follow-ups.
 	FollowUpFormat Format = 3
+	// FeedFormat adds trim, set and delete, and reads that wait, want the last events or have a cursor.
+	FeedFormat = FollowUpFormat
 	// NewestFormat is the last that this program reads and writes.
 	NewestFormat = FollowUpFormat
 )

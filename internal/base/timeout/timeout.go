@@ -15,6 +15,9 @@ const (
 	Call = 4 * time.Second
 	// ToFinish is how much of that a call must have left, to be worth admitting after a wait.
 	ToFinish = Call / 4
+	// Wait is the most of it that a read spends waiting for an event, before its client or the port asks again.
+	// The rest leaves time for a failover. It is also how long a dead owner can go unnoticed by a reader.
+	Wait = Call / 2
 	// InProgress is the longest that admitted work should take. It leaves time for two of the slowest syncs that
 	// count as room, twice over. A shard that finishes nothing for so long is stalled.
 	InProgress = 2 * time.Second

@@ -15,15 +15,15 @@ func formatFor(request *api.Request) cluster.Format {
 		return cluster.FollowUpFormat
 	}
 	if h := request.GetHistory(); h.GetLast() != 0 || h.GetWaitMillis() != 0 || h.GetCursor() != "" {
-		return cluster.NewestFormat + 1
+		return cluster.FeedFormat
 	}
-	if slices.ContainsFunc(request.GetWrite().GetOps(), isNewInFormat3) {
-		return cluster.NewestFormat + 1
+	if slices.ContainsFunc(request.GetWrite().GetOps(), needsFeedFormat) {
+		return cluster.FeedFormat
 	}
 	return 0
 }
 
-func isNewInFormat3(op *api.Op) bool {
+func needsFeedFormat(op *api.Op) bool {
 	switch op.Op.(type) {
 	case *api.Op_Trim, *api.Op_Set, *api.Op_Delete:
 		return true

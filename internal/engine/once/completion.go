@@ -50,6 +50,14 @@ func appendOps(buf []byte, ops []*api.Op) []byte {
 			buf = codec.AppendBytes(append(buf, 'm'), op.Move.Field)
 			buf = codec.AppendBytes(buf, op.Move.From)
 			buf = codec.AppendBytes(buf, op.Move.To)
+		case *api.Op_Set:
+			buf = codec.AppendBytes(append(buf, 's'), op.Set.Field)
+			buf = codec.AppendBytes(buf, op.Set.To)
+		case *api.Op_Trim:
+			buf = codec.AppendBytes(append(buf, 't'), op.Trim.Field)
+			buf = codec.AppendUint(buf, op.Trim.Before)
+		case *api.Op_Delete:
+			buf = codec.AppendBytes(append(buf, 'd'), op.Delete.Field)
 		case *api.Op_Expire:
 			buf = codec.AppendUint(append(buf, 'e'), op.Expire.GetTtlSeconds())
 		}

@@ -12,7 +12,7 @@ import (
 
 // A record expires by an erasure in the log, in an entry whose time has reached
 // the record's deadline. The owner logs one when a write or a read meets such a
-// record, or when its patrol finds it. Nothing else makes a record read as gone.
+// record, or when its patrol finds it. Only an erasure makes a record read as gone.
 
 const patrolPeriod = 5 * time.Second
 
@@ -26,9 +26,13 @@ type patrol struct {
 // eraseIfExpired logs the erasure of a record whose time is up.
 func (o *Owner) eraseIfExpired(key string, h *head) {
 	if record.Marked(h.latest()) && record.Expired(h.latest(), o.times().Time) {
-		o.change(key, h, nil)
-		o.add(&entry.Write{Key: codec.View(key)})
+		o.erase(key, h)
 	}
+}
+
+func (o *Owner) erase(key string, h *head) {
+	o.change(key, h, record.Effect{})
+	o.add(&entry.Write{Key: codec.View(key)})
 }
 
 // patrolDeadlines erases the expired records that nobody asks for.
@@ -59,26 +63,4 @@ func (o *Owner) patrolDeadlines() {
 			}
 		}
 	})
-}
-
-// paging counts the pages of a record that are being read from the store, and
-// the erasures that have been applied to the record meanwhile.
-type paging struct{ pages, erasures int }
-
-// watchErasures returns a function to be called once, which reports whether the record has been erased since.
-func (o *Owner) watchErasures(key string) (erased func() bool) {
-	p := o.paging[key]
-	if p == nil {
-		p = &paging{}
-		o.paging[key] = p
-	}
-	p.pages++
-	before := p.erasures
-	return func() bool {
-		p.pages--
-		if p.pages == 0 {
-			delete(o.paging, key)
-		}
-		return p.erasures != before
-	}
 }

@@ -73,14 +73,18 @@ func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 		return false
 	}
 	o.eraseIfExpired(key, head)
-	effect, err := o.env.evaluator.Evaluate(head.latest(), queued.FollowUp.Ops, o.times().Time)
+	effect, err := o.env.evaluator.Evaluate(head.latest(), queued.FollowUp.Ops, o.times().Time, o.applied.Lineage)
 	if err != nil {
 		return o.refuseFollowUp(t, queued, err)
 	}
-	o.add(&entry.Write{
-		Client: codec.View(queued.Client), Seq: queued.Seq,
-		Key: codec.View(key), Head: o.change(key, head, effect.Patch), Events: effect.Events,
-	})
+	if len(effect.Patch) > 0 {
+		o.add(&entry.Write{
+			Client: codec.View(queued.Client), Seq: queued.Seq,
+			Key: codec.View(key), Head: o.change(key, head, effect), Events: effect.Events,
+		})
+	} else if len(head.latest()) > 0 {
+		o.erase(key, head)
+	}
 	o.env.Stats.FollowUpsApplied++
 	return true
 }

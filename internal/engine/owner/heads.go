@@ -89,9 +89,10 @@ func (o *Owner) unpin(h *head) {
 	spareHeads.Put(h)
 }
 
-// change gives a head a patch, or an erasure's empty head, in the open entry. It returns what to log:
+// change gives a head an effect, or an erasure's empty one, in the open entry. It returns what to log:
 // the patch only if the head is large, since a store reads a whole head from one place.
-func (o *Owner) change(key string, h *head, patch []byte) (logged []byte) {
+func (o *Owner) change(key string, h *head, effect record.Effect) (logged []byte) {
+	patch := effect.Patch
 	isLarge := o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest()))
 	o.pin(h)
 	h.pending = record.Apply(h.pending, patch)
@@ -100,7 +101,7 @@ func (o *Owner) change(key string, h *head, patch []byte) (logged []byte) {
 	}
 	open := o.open()
 	open.heads = append(open.heads, logged...)
-	open.changes = append(open.changes, change{key: key, head: h, size: len(logged)})
+	open.changes = append(open.changes, change{key: key, head: h, size: len(logged), loss: lossOf(effect), hasEvents: len(effect.Events) > 0})
 	return logged
 }
 
@@ -111,11 +112,16 @@ func (o *Owner) applyChanges(e *pendingEntry) {
 		logged := rest[:c.size]
 		rest = rest[c.size:]
 		o.applied.Expiring = o.applied.Expiring || record.Marked(logged)
-		if len(logged) == 0 && o.paging[c.key] != nil {
-			o.paging[c.key].erasures++
+		if c.loss != intact && o.paging[c.key] != nil {
+			o.paging[c.key].changes[c.loss]++
 		}
+		applied := c.head.pending
 		if c.head.pins > 1 {
 			c.head.applied = record.Apply(c.head.applied, logged)
+			applied = c.head.applied
+		}
+		if (c.hasEvents || c.loss != intact) && o.readers.keys[c.key] > 0 {
+			o.wake(c.key, applied)
 		}
 		o.warming.overtake(c.key, o.env.Limits)
 		o.unpin(c.head)

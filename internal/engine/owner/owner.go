@@ -54,8 +54,9 @@ type Env struct {
 	pendingSize int
 	waiting     []*Owner
 	// pinned and loose are the heads of all the owners. One table stays in the processor's cache, where one each would not.
-	pinned map[string]*head
-	loose  *head
+	pinned       map[string]*head
+	loose        *head
+	waitingReads int
 
 	ownerships    uint64
 	warmUps       int
@@ -89,6 +90,8 @@ type Applied struct {
 	Expiring bool
 	// Private is set once the shard has a private record.
 	Private bool
+	// Lineage differs between a shard and any that was restored or recovered from it.
+	Lineage uint64
 }
 
 // Owner is one unbroken ownership of one shard.
@@ -115,12 +118,13 @@ type Owner struct {
 	loading map[string][]*task
 	warming warming
 
-	patrol patrol
-	paging map[string]*paging
+	patrol  patrol
+	paging  map[string]*paging
+	readers readers
 
 	// followUps is nil while the shard has had nothing to do with any.
 	followUps *followUps
-	// notBefore is a time in another shard's log, which no later decision may be logged before.
+	// notBefore is a time that no later decision may be logged before, such as one in another shard's log.
 	notBefore uint64
 
 	reach    reach
@@ -239,7 +243,7 @@ func (o *Owner) Suspend() []*call.Call {
 		o.unhold(t)
 		calls = append(calls, o.tasks.finish(t))
 	}
-	return calls
+	return append(calls, o.takeReaders()...)
 }
 
 // Resign ends the ownership and returns the calls still unanswered, in order of
@@ -259,7 +263,7 @@ func (o *Owner) Resign() []*call.Call {
 	for _, t := range o.tasks.unanswered() {
 		calls = append(calls, t.call)
 	}
-	return calls
+	return append(calls, o.takeReaders()...)
 }
 
 // load reads the store off this goroutine. The result is dropped if the owner has resigned.

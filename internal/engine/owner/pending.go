@@ -45,9 +45,11 @@ type reply struct {
 
 // change is a write's pin on a head, and the size of what it has logged of that.
 type change struct {
-	key  string
-	head *head
-	size int
+	key       string
+	head      *head
+	size      int
+	loss      loss
+	hasEvents bool
 }
 
 // spareEntries keeps their buffers. The one that was used last is still in the processor's cache, where a shard's own would not be.

@@ -1,8 +1,6 @@
 package owner
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
@@ -81,49 +79,13 @@ func (o *Owner) readRecord(t *task) {
 		o.eraseIfExpired(request.Key(), head)
 		open := o.open()
 		open.reads = append(open.reads, t)
-	case len(head.applied) == 0:
+	case len(head.applied) == 0 && !t.call.Waits() && request.GetHistory().GetCursor() == "":
 		o.reply(t, &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
 	case request.GetHistory() != nil:
-		o.readHistory(t, request.GetHistory(), head.applied)
+		o.readHistory(t, request.GetHistory(), head)
 	default:
 		o.reply(t, &api.Response{Response: &api.Response_Record{Record: record.Read(head.applied)}})
 	}
-}
-
-func (o *Owner) readHistory(t *task, request *api.HistoryRequest, head []byte) {
-	page := &api.HistoryPage{}
-	response := &api.Response{Response: &api.Response_History{History: page}}
-	length := record.HistoryLength(head, request.Field)
-	first := max(request.From, 1)
-	if first > length {
-		o.reply(t, response)
-		return
-	}
-	limit := min(cmp.Or(request.Limit, api.DefaultPageEvents), api.MaxPageEvents)
-	last := min(length, first+uint64(limit)-1)
-	var missing error
-	read := func(store state.Reader) (err error) {
-		page.Events, err = store.Events(o.shard, request.Key, request.Field, first, last)
-		if errors.Is(err, state.ErrNoEvent) {
-			missing, err = err, nil
-		}
-		return err
-	}
-	erased := o.watchErasures(request.Key)
-	o.load(read, func() {
-		switch {
-		case erased():
-			o.read(t)
-		case missing != nil:
-			// Nothing excuses it, so it stops the node as any failed read does.
-			o.load(func(state.Reader) error { return missing }, func() {})
-		default:
-			if next := first + uint64(len(page.Events)); next <= length {
-				page.Next = next
-			}
-			o.reply(t, response)
-		}
-	})
 }
 
 // lookUp says what became of an id.

@@ -158,11 +158,12 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 		return
 	}
 	var answer *api.Answer
+	var emptied *head
 	if write == nil {
 		answer = once.Cancelled()
 	} else if head, ok := o.head(write.Key); ok {
 		o.eraseIfExpired(write.Key, head)
-		answer = o.takeEffect(write, head, &decided)
+		answer, emptied = o.takeEffect(write, head, &decided)
 	} else {
 		o.loadHead(write.Key, t)
 		return
@@ -172,12 +173,17 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 	decided.Completion = entry.Completion{Fingerprint: o.env.fingerprinter.Of(request), Answer: o.env.scratch}
 	o.answerOnCommit(t, answer)
 	var number uint64
-	if len(write.GetThen()) == 0 || answer.Outcome != api.Outcome_APPLIED {
+	if len(write.GetThen()) == 0 && emptied == nil || answer.Outcome != api.Outcome_APPLIED {
 		number = o.add(&decided)
 	} else {
 		o.inOneEntry(func() {
 			number = o.add(&decided)
-			o.queueFollowUps(write)
+			if emptied != nil {
+				o.erase(write.Key, emptied)
+			}
+			if len(write.Then) > 0 {
+				o.queueFollowUps(write)
+			}
 		})
 	}
 	o.recent.Add(client, once.Latest{Seq: attempt.Seq, Entry: number})
@@ -186,14 +192,19 @@ func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
 }
 
 // takeEffect evaluates a write on a head, and gives decided its effect unless a condition fails.
-func (o *Owner) takeEffect(write *api.WriteRequest, head *head, decided *entry.Write) *api.Answer {
+// A write that leaves no field has no effect of its own. It returns the head, if that must be erased.
+func (o *Owner) takeEffect(write *api.WriteRequest, h *head, decided *entry.Write) (_ *api.Answer, emptied *head) {
 	open := o.open()
-	effect, err := o.env.evaluator.Evaluate(head.latest(), write.Ops, open.times.Time)
+	effect, err := o.env.evaluator.Evaluate(h.latest(), write.Ops, open.times.Time, o.applied.Lineage)
 	if err != nil {
-		return api.Refusal(api.Cause_CONDITION_FAILED, err.Error())
+		return api.Refusal(api.Cause_CONDITION_FAILED, err.Error()), nil
 	}
-	decided.Key, decided.Head, decided.Events = codec.View(write.Key), o.change(write.Key, head, effect.Patch), effect.Events
-	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: effect.Results}
+	if len(effect.Patch) > 0 {
+		decided.Key, decided.Head, decided.Events = codec.View(write.Key), o.change(write.Key, h, effect), effect.Events
+	} else if len(h.latest()) > 0 {
+		emptied = h
+	}
+	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: effect.Results}, emptied
 }
 
 // answerOnCommit gives the answer when the open entry has been applied.

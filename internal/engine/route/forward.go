@@ -21,7 +21,8 @@ type flight struct {
 	number uint64
 	call   *call.Call
 	to     cluster.NodeID
-	sent   time.Duration
+	// due is when an answer could first be expected.
+	sent, due time.Duration
 }
 
 // flights are listed by number, which is the order of forwarding.
@@ -62,8 +63,14 @@ func (r *Router) forward(c *call.Call, to cluster.NodeID) {
 }
 
 func (r *Router) sendFlight(f *flight) {
-	f.sent = r.now()
-	r.send(f.to, wire.Message{Kind: wire.Forward, ID: r.env.FirstID + f.number, Request: f.call.Request})
+	f.sent, f.due = r.now(), r.now()
+	request := f.call.Request
+	if f.call.Waits() {
+		// The owner gets what is left of the wait, which another may have had a part of.
+		f.due, request = max(f.call.WaitsUntil(), f.sent+time.Millisecond), request.CloneVT()
+		request.GetHistory().SetWait(f.due - f.sent)
+	}
+	r.send(f.to, wire.Message{Kind: wire.Forward, ID: r.env.FirstID + f.number, Request: request})
 }
 
 // Replied takes the reply to a forwarded call.
@@ -118,7 +125,7 @@ func (r *Router) pollFlights() (overdue bool) {
 			r.refuse(r.flights.land(f), api.Cause_TIMED_OUT, "the shard's owner did not settle the request in time")
 		case r.now() >= f.call.Deadline:
 			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
-		case r.now()-f.sent >= timeout.Overdue:
+		case r.now()-f.due >= timeout.Overdue:
 			overdue = true
 			if r.env.Peers.LostSince(f.to, f.sent) && r.env.HasRoom(f.to) {
 				r.sendFlight(f)

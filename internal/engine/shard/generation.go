@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -23,6 +25,11 @@ func (s Summary) Refounded(generation uint64, node cluster.NodeID, disk cluster.
 
 func (r roster) superseded() bool {
 	return r.state.Replica.Generation() < r.env.Map.Generation(r.state.Shard)
+}
+
+// lineage is another after each restore or recovery. Clusters that were restored from one backup may be in the same generation.
+func (r roster) lineage() uint64 {
+	return xxhash.Sum64String(r.env.Map.ID) + r.state.Replica.Generation()
 }
 
 // Superseded reports whether the shard has a later generation. The replica then only keeps its data.

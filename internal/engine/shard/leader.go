@@ -67,7 +67,9 @@ func (l *leader) maybeOwn() {
 	l.move.resume()
 }
 
-func (l *leader) hasTimers() bool { return l.transfer.underWay() || l.env.Leaving || l.move.isBrisk() }
+func (l *leader) hasTimers() bool {
+	return l.transfer.underWay() || l.env.Leaving || l.move.isBrisk() || l.ownership.hasReaders()
+}
 
 func (l *leader) poll(changed bool) {
 	if changed {
@@ -85,6 +87,9 @@ func (l *leader) poll(changed bool) {
 		l.transfer.stepAside()
 	case l.move.isBrisk():
 		l.move.advance(l.ticks)
+	}
+	if l.ownership.hasReaders() {
+		l.ownership.owner.Poll()
 	}
 }
 

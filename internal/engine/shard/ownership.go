@@ -41,6 +41,7 @@ func (o *ownership) mayBegin() bool {
 
 func (o *ownership) begin() {
 	start := owner.Applied{Times: o.state.Times, Highest: o.state.Highest, Expiring: o.state.Expiring, Private: o.state.Private}
+	start.Lineage = o.lineage()
 	o.owner = owner.New(&o.env.Owners, o.state.Shard, start)
 	o.countVoters()
 	o.env.Stats.Ownerships++
@@ -85,8 +86,13 @@ func (o *ownership) submit(c *call.Call) bool {
 func (o *ownership) takeReturned() []*call.Call {
 	returned := o.returned
 	o.returned = nil
+	if o.owner != nil {
+		returned = append(returned, o.owner.TakeWoken()...)
+	}
 	return returned
 }
+
+func (o *ownership) hasReaders() bool { return o.owner != nil && o.owner.HasReaders() }
 
 // propose passes the owner's new entries and reads to Raft.
 func (o *ownership) propose() {

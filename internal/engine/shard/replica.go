@@ -166,7 +166,7 @@ func (r *Replica) Close() {
 // HasNewCalls reports whether a call was submitted since the last Flush.
 func (r *Replica) HasNewCalls() bool { return r.leader.ownership.fresh }
 
-// TakeReturned returns the calls that need a new owner.
+// TakeReturned returns the calls that must be routed again: those that need a new owner, and reads that have been woken.
 func (r *Replica) TakeReturned() []*call.Call { return r.leader.ownership.takeReturned() }
 
 // PlanFetch returns the fetch for the lagging member that is nearest to the end

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // Replier takes the response to a call. Reply must not block, and may keep the
@@ -77,4 +78,12 @@ func (c *Call) Join(other *Call) {
 		c.Replier = joined
 	}
 	joined.others = append(joined.others, other)
+}
+
+// Waits reports whether the call is a read that may wait for an event.
+func (c *Call) Waits() bool { return c.Request.GetHistory().GetWaitMillis() != 0 }
+
+// WaitsUntil returns when a read stops waiting. For any other call, that is its arrival.
+func (c *Call) WaitsUntil() time.Duration {
+	return c.Deadline - timeout.Call + min(c.Request.GetHistory().Wait(), timeout.Wait)
 }

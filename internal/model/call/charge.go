@@ -44,10 +44,14 @@ func (c *Call) Charge() Charge {
 func chargeOf(request *api.Request) Charge {
 	switch body := request.Request.(type) {
 	case *api.Request_History:
-		if limit := int(body.History.GetLimit()); limit > 0 && limit < maxPageSize/maxEventSize {
-			return Charge{Work: pageWork, Bytes: limit * maxEventSize}
+		charge := Charge{Work: pageWork, Bytes: maxPageSize}
+		if limit := int(max(body.History.GetLimit(), body.History.GetLast())); limit > 0 && limit < maxPageSize/maxEventSize {
+			charge.Bytes = limit * maxEventSize
 		}
-		return Charge{Work: pageWork, Bytes: maxPageSize}
+		if body.History.GetWaitMillis() != 0 {
+			charge.Work = 1 // It reads little, and thousands are parked in a failover.
+		}
+		return charge
 	case *api.Request_Refused:
 		return Charge{Work: pageWork, Bytes: maxPageSize}
 	case *api.Request_Record:

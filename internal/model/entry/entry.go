@@ -55,7 +55,7 @@ type Write struct {
 }
 
 // Erases reports whether w has a key and nothing else. Such a write is the
-// owner's own: it removes an expired record with its histories, and has no completion record.
+// owner's own: it removes a record that has expired or lost its last field, with its histories, and has no completion record.
 func (w *Write) Erases() bool { return len(w.Client) == 0 && len(w.Head) == 0 && len(w.Key) > 0 }
 
 // Completes reports whether w has a completion record. A follow-up has none:
@@ -68,11 +68,28 @@ const PrivateMark = 0xff
 // IsPrivate reports whether key starts with PrivateMark.
 func IsPrivate[T string | []byte](key T) bool { return len(key) > 0 && key[0] == PrivateMark }
 
-// Event is one addition to a history of the written record.
+// Event is one addition to a history of the written record, or else a Drop.
 type Event struct {
 	Field    []byte
 	Position uint64
 	Text     []byte
+}
+
+// All is the position of a Drop that deletes a history. Events that follow it count from 1 again.
+const All = math.MaxUint64
+
+// Drop stands among a write's events for the removal of those of a history that are below a position.
+func Drop(field []byte, before uint64) Event {
+	return Event{Field: field, Text: codec.AppendUint(nil, before)}
+}
+
+// DropsBefore returns the position of a Drop, or 0 for a true event.
+func (e Event) DropsBefore() uint64 {
+	if e.Position != 0 {
+		return 0
+	}
+	r := codec.NewReader(e.Text)
+	return r.Uint()
 }
 
 // AppendTimes starts an entry.

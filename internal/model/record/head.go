@@ -15,7 +15,8 @@ import (
 type kind uint8
 
 const (
-	counter kind = iota + 1
+	absent kind = iota
+	counter
 	state
 	history
 )
@@ -30,15 +31,19 @@ type field struct {
 	// number is a counter's total or a history's length.
 	number int64
 	state  []byte
+	notes  notes
 }
 
-// A field is encoded as its kind, its name, and its state or number.
+// A field is encoded as its kind, its name, and its state or number. For a history with notes, see history.go.
 
 func readField(r *codec.Reader) field {
 	f := field{kind: kind(r.Uint()), name: r.Bytes()}
-	if f.kind == state {
+	switch f.kind {
+	case state:
 		f.state = r.Bytes()
-	} else {
+	case notedHistory:
+		f.readNoted(r)
+	default:
 		f.number = int64(r.Uint())
 	}
 	if r.Err() != nil {
@@ -57,7 +62,7 @@ func skimField(fields []byte) (name []byte, size int) {
 	}
 	value := 2 + int(fields[1])
 	number, width := binary.Uvarint(fields[value:])
-	if kind(fields[0]) != state {
+	if k := kind(fields[0]); k != state && k != notedHistory {
 		number = 0
 	}
 	if width <= 0 || number > uint64(len(fields)-value-width) {
@@ -66,27 +71,33 @@ func skimField(fields []byte) (name []byte, size int) {
 	return fields[2:value], value + width + int(number)
 }
 
-// decodeField returns the named field of a head, which is empty for a key never written.
-func decodeField(head []byte, name string) (f field, found bool) {
+// decodeField returns the named field of a head, or an absent one. The head of a key never written is empty.
+func decodeField(head []byte, name string) field {
 	from, _ := findField(fieldsOf(head), codec.View(name))
 	if len(from) == 0 {
-		return f, false
+		return field{}
 	}
 	r := codec.NewReader(from)
-	return readField(&r), true
+	return readField(&r)
 }
 
 func appendFields(buf []byte, fields []field) []byte {
-	for _, f := range fields {
-		buf = codec.AppendUint(buf, f.kind)
-		buf = codec.AppendBytes(buf, f.name)
-		if f.kind == state {
-			buf = codec.AppendBytes(buf, f.state)
-		} else {
-			buf = codec.AppendUint(buf, f.number)
+	for i := range fields {
+		switch f := &fields[i]; {
+		case f.kind == absent:
+		case f.kind == state:
+			buf = codec.AppendBytes(appendName(buf, state, f.name), f.state)
+		case f.notes != (notes{}):
+			buf = f.appendNoted(buf)
+		default:
+			buf = codec.AppendUint(appendName(buf, f.kind, f.name), f.number)
 		}
 	}
 	return buf
+}
+
+func appendName(buf []byte, k kind, name []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(buf, k), name)
 }
 
 // Read returns the record that head describes.
@@ -110,12 +121,4 @@ func put[V any](fields *map[string]V, name []byte, value V) {
 		*fields = make(map[string]V)
 	}
 	(*fields)[string(name)] = value
-}
-
-// HistoryLength returns how many events a history has: none if name is no history.
-func HistoryLength(head []byte, name string) uint64 {
-	if f, _ := decodeField(head, name); f.kind == history {
-		return uint64(f.number)
-	}
-	return 0
 }

@@ -51,6 +51,17 @@ func Under(newer, older []byte) []byte {
 	return Apply(slices.Clone(older), newer)
 }
 
+// without removes from a whole head those of some fields that are absent.
+func without(head []byte, fields []field) []byte {
+	for _, f := range fields {
+		if f.kind == absent {
+			from, size := findField(fieldsOf(head), f.name)
+			head = splice(head, len(head)-len(from), len(head)-len(from)+size, nil)
+		}
+	}
+	return head
+}
+
 // splice replaces head[from:to]. Most values keep their size, and then the rest need not move.
 func splice(head []byte, from, to int, with []byte) []byte {
 	if to-from == len(with) {

@@ -23,8 +23,8 @@ type memoryShard struct {
 type historyID struct{ key, field string }
 
 type memoryEvent struct {
-	text, client string
-	seq          uint64
+	text, client  string
+	seq, position uint64
 }
 
 type memoryRecord struct {
@@ -78,24 +78,46 @@ func (s *memoryShard) apply(data []byte) error {
 		}
 		s.heads[key] = record.Under(w.Head, s.heads[key])
 		for _, event := range w.Events {
-			id := historyID{key, string(event.Field)}
-			if length := uint64(len(s.histories[id])); event.Position != length+1 {
-				return fmt.Errorf("history %q: event %d is applied after %d", id, event.Position, length)
+			if err := s.addEvent(historyID{key, string(event.Field)}, event, &w); err != nil {
+				return err
 			}
-			s.histories[id] = append(s.histories[id], memoryEvent{string(event.Text), client, w.Seq})
 		}
 	}
 	return r.Err()
+}
+
+func (s *memoryShard) addEvent(id historyID, event entry.Event, w *entry.Write) error {
+	history, exists := s.histories[id]
+	switch before, n := event.DropsBefore(), len(history); {
+	case before == entry.All:
+		delete(s.histories, id)
+	case before != 0:
+		s.histories[id] = history[place(history, before):]
+	case !exists && event.Position != 1 || n > 0 && event.Position != history[n-1].position+1:
+		return fmt.Errorf("history %q: event %d is out of place", id, event.Position)
+	default:
+		s.histories[id] = append(history, memoryEvent{string(event.Text), string(w.Client), w.Seq, event.Position})
+	}
+	return nil
+}
+
+// place returns how many of a history's events are below a position.
+func place(history []memoryEvent, position uint64) int {
+	i, _ := slices.BinarySearchFunc(history, position, func(e memoryEvent, position uint64) int {
+		return cmp.Compare(e.position, position)
+	})
+	return i
 }
 
 func (s *memoryShard) page(id historyID, first, last uint64) ([]*api.Event, error) {
 	history := s.histories[id]
 	var page []*api.Event
 	for position, size := first, 0; position <= last && size < api.MaxPageSize; position++ {
-		if position == 0 || position > uint64(len(history)) {
+		i := place(history, position)
+		if i == len(history) || history[i].position != position {
 			return nil, fmt.Errorf("history %q has %w %d", id, ErrNoEvent, position)
 		}
-		event := history[position-1]
+		event := history[i]
 		page = append(page, &api.Event{Position: position, Event: event.text, Client: event.client, Seq: event.seq})
 		size += len(event.text)
 	}

@@ -76,7 +76,7 @@ func (s *memoryShard) encode() []byte {
 		for _, event := range s.histories[id] {
 			buf = codec.AppendBytes(buf, event.text)
 			buf = codec.AppendBytes(buf, event.client)
-			buf = codec.AppendUint(buf, event.seq)
+			buf = codec.AppendUint(codec.AppendUint(buf, event.seq), event.position)
 		}
 	}
 	buf = codec.AppendUint(buf, len(s.records))
@@ -104,8 +104,9 @@ func decodeMemoryShard(body []byte) (*memoryShard, error) {
 	}
 	for range r.Count() {
 		id := historyID{key: string(r.Bytes()), field: string(r.Bytes())}
+		s.histories[id] = nil // It may be trimmed to nothing.
 		for range r.Count() {
-			event := memoryEvent{text: string(r.Bytes()), client: string(r.Bytes()), seq: r.Uint()}
+			event := memoryEvent{text: string(r.Bytes()), client: string(r.Bytes()), seq: r.Uint(), position: r.Uint()}
 			s.histories[id] = append(s.histories[id], event)
 		}
 	}

@@ -33,7 +33,8 @@ type Reader interface {
 
 	// Events returns the events of a history from position first to last, which
 	// all exist. It stops early once their texts come to api.MaxPageSize.
-	// If the record is erased meanwhile, it may return any events, or ErrNoEvent.
+	// If the history is erased or deleted meanwhile, it may return any events, or ErrNoEvent.
+	// If it is only trimmed, it returns the right ones or ErrNoEvent.
 	Events(shard uint32, key, field string, first, last uint64) ([]*api.Event, error)
 
 	// Find looks for a client's completion records, in one consistent view.

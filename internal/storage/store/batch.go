@@ -30,6 +30,7 @@ type batch struct {
 	byKey, byClient sorter
 	write           entry.Write
 	events          []event
+	drops           drops
 	stretches       []stretch
 	key, value      []byte
 	latest          fold
@@ -76,18 +77,25 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		b.latest.add(w.Head)
 		marked = marked || fields.Marked(w.Head)
 		if w.Erases() {
-			erased, b.events = true, b.events[:0]
+			erased, b.events, b.drops = true, b.events[:0], nil
 		}
 		for _, e := range w.Events {
-			b.events = append(b.events, event{e.Field, e.Position, w.Client, w.Seq, e.Text})
+			if e.Position == 0 {
+				b.drop(e.Field, e.DropsBefore())
+			} else {
+				b.events = append(b.events, event{e.Field, e.Position, w.Client, w.Seq, e.Text})
+			}
 		}
 		if last {
 			var before past
 			if marked || erased {
 				before = b.notePast(w.Key, w.Head, erased)
 			}
+			if b.drops != nil && !erased {
+				before = b.noteDrops(w.Key)
+			}
 			b.addHead(w.Key, b.latest.take(), b.packEvents(), before)
-			marked, erased = false, false
+			marked, erased, b.drops = false, false, nil
 		}
 	})
 	b.endPack()
@@ -164,23 +172,30 @@ func (b *batch) setTexts(number uint64, pack []byte) {
 
 func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
 	b.value = b.value[:0]
+	if before.kept != nil {
+		value, b.value = fields.Under(value, before.kept.value), append(b.value, before.kept.stretches...)
+	}
 	for i := range stretches {
 		if s := &stretches[i]; s.first <= earlyEvents {
 			b.value = s.appendTo(b.value)
 		}
 	}
-	if h := (head{b.slot, key, value, b.value, before.erased}); h.whole || !h.empty() {
+	if h := (head{b.slot, key, value, b.value, before.erased || before.kept != nil}); h.whole || !h.empty() {
 		b.heads.add(&h)
 	}
-	if before.lateEvents {
-		// The range spares the keys that are ingested with it.
-		b.lists.deleteRange(stretchBounds(b.slot, key))
-	}
+	// A range spares the keys that are ingested with it. Both must come in order, as a table may end between any two.
+	gone := before.gone
 	for i := range stretches {
 		if s := &stretches[i]; s.first > earlyEvents {
 			b.key, b.value = stretchKey(b.key[:0], b.slot, key, s.field, s.last()), s.appendTo(b.value[:0])
+			for ; len(gone) > 0 && bytes.Compare(gone[0].start, b.key) <= 0; gone = gone[1:] {
+				b.lists.deleteRange(gone[0].start, gone[0].end)
+			}
 			b.lists.set(b.key, b.value)
 		}
+	}
+	for _, r := range gone {
+		b.lists.deleteRange(r.start, r.end)
 	}
 }
 

@@ -98,7 +98,7 @@
 // copied a few times in its life. It rewrites a segment for its garbage, which it
 // estimates from 32 to 64 samples: expired records at a half or more, and shards
 // that have moved away at a tenth. Last comes the purge, which rewrites the tables
-// that still hold an erased record (expiry.go, purge.go).
+// that still hold an erased record or trimmed events (expiry.go, drop.go, purge.go).
 //
 // # Snapshots
 //

@@ -195,7 +195,7 @@ func (w *writer) nextHead(model state.Reader, shard uint32, key, lengths string)
 	if w.expiring && w.random.IntN(5) >= 2 {
 		ops = append(ops, &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: uint32(min(deadline, 1))}}})
 	}
-	effect, _ := new(fields.Evaluator).Evaluate(head, ops, deadline-1e6)
+	effect, _ := new(fields.Evaluator).Evaluate(head, ops, deadline-1e6, 0)
 	if len(head) > 0 && w.random.IntN(8) > 0 {
 		return effect.Patch
 	}

@@ -135,7 +135,7 @@ func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ [
 	return p.events, nil
 }
 
-// fillFromBuffers takes the newest event at each position. An older one is of a record since erased.
+// fillFromBuffers takes the newest event at each position. An older one is of a history since erased or deleted.
 func (r *reading) fillFromBuffers(p *page) {
 	for !p.full() {
 		var event *api.Event

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,12 +74,12 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 	if d.tokens != nil {
 		p = passOf(r)
 	}
-	return d.lead(p, e.kind, func() (*api.Request, int, *api.Answer) { return d.read(w, r, e) })
+	return d.lead(r.Context(), p, e.kind, func() (*api.Request, int, *api.Answer) { return d.read(w, r, e) })
 }
 
 // lead takes a request to the backend, and waits for the
 // response. Read returns the checked request and its size, or the refusal.
-func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer)) *api.Response {
+func (d *door) lead(ctx context.Context, p *pass, k kind, read func() (*api.Request, int, *api.Answer)) *api.Response {
 	// A request can't be left unread here, and waiting costs less than a refusal. So only memory turns one away.
 	if d.quota.exceeds(d.calls.capacity) {
 		return d.stamp(overloaded("this node has too many requests open").Response())
@@ -88,16 +89,40 @@ func (d *door) lead(p *pass, k kind, read func() (*api.Request, int, *api.Answer
 
 	request, refusal := readIfAllowed(p, k, read)
 	if refusal == nil {
-		refusal = d.calls.refusal(p.openWork())
+		refusal = d.calls.refusal(request, p.openWork())
 	}
 	if refusal != nil {
 		return d.stamp(refusal.Response())
 	}
+	if history := request.GetHistory(); history.Wait() > 0 {
+		d.quota.add(-httpWork)
+		defer d.quota.add(httpWork)
+		return d.awaitEvent(ctx, p, history)
+	}
+	started := time.Now()
+	defer func() { d.metrics.waited(k, time.Since(started)) }()
+	return d.ask(p, request)
+}
+
+// awaitEvent asks again and again, as no call lasts long. So a read finds its way after a failover as any other call does.
+func (d *door) awaitEvent(ctx context.Context, p *pass, history *api.HistoryRequest) *api.Response {
+	for end := time.Now().Add(history.Wait()); ; {
+		response := d.ask(p, &api.Request{Request: &api.Request_History{History: history}})
+		page, left := response.GetHistory(), time.Until(end)
+		if page == nil || len(page.Events) > 0 || left <= 0 || ctx.Err() != nil {
+			return response
+		}
+		if d.calls.closed.Load() {
+			return d.refusal(api.Cause_NOT_SERVING, "this node is stopping: ask another")
+		}
+		history = history.Again(page, left)
+	}
+}
+
+func (d *door) ask(p *pass, request *api.Request) *api.Response {
 	c := &httpCall{quota: d.quota, account: p.account, reply: make(chan *api.Response, 1)}
 	c.call = call.Call{Request: request, Replier: c}
 	c.count(1)
-	started := time.Now()
-	defer func() { d.metrics.waited(k, time.Since(started)) }()
 	d.backend.Submit(&c.call)
 
 	stuck := time.NewTimer(timeout.Reply)
@@ -142,9 +167,7 @@ func (c *httpCall) Reply(response *api.Response) {
 }
 
 func (c *httpCall) count(sign int64) {
-	work := sign * int64(c.call.Charge().Work)
-	c.quota.add(work)
-	c.account.countOpen(work)
+	c.account.countOpen(c.quota.count(&c.call, sign))
 }
 
 // conclude gives a response the time, if it lacks that, and counts it.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // The port decides nothing about load. It reads what comes, and calls wait at their
@@ -15,6 +16,8 @@ const (
 	maxPerClient = 4 << 10
 	// httpWork stands for the goroutine and the buffers of an HTTP request.
 	httpWork = 8
+	// waitingWork is how much of the capacity there must be for each read that waits. It leaves an HTTP request 80 KiB of the node's memory.
+	waitingWork = 4
 )
 
 // openWork counts the work of the calls that await their replies.
@@ -25,6 +28,8 @@ type openWork struct {
 	quotas int64
 
 	work atomic.Int64
+	// waiting counts the reads that wait for events. They are no load, and no part of work.
+	waiting atomic.Int64
 	// held counts the streams that have input, and are not read.
 	held atomic.Int64
 	// behind counts the readers that have left input unread, for want of time or of room.
@@ -48,6 +53,17 @@ func (o *openWork) newQuota() *quota {
 func (q *quota) add(work int64) {
 	q.work.Add(work)
 	q.all.work.Add(work)
+}
+
+// count adds a call to the open ones, or with a sign of -1 takes it back. It returns the change in its client's work.
+func (q *quota) count(c *call.Call, sign int64) (work int64) {
+	work = sign * int64(c.Charge().Work)
+	if c.Waits() {
+		q.all.waiting.Add(sign)
+	} else {
+		q.add(work)
+	}
+	return work
 }
 
 func (q *quota) setBehind(behind bool) {
@@ -81,12 +97,14 @@ func (o *openWork) limit() int64 {
 }
 
 // refusal returns the answer to a new call, if a client with so much work open may make none.
-func (o *openWork) refusal(mine int64) *api.Answer {
+func (o *openWork) refusal(request *api.Request, mine int64) *api.Answer {
 	switch {
 	case o.closed.Load():
 		return api.Refusal(api.Cause_NOT_SERVING, "this node is stopping: retry the same id on another")
 	case mine >= maxPerClient:
 		return overloaded("this client has too many requests open")
+	case request.GetHistory().GetWaitMillis() != 0 && o.waiting.Load() >= o.capacity/waitingWork:
+		return api.Refusal(api.Cause_OVERLOADED, "this node has too many reads that wait for events")
 	}
 	return nil
 }

@@ -37,8 +37,10 @@ type rpcService struct {
 
 // rpcCall is what a method needs to know of its request.
 type rpcCall struct {
-	pass *pass
-	room room
+	ctx     context.Context
+	control *http.ResponseController
+	pass    *pass
+	room    room
 	// limit bounds its message, in bytes.
 	limit int64
 	// refusal is set if the guard has turned the request away.
@@ -75,7 +77,7 @@ func (service *rpcService) serve(w http.ResponseWriter, r *http.Request, refusal
 	switch method := service.methods[r.URL.Path]; {
 	case method != nil:
 		p := passOf(r)
-		call := &rpcCall{pass: p, refusal: refusal}
+		call := &rpcCall{ctx: r.Context(), control: control, pass: p, refusal: refusal}
 		call.room = room{server: service.server, shared: p.shared, body: r.Body}
 		defer call.room.release()
 		r = r.WithContext(context.WithValue(r.Context(), rpcCallKey{}, call))

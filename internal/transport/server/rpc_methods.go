@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -82,7 +83,7 @@ func addMethod[In, Out any, P message[In]](service *rpcService, name string, k k
 		if call.refusal != nil {
 			return unwrap(s.conclude(kindOther, s.stamp(call.refusal.Response())))
 		}
-		response := s.door.lead(call.pass, k, func() (*api.Request, int, *api.Answer) {
+		response := s.door.lead(call.ctx, call.pass, k, func() (*api.Request, int, *api.Answer) {
 			defer call.room.release() // The quota counts it from here on.
 			data, refusal := call.receive(stream)
 			if refusal != nil {
@@ -97,6 +98,9 @@ func addMethod[In, Out any, P message[In]](service *rpcService, name string, k k
 				return nil, len(data), malformed(err)
 			}
 			request := wrap(in)
+			if wait := request.GetHistory().Wait(); wait > 0 {
+				_ = call.control.SetWriteDeadline(time.Now().Add(rpcLife + min(wait, api.MaxWait))) // If that fails, the client is gone.
+			}
 			return request, len(data), request.Check()
 		})
 		if !call.room.take(response.SizeVT()) {

@@ -98,7 +98,7 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 		st.chores += mapChores
 		st.sendMap(request, body.Map.GetOwners())
 	default:
-		if refusal := server.calls.refusal(st.mine()); refusal != nil {
+		if refusal := server.calls.refusal(request, st.mine()); refusal != nil {
 			st.refuse(request, refusal)
 			return false
 		}
@@ -109,7 +109,7 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 			c.original = st.copies.note(message, write.Seq, time.Duration(server.window.Load()), now)
 		}
 		c.call = call.Call{Request: request, Replier: c}
-		st.countOpen(int64(c.call.Charge().Work))
+		st.countOpen(&c.call, 1)
 		return true
 	}
 	return false
@@ -124,9 +124,9 @@ func (st *stream) sendMap(request *api.Request, owners bool) {
 	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))
 }
 
-func (st *stream) countOpen(work int64) {
+func (st *stream) countOpen(c *call.Call, sign int64) {
+	work := st.quota.count(c, sign)
 	st.open.Add(work)
-	st.quota.add(work)
 	st.pass.account.countOpen(work)
 }
 

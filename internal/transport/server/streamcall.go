@@ -40,7 +40,9 @@ func (c *streamCall) Reply(response *api.Response) {
 func (c *streamCall) finish(now time.Time) {
 	st, server, response := c.stream, c.stream.server, c.response
 	server.metrics.answered(c.kind, response)
-	server.metrics.waited(c.kind, now.Sub(c.started))
+	if !c.call.Waits() {
+		server.metrics.waited(c.kind, now.Sub(c.started))
+	}
 	st.send(response)
 	st.calls.remove(c)
 	if c.original != nil {
@@ -50,7 +52,7 @@ func (c *streamCall) finish(now time.Time) {
 			st.send(response)
 		}
 	}
-	st.countOpen(-int64(c.call.Charge().Work))
+	st.countOpen(&c.call, -1)
 	c.recycle()
 }
 

@@ -1,0 +1,161 @@
+package owner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// A position means one event only within an incarnation of its history and a lineage of its
+// shard, so a cursor names all three. A history gets its incarnation when a reader first wants one.
+
+func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
+	history := record.HistoryOf(h.applied, request.Field, o.applied.Lineage)
+	start, _ := request.Start()
+	if refusal := o.checkStart(start, history); refusal != nil {
+		o.answer(t, refusal)
+		return
+	}
+	if request.Cursor != "" && history.Length > 0 && history.Incarnation == 0 {
+		o.incarnate(t, request, h)
+		return
+	}
+	first := cmp.Or(start.Position, history.First)
+	count := uint64(min(cmp.Or(request.Last, request.Limit, api.DefaultPageEvents), api.MaxPageEvents))
+	if request.Last != 0 {
+		first = max(first, history.Length+1-min(count, history.Length))
+	}
+	switch {
+	case first <= history.Length:
+		o.readPage(t, history, first, min(history.Length, first+count-1))
+	case o.env.Now.Mono < t.call.WaitsUntil():
+		o.awaitEvent(t, history, first)
+	default:
+		o.reply(t, o.page(request, history, first, nil))
+	}
+}
+
+// checkStart refuses a read that would skip events, or take others for those that it has seen.
+func (o *Owner) checkStart(start api.Cursor, history record.History) (refusal *api.Answer) {
+	switch {
+	case start.Incarnation != 0 && start.Incarnation != history.Incarnation:
+		refusal = api.Refusal(api.Cause_REPLACED, "the cursor's history is gone: it was deleted, has expired, or was not in a backup that was restored")
+	case start.Incarnation != 0 && start.Lineage != o.applied.Lineage:
+		refusal = api.Refusal(api.Cause_REWOUND, fmt.Sprintf("the history was restored as far as position %d, and any later events are new ones", history.Inherited))
+		refusal.Position = history.Inherited
+	case start.Position != 0 && start.Position < history.First:
+		refusal = api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the history was trimmed, and its first position is now %d", history.First))
+		refusal.Position = history.First
+	}
+	return refusal
+}
+
+// incarnate has the read served again, once the history's incarnation has committed.
+// That is a shard time later than any that an earlier history of the name can have had.
+func (o *Owner) incarnate(t *task, request *api.HistoryRequest, h *head) {
+	key, lineage := request.Key, o.applied.Lineage
+	if latest := record.HistoryOf(h.latest(), request.Field, lineage); latest.Length > 0 && latest.Incarnation == 0 {
+		o.notBefore = o.times().Time + 1
+		patch := record.Incarnate(h.latest(), request.Field, o.times().Time, lineage)
+		o.add(&entry.Write{Key: codec.View(key), Head: o.change(key, h, record.Effect{Patch: patch})})
+	}
+	open := o.open()
+	open.reads = append(open.reads, t)
+}
+
+func (o *Owner) readPage(t *task, history record.History, first, last uint64) {
+	request := t.call.Request.GetHistory()
+	key, field := request.Key, request.Field
+	var events []*api.Event
+	var missing error
+	read := func(store state.Reader) (err error) {
+		events, err = store.Events(o.shard, key, field, first, last)
+		if errors.Is(err, state.ErrNoEvent) {
+			missing, err = err, nil
+		}
+		return err
+	}
+	lost := o.watchLosses(key)
+	o.load(read, func() {
+		switch loss := lost(); {
+		case loss == replaced || loss == trimmed && missing != nil:
+			o.read(t)
+		case missing != nil:
+			// Nothing excuses it, so it stops the node as any failed read does.
+			o.load(func(state.Reader) error { return missing }, func() {})
+		case !t.answered():
+			o.reply(t, o.page(request, history, first, events))
+		}
+	})
+}
+
+func (o *Owner) page(request *api.HistoryRequest, history record.History, first uint64, events []*api.Event) *api.Response {
+	page, next := &api.HistoryPage{Events: events}, first+uint64(len(events))
+	if next <= history.Length {
+		page.Next = next
+	}
+	if request.Cursor != "" {
+		page.Cursor = api.Cursor{Incarnation: history.Incarnation, Lineage: o.applied.Lineage, Position: next}.String()
+	}
+	return &api.Response{Response: &api.Response_History{History: page}}
+}
+
+// loss is the worst that a change does to a record's events.
+type loss uint8
+
+const (
+	intact loss = iota
+	trimmed
+	// replaced means that positions may be used again.
+	replaced
+)
+
+func lossOf(effect record.Effect) (worst loss) {
+	if len(effect.Patch) == 0 {
+		return replaced
+	}
+	for _, event := range effect.Events {
+		switch event.DropsBefore() {
+		case 0:
+		case entry.All:
+			return replaced
+		default:
+			worst = trimmed
+		}
+	}
+	return worst
+}
+
+// paging counts the pages of a record that are being read from the store, and the changes that have been applied meanwhile.
+type paging struct {
+	pages   int
+	changes [replaced + 1]int
+}
+
+// watchLosses returns a function to be called once, which reports the record's worst loss since.
+func (o *Owner) watchLosses(key string) (lost func() loss) {
+	p := o.paging[key]
+	if p == nil {
+		p = &paging{}
+		o.paging[key] = p
+	}
+	p.pages++
+	before := p.changes
+	return func() loss {
+		p.pages--
+		if p.pages == 0 {
+			delete(o.paging, key)
+		}
+		worst := replaced
+		for worst > intact && p.changes[worst] == before[worst] {
+			worst--
+		}
+		return worst
+	}
+}

@@ -1,0 +1,70 @@
+package record
+
+import (
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// notedHistory is the kind under which a history with notes is encoded. Its value is a
+// string of bytes, as a state's is. Most histories are never trimmed or followed, and pay nothing.
+const notedHistory = kind(OpaqueMark + 1)
+
+// notes are what a head may know of a history besides its length.
+type notes struct {
+	// trimmed is the last position that is no longer kept.
+	trimmed uint64
+	// incarnation is 0 until a reader wants a cursor. It goes with the field, so a new history has another.
+	incarnation uint64
+	// lineage is the shard's as of the last event, and inherited the length with which that lineage found the history.
+	lineage, inherited uint64
+}
+
+func (f *field) readNoted(r *codec.Reader) {
+	value := codec.NewReader(r.Bytes())
+	f.kind, f.number = history, int64(value.Uint())
+	f.notes = notes{value.Uint(), value.Uint(), value.Uint(), value.Uint()}
+	if value.Err() != nil {
+		r.Fail()
+	}
+}
+
+func (f *field) appendNoted(buf []byte) []byte {
+	value, n := make([]byte, 0, 64), f.notes
+	for _, number := range [...]uint64{uint64(f.number), n.trimmed, n.incarnation, n.lineage, n.inherited} {
+		value = codec.AppendUint(value, number)
+	}
+	return codec.AppendBytes(appendName(buf, notedHistory, f.name), value)
+}
+
+// inherit notes how long a history was that a restore has brought into a lineage.
+func (f *field) inherit(lineage uint64) {
+	if f.notes.incarnation != 0 && f.notes.lineage != lineage {
+		f.notes.lineage, f.notes.inherited = lineage, uint64(f.number)
+	}
+}
+
+// History describes one. It has the events from position First to Length.
+type History struct {
+	First, Length uint64
+	// Incarnation is 0 if it has not been given one.
+	Incarnation uint64
+	// Inherited is the length that the latest restore left it with, if it had its incarnation by then.
+	Inherited uint64
+}
+
+// HistoryOf describes a field of a record in a shard of some lineage. Its Length is 0 if that is no history.
+func HistoryOf(head []byte, name string, lineage uint64) History {
+	f := decodeField(head, name)
+	if f.kind != history {
+		return History{First: 1}
+	}
+	f.inherit(lineage)
+	return History{First: f.notes.trimmed + 1, Length: uint64(f.number), Incarnation: f.notes.incarnation, Inherited: f.notes.inherited}
+}
+
+// Incarnate returns the patch that gives one of a head's histories its incarnation.
+func Incarnate(head []byte, name string, incarnation, lineage uint64) []byte {
+	f := decodeField(head, name)
+	f.notes.incarnation, f.notes.lineage = incarnation, lineage
+	patch := AppendExpiry(nil, ExpiresAt(head), ExpiresAt(head))
+	return f.appendNoted(append(patch, patchMark))
+}
