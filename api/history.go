@@ -46,12 +46,12 @@ func (r *HistoryRequest) SetWait(wait time.Duration) {
 	r.WaitMillis = uint32((min(max(wait, 0), longest) + time.Millisecond - 1) / time.Millisecond)
 }
 
-// Again returns the request that goes on waiting after an empty page.
-func (r *HistoryRequest) Again(empty *HistoryPage, wait time.Duration) *HistoryRequest {
+// Again returns the request that goes on waiting after a page. Without a cursor, that must be an empty one.
+func (r *HistoryRequest) Again(page *HistoryPage, wait time.Duration) *HistoryRequest {
 	again := r.CloneVT()
 	again.SetWait(wait)
-	if empty.GetCursor() != "" {
-		again.From, again.Cursor = 0, empty.Cursor
+	if page.GetCursor() != "" {
+		again.From, again.Cursor = 0, page.Cursor
 	}
 	return again
 }

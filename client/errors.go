@@ -36,16 +36,22 @@ var (
 // ErrNotFound answers a read of a key that was never written.
 var ErrNotFound = errors.New("waybill: no such record")
 
+// ErrLostPlace answers a read that would skip events, or take new ones for those already seen. It
+// comes as a [*RefusedError] with the cause TRIMMED, REPLACED or REWOUND, and matches ErrInvalid too.
+var ErrLostPlace = errors.New("waybill: the place in the history is gone")
+
 // RefusedError is an answer other than APPLIED. It matches ErrNotApplied,
 // ErrExpired, ErrInvalid or ErrUnknown, by its Outcome.
 type RefusedError struct {
 	Outcome api.Outcome
 	Cause   api.Cause
 	Reason  string
+	// Position is the first that is kept, with TRIMMED, or the last that was restored, with REWOUND.
+	Position uint64
 }
 
 func refused(a *api.Answer) *RefusedError {
-	return &RefusedError{Outcome: a.GetOutcome(), Cause: a.GetCause(), Reason: a.GetReason()}
+	return &RefusedError{Outcome: a.GetOutcome(), Cause: a.GetCause(), Reason: a.GetReason(), Position: a.GetPosition()}
 }
 
 func (e *RefusedError) Error() string {
@@ -64,6 +70,11 @@ func (e *RefusedError) Unwrap() error {
 	default:
 		return ErrUnknown
 	}
+}
+
+// Is tells ErrLostPlace by the cause.
+func (e *RefusedError) Is(target error) bool {
+	return target == ErrLostPlace && (e.Cause == api.Cause_TRIMMED || e.Cause == api.Cause_REPLACED || e.Cause == api.Cause_REWOUND)
 }
 
 // text returns an error that reads like e, but claims no outcome.

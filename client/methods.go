@@ -105,7 +105,7 @@ func (c *Client) GetAsync(ctx context.Context, key string, done func(*api.Record
 }
 
 // History reads one page of a history: up to limit events (0 for the default),
-// starting at position from. The page's Next is the next page's from, or 0.
+// starting at position from (0 for the first that is kept). The page's Next is the next page's from, or 0.
 func (c *Client) History(ctx context.Context, key, field string, from uint64, limit int) (*api.HistoryPage, error) {
 	r := newHistory(key, field, from, limit)
 	err := c.driver.await(ctx, r)

@@ -71,6 +71,19 @@ func Move(field, from, to string) Op {
 	return &o.op
 }
 
+// Set changes a state, whatever it was.
+func Set(field, to string) Op { return &api.Op{Op: &api.Op_Set{Set: &api.Set{Field: field, To: to}}} }
+
+// Trim drops the events of a history that are below a position. The others keep
+// their positions. Its result is the first position that is kept.
+func Trim(field string, before uint64) Op {
+	return &api.Op{Op: &api.Op_Trim{Trim: &api.Trim{Field: field, Before: before}}}
+}
+
+// Delete removes a field. Its result says whether it was there. A record that
+// is left with no field reads as never written.
+func Delete(field string) Op { return &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Field: field}}} }
+
 // ExpireAfter gives the record a time to live, counted from when the write
 // applies and rounded up to whole seconds, at least one. After it the record
 // reads as never written. Later writes leave the deadline as it is, unless they

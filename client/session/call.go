@@ -100,6 +100,10 @@ func (w *Call) Check() *api.Answer {
 
 func (w *Call) isWrite() bool { return w.Kind == Write || w.Kind == Retry }
 
+func (w *Call) awaitsEvent() bool {
+	return w.Kind == Read && w.Request.GetHistory().GetWaitMillis() != 0
+}
+
 func (w *Call) unstamped() bool { return w.Kind == Write && w.Write.Seq == 0 }
 
 // resting reports whether nothing will send w, which is so only if it is abandoned.

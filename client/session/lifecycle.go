@@ -14,6 +14,9 @@ var (
 	ErrClockAhead = errors.New("cluster time has stepped back, and a write to this shard must wait for it to catch up")
 )
 
+// maxWaiting bounds the reads that wait for events. It is half of what a node lets one client have open.
+const maxWaiting = 2 << 10
+
 type callState uint8
 
 const (
@@ -29,13 +32,19 @@ type calls struct {
 	byNumber map[uint64]*Call // active and abandoned
 	numbered uint64
 	maps     int // among the active
+	// Reads that wait for events take no place in flight, or they could keep writes out.
+	waiting [abandoned + 1]int
 }
 
 func newCalls() calls { return calls{byNumber: map[uint64]*Call{}} }
 
-func (cs *calls) inFlight() int { return cs.lists[active].size - cs.maps }
+func (cs *calls) inFlight() int { return cs.lists[active].size - cs.maps - cs.waiting[active] }
 
 func (cs *calls) move(w *Call, to callState) {
+	if w.awaitsEvent() {
+		cs.waiting[w.state]--
+		cs.waiting[to]++
+	}
 	if w.state != unlisted {
 		cs.lists[w.state].remove(w)
 	}
@@ -66,6 +75,8 @@ func (s *Session) Submit(now time.Duration, w *Call) error {
 	case w.Kind == Map:
 		s.start(w)
 	case s.calls.lists[queued].size >= s.config.MaxQueued:
+		return ErrQueueFull
+	case w.awaitsEvent() && s.calls.waiting[queued]+s.calls.waiting[active] >= maxWaiting:
 		return ErrQueueFull
 	default:
 		s.calls.move(w, queued)

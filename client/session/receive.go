@@ -51,7 +51,7 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 	}
 	switch {
 	case isFinal(w, r, answer):
-		if latest {
+		if latest && !w.awaitsEvent() {
 			s.pace.measure(askedAt, s.now)
 		}
 		s.noteService(w, link)

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -10,11 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
 )
 
 type historyCommand struct {
 	clientFlags
 	from, limit uint64
+	last        int
+	follow      bool
 }
 
 func newHistoryCommand() *cobra.Command {
@@ -24,15 +29,18 @@ func newHistoryCommand() *cobra.Command {
 		Short: "List the events of a history",
 		Long: "History prints each event on a line: its position, when its write was first sent,\n" +
 			"by which client, and the event. With --json each line is an object.",
-		Example: "  waybill history parcel/1Z9 history",
+		Example: "  waybill history parcel/1Z9 history\n  waybill history feed/delivered events --last 20 --follow",
 		Args:    exactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return h.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), args[0], args[1])
 		},
 	}
 	h.register(cmd)
-	cmd.Flags().Uint64Var(&h.from, "from", 1, "the first position to print")
+	cmd.Flags().Uint64Var(&h.from, "from", 0, "the first position to print (default the first that is kept)")
 	cmd.Flags().Uint64Var(&h.limit, "limit", 0, "the most events to print (default all)")
+	cmd.Flags().IntVar(&h.last, "last", 0, "print only so many of the newest events, up to 1000")
+	cmd.Flags().BoolVarP(&h.follow, "follow", "f", false, "wait for more events, and print them as they come")
+	cmd.MarkFlagsMutuallyExclusive("from", "last")
 	return cmd
 }
 
@@ -43,28 +51,57 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 	}
 	defer c.Close()
 
-	left := h.limit
-	if left == 0 {
-		left = math.MaxUint64
+	from, err := h.start(ctx, c, key, field)
+	if err != nil {
+		return readFailure(key, err)
 	}
-	for from := max(h.from, 1); from != 0 && left > 0; {
-		ctx, cancel := context.WithTimeout(ctx, h.timeout)
-		page, err := c.History(ctx, key, field, from, int(min(left, api.MaxPageEvents)))
-		cancel()
+	left, consumer := cmp.Or(h.limit, math.MaxUint64), c.ConsumeFrom(key, field, from)
+	for left > 0 {
+		var page *api.HistoryPage
+		if h.follow {
+			page, err = consumer.Next(ctx)
+		} else {
+			ctx, cancel := context.WithTimeout(ctx, h.timeout)
+			page, err = c.History(ctx, key, field, from, int(min(left, api.MaxPageEvents)))
+			cancel()
+		}
+		if h.follow && ctx.Err() != nil {
+			return nil // An interrupt is the way to stop.
+		}
 		if err != nil {
 			return readFailure(key, err)
 		}
-		if len(page.Events) == 0 && from == 1 {
+		if len(page.Events) == 0 && from <= 1 {
 			fmt.Fprintf(hints, "%q has no events in %q. `waybill get` lists its fields.\n", key, field)
 		}
-		for _, event := range page.Events {
+		for _, event := range page.Events[:min(left, uint64(len(page.Events)))] {
 			if err := h.print(out, event); err != nil {
 				return err
 			}
+			left--
 		}
-		from, left = page.Next, left-uint64(len(page.Events))
+		if from = page.Next; from == 0 && !h.follow {
+			break
+		}
 	}
 	return nil
+}
+
+// start returns the first position to print, or 0 for the first that is kept.
+func (h *historyCommand) start(ctx context.Context, c *client.Client, key, field string) (uint64, error) {
+	if h.last <= 0 {
+		return h.from, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, h.timeout)
+	defer cancel()
+	page, err := c.Last(ctx, key, field, h.last)
+	switch {
+	case errors.Is(err, client.ErrNotFound):
+		return 0, nil
+	case len(page.GetEvents()) == 0:
+		return 0, err
+	}
+	return page.Events[0].Position, nil
 }
 
 func (h *historyCommand) print(out io.Writer, event *api.Event) error {

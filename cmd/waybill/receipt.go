@@ -137,6 +137,10 @@ func describeResults(results []*api.Result) string {
 			parts = append(parts, fmt.Sprint("position ", r.Position))
 		case *api.Result_State:
 			parts = append(parts, fmt.Sprintf("state %q", r.State))
+		case *api.Result_First:
+			parts = append(parts, fmt.Sprint("first position ", r.First))
+		case *api.Result_Existed:
+			parts = append(parts, fmt.Sprint("existed ", r.Existed))
 		case *api.Result_ExpiresAt:
 			parts = append(parts, describeExpiry(r.ExpiresAt))
 		}

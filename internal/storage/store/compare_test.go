@@ -7,6 +7,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"sort"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -27,11 +28,15 @@ func (w *writer) compare(s, model state.Reader, shard uint32, keptFrom uint64) e
 			return fmt.Errorf("%w: shard %d, head of %q: %q, not %q", errDiffers, shard, key, got, want)
 		}
 		for i, length := range lengths(model, shard, key) {
-			if length == 0 {
+			trimmed := uint64(sort.Search(int(length), func(n int) bool {
+				_, err := model.Events(shard, key, testFields[i], uint64(n+1), uint64(n+1))
+				return err == nil
+			}))
+			if length == trimmed {
 				continue
 			}
-			first := 1 + w.random.Uint64N(length)
-			for _, span := range [][2]uint64{{1, length}, {first, first + w.random.Uint64N(length-first+1)}} {
+			first := trimmed + 1 + w.random.Uint64N(length-trimmed)
+			for _, span := range [][2]uint64{{trimmed + 1, length}, {first, first + w.random.Uint64N(length-first+1)}} {
 				if err := comparePage(s, model, shard, key, testFields[i], span[0], span[1]); err != nil {
 					return err
 				}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -124,6 +125,8 @@ type writer struct {
 	now uint64
 	// expiring adds deadlines and erasures.
 	expiring bool
+	// dropping adds trims and deletions.
+	dropping bool
 }
 
 func newWriter(seed uint64) *writer { return &writer{random: rand.New(rand.NewPCG(seed, 0)), now: 100} }
@@ -175,12 +178,26 @@ func (w *writer) next(model state.Reader, shard uint32) *entry.Write {
 	}
 	for range pick(w, counts) {
 		field := w.random.IntN(len(testFields))
+		if w.dropping && w.random.IntN(30) == 0 {
+			write.Events = w.drop(write.Events, testFields[field], &lengths[field])
+			continue
+		}
 		lengths[field]++
 		text := bytes.Repeat(fmt.Appendf(nil, "%d.", w.random.Uint32()), pick(w, []int{0, 1, 1, 5}))
 		write.Events = append(write.Events, entry.Event{Field: []byte(testFields[field]), Position: lengths[field], Text: text})
 	}
 	write.Key, write.Head = []byte(key), w.nextHead(model, shard, key, fmt.Sprintln(lengths[0], lengths[1], lengths[2]))
 	return write
+}
+
+// drop adds a trim or a deletion to a write's events.
+func (w *writer) drop(events []entry.Event, field string, length *uint64) []entry.Event {
+	if w.random.IntN(4) > 0 && *length > 0 {
+		return append(events, entry.Drop([]byte(field), 2+w.random.Uint64N(*length)))
+	}
+	*length = 0
+	events = slices.DeleteFunc(events, func(e entry.Event) bool { return string(e.Field) == field })
+	return append(events, entry.Drop([]byte(field), entry.All))
 }
 
 // nextHead returns a whole head or a patch. Either changes one of several counters too, so that old patches matter.

@@ -18,15 +18,17 @@ import (
 
 // TestAgreesWithMemory runs random calls on a store and on the model, with
 // crashes between any two operations on the disk, also during tidying.
-func TestAgreesWithMemory(t *testing.T) { agreeWithMemory(t, false) }
+func TestAgreesWithMemory(t *testing.T) { agreeWithMemory(t, false, false) }
 
-func TestAgreesWithMemoryWhileRecordsExpire(t *testing.T) { agreeWithMemory(t, true) }
+func TestAgreesWithMemoryWhileRecordsExpire(t *testing.T) { agreeWithMemory(t, true, false) }
 
-func agreeWithMemory(t *testing.T, expiring bool) {
+func TestAgreesWithMemoryWhileHistoriesAreTrimmed(t *testing.T) { agreeWithMemory(t, true, true) }
+
+func agreeWithMemory(t *testing.T, expiring, dropping bool) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{writer: newWriter(rapid.Uint64().Draw(t, "seed")), model: state.NewMemory()}
-		m.expiring = expiring
+		m.expiring, m.dropping = expiring, dropping
 		m.start(t, newMemDisk())
 		defer func() { m.close(t) }()
 		t.Repeat(map[string]func(*rapid.T){

@@ -115,6 +115,11 @@ func (d *door) awaitEvent(ctx context.Context, p *pass, history *api.HistoryRequ
 		if d.calls.closed.Load() {
 			return d.refusal(api.Cause_NOT_SERVING, "this node is stopping: ask another")
 		}
+		if p.grant != nil {
+			if lapsed := d.tokens.Lapsed(p.grant, time.Now()); lapsed != nil {
+				return d.stamp(lapsed.Response())
+			}
+		}
 		history = history.Again(page, left)
 	}
 }

@@ -76,7 +76,7 @@ func (wr *write) reuse() *api.Request {
 	if len(other.Then) > 0 {
 		other.Then = other.Then[1:]
 	} else {
-		other.Ops[0].GetAppend().Event = "reused"
+		alter(other.Ops[0])
 	}
 	return &api.Request{Request: &api.Request_Write{Write: other}}
 }

@@ -52,6 +52,11 @@ func (w *world) unerased() error {
 			return fmt.Errorf("%s has not been erased", key)
 		}
 	}
+	for _, key := range feedKeys {
+		if w.feed(key).latest().expiresAt != 0 {
+			return fmt.Errorf("%s has not been erased", key)
+		}
+	}
 	return nil
 }
 

@@ -118,15 +118,12 @@ func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client st
 func (w *world) recordFollowUp(l *ledger, e *loggedEntry, logged *entry.Write) {
 	f := w.followUps[string(logged.Events[0].Text)]
 	w.settleFollowUp(l, e, f, string(logged.Client), logged.Seq)
-	switch {
-	case f.doomed || string(logged.Key) != f.then.Key:
+	if f.doomed || string(logged.Key) != f.then.Key {
 		w.violate(RightResults, "%v applies to %s", f, logged.Key)
-	case l.record(f.then.Key).expired(e.times.Time):
-		w.violate(OnTime, "%v applies to a record that has expired", f)
 	}
 	w.reach(FollowUpApplied)
 	l.written++
-	l.record(f.then.Key).evaluate(&write{
+	w.evaluate(l, &write{
 		request:   &api.WriteRequest{Client: f.of.request.Client, Seq: f.of.request.Seq, Key: f.then.Key, Ops: f.then.Ops},
 		recorded:  &recorded{entry: e, position: l.written},
 		followsUp: true,

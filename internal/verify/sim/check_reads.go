@@ -9,6 +9,10 @@ import (
 // checkRead demands a state that the record has had since the read arrived, or
 // just before: one with every write and erasure that any client had been shown by then.
 func (w *world) checkRead(a *attempt, response *api.Response) {
+	if isFeed(a.request.Key()) {
+		w.checkFeedRead(a, response)
+		return
+	}
 	l := w.ledgerOf(a.request.Key())
 	switch body := response.Response.(type) {
 	case *api.Response_Answer:

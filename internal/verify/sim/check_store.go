@@ -120,6 +120,13 @@ func (s *realStore) audit(shard uint32) error {
 			note(s.Events(shard, key, historyField, 1, record.Read(head).Histories[historyField]))
 		}
 	}
+	for _, key := range feedKeys {
+		for _, field := range feedFields {
+			if w.shape.feeds > 0 && w.ledgerOf(key) == l {
+				note(keptEvents(s, shard, key, field))
+			}
+		}
+	}
 	for _, id := range l.ids {
 		note(s.Find(shard, state.Query{Client: id.client, Seq: id.seq, Since: id.seq}))
 	}

@@ -40,6 +40,9 @@ func (w *world) startClients() {
 	if w.shape.followUps > 0 {
 		w.every(time.Second/2, w.tendRefused)
 	}
+	if w.shape.feeds > 0 {
+		w.startConsumers()
+	}
 }
 
 // live does one thing after another until the faults stop.
@@ -55,7 +58,9 @@ func (c *client) live() {
 		c.read()
 	case roll < 194:
 		for range pick(w.dice, 1, 1, 1, 3) {
-			if len(c.open) < maxOpen {
+			if len(c.open) < maxOpen && w.usesFeed() {
+				c.issue(w.addFollowUps(c.draftForFeed()))
+			} else if len(c.open) < maxOpen {
 				c.issue(w.addFollowUps(c.draft(pick(w.dice, w.keys...))))
 			}
 		}
@@ -97,6 +102,9 @@ func (c *client) read() {
 		length := len(w.ledgerOf(key).record(key).events)
 		from, limit := uint64(max(0, length+1-w.dice.IntN(8))), uint32(w.dice.IntN(6))
 		request.Request = &api.Request_History{History: &api.HistoryRequest{Key: key, Field: historyField, From: from, Limit: limit}}
+	}
+	if w.usesFeed() {
+		request = w.readFeed()
 	}
 	w.transmit(request, nil, func(response *api.Response) { c.sample(response, asked) })
 }

@@ -67,6 +67,10 @@ func (w *world) addFollowUps(wr *write) *write {
 		if doomed {
 			then.Ops[1].GetAdd().Field = historyField
 		}
+		if !doomed && w.usesFeed() {
+			then.Key = pick(w.dice, feedKeys...)
+			then.Ops[1] = w.trimOp(then.Key, historyField)
+		}
 		wr.request.Then = append(wr.request.Then, then)
 		w.followUps[text] = &followUp{text: text, of: wr, then: then, doomed: doomed}
 	}

@@ -41,6 +41,7 @@ type ledger struct {
 	ids []writeID
 
 	books books
+	feeds map[string]*feed
 }
 
 // leader is a replica in one run of its node. Even the same replica may not lead a term again after a restart.
@@ -99,6 +100,7 @@ func newLedger(shard uint32, founders membership.Group) *ledger {
 		leaders: make(map[uint64]leader),
 		records: make(map[string]*model),
 		latest:  make(map[string]uint64),
+		feeds:   make(map[string]*feed),
 		books:   books{owed: make(map[*ledger][]*followUp), slots: make(map[string]*followUp)},
 	}
 	l.regroup(0, founders)
@@ -161,6 +163,8 @@ func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 		switch {
 		case entry.IsPrivate(logged.Key):
 			w.recordPrivate(l, e, &logged)
+		case len(logged.Client) == 0 && isFeed(string(logged.Key)):
+			w.recordOnFeed(l, e, &logged)
 		case len(logged.Client) == 0:
 			w.recordErasure(l, e, string(logged.Key))
 		case len(logged.Answer) == 0:
@@ -170,6 +174,7 @@ func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 		}
 	}
 	w.checkAllQueued(l)
+	w.checkEmptiedErased(l)
 }
 
 func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
@@ -189,16 +194,25 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	if answer.Cause == api.Cause_CANCELLED && wr.cancelled && len(logged.Key) == 0 {
 		return
 	}
-	if l.record(wr.request.Key).expired(e.times.Time) {
-		w.violate(OnTime, "%v is decided on a record that has expired", wr)
-	}
-	expected := l.record(wr.request.Key).evaluate(wr, e.times.Time)
-	if !agree(answer, expected) || answer.Cause != expected.Cause || (len(logged.Key) > 0) != (answer.Outcome == api.Outcome_APPLIED) {
+	expected, hasEffect := w.evaluate(l, wr, e.times.Time)
+	if !agree(answer, expected) || answer.Cause != expected.Cause || (len(logged.Key) > 0) != hasEffect {
 		w.violate(RightResults, "%v is recorded as %v, and should be %v", wr, answer, expected)
 	}
 	if answer.Outcome == api.Outcome_APPLIED {
 		w.oweFollowUps(l, wr)
 	}
+}
+
+// evaluate applies a write or a follow-up to the ledger, and returns what it should have been answered.
+func (w *world) evaluate(l *ledger, wr *write, now uint64) (_ *api.Answer, hasEffect bool) {
+	if isFeed(wr.request.Key) {
+		return w.evaluateOnFeed(wr.request, now)
+	}
+	if l.record(wr.request.Key).expired(now) {
+		w.violate(OnTime, "%v is decided on a record that has expired", wr)
+	}
+	answer := l.record(wr.request.Key).evaluate(wr, now)
+	return answer, answer.Outcome == api.Outcome_APPLIED
 }
 
 func (w *world) checkOnce(wr *write, answer *api.Answer) {

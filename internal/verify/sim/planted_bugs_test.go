@@ -18,6 +18,8 @@ type plantedBug struct {
 	disaster bool
 	// followUps bugs are hunted with FollowUpSeeds.
 	followUps bool
+	// feeds bugs are hunted in FeedSeeds.
+	feeds bool
 }
 
 var plantedBugs = []plantedBug{
@@ -38,8 +40,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "expiry-races-a-page", breaks: StrongReads, script: "TestPageOfARecordThatStartsAnew",
-		file: "engine/owner/expiry.go",
-		old:  "return p.erasures != before", new: "return p.erasures < before",
+		file: "engine/owner/history.go",
+		old:  "loss == replaced || loss == trimmed && missing != nil", new: "loss == trimmed && missing != nil",
 	},
 	{
 		name: "expiry-forgotten-by-a-new-owner", breaks: Liveness, expiring: true,

@@ -70,6 +70,9 @@ func catch(t *testing.T, bug plantedBug, overlay string) {
 	if bug.followUps {
 		command.Args = append(command.Args, "-first", strconv.Itoa(FollowUpSeeds))
 	}
+	if bug.feeds {
+		command.Args = append(command.Args, "-first", strconv.Itoa(FeedSeeds))
+	}
 	output, _ := command.CombinedOutput() // It should fail, but only its words show why.
 	caught := regexp.MustCompile(`(seed|timing) \d+: at \S+ broken: ` + regexp.QuoteMeta(string(bug.breaks)) + `.*`).Find(output)
 	require.NotNil(t, caught, "the bug was not caught:\n%s", output)

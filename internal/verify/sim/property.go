@@ -24,6 +24,8 @@ const (
 	FollowUpOrder    Property = "follow-ups from one shard to another keep their order"
 	RefusedKept      Property = "a follow-up that cannot apply is listed until it is cleared"
 	WholeCuts        Property = "at any one shard time, no follow-up is lost or ahead of its write"
+	TrueCursors      Property = "no two histories of a name have the same incarnation"
+	ReadersWoken     Property = "a read waits until there is an event, and no longer"
 	OneReply         Property = "every call gets one reply, within 5 s"
 )
 

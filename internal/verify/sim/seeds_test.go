@@ -60,7 +60,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, TightMarks, FollowUpMarks) {
+	for _, mark := range slices.Concat(Marks, TightMarks, FollowUpMarks, FeedMarks) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -140,24 +140,28 @@ func TestTightSeeds(t *testing.T) {
 	}
 }
 
-func TestFollowUpSeeds(t *testing.T) {
+func TestFollowUpSeeds(t *testing.T) { testFamily(t, FollowUpSeeds, FollowUpMarks) }
+
+func TestFeedSeeds(t *testing.T) { testFamily(t, FeedSeeds, FeedMarks) }
+
+func testFamily(t *testing.T, first uint64, marks []Mark) {
 	sum := &tally{reached: make(map[Mark]int)}
-	runSeeds(FollowUpSeeds, defaultSeeds, func(seed uint64, result Result) bool {
+	runSeeds(first, defaultSeeds, func(seed uint64, result Result) bool {
 		if result.Failure != nil {
 			t.Errorf("-seed %d: %v", seed, result.Failure)
 		}
 		return sum.add(result)
 	})
-	for _, mark := range FollowUpMarks {
+	for _, mark := range marks {
 		if sum.runs >= seedsToReachAll && sum.reached[mark] == 0 {
 			t.Errorf("no seed reached this: %s", mark)
 		}
 	}
-	require.Equal(t, Run(FollowUpSeeds, nil).Digest, Run(FollowUpSeeds, nil).Digest)
+	require.Equal(t, Run(first, nil).Digest, Run(first, nil).Digest)
 }
 
 func TestEveryLimitIsShrunkBySomeSeeds(t *testing.T) {
-	require.Len(t, slices.Concat(limitMarks(&tightLimits), limitMarks(&followUpLimits)), int(limit.Count))
+	require.Len(t, slices.Concat(limitMarks(&tightLimits), limitMarks(&followUpLimits), limitMarks(&feedLimits)), int(limit.Count))
 }
 
 func TestSeedsReplayExactly(t *testing.T) {

@@ -35,6 +35,9 @@ func (w *world) settle() {
 		w.probe(w.keys[l.shard])
 	}
 	w.await(mendTime, w.undelivered)
+	if w.shape.feeds > 0 {
+		w.probeFeed(pick(w.dice, feedKeys...))
+	}
 	w.await(mendTime, w.unerased)
 	w.await(mendTime, w.unrest)
 	for _, m := range w.machines {
@@ -156,6 +159,9 @@ func (w *world) checkStore(m *machine) {
 		real.checkAtRest()
 	}
 	w.checkRefusedKept(m)
+	if w.shape.feeds > 0 {
+		w.checkFeedsKept(m)
+	}
 	store := m.disk.store
 	for _, key := range w.keys {
 		l := w.ledgerOf(key)

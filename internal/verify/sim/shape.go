@@ -54,6 +54,8 @@ type shape struct {
 	expiry float64
 	// followUps is the chance that a write has some.
 	followUps float64
+	// feeds is the chance that a call is for one, and deletes that an operation on one is a delete.
+	feeds, deletes float64
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }

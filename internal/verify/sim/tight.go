@@ -8,7 +8,7 @@ import (
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
-// tightLimits has, for each of the engine's limits but followUpLimits, values that a simulated cluster hits.
+// tightLimits has, for each of the engine's limits but followUpLimits and feedLimits, values that a simulated cluster hits.
 var tightLimits = [limit.Count][]int{
 	limit.CallMemory:       {8 << 10, 32 << 10},
 	limit.RoundWork:        {1, 2},

@@ -49,6 +49,9 @@ const TightSeeds = 4 * ExpiringSeeds
 // FollowUpSeeds is the first of the seeds whose writes have follow-ups. Some also shrink the limits, or run package store.
 const FollowUpSeeds = 5 * ExpiringSeeds
 
+// FeedSeeds is the first of the seeds that trim, delete and follow histories. Some also shrink the limits, or run package store.
+const FeedSeeds = 8 * ExpiringSeeds
+
 // Run runs one seed. If log is not nil, it tells the story there.
 func Run(seed uint64, log io.Writer) Result {
 	if seed/ExpiringSeeds == DisasterSeeds/ExpiringSeeds {
@@ -68,6 +71,8 @@ func Run(seed uint64, log io.Writer) Result {
 	}
 	if seed/ExpiringSeeds == FollowUpSeeds/ExpiringSeeds {
 		shape.useFollowUps(dice)
+	} else if seed/ExpiringSeeds == FeedSeeds/ExpiringSeeds {
+		shape.useFeeds(dice)
 	} else if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
 		shape.useRealStore(dice)
 	} else if seed >= CrowdedSeeds {

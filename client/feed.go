@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// Last reads the newest events of a history, up to count of them, oldest first.
+func (c *Client) Last(ctx context.Context, key, field string, count int) (*api.HistoryPage, error) {
+	return c.readPage(ctx, &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents))})
+}
+
+// AwaitHistory is History, but waits for an event at from. If none comes in time, the page is empty.
+// The record need not exist yet. A read that waits is not counted against Config.MaxInFlight.
+func (c *Client) AwaitHistory(ctx context.Context, key, field string, from uint64, limit int, wait time.Duration) (*api.HistoryPage, error) {
+	request := newHistory(key, field, from, limit).call.Request.GetHistory()
+	request.SetWait(min(wait, api.MaxWait))
+	for end := time.Now().Add(wait); ; {
+		page, err := c.readPage(ctx, request)
+		left := time.Until(end)
+		if err != nil || len(page.GetEvents()) > 0 || left <= 0 {
+			return page, err
+		}
+		request = request.Again(page, min(left, api.MaxWait))
+	}
+}
+
+func (c *Client) readPage(ctx context.Context, history *api.HistoryRequest) (*api.HistoryPage, error) {
+	r := new(request)
+	r.call.Request.Request = &api.Request_History{History: history}
+	err := c.driver.await(ctx, r)
+	return r.response.GetHistory(), err
+}
+
+// Consumer follows a history, and returns each event once and in order. It is for one goroutine at a time.
+//
+// To act on each event exactly once, save a page's Cursor in the same transaction as
+// what was done about its events, and after a restart pass that to [Client.Consume].
+type Consumer struct {
+	client *Client
+	next   *api.HistoryRequest
+}
+
+// Consume follows a history from a page's Cursor, or if that is "", from the first event that is kept.
+func (c *Client) Consume(key, field, cursor string) *Consumer {
+	return c.consume(&api.HistoryRequest{Key: key, Field: field, Cursor: cmp.Or(cursor, api.NewCursor)})
+}
+
+// ConsumeFrom follows a history from a position. It is the way on after ErrLostPlace.
+func (c *Client) ConsumeFrom(key, field string, position uint64) *Consumer {
+	return c.consume(&api.HistoryRequest{Key: key, Field: field, From: position, Cursor: api.NewCursor})
+}
+
+func (c *Client) consume(first *api.HistoryRequest) *Consumer {
+	first.Limit = api.MaxPageEvents
+	first.SetWait(api.MaxWait)
+	return &Consumer{client: c, next: first}
+}
+
+// Next waits for at least one event, through any failover or outage, until ctx ends. The
+// record need not exist yet. After an error the consumer is where it was, and may be asked again.
+// It fails with ErrLostPlace rather than skip an event, or go on in another history.
+func (c *Consumer) Next(ctx context.Context) (*api.HistoryPage, error) {
+	for {
+		page, err := c.client.readPage(ctx, c.next)
+		if err != nil {
+			return nil, err
+		}
+		c.next = c.next.Again(page, api.MaxWait)
+		if len(page.GetEvents()) > 0 {
+			return page, nil
+		}
+	}
+}

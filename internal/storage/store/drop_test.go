@@ -1,0 +1,66 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+func TestTrimmedEventsLeaveTheDisk(t *testing.T) {
+	t.Parallel()
+	const early, late, kept = "Zq8vXw2J", "Rk5mPb7Y", "kept"
+	disk := newMemDisk()
+	config := testConfig(disk)
+	config.sizes = &defaultSizes
+	s, _ := mustOpen(t, config)
+	defer s.Close()
+	n := uint64(0)
+	for _, text := range []string{early, late, kept} {
+		for range earlyEvents {
+			n++
+			s.Apply(0, numbered(n, text))
+		}
+		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	}
+	require.True(t, onDisk(t, disk, early) && onDisk(t, disk, late))
+
+	const first = 2*earlyEvents + 1
+	trim := &entry.Write{Key: []byte("key"), Head: []byte("head"), Events: []entry.Event{entry.Drop([]byte("field"), first)}}
+	s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), trim))
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	requireGone(t, disk, early)
+	requireGone(t, disk, late)
+
+	page, err := s.Events(0, "key", "field", first, n)
+	require.NoError(t, err)
+	require.Len(t, page, earlyEvents)
+	require.Equal(t, kept, page[0].Event)
+	for _, gone := range []uint64{1, first - 1} {
+		_, err = s.Events(0, "key", "field", gone, n)
+		require.ErrorIs(t, err, state.ErrNoEvent)
+	}
+}
+
+func TestPurgeSparesWhatTrimsKeep(t *testing.T) {
+	t.Parallel()
+	w, model := newWriter(1), state.NewMemory()
+	w.dropping = true
+	s, _ := mustOpen(t, testConfig(newMemDisk()))
+	defer s.Close()
+	for range 2 * fanIn {
+		require.NoError(t, w.fill(s, model, 6))
+		for range 2 * fanIn {
+			tidyFully(t, s)
+			s.purging.restUntil = time.Time{}
+		}
+		for shard := range uint32(testShards) {
+			require.NoError(t, w.compare(s, model, shard, w.now))
+		}
+		shard := w.random.Uint32N(testShards)
+		require.NoError(t, copyShard(s, shard, state.Summary{Shard: shard}))
+	}
+}

@@ -1,0 +1,279 @@
+package sim
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// feed is the ledger's account of a record that takes any operations. It keeps every version, and every event.
+type feed struct {
+	versions []version
+	// incarnations has all that each field has had.
+	incarnations map[string][]uint64
+	// emptied is set from a write that leaves no field until the erasure that must follow it.
+	emptied bool
+}
+
+type version struct {
+	// position is the ledger's when it came about, and at the simulator's time.
+	position  int
+	at        time.Duration
+	fields    map[string]feedField
+	expiresAt uint64
+}
+
+// feedField is a history if it has events, and otherwise a state.
+type feedField struct {
+	state       string
+	events      []*api.Event
+	trimmed     int
+	incarnation uint64
+}
+
+func isFeed(key string) bool { return slices.Contains(feedKeys, key) }
+
+func (w *world) feed(key string) *feed {
+	l := w.ledgerOf(key)
+	if l.feeds[key] == nil {
+		l.feeds[key] = &feed{versions: []version{{}}, incarnations: make(map[string][]uint64)}
+	}
+	return l.feeds[key]
+}
+
+func (f *feed) latest() version { return f.versions[len(f.versions)-1] }
+
+func (v version) expired(now uint64) bool { return v.expiresAt != 0 && v.expiresAt <= now }
+
+// nextVersion returns a copy of the latest version, to be changed and added.
+func (w *world) nextVersion(key string) version {
+	latest := w.feed(key).latest()
+	next := version{position: w.ledgerOf(key).written, at: w.now, fields: make(map[string]feedField), expiresAt: latest.expiresAt}
+	maps.Copy(next.fields, latest.fields)
+	return next
+}
+
+// evaluateOnFeed applies a write or a follow-up, unless a condition fails. It reports whether a field is left.
+func (w *world) evaluateOnFeed(request *api.WriteRequest, now uint64) (_ *api.Answer, hasEffect bool) {
+	f, next := w.feed(request.Key), w.nextVersion(request.Key)
+	if next.expired(now) {
+		w.violate(OnTime, "%v is decided on a record that has expired", idOf(request))
+	}
+	answer := &api.Answer{Outcome: api.Outcome_APPLIED}
+	for _, op := range request.Ops {
+		answer.Results = append(answer.Results, w.applyToVersion(&next, op, request, now))
+	}
+	expires := slices.ContainsFunc(request.Ops, func(op *api.Op) bool { return op.GetExpire() != nil })
+	if slices.Contains(answer.Results, nil) || expires && len(next.fields) == 0 {
+		return &api.Answer{Outcome: api.Outcome_NOT_APPLIED, Cause: api.Cause_CONDITION_FAILED}, false
+	}
+	if len(next.fields) == 0 {
+		next.expiresAt, f.emptied = 0, len(f.latest().fields) > 0
+	}
+	f.versions = append(f.versions, next)
+	return answer, len(next.fields) > 0
+}
+
+// applyToVersion returns nil if the operation is for a field of another kind.
+func (w *world) applyToVersion(v *version, op *api.Op, request *api.WriteRequest, now uint64) *api.Result {
+	name := cmp.Or(op.GetAppend().GetField(), op.GetTrim().GetField(), op.GetSet().GetField(), op.GetDelete().GetField())
+	field, existed := v.fields[name]
+	isState, isHistory := existed && field.events == nil, field.events != nil
+	result := &api.Result{}
+	switch {
+	case op.GetExpire() != nil:
+		if v.expiresAt = 0; op.GetExpire().TtlSeconds > 0 {
+			v.expiresAt = now + uint64(op.GetExpire().TtlSeconds)*1e6
+		}
+		return &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: v.expiresAt}}
+	case op.GetDelete() != nil:
+		delete(v.fields, name)
+		return &api.Result{Result: &api.Result_Existed{Existed: existed}}
+	case op.GetTrim() != nil && !existed:
+		return &api.Result{Result: &api.Result_First{First: 1}}
+	case op.GetTrim() != nil && isHistory:
+		for field.trimmed < len(field.events) && field.events[field.trimmed].Position < op.GetTrim().Before {
+			if field.trimmed++; field.trimmed == 50 {
+				w.reach(LateTrim)
+			}
+		}
+		result.Result = &api.Result_First{First: uint64(field.trimmed + 1)}
+	case op.GetSet() != nil && !isHistory:
+		field.state = op.GetSet().To
+		result.Result = &api.Result_State{State: field.state}
+	case op.GetAppend() != nil && !isState:
+		event := &api.Event{Position: uint64(len(field.events) + 1), Event: op.GetAppend().Event, Client: request.Client, Seq: request.Seq}
+		field.events = append(slices.Clip(field.events), event)
+		result.Result = &api.Result_Position{Position: event.Position}
+	default:
+		return nil
+	}
+	v.fields[name] = field
+	return result
+}
+
+// recordOnFeed takes what an owner has logged of its own accord: an erasure, or a history's incarnation.
+func (w *world) recordOnFeed(l *ledger, e *loggedEntry, logged *entry.Write) {
+	key := string(logged.Key)
+	f := w.feed(key)
+	if f.emptied && logged.Erases() {
+		f.emptied = false
+		w.reach(RecordEmptied)
+		return
+	}
+	l.written++
+	next := w.nextVersion(key)
+	if logged.Erases() {
+		if !next.expired(e.times.Time) {
+			w.violate(OnTime, "%s is erased at %d, and its deadline is %d", key, e.times.Time, next.expiresAt)
+		}
+		next.fields, next.expiresAt = nil, 0
+	}
+	for _, name := range feedFields {
+		field, given := next.fields[name], record.HistoryOf(logged.Head, name, 0).Incarnation
+		if given == 0 || given == field.incarnation {
+			continue
+		}
+		if field.incarnation != 0 || field.events == nil || slices.Contains(f.incarnations[name], given) {
+			w.violate(TrueCursors, "%s of %s gets the incarnation %d, after %v", name, key, given, f.incarnations[name])
+		}
+		field.incarnation, f.incarnations[name] = given, append(f.incarnations[name], given)
+		next.fields[name] = field
+	}
+	f.versions = append(f.versions, next)
+}
+
+func (w *world) checkEmptiedErased(l *ledger) {
+	for _, key := range feedKeys {
+		if f := l.feeds[key]; f != nil && f.emptied {
+			w.violate(RightResults, "%s loses its last field, and is not erased in that entry", key)
+		}
+	}
+}
+
+// checkFeedRead is checkRead for a feed.
+func (w *world) checkFeedRead(a *attempt, response *api.Response) {
+	if response.GetAnswer().GetOutcome() == api.Outcome_UNKNOWN {
+		return
+	}
+	l, versions := w.ledgerOf(a.request.Key()), w.feed(a.request.Key()).versions
+	for i, v := range versions {
+		superseded := i+1 < len(versions) && versions[i+1].position <= a.floor
+		if superseded || v.expired(a.shardTime) || !v.shows(a.request.GetHistory(), response) {
+			continue
+		}
+		l.shown = max(l.shown, v.position)
+		w.reachByFeedRead(a, v, response)
+		return
+	}
+	w.violate(StrongReads, "the %v of %v gets %v, which fits no version since the %d changes that clients knew of", a, a.request.Request, response.Response, a.floor)
+}
+
+func (w *world) reachByFeedRead(a *attempt, v version, response *api.Response) {
+	request, page := a.request.GetHistory(), response.GetHistory()
+	switch cause := response.GetAnswer().GetCause(); {
+	case cause == api.Cause_TRIMMED:
+		w.reach(ReadTrimmed)
+	case cause == api.Cause_REPLACED && v.fields[request.Field].events != nil:
+		w.reach(CursorReplaced)
+	case page == nil || request.Wait() == 0:
+	case len(page.Events) == 0:
+		w.reach(ReaderTimedOut)
+		// A node counts from the start of the round that took the call, by a clock that drifts.
+		if waited := w.now - a.arrived; waited < min(request.Wait(), timeout.Wait)*9/10 {
+			w.violate(ReadersWoken, "the %v is given up after %v", a, waited)
+		}
+	case v.at > a.arrived+200*time.Millisecond:
+		w.reach(ReaderWoken)
+	}
+}
+
+// shows reports whether a response fits the version. The request is nil for a read of the record.
+func (v version) shows(request *api.HistoryRequest, response *api.Response) bool {
+	if len(v.fields) == 0 && request.Wait() == 0 && request.GetCursor() == "" {
+		return response.GetNotFound() != nil
+	}
+	if request == nil {
+		return response.GetRecord().EqualVT(v.record())
+	}
+	field, answer, page := v.fields[request.Field], response.GetAnswer(), response.GetHistory()
+	start, _ := request.Start()
+	from := cmp.Or(int(start.Position), field.trimmed+1)
+	switch {
+	case start.Incarnation != 0 && start.Incarnation != field.incarnation:
+		return answer.GetCause() == api.Cause_REPLACED
+	case from <= field.trimmed:
+		return answer.GetCause() == api.Cause_TRIMMED && int(answer.Position) == field.trimmed+1
+	case page == nil:
+		return false
+	case request.Last != 0:
+		from = max(from, len(field.events)-int(request.Last)+1)
+	}
+	want := &api.HistoryPage{Events: field.events[min(from-1, len(field.events)):]}
+	if limit := int(cmp.Or(request.Limit, api.DefaultPageEvents)); len(want.Events) > limit {
+		want.Events, want.Next = want.Events[:limit], uint64(from+limit)
+	}
+	if request.Cursor != "" {
+		if field.events != nil && field.incarnation == 0 {
+			return false
+		}
+		given, _ := (&api.HistoryRequest{Cursor: page.Cursor}).Start()
+		want.Cursor = api.Cursor{Incarnation: field.incarnation, Lineage: given.Lineage, Position: uint64(from + len(want.Events))}.String()
+	}
+	return page.EqualVT(want)
+}
+
+func (v version) record() *api.Record {
+	r := &api.Record{ExpiresAt: v.expiresAt, States: map[string]string{}, Histories: map[string]uint64{}}
+	for name, field := range v.fields {
+		if field.events != nil {
+			r.Histories[name] = uint64(len(field.events))
+		} else {
+			r.States[name] = field.state
+		}
+	}
+	return r
+}
+
+// checkFeedsKept demands that a node's store has all that is kept of the feeds, and nothing else.
+func (w *world) checkFeedsKept(m *machine) {
+	for _, key := range feedKeys {
+		shard, v := w.ledgerOf(key).shard, w.feed(key).latest()
+		if m.process.core.Replica(shard) == nil {
+			continue
+		}
+		head, err := m.disk.store.Head(shard, key)
+		must(err)
+		if got := record.Read(head); !got.EqualVT(v.record()) {
+			w.violate(NothingLost, "%v holds %s as %v, and it should be %v", m, key, got, v.record())
+		}
+		for _, name := range feedFields {
+			field := v.fields[name]
+			events, err := keptEvents(m.disk.store, shard, key, name)
+			if err != nil || !slices.EqualFunc(events, field.events[field.trimmed:], (*api.Event).EqualVT) {
+				w.violate(NothingLost, "%v holds another history %s of %s", m, name, key)
+			}
+			for _, gone := range []uint64{uint64(field.trimmed), uint64(len(field.events) + 1)} {
+				if _, err := m.disk.store.Events(shard, key, name, gone, gone); err == nil {
+					w.violate(OnTime, "%v holds event %d of %s of %s, which should not exist", m, gone, name, key)
+				}
+			}
+		}
+	}
+}
+
+func keptEvents(store state.Reader, shard uint32, key, field string) ([]*api.Event, error) {
+	head, err := store.Head(shard, key)
+	history := record.HistoryOf(head, field, 0)
+	if err != nil || history.First > history.Length {
+		return nil, err
+	}
+	return store.Events(shard, key, field, history.First, history.Length)
+}

@@ -1,0 +1,86 @@
+package sim
+
+func init() { plantedBugs = append(plantedBugs, plantedFeedBugs...) }
+
+var plantedFeedBugs = []plantedBug{
+	{
+		name: "cursor-outlives-its-history", breaks: StrongReads, feeds: true,
+		file: "engine/owner/history.go",
+		old:  "start.Incarnation != 0 && start.Incarnation != history.Incarnation:", new: "start.Incarnation != 0 && history.Length == 0:",
+	},
+	{
+		name: "cursor-without-an-incarnation", breaks: StrongReads, feeds: true,
+		file: "engine/owner/history.go",
+		old:  "request.Cursor != \"\" && history.Length > 0 &&", new: "request.Cursor == api.NewCursor && history.Length > 0 &&",
+	},
+	{
+		name: "incarnation-given-twice", breaks: TrueCursors, feeds: true,
+		file: "engine/owner/history.go",
+		old:  "latest.Length > 0 && latest.Incarnation == 0", new: "latest.Length > 0",
+	},
+	{
+		name: "incarnation-survives-a-delete", breaks: StrongReads, feeds: true,
+		file: "model/record/evaluate.go",
+		old:  "*f = field{name: f.name}", new: "*f = field{name: f.name, notes: notes{incarnation: f.notes.incarnation, lineage: f.notes.lineage}}",
+	},
+	{
+		name: "trimmed-events-skipped", breaks: StrongReads, feeds: true,
+		file: "engine/owner/history.go",
+		old:  "\tstart, _ := request.Start()\n", new: "\tstart, _ := request.Start()\n\tstart.Position = max(start.Position, history.First)\n",
+	},
+	{
+		name: "trim-races-a-page", breaks: NoPanic, feeds: true,
+		file: "engine/owner/history.go",
+		old:  "loss == replaced || loss == trimmed && missing != nil", new: "loss == replaced",
+	},
+	{
+		name: "delete-races-a-page", breaks: StrongReads, feeds: true,
+		file: "engine/owner/history.go",
+		old:  "\t\tcase entry.All:\n\t\t\treturn replaced", new: "\t\tcase entry.All:\n\t\t\tworst = trimmed",
+	},
+	{
+		name: "trim-beyond-the-end", breaks: RightResults, feeds: true,
+		file: "model/record/evaluate.go",
+		old:  "min(op.Before, uint64(f.number)+1)", new: "op.Before",
+	},
+	{
+		name: "trim-frees-nothing", breaks: OnTime, feeds: true,
+		file: "model/record/evaluate.go",
+		old:  "e.events = append(e.events, entry.Drop(f.name, before))", new: "",
+	},
+	{
+		name: "emptied-record-not-erased", breaks: RightResults, feeds: true,
+		file: "engine/owner/write.go",
+		old:  "o.erase(write.Key, emptied)", new: "",
+	},
+	{
+		name: "reader-not-woken", breaks: ReadersWoken, feeds: true,
+		file: "engine/owner/heads.go",
+		old:  "c.hasEvents || c.loss != intact", new: "c.loss != intact",
+	},
+	{
+		name: "reader-lost-in-a-failover", breaks: OneReply, feeds: true,
+		file: "engine/owner/owner.go",
+		old:  "t.call)\n\t}\n\treturn append(calls, o.takeReaders()...)", new: "t.call)\n\t}\n\treturn calls",
+	},
+	{
+		name: "reader-never-timed-out", breaks: OneReply, feeds: true,
+		file: "engine/shard/leader.go",
+		old:  " || l.ownership.hasReaders()", new: "",
+	},
+	{
+		name: "trim-left-out-of-the-fingerprint", breaks: AnswersAgree, feeds: true,
+		file: "engine/once/completion.go",
+		old:  "buf = codec.AppendUint(buf, op.Trim.Before)", new: "",
+	},
+	{
+		name: "store-drops-a-stretch-too-many", breaks: TrueStore, feeds: true,
+		file: "storage/store/drop.go",
+		old:  "s.last() < b.drops[string(s.field)]", new: "s.first < b.drops[string(s.field)]",
+	},
+	{
+		name: "store-keeps-a-deleted-history", breaks: TrueStore, feeds: true,
+		file: "storage/store/drop.go",
+		old:  "max(b.drops[string(field)], before)", new: "before",
+	},
+}
