@@ -64,7 +64,8 @@ type reply struct {
 
 	Counters, States, Histories map[string]string
 	Events                      []struct{ Position, Event, Client, Seq string }
-	Next                        string
+	Next, Cursor                string
+	Cause, Position             string
 
 	Shard    int
 	Owner    string
