@@ -18,19 +18,22 @@ func TestTrimmedEventsLeaveTheDisk(t *testing.T) {
 	config.sizes = &defaultSizes
 	s, _ := mustOpen(t, config)
 	defer s.Close()
+	apply := func(event entry.Event) {
+		w := &entry.Write{Client: []byte("client"), Key: []byte("key"), Head: []byte("head"), Events: []entry.Event{event}}
+		s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), w))
+	}
 	n := uint64(0)
 	for _, text := range []string{early, late, kept} {
 		for range earlyEvents {
 			n++
-			s.Apply(0, numbered(n, text))
+			apply(entry.Event{Field: []byte("field"), Position: n, Text: []byte(text)})
 		}
 		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
 	}
 	require.True(t, onDisk(t, disk, early) && onDisk(t, disk, late))
 
 	const first = 2*earlyEvents + 1
-	trim := &entry.Write{Key: []byte("key"), Head: []byte("head"), Events: []entry.Event{entry.Drop([]byte("field"), first)}}
-	s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), trim))
+	apply(entry.Drop([]byte("field"), first))
 	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
 	requireGone(t, disk, early)
 	requireGone(t, disk, late)
