@@ -2,7 +2,7 @@
 
 A node with an empty disk was refilled at 40 to 50 MB a second, because each shard was retold as single writes, which the receiver sorted and packed again. A shard of gigabytes
 could need one snapshot after another, and one bad block cost a node all its data. Now a snapshot carries the store's packs in the order in which the receiver will keep them,
-which halved its cost, and nothing but a share of the processors limits its rate. The log waits for a snapshot of any size. After a bad block the node starts again, and has only that block's shards copied.
+which halved its cost, and hundreds share each commit. The log waits for a snapshot of any size. After a bad block the node starts again, and has only that block's shards copied.
 
     go test ./internal/storage/store -run '^$' -bench Refill -benchtime 10000000x     # two stores, no network
     bench/refill ./waybill                                                            # three nodes under load
@@ -30,9 +30,25 @@ A snapshot used to gather each history into one place, and no longer does. A mov
 ## What held the rate down then
 
 - **One snapshot at a time under overload.** Each waits for about three commits and two rounds, whatever its size, so this was a limit of some 15 to 20 shards a second for each sender.
-  On nodes of two cores, refills of under 1 GB took 8 to 12 s, and then 46 and 79 s, which we put down to this rule. It was also wrong in principle: the survivors are overloaded *because* a node is missing.
-  The budget for background work already leaves clients nine tenths of an overloaded node, so the rule went, with the fixed limit of 160 MiB/s.
-- **32 places at the receiver,** each allowed 8 MiB and using under one. All snapshots now share one allowance of bytes.
+  On nodes of two cores, refills of under 1 GB took 8 to 12 s, and then 46 and 79 s, which we put down to this rule. So it went, with the fixed limit of 160 MiB/s.
+- **32 places at the receiver,** each allowed 8 MiB and using under one. With them, `bench/refill` gave 119 MB/s at 100,000 writes a second on 12 cores, with a p99 of 50 ms, in one run.
+  All snapshots now share one allowance of bytes.
+- **Syncs.** With all that, `drill --scenario disks --seed 88002` at 100,000 a second failed worse than ever: 39 s for the first repair, 79 for the second and over 90 for the third, and waits of 18 s.
+  The machine's host was taking over a core from it, but the first repair had hardly any data. The drill's disks are one file system inside another, and sync slowly. A snapshot waits for two commits and a
+  replacement, which were 18 syncs in a row, and only 48 were on their way from each sender. We had tuned bytes, and the limit was waits. A commit now syncs its tables side by side, and 128 are on their way.
+
+The same drill at 30,000 a second, with the nodes on five cores of a virtual machine, one run of each. The times are seconds until the node was ready.
+
+| | Empty disk | Old disk | Empty, after an outage of 10 s | Old, after one | The survivors' overload after the first of those |
+|---|--:|--:|--:|--:|--:|
+| 48 on their way, and syncs in a row | 15.4 | 18.4 | 28.8 | 31.1 | about 13 s |
+| 128, and syncs side by side | 5.2 | 7.3 | 34.0 | 34.4 | about 18 s |
+| **And only 16 while overloaded** | 4.6 | 9.9 | 14.2 | 19.6 | about 7 s |
+
+**So we were wrong to drop the rule for overload altogether.** We had thought that the budget for background work made it needless. But that counts only the reading of a snapshot, and not
+its receiver or its three changes of members. Clients who are served first catch up, and then the repair has the machine too. One at a time was too few, and no limit too many.
+
+Writing texts on a goroutine of their own gave 201 MB/s for 195, so we left it out.
 
 ## A store that stopped for good
 
