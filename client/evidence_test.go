@@ -100,7 +100,7 @@ func TestARequestThatLaterOnesOvertakeInAQueueIsResent(t *testing.T) {
 
 func TestAQueueThatStandsStillIsNotWaitedFor(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
-		require.Less(t, waitInQueue(t, f, 1, time.Minute)[0].applied(t).took, 11*time.Second)
+		require.Less(t, waitInQueue(t, f, 1, time.Minute)[0].applied(t).took, 7800*time.Millisecond)
 	})
 }
 

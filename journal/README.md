@@ -53,6 +53,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | Clients | |
 |---|---|
 | [The client protocol](client-protocol.md) | What a message costs |
+| [Fewer, fuller client packets](fuller-packets.md) | Only waiting longer won |
 | [Resending on evidence](resending-on-evidence.md) | The client asks, and does not guess |
 | [The library's first retries](client-retries.md) | Time-outs, and writes that nobody waits for |
 | [What proved awkward in the Go library](library-under-hard-use.md) | Starting offline, saving ids, and writes that end unsent |

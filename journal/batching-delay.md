@@ -48,7 +48,7 @@ The clients' figures are one load machine's, and each first figure is from a col
 
 Waking the pollers saves 0.45 ms, or 3%, so we left it out. Starting to pause at 65 or 55% busy made nothing better.
 
-An entry used to wait up to 6 ms for more writes too. That went once [entries had become cheap](by-the-packet.md). What is left of the delay is for clients' packets, and half of it between rounds.
+An entry used to wait up to 6 ms for more writes too. That went once [entries had become cheap](by-the-packet.md). What is left of the delay is for clients' packets, and for the pause between rounds. [Its top has since risen](fuller-packets.md).
 
 ## What is left
 

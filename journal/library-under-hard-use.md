@@ -30,3 +30,12 @@ A write's deadline passes offline, the network returns, and the next write to th
 | **Fail the later asynchronous writes to its key, with callbacks in order** | A write that another goroutine issues at that very moment can still go first. |
 
 Blocking writes are left out: those that wait together have no order. A program that needs an exact order gives its writes one context, or one that never ends.
+
+## The longer life of a sample broke recovery from an outage
+
+With the drills' short window, a sample used to go stale during an outage. So by luck a backlog stayed in its client until some node had told the time.
+Once samples lasted, hub servers sent their backlogs to nodes that were still starting. After 15 s down, a write took 2.1 to 2.3 attempts where it had taken 1.02, and waited
+11 to 12 s more where it had waited 8. With the default window the luck had never held.
+
+Now a client that connects after three dials have failed doubts its sample, whatever its age. Neither the fake cluster nor the simulator had a node that accepts a backlog and refuses it.
+`TestABacklogWaitsUntilAClusterThatIsStartingKnowsTheTime` has.

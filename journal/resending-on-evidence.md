@@ -84,7 +84,7 @@ A client's very first connection keeps the 0.25 s.
 
 **The old timer had hidden a bug in the nodes.** A node that was cut off refused calls at once, unless it did not watch the shard's owner. Those it forwarded, recalled and
 forwarded again, so they never became overdue, and waited 3.5 s. The old library left after 1.4 s whatever the node said, so nobody had noticed.
-That is the price of this design: a node must say when it cannot help. As a last resort, a client leaves one that has answered nothing for 10 s.
+That is the price of this design: a node must say when it cannot help. As a last resort, a client leaves one that has answered nothing for 7 s.
 
 ## The shape
 

@@ -22,8 +22,9 @@ const (
 	// maxPings follow each other after lossyProbe, doubling, which gives a node 0.6 s to show life.
 	// They are counted, and not time, so that a pause of this process is not blamed on the node.
 	maxPings = 4
-	// stuckTime is how long a node may talk and answer nothing. It promises an answer sooner.
-	stuckTime = 10 * time.Second
+	// stuckTime is how long a node may talk and answer nothing. It answers what it has read sooner,
+	// and this leaves another node time to do so within the promised 10 s.
+	stuckTime = 7 * time.Second
 
 	// A ping's tag is this bit and the time of its sending, so no ping need be remembered.
 	pingTag = 1 << 63

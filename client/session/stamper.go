@@ -11,6 +11,8 @@ const (
 
 	// minSampleLife lets a client on a slow link work with a very short window.
 	minSampleLife = 2 * time.Second
+	// longestWait is how long a write may wait for cluster time to reach its seq.
+	longestWait = 10 * time.Second
 	// nodesDiffer is more than two nodes' ideas of cluster time usually do.
 	nodesDiffer = 100 * time.Millisecond
 )
@@ -65,7 +67,7 @@ func (s *stamper) grace() time.Duration { return s.window / 15 }
 
 // farAhead reports whether owners will refuse seq for longer than a write should wait.
 func (s *stamper) farAhead(seq uint64, now time.Duration) bool {
-	return seq > s.estimate(now)+uint64((s.grace()+stuckTime).Microseconds())
+	return seq > s.estimate(now)+uint64((s.grace()+longestWait).Microseconds())
 }
 
 // fresh reports whether a seq would be behind by less than the grace, which by default is
