@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,9 @@ func TestUpgradeHasAWayBackUntilItIsFinalized(t *testing.T) {
 	require.Contains(t, waybill("upgrade", "finalize"), "n3 can't read format")
 	restart(binary, n3)
 	require.Contains(t, waybill(withFollowUp...), "needs a newer format")
+	for _, verb := range []string{"set k f x", "trim k f 1", "delete k f", "history k f --last 1", "history k f --follow"} {
+		require.Contains(t, waybill(strings.Fields(verb)...), "needs a newer format")
+	}
 	require.Contains(t, waybill("status"), "`waybill upgrade finalize` would raise it")
 	restart(old, n3)
 	require.Contains(t, waybill(collect...), "total 8000")

@@ -38,6 +38,7 @@ const (
 var (
 	program  = flag.String("waybill", "bin/waybill", "the program")
 	cpus     = flag.String("server-cpus", "", "pin the nodes to these CPUs")
+	port     = flag.Int("port", 7400, "the first node's")
 	shards   = flag.Int("shards", 2000, "number of shards")
 	rate     = flag.Int("rate", 0, "writes a second of the standard load, with follow-ups, to run meanwhile")
 	feeds    = flag.Int("feeds", 16, "feeds that get events, each with one consumer")
@@ -60,7 +61,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	cluster, err := devcluster.Start(ctx, devcluster.Config{Dir: dir, Binary: *program, Shards: *shards, CPUs: *cpus})
+	cluster, err := devcluster.Start(ctx, devcluster.Config{Dir: dir, Binary: *program, Shards: *shards, CPUs: *cpus, Port: *port})
 	if err != nil {
 		return err
 	}

@@ -127,13 +127,19 @@ func (r *Router) pollFlights() (overdue bool) {
 			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
 		case r.now()-f.due >= timeout.Overdue:
 			overdue = true
-			if r.env.Peers.LostSince(f.to, f.sent) && r.env.HasRoom(f.to) {
+			if r.env.Peers.LostSince(f.to, f.sent) && r.hasRoomToResend(f) {
 				r.sendFlight(f)
 			}
 		}
 	}
 	r.flights.trim()
 	return overdue
+}
+
+// hasRoomToResend counts the request's own size. Resends come first in a round, and if one
+// filled its section, the loss of what follows would have it sent again, and so on for ever.
+func (r *Router) hasRoomToResend(f *flight) bool {
+	return r.env.HasRoom(f.to) && 2*(r.env.Outbox.Size(f.to)+f.call.Request.SizeVT()) <= r.env.Limits.Of(limit.SectionBytes)
 }
 
 // Forwarded takes a call that another node has forwarded.

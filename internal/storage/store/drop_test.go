@@ -2,7 +2,6 @@ package store
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,21 +48,7 @@ func TestTrimmedEventsLeaveTheDisk(t *testing.T) {
 }
 
 func TestPurgeSparesWhatTrimsKeep(t *testing.T) {
-	t.Parallel()
-	w, model := newWriter(1), state.NewMemory()
+	w := newWriter(1)
 	w.dropping = true
-	s, _ := mustOpen(t, testConfig(newMemDisk()))
-	defer s.Close()
-	for range 2 * fanIn {
-		require.NoError(t, w.fill(s, model, 6))
-		for range 2 * fanIn {
-			tidyFully(t, s)
-			s.purging.restUntil = time.Time{}
-		}
-		for shard := range uint32(testShards) {
-			require.NoError(t, w.compare(s, model, shard, w.now))
-		}
-		shard := w.random.Uint32N(testShards)
-		require.NoError(t, copyShard(s, shard, state.Summary{Shard: shard}))
-	}
+	purgeSpares(t, w)
 }

@@ -63,9 +63,14 @@ func TestErasedRecordsLeaveTheDisk(t *testing.T) {
 
 // Live events must survive any number of rewrites around them, with or without the same holes.
 func TestPurgeSparesWhatLives(t *testing.T) {
-	t.Parallel()
-	w, model := newWriter(1), state.NewMemory()
+	w := newWriter(1)
 	w.expiring = true
+	purgeSpares(t, w)
+}
+
+func purgeSpares(t *testing.T, w *writer) {
+	t.Parallel()
+	model := state.NewMemory()
 	s, _ := mustOpen(t, testConfig(newMemDisk()))
 	defer s.Close()
 	for range 2 * fanIn {

@@ -164,7 +164,7 @@ func (c *consumer) ask() {
 	w.after(3*time.Second, again)
 }
 
-// probeFeed demands of a calm cluster that a waiting read is woken.
+// probeFeed demands of a calm cluster that a waiting read is woken. The record must have no deadline, or the event could go before it is read.
 func (w *world) probeFeed(key string) {
 	const patience = 1500 * time.Millisecond
 	from := len(w.feed(key).latest().fields[historyField].events) + 1

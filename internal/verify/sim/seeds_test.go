@@ -144,6 +144,9 @@ func TestFollowUpSeeds(t *testing.T) { testFamily(t, FollowUpSeeds, FollowUpMark
 
 func TestFeedSeeds(t *testing.T) { testFamily(t, FeedSeeds, FeedMarks) }
 
+// Forwarded writes that were sent again filled each packet, and so were sent again. No acknowledgement got through.
+func TestResendsLeaveRoomInAPacket(t *testing.T) { require.Nil(t, Run(FeedSeeds+2237, nil).Failure) }
+
 func testFamily(t *testing.T, first uint64, marks []Mark) {
 	sum := &tally{reached: make(map[Mark]int)}
 	runSeeds(first, defaultSeeds, func(seed uint64, result Result) bool {

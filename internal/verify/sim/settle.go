@@ -35,10 +35,10 @@ func (w *world) settle() {
 		w.probe(w.keys[l.shard])
 	}
 	w.await(mendTime, w.undelivered)
+	w.await(mendTime, w.unerased)
 	if w.shape.feeds > 0 {
 		w.probeFeed(pick(w.dice, feedKeys...))
 	}
-	w.await(mendTime, w.unerased)
 	w.await(mendTime, w.unrest)
 	for _, m := range w.machines {
 		if m.member {
