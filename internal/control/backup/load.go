@@ -25,7 +25,10 @@ func (r *restorer) fill(ctx context.Context) error {
 	heldAt := make([]time.Time, len(r.plan.Images))
 	var sent, whole atomic.Int64
 	r.show(func() string {
-		return fmt.Sprintf("%d of %d shards are sent, and %d have all their replicas; %v", sent.Load(), len(heldAt), whole.Load(), r.meter)
+		if int(sent.Load()) < len(heldAt) {
+			return fmt.Sprintf("%d of %d shards are sent; %v", sent.Load(), len(heldAt), r.meter)
+		}
+		return fmt.Sprintf("all shards are sent, and %d of %d have all their replicas", whole.Load(), len(heldAt))
 	})
 	return r.cluster.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
 		begun := r.origin.Began(view.Restore) && view.Restore.First != 0
