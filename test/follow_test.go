@@ -8,7 +8,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
@@ -198,4 +201,57 @@ func TestFollowingDoesNotSpliceTwoHistories(t *testing.T) {
 	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
 	begin(t, nil, "restore", "--from", archive, fresh.addr()).succeeds()
 	require.Equal(t, old.export(), fresh.export())
+}
+
+// Any cut must have each follow-up of its writes either done or queued, and no other.
+func TestEveryCutKeepsFollowUpsWithTheirWrites(t *testing.T) {
+	const shards, scanners, cuts = 8, 20, 3
+	old := start(t, devcluster.Config{Shards: shards, Window: shortWindow})
+	archive := t.TempDir()
+	begin(t, nil, "backup", "--follow", "--to", archive, "--interval=200ms", old.addr()).says("saved")
+	library, err := client.Dial(t.Context(), client.Config{Name: "scanner", Addrs: old.Addresses()})
+	require.NoError(t, err)
+	var writers sync.WaitGroup
+	for i := range scanners {
+		writers.Go(func() {
+			cash := []client.Op{client.Add("cents", 1)}
+			for n, err := 0, error(nil); err == nil; n++ {
+				_, err = library.WriteThen(t.Context(), fmt.Sprint("parcel/", i), cash, client.Then(fmt.Sprint("driver/", n%7), cash...))
+			}
+		})
+	}
+	var moments []time.Time
+	for i := range cuts {
+		old.restart(old.Nodes()[i])
+		moments = append(moments, time.Now())
+	}
+	awaitCut(t, nil, archive, time.Now())
+	require.NoError(t, library.Close())
+	writers.Wait()
+
+	var restored []cluster
+	var restores []*verb
+	for i, moment := range moments {
+		restored = append(restored, old.another(devcluster.Config{Nodes: 1, Shards: shards}))
+		restores = append(restores, begin(t, nil, "restore", "--from", archive, "--at", moment.Format(time.RFC3339Nano), restored[i].addr()))
+	}
+	for i, c := range restored {
+		restores[i].succeeds()
+		sum := func(prefix string) (cents int) {
+			for _, r := range c.export("--prefix=" + prefix) {
+				n, _ := strconv.Atoi(r.Counters["cents"])
+				cents += n
+			}
+			return cents
+		}
+		collected := sum("parcel/")
+		require.Positive(t, collected)
+		require.Eventually(t, func() bool { return sum("driver/") >= collected }, patience, 100*time.Millisecond)
+		require.Eventually(t, func() bool {
+			_, values := scrape(t, http.DefaultClient, c.Node("n1"), "")
+			queued, known := values["waybill_follow_ups_queued"]
+			return known && queued == 0
+		}, patience, 100*time.Millisecond)
+		require.Equal(t, collected, sum("driver/"))
+	}
 }

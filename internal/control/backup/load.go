@@ -44,16 +44,23 @@ func (r *restorer) fill(ctx context.Context) error {
 					whole.Add(1)
 				}
 			case !begun || time.Since(heldAt[i]) > timeout.Reload:
-				missing = append(missing, uint32(i))
+				missing, heldAt[i] = append(missing, uint32(i)), time.Time{}
 			}
 		}
 		if sent.Store(int64(len(heldAt) - len(missing))); len(missing) == 0 {
 			return int(whole.Load()) == len(heldAt), nil
 		}
-		return false, r.load(ctx, missing, func(shard uint32) {
+		err = r.load(ctx, missing, func(shard uint32) {
 			heldAt[shard] = time.Now()
 			sent.Add(1)
 		})
+		// Nobody has looked at the others meanwhile.
+		for i, at := range heldAt {
+			if !at.IsZero() {
+				heldAt[i] = time.Now()
+			}
+		}
+		return false, err
 	})
 }
 
