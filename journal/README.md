@@ -47,6 +47,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
 | [Upgrades](upgrades.md) | Why finalizing takes two steps |
 | [Placement](placement.md) | Where replicas go |
+| [Backups](backup.md) | Cuts, generations, and the fence on ids |
 | [Security](security.md) | TLS, tokens and strangers |
 | [The console](console.md) | Its figures, and the static program |
 

@@ -63,8 +63,9 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 	check := func() {
 		for _, node := range c.Nodes() {
 			for w, original := range kept {
-				if again := c.write(node, *w); again.Outcome != "EXPIRED" {
-					c.requireOriginal(node, *w, original)
+				if again := c.write(node, *w); again.Outcome != "EXPIRED" || again.Now < w.Seq+uint64(shortWindow.Microseconds()) {
+					again.Now = original.Now
+					require.Equal(t, original, again)
 				}
 				require.Equal(t, original.Results, c.settle(node, outcomePath(*w), nil).Results)
 			}

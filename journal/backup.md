@@ -1,0 +1,83 @@
+# Backups, and the ids that they forget
+
+A backup of this store has a second job besides keeping records. A client that was told `NOT_APPLIED` has issued its write again, and a restore that forgets
+that refusal lets a late copy apply as well. We back up each shard's snapshot and its committed log, cut all shards at one shard time, and have each restored shard
+refuse every id from before the restore that it has no record of. A forced recovery is the same mechanism, with a surviving replica in place of the backup.
+With that fence taken out, the simulator finds a lost id that applies again in its third seed. Three nodes back up 10 GB at 320 to 370 MB/s.
+
+Only this design was built. The other options below were turned down by reasoning, and have no figures.
+
+## What to copy
+
+| Option | Why not |
+|---|---|
+| Each node's files | Three copies of everything, of no one moment, and tied to the nodes' names and disks |
+| Records, through reads | No completion records, so a retry would apply again. `export` does this, for analysts |
+| Snapshots alone | To lose only seconds, it would copy everything every few seconds |
+| **Snapshots and the log** | Both exist, for moves and for lagging followers. The backup understands neither, so follow-ups were saved and restored with no change to it |
+
+**The tool pulls, and nodes keep nothing for it.** We had planned to pin the log for a backup, as for a snapshot. But the log is followed from the moment that an image begins, so the log that
+is retained anyway is enough, and a backup that has died holds nobody's disk. After a move the new owner lacks the entries before its snapshot, so the other voters are asked. If none has them, the shard is copied again.
+
+**Entries are read back from the shared log**, and not tapped as they are applied. That costs a write's path nothing, and any replica can answer. The shards' entries lie mixed, so a node
+sorts all that are wanted by position and reads 256 KB at a time.
+
+**Objects hold many shards.** One for each shard every two seconds would be a thousand requests a second. So a restore has to sort the log by shard, which it does in a scratch file while it checks it.
+
+## What a cut is
+
+A cut is all entries with a shard time up to *T*, and is complete when every shard's saved log has a later one. Each request for the log makes the owner log the time, so idle shards keep up.
+A follow-up's target never logs it at an earlier time than its source did, so such a cut has each one either queued or done.
+
+"Now" will not do for *T*. An owner whose clock is ahead may already have acknowledged a write with a later time. So the first cut waits for a **barrier** on each shard:
+an entry that was proposed after the request came, and has committed. *T* is at least the latest time among those.
+
+## How a shard comes back
+
+The plain way is to send the data to all three nodes and swap it in at once. That needs a new agreement among them, with its own answers for a node that fails halfway.
+In its place, one node founds a new **generation** of the shard as its only voter, and ordinary moves bring in the rest. The generation is the high bits of replica ids and of terms.
+So no packet changed: old replicas count as removed, their messages are for ids that nobody has, and routes to the new owner are newer than any before.
+A try that may have failed is never repeated. The catalog issues another generation, which overrides it.
+
+The fence is in the log and the summary, and so in every later snapshot and backup. It adds nine bytes or more to each entry until outcomes that old are dropped.
+
+## What could have restored a wrong answer
+
+| Danger | Guard |
+|---|---|
+| An id that was refused after the cut applies in the new cluster | The fence. It is set last, and allows for the grace of the *old* cluster's window |
+| A write slips into the "empty" cluster as the restore begins | It is closed first, and looked at once its owners are idle. If it holds anything it is opened again |
+| A second run picks a newer cut, and mixes two | The catalog has the cut. Another one gives every shard a new generation |
+| The newest backup is of the empty replacement, or of a test | With several clusters in one place, the operator must name one |
+| All disks were put back to yesterday, and the log goes on with other entries at the same indexes | A cursor has the checksum of the entry before it. Without that check, a test restores $40 where the cluster has $80 |
+| Another cluster has taken over the addresses | Every request names the cluster |
+| A cut spans a recovery | Entries are kept by generation, and a new one starts at the present time |
+| A later write of the same client makes a lost id look superseded, so `NOT_APPLIED` | Our first design had this. But its follow-ups may have applied, so `LOST` comes first in the table |
+| A recovered shard acknowledges from its one disk | It serves only when its majority is as large as a whole shard's |
+| The survivor is chosen while logs still change | It is chosen again once every node knows of the new generation |
+
+A recovery keeps the survivor's whole log, though its end may never have committed. Dropping that end would lose acknowledged writes that it *has*. Keeping it can apply a write that
+the lost replicas refused later. No choice is free of both, and the docs say which we made.
+
+A recovery also needs an answer from every node, where the nodes of the shard would usually do. The shard may have moved on, and only its new nodes would know.
+
+## How it is tested
+
+`test/backup_test.go` and its neighbours kill and freeze real nodes, and the verbs themselves, under the standard load. They then retry every write of the old cluster against the new one, and
+compare its records with the sum of those that it says it has. The simulator plays the engine's part, with the same ids going to both clusters. It catches eleven planted bugs, each within 100 seeds:
+
+    go test ./internal/verify/sim -run TestDisasterSeeds -seeds 12000     # 4,000 seeds
+    go test ./internal/verify/sim -run 'TestPlantedBugs/(restore-|fence-|lost-id|recovery-)' -planted
+
+Its disasters come with crashes, pauses, cuts and moves, but with no stepped clocks, further harm to disks or follow-ups, and on the model of the store.
+
+## Figures
+
+FIGURES
+
+## What is left
+
+- One process does all the work, so a backup is bound by one machine's link. Shards could be shared among several.
+- A backup that is killed before its first cut starts again from nothing.
+- A restore reads the images twice, so that a damaged one changes nothing.
+- An idle cluster that is followed still logs the time on every shard, every two seconds.
