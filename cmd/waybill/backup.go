@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/parcelwise/waybill/internal/control/backup"
@@ -26,6 +28,7 @@ func newBackupCommand() *cobra.Command {
 	config := backup.Config{Client: adminClient(cmd), Say: sayTo(cmd)}
 	flags := cmd.Flags()
 	to := flags.String("to", "", "a directory, or s3://BUCKET/PREFIX")
+	nodeRate := flags.String("node-rate", "", "the most `bytes` a second that a full copy takes from each node, or 0 for no limit (default 20MB with --follow, else 0)")
 	flags.BoolVar(&config.Follow, "follow", false, "go on until stopped")
 	flags.DurationVar(&config.Interval, "interval", 2*time.Second, "the time between cuts")
 	flags.DurationVar(&config.Keep, "keep", 7*24*time.Hour, "how far back --follow keeps the cluster restorable")
@@ -36,6 +39,13 @@ func newBackupCommand() *cobra.Command {
 		}
 		if config.Interval <= 0 || config.Keep <= 0 || config.ImagesEvery <= 0 {
 			return usageError(cmd, errors.New("--interval, --keep and --images-every must be more than 0"))
+		}
+		if *nodeRate == "" && config.Follow {
+			*nodeRate = "20MB"
+		}
+		bytes, err := humanize.ParseBytes(cmp.Or(*nodeRate, "0"))
+		if config.NodeRate = int(bytes); err != nil || bytes != 0 && config.NodeRate < 1e6 {
+			return usageError(cmd, errors.New("--node-rate must be 0, or a size of at least 1MB"))
 		}
 		var shownAt time.Time
 		config.Saved = func(s backup.Summary) {

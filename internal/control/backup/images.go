@@ -2,12 +2,16 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 
+	"golang.org/x/time/rate"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
@@ -75,7 +79,7 @@ func (t *taker) tryImage(ctx context.Context, shard uint32, part *bytes.Buffer) 
 	t.mu.Unlock()
 	req := request{node: t.cluster.view().Shards[shard].Owner, method: "GET", path: feed.ImagePath, query: shardQuery(shard), patience: timeout.Stuck}
 	err := t.cluster.stream(ctx, req, func(response io.Reader) error {
-		in := feed.NewReader(response)
+		in := feed.NewReader(t.limit(ctx, req.node, response))
 		if err := in.JSON(&image.ImageHead); err != nil {
 			return err
 		}
@@ -93,6 +97,32 @@ func (t *taker) tryImage(ctx context.Context, shard uint32, part *bytes.Buffer) 
 		}
 	}
 	return err
+}
+
+// limit keeps all that is read from a node to NodeRate.
+func (t *taker) limit(ctx context.Context, node cluster.NodeID, r io.Reader) io.Reader {
+	if t.NodeRate == 0 {
+		return r
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.limiters[node] == nil {
+		t.limiters[node] = rate.NewLimiter(rate.Limit(t.NodeRate), burst)
+	}
+	return limited{ctx, r, t.limiters[node]}
+}
+
+const burst = 256 << 10
+
+type limited struct {
+	ctx     context.Context
+	reader  io.Reader
+	limiter *rate.Limiter
+}
+
+func (l limited) Read(p []byte) (int, error) {
+	n, err := l.reader.Read(p[:min(len(p), burst)])
+	return n, cmp.Or(err, l.limiter.WaitN(l.ctx, n))
 }
 
 var errNoLog = errors.New("the log that is held does not follow on from it")

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
@@ -24,6 +26,8 @@ import (
 type Config struct {
 	Client *admin.Client
 	To     bucket.Bucket
+	// NodeRate bounds the images' bytes a second from each node, unless it is 0. The nodes' own budget knows of processors, and not of links or disks.
+	NodeRate int
 	// Follow goes on after the first cut. The fields below it apply only then.
 	Follow bool
 	// Interval is the time between cuts, and ImagesEvery the longest between two images of a shard.
@@ -50,8 +54,9 @@ type taker struct {
 	series  archive.Series
 	meter   *meter
 
-	mu     sync.Mutex
-	shards []shardState
+	mu       sync.Mutex
+	limiters map[cluster.NodeID]*rate.Limiter
+	shards   []shardState
 	// stamp is the last cut, or before the first the time of the start.
 	stamp uint64
 	// next is the manifest that is being gathered.
@@ -124,8 +129,8 @@ func Take(ctx context.Context, config Config) error {
 	return errors.Join(errors.New("no cut was saved"), err)
 }
 
-func newTaker(ctx context.Context, config Config, cluster *remote) (*taker, error) {
-	view := cluster.view()
+func newTaker(ctx context.Context, config Config, source *remote) (*taker, error) {
+	view := source.view()
 	if view.Restore != nil && view.Restore.Fence == 0 {
 		return nil, errors.New("the cluster is being restored, and has nothing to back up yet")
 	}
@@ -133,10 +138,11 @@ func newTaker(ctx context.Context, config Config, cluster *remote) (*taker, erro
 		return nil, errors.New("the cluster is still starting")
 	}
 	t := &taker{
-		Config: config, cluster: cluster, meter: newMeter(), stamp: view.Now, imagesAt: view.Now,
-		series: archive.Series{Bucket: config.To, Cluster: view.Cluster, Name: archive.Following},
-		next:   archive.Manifest{Cluster: view.Cluster, Settings: view.Settings},
-		shards: slices.Repeat([]shardState{{wanted: true}}, view.Settings.Shards),
+		Config: config, cluster: source, meter: newMeter(), stamp: view.Now, imagesAt: view.Now,
+		limiters: map[cluster.NodeID]*rate.Limiter{},
+		series:   archive.Series{Bucket: config.To, Cluster: view.Cluster, Name: archive.Following},
+		next:     archive.Manifest{Cluster: view.Cluster, Settings: view.Settings},
+		shards:   slices.Repeat([]shardState{{wanted: true}}, view.Settings.Shards),
 	}
 	if t.Follow {
 		return t, t.resume(ctx)
