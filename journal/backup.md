@@ -73,7 +73,26 @@ Its disasters come with crashes, pauses, cuts and moves, but with no stepped clo
 
 ## Figures
 
-FIGURES
+The standard load at 100,000 writes a second, on 12 cores of an idle machine, in three alternating runs of 25 s (`DURING=25 bench/backup ./waybill waits`). The backup went to a directory, and its first copy, of 0.2 GB, fell into the measured time.
+
+| | p99, ms | CPU a write, µs | Longest between cuts | Lost when all nodes were killed |
+|---|---|---|---|---|
+| without | 14.8, 15.3, 16.2 | 76 to 80 | | |
+| with `--follow` | 19.1, 22.3, 41.0 | 71 to 83 | 2.0 s | 0.3 to 0.7 s |
+
+10 GB in 2,000 shards, with events of 2,500 bytes that do not compress, on three 8-core virtual machines and a fourth for the tool and its directory. `bench/backup ./waybill rates` takes the same steps on one machine.
+
+| | Seconds | MB/s |
+|---|---|---|
+| backup | 27, 31, 32 | 320 to 370 |
+| verify, from the page cache | 2.2 | 4,600 |
+| restore, until all three replicas have it | 54, 74 | 137 to 186 |
+
+The exports before and after each restore were the same.
+
+**We had guessed that the nodes' budget for background work would be enough** to keep a backup out of the clients' way. It counts processors, and a copy hardly uses them.
+On those machines, at 20,000 writes a second, a copy at full speed took p99 from 25 and 89 ms to 148 and 167. The load shared the tool's machine and its link, so some of that is not the nodes'.
+Hence `--node-rate`, which `--follow` has by default.
 
 ## What is left
 
