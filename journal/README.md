@@ -45,6 +45,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | The cluster | |
 |---|---|
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
+| [Follow-ups](follow-ups.md) | Exactly once across shards, in records that were there already |
 | [Upgrades](upgrades.md) | Why finalizing takes two steps |
 | [Placement](placement.md) | Where replicas go |
 | [Backups](backup.md) | Cuts, generations, and the fence on ids |

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
@@ -28,7 +29,7 @@ func (f *followUp) String() string { return "follow-up " + f.text }
 // books are a ledger's account of follow-ups.
 type books struct {
 	// owed has, by target and in order, those of this shard's applied writes that are not done.
-	owed map[*ledger][]*followUp
+	owed map[uint32][]*followUp
 	// unqueued has those of the present entry that it has not put into a slot yet.
 	unqueued []*followUp
 	slots    map[string]*followUp
@@ -44,7 +45,7 @@ func (w *world) named(then *api.FollowUp) *followUp {
 
 func (w *world) oweFollowUps(l *ledger, wr *write) {
 	for _, then := range wr.request.Then {
-		f, target := w.named(then), w.ledgerOf(then.Key)
+		f, target := w.named(then), w.ledgerOf(then.Key).shard
 		l.books.owed[target], l.books.unqueued = append(l.books.owed[target], f), append(l.books.unqueued, f)
 	}
 }
@@ -67,7 +68,7 @@ func (w *world) recordPrivate(l *ledger, e *loggedEntry, logged *entry.Write) {
 func (w *world) recordSlot(l *ledger, e *loggedEntry, logged *entry.Write) {
 	old := l.books.slots[string(logged.Key)]
 	switch {
-	case old == nil:
+	case old == nil || e.restored():
 	case old.done == nil:
 		w.violate(FollowUpsOnce, "%v leaves its slot before it is done", old)
 	case old.done.times.Time > e.times.Time:
@@ -97,8 +98,12 @@ func (w *world) recordSlot(l *ledger, e *loggedEntry, logged *entry.Write) {
 // settleFollowUp takes one that its target has applied or refused.
 func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client string, seq uint64) {
 	w.logf("shard %d entry %d does %v", l.shard, e.index, f)
+	if e.restored() {
+		f.done = e
+		return
+	}
 	source := w.ledgerOf(f.of.request.Key)
-	switch owed := source.books.owed[l]; {
+	switch owed := source.books.owed[l.shard]; {
 	case f.done != nil:
 		w.violate(FollowUpsOnce, "%v is done again, after entry %d", f, f.done.index)
 	case !slices.Contains(owed, f):
@@ -112,7 +117,7 @@ func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client st
 	case seq < e.times.Horizon:
 		w.reach(FollowUpLate)
 	}
-	f.done, source.books.owed[l] = e, source.books.owed[l][1:]
+	f.done, source.books.owed[l.shard] = e, source.books.owed[l.shard][1:]
 }
 
 func (w *world) recordFollowUp(l *ledger, e *loggedEntry, logged *entry.Write) {
@@ -135,6 +140,9 @@ func (w *world) recordRefused(l *ledger, e *loggedEntry, logged *entry.Write) {
 	must(err)
 	if refused.Position == 0 {
 		w.reach(RefusedCleared)
+		if e.restored() {
+			l.books.mayClear++
+		}
 		if l.books.cleared++; l.books.cleared > l.books.mayClear {
 			w.violate(RefusedKept, "shard %d drops a refused follow-up that nobody has cleared", l.shard)
 		}
@@ -185,11 +193,43 @@ func (w *world) checkRefusedKept(m *machine) {
 	}
 }
 
+// restored reports whether e came from a backup. Those come a shard at a time, so checkCut judges their follow-ups.
+func (e *loggedEntry) restored() bool { return e.index == 0 }
+
+// checkCut demands that each follow-up of a restored write is done or in a slot, and that no other is done.
+func (w *world) checkCut() {
+	unexplained := 0
+	for _, f := range w.followUps {
+		if f.done != nil {
+			unexplained++
+		}
+	}
+	for _, l := range w.ledgers {
+		inSlots := slices.Collect(maps.Values(l.books.slots))
+		for target := range uint32(len(w.ledgers)) {
+			l.books.owed[target] = slices.DeleteFunc(l.books.owed[target], func(f *followUp) bool {
+				switch queued := slices.Contains(inSlots, f); {
+				case f.done != nil:
+					unexplained--
+				case queued:
+					w.reach(FollowUpRestored)
+				default:
+					w.violate(WholeCuts, "%v is neither queued nor done in the backup", f)
+				}
+				return f.done != nil
+			})
+		}
+	}
+	if unexplained > 0 {
+		w.violate(WholeCuts, "the backup has done %d follow-ups of writes that it lacks", unexplained)
+	}
+}
+
 // undelivered demands that every follow-up is done, that its slot is then given up, and that owners count the refused.
 func (w *world) undelivered() error {
 	for _, l := range w.ledgers {
 		for _, target := range w.ledgers {
-			if owed := l.books.owed[target]; len(owed) > 0 {
+			if owed := l.books.owed[target.shard]; len(owed) > 0 {
 				return fmt.Errorf("%v is not done", owed[0])
 			}
 		}

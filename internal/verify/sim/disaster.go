@@ -21,6 +21,9 @@ import (
 // cluster and restore it (restore.go), and odd ones lose most disks and force a recovery (recover.go).
 const DisasterSeeds = 9 * ExpiringSeeds
 
+// RestoredFollowUpSeeds is the first of those that all restore a cluster whose writes have follow-ups.
+const RestoredFollowUpSeeds = DisasterSeeds + ExpiringSeeds/10
+
 // DisasterMarks are what those seeds must reach.
 var DisasterMarks = []Mark{WriteUndone, RefusalUndone, TailKept, Fenced, SaidLost, OldDiskReturned}
 
@@ -43,7 +46,10 @@ func runDisaster(seed uint64, log io.Writer) Result {
 	shape.founders, shape.replicas, shape.faults = shape.nodes, max(shape.replicas, 3), mildFaults
 	shape.window, shape.keepOutcomes = pick(dice, 8*time.Second, time.Minute), time.Hour
 	shape.expiry = pick(dice, 0, 0, 0.2)
-	if seed%2 == 0 {
+	if seed >= RestoredFollowUpSeeds {
+		shape.followUps, shape.shards = pick(dice, 0.5, 0.9), max(shape.shards, 2)
+	}
+	if seed%2 == 0 || shape.followUps > 0 {
 		return runRestore(shape, dice, log)
 	}
 	return newWorld(shape, dice, log).play((*world).loseMostDisks)

@@ -29,7 +29,10 @@ const (
 	SlotSwept       Mark = "a spent slot was blanked"
 )
 
-// FollowUpMarks lists them.
+// FollowUpRestored is for RestoredFollowUpSeeds.
+const FollowUpRestored Mark = "a restore found a follow-up still queued"
+
+// FollowUpMarks lists those of FollowUpSeeds.
 var FollowUpMarks = append(limitMarks(&followUpLimits),
 	FollowUpApplied, FollowUpLate, FollowUpRefused, RefusedListed, RefusedCleared, SlotReused, SlotSwept)
 

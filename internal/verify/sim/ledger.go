@@ -101,7 +101,7 @@ func newLedger(shard uint32, founders membership.Group) *ledger {
 		records: make(map[string]*model),
 		latest:  make(map[string]uint64),
 		feeds:   make(map[string]*feed),
-		books:   books{owed: make(map[*ledger][]*followUp), slots: make(map[string]*followUp)},
+		books:   books{owed: make(map[uint32][]*followUp), slots: make(map[string]*followUp)},
 	}
 	l.regroup(0, founders)
 	return l

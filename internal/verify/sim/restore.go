@@ -26,6 +26,9 @@ func runRestore(shape shape, dice dice, log io.Writer) Result {
 	shape.founders, shape.replicas, shape.faultTime = shape.nodes, 3, 0
 	w := newWorld(shape, dice, log)
 	w.now, w.time, w.writes, w.reached = old.now, old.time, old.writes, old.reached
+	for text, f := range old.followUps {
+		w.followUps[text] = &followUp{text: text, of: f.of, then: f.then, doomed: f.doomed}
+	}
 	for range old.clients {
 		w.newClient() // Their names are taken.
 	}
@@ -75,6 +78,7 @@ func (w *world) restore(copies []copied, cut uint64, old []*ledger) {
 	for _, shard := range shards {
 		w.refound(w.machine(w.layout().Placements[shard].Nodes[0]), copies[shard], old[shard], generation, (*core.Core).Restore)
 	}
+	w.checkCut()
 	w.startClients()
 	w.hauntAll()
 	w.strikeFor(pick(w.dice, 0, w.dice.between(0, 3*time.Second)))

@@ -163,6 +163,18 @@ func testFamily(t *testing.T, first uint64, marks []Mark) {
 	require.Equal(t, Run(first, nil).Digest, Run(first, nil).Digest)
 }
 
+func TestRestoredFollowUpSeeds(t *testing.T) {
+	sum := &tally{reached: make(map[Mark]int)}
+	runSeeds(RestoredFollowUpSeeds, *seedCount/5, func(seed uint64, result Result) bool {
+		if result.Failure != nil {
+			t.Errorf("-seed %d: %v", seed, result.Failure)
+		}
+		return sum.add(result)
+	})
+	t.Logf("%d seeds, in which %d follow-ups were still queued at the cut", sum.runs, sum.reached[FollowUpRestored])
+	require.True(t, sum.runs < seedsToReachAll/5 || sum.reached[FollowUpRestored] > 0)
+}
+
 func TestEveryLimitIsShrunkBySomeSeeds(t *testing.T) {
 	require.Len(t, slices.Concat(limitMarks(&tightLimits), limitMarks(&followUpLimits), limitMarks(&feedLimits)), int(limit.Count))
 }
