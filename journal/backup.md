@@ -91,7 +91,7 @@ The standard load at 100,000 writes a second, on 12 cores of an idle machine, in
 The exports before and after each restore were the same.
 
 **We had guessed that the nodes' budget for background work would be enough** to keep a backup out of the clients' way. It counts processors, and a copy hardly uses them.
-On those machines, at 20,000 writes a second, a copy at full speed took p99 from 25 and 89 ms to 148 and 167. The load shared the tool's machine and its link, so some of that is not the nodes'.
+On those machines, at 20,000 writes a second, a copy at full speed took p99 from 89, 25 and 20 ms to 167, 148 and 98. The load shared the tool's machine and its link, so some of that is not the nodes'.
 Hence `--node-rate`, which `--follow` has by default.
 
 ## What is left
