@@ -62,6 +62,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [gRPC](grpc.md) | A second protocol on the same port |
 | [Libraries for other languages](other-languages.md) | Small ones over HTTP, and one suite for all |
 | [The outbox](outbox.md) | When a queued write gets its id |
+| [Feeds](feeds.md) | Reads that wait without a new path, and cursors that cost writes nothing |
 
 | Proof and measurement | |
 |---|---|

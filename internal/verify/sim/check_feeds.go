@@ -123,6 +123,7 @@ func (w *world) applyToVersion(v *version, op *api.Op, request *api.WriteRequest
 func (w *world) recordOnFeed(l *ledger, e *loggedEntry, logged *entry.Write) {
 	key := string(logged.Key)
 	f := w.feed(key)
+	w.logf("shard %d entry %d gives %s the head %q", l.shard, e.index, key, logged.Head)
 	if f.emptied && logged.Erases() {
 		f.emptied = false
 		w.reach(RecordEmptied)

@@ -24,7 +24,7 @@ async function lookUp(key, client, seq) {
   for (const field of Object.keys(histories)) {
     const events = table(["#", "First sent, UTC", "Client", "Seq", `Event in ${visible(field)}`], []);
     findings.append(events);
-    await addEvents(events, key, field, "1");
+    await addEvents(events, key, field, "0"); // The first that is kept.
   }
 }
 

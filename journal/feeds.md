@@ -1,0 +1,72 @@
+# Feeds: waiting, cursors and trimming
+
+Billing must learn of each delivery once. That needs a read that waits, a place in a history that cannot be mistaken for another, and a way to drop
+what has been read. None of it may cost the ordinary write anything. We made a waiting read an ordinary short call that is asked again, and gave a
+history its identity only when a reader first asks for it. An event then reaches its consumer in 22 ms at the median, and 10,000 readers who wait over
+the library's stream add 15 to 60 MiB to a node. Only the chosen designs were built: the others fell to the arguments below.
+
+## Waiting
+
+| Option | |
+|---|---|
+| A subscription that the owner pushes to | A second way through forwarding, failover, moves and flow control, each with its own bugs. |
+| A call that lasts as long as the wait | Every time-out on a call's way assumes 4 s. A deposed owner would keep its readers until it noticed. |
+| **A call of at most 2 s, which the port or the library repeats** | No new path. 10,000 idle readers cost 5,000 empty reads a second. |
+
+A read that finds nothing stops being a task, so admission forgets it. When its history changes, the owner does not answer it. It gives it back to the
+router, as it does when it resigns. Answering on the spot would save a round trip, but 10,000 readers of a 512 KiB page would then read 5 GiB at once.
+Through admission they go at its pace. That has a price: the last of 10,000 readers of **one** history has its event after about half a second.
+
+An empty answer needs no second confirmation. It was true when the read was confirmed, and that is within the call.
+
+Four other things had counted on calls being short, and each now leaves waiting reads out: the router's search for an owner whose answer is overdue,
+the port's quota, the library's places in flight, and its estimate of the round trip. A forwarded read carries what is left of its wait. Otherwise the
+next owner would start it afresh, and the call would time out in a failover.
+
+## What a cursor names
+
+Positions start again after an erasure or a deletion, and go back in a restore.
+
+| Option | |
+|---|---|
+| The id of the last event read, as Raft matches logs | Costs nothing, and is wrong. A restore delivers queued follow-ups again, and those of different shards in any order. The same event can land at the same position behind other ones. |
+| A time of birth in every history | 8 bytes in each head, which every write logs. Old histories would have none. |
+| **An incarnation that is logged when a reader first wants a cursor** | One entry in a feed's life. Histories that nobody follows are encoded as before. |
+
+The incarnation is a shard time. That can stand still, while an owner's clock is behind its log, so the owner first moves it on by a microsecond.
+The choice also settles upgrades: only a request that the new format allows can cause the new encoding, so no owner need know which format is in use.
+The oddity is that a token that may only read can cause a write, once for each history.
+
+A restore keeps the incarnation, so the cursor also has the shard's lineage: a hash of the cluster's id, plus the generation. The first append in a new
+lineage notes the length that it found, which is how the error can say where the old history ended. For a deleted history it cannot: that would need a
+tombstone for ever.
+
+## Trimming
+
+A trim or a deletion is logged among the write's events, as one with position 0. So the log, snapshots and backups carry it unchanged. At a checkpoint
+the store drops whole stretches, and leaves the same litter as an erasure, for the same purge. A patch cannot remove a field, so a delete logs the whole head.
+
+## Figures
+
+Three nodes on 4 cores of an 8-core virtual machine, with 2,000 shards, under the standard load with follow-ups at 12,500 writes a second. At 25,000 the
+writes' own p99 was over 50 ms there. Sixteen feeds get 20 events a second each, timed from when the write was due until the consumer has the event.
+
+    go run ./bench/feeds -server-cpus 0-3 -rate 12500 -duration 15s [-idle 10000 [-idle-keys 10000 | -http]]
+
+| Other readers, all at one node | p50, ms | p99, ms | That node's peak, MiB of 2,048 | All woken after, ms |
+|---|---|---|---|---|
+| none | 30, 20, 37 | 69, 28, **176** | 455, 448, 462 | |
+| 10,000 in the library, on a key each | 22, 22, 22 | 41, 47, 53 | 471, 506, 517 | 338, 516, 619, with their 10,000 writes |
+| 10,000 HTTP connections, on one key | 23, 22, 26 | 44, 33, 53 | 931, 860, 926 | 513, 464, 420 |
+
+The aim was 150 ms, and one run of nine missed it. In that one the host took 64 s of processor time from the machine, the most of the eight for which we know it.
+An HTTP reader costs about 45 KiB, for its connection and the garbage that may pile up beside it. Hence the bound of one for each 80 KiB of the budget.
+
+## What the simulator found
+
+Its ledger assumed that each write appends one event, so feeds got a model of their own, which keeps every version. Sixteen planted bugs are caught.
+
+The first 15,000 seeds had four failures. Three were the check's: its probe waited for an event in a record that expired before the reader came back.
+The fourth was a livelock in routing, older than feeds. A forwarded write that is sent again after a loss could fill its section of the packet. What
+followed was dropped, that counted as a loss, and the write was sent again, each round, ahead of Raft's acknowledgements. The guard against this looked at the
+section, and not at the request. It takes a request of half a section, so only shrunken limits reach it, and no earlier seed had writes so large.
