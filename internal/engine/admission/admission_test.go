@@ -196,6 +196,19 @@ func TestAHotShardLeavesRoomForOthers(t *testing.T) {
 	r.True(slices.Contains(r.order, younger))
 }
 
+func TestAHotShardAloneIsNotStarvedByTheRoundsOwnCosts(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	r.cost = 10 * time.Microsecond
+	admitted := 0
+	for range 300 {
+		r.offerWrites(0, 2*maxRound-r.waiting)
+		r.took += roundTime
+		admitted = r.round(r.took)
+		r.finishAll()
+	}
+	r.Greater(time.Duration(admitted)*r.cost, roundTime)
+}
+
 func TestOnlyALongQueueForSeveralShardsHoldsClientsBack(t *testing.T) {
 	r := newRig(t, hotShards, 1<<30)
 	for shard := range hotShards {

@@ -14,7 +14,7 @@
 //   - The memory of the calls in progress, with the largest answers that they could have.
 //
 // No shard may hold up the others. One that finishes nothing is given little, and
-// one that is hot gets at most half of a round and of the queue.
+// one that is hot gets at most half of the queue, and of a round that others wait for.
 //
 // The queue holds about half a second's work. Beyond that the host is told to leave
 // calls in their sockets (Pressure.Room), where they have not even been read.

@@ -16,6 +16,9 @@ import (
 // older ones. They share a log entry, so a node with a queue does more than one without.
 const batch = 16
 
+// hotRounds is how many rounds' work hot shards may add to one, if no other shard waits.
+const hotRounds = 2
+
 // hotShards is how many must have long queues before all clients are held back.
 const hotShards = 4
 
@@ -126,11 +129,14 @@ func (q *Queue) room() call.Charge {
 	if q.congested {
 		return call.Charge{}
 	}
+	room := q.roomInProgress()
+	room.Work = min(room.Work, q.limits.perRound())
+	return room
+}
+
+func (q *Queue) roomInProgress() call.Charge {
 	moving := max(q.inProgress.Work-q.stalled, 0)
-	return call.Charge{
-		Work:  min(q.limits.perRound(), q.limits.inProgress()-moving),
-		Bytes: q.maxBytes - q.inProgress.Bytes,
-	}
+	return call.Charge{Work: q.limits.inProgress() - moving, Bytes: q.maxBytes - q.inProgress.Bytes}
 }
 
 // takes reports whether a shard may have more in progress, if the node may.
@@ -174,11 +180,28 @@ func (q *Queue) grant(room call.Charge, granted func(*Shard)) call.Charge {
 			heap.Pop(&q.ready)
 		}
 	}
+	if hasRoom(room) {
+		q.feedHotShards(room)
+	}
 	q.survey()
 	if q.oldest != 0 && room.Work <= 0 && !q.congested {
 		q.limits.hit(q.inProgress.Work - q.stalled)
 	}
 	return room
+}
+
+// feedHotShards follows a round in which only hot shards were left waiting, and leaves the
+// room that is kept for others. A hot shard works on one goroutine, while the others do little.
+// With only half a short round, the rounds' own costs would take a fifth of its rate.
+func (q *Queue) feedHotShards(kept call.Charge) {
+	extra := min(hotRounds*q.limits.perRound(), q.limits.table.Of(limit.RoundWork)/2)
+	room := q.roomInProgress().Minus(kept)
+	room.Work, room.Bytes = min(room.Work, extra), q.maxBytes/2-q.inProgress.Bytes
+	for _, s := range q.listed {
+		for len(s.granted) > 0 && hasRoom(room) && q.isReady(s) {
+			room = room.Minus(q.admitOldest(s))
+		}
+	}
 }
 
 func (q *Queue) admitOldest(s *Shard) call.Charge {
