@@ -32,7 +32,7 @@ and would wait behind retries for ever, so it is never put more than 2 s behind 
 
 **No cost while there is room.** Lanes run side by side, and one queue would make them meet. So each lane gets an allowance for the round, and admits from it directly. Only what is left over is queued.
 
-**One shard can't hold up the rest.** A hot one gets half a round and half the queue. Shards that have finished nothing for 2 s share a small fixed amount, which counts against nobody else.
+**One shard can't hold up the rest.** A hot one gets half the queue, and half of a round that others wait for. Shards that have finished nothing for 2 s share a small fixed amount, which counts against nobody else.
 A write that waits for its predecessor does not count either, or such writes could keep their predecessors out.
 
 **One meaning.** A node is *overloaded* when calls have been queueing for 100 ms, in admission or in its sockets. Then snapshots go one at a time, unless a majority waits for them,
@@ -57,6 +57,12 @@ While the owner is live there are a quarter as many searches, and the answer is 
 There were four causes. Each copy took its own place, and now copies that wait go in as one. A look-up had no rank by its `seq`, so it went to the back each time. The owner still had a bound of its own, and refused calls that had just been admitted.
 And one lost packet had all forwarded calls sent again, which overflowed the next packet, and so lost it too. 12,000 such seeds then passed.
 
+**A hot shard lost a fifth of its rate.** It got half a round, so rounds settled at 5 ms, and their own costs and waits took much of that. With 200 hub servers on one shard, and four cores for three nodes,
+the gate applied 158,000 to 189,000 writes a second in four runs, and admission 116,000 to 146,000. Rounds of 30 ms gave 129,000 to 195,000, but two of the simulator's overloads then just missed their limits.
+So a hot shard now gets two more rounds' work when no other shard waits, which gave 173,000 and 194,000 in two runs.
+
+    waybill bench --rate 10000 --hot-rate 220000 --hot-writers 200 --hot-direct --hot-counters 1000 --scanners 1000 --hubs 100 --server-cpus 0-3 --load-cpus 4-7 -- --huge-pages
+
 ## The numbers
 
 Three nodes on three cores of an 8-core virtual machine, in turn, three times. The new build also has that hour's other changes, and the crude clients' generator could not keep up.
@@ -75,6 +81,7 @@ Turns of 256 requests in place of 64 made no difference in the simulator's sweep
 
 ## Not done
 
+- **A round's time includes its waits for a processor.** On a host that takes 10 ms from most rounds, each admits little, and spread load probably does worse than it could. That was not measured.
 - **Forwarded calls need no credit.** They wait at the owner like any other, and are refused if its memory is full. A node's own port always keeps some room, so they can't shut its clients out.
 - **Replication is not cut short in a round.** The link's window bounds it at the sender.
 - **In the sockets, order is by turns**, of 64 requests a stream, and not by `seq`.
