@@ -68,7 +68,7 @@ var plantedStoreBugs = []plantedBug{
 		old:  "	var scratch []byte\n", new: "	var scratch []byte\n	_ = s.mark.advance(s.epoch)\n",
 	},
 	{
-		name: "store-names-a-manifest-before-it-exists", breaks: HealthyDisks,
+		name: "store-names-a-manifest-before-it-exists", breaks: HealthyDisks, script: "TestPowerFailsAtEachStepOfAStoresStart",
 		file: "storage/store/disk.go",
 		old:  `strings.HasPrefix(d.PathBase(name), "marker.")`, new: "false",
 	},

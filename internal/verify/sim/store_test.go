@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -31,5 +32,20 @@ func TestRealStoreSeedsReplayExactly(t *testing.T) {
 		assert.Equal(t, first.Digest, second.Digest, "seed %d", seed)
 		assert.Equal(t, first.Reached, second.Reached, "seed %d", seed)
 		return true
+	})
+}
+
+// Seeds seldom cut a start at the one step where Pebble has named a manifest and not yet synced the directory.
+func TestPowerFailsAtEachStepOfAStoresStart(t *testing.T) {
+	shape := calmShape(3)
+	shape.store = &storeShape{pack: 256, fanIn: 8, cacheSize: 1, tidyGap: time.Second}
+	tellOn(t, shape, func(s script) {
+		owner, follower, _ := s.cast()
+		s.apply(owner)
+		for step := range 60 {
+			follower.stop(powerCut)
+			follower.disk.storeFuse = storeFuse{left: 1 + step%20}
+			follower.start()
+		}
 	})
 }
