@@ -92,7 +92,7 @@ The exports before and after each restore were the same.
 
 **We had guessed that the nodes' budget for background work would be enough** to keep a backup out of the clients' way. It counts processors, and a copy hardly uses them.
 On those machines, at 20,000 writes a second, a copy at full speed took p99 from 89, 25 and 20 ms to 167, 148 and 98. The load shared the tool's machine and its link, so some of that is not the nodes'.
-Hence `--node-rate`, which `--follow` has by default.
+Hence `--node-rate`, which `--follow` has by default. With it p99 was 27, 35 and 27 ms, against 27, 34 and 24 without a backup, and the copy ran at 37 to 59 MB/s.
 
 ## What is left
 

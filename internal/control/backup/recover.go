@@ -164,8 +164,9 @@ func (r *remote) revive(ctx context.Context, losses []Loss, say func(string)) er
 	if err := r.call(ctx, "shards/recover", req, &issued); err != nil {
 		return err
 	}
+	first := losses[0].Shard
 	err := r.persist(ctx, func() (err error) {
-		if r.view().Shards[losses[0].Shard].Generation < issued.Generation {
+		if r.view().Shards[first].Generation < issued.Generation {
 			return errors.New("the node that was asked does not have the latest map yet")
 		}
 		losses, err = r.losses(ctx)

@@ -163,21 +163,18 @@ var errNoBackup = errors.New("there is no complete backup there: its manifest is
 const clientsLag = time.Second
 
 func (r *restorer) awaitFence(ctx context.Context) error {
-	wait := func() time.Duration {
-		view := r.cluster.view()
-		return time.Duration(int64(view.Restore.Fence)-int64(view.Now))*time.Microsecond + clientsLag
-	}
-	r.show(func() string {
-		return fmt.Sprintf("all shards are whole; they serve in %v, once the old cluster's ids are fenced", max(wait(), 0).Round(time.Second))
-	})
 	return r.cluster.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
-		closed := func(s admin.ShardWhereabouts) bool { return s.Owner == 0 || s.Fence > view.Now }
-		if view.Restore.Fence == 0 || wait() > 0 {
-			return false, nil
+		if view.Restore == nil || view.Restore.Fence == 0 {
+			return false, errors.New("the node that was asked does not have the latest map yet")
 		}
-		if shard := slices.IndexFunc(view.Shards, closed); shard >= 0 {
+		wait := time.Duration(int64(view.Restore.Fence)-int64(view.Now))*time.Microsecond + clientsLag
+		r.show(func() string {
+			return fmt.Sprintf("all shards are whole; they serve in %v, once the old cluster's ids are fenced", max(wait, 0).Round(time.Second))
+		})
+		closed := func(s admin.ShardWhereabouts) bool { return s.Owner == 0 || s.Fence > view.Now }
+		if shard := slices.IndexFunc(view.Shards, closed); wait <= 0 && shard >= 0 {
 			return false, fmt.Errorf("shard %d has no owner that serves", shard)
 		}
-		return true, nil
+		return wait <= 0, nil
 	})
 }
