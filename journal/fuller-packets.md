@@ -33,6 +33,8 @@ Two columns with the same waits differed by up to 90 ms, so trust the segments, 
 CPU a write hardly moves, because a node near its limit always uses nearly all that it has. What it saves on packets it spends on shorter rounds. In separate runs at 380,000, far past the limit,
 a write cost 35.9 µs with the old wait and 31 with 9 ms.
 
+Whole runs of the old and new builds on 4 disturbed cores agreed, weakly: in four pairs the new had the lower p99 in three, and the lower CPU in three.
+
 With room, waiting is a plain loss: on 4 cores at 80,000 a second, 15 + 3 took the median from 10 ms to 20. So the wait still begins only when the processors are
 [three quarters busy](batching-delay.md). Only its top went from 6 ms to 18.
 

@@ -34,8 +34,13 @@ Blocking writes are left out: those that wait together have no order. A program 
 ## The longer life of a sample broke recovery from an outage
 
 With the drills' short window, a sample used to go stale during an outage. So by luck a backlog stayed in its client until some node had told the time.
-Once samples lasted, hub servers sent their backlogs to nodes that were still starting. After 15 s down, a write took 2.1 to 2.3 attempts where it had taken 1.02, and waited
-11 to 12 s more where it had waited 8. With the default window the luck had never held.
+Once samples lasted, hub servers sent their backlogs to nodes that were still starting. After 15 s down, a write took 2.1 to 2.3 attempts where it had taken 1.02.
+With the default window the luck had never held.
 
 Now a client that connects after three dials have failed doubts its sample, whatever its age. Neither the fake cluster nor the simulator had a node that accepts a backlog and refuses it.
 `TestABacklogWaitsUntilAClusterThatIsStartingKnowsTheTime` has.
+
+Attempts are back to between 1.02 and 1.15. The waits depend on the machine as much as on the code. On one 8-core virtual machine, with three cores for the nodes,
+writes waited 13.7 s beyond the outage before the bug, and 10.2, 11.3, 14.0 and 14.5 s after the fix. All of those miss the 10 s: the backlog is about all that those cores can work off in that time.
+
+    waybill drill --secure --faults blackout --duration 36s --shards 2000 --rate 14000 --clients 6000 --window 1m --node-cpus 0-2 --load-cpus 3-7
