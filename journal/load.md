@@ -2,7 +2,7 @@
 
 Short of room, Waybill could collapse: slow was taken for dead, and dead made more work. Each symptom had got a rule of its own, and each was judged by real drills, whose verdicts followed
 how busy the machine was. We could have gone on adding rules and rerunning drills. Instead we made the simulator charge for work, so that waits are judged with no machine to blame, and replaced the rules with one design.
-On the same 306 scenarios the old design missed a limit in 137, with waits of up to 32 s where 4 were allowed, and the new one in 67. **It does not pass the whole sweep**: see [what is still missed](#what-is-still-missed).
+On the same 306 scenarios the old design missed a limit in 137, with waits of up to 32 s where 4 were allowed, and the new one in 57. **It does not pass the whole sweep**: see [what is still missed](#what-is-still-missed).
 
 ## The design
 
@@ -41,12 +41,13 @@ A write costs the simulator about 100 µs and 6 KB. So most seeds run on *thin* 
 |---|--:|--:|
 | Writes a second when saturated | 66,000 | 66,400 (one run) |
 | The best rate with p99 at 50 ms | 38,100 | 29,300, 31,900 and 32,000 |
-| The longest wait beyond an outage of 15 s, at 14,000 a second with TLS | 7.2 s | 8.2, 8.3 and 8.3 s |
+| The longest wait beyond an outage of 15 s, at 14,000 a second with TLS | 7.8 s | 7.7, 10.6 and 12.4 s, on three such machines |
 
     waybill bench --search --rate 32000 --duration 10s --server-cpus 0-2 --load-cpus 3-7
     waybill drill --secure --faults blackout --duration 36s --shards 2000 --rate 14000 --clients 6000 --window 1m --node-cpus 0-2 --load-cpus 3-7
 
-That is within a third, but it was not so at the first try, and we changed the model after looking. It began 50% too high for the best rate, and then too low for saturation, until requests on one connection shared a system call.
+The medians are within a third, and the slowest outage is not. Two of those three drills broke the 10 s. On the quickest machine, an earlier commit gave 8.2, 8.3 and 8.4 s.
+The model was not that close at the first try, and we changed the model after looking. It began 50% too high for the best rate, and then too low for saturation, until requests on one connection shared a system call.
 The simulator has no garbage collector and no compactions, which make the real p99. The costs of a fall-back and of a start are guesses. The fleet's cost of a packet and the cost of a crude client's copy are set to match real runs, so they predict nothing.
 
 ## What it found
@@ -57,9 +58,13 @@ The simulator has no garbage collector and no compactions, which make the real p
 
 ## What is still missed
 
-Of 2,025 seeds at d17f27b, none broke a promise of safety. 31 of the 745 with room missed a limit, and 453 of the 1,280 without.
+Of 2,025 seeds at fc3b26f, none broke a promise of safety or failed to recover. 36 of the 751 with room missed a limit, and 438 of the 1,274 without.
+[The simulator's page](../docs/contributors/simulator.md#what-is-missed) says by how much. Load alone never missed. Seven in ten of the misses have two faults at once, or a fault at 300%.
 
-Most of those have one cause. Where reading a request is what costs, the queue forms in the sockets and not in admission, and a socket knows nothing of `seq`. A write that a fault sends to another node goes to the back there.
+The old design is at the tag `sweep-before`, with the same costs, and with models of its gate and its client, which read the clock. Both ran `-sweep 357 -only thin`.
+The old run had it a little easier: its starting nodes shook no hands, and double faults with room had no time promised.
+
+Most of the misses without room have one cause. Where reading a request is what costs, the queue forms in the sockets and not in admission, and a socket knows nothing of `seq`. A write that a fault sends to another node goes to the back there.
 We tried three other designs in the simulator, on the scenarios that miss most:
 
 | Tried | Scenarios that miss | Before |
@@ -72,5 +77,5 @@ None was worth its code. What should work is for clients to keep less in flight 
 
 ## Is it smaller?
 
-No. There is one meaning of "overloaded" where there were six, and the time-outs between nodes are in one file with their reasons. But we aimed at a third of the 258 named constants on these paths, and there are 227, with 26 more in the table of limits.
-Those that are times went from 128 to 92. The packages grew from 17,200 lines to 21,200, though much of that is other work, such as follow-ups, backups and the new fast path.
+No. There is one meaning of "overloaded" where there were six, and the time-outs between nodes are in one file with their reasons. But we aimed at a third of the 258 named constants on these paths, and there are 234, with 26 more in the table of limits.
+Those that are times went from 128 to 94. The packages grew from 17,200 lines to over 21,000, though much of that is other work, such as follow-ups, backups and the new fast path.

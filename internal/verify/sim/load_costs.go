@@ -81,7 +81,7 @@ var (
 		memory: 2 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
 	}
 	// fleetNode is one of 120 machines of two cores. Most of its time goes to packets, as few
-	// requests share one. Their cost is set so that it is saturated at 2,900 writes a second, as those were.
+	// requests share one. Their cost is set so that it is saturated at a little under the 2,900 writes a second of those.
 	fleetNode = hardware{
 		name: "fleet", cores: 2, peers: 17, weight: 1,
 		own: costs{
