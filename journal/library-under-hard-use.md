@@ -41,6 +41,6 @@ Now a client that connects after three dials have failed doubts its sample, what
 `TestABacklogWaitsUntilAClusterThatIsStartingKnowsTheTime` has.
 
 Attempts are back to between 1.02 and 1.15. The waits depend on the machine as much as on the code. On one 8-core virtual machine, with three cores for the nodes,
-writes waited 13.7 s beyond the outage before the bug, and 10.2, 11.3, 14.0 and 14.5 s after the fix. All of those miss the 10 s: the backlog is about all that those cores can work off in that time.
+writes waited 13.6 and 13.7 s beyond the outage before the bug, and 10.2, 11.3, 13.7, 14.0 and 14.5 s after the fix. All of those miss the 10 s, probably because the backlog is more than those cores can work off in that time.
 
     waybill drill --secure --faults blackout --duration 36s --shards 2000 --rate 14000 --clients 6000 --window 1m --node-cpus 0-2 --load-cpus 3-7
