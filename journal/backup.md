@@ -88,7 +88,8 @@ The standard load at 100,000 writes a second, on 12 cores of an idle machine, in
 | verify, from the page cache | 2.2 | 4,600 |
 | restore, until all three replicas have it | 54, 74 | 137 to 186 |
 
-The exports before and after each restore were the same.
+The exports before and after each restore were the same. So were those around a forced recovery of all 2,000 shards from one node, which took 214 s.
+Its first run panicked in the tool, after it had issued the generation: a node that lagged behind the map made a retry use an emptied list. On one machine the map had always arrived in time.
 
 **We had guessed that the nodes' budget for background work would be enough** to keep a backup out of the clients' way. It counts processors, and a copy hardly uses them.
 On those machines, at 20,000 writes a second, a copy at full speed took p99 from 89, 25 and 20 ms to 167, 148 and 98. The load shared the tool's machine and its link, so some of that is not the nodes'.

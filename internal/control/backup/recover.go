@@ -123,8 +123,13 @@ func Recover(ctx context.Context, client *admin.Client, say func(string)) error 
 	}
 	defer r.close()
 	var hopeless []Loss
-	var waiting atomic.Int64
-	defer showProgress(say, func() string { return fmt.Sprintf("%d shards do not serve yet", waiting.Load()) })()
+	var toCopy, waiting atomic.Int64
+	defer showProgress(say, func() string {
+		if left := toCopy.Load(); left > 0 {
+			return fmt.Sprintf("%d shards are still to be copied from their survivors", left)
+		}
+		return fmt.Sprintf("%d shards wait for their replicas, or for their fence", waiting.Load())
+	})()
 	return r.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
 		losses, err := r.losses(ctx)
 		if err != nil {
@@ -138,8 +143,9 @@ func Recover(ctx context.Context, client *admin.Client, say func(string)) error 
 				count++
 			}
 		}
-		if waiting.Store(int64(count)); len(losses) > 0 {
-			if err = r.revive(ctx, losses, say); err != nil && !isFinal(err) {
+		waiting.Store(int64(count))
+		if toCopy.Store(int64(len(losses))); len(losses) > 0 {
+			if err = r.revive(ctx, losses, say, &toCopy); err != nil && !isFinal(err) {
 				say("trying again: " + err.Error())
 			}
 			return false, err
@@ -152,7 +158,7 @@ func Recover(ctx context.Context, client *admin.Client, say func(string)) error 
 }
 
 // revive chooses the survivors only once every node knows of the new generation, as their logs then stand still.
-func (r *remote) revive(ctx context.Context, losses []Loss, say func(string)) error {
+func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), left *atomic.Int64) error {
 	if err := r.mendCatalog(ctx, say); err != nil {
 		return err
 	}
@@ -190,6 +196,7 @@ func (r *remote) revive(ctx context.Context, losses []Loss, say func(string)) er
 			if err != nil {
 				return fmt.Errorf("reviving shard %d on %s: %w", loss.Shard, loss.Survivor, err)
 			}
+			left.Add(-1)
 			return nil
 		})
 	}
