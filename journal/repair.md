@@ -48,6 +48,14 @@ The same drill at 30,000 a second, with the nodes on five cores of a virtual mac
 **So we were wrong to drop the rule for overload altogether.** We had thought that the budget for background work made it needless. But that counts only the reading of a snapshot, and not
 its receiver or its three changes of members. Clients who are served first catch up, and then the repair has the machine too. One at a time was too few, and no limit too many.
 
+**That drill still fails.** The last row's run went to its end, and so did one more with later changes to the client. In both, every node was ready within 29 s and no write was lost, but writes waited too long:
+up to 12.5 s beyond an outage in the first, and 13.9 s in the second. A loss of power on all nodes, which needs no snapshot, took 12.4 and 12.5 s, so repair is not the only cause. We did not find the others.
+One guess is that the first scrub reads the same cold disk as the replay of the log.
+
+    waybill drill --scenario disks --seed 88002 --rate 30000 --shards 2000 --clients 2000 --node-cpus 0-4 --load-cpus 5-7
+
+`bench/refill` with 650 MB, at 30,000 a second on six cores, gave 79 and 138 MB/s, in turn with 101 and 56 for the old code. That was before the change to syncs, and the machine was too noisy to tell the two apart.
+
 Writing texts on a goroutine of their own gave 201 MB/s for 195, so we left it out.
 
 ## A store that stopped for good
@@ -96,3 +104,6 @@ where waiting makes more garbage. Shards that have left make no more, so for the
 
 We profiled the standard load in the store alone: 3.3 µs a write on each replica, of which the checkpoint takes 1.4, merges 0.6, and waking goroutines about 0.5, since Pebble hands each block to one.
 No part of the rest is over 0.25. Larger blocks for texts would save some of the third, at most 3% of a write, and [made reading a history half as slow again](store.md#the-design). We left it.
+
+In ten minutes at 50,000 writes a second on five cores, a node's store grew to 4.3 GB before compression. The node took 57 s of CPU in its first 58 s, and 61 in its last.
+Each second's p99 was 53 ms on average in the first minute and 45 in the last. So nothing decays at that size, but it is not the best rate, and it all fits in memory.
