@@ -26,6 +26,8 @@ var cases = []struct {
 	{"false-node", time.Hour, falseNode},
 	{"paused-nodes", time.Hour, pausedNodes},
 	{"bad-network", time.Hour, badNetwork},
+	{"other-operations", time.Hour, otherOperations},
+	{"feed", time.Hour, feed},
 	{"outbox-offline", window, outboxOffline},
 	{"outbox-misused", time.Hour, outboxMisused},
 	{"outbox-killed", window, outboxKilled},

@@ -46,7 +46,7 @@ type reply struct {
 	Number                      int
 	Counters, States, Histories map[string]string
 	Events                      []event
-	Next                        string
+	Next, Cursor                string
 }
 
 // driver is one life of the program that uses the library.
@@ -99,25 +99,30 @@ func (r *rig) tryStart(settings object) (*driver, reply) {
 	return d, opened
 }
 
-// ask returns false if the program ended before it replied.
-func (d *driver) ask(verb string, command object) (r reply, replied bool) {
+func (d *driver) send(verb string, command object) {
+	command["do"] = verb
+	_ = json.NewEncoder(d.commands).Encode(command) // If the program has ended, receive says so.
+}
+
+// receive returns false if the program ended before it replied.
+func (d *driver) receive() (r reply, replied bool) {
 	t := d.rig.t
 	hung := time.AfterFunc(2*patience, func() {
-		t.Errorf("no reply to %s %v", verb, command)
+		t.Error("the driver does not reply")
 		d.kill()
 	})
 	defer hung.Stop()
-
-	command["do"] = verb
-	if json.NewEncoder(d.commands).Encode(command) != nil {
-		return r, false
-	}
 	line, err := d.replies.ReadBytes('\n')
 	if err != nil {
 		return r, false
 	}
 	require.NoError(t, json.Unmarshal(line, &r), "%s", line)
 	return r, true
+}
+
+func (d *driver) ask(verb string, command object) (reply, bool) {
+	d.send(verb, command)
+	return d.receive()
 }
 
 // try is ask, for a command that must not fail.

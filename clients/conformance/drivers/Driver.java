@@ -21,6 +21,8 @@ public final class Driver {
         for (String line = commands.readLine(); line != null; line = commands.readLine()) {
             try {
                 replies.println(run(new JSONObject(line)));
+            } catch (WaybillException.Refused e) {
+                replies.println(new JSONObject().put("cause", e.code));
             } catch (Exception e) {
                 replies.println(new JSONObject().put("error", e.toString()));
             }
@@ -29,7 +31,7 @@ public final class Driver {
 
     private static JSONObject run(JSONObject command) throws Exception {
         var reply = new JSONObject();
-        String key = command.optString("key");
+        String key = command.optString("key"), field = command.optString("field"), cursor = command.optString("cursor");
         JSONObject saved = command.optJSONObject("id");
         WriteId id = saved == null ? null : new WriteId(saved.getString("client"), number(saved, "seq"), saved.getString("key"));
         switch (command.getString("do")) {
@@ -44,10 +46,9 @@ public final class Driver {
                     reply.put("counters", strings(record.counters)).put("states", strings(record.states)).put("histories", strings(record.histories));
                 }
             }
-            case "history" -> {
-                Page page = client.history(key, command.getString("field"), command.getInt("from"), command.getInt("limit"));
-                reply.put("events", show(page.events)).put("next", page.next == 0 ? "" : "" + page.next);
-            }
+            case "history" -> reply = show(client.history(key, field, command.getInt("from"), command.getInt("limit")));
+            case "newest" -> reply = show(client.newest(key, field, command.getInt("limit")));
+            case "follow" -> reply = show(client.awaitEvents(key, field, cursor.isEmpty() ? null : cursor));
             case "put" -> reply.put("number", outbox.put(writeOf(key, command), command.getString("note")));
             case "last" -> reply.put("number", outbox.last());
             case "wait" -> {
@@ -89,7 +90,12 @@ public final class Driver {
     }
 
     private static Write writeOf(String key, JSONObject command) throws JSONException {
-        return Write.of(key, opsOf(command.getJSONArray("ops")));
+        Write write = Write.of(key, opsOf(command.getJSONArray("ops")));
+        for (int i = 0; command.has("then") && i < command.getJSONArray("then").length(); i++) {
+            JSONObject followUp = command.getJSONArray("then").getJSONObject(i);
+            write = write.then(followUp.getString("key"), opsOf(followUp.getJSONArray("ops")));
+        }
+        return write;
     }
 
     private static Op[] opsOf(JSONArray list) throws JSONException {
@@ -100,6 +106,9 @@ public final class Driver {
             ops[i] = switch (kind) {
                 case "add" -> Op.add(op.getString("field"), number(op, "amount"));
                 case "append" -> Op.append(op.getString("field"), op.getString("event"));
+                case "set" -> Op.set(op.getString("field"), op.getString("to"));
+                case "delete" -> Op.delete(op.getString("field"));
+                case "trim" -> Op.trim(op.getString("field"), number(op, "before"));
                 default -> Op.move(op.getString("field"), op.getString("from"), op.getString("to"));
             };
         }
@@ -114,12 +123,12 @@ public final class Driver {
         return id == null ? reply : reply.put("id", strings(Map.of("client", id.client, "seq", id.seq, "key", id.key)));
     }
 
-    private static JSONArray show(List<Page.Event> events) throws JSONException {
+    private static JSONObject show(Page page) throws JSONException {
         var list = new JSONArray();
-        for (Page.Event e : events) {
+        for (Page.Event e : page.events) {
             list.put(strings(Map.of("position", e.position, "event", e.event, "client", e.client, "seq", e.seq)));
         }
-        return list;
+        return new JSONObject().put("events", list).put("next", page.next == 0 ? "" : "" + page.next).put("cursor", page.cursor);
     }
 
     private static JSONObject strings(Map<String, ?> fields) throws JSONException {

@@ -8,13 +8,17 @@ import { Outbox } from "@parcelwise/waybill/outbox";
 
 let client, outbox, timeout;
 
-function opOf({ add, append, move }) {
+function opOf({ add, append, move, set, trim, delete: remove }) {
   if (add) return waybill.add(add.field, BigInt(add.amount));
   if (append) return waybill.append(append.field, append.event);
+  if (set) return waybill.setState(set.field, set.to);
+  if (trim) return waybill.trim(trim.field, BigInt(trim.before));
+  if (remove) return waybill.deleteField(remove.field);
   return waybill.move(move.field, move.from, move.to);
 }
 
 const inTime = () => ({ signal: AbortSignal.timeout(timeout) });
+const followUpsOf = (then = []) => then.map(({ key, ops }) => ({ key, ops: ops.map(opOf) }));
 
 const verbs = {
   open({ name, nodes, ca, token, token_file, timeout_ms, outbox: path }) {
@@ -23,13 +27,15 @@ const verbs = {
     outbox = path && new Outbox(path, client);
     timeout = timeout_ms;
   },
-  write: ({ key, ops }) => client.write(key, ops.map(opOf), inTime()),
-  retry: ({ id, ops }) => client.retry(id, ops.map(opOf), inTime()),
+  write: ({ key, ops, then }) => client.write(key, ops.map(opOf), { ...inTime(), followUps: followUpsOf(then) }),
+  retry: ({ id, ops, then }) => client.retry(id, ops.map(opOf), { ...inTime(), followUps: followUpsOf(then) }),
   cancel: ({ id }) => client.cancel(id, inTime()),
   outcome: ({ id }) => client.outcome(id, inTime()),
   get: ({ key }) => client.get(key),
   history: ({ key, field, from, limit }) => client.history(key, field, { from: BigInt(from), limit }),
-  put: ({ key, ops, note }) => ({ number: outbox.put(key, ops.map(opOf), { note }) }),
+  newest: ({ key, field, limit }) => client.newest(key, field, limit),
+  follow: async ({ key, field, cursor }) => (await client.follow(key, field, { cursor }).next()).value,
+  put: ({ key, ops, then, note }) => ({ number: outbox.put(key, ops.map(opOf), { note, followUps: followUpsOf(then) }) }),
   last: () => ({ number: outbox.last() }),
   wait: ({ number }) => outbox.wait(number),
   forget: ({ number }) => outbox.forget(number),
@@ -41,7 +47,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   try {
     reply = (await verbs[command.do](command)) ?? {};
   } catch (error) {
-    reply = { error: String(error) };
+    reply = error instanceof waybill.Refused ? { cause: error.cause } : { error: String(error) };
   }
-  console.log(JSON.stringify(reply, (_, value) => (typeof value === "bigint" ? String(value) : value)));
+  console.log(JSON.stringify(reply, (_, value) => (["bigint", "boolean"].includes(typeof value) ? String(value) : value)));
 }

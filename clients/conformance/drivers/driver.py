@@ -17,6 +17,12 @@ def op_of(op):
             return waybill.append(append["field"], append["event"])
         case {"move": move}:
             return waybill.move(move["field"], move["from"], move["to"])
+        case {"set": set}:
+            return waybill.set_state(set["field"], set["to"])
+        case {"delete": delete}:
+            return waybill.delete(delete["field"])
+        case {"trim": trim}:
+            return waybill.trim(trim["field"], int(trim["before"]))
 
 
 def strings(fields):
@@ -28,19 +34,24 @@ def show(outcome):
     if outcome.id:
         reply["id"] = strings(vars(outcome.id))
     if isinstance(outcome, waybill.Applied):
-        return reply | {"results": [str(result) for result in outcome.results]}
+        return reply | {"results": [json.dumps(result).strip('"') for result in outcome.results]}
     return reply | {"cause": outcome.cause}
+
+
+def show_page(page):
+    return {"events": [strings(vars(event)) for event in page.events], "next": str(page.next or ""), "cursor": page.cursor}
 
 
 def run(command):
     key, ops, number = command.get("key"), map(op_of, command.get("ops", [])), command.get("number")
+    then = [waybill.follow_up(f["key"], map(op_of, f["ops"])) for f in command.get("then", [])]
     if id := command.get("id"):
         id = waybill.WriteID(id["client"], int(id["seq"]), id["key"])
     match command["do"]:
         case "write":
-            return show(client.write(key, ops, timeout=timeout))
+            return show(client.write(key, ops, then=then, timeout=timeout))
         case "retry":
-            return show(client.retry(id, ops, timeout=timeout))
+            return show(client.retry(id, ops, then=then, timeout=timeout))
         case "cancel":
             return show(client.cancel(id, timeout=timeout))
         case "outcome":
@@ -49,10 +60,13 @@ def run(command):
             record = client.get(key)
             return {kind: strings(getattr(record, kind)) for kind in ("counters", "states", "histories") if record}
         case "history":
-            page = client.history(key, command["field"], start=command["from"], limit=command["limit"])
-            return {"events": [strings(vars(event)) for event in page.events], "next": str(page.next or "")}
+            return show_page(client.history(key, command["field"], start=command["from"], limit=command["limit"]))
+        case "newest":
+            return show_page(client.newest(key, command["field"], command["limit"]))
+        case "follow":
+            return show_page(next(client.follow(key, command["field"], command["cursor"])))
         case "put":
-            return {"number": outbox.put(key, ops, note=command["note"])}
+            return {"number": outbox.put(key, ops, then=then, note=command["note"])}
         case "last":
             return {"number": outbox.last()}
         case "wait":
@@ -77,6 +91,8 @@ print("{}", flush=True)
 for line in sys.stdin:
     try:
         reply = run(json.loads(line))
+    except waybill.Refused as refusal:
+        reply = {"cause": refusal.cause}
     except Exception as error:
         reply = {"error": repr(error)}
     print(json.dumps(reply), flush=True)

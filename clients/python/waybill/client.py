@@ -4,15 +4,18 @@ import secrets
 import ssl
 import threading
 from dataclasses import asdict
-from typing import Callable, Iterable
+from typing import Callable, Iterable, Iterator
 from urllib.parse import urlencode
 
 from .clock import deadline_in
 from .errors import Refused, Unavailable
-from .ops import Op, content
+from .ops import FollowUp, Op, content
 from .outcomes import Expired, Invalid, NotApplied, Outcome, Unknown, WriteID, outcome_of
 from .reads import Page, Record, page_of, record_of
 from .transport import Transport
+
+# A node holds a read of a quiet feed for this many seconds.
+_FEED_WAIT = 10
 
 
 class Client:
@@ -36,9 +39,9 @@ class Client:
         self._turn = threading.RLock()
         self._identity, self._last_seq = f"{name}/{secrets.token_hex(8)}", 0
 
-    def write(self, key: str, ops: Iterable[Op], *, timeout: float | None = 30) -> Outcome:
+    def write(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
         """Applies ops to one record, all or none, and retries until it has a final answer or the time is up."""
-        write, deadline = content(key, ops), deadline_in(timeout)
+        write, deadline = content(key, ops, then), deadline_in(timeout)
         with self._turn:
             try:
                 id = self._new_id(key, deadline)
@@ -50,9 +53,9 @@ class Client:
         """Returns an id to save, and then give to retry. It ages from now on, so this waits while offline."""
         return self._new_id(key, deadline_in(timeout))
 
-    def retry(self, id: WriteID, ops: Iterable[Op], *, timeout: float | None = 30) -> Outcome:
+    def retry(self, id: WriteID, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
         """Sends a write under the given id, from any process, and returns its one true outcome."""
-        write, deadline = content(id.key, ops), deadline_in(timeout)
+        write, deadline = content(id.key, ops, then), deadline_in(timeout)
         with self._turn:
             return self._settle(id, write, deadline)
 
@@ -69,10 +72,23 @@ class Client:
         body = self._read("/v1/record", {"key": key}, deadline_in(timeout))
         return None if body is None else record_of(body)
 
-    def history(self, key: str, field: str, *, start: int = 1, limit: int = 100, timeout: float | None = 30) -> Page:
-        """Reads one page of a history. Positions count from 1."""
+    def history(self, key: str, field: str, *, start: int = 0, limit: int = 100, timeout: float | None = 30) -> Page:
+        """Reads one page of a history. Positions count from 1, and 0 means the first that is kept."""
         query = {"key": key, "field": field, "from": start, "limit": limit}
         return page_of(self._read("/v1/history", query, deadline_in(timeout)) or {})
+
+    def newest(self, key: str, field: str, count: int, *, timeout: float | None = 30) -> Page:
+        """Reads the newest events of a history, oldest first."""
+        return page_of(self._read("/v1/history", {"key": key, "field": field, "last": count}, deadline_in(timeout)) or {})
+
+    def follow(self, key: str, field: str, cursor: str | None = None) -> Iterator[Page]:
+        """Yields a feed's events as they come, from a saved cursor or else from the first, and waits out any outage."""
+        query = {"key": key, "field": field, "cursor": cursor or "new", "wait": f"{_FEED_WAIT}s"}
+        while True:
+            page = page_of(self._read("/v1/history", query, deadline_in(None), _FEED_WAIT))
+            query["cursor"] = page.cursor
+            if page.events:
+                yield page
 
     def close(self) -> None:
         """Ends all retrying. An open write ends as Unknown."""
@@ -112,10 +128,10 @@ class Client:
         except Unavailable as error:
             return Unknown(id, error.cause, error.reason)
 
-    def _read(self, path: str, query: dict, deadline: float) -> dict | None:
-        status, body = self._transport.call(f"{path}?{urlencode(query)}", None, deadline)
+    def _read(self, path: str, query: dict, deadline: float, wait: float = 0) -> dict | None:
+        status, body = self._transport.call(f"{path}?{urlencode(query)}", None, deadline, wait)
         if status == 404:
             return None
         if status != 200:
-            raise Refused(body.get("cause", ""), body.get("reason", ""))
+            raise Refused(body.get("cause", ""), body.get("reason", ""), int(body.get("position", 0)))
         return body

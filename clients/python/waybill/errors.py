@@ -13,7 +13,14 @@ class Unavailable(_WithCause):
 
 
 class Refused(_WithCause):
-    """The cluster would not take a read. Sending it again will not help."""
+    """The cluster would not take a read. Sending it again will not help.
+
+    With the cause TRIMMED, position is the first that is kept. With REWOUND, it is the last that a restore left.
+    """
+
+    def __init__(self, cause: str, reason: str, position: int):
+        super().__init__(cause, reason)
+        self.position = position
 
 
 class OutboxFull(Exception):

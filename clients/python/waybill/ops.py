@@ -4,6 +4,7 @@ import json
 from typing import Any, Iterable
 
 Op = dict[str, dict[str, Any]]
+FollowUp = dict[str, Any]
 
 _MAX_KEY_BYTES = 512
 _MAX_WRITE_BYTES = 1_000_000
@@ -30,9 +31,29 @@ def expire(seconds: int) -> Op:
     return {"expire": {"ttl_seconds": seconds}}
 
 
-def content(key: str, ops: Iterable[Op]) -> dict:
+def set_state(field: str, target: str) -> Op:
+    """Sets a state, whatever it was. The result is the new state."""
+    return {"set": {"field": field, "to": target}}
+
+
+def delete(field: str) -> Op:
+    """Deletes a field of any kind. The result is whether it was there."""
+    return {"delete": {"field": field}}
+
+
+def trim(field: str, before: int) -> Op:
+    """Drops a history's events below a position. The result is the first position that is kept."""
+    return {"trim": {"field": field, "before": str(before)}}
+
+
+def follow_up(key: str, ops: Iterable[Op]) -> FollowUp:
+    """Operations on another record, which apply exactly once if the write that has them does."""
+    return {"key": key, "ops": list(ops)}
+
+
+def content(key: str, ops: Iterable[Op], then: Iterable[FollowUp]) -> dict:
     """Returns a write without its id, as a copy that the caller can no longer change."""
-    text = json.dumps({"key": key, "ops": list(ops)})
+    text = json.dumps({"key": key, "ops": list(ops), "then": list(then)})
     # A node may hang up on such a write, which would look like an outage.
     if not 0 < len(key.encode()) <= _MAX_KEY_BYTES or len(text) > _MAX_WRITE_BYTES:
         raise ValueError(f"a key has 1 to {_MAX_KEY_BYTES} bytes, and a write at most {_MAX_WRITE_BYTES}")

@@ -8,7 +8,7 @@ from typing import Iterable
 from . import outcomes
 from .client import Client
 from .errors import OutboxFull, Unavailable
-from .ops import Op, content
+from .ops import FollowUp, Op, content
 from .outcomes import NotApplied, Outcome, Unknown, WriteID
 from .queue import Queue
 
@@ -41,9 +41,9 @@ class Outbox:
         self.trouble: Exception | None = None
         threading.Thread(target=self._send, name="waybill outbox", daemon=True).start()
 
-    def put(self, key: str, ops: Iterable[Op], *, note: str = "") -> int:
+    def put(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), note: str = "") -> int:
         """Queues a write and returns its number, once it is on disk. The note comes back with its result."""
-        entry = {"write": content(key, ops), "note": note}
+        entry = {"write": content(key, ops, then), "note": note}
         with self._changed:
             if self._queue.count() >= self._max_writes:
                 raise OutboxFull(f"the outbox holds {self._max_writes} writes")
@@ -114,7 +114,7 @@ class Outbox:
         if "id" not in entry:
             entry["id"] = asdict(self._client.new_id(write["key"], timeout=None))
             self._save(number, entry)  # No copy leaves before its id is on disk.
-        outcome = self._client.retry(WriteID(**entry["id"]), write["ops"], timeout=None)
+        outcome = self._client.retry(WriteID(**entry["id"]), write["ops"], then=write["then"], timeout=None)
         if isinstance(outcome, Unknown):
             raise Unavailable(outcome.cause, outcome.reason)
         if isinstance(outcome, NotApplied) and outcome.cause == "NEVER_ARRIVED":

@@ -17,7 +17,7 @@ class Applied:
     """The write applied, once. There is a result for each operation."""
 
     id: WriteID
-    results: list[int | str | None]
+    results: list[int | str | bool | None]
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,7 @@ def outcome_of(id: WriteID, answer: dict) -> Outcome:
     return failure(id, answer.get("cause", ""), answer.get("reason", ""))
 
 
-def _result_of(result: dict) -> int | str | None:
+def _result_of(result: dict) -> int | str | bool | None:
     for name, value in result.items():
-        return value if name == "state" else int(value)
+        return value if name in ("state", "existed") else int(value)
     return None

@@ -27,6 +27,8 @@ class Page:
     events: list[Event]
     # Where the next page starts, or None on the last.
     next: int | None
+    # From follow: save it with the effects of these events, and give it to follow after a restart.
+    cursor: str | None
 
 
 def record_of(body: dict) -> Record:
@@ -38,4 +40,4 @@ def record_of(body: dict) -> Record:
 
 def page_of(body: dict) -> Page:
     events = [Event(int(e["position"]), e.get("event", ""), e["client"], int(e["seq"])) for e in body.get("events", [])]
-    return Page(events, int(body.get("next", 0)) or None)
+    return Page(events, int(body.get("next", 0)) or None, body.get("cursor"))

@@ -3,7 +3,7 @@
 import { randomBytes } from "node:crypto";
 
 import { Refused, Unavailable } from "./errors.js";
-import { content, type Content, type Op } from "./ops.js";
+import { content, type Content, type FollowUp, type Op } from "./ops.js";
 import { outcomeOf, type Body, type Outcome, type WriteID } from "./outcomes.js";
 import { pageOf, recordOf, type Page, type StoredRecord } from "./reads.js";
 import { Transport, type TransportOptions } from "./transport.js";
@@ -17,6 +17,13 @@ export interface CallOptions {
   /** Ends the retrying. The default does so after 30 s. */
   signal?: AbortSignal;
 }
+
+export interface WriteOptions extends CallOptions {
+  followUps?: readonly FollowUp[];
+}
+
+/** A node holds a read of a quiet feed for this many milliseconds. */
+const feedWait = 10_000;
 
 const signalOf = (options: CallOptions) => options.signal ?? AbortSignal.timeout(30_000);
 
@@ -34,8 +41,8 @@ export class Client {
   }
 
   /** Applies ops to one record, all or none, and retries until it has a final answer or the signal comes. */
-  async write(key: string, ops: readonly Op[], options: CallOptions = {}): Promise<Outcome> {
-    const [write, signal] = [content(key, ops), signalOf(options)];
+  async write(key: string, ops: readonly Op[], options: WriteOptions = {}): Promise<Outcome> {
+    const [write, signal] = [content(key, ops, options.followUps), signalOf(options)];
     return this.#inTurn(async () => {
       let id: WriteID;
       try {
@@ -58,8 +65,8 @@ export class Client {
   }
 
   /** Sends a write under the given id, from any process, and returns its one true outcome. */
-  async retry(id: WriteID, ops: readonly Op[], options: CallOptions = {}): Promise<Outcome> {
-    const [write, signal] = [content(id.key, ops), signalOf(options)];
+  async retry(id: WriteID, ops: readonly Op[], options: WriteOptions = {}): Promise<Outcome> {
+    const [write, signal] = [content(id.key, ops, options.followUps), signalOf(options)];
     return this.#inTurn(() => this.#settle(id, write, signal));
   }
 
@@ -80,10 +87,28 @@ export class Client {
     return body && recordOf(body);
   }
 
-  /** Reads one page of a history. Positions count from 1. */
+  /** Reads one page of a history. Positions count from 1, and it starts at the first that is kept. */
   async history(key: string, field: string, options: CallOptions & { from?: bigint; limit?: number } = {}): Promise<Page> {
-    const query = { key, field, from: String(options.from ?? 1), limit: String(options.limit ?? 100) };
+    const query = { key, field, from: String(options.from ?? 0), limit: String(options.limit ?? 100) };
     return pageOf((await this.#read("/v1/history", query, signalOf(options))) ?? {});
+  }
+
+  /** Reads the newest events of a history, oldest first. */
+  async newest(key: string, field: string, count: number, options: CallOptions = {}): Promise<Page> {
+    return pageOf((await this.#read("/v1/history", { key, field, last: String(count) }, signalOf(options))) ?? {});
+  }
+
+  /** Yields a feed's events as they come, from a saved cursor or else from the first. It waits out any outage, until the signal. */
+  async *follow(key: string, field: string, options: CallOptions & { cursor?: string } = {}): AsyncGenerator<Page, never> {
+    const query = { key, field, cursor: options.cursor || "new", wait: `${feedWait / 1000}s` };
+    const signal = options.signal ?? new AbortController().signal;
+    for (;;) {
+      const page = pageOf((await this.#read("/v1/history", query, signal, feedWait))!);
+      query.cursor = page.cursor!;
+      if (page.events.length > 0) {
+        yield page;
+      }
+    }
   }
 
   /** Ends all retrying. An open write ends as UNKNOWN. */
@@ -120,10 +145,10 @@ export class Client {
     }
   }
 
-  async #read(path: string, query: Record<string, string>, signal: AbortSignal): Promise<Body | undefined> {
-    const { status, body } = await this.#transport.call(`${path}?${new URLSearchParams(query)}`, undefined, signal);
+  async #read(path: string, query: Record<string, string>, signal: AbortSignal, wait = 0): Promise<Body | undefined> {
+    const { status, body } = await this.#transport.call(`${path}?${new URLSearchParams(query)}`, undefined, signal, wait);
     if (status !== 200 && status !== 404) {
-      throw new Refused(body.cause ?? "", body.reason ?? "");
+      throw new Refused(body.cause ?? "", body.reason ?? "", BigInt(body.position ?? 0));
     }
     return status === 200 ? body : undefined;
   }

@@ -14,4 +14,13 @@ abstract class WithCause extends Error {
 export class Unavailable extends WithCause {}
 
 /** The cluster would not take a read. Sending it again will not help. */
-export class Refused extends WithCause {}
+export class Refused extends WithCause {
+  /** With the cause TRIMMED, position is the first that is kept. With REWOUND, it is the last that a restore left. */
+  constructor(
+    cause: string,
+    reason: string,
+    readonly position: bigint,
+  ) {
+    super(cause, reason);
+  }
+}

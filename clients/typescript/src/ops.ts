@@ -2,10 +2,17 @@
 
 export type Op = Readonly<Record<string, Readonly<Record<string, string | number | undefined>>>>;
 
+/** Operations on another record, which apply exactly once if the write that has them does. */
+export interface FollowUp {
+  key: string;
+  ops: readonly Op[];
+}
+
 /** A write without its id. */
 export interface Content {
   key: string;
   ops: Op[];
+  then: FollowUp[];
 }
 
 const maxKeyBytes = 512;
@@ -40,9 +47,24 @@ export function expire(seconds: number): Op {
   return { expire: { ttl_seconds: seconds } };
 }
 
+/** Sets a state, whatever it was. The result is the new state. */
+export function setState(field: string, to: string): Op {
+  return { set: { field, to } };
+}
+
+/** Deletes a field of any kind. The result is whether it was there. */
+export function deleteField(field: string): Op {
+  return { delete: { field } };
+}
+
+/** Drops a history's events below a position. The result is the first position that is kept. */
+export function trim(field: string, before: Integer): Op {
+  return { trim: { field, before: exactly(before) } };
+}
+
 /** Returns a copy that the caller can no longer change. */
-export function content(key: string, ops: readonly Op[]): Content {
-  const text = JSON.stringify({ key, ops });
+export function content(key: string, ops: readonly Op[], then: readonly FollowUp[] = []): Content {
+  const text = JSON.stringify({ key, ops, then });
   // A node may hang up on such a write, which would look like an outage.
   if (key === "" || Buffer.byteLength(key) > maxKeyBytes || Buffer.byteLength(text) > maxWriteBytes) {
     throw new RangeError(`a key has 1 to ${maxKeyBytes} bytes, and a write at most ${maxWriteBytes}`);

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Client } from "./client.js";
 import { Unavailable } from "./errors.js";
-import { content, type Op } from "./ops.js";
+import { content, type FollowUp, type Op } from "./ops.js";
 import type { Outcome } from "./outcomes.js";
 import { Queue, type Entry } from "./queue.js";
 
@@ -46,12 +46,12 @@ export class Outbox {
   }
 
   /** Queues a write and returns its number, once it is on disk. The note comes back with its result. */
-  put(key: string, ops: readonly Op[], { note = "" } = {}): number {
+  put(key: string, ops: readonly Op[], { note = "", followUps }: { note?: string; followUps?: readonly FollowUp[] } = {}): number {
     if (this.#queue.count() >= this.#maxWrites) {
       throw new OutboxFull(`the outbox holds ${this.#maxWrites} writes`);
     }
     const number = this.#queue.last() + 1;
-    this.#save({ number, write: content(key, ops), note });
+    this.#save({ number, write: content(key, ops, followUps), note });
     return number;
   }
 
@@ -117,7 +117,7 @@ export class Outbox {
       entry.id = await this.#client.newID(entry.write.key, { signal });
       this.#save(entry); // No copy leaves before its id is on disk.
     }
-    const answer = await this.#client.retry(entry.id, entry.write.ops, { signal });
+    const answer = await this.#client.retry(entry.id, entry.write.ops, { signal, followUps: entry.write.then });
     if (answer.outcome === "UNKNOWN") {
       throw new Unavailable(answer.cause, answer.reason);
     }

@@ -7,8 +7,8 @@ export interface WriteID {
   readonly key: string;
 }
 
-/** A total, a position or a deadline; or a state. */
-export type Result = bigint | string | undefined;
+/** A total, a position or a deadline; a state; or whether a field existed. */
+export type Result = bigint | string | boolean | undefined;
 
 /** The write applied, once. There is a result for each operation. */
 export interface Applied {
@@ -44,7 +44,7 @@ export function outcomeOf(id: WriteID, answer: Body): Outcome {
   return { outcome, id, cause: answer.cause ?? "", reason: answer.reason ?? "" };
 }
 
-function resultOf(result: Record<string, string>): Result {
-  const number = result.total ?? result.position ?? result.expiresAt;
-  return number === undefined ? result.state : BigInt(number);
+function resultOf(result: Body): Result {
+  const number = result.total ?? result.position ?? result.first ?? result.expiresAt;
+  return number === undefined ? (result.state ?? result.existed) : BigInt(number);
 }

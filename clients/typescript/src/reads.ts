@@ -23,6 +23,8 @@ export interface Page {
   events: HistoryEvent[];
   /** Where the next page starts. The last has none. */
   next?: bigint;
+  /** From follow: save it with the effects of these events, and give it to follow after a restart. */
+  cursor?: string;
 }
 
 function numbers(fields: Record<string, string> = {}): Record<string, bigint> {
@@ -40,5 +42,5 @@ export function recordOf(body: Body): StoredRecord {
 
 export function pageOf(body: Body): Page {
   const eventOf = (e: Body) => ({ position: BigInt(e.position), event: e.event ?? "", client: e.client, seq: e.seq });
-  return { events: (body.events ?? []).map(eventOf), next: body.next && BigInt(body.next) };
+  return { events: (body.events ?? []).map(eventOf), next: body.next && BigInt(body.next), cursor: body.cursor };
 }

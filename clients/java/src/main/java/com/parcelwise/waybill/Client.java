@@ -16,6 +16,8 @@ import org.json.JSONObject;
  */
 public final class Client implements Closeable {
     static final long NEVER = Long.MAX_VALUE / 2;
+    /** A node holds a read of a quiet feed for this many milliseconds. */
+    private static final int FEED_WAIT = 10_000;
 
     final Transport transport;
     private final long timeoutMillis;
@@ -69,14 +71,29 @@ public final class Client implements Closeable {
 
     /** Reads a record, with every write that has been acknowledged. Null means never written. */
     public StoredRecord get(String key) throws WaybillException {
-        JSONObject body = read("/v1/record?key=" + escape(key), deadline());
+        JSONObject body = read("/v1/record?key=" + escape(key), deadline(), 0);
         return body == null ? null : new StoredRecord(body);
     }
 
-    /** Reads one page of a history. Positions count from 1. */
+    /** Reads one page of a history. Positions count from 1, and 0 means the first that is kept. */
     public Page history(String key, String field, long from, int limit) throws WaybillException {
-        JSONObject body = read("/v1/history?key=" + escape(key) + "&field=" + escape(field) + "&from=" + from + "&limit=" + limit, deadline());
-        return new Page(body == null ? new JSONObject() : body);
+        return page(key, field, "from=" + from + "&limit=" + limit, deadline(), 0);
+    }
+
+    /** Reads the newest events of a history, oldest first. */
+    public Page newest(String key, String field, int count) throws WaybillException {
+        return page(key, field, "last=" + count, deadline(), 0);
+    }
+
+    /** Returns a feed's next events after a cursor, or from the first if that is null. It waits for one, through any outage. */
+    public Page awaitEvents(String key, String field, String cursor) throws WaybillException {
+        for (cursor = cursor == null ? "new" : cursor; ; ) {
+            Page page = page(key, field, "cursor=" + escape(cursor) + "&wait=" + FEED_WAIT / 1000 + "s", NEVER, FEED_WAIT);
+            if (!page.events.isEmpty()) {
+                return page;
+            }
+            cursor = page.cursor;
+        }
     }
 
     /** Ends all retrying. An open write ends as UNKNOWN. */
@@ -88,7 +105,7 @@ public final class Client implements Closeable {
     WriteId newId(String key, long deadline) throws WaybillException {
         synchronized (turn) {
             if (!transport.clock.fresh()) {
-                read("/v1/time", deadline);
+                read("/v1/time", deadline, 0);
             }
             lastSeq = Math.max(lastSeq + 1, transport.clock.now());
             return new WriteId(identity, lastSeq, key);
@@ -130,10 +147,15 @@ public final class Client implements Closeable {
         }
     }
 
-    private JSONObject read(String path, long deadline) throws WaybillException {
-        Transport.Response response = transport.call(path, null, deadline, 0);
+    private Page page(String key, String field, String query, long deadline, int wait) throws WaybillException {
+        JSONObject body = read("/v1/history?key=" + escape(key) + "&field=" + escape(field) + "&" + query, deadline, wait);
+        return new Page(body == null ? new JSONObject() : body);
+    }
+
+    private JSONObject read(String path, long deadline, int wait) throws WaybillException {
+        Transport.Response response = transport.call(path, null, deadline, wait);
         if (response.status != 200 && response.status != 404) {
-            throw new Refused(response.cause, response.reason);
+            throw new Refused(response.cause, response.reason, Json.number(response.body, "position"));
         }
         return response.status == 200 ? response.body : null;
     }

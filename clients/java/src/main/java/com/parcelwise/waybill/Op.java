@@ -39,6 +39,21 @@ public final class Op {
         return new Op("move", "field", field, "from", from, "to", to);
     }
 
+    /** Sets a state, whatever it was. The result is the new state. */
+    public static Op set(String field, String to) {
+        return new Op("set", "field", field, "to", to);
+    }
+
+    /** Deletes a field of any kind. The result is whether it was there. */
+    public static Op delete(String field) {
+        return new Op("delete", "field", field);
+    }
+
+    /** Drops a history's events below a position. The result is the first position that is kept. */
+    public static Op trim(String field, long before) {
+        return new Op("trim", "field", field, "before", Long.toString(before));
+    }
+
     /** Sets the record's time to live, or clears it with 0. The result is the deadline, in cluster time. */
     public static Op expire(int seconds) {
         return new Op("expire", "ttl_seconds", Integer.toString(seconds));

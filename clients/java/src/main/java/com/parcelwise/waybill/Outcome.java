@@ -2,7 +2,6 @@ package com.parcelwise.waybill;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.json.JSONArray;
 import org.json.JSONObject;
 
@@ -24,7 +23,7 @@ public final class Outcome {
     public final Kind kind;
     /** Null only with the cause NOT_SENT. */
     public final WriteId id;
-    /** For each operation of an applied write: a Long for a total, a position or a deadline, or a String for a state. */
+    /** For each operation of an applied write: a Long for a total, a position or a deadline, a String for a state, or a Boolean. */
     public final List<Object> results = new ArrayList<>();
     /** Why it did not apply: the first for programs, the second for people. */
     public final String cause, reason;
@@ -58,8 +57,8 @@ public final class Outcome {
     }
 
     private static Object resultOf(JSONObject result) {
-        for (Map.Entry<String, String> only : Json.strings(result).entrySet()) {
-            return only.getKey().equals("state") ? only.getValue() : (Object) Long.valueOf(only.getValue());
+        for (String only : Json.strings(result).keySet()) {
+            return only.equals("state") || only.equals("existed") ? result.opt(only) : (Object) Json.number(result, only);
         }
         return null;
     }

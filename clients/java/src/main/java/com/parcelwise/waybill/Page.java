@@ -25,12 +25,15 @@ public final class Page {
     public final List<Event> events = new ArrayList<>();
     /** Where the next page starts, or 0 on the last. */
     public final long next;
+    /** From {@link Client#awaitEvents}: save it with the effects of these events, and give it to the next call. */
+    public final String cursor;
 
     Page(JSONObject body) {
         JSONArray list = Json.list(body, "events");
         for (int i = 0; i < list.length(); i++) {
             events.add(new Event(list.optJSONObject(i)));
         }
+        cursor = body.optString("cursor");
         next = Json.number(body, "next");
     }
 }

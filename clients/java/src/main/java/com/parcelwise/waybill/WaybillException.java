@@ -27,8 +27,12 @@ public class WaybillException extends IOException {
     public static final class Refused extends WaybillException {
         private static final long serialVersionUID = 1;
 
-        Refused(String code, String reason) {
+        /** With TRIMMED, the first position that is kept. With REWOUND, the last that a restore left. */
+        public final long position;
+
+        Refused(String code, String reason, long position) {
             super(code, reason);
+            this.position = position;
         }
     }
 }

@@ -32,6 +32,16 @@ public final class Write {
         }
     }
 
+    /** Returns this write with a follow-up: operations on another record, which apply exactly once if the write does. */
+    public Write then(String otherKey, Op... ops) {
+        try {
+            JSONObject write = new JSONObject(json);
+            return new Write(key, write.put("then", Json.list(write, "then").put(toJson(otherKey, ops))).toString());
+        } catch (JSONException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
     private static JSONObject toJson(String key, Op[] ops) throws JSONException {
         JSONArray list = new JSONArray();
         for (Op op : ops) {
