@@ -33,7 +33,7 @@ func TestEveryOperationOfTheSchemaIsEvaluatedAndFingerprinted(t *testing.T) {
 		}
 
 		first := &api.Op{Op: &api.Op_Add{Add: &api.Add{Field: "first"}}}
-		if effect, err := new(record.Evaluator).Evaluate(nil, []*api.Op{first, op}, 1); err == nil {
+		if effect, err := new(record.Evaluator).Evaluate(nil, []*api.Op{first, op}, 1, 1); err == nil {
 			require.NotNil(t, effect.Results[1], "%s is not evaluated", kinds.Get(i).FullName())
 		}
 	}

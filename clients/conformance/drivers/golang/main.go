@@ -27,22 +27,35 @@ type command struct {
 	TokenFile               string `json:"token_file"`
 	TimeoutMillis           int    `json:"timeout_ms"`
 
-	Key, Field, Note string
-	Ops              []op
-	ID               client.ID
-	From, Number     uint64
-	Limit            int
+	Key, Field, Note, Cursor string
+	Then                     []struct {
+		Key string
+		Ops ops
+	}
+	Ops          ops
+	ID           client.ID
+	From, Number uint64
+	Limit        int
 }
 
 type op struct{ api.Op }
 
 func (o *op) UnmarshalJSON(data []byte) error { return protojson.Unmarshal(data, &o.Op) }
 
-func (c *command) ops() (ops []client.Op) {
-	for i := range c.Ops {
-		ops = append(ops, &c.Ops[i].Op)
+type ops []op
+
+func (o ops) list() (list []client.Op) {
+	for i := range o {
+		list = append(list, &o[i].Op)
 	}
-	return ops
+	return list
+}
+
+func (c *command) followUps() (list []client.FollowUp) {
+	for _, f := range c.Then {
+		list = append(list, client.Then(f.Key, f.Ops.list()...))
+	}
+	return list
 }
 
 type object = map[string]any
@@ -74,9 +87,9 @@ func (d *driver) run(c *command) (any, error) {
 	case "open":
 		return object{}, d.open(c)
 	case "write":
-		return show(d.client.Write(ctx, c.Key, c.ops()...)), nil
+		return show(d.client.WriteThen(ctx, c.Key, c.Ops.list(), c.followUps()...)), nil
 	case "retry":
-		return show(d.client.Retry(ctx, client.SavedWrite{ID: c.ID, Ops: c.ops()})), nil
+		return show(d.client.Retry(ctx, client.SavedWrite{ID: c.ID, Ops: c.Ops.list(), Then: c.followUps()})), nil
 	case "cancel":
 		return show(d.client.Cancel(ctx, c.ID)), nil
 	case "outcome":
@@ -85,8 +98,12 @@ func (d *driver) run(c *command) (any, error) {
 		return showRead(d.client.Get(ctx, c.Key))
 	case "history":
 		return showRead(d.client.History(ctx, c.Key, c.Field, c.From, c.Limit))
+	case "newest":
+		return showRead(d.client.Last(ctx, c.Key, c.Field, c.Limit))
+	case "follow":
+		return showRead(d.client.Consume(c.Key, c.Field, c.Cursor).Next(ctx))
 	case "put":
-		number, err := d.outbox.Put(outbox.Write{Key: c.Key, Ops: c.ops(), Note: []byte(c.Note)})
+		number, err := d.outbox.Put(outbox.Write{Key: c.Key, Ops: c.Ops.list(), Then: c.followUps(), Note: []byte(c.Note)})
 		return object{"number": number}, err
 	case "last":
 		status, err := d.outbox.Status()
@@ -151,7 +168,11 @@ func show(receipt client.Receipt, err error) object {
 func showRead(found proto.Message, err error) (any, error) {
 	if errors.Is(err, client.ErrNotFound) {
 		return object{}, nil
-	} else if err != nil {
+	}
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
+		return object{"cause": refused.Cause.String()}, nil
+	}
+	if err != nil {
 		return nil, err
 	}
 	asJSON, err := protojson.Marshal(found)
