@@ -134,3 +134,11 @@ func TestReservedPortsNeverOverlap(t *testing.T) {
 		}
 	}
 }
+
+func TestPortsStayBelowThoseOfOutgoingConnections(t *testing.T) {
+	for outgoing, first := range map[string]int{"32768\t60999\n": 32768, "16384\t65535\n": 16384, "": 49152} {
+		low, high := portRange(outgoing)
+		require.LessOrEqual(t, high, first)
+		require.Greater(t, high-low, 5000)
+	}
+}

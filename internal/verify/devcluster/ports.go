@@ -1,10 +1,10 @@
 package devcluster
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
@@ -12,12 +12,17 @@ const (
 	// A node is given ten ports, and listens on the first four.
 	portsPerNode = 10
 	portsInUse   = 4
-
-	// Ports are picked from below the range that the kernel gives to outgoing
-	// connections, so that none is taken while its node is down.
-	lowestPort  = 20000
-	highestPort = 32000
 )
+
+// portRange returns where to pick ports: below those that the kernel gives to outgoing connections, given
+// its setting. A connection could take a port while its node is down, and holds it for a minute after it ends.
+func portRange(outgoing string) (low, high int) {
+	var first int
+	if _, err := fmt.Sscan(outgoing, &first); err == nil && first >= 12000 && first < 32000 {
+		return 11000, first
+	}
+	return 20000, 32000
+}
 
 // Ports is a run of ten ports a node that no other caller of ReservePorts, in
 // any process, is given. The claim is a listener on the last port of each ten,
@@ -29,18 +34,24 @@ type Ports struct {
 
 // ReservePorts finds free ports on loopback for the given number of nodes.
 func ReservePorts(nodes int) (*Ports, error) {
-	choices := (highestPort-lowestPort)/portsPerNode - nodes
+	outgoing, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems start at 49152.
+	low, high := portRange(string(outgoing))
+	choices := (high-low)/portsPerNode - nodes
 	if choices <= 0 {
 		return nil, fmt.Errorf("%d nodes are too many to pick ports for", nodes)
 	}
+	var err error
 	for range 200 {
-		ports := &Ports{First: lowestPort + portsPerNode*rand.IntN(choices)}
-		if ports.claim(nodes) == nil && checkFree(ports.First, nodes) == nil {
+		ports := &Ports{First: low + portsPerNode*rand.IntN(choices)}
+		if err = ports.claim(nodes); err == nil {
+			err = checkFree(ports.First, nodes)
+		}
+		if err == nil {
 			return ports, nil
 		}
 		ports.Release()
 	}
-	return nil, errors.New("found no free ports on loopback")
+	return nil, fmt.Errorf("found no free ports on loopback from %d to %d: %w", low, high, err)
 }
 
 func (p *Ports) claim(nodes int) error {
