@@ -34,19 +34,34 @@ func run(t *testing.T, config load.Config) *load.Result {
 	return result
 }
 
+// lengthen doubles a run's duration until it has met what a test is about. Retries and churn happen only
+// while the run's time lasts, and a starved process can spend all of it on its first writes. No run may be wrong.
+func lengthen(t *testing.T, duration time.Duration, configure func() load.Config, met func(*load.Result) bool) (*load.Result, load.Config) {
+	for ; ; duration *= 2 {
+		config := configure()
+		config.Duration = duration
+		result := run(t, config)
+		require.NoError(t, result.Err())
+		if met(result) || duration > 30*time.Second {
+			return result, config
+		}
+	}
+}
+
 func TestARightStorePasses(t *testing.T) {
 	t.Parallel()
-	_, config := small(t, "", time.Minute)
-	config.Duration, config.Warmup = 2*time.Second, time.Second
-	config.Scanners, config.Hubs, config.BadLinks, config.Crude, config.Churn = 40, 10, 0.1, 0.2, 20
-	config.Hot = load.Hot{Writers: 10, Rate: 200, Counters: 3}
-	result := run(t, config)
-	require.NoError(t, result.Err())
+	result, config := lengthen(t, 2*time.Second, func() load.Config {
+		_, config := small(t, "", time.Minute)
+		config.Warmup = time.Second
+		config.Scanners, config.Hubs, config.BadLinks, config.Crude, config.Churn = 40, 10, 0.1, 0.2, 20
+		config.Hot = load.Hot{Writers: 10, Rate: 200, Counters: 3}
+		return config
+	}, func(r *load.Result) bool { return answered(r.Figures.Retries) > 0 && r.Counts.Churned > 0 })
 
-	figures, counts := result.Figures, result.Counts
-	assert.InDelta(t, 1000, figures.Writes.Count+figures.BadWrites.Count, 200)
-	assert.InDelta(t, 400, figures.HotWrites.Count+figures.BadHotWrites.Count, 120)
-	assert.InDelta(t, 100, figures.Reads.Count+figures.BadReads.Count, 60)
+	figures, counts, seconds := result.Figures, result.Counts, config.Duration.Seconds()
+	assert.InEpsilon(t, 500*seconds, figures.Writes.Count+figures.BadWrites.Count, 0.2)
+	assert.InEpsilon(t, 200*seconds, figures.HotWrites.Count+figures.BadHotWrites.Count, 0.3)
+	assert.InEpsilon(t, 50*seconds, figures.Reads.Count+figures.BadReads.Count, 0.6)
 	assert.Zero(t, counts.NotApplied+counts.Unknown+counts.NotSent)
 	assert.Greater(t, counts.Bad.Attempts, counts.Bad.Writes)
 	assert.Positive(t, counts.Churned)
@@ -123,20 +138,21 @@ func answered(w meter.Waits) int64 { return w.Count - w.Unanswered }
 
 func TestOldIDsExpire(t *testing.T) {
 	t.Parallel()
-	_, config := small(t, "", 2*time.Second)
-	config.Duration, config.RetryAges = 4*time.Second, []time.Duration{2400 * time.Millisecond}
-	result := run(t, config)
-	require.NoError(t, result.Err())
+	result, _ := lengthen(t, 4*time.Second, func() load.Config {
+		_, config := small(t, "", 2*time.Second)
+		config.RetryAges = []time.Duration{2400 * time.Millisecond}
+		return config
+	}, func(r *load.Result) bool { return answered(r.Figures.Retries) > 0 })
 	assert.Positive(t, result.Retried.Expired)
 	assert.Zero(t, result.Retried.Original)
 }
 
 func TestRetriesFallOnBothSidesOfTheWindow(t *testing.T) {
 	t.Parallel()
-	_, config := small(t, "", 2*time.Second)
-	config.Duration = 6 * time.Second
-	result := run(t, config)
-	require.NoError(t, result.Err())
+	result, _ := lengthen(t, 6*time.Second, func() load.Config {
+		_, config := small(t, "", 2*time.Second)
+		return config
+	}, func(r *load.Result) bool { return r.Retried.Expired > 0 && r.Retried.Original > 0 })
 	assert.Positive(t, result.Retried.Expired)
 	assert.Positive(t, result.Retried.Original)
 }
