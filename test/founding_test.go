@@ -106,6 +106,7 @@ func TestOnlyAnAdminFoundsASecuredCluster(t *testing.T) {
 	node := c.Node("n1")
 	node.Kill()
 	require.NoError(t, os.RemoveAll(node.Dir))
+	require.NoError(t, os.Remove(node.Log)) // The first process may have logged the same words.
 	require.NoError(t, node.Restart())
 	c.awaitLogged(node, "run `waybill init`")
 	run := func(verb string, role token.Role) string {
