@@ -43,7 +43,36 @@ We asked of each recovery path what it guesses.
 
 One case is left, and no log that syncs once can close it: a disk that gives back the last write's sectors as they were before, or blank.
 
-## Why the tests missed it
+## A blank sector, with the holder in reach
+
+A second review zeroed one sector of that last write, and started all three nodes together. The write was lost, although a node that had it was up. We had taken
+"a peer can be reached" to mean "a witness can be reached". But a peer logs the marks that it sees only later, so one that is killed at the same moment has the entry and not the mark.
+Raft then lets any two of the three elect a leader.
+
+| Option | |
+|---|---|
+| A blank sector before a sound one of the same batch is damage, or the reverse | Wrong. Sectors reach the disk in any order, and a new file is blank, so a loss of power leaves both. |
+| Never leave a sector blank, so that any blank one is damage | Would catch zeros with no peer's help, but not old content. Every new file must be written twice, and existing logs have blank sectors. Not built. |
+| Take care only after a torn batch | A batch whose header is zeroed looks never written. |
+| **After every restart, let the longest log within reach win** | Two small messages for each peer of each replica. No file or message changes. |
+
+The replica asks as one in doubt does, but only peers that it hears from, and it deposes nobody: it follows a live owner at once. It only withholds its vote and its campaign,
+so it can cost time and nothing else. That ends when it has applied an entry of its leader's term, or has held an election up for 4 s, as the longest log may be on a disk that has stalled.
+Its price is that after a loss of power the longest log wins first, and the preferred owner gets the shard by a transfer.
+
+Our first version compared only logs. In 3 of 4,000 seeds the zeroed sector held a *vote*, and a term got two leaders. So the replica also gives no vote in a term that a third replica had reached.
+
+**What remains.** If the holder is out of reach, the other two still go on without the write. When the holder returns it may prove the bad disk stale, which leaves
+two replicas that have applied different entries, and the shard stalls. Both histories may hold acknowledged writes, so no program should pick one.
+[The operator does](../docs/operators/operations.md#a-disk-that-undid-its-last-writes): in the review's case, emptying the node that had lagged and recovering the shard brought back all 40 writes,
+and emptying the holder kept the loss. `waybill status` does not yet name this state. The rule also guards only elections: a restarted replica still follows an old leader that never stopped.
+
+The simulator had missed this because it rolled a disk back only when it could deliver a witness's mark. Now the tight seeds end by zeroing a sector of a bare majority's last write, and starting all nodes together.
+
+    go test ./internal/verify/sim -run 'BlankTail|LongestLog'
+    go test ./internal/verify/sim -run PlantedBugs/restart- -planted -v
+
+## Why the tests missed the flipped bit
 
 The simulator flipped bits and cut files, but only if the log noticed by itself or a peer could be made to testify. That condition was written to keep the fault
 inside the promise, and so it encoded the bug. It is gone for files. A new fault stops a bare majority in the instant after it has answered, and damages the last write of one of them.

@@ -116,6 +116,10 @@ func (c *Core) restore(stored state.Summary, recovery *raftlog.Recovery) (uint64
 		return 0, err
 	}
 	s.start(summary, log)
+	// Doubt asks more of a replica than a restart does.
+	if id := c.config.Identity; len(id.Runs) > 1 && !id.InDoubt {
+		s.replica.Restarted()
+	}
 	if stored.Lost {
 		s.replica.Lose()
 	}

@@ -20,8 +20,9 @@ import (
 // election decides when a replica that does not lead campaigns, and how it answers others that do (vote.go).
 type election struct {
 	roster
-	raft  *consensus.Raft
-	doubt *doubt
+	raft    *consensus.Raft
+	doubt   *doubt
+	restart *restart
 
 	// silence is how long the leader has not been heard for. It counts in ticks, so a pause adds little.
 	silence time.Duration
@@ -45,7 +46,7 @@ func (e *election) roleChanged(was raft.StateType) {
 	role := e.raft.Role()
 	if role == raft.StateLeader && was != role {
 		e.env.Stats.Elections++
-		*e = election{roster: e.roster, raft: e.raft, doubt: e.doubt}
+		*e = election{roster: e.roster, raft: e.raft, doubt: e.doubt, restart: e.restart}
 	}
 	if was == raft.StateLeader {
 		e.silence = 0
@@ -104,7 +105,7 @@ func (e *election) poll() {
 	if !e.timer.planned() {
 		e.timer.plan(e.now(), e.rank())
 	}
-	if e.timer.due(e.now()) {
+	if e.timer.due(e.now()) && e.restart.clearsCampaign() {
 		e.timer.take(e.now(), e.place())
 		e.raft.Campaign()
 	}

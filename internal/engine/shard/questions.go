@@ -38,7 +38,8 @@ func (r *Replica) HowFar() (term uint64, last raftlog.EntryID) {
 	return r.raft.Term(), last
 }
 
-// ToldHowFar takes a peer's answer to a replica in doubt.
+// ToldHowFar takes a peer's answer to a replica that is in doubt, or has restarted.
 func (r *Replica) ToldHowFar(from cluster.NodeID, term uint64, last raftlog.EntryID) {
 	r.doubt.told(from, term, last)
+	r.restart.told(from, term, last)
 }

@@ -26,6 +26,7 @@ type Replica struct {
 	goal uint64
 
 	doubt    doubt
+	restart  restart
 	election election
 	leader   leader
 }
@@ -36,7 +37,8 @@ func New(env *Env, state Summary, log *raftlog.Log) *Replica {
 	r.roster = roster{env: env, state: &r.state}
 	r.raft.Start(&env.Raft, host{r}, log, &r.state.Group)
 	r.doubt = doubt{roster: r.roster, raft: &r.raft, active: env.Doubted, asking: env.Doubted}
-	r.election = election{roster: r.roster, raft: &r.raft, doubt: &r.doubt}
+	r.restart = restart{roster: r.roster, raft: &r.raft}
+	r.election = election{roster: r.roster, raft: &r.raft, doubt: &r.doubt, restart: &r.restart}
 	r.leader.init(r.roster, &r.raft)
 	env.Time = max(env.Time, state.Times.Time)
 	return r
@@ -122,6 +124,7 @@ func (r *Replica) Poll(changed bool) {
 		return
 	}
 	r.doubt.poll()
+	r.restart.poll()
 	if r.raft.Leads() {
 		r.leader.poll(changed)
 	} else if changed || !r.election.settled {
@@ -144,6 +147,7 @@ func (r *Replica) Tick() {
 		return
 	}
 	r.ticked = true
+	r.restart.tick()
 	if r.Lost() {
 		r.askForSnapshot()
 	}

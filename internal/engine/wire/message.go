@@ -29,7 +29,7 @@ const (
 	IsMember
 	// Removed is the owner's word that the replica with this ID does not.
 	Removed
-	// HowFar is the question of a replica in doubt, under an ID.
+	// HowFar is the question of a replica that is in doubt or has restarted, under an ID.
 	HowFar
 	// ThisFar answers the HowFar with that ID, with a Term and a Last entry.
 	ThisFar

@@ -214,6 +214,26 @@ var plantedBugs = []plantedBug{
 		old:  "config.Identity.InDoubt = true", new: "",
 	},
 	{
+		name: "restart-trusts-its-tail", breaks: SameEntries, tight: true,
+		file: "engine/core/open.go",
+		old:  "s.replica.Restarted()", new: "",
+	},
+	{
+		name: "restart-votes-for-a-shorter-log", breaks: SameEntries, script: "TestBlankTailWithItsHolderInReach",
+		file: "engine/shard/restart.go",
+		old:  "last.Before(answer.last) || ", new: "",
+	},
+	{
+		name: "restart-votes-twice", breaks: OneOwner, tight: true,
+		file: "engine/shard/restart.go",
+		old:  "r.answers[from] = howFar{term: term, last: last}", new: "r.answers[from] = howFar{last: last}",
+	},
+	{
+		name: "restart-waits-for-ever", breaks: Liveness, script: "TestLongestLogCannotWin",
+		file: "engine/shard/restart.go",
+		old:  "caughtUp || r.delayed >= timeout.Longest", new: "caughtUp",
+	},
+	{
 		name: "torn-write-taken-for-damage", breaks: HealthyDisks,
 		file: "storage/wal/recover.go",
 		old:  "err == nil && !sound", new: "err == nil && (!sound || length > batchHeaderSize)",

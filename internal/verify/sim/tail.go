@@ -1,15 +1,19 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
-// The faults in this file damage a log where no peer need have witnessed it. The node must notice by itself.
+// The faults in this file damage a log where no peer need have witnessed it. The node must notice by itself,
+// or else leave the election to a peer that has the write.
 
 // spoilLoneTail has a write commit on a bare majority, which stops at once. Then the end of
 // one holder's log is damaged, and that node returns with the replicas that missed the write.
@@ -70,4 +74,53 @@ func (w *world) spoilTail(m *machine) {
 			return data
 		})
 	}
+}
+
+// blankLoneTail has a write commit on a bare majority of a cluster at rest, and all nodes stop at once.
+// One holder's disk then undoes a sector of its last write, which leaves no trace, and all start together.
+// It is not drawn among the other faults: they could put every sound holder out of reach.
+func (w *world) blankLoneTail() {
+	shard, holders, others := w.drawBareMajority()
+	if holders == nil {
+		return
+	}
+	owner, victim := holders[0], pick(w.dice, holders...)
+	if !w.mayHarm(victim) {
+		return
+	}
+	for _, m := range others {
+		m.stop(killed)
+	}
+	c := w.newClient()
+	c.offset = int64(owner.process.clusterTime()) - w.now.Microseconds()
+	wr, deadline := c.draft(w.keys[shard]), w.now+failoverTime
+	a := w.submit(owner, wr.copy(), wr, nil)
+	w.runUntil(func() bool { return a.response != nil || w.now > deadline })
+	for _, m := range w.machines {
+		m.stop(powerCut)
+	}
+	w.blankTail(victim)
+	// The marks in packets that are still on their way would give the disk away.
+	w.runFor(time.Second)
+	for _, m := range w.machines {
+		w.after(w.dice.upTo(timeout.Calm), m.start)
+	}
+	w.runFor(timeout.Calm)
+}
+
+// blankTail zeroes the last sector that a stopped node synced to its log.
+func (w *world) blankTail(m *machine) {
+	d := m.disk
+	tail := d.tail
+	if info, err := d.files.Stat(tail.name); tail.length == 0 || err != nil || int(info.Size()) < tail.offset+tail.length {
+		return
+	}
+	w.reach(TailBlanked)
+	w.logf("%v has the last sector of %s zeroed", m, tail.name)
+	d.harmed = true
+	rewrite(d.files, tail.name, func(data []byte) []byte {
+		written := bytes.TrimRight(data[tail.offset:tail.offset+tail.length], "\x00")
+		clear(written[max(len(written)-1, 0)/wal.SectorSize*wal.SectorSize:])
+		return data
+	})
 }

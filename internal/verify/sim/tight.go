@@ -35,10 +35,13 @@ var tightLimits = [limit.Count][]int{
 }
 
 // TightMarks are what only TightSeeds reach.
-var TightMarks = append(limitMarks(&tightLimits), TailSpoilt)
+var TightMarks = append(limitMarks(&tightLimits), TailSpoilt, TailBlanked)
 
-// TailSpoilt is one of the TightMarks.
-const TailSpoilt Mark = "the end of a log was damaged before any peer could witness it"
+// These are among the TightMarks.
+const (
+	TailSpoilt  Mark = "the end of a log was damaged before any peer could witness it"
+	TailBlanked Mark = "the end of a log was zeroed, and all nodes started together"
+)
 
 func limitMark(name limit.Name) Mark { return Mark("the limit on " + name.String() + " was hit") }
 

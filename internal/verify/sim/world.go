@@ -89,6 +89,10 @@ func Run(seed uint64, log io.Writer) Result {
 			w.outlastMinority()
 			w.settle()
 		}
+		if seed/ExpiringSeeds == TightSeeds/ExpiringSeeds {
+			w.blankLoneTail()
+			w.settle()
+		}
 	})
 }
 
@@ -177,6 +181,11 @@ func (w *world) logf(format string, args ...any) {
 func (w *world) addToDigest(data []byte) {
 	var at [8]byte
 	binary.LittleEndian.PutUint64(at[:], uint64(w.now))
+	if w.shape.feeds > 0 {
+		// These records have several fields of a kind, which are encoded in the random order of a map.
+		data = slices.Clone(data)
+		slices.Sort(data)
+	}
 	_, _ = w.digest.Write(at[:]) // A digest takes everything.
 	_, _ = w.digest.Write(data)
 }

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// loseLastWrite leaves all nodes stopped, with an acknowledged write on the holder's disk alone.
+// The holder is the last in the order of campaigns.
+func (s script) loseLastWrite() (wr *write, victim, absent, holder *machine) {
+	victim, absent, holder = s.cast()
+	absent.stop(killed)
+	s.runFor(time.Second)
+	wr = s.apply(victim)
+	s.cutPower()
+	s.blankTail(victim)
+	s.runFor(time.Second)
+	return wr, victim, absent, holder
+}
+
+// A zeroed sector makes a synced write look torn, and no peer remembers the mark that would show it.
+func TestBlankTailWithItsHolderInReach(t *testing.T) {
+	tell(t, 3, func(s script) {
+		wr, _, absent, _ := s.loseLastWrite()
+		s.startAll()
+		s.rest()
+		s.replays(absent, wr)
+	})
+}
+
+// The care that follows a restart does not run out while there is nobody to elect.
+func TestBlankTailLongBeforeTheOthersStart(t *testing.T) {
+	tell(t, 3, func(s script) {
+		wr, victim, absent, _ := s.loseLastWrite()
+		victim.start()
+		s.runFor(3 * timeout.Longest)
+		s.startAll()
+		s.rest()
+		s.replays(absent, wr)
+	})
+}
+
+// The zeroed sector held a vote, whose winner had led but not yet synced an entry of its term.
+func TestBlankTailTakesAVote(t *testing.T) {
+	for _, seed := range []uint64{1799175002641, 1799175002708, 1799175003485} {
+		require.Nil(t, Run(TightSeeds+seed, nil).Failure)
+	}
+}
+
+// The longest log is in reach, but on a disk that has stalled. Two restarted replicas must go on without it.
+func TestLongestLogCannotWin(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		first.stop(powerCut)
+		second.stop(powerCut)
+		s.submitWrite(owner, s.stamped(owner))
+		s.runFor(100 * time.Millisecond)
+		owner.stop(killed)
+		owner.start()
+		s.runFor(time.Second)
+		owner.stall(forGood)
+		s.startAll()
+		s.runFor(2 * time.Second)
+		s.insist(s.keys[0])
+		owner.stop(killed)
+	})
+}
