@@ -44,6 +44,8 @@ type Config struct {
 	GiveUpOver time.Duration
 	// Stop, once closed, stops the arrivals early. The run then ends as usual.
 	Stop <-chan struct{}
+	// Enough, if set, is asked after each measured second, and does as Stop does by returning true.
+	Enough func(seconds int, counts Counts, retried Retried) bool
 
 	// TraceDir, if set, gets a trace of every attempt and answer.
 	TraceDir string

@@ -198,7 +198,9 @@ func (r *run) disconnect() {
 // counts sums up the writes, once they have all ended.
 func (r *run) counts() (sum Counts) {
 	for s := range r.seats() {
+		s.mu.Lock()
 		sum.add(s.counts)
+		s.mu.Unlock()
 	}
 	return sum
 }

@@ -70,6 +70,12 @@ func (rs *retries) close() {
 	}
 }
 
+func (rs *retries) answered() Retried {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.counts
+}
+
 // expiry is the age from which an id must be rejected.
 func (rs *retries) expiry() time.Duration { return rs.r.cluster.window * 12 / 10 }
 

@@ -132,7 +132,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	// A pacer that is still behind finds the seats closed, and so counts the rest as never answered.
 	pacers.Wait()
 	r.landings.stop()
-	result.Counts, result.Retried = r.counts(), r.retries.counts
+	result.Counts, result.Retried = r.counts(), r.retries.answered()
 
 	r.meter.Collect(r.now())
 	result.Series = r.meter.Series()

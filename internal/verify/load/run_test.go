@@ -34,31 +34,24 @@ func run(t *testing.T, config load.Config) *load.Result {
 	return result
 }
 
-// lengthen doubles a run's duration until it has met what a test is about. Retries and churn happen only
-// while the run's time lasts, and a starved process can spend all of it on its first writes. No run may be wrong.
-func lengthen(t *testing.T, duration time.Duration, configure func() load.Config, met func(*load.Result) bool) (*load.Result, load.Config) {
-	for ; ; duration *= 2 {
-		config := configure()
-		config.Duration = duration
-		result := run(t, config)
-		require.NoError(t, result.Err())
-		if met(result) || duration > 30*time.Second {
-			return result, config
-		}
-	}
-}
+// patience bounds a run that ends on a count. Retries and churn happen only while a run lasts,
+// and a starved process can spend a fixed few seconds on its first writes.
+const patience = 40 * time.Second
 
 func TestARightStorePasses(t *testing.T) {
 	t.Parallel()
-	result, config := lengthen(t, 2*time.Second, func() load.Config {
-		_, config := small(t, "", time.Minute)
-		config.Warmup = time.Second
-		config.Scanners, config.Hubs, config.BadLinks, config.Crude, config.Churn = 40, 10, 0.1, 0.2, 20
-		config.Hot = load.Hot{Writers: 10, Rate: 200, Counters: 3}
-		return config
-	}, func(r *load.Result) bool { return answered(r.Figures.Retries) > 0 && r.Counts.Churned > 0 })
+	_, config := small(t, "", time.Minute)
+	config.Duration, config.Warmup = patience, time.Second
+	config.Scanners, config.Hubs, config.BadLinks, config.Crude, config.Churn = 40, 10, 0.1, 0.2, 20
+	config.Hot = load.Hot{Writers: 10, Rate: 200, Counters: 3}
+	config.Enough = func(seconds int, counts load.Counts, retried load.Retried) bool {
+		caughtUp := counts.Applied >= int64(700*seconds) // Stopping drops the arrivals that are late.
+		return seconds >= 2 && caughtUp && counts.Churned > 0 && retried.Original > 0
+	}
+	result := run(t, config)
+	require.NoError(t, result.Err())
 
-	figures, counts, seconds := result.Figures, result.Counts, config.Duration.Seconds()
+	figures, counts, seconds := result.Figures, result.Counts, result.Seconds
 	assert.InEpsilon(t, 500*seconds, figures.Writes.Count+figures.BadWrites.Count, 0.2)
 	assert.InEpsilon(t, 200*seconds, figures.HotWrites.Count+figures.BadHotWrites.Count, 0.3)
 	assert.InEpsilon(t, 50*seconds, figures.Reads.Count+figures.BadReads.Count, 0.6)
@@ -138,21 +131,26 @@ func answered(w meter.Waits) int64 { return w.Count - w.Unanswered }
 
 func TestOldIDsExpire(t *testing.T) {
 	t.Parallel()
-	result, _ := lengthen(t, 4*time.Second, func() load.Config {
-		_, config := small(t, "", 2*time.Second)
-		config.RetryAges = []time.Duration{2400 * time.Millisecond}
-		return config
-	}, func(r *load.Result) bool { return answered(r.Figures.Retries) > 0 })
+	_, config := small(t, "", 2*time.Second)
+	config.Duration, config.RetryAges = patience, []time.Duration{2400 * time.Millisecond}
+	config.Enough = func(seconds int, _ load.Counts, retried load.Retried) bool {
+		return seconds >= 4 && retried.Expired+retried.Original > 0
+	}
+	result := run(t, config)
+	require.NoError(t, result.Err())
 	assert.Positive(t, result.Retried.Expired)
 	assert.Zero(t, result.Retried.Original)
 }
 
 func TestRetriesFallOnBothSidesOfTheWindow(t *testing.T) {
 	t.Parallel()
-	result, _ := lengthen(t, 6*time.Second, func() load.Config {
-		_, config := small(t, "", 2*time.Second)
-		return config
-	}, func(r *load.Result) bool { return r.Retried.Expired > 0 && r.Retried.Original > 0 })
+	_, config := small(t, "", 2*time.Second)
+	config.Duration = patience
+	config.Enough = func(seconds int, _ load.Counts, retried load.Retried) bool {
+		return seconds >= 6 && retried.Expired > 0 && retried.Original > 0
+	}
+	result := run(t, config)
+	require.NoError(t, result.Err())
 	assert.Positive(t, result.Retried.Expired)
 	assert.Positive(t, result.Retried.Original)
 }

@@ -42,6 +42,9 @@ func (r *run) watch(ctx context.Context) int {
 			return max(0, second+1)
 		default:
 		}
+		if r.Enough != nil && second >= 0 && r.Enough(second+1, r.counts(), r.retries.answered()) {
+			return second + 1
+		}
 		if r.GiveUpOver > 0 && live.Slow > hopeless {
 			r.say("giving up: p99 can no longer be %v or less", r.GiveUpOver)
 			return max(0, second+1)
