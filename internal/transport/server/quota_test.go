@@ -65,6 +65,22 @@ func TestHeldStreamsAreReassuredAndLoseNothing(t *testing.T) {
 	})
 }
 
+func TestAFloodIsSubmittedATurnAtATime(t *testing.T) {
+	const turns = 5
+	submitted := 0
+	server := New(Config{Backend: &fakeBackend{submit: func(c *call.Call) { submitted++; apply(c) }}})
+	defer server.Shutdown(t.Context())
+	var flood []byte
+	for tag := range uint64(turns * turnFrames) {
+		flood = api.AppendFrame(flood, write(tag+1, "hub"))
+	}
+	st := newStream(server, new(pass), flood, func() {}, func() {})
+	for turn := 1; turn <= turns; turn++ {
+		st.takeTurn(time.Now())
+		require.Equal(t, turn*turnFrames, submitted)
+	}
+}
+
 func TestHTTPIsRefusedAtTheDoorBeyondItsPart(t *testing.T) {
 	r := startRig(t, transport{}, apply)
 	defer r.jam()()
