@@ -96,5 +96,5 @@ func (o option) overlay(t *testing.T) string {
 	for edit := range slices.Chunk(o.edits, 2) {
 		require.Equal(t, 1, strings.Count(string(source), edit[0]), "%s must hold this once: %s", o.file, edit[0])
 	}
-	return writeOverlay(t, path, strings.NewReplacer(o.edits...).Replace(string(source)))
+	return writeOverlay(t, map[string]string{path: strings.NewReplacer(o.edits...).Replace(string(source))})
 }

@@ -20,6 +20,8 @@ type plantedBug struct {
 	followUps bool
 	// feeds bugs are hunted in FeedSeeds.
 	feeds bool
+	// maskedByRestart also takes away the care that follows a restart, which is a second defence against this bug.
+	maskedByRestart bool
 }
 
 var plantedBugs = []plantedBug{
@@ -452,7 +454,7 @@ var plantedBugs = []plantedBug{
 		old:  "len(m.departed) == 0 && !m.unannounced }", new: "len(m.departed) == 0 }",
 	},
 	{
-		name: "votes-asked-before-sync", breaks: OneOwner, script: "TestCandidateForgetsItsTerm",
+		name: "votes-asked-before-sync", breaks: OneOwner, script: "TestCandidateForgetsItsTerm", maskedByRestart: true,
 		file: "engine/consensus/library.go",
 		old:  "case pb.MsgVote:", new: "case pb.MsgSnap:",
 	},

@@ -30,22 +30,36 @@ const huntSeeds = 20_000
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			path, err := filepath.Abs(filepath.Join("..", "..", bug.file))
-			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), bug.old), "%s must hold this once: %s", bug.file, bug.old)
+			edits := map[string]string{}
+			edit(t, edits, bug.file, bug.old, bug.new)
+			if bug.maskedByRestart {
+				edit(t, edits, "engine/core/open.go", "s.replica.Restarted()", "")
+			}
 			if *plant {
-				catch(t, bug, writeOverlay(t, path, strings.Replace(string(source), bug.old, bug.new, 1)))
+				catch(t, bug, writeOverlay(t, edits))
 			}
 		})
 	}
 }
 
-func writeOverlay(t *testing.T, path, source string) string {
-	edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-	require.NoError(t, os.WriteFile(edited, []byte(source), 0o644))
-	data, err := json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})
+// edit adds a file's changed source to edits, under its path.
+func edit(t *testing.T, edits map[string]string, file, from, to string) {
+	path, err := filepath.Abs(filepath.Join("..", "..", file))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), from), "%s must hold this once: %s", file, from)
+	edits[path] = strings.Replace(string(source), from, to, 1)
+}
+
+func writeOverlay(t *testing.T, edits map[string]string) string {
+	overlay := filepath.Join(t.TempDir(), "overlay.json")
+	copies := map[string]string{}
+	for path, source := range edits {
+		copies[path] = filepath.Join(t.TempDir(), "edited.go")
+		require.NoError(t, os.WriteFile(copies[path], []byte(source), 0o644))
+	}
+	data, err := json.Marshal(map[string]any{"Replace": copies})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlay, data, 0o644))
 	return overlay
