@@ -88,3 +88,4 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
 - [The end of the log](log-end.md): a flipped bit passed for a torn write
 - [Limits that were never hit](limits.md): small writes to large records crashed nodes for good
 - [Bugs at the client port](port-bugs.md): `INVALID` for a slow retry, and one token that could stall a cluster
+- [Dials after an outage](dials-after-an-outage.md): hub servers dialled every owner at once, and scanners waited

@@ -51,7 +51,7 @@ func (s *Session) Accepted(d *Dial) { d.accepted = true }
 func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.Duration) *Link {
 	s.begin(now)
 	defer s.run()
-	s.unstall()
+	defer s.unstall()
 	ls := &s.links
 	if !ls.endDial(d) || d.node.gone() {
 		conn.Close()

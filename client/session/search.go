@@ -84,9 +84,10 @@ func (ls *links) nextDialAt() time.Duration {
 	return s.dialledAt + wait
 }
 
-// dialOwner only saves a forward, so nothing waits for it.
+// dialOwner only saves a forward, so nothing waits for it. A client has no more such dials than connections:
+// after an outage, hub servers that dialled every node at once would keep all clients waiting for their first.
 func (ls *links) dialOwner(n *node, now time.Duration) {
-	if !n.dialling && now >= n.dialAt {
+	if !n.dialling && now >= n.dialAt && len(ls.pending) < len(ls.open) {
 		ls.dial(n)
 	}
 }

@@ -38,6 +38,11 @@ func (s *Session) sendAt(w *Call, due time.Duration) {
 
 // unstall is for when a connection or the time may have come, or another dial is allowed.
 func (s *Session) unstall() {
+	// With no connection, all that any call could do is dial. A hub server has hundreds, and comes here after each failure.
+	if !s.Connected() && s.stalled.first() != nil && s.calls.lists[active].size > 0 {
+		s.wakeAt(s.links.dialAnother(s.cluster.nodes, s.now))
+		return
+	}
 	for s.stalled.first() != nil {
 		s.timed.add(s.stalled.take(), s.now)
 	}

@@ -1,0 +1,64 @@
+package session
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// hubInAnOutage returns a hub server that has lost its connection, and has writes for nine owners.
+func hubInAnOutage(t *testing.T) (*Session, *void) {
+	const nodes, writes = 9, 100
+	shards := &api.ShardMap{Shards: nodes}
+	for id := uint32(1); id <= nodes; id++ {
+		shards.Nodes = append(shards.Nodes, &api.NodeAddress{Id: id, Address: fmt.Sprint("n", id)})
+		shards.Owners, shards.Terms = append(shards.Owners, id), append(shards.Terms, 1)
+	}
+	host := &void{}
+	s := New(Config{Name: "hub", Addrs: []string{"n1"}, Direct: true, MaxInFlight: 256, MaxQueued: 256, Rand: rand.New(rand.NewPCG(1, 2))}, host)
+	first := &Call{Kind: Map}
+	require.NoError(t, s.Submit(1, first))
+	link := s.Dialled(1, host.dial, host, 0)
+	s.Received(1, link, &api.Response{Tag: first.Request.Tag, Now: epoch, Response: &api.Response_Map{Map: shards}})
+	s.Broke(1, link, io.EOF)
+	for i := range writes {
+		w := new(Call)
+		w.Init(Write, "", 0, 0, fmt.Sprint("key", i), nil)
+		require.NoError(t, s.Submit(time.Second, w))
+	}
+	return s, host
+}
+
+func TestAHubServerDialsNoMoreOwnersThanItHasConnections(t *testing.T) {
+	s, host := hubInAnOutage(t)
+	require.Len(t, s.links.pending, 1, "any node will do at first")
+
+	link := s.Dialled(time.Second, host.dial, host, 0)
+	require.Nil(t, s.stalled.first())
+	require.NotNil(t, link.out.first, "the backlog does not wait for its owners")
+	require.Len(t, s.links.pending, 1)
+
+	s.Dialled(time.Second, host.dial, host, 0)
+	for i := range 100 {
+		w := new(Call)
+		w.Init(Write, "", 0, 0, fmt.Sprint("later", i), nil)
+		require.NoError(t, s.Submit(time.Second, w))
+	}
+	require.Len(t, s.links.pending, 2)
+}
+
+func TestAHubServerDialsForAsLongAsItsCallsWait(t *testing.T) {
+	s, host := hubInAnOutage(t)
+	for now := time.Second; now < time.Minute; now += 2 * maxBackoff {
+		failed := host.dial
+		s.DialFailed(now, failed, io.EOF)
+		s.Tick(now + 3*maxBackoff/2)
+		require.NotSame(t, failed, host.dial)
+	}
+}
