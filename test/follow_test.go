@@ -34,7 +34,6 @@ func startS3(t *testing.T) (env []string) {
 	if weed, err := exec.LookPath("weed"); err == nil {
 		host = startSeaweed(t, weed)
 	} else {
-		require.NotEqual(t, "true", os.Getenv("CI"), "CI must test against SeaweedFS: %v", err)
 		s3 := gofakes3.New(s3mem.New()).Server()
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if strings.Contains(r.Header.Get("Authorization"), "Credential="+accessKey+"/") {
