@@ -2,6 +2,26 @@
 
 A diary of drills and long runs on one large machine. With room to spare, a crash cost 0.2 s and a silent fault under 1.5 s, and memory stayed level.
 
+## At 153573a and d9b8542
+
+The first runs of the new admission, liveness and client: one of each at 153573a, on a machine of 32 EPYC cores with nothing else on it. None gave a wrong answer.
+They had 100,000 writes a second, but `overload`, `crude` and `outage` had their usual rates. The commands are [the audit's](audits.md#the-runs). *Waited* is how long the cores waited for their host.
+
+| Scenario | Verdict | Figures | Waited |
+|---|---|---|--:|
+| `failover` | **failed** | Missed: kill 1.68 s, stop 0.68, `cut-dial` 2.08, rolling restart 5.63. The other six took 1.17 to 1.54 s. The calm p99 was 208 ms. | 645 s |
+| `storm` | **failed** | 1.08 attempts a write, but other shards' p99 was 262 ms, against 100. | 42 s |
+| `zombie` | passed | Nothing was answered from old state. | 17 s |
+| `zone` | passed | 0.69, 1.13 and 1.50 s | 4 s |
+| `migration` | passed | 0.21 s | 5 s |
+| `overload` | passed | 97% goodput, and no owner changed. Waits reached 73 s. | 13 s |
+| `crude` | inconclusive | 52% goodput. The calm p99 was 929 ms. | 193 s |
+| `outage` | inconclusive | **32.7 s** across 15 s of outage. That was [a regression, since mended](../dials-after-an-outage.md), and this run has not been repeated. | 0 s |
+
+Kills alone, at the same rate, then alternated with 15bf6d6 three times (`--faults kill --duration 22s --seed 50320`). The longest wait for a kill was 0.10 to 0.22 s before, and **0.20 to 0.33 s** at d9b8542.
+
+On virtual machines of 8 cores, with 3 for the nodes, a blackout of 15 s cost 7.7 to 14.5 s more. `disks --seed 88002` at 30,000 a second cost 12.5 and 13.9 s beyond an outage. We have not found out why.
+
 ## At 15bf6d6
 
 An outside review ran each drill once on a quiet machine, at 85,000 writes a second (22,000 on 3 cores for the two overloads). `failover`, `storm`, `zombie`, `overload` and `crude` met every target.

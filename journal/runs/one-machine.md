@@ -1,7 +1,35 @@
 # Runs on one machine
 
 A diary of the measurements of speed on one large machine, the newest first. The *baseline* is the first working version, commit e4eaa77.
-A write went from about 240 µs of CPU there to about 50, and the best rate from about 40,000 a second to about 200,000. Batched PostgreSQL stayed a little ahead.
+A write went from about 240 µs of CPU there to about 50, and the best rate from about 40,000 a second to about 200,000. Batched PostgreSQL stayed a little ahead, or level.
+
+## At d9b8542
+
+After the new admission, liveness and client, patches and prefetching. **A write costs what it did, and the tail near the limit is worse.** These alternated with 15bf6d6 on an idle machine of 32 EPYC cores,
+whose host made them wait 2 to 18 s a run. 15bf6d6 always asked for huge pages, and now that is a setting. Each cell has three runs, in order.
+
+| `bench/trial` | p99, ms | CPU, µs a write |
+|---|---|---|
+| `170000 8s` at 15bf6d6 | 55.4, 25.1, 22.0 | 57.6, 55.5, 53.6 |
+| at d9b8542 | 31.6, 35.1, 38.5 | 55.3, 56.1, 54.8 |
+| with `--huge-pages` | 24.9, 26.0, 24.4 | 53.2, 53.4, 53.4 |
+| `230000 8s` at 15bf6d6 | 63.7, 39.7, 41.4 | 45.7, 45.2, 45.1 |
+| at d9b8542, without huge pages | 56.8, 82.9, 117 | 45.2, 46.2, 45.2 |
+
+We had expected the engine's saving, from 17 to 8 µs in [its own benchmark](../by-the-packet.md), to show here. Our guess at why it does not: the pacer batches less as processors come free,
+so a saving is spent on more packets. We have not shown that.
+
+    bench/compare --json --duration 8s --warmup 2s --trials 4 --start waybill=200000,postgres=220000,waybill-gateways=330000,nats=75000
+
+That ran on another such machine, with huge pages. The last two rows had three trials, so their searches are not finished. etcd was left out. [The third run's trials](one-machine/trials-06e0d1f.txt).
+
+| Best rate at p99 ≤ 50 ms | Run 1 | Run 2 | Run 3 | CPU, µs a write |
+|---|--:|--:|--:|--:|
+| Waybill | 166,606 | 218,765 | 218,753 | 44 to 55 |
+| PostgreSQL, fed batches | 210,822 | 210,241 | 220,264 | 41 to 43 |
+| Waybill, fed by gateways | 301,170 | 301,469 | 300,812 | 30 to 31 |
+| NATS JetStream | 62,601 | 74,793 | 62,531 | 84 to 101 |
+| Seconds that the cores waited, for the first two rows | 70 | 4 | 7 | |
 
 ## At 15bf6d6
 
