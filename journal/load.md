@@ -61,7 +61,7 @@ The simulator has no garbage collector and no compactions, which make the real p
 Of 2,025 seeds at fc3b26f, none broke a promise of safety or failed to recover. 36 of the 751 with room missed a limit, and 438 of the 1,274 without.
 [The simulator's page](../docs/contributors/simulator.md#what-is-missed) says by how much. Load alone never missed. Seven in ten of the misses have two faults at once, or a fault at 300%.
 
-The old design is at the tag `sweep-before`, with the same costs, and with models of its gate and its client, which read the clock. Both ran `-sweep 357 -only thin`.
+The old design is 06f6c93 with [a patch](runs/sweep-before.patch), which has the same costs, and models of its gate and its client, which read the clock. Both ran `-sweep 357 -only thin`.
 The old run had it a little easier: its starting nodes shook no hands, and double faults with room had no time promised.
 
 Most of the misses without room have one cause. Where reading a request is what costs, the queue forms in the sockets and not in admission, and a socket knows nothing of `seq`. A write that a fault sends to another node goes to the back there.

@@ -21,7 +21,7 @@ so a saving is spent on more packets. We have not shown that.
 
     bench/compare --json --duration 8s --warmup 2s --trials 4 --start waybill=200000,postgres=220000,waybill-gateways=330000,nats=75000
 
-That ran on another such machine, with huge pages. The last two rows had three trials, so their searches are not finished. etcd was left out. [The third run's trials](one-machine/trials-06e0d1f.txt).
+That ran on another such machine, with huge pages. The last two rows had three trials, so their searches are not finished. etcd was left out. [The third run's trials](one-machine/trials-d9b8542.txt).
 
 | Best rate at p99 ≤ 50 ms | Run 1 | Run 2 | Run 3 | CPU, µs a write |
 |---|--:|--:|--:|--:|
