@@ -69,3 +69,10 @@ Three nodes shared five cores of a virtual machine, with 2,000 shards. Their bes
 The noise there is as large as the figure. It includes the polling, and the drivers' first reads from the store.
 
 A load without follow-ups pays a few comparisons. At 50,000 a second it took 57, 57 and 56 µs a write before the change, and 50, 48 and 53 after. We take that for noise.
+
+## Two seeds that fail
+
+Of 9,600 fresh seeds with follow-ups, two did not mend in time. Neither gave a wrong answer, and we have not found their causes.
+
+    go test ./internal/verify/sim -run 'TestSeeds$' -v -seed 5000000007800800142    # a backlog drains at one follow-up in 125 ms
+    go test ./internal/verify/sim -run 'TestSeeds$' -v -seed 5000000007800800201    # a new client is refused as OVERLOADED
