@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -65,8 +66,11 @@ func (b *inbox) addPacket(from cluster.NodeID, data []byte) {
 	})
 }
 
-// swap takes the gathered input, in exchange for the last round's, whose slices it reuses.
+// swap takes the gathered input, in exchange for the last round's, whose memory it reuses.
 func (b *inbox) swap(in *core.Input) {
+	for _, packet := range in.Packets {
+		recycle.Put(packet.Data)
+	}
 	clear(in.Calls)
 	clear(in.Packets)
 	clear(in.Done)

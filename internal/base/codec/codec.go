@@ -37,20 +37,22 @@ func AppendBytes[T ~string | ~[]byte](buf []byte, s T) []byte {
 // Reader takes values off the front of a buffer. After the first fault it
 // returns zeros, so callers check Err once, at the end.
 type Reader struct {
-	rest   []byte
+	buf []byte
+	// at is where the next value starts. Moving it is cheaper than cutting buf.
+	at     int
 	failed bool
 }
 
 // NewReader returns a reader of buf.
 func NewReader(buf []byte) Reader {
-	return Reader{rest: buf}
+	return Reader{buf: buf}
 }
 
 // Len returns the number of bytes left.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.buf) - r.at }
 
 // More reports whether any bytes are left.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
+func (r *Reader) More() bool { return r.at < len(r.buf) }
 
 // Err returns ErrMalformed if any read has failed.
 func (r *Reader) Err() error {
@@ -62,25 +64,30 @@ func (r *Reader) Err() error {
 
 // Fail marks the input as malformed.
 func (r *Reader) Fail() {
-	r.rest, r.failed = nil, true
+	r.at, r.failed = len(r.buf), true
 }
 
 // Uint reads a varint.
 func (r *Reader) Uint() uint64 {
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 {
-		r.Fail()
-		return 0
+	buf, at, n := r.buf, r.at, uint64(0)
+	for shift := uint(0); uint(at) < uint(len(buf)) && shift < 64; shift += 7 {
+		b := buf[at]
+		at++
+		n |= uint64(b&0x7f) << shift
+		if b < 0x80 && (shift < 63 || b <= 1) {
+			r.at = at
+			return n
+		}
 	}
-	r.rest = r.rest[size:]
-	return n
+	r.Fail()
+	return 0
 }
 
 // Count reads the length of a list whose items take at least a byte each, so
 // that a false length cannot make the caller allocate without bound.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}
@@ -89,13 +96,12 @@ func (r *Reader) Count() int {
 
 // Fixed reads what AppendFixed wrote.
 func (r *Reader) Fixed() uint64 {
-	if len(r.rest) < 8 {
+	if r.Len() < 8 {
 		r.Fail()
 		return 0
 	}
-	n := binary.LittleEndian.Uint64(r.rest)
-	r.rest = r.rest[8:]
-	return n
+	r.at += 8
+	return binary.LittleEndian.Uint64(r.buf[r.at-8:])
 }
 
 // Bool reads what AppendBool wrote.
@@ -104,15 +110,15 @@ func (r *Reader) Bool() bool { return r.Uint() != 0 }
 // Bytes reads a byte string. The result shares the reader's buffer.
 func (r *Reader) Bytes() []byte {
 	// Most strings are short, and have their length in one byte.
-	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
-		end := 1 + int(rest[0])
-		r.rest = rest[end:]
-		return rest[1:end:end]
+	if buf, at := r.buf, r.at; uint(at) < uint(len(buf)) && buf[at] < 0x80 {
+		if end := at + 1 + int(buf[at]); end <= len(buf) {
+			r.at = end
+			return buf[at+1 : end : end]
+		}
 	}
 	n := r.Count()
-	value := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return value
+	r.at += n
+	return r.buf[r.at-n : r.at : r.at]
 }
 
 // View returns the bytes of s without copying them. They must not be changed.

@@ -88,7 +88,7 @@ func (r *Raft) planFastLeader(now time.Duration) bool {
 // replicate logs an entry and sends it.
 func (r *Raft) replicate(data []byte) {
 	id := raftlog.EntryID{Index: r.Last().Index + 1, Term: r.Term()}
-	r.env.Batch.Append(&r.log, []raftlog.Entry{{EntryID: id, Data: slices.Clone(data)}})
+	r.env.Batch.Append(&r.log, []raftlog.Entry{{EntryID: id, Data: data}})
 	lead := &r.fast.lead
 	for i := range lead.count {
 		r.feed(&lead.all[i])

@@ -136,7 +136,7 @@ func (m *member) Send(message *wire.RaftMessage) {
 		return
 	}
 	kept := *message
-	kept.Entries = slices.Clone(message.Entries)
+	kept.Entries = cloned(message.Entries)
 	m.flying, m.sent = append(m.flying, kept), append(m.sent, kept)
 	m.must(len(m.flying) < 10_000, "it floods the network")
 	if m.checked() && !m.syncing {
@@ -152,7 +152,7 @@ func (m *member) Apply(entries []raftlog.Entry) {
 		if m.applied == len(m.chosen) {
 			holds := func(voter membership.Member) bool { return m.member(voter.ID).durable.holds(e) }
 			m.must(m.group.HasMajority(holds), "it applies %v, which no majority has synced", e.EntryID)
-			m.chosen = append(m.chosen, e)
+			m.chosen = append(m.chosen, e.Clone())
 		}
 		m.must(sameEntry(e, m.chosen[m.applied]), "it applies %v, and another replica something else", e.EntryID)
 		m.applied++
@@ -164,12 +164,19 @@ func (m *member) Apply(entries []raftlog.Entry) {
 	}
 }
 
+func cloned(entries []raftlog.Entry) (clones []raftlog.Entry) {
+	for _, e := range entries {
+		clones = append(clones, e.Clone())
+	}
+	return clones
+}
+
 func sameEntry(a, b raftlog.Entry) bool {
 	return a.EntryID == b.EntryID && a.Type == b.Type && string(a.Data) == string(b.Data)
 }
 
 func (m *member) entries() []raftlog.Entry {
-	return slices.Concat(m.chosen[:m.applied], m.raft.log.Unapplied())
+	return slices.Concat(m.chosen[:m.applied], cloned(m.raft.log.Unapplied()))
 }
 
 // advance ends a round in which the replica had work.
@@ -237,7 +244,13 @@ func (r *rig) deliver(message wire.RaftMessage) {
 	if m.checked() {
 		m.model.step(&message)
 	}
-	advance := m.raft.Step(&message)
+	// The packet's memory is used again after the round.
+	inPacket := message
+	inPacket.Entries = cloned(message.Entries)
+	advance := m.raft.Step(&inPacket)
+	for _, e := range inPacket.Entries {
+		clear(e.Data)
+	}
 	m.flush()
 	if m.checked() {
 		m.model.taken(&message, advance)

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/cache"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -123,6 +124,9 @@ func (t *trio) round(writes int) {
 		t.spent += time.Since(began)
 		require.NoError(t, err)
 
+		for _, packet := range in.Packets {
+			recycle.Put(packet.Data)
+		}
 		if n.syncing {
 			n.in.Synced, err = n.core.Log().Sync()
 			require.NoError(t, err)

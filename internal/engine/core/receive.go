@@ -17,7 +17,7 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
-// Packet is a packet from a peer. The core keeps its bytes.
+// Packet is a packet from a peer. The core keeps none of its bytes past the round.
 type Packet struct {
 	From cluster.NodeID
 	Data []byte

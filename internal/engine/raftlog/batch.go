@@ -1,7 +1,9 @@
 package raftlog
 
 import (
+	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
@@ -20,21 +22,28 @@ const (
 // place in the shared log yet.
 const inBatch = 1 << 63
 
+// maxHeader is more than an item, or an entry, takes beside its data.
+const maxHeader = 7 * binary.MaxVarintLen64
+
 // Batch gathers what many replicas write into one record of the shared log.
 type Batch struct {
-	buf []byte
+	chunks
 	// unplaced has the logs whose newest places are still flagged inBatch.
 	unplaced []*Log
 }
 
-// Append adds entries to l, and writes them with its hard state.
+// Append adds copies of entries to l, and writes them with its hard state.
 func (b *Batch) Append(l *Log, entries []Entry) {
 	b.appendHeader(l, entries)
 	if len(entries) > 0 && l.lastAt&inBatch == 0 {
 		b.unplaced = append(b.unplaced, l)
 	}
 	for i := range entries {
-		l.add(&entries[i], b.appendEntry(&entries[i]))
+		e := &entries[i]
+		stored := b.appendEntry(e)
+		at := placeOf(stored, inBatch|uint64(len(b.record())-len(stored)))
+		l.add(Entry{EntryID: e.EntryID, Type: e.Type, Data: stored[1:], chunk: b.current}, at)
+		b.current.held++
 	}
 }
 
@@ -43,6 +52,7 @@ func (b *Batch) Append(l *Log, entries []Entry) {
 func (b *Batch) Restate(l *Log) {
 	applied := l.Applied()
 	term, _ := l.Term(applied)
+	b.reserve(maxHeader)
 	b.buf = append(b.buf, itemStart)
 	b.buf = codec.AppendUint(b.buf, l.Shard)
 	b.buf = codec.AppendUint(b.buf, l.Replica)
@@ -57,28 +67,30 @@ func (b *Batch) Restate(l *Log) {
 
 // Note writes bytes for the node itself, which Recovery hands back.
 func (b *Batch) Note(note []byte) {
+	b.reserve(maxHeader + len(note))
 	b.buf = codec.AppendBytes(append(b.buf, itemNote), note)
 }
 
 func (b *Batch) appendHeader(l *Log, entries []Entry) {
-	b.buf = append(b.buf, itemAppend)
-	b.buf = codec.AppendUint(b.buf, l.Shard)
-	b.buf = codec.AppendUint(b.buf, l.Hard.Term)
-	b.buf = codec.AppendUint(b.buf, l.Hard.Vote)
-	b.buf = codec.AppendUint(b.buf, l.Hard.Commit)
-	b.buf = codec.AppendUint(b.buf, len(entries))
+	b.reserve(maxHeader)
+	buf := append(b.buf, itemAppend)
+	buf = codec.AppendUint(buf, l.Shard)
+	buf = codec.AppendUint(buf, l.Hard.Term)
+	buf = codec.AppendUint(buf, l.Hard.Vote)
+	buf = codec.AppendUint(buf, l.Hard.Commit)
+	buf = codec.AppendUint(buf, len(entries))
 	if len(entries) > 0 {
-		b.buf = codec.AppendUint(b.buf, entries[0].Index)
+		buf = codec.AppendUint(buf, entries[0].Index)
 	}
+	b.buf = buf
 }
 
-func (b *Batch) appendEntry(e *Entry) place {
-	b.buf = codec.AppendUint(b.buf, e.Term)
-	b.buf = codec.AppendUint(b.buf, 1+len(e.Data))
-	start := len(b.buf)
-	b.buf = append(b.buf, byte(e.Type))
-	b.buf = append(b.buf, e.Data...)
-	return placeOf(b.buf[start:], inBatch|uint64(start))
+// appendEntry returns the copy of the entry's type and data.
+func (b *Batch) appendEntry(e *Entry) (stored []byte) {
+	b.reserve(maxHeader + len(e.Data))
+	buf := codec.AppendUint(codec.AppendUint(b.buf, e.Term), 1+len(e.Data))
+	b.buf = append(append(buf, byte(e.Type)), e.Data...)
+	return slices.Clip(b.buf[len(buf):])
 }
 
 func placeOf(stored []byte, position uint64) place {
@@ -92,10 +104,10 @@ type Appender interface {
 
 // Flush appends the batch, if it holds anything, and empties it.
 func (b *Batch) Flush(shared Appender) {
-	if len(b.buf) == 0 {
+	if len(b.record()) == 0 {
 		return
 	}
-	position := shared.Append(b.buf)
+	position := shared.Append(b.record())
 	for _, l := range b.unplaced {
 		for i := len(l.places) - 1; i >= 0 && l.places[i].position&inBatch != 0; i-- {
 			l.places[i].position += position - inBatch
@@ -105,10 +117,6 @@ func (b *Batch) Flush(shared Appender) {
 		}
 	}
 	clear(b.unplaced)
-	b.buf, b.unplaced = b.buf[:0], b.unplaced[:0]
-
-	const maxKeptSize = 1 << 20
-	if cap(b.buf) > maxKeptSize {
-		b.buf = nil
-	}
+	b.unplaced = b.unplaced[:0]
+	b.closeRecord()
 }

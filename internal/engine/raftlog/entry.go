@@ -1,6 +1,10 @@
 package raftlog
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"bytes"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 // EntryID names one entry.
 type EntryID struct {
@@ -16,11 +20,19 @@ func (id EntryID) Before(other EntryID) bool {
 type Entry struct {
 	EntryID
 	Type pb.EntryType
+	// Data, in an entry that a log gave out, is good until the log releases or replaces that entry.
 	Data []byte
+	// chunk is where Data lies, if a batch has the memory.
+	chunk *chunk
 }
 
 // ChangesMembers reports whether the entry is a change of the shard's members.
 func (e Entry) ChangesMembers() bool { return e.Type != pb.EntryNormal }
+
+// Clone returns an entry that may be kept.
+func (e Entry) Clone() Entry {
+	return Entry{EntryID: e.EntryID, Type: e.Type, Data: bytes.Clone(e.Data)}
+}
 
 // FromLibrary converts entries of the Raft library. They share their data.
 func FromLibrary(entries []*pb.Entry) []Entry {
@@ -31,7 +43,7 @@ func FromLibrary(entries []*pb.Entry) []Entry {
 	return converted
 }
 
-// ToLibrary returns entries that the Raft library may keep. They share their data.
+// ToLibrary returns copies that the Raft library may keep.
 func ToLibrary(entries []Entry) []*pb.Entry {
 	converted := make([]*pb.Entry, len(entries))
 	for i, e := range entries {
@@ -39,9 +51,9 @@ func ToLibrary(entries []Entry) []*pb.Entry {
 		both := &struct {
 			library pb.Entry
 			ours    Entry
-		}{ours: e}
+		}{ours: e.Clone()}
 		library, ours := &both.library, &both.ours
-		library.Index, library.Term, library.Type, library.Data = &ours.Index, &ours.Term, &ours.Type, e.Data
+		library.Index, library.Term, library.Type, library.Data = &ours.Index, &ours.Term, &ours.Type, ours.Data
 		converted[i] = library
 	}
 	return converted

@@ -20,6 +20,13 @@ type Fetch struct {
 
 	entries []Entry
 	err     error
+
+	// passed has the entries applied meanwhile, without which a follower of a busy shard
+	// would stay one fetch behind for ever. passable is about how many may be kept.
+	passed   []Entry
+	passable int
+	// ready has all the entries that are on offer, for the moment that they are needed.
+	ready []Entry
 }
 
 // Has reports whether the log can still supply the entries from index on, if
@@ -42,7 +49,7 @@ func (l *Log) Position(index uint64) (position uint64, kept bool) {
 // Fetch plans to read a message's worth of entries, from one that is applied
 // and that the log has. A log allows one fetch at a time, which must be finished.
 func (l *Log) Fetch(from uint64, limits *limit.Table) *Fetch {
-	f := &Fetch{log: l}
+	f := &Fetch{log: l, passable: limits.Of(limit.FetchEntries)}
 	for index := from; index <= l.Applied() && !limits.Reached(limit.MessageBytes, f.Size) && !limits.Reached(limit.FetchEntries, len(f.ids)); index++ {
 		term, _ := l.Term(index)
 		at := l.places[index-l.base()-1]
@@ -50,8 +57,24 @@ func (l *Log) Fetch(from uint64, limits *limit.Table) *Fetch {
 		f.places = append(f.places, at)
 		f.Size += int(at.size)
 	}
-	l.passable = limits.Of(limit.FetchEntries)
+	l.fetch = f
 	return f
+}
+
+func (f *Fetch) pass(applied []Entry) {
+	if len(f.passed) < f.passable {
+		for _, e := range applied {
+			f.passed = append(f.passed, e.Clone())
+		}
+	}
+}
+
+// from returns the entries on offer from an index on.
+func (f *Fetch) from(index uint64) []Entry {
+	if len(f.ready) == 0 || index-f.ready[0].Index >= uint64(len(f.ready)) {
+		return nil
+	}
+	return f.ready[index-f.ready[0].Index:]
 }
 
 // Reader is the shared log.
@@ -81,8 +104,7 @@ func (f *Fetch) Read(shared Reader) {
 // First is where the shared log starts now.
 func (f *Fetch) Finish(first uint64, use func()) error {
 	l := f.log
-	passed := l.passed
-	l.passable, l.passed = 0, nil
+	defer func() { l.fetch = nil }()
 	if f.places[0].position < first {
 		// The bytes may have been dropped under the read, so a failure means nothing.
 		return nil
@@ -90,14 +112,13 @@ func (f *Fetch) Finish(first uint64, use func()) error {
 	if f.err != nil {
 		return fmt.Errorf("shard %d: %w", l.Shard, f.err)
 	}
-	l.fetched = f.entries
-	if len(passed) > 0 && passed[0].Index == f.ids[len(f.ids)-1].Index+1 {
-		l.fetched = append(l.fetched, passed...)
+	f.ready = f.entries
+	if len(f.passed) > 0 && f.passed[0].Index == f.ids[len(f.ids)-1].Index+1 {
+		f.ready = append(f.ready, f.passed...)
 	}
-	if last := l.fetched[len(l.fetched)-1]; last.Index == l.Applied() {
-		l.fetched = append(l.fetched, l.tail...)
+	if last := f.ready[len(f.ready)-1]; last.Index == l.Applied() {
+		f.ready = append(f.ready, l.tail...)
 	}
 	use()
-	l.fetched = nil
 	return nil
 }

@@ -44,20 +44,14 @@ type Log struct {
 	tail   []Entry
 	// lastTermFrom is the first index of the last entry's term that is in terms.
 	lastTermFrom uint64
+	// fetch is the one under way, if any.
+	fetch *Fetch
 
 	// terms has the first entry of each term. It starts with the base: the
 	// entry before the first that is kept.
 	terms []EntryID
 	// trimmed counts the places that were cut from the front of their array, and still take its room.
 	trimmed int
-
-	// fetched has applied entries that were read back, for the moment that they are needed.
-	fetched []Entry
-	// passed has the entries applied during a fetch, without which a follower
-	// of a busy shard would stay one fetch behind for ever.
-	passed []Entry
-	// passable is about how many of those may be kept. It is 0 between fetches.
-	passable int
 }
 
 // New returns an empty log that follows base.
@@ -70,6 +64,8 @@ func New(shard uint32, replica uint64, base EntryID) *Log {
 // Restart drops all entries, because the store holds the state up to base.
 func (l *Log) Restart(base EntryID) {
 	*l = Log{Shard: l.Shard, Replica: l.Replica, Hard: l.Hard, last: base, lastTermFrom: base.Index, terms: []EntryID{base}}
+	// Smaller arrays would share their cache lines with those of other lanes' logs.
+	l.tail, l.places = make([]Entry, 0, 8), make([]place, 0, 4)
 	if l.Hard.Term < base.Term {
 		l.Hard.Term, l.Hard.Vote = base.Term, raft.None
 	}
@@ -128,9 +124,10 @@ func (l *Log) FirstIndex() (uint64, error) { return l.base() + 1, nil }
 func (l *Log) LastIndex() (uint64, error) { return l.last.Index, nil }
 
 // add appends e, in place of any entries from its index on.
-func (l *Log) add(e *Entry, at place) {
+func (l *Log) add(e Entry, at place) {
 	if replaced := int(l.last.Index + 1 - e.Index); replaced > 0 {
 		l.places = l.places[:len(l.places)-replaced]
+		letGo(l.tail[len(l.tail)-replaced:])
 		l.tail = slices.Delete(l.tail, len(l.tail)-replaced, len(l.tail))
 		l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index >= e.Index })
 		kept := l.terms[len(l.terms)-1]
@@ -144,15 +141,16 @@ func (l *Log) add(e *Entry, at place) {
 	}
 	l.last, l.lastAt = e.EntryID, at.position
 	l.places = append(l.places, at)
-	l.tail = append(l.tail, *e)
+	l.tail = append(l.tail, e)
 }
 
 // Release lets go of the entries up to index, which are applied.
 func (l *Log) Release(index uint64) {
 	count := int(index - l.Applied())
-	if len(l.passed) < l.passable {
-		l.passed = append(l.passed, l.tail[:count]...)
+	if l.fetch != nil {
+		l.fetch.pass(l.tail[:count])
 	}
+	letGo(l.tail[:count])
 	l.tail = slices.Delete(l.tail, 0, count)
 }
 
@@ -183,8 +181,8 @@ func (l *Log) Entries(lo, hi, maxSize uint64) []Entry {
 	var entries []Entry
 	if applied := l.Applied(); lo > applied {
 		entries = l.tail[lo-applied-1:]
-	} else if len(l.fetched) > 0 && lo-l.fetched[0].Index < uint64(len(l.fetched)) {
-		entries = l.fetched[lo-l.fetched[0].Index:]
+	} else if l.fetch != nil {
+		entries = l.fetch.from(lo)
 	}
 	entries = entries[:min(uint64(len(entries)), hi-lo)]
 	size := uint64(0)

@@ -78,7 +78,7 @@ func (rec *Recovery) append(r *codec.Reader, recordEnd uint64) {
 		}
 		at := placeOf(stored, recordEnd-uint64(r.Len()+len(stored)))
 		id := EntryID{Index: index + i, Term: term}
-		l.add(&Entry{EntryID: id, Type: pb.EntryType(stored[0]), Data: bytes.Clone(stored[1:])}, at)
+		l.add(Entry{EntryID: id, Type: pb.EntryType(stored[0]), Data: bytes.Clone(stored[1:])}, at)
 	}
 }
 

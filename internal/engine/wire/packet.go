@@ -8,6 +8,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 )
 
@@ -86,7 +87,7 @@ func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes *[Lanes]Out
 			size += 1 + binary.MaxVarintLen32 + n
 		}
 	}
-	packet := heartbeat.Append(append(make([]byte, 0, size), version))
+	packet := heartbeat.Append(append(recycle.Get(size)[:0], version))
 	for lane := range outboxes {
 		outbox := &outboxes[lane]
 		section := outbox.section(to)

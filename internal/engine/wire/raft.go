@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -49,7 +51,7 @@ func (m *RaftMessage) ToLibrary() *pb.Message {
 		Type: &kept.Type, To: &kept.To, From: &kept.From, Term: &kept.Term,
 		LogTerm: &kept.LogTerm, Index: &kept.Index, Commit: &kept.Commit,
 		Reject: &kept.Reject, RejectHint: &kept.RejectHint,
-		Context: m.Context, Entries: raftlog.ToLibrary(m.Entries),
+		Context: bytes.Clone(m.Context), Entries: raftlog.ToLibrary(m.Entries),
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+
+	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 // MaxPacket is the size of the largest packet.
@@ -47,7 +49,7 @@ type frameReader struct {
 	header [frameHeaderSize]byte
 }
 
-// next returns the next packet, freshly allocated.
+// next returns the next packet, which the caller may recycle.
 func (r *frameReader) next() ([]byte, error) {
 	header := r.header[:]
 	if _, err := io.ReadFull(r.in, header); err != nil {
@@ -62,7 +64,7 @@ func (r *frameReader) next() ([]byte, error) {
 	case length > MaxPacket:
 		return nil, fmt.Errorf("%w: %d bytes is over the limit", errBadFrame, length)
 	}
-	packet := make([]byte, length)
+	packet := recycle.Get(int(length))
 	if _, err := io.ReadFull(r.in, packet); err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ import (
 
 // Handler is told what other nodes do. Its methods are called concurrently.
 type Handler interface {
-	// Received hands over a freshly allocated packet. Calls for one sender
+	// Received hands over a packet, for good. Calls for one sender
 	// come one at a time, and may block to push back on it.
 	Received(from cluster.NodeID, packet []byte)
 	// Gone says that a node's process has ended: a link broke, and a redial

@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 // serve sends packets until the connection breaks or falls out of use.
@@ -72,6 +74,7 @@ func (o *outbound) flush(conn io.Writer, packets []queued) error {
 	for _, p := range packets {
 		writeFrame(out, p.packet)
 		size += len(p.packet)
+		recycle.Put(p.packet)
 	}
 	err := out.Flush()
 	out.Reset(nil)

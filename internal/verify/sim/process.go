@@ -108,6 +108,9 @@ func (p *process) round() {
 		p.machine.fail(err)
 		return
 	}
+	for _, packet := range in.Packets {
+		clear(packet.Data) // A node uses that memory again.
+	}
 	due := time.Duration(float64(p.core.NextRound()-in.Mono)/p.machine.rate) + time.Microsecond
 	p.earliest = w.now + w.shape.pace
 	p.roundAt = max(w.now+due, p.earliest)

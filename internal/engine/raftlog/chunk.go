@@ -1,0 +1,89 @@
+package raftlog
+
+import "slices"
+
+// An entry must be copied into a record anyway, so that is where it stays until it is applied.
+// Records follow each other in chunks of memory, and a chunk is used again once no log has an
+// entry in it. So an entry costs no allocation, and keeps no packet alive.
+
+const (
+	// A busy lane's chunks grow to about usualChunk. A larger record gets a larger one.
+	firstChunk, usualChunk = 256, 64 << 10
+	// maxKept bounds the bytes of the chunks that wait to be used again. The collector frees older ones.
+	maxKept = 1 << 20
+)
+
+type chunk struct {
+	memory []byte
+	// held counts the unapplied entries in it. A log that is thrown away never gives its own back.
+	held int
+}
+
+// chunks is the memory of a batch's records.
+type chunks struct {
+	current *chunk
+	// buf is the used part of the current chunk. The open record is what follows start.
+	buf   []byte
+	start int
+	// filled has the earlier chunks, oldest first.
+	filled []*chunk
+}
+
+func (c *chunks) record() []byte { return c.buf[c.start:] }
+
+// reserve makes sure that so many bytes can be appended to buf in place.
+func (c *chunks) reserve(size int) {
+	if cap(c.buf)-len(c.buf) >= size {
+		return
+	}
+	record := c.record()
+	next := c.take(2 * (len(record) + size))
+	c.retire()
+	c.current, c.buf = next, append(next.memory[:0], record...)
+}
+
+// take returns an unused chunk of at least the given size.
+func (c *chunks) take(size int) *chunk {
+	fits := func(old *chunk) bool { return old.held == 0 && len(old.memory) >= size }
+	if i := slices.IndexFunc(c.filled, fits); i >= 0 {
+		free := c.filled[i]
+		c.filled = slices.Delete(c.filled, i, i+1)
+		return free
+	}
+	c.filled = slices.DeleteFunc(c.filled, func(old *chunk) bool { return old.held == 0 })
+	return &chunk{memory: make([]byte, max(size, firstChunk, min(2*cap(c.buf), usualChunk)))}
+}
+
+// retire leaves no current chunk.
+func (c *chunks) retire() {
+	if c.current != nil {
+		c.filled = append(c.filled, c.current)
+	}
+	c.current, c.buf, c.start = nil, nil, 0
+	kept := 0
+	for i, old := range slices.Backward(c.filled) {
+		if kept += len(old.memory); kept > maxKept {
+			c.filled = slices.Delete(c.filled, 0, i+1)
+			return
+		}
+	}
+}
+
+// closeRecord opens the next.
+func (c *chunks) closeRecord() {
+	if cap(c.buf) > maxKept {
+		c.retire()
+	} else if c.current.held == 0 {
+		c.buf = c.buf[:0]
+	}
+	c.start = len(c.buf)
+}
+
+// letGo is for entries that leave a log.
+func letGo(entries []Entry) {
+	for i := range entries {
+		if in := entries[i].chunk; in != nil {
+			in.held--
+		}
+	}
+}
