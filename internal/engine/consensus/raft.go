@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -49,8 +50,8 @@ type Raft struct {
 	probing bool
 
 	host Host
-	fast fastPath
 	log  raftlog.Log
+	fast fastPath
 
 	// group has the members as of the last applied entry.
 	group    *membership.Group
@@ -125,12 +126,23 @@ func (r *Raft) Advance() bool {
 	return true
 }
 
-// Committed returns the entries that Advance may be about to apply, for prefetching.
-func (r *Raft) Committed() []raftlog.Entry {
+// Committed returns the entries that Advance may be about to apply, once it has heard of a commit. It is for prefetching.
+func (r *Raft) Committed(commit uint64) []raftlog.Entry {
 	if !r.OnFastPath() {
 		return nil
 	}
-	return r.log.Unapplied()[:r.fast.commit-r.log.Applied()]
+	return r.log.Unapplied()[:min(max(r.fast.commit, commit), r.Last().Index)-r.log.Applied()]
+}
+
+// Prefetch fetches what a follower on the fast path needs of r, or else a leader of three.
+func (r *Raft) Prefetch(leads bool) {
+	switch {
+	case r == nil:
+	case leads:
+		prefetch.Between(r, &r.fast.lead.all[2])
+	default:
+		prefetch.Between(r, &r.fast.lead)
+	}
 }
 
 // HasUnsent reports whether a proposal may be waiting for Advance to send it.

@@ -20,36 +20,40 @@ const readAhead = 32
 func (l *lane) prefetchMessages(messages []received) {
 	slots := l.core.slots
 	for i := range messages {
-		prefetch.Object(slots[messages[i].Shard])
+		prefetch.From(slots[messages[i].Shard], 1)
 	}
 	for i := range messages {
 		m := &messages[i]
-		if s := slots[m.Shard]; m.mayReachOwner() {
+		if s := slots[m.Shard]; !m.is(pb.MsgApp) && !m.is(pb.MsgAppResp) {
 			s.prefetchWhole()
-		} else if s.replica != nil {
-			s.replica.PrefetchRaft()
+		} else {
+			s.replica.PrefetchRaft(m.is(pb.MsgAppResp))
 		}
 	}
 	for i := range messages {
 		m := &messages[i]
 		switch replica := slots[m.Shard].replica; {
-		case replica == nil:
-		case m.mayReachOwner():
-			replica.PrefetchOwner()
-		case m.Raft.Type == pb.MsgApp:
+		case replica == nil || m.is(pb.MsgAppResp):
+		case m.is(pb.MsgApp):
 			replica.Log().PrefetchEnd()
+		default:
+			replica.PrefetchOwner()
+		}
+	}
+	for i := range messages {
+		m := &messages[i]
+		if replica := slots[m.Shard].replica; replica != nil && m.is(pb.MsgApp) {
+			replica.PrefetchCommitted(m.Raft.Commit)
 		}
 	}
 }
 
-// mayReachOwner is false for the messages that Raft takes alone.
-func (m *received) mayReachOwner() bool {
-	return m.Kind != wire.Raft || m.Raft.Type == pb.MsgHeartbeatResp
-}
+func (m *received) is(kind pb.MessageType) bool { return m.Kind == wire.Raft && m.Raft.Type == kind }
 
 func (s *slot) prefetchWhole() {
-	prefetch.Object(s.replica)
+	prefetch.Object(s)
 	prefetch.Object(s.router)
+	s.replica.PrefetchWhole()
 }
 
 // callSpread is about how far a call's request lies behind it, if a stream made it.

@@ -12,22 +12,22 @@ import (
 
 // slot is one shard on this node: always a router, and sometimes a replica.
 type slot struct {
-	lane  *lane
-	shard uint32
+	lane    *lane
+	replica *shard.Replica
+	// lastReplica is the latest that this disk has held. No earlier one may ever be made here.
+	lastReplica membership.ReplicaID
+	shard       uint32
 	// These are set while the slot is in its lane's list of that name.
 	dirty, restless bool
 	// waitsSince is set while the slot is in a link's backlog.
 	waitsSince time.Duration
 
-	router  *route.Router
-	queue   admission.Shard
-	replica *shard.Replica
+	router *route.Router
+	queue  admission.Shard
 	// loading counts the reads of the store under way. The shard's data must stay until they end.
 	loading int
 	// replacing is set while the store swaps the shard's data.
 	replacing bool
-	// lastReplica is the latest that this disk has held. No earlier one may ever be made here.
-	lastReplica membership.ReplicaID
 	// ownerlessSince is when the replica was first seen to know of no owner, or 0.
 	ownerlessSince time.Duration
 }

@@ -194,8 +194,8 @@ func (l *Log) Entries(lo, hi, maxSize uint64) []Entry {
 	return entries
 }
 
-// PrefetchEnd fetches where the next entry goes.
+// PrefetchEnd fetches the first unapplied entries, less their data, and where the next one goes.
 func (l *Log) PrefetchEnd() {
 	prefetch.Next(l.places)
-	prefetch.Next(l.tail)
+	prefetch.Slice(l.tail[:min(len(l.tail)+1, cap(l.tail))])
 }

@@ -38,7 +38,9 @@ func (h host) applyWrites(data []byte) error {
 	}
 	env.Time = max(env.Time, state.Times.Time)
 	env.Store.Apply(state.Shard, data)
-	h.leader.ownership.applied()
+	if h.raft.Leads() {
+		h.leader.ownership.applied()
+	}
 	return nil
 }
 

@@ -19,21 +19,21 @@ import (
 
 // doubt is what a replica may do while its disk may be an old copy.
 type doubt struct {
-	roster
-	raft *consensus.Raft
-
 	// active is set until the replica's log is as recent as any that its peers had.
 	active bool
 	// asking is set, and the replica silent, until all the peers have answered.
 	asking bool
-	askAt  time.Duration
-	heard  []cluster.NodeID
+	// lost is set while the applied state is known not to be whole: see lost.go.
+	lost bool
+
+	roster
+	raft *consensus.Raft
+
+	askAt time.Duration
+	heard []cluster.NodeID
 	// term and last are the highest in their answers.
 	term uint64
 	last raftlog.EntryID
-
-	// lost is set while the applied state is known not to be whole: see lost.go.
-	lost bool
 }
 
 // told takes a peer's answer.

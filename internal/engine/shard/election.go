@@ -24,16 +24,16 @@ type election struct {
 	doubt   *doubt
 	restart *restart
 
-	// silence is how long the leader has not been heard for. It counts in ticks, so a pause adds little.
-	silence time.Duration
-	// settled means that a live leader is known, and only a change of standing can alter that.
-	settled bool
-	timer   campaignTimer
-
+	timer campaignTimer
 	// early is a pre-vote that came while our leader still seemed live. Its
 	// sender may simply have learnt of a death before us, by up to a lease.
 	early   *pb.Message
 	earlyAt time.Duration
+
+	// settled means that a live leader is known, and only a change of standing can alter that.
+	settled bool
+	// silence is how long the leader has not been heard for. It counts in ticks, so a pause adds little.
+	silence time.Duration
 }
 
 func (e *election) leaderIsLive() bool {

@@ -11,8 +11,32 @@ import (
 // SubmitPasses and FlushPasses are how many pointers deep PrefetchSubmit and PrefetchFlush go.
 const SubmitPasses, FlushPasses = 2, 1 + owner.AppliedPasses
 
-// PrefetchRaft is for Step. It reads nothing of the replica.
-func (r *Replica) PrefetchRaft() { prefetch.Between(r, &r.leader) }
+// PrefetchRaft is for an append, or for its acknowledgement if the replica leads. It reads nothing of the
+// replica: without the test for nil, the compiler would make its own, by a load that waits.
+func (r *Replica) PrefetchRaft(leads bool) {
+	if r != nil {
+		prefetch.Between(r, &r.state.Group)
+		r.raft.Prefetch(leads)
+		prefetch.Between(&r.election.settled, &r.doubt.raft)
+	}
+}
+
+// PrefetchWhole is for a call, a heartbeat or a Flush. It too reads nothing of the replica.
+func (r *Replica) PrefetchWhole() {
+	if r != nil {
+		r.PrefetchRaft(true)
+		prefetch.Object(&r.state.Group.Members)
+		prefetch.Between(&r.leader, &r.leader.move.departed)
+	}
+}
+
+// PrefetchCommitted is for applying entries, once the replica has heard of a commit. Its log's end must have been prefetched.
+func (r *Replica) PrefetchCommitted(commit uint64) {
+	committed := r.raft.Committed(commit)
+	for i := range min(len(committed), 32) {
+		prefetch.Slice(committed[i].Data)
+	}
+}
 
 // PrefetchOwner is for a message that may reach the owner.
 func (r *Replica) PrefetchOwner() {
@@ -27,6 +51,7 @@ func (r *Replica) PrefetchSubmit(pass int, c *call.Call) {
 	case pass == 0:
 		prefetch.Object(o)
 		prefetch.String(c.Request.Key())
+		prefetch.Slice(r.state.Group.Members)
 		r.Log().PrefetchEnd()
 	default:
 		o.PrefetchSubmit(c)
@@ -35,17 +60,14 @@ func (r *Replica) PrefetchSubmit(pass int, c *call.Call) {
 
 // PrefetchFlush is for the entries that Flush will apply.
 func (r *Replica) PrefetchFlush(pass int) {
-	o, committed := r.leader.ownership.owner, r.raft.Committed()
+	o, committed := r.leader.ownership.owner, r.raft.Committed(0)
 	switch pass {
 	case 0:
 		prefetch.Object(o)
-		prefetch.Slice(committed)
 		r.Log().PrefetchEnd()
 		return
 	case 1:
-		for i := range min(len(committed), 32) {
-			prefetch.Slice(committed[i].Data)
-		}
+		r.PrefetchCommitted(0)
 	}
 	if o != nil && len(committed) > 0 {
 		o.PrefetchApplied(pass - 1)

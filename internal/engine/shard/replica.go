@@ -14,21 +14,22 @@ import (
 )
 
 // Replica is one member of a shard. It passes each input to the part that it is for.
+// The order of its fields keeps together what an ordinary message needs: see prefetch.go.
 type Replica struct {
 	roster roster
-	// state is the summary of all that has been applied.
-	state Summary
-	raft  consensus.Raft
+	// goal is the leader's commit index when we first heard from it.
+	goal uint64
 	// ticked is set until the Flush after a tick. Trying the fast path no oftener
 	// keeps a troubled replica from going to and fro.
 	ticked bool
-	// goal is the leader's commit index when we first heard from it.
-	goal uint64
+	// state is the summary of all that has been applied.
+	state Summary
+	raft  consensus.Raft
 
-	doubt    doubt
+	leader   leader
 	restart  restart
 	election election
-	leader   leader
+	doubt    doubt
 }
 
 // New starts a replica from its applied state and its log.
@@ -76,7 +77,13 @@ func (r *Replica) Step(m *wire.RaftMessage) (flush bool) {
 		r.leader.takeHeartbeatAnswer(m)
 		flush = true // Reads that it has confirmed may have made entries.
 	}
-	return r.raft.Step(m) || flush
+	advance := r.raft.Step(m)
+	if advance && r.raft.OnFastPath() && !r.raft.Leads() {
+		// Such a follower has only entries to apply, which concerns no other part.
+		r.raft.Advance()
+		return flush
+	}
+	return advance || flush
 }
 
 func (r *Replica) heardLeader(term, leaderCommit uint64) {

@@ -22,11 +22,11 @@ type Summary struct {
 	Times   entry.Times
 	// Highest is the highest seq ever recorded.
 	Highest uint64
-	Group   membership.Group
 	// Expiring is set once any record has had a time to live.
 	Expiring bool
 	// Private is set once the shard has a private record, which only follow-ups give it.
 	Private bool
+	Group   membership.Group
 }
 
 // Founding returns the state that a founding member of a shard starts from.
