@@ -10,32 +10,66 @@ const (
 )
 
 // Decoder decodes one request after another into the same memory. An ordinary
-// write then takes one allocation, which all its strings share, where the
+// write or read then takes one allocation, which all its strings share, where the
 // generated code makes a dozen. All else is left to the generated code.
+//
+// A write with no two operations of one kind lies wholly inside the Decoder, and can be prefetched in one piece.
 type Decoder struct {
 	request Request
-	wrapper Request_Write
+	isWrite Request_Write
 	write   WriteRequest
 	ops     [maxPlainOps]*Op
-	spaces  [maxPlainOps]*opSpace
+	appends spaces[appendSpace]
+	moves   spaces[moveSpace]
+	adds    spaces[addSpace]
+	read    *readSpace
 }
 
-// opSpace has room for an operation of any kind that is decoded in place.
-type opSpace struct {
+// spaces has room for the operations of one kind.
+type spaces[T any] struct {
+	used  int
+	more  *[maxPlainOps - 1]T
+	first T
+}
+
+func (s *spaces[T]) take() *T {
+	if s.used++; s.used == 1 {
+		return &s.first
+	}
+	if s.more == nil {
+		s.more = new([maxPlainOps - 1]T)
+	}
+	return &s.more[s.used-2]
+}
+
+type addSpace struct {
 	op       Op
-	isAdd    Op_Add
-	isAppend Op_Append
-	isMove   Op_Move
-	add      Add
+	kind     Op_Add
+	body     Add
 	min, max int64
-	append   Append
-	move     Move
+}
+
+type appendSpace struct {
+	op   Op
+	kind Op_Append
+	body Append
+}
+
+type moveSpace struct {
+	op   Op
+	kind Op_Move
+	body Move
+}
+
+type readSpace struct {
+	kind Request_Record
+	body KeyRequest
 }
 
 // Decode returns the request in message, if that passes Screen. With an error the request has only its tag.
 // The request is good until the next Decode. Its strings stay good.
 func (d *Decoder) Decode(message []byte) (*Request, error) {
-	if len(message) <= maxPlainSize && d.plainWrite(message) {
+	if len(message) <= maxPlainSize && d.plain(message) {
 		return &d.request, nil
 	}
 	request := new(Request)
@@ -49,50 +83,68 @@ func (d *Decoder) Decode(message []byte) (*Request, error) {
 	return request, nil
 }
 
-// plainWrite reports whether message is a write as encoders lay it out: known
-// fields only, in the order of their numbers.
-func (d *Decoder) plainWrite(message []byte) bool {
+// plain reports whether message is a write or a read of a record, as encoders lay
+// it out: known fields only, in the order of their numbers.
+func (d *Decoder) plain(message []byte) bool {
 	r := fields{data: message, end: len(message)}
-	tag := r.number(1)
-	if !r.enter(2) || r.end != len(message) {
-		return false
+	d.request.Tag = r.number(1)
+	switch {
+	case r.enter(2):
+		return r.end == len(message) && d.plainWrite(&r)
+	case r.enter(5):
+		return r.end == len(message) && d.plainRead(&r)
 	}
-	r.text = string(message)
-	w := &d.write
-	w.Client, w.Seq, w.After, w.Key = r.string(1), r.number(2), r.number(3), r.string(4)
-	count := 0
-	for ; count < maxPlainOps && r.enter(5); count++ {
-		if d.spaces[count] == nil {
-			d.spaces[count] = new(opSpace)
-			d.ops[count] = &d.spaces[count].op
-		}
-		if !d.spaces[count].decode(&r) {
-			return false
-		}
-		r.end = len(message)
-	}
-	w.Ops = d.ops[:count:count]
-	d.request.Tag, d.request.Request, d.wrapper.Write = tag, &d.wrapper, w
-	return r.at == len(message)
+	return false
 }
 
-func (s *opSpace) decode(r *fields) bool {
-	end := r.end
+func (d *Decoder) plainRead(r *fields) bool {
+	if d.read == nil {
+		d.read = new(readSpace)
+	}
+	r.text = string(r.data)
+	d.read.body.Key = r.string(1)
+	d.request.Request, d.read.kind.Record = &d.read.kind, &d.read.body
+	return r.at == r.end
+}
+
+func (d *Decoder) plainWrite(r *fields) bool {
+	r.text = string(r.data)
+	w := &d.write
+	w.Client, w.Seq, w.After, w.Key = r.string(1), r.number(2), r.number(3), r.string(4)
+	d.adds.used, d.appends.used, d.moves.used = 0, 0, 0
+	count := 0
+	for ; count < maxPlainOps && r.enter(5); count++ {
+		end := r.end
+		if d.ops[count] = d.plainOp(r); d.ops[count] == nil || r.at != end {
+			return false
+		}
+		r.end = len(r.data)
+	}
+	w.Ops = d.ops[:count:count]
+	d.request.Request, d.isWrite.Write = &d.isWrite, w
+	return r.at == len(r.data)
+}
+
+func (d *Decoder) plainOp(r *fields) *Op {
 	switch {
 	case r.enter(1):
-		s.add.Field, s.add.Amount = r.string(1), int64(r.number(2))
-		s.add.Min, s.add.Max = r.optional(3, &s.min), r.optional(4, &s.max)
-		s.op.Op, s.isAdd.Add = &s.isAdd, &s.add
+		s := d.adds.take()
+		s.body.Field, s.body.Amount = r.string(1), int64(r.number(2))
+		s.body.Min, s.body.Max = r.optional(3, &s.min), r.optional(4, &s.max)
+		s.op.Op, s.kind.Add = &s.kind, &s.body
+		return &s.op
 	case r.enter(2):
-		s.append.Field, s.append.Event = r.string(1), r.string(2)
-		s.op.Op, s.isAppend.Append = &s.isAppend, &s.append
+		s := d.appends.take()
+		s.body.Field, s.body.Event = r.string(1), r.string(2)
+		s.op.Op, s.kind.Append = &s.kind, &s.body
+		return &s.op
 	case r.enter(3):
-		s.move.Field, s.move.From, s.move.To = r.string(1), r.string(2), r.string(3)
-		s.op.Op, s.isMove.Move = &s.isMove, &s.move
-	default:
-		return false
+		s := d.moves.take()
+		s.body.Field, s.body.From, s.body.To = r.string(1), r.string(2), r.string(3)
+		s.op.Op, s.kind.Move = &s.kind, &s.body
+		return &s.op
 	}
-	return r.at == end
+	return nil
 }
 
 // fields reads data[at:end]. A field that is missing or broken reads as zero

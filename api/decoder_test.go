@@ -29,6 +29,7 @@ func FuzzDecoder(f *testing.F) {
 		encodeWrite(move, event), encodeWrite(add), encodeWrite(boundedAdd, add, move), encodeWrite(add, expire), encodeWrite(),
 		encodeWrite(add, add, add, add, add, add, add, add, add),
 		append(encodeWrite(add), encodeWrite(move)...),
+		AppendMessage(nil, &Request{Tag: 7, Request: &Request_Record{Record: &KeyRequest{Key: "parcel/1Z9"}}}),
 		AppendMessage(nil, &Request{Request: &Request_Ping{Ping: &Empty{}}}),
 	}
 	for _, first := range messages {

@@ -29,12 +29,19 @@ func AppendMessage(buf []byte, m Message) []byte {
 // AppendFrame appends m to buf as one frame.
 func AppendFrame(buf []byte, m Message) []byte {
 	start := len(buf)
-	buf = append(buf, make([]byte, FrameHeaderSize)...)
-	buf = AppendMessage(buf, m)
-	body := buf[start+FrameHeaderSize:]
-	binary.LittleEndian.PutUint32(buf[start:], uint32(len(body)))
-	binary.LittleEndian.PutUint32(buf[start+4:], crc32.Checksum(body, castagnoli))
+	buf = AppendMessage(BeginFrame(buf), m)
+	EndFrame(buf[start:])
 	return buf
+}
+
+// BeginFrame appends room for a header, behind which the caller puts a message.
+func BeginFrame(buf []byte) []byte { return binary.LittleEndian.AppendUint64(buf, 0) }
+
+// EndFrame fills in the header of a frame that is otherwise whole.
+func EndFrame(frame []byte) {
+	message := frame[FrameHeaderSize:]
+	binary.LittleEndian.PutUint32(frame, uint32(len(message)))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(message, castagnoli))
 }
 
 // CutFrame returns the message in the first frame of buf, and that frame's

@@ -29,7 +29,13 @@ func (yesNode) Map(bool) *api.ShardMap {
 	return &api.ShardMap{Shards: 2000, WindowMicros: uint64(time.Hour.Microseconds())}
 }
 
-func (n yesNode) Submit(c *call.Call) {
+func (n yesNode) Submit(calls ...*call.Call) {
+	for _, c := range calls {
+		n.answer(c)
+	}
+}
+
+func (n yesNode) answer(c *call.Call) {
 	response := (&api.Answer{Outcome: api.Outcome_APPLIED}).Response()
 	response.Now = n.Now()
 	c.Reply(response)

@@ -12,11 +12,13 @@ import (
 
 // These methods are what package server needs of a node. None blocks.
 
-// Submit queues a client's call for the next round.
-func (n *Node) Submit(c *call.Call) {
+// Submit queues clients' calls for the next round.
+func (n *Node) Submit(calls ...*call.Call) {
 	if n.running.Load() {
-		n.inbox.addCall(c)
-	} else {
+		n.inbox.addCalls(calls)
+		return
+	}
+	for _, c := range calls {
 		c.Refuse(api.Cause_NOT_SERVING, "this node is starting")
 	}
 }

@@ -50,9 +50,9 @@ func (b *inbox) addDone(done func()) {
 	b.add(func(in *core.Input) { in.Done = append(in.Done, done) })
 }
 
-// addCall needs no bound, as the port has one on the calls that are open.
-func (b *inbox) addCall(c *call.Call) {
-	b.add(func(in *core.Input) { in.Calls = append(in.Calls, c) })
+// addCalls needs no bound, as the port has one on the calls that are open.
+func (b *inbox) addCalls(calls []*call.Call) {
+	b.add(func(in *core.Input) { in.Calls = append(in.Calls, calls...) })
 }
 
 // addPacket waits for room.

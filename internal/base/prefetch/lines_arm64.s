@@ -13,3 +13,17 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
+
+// func ownLines(start, size uintptr)
+TEXT ·ownLines(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD size+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+
+next:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  next
+	RET

@@ -3,3 +3,5 @@
 package prefetch
 
 func lines(start, size uintptr) {}
+
+func ownLines(start, size uintptr) {}

@@ -14,6 +14,9 @@ func Object[T any](p *T) {
 	}
 }
 
+// ObjectToChange is Object for what is about to be overwritten, and may lie in other processors' caches.
+func ObjectToChange[T any](p *T) { ownLines(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
+
 // From fetches so many bytes, starting at p.
 func From[T any](p *T, size uintptr) { lines(uintptr(unsafe.Pointer(p)), size) }
 

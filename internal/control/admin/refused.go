@@ -18,7 +18,7 @@ import (
 const RefusedPath = Prefix + "refused/"
 
 // RefusedFollowUps serves each shard's list of the follow-ups that could not apply, from the shard's owner.
-func RefusedFollowUps(submit func(*call.Call)) http.Handler {
+func RefusedFollowUps(submit func(...*call.Call)) http.Handler {
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		var page json.RawMessage
 		request, err := refusedRequest(r)
@@ -53,7 +53,7 @@ type replies chan *api.Response
 
 func (r replies) Reply(response *api.Response) { r <- response }
 
-func askOwner(ctx context.Context, submit func(*call.Call), request *api.RefusedRequest) (json.RawMessage, error) {
+func askOwner(ctx context.Context, submit func(...*call.Call), request *api.RefusedRequest) (json.RawMessage, error) {
 	reply := make(replies, 1)
 	submit(&call.Call{Request: &api.Request{Request: &api.Request_Refused{Refused: request}}, Replier: reply})
 	select {

@@ -8,7 +8,7 @@ import (
 // These ask the processor for the memory that an owner is about to need, and change nothing.
 
 // opSpread is about how far an operation's parts lie behind it, if api.Decoder made it.
-const opSpread = 384
+const opSpread = 160
 
 // PrefetchSubmit is for Submit.
 func (o *Owner) PrefetchSubmit(c *call.Call) {

@@ -136,7 +136,7 @@ func overloadedStream(t *testing.T) *stream {
 	s := strictServer(t)
 	s.overloaded = func() bool { return true }
 	s.window.Store(int64(time.Minute))
-	return newStream(s, new(pass), nil, func() {}, func() {})
+	return newStream(s, new(pass), nil, nobody{})
 }
 
 func TestAnOverloadedNodeReadsNoMoreCopiesUntilItHasAnswered(t *testing.T) {

@@ -47,7 +47,17 @@ type fakeBackend struct {
 	overloaded atomic.Bool
 }
 
-func (b *fakeBackend) Submit(c *call.Call) { b.submit(c) }
+func (b *fakeBackend) Submit(calls ...*call.Call) {
+	for _, c := range calls {
+		b.submit(c)
+	}
+}
+
+// nobody carries a stream that a test drives by hand.
+type nobody struct{}
+
+func (nobody) wake()   {}
+func (nobody) hangUp() {}
 
 func (b *fakeBackend) Now() uint64 {
 	if b.starting.Load() {

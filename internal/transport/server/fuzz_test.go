@@ -66,7 +66,7 @@ func FuzzStream(f *testing.F) {
 	}
 	s := strictServer(f)
 	f.Fuzz(func(t *testing.T, message, rest []byte, cut uint16) {
-		st := newStream(s, new(pass), nil, func() {}, func() {})
+		st := newStream(s, new(pass), nil, nobody{})
 		feed := func(input []byte) (responses int) {
 			for len(input) > 0 && !st.failed.Load() {
 				n := copy(st.room(cut%2 == 0), input[:min(len(input), int(cut)+1)])

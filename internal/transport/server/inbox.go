@@ -23,13 +23,36 @@ type inbox struct {
 	pending []byte
 	// wasFilled means that the last read took all the room, so more input is likely.
 	wasFilled bool
+	// borrowed means that buf is the reader's, until giveBack.
+	borrowed bool
 }
 
 // start takes the bytes that came behind the upgrade.
 func (in *inbox) start(buffered *buffers, early []byte) {
 	in.buffered = buffered
-	in.buf = append(make([]byte, 0, max(len(early), minInboxSize)), early...)
+	if len(early) > 0 {
+		in.buf = append(make([]byte, 0, max(len(early), minInboxSize)), early...)
+	}
 	in.pending = in.buf
+}
+
+// borrow has an empty inbox use its reader's buffer, which is in the processor's cache.
+// Most reads bring only whole frames, so most streams never have a buffer of their own.
+func (in *inbox) borrow(buf *[freeInboxSize]byte) {
+	if len(in.pending) == 0 && in.counted.Load() == 0 {
+		in.buf, in.pending, in.borrowed = buf[:0], nil, true
+	}
+}
+
+// giveBack ends borrow, and keeps a copy of what is still to be handled.
+func (in *inbox) giveBack() {
+	if in.borrowed {
+		in.buf = nil
+		if len(in.pending) > 0 {
+			in.buf = append(make([]byte, 0, freeInboxSize), in.pending...)
+		}
+		in.pending, in.borrowed = in.buf, false
+	}
 }
 
 // ready reports whether there is a whole frame to handle, or a header that no frame may have.
@@ -45,7 +68,7 @@ func (in *inbox) ready() bool {
 // grows as bytes arrive, so a header alone cannot claim memory. With bulk it
 // grows for small frames too, if the node has plenty of room.
 func (in *inbox) room(bulk bool) ([]byte, error) {
-	size := cap(in.buf)
+	size := max(cap(in.buf), minInboxSize)
 	switch {
 	case len(in.pending) > size/2, in.wasFilled && size < freeInboxSize:
 		size *= 2
@@ -55,7 +78,7 @@ func (in *inbox) room(bulk bool) ([]byte, error) {
 		size = min(size, freeInboxSize)
 	}
 	if size != cap(in.buf) {
-		in.buf = make([]byte, size)
+		in.buf, in.borrowed = make([]byte, size), false
 		if !in.count(size) {
 			return nil, errNoMemory
 		}
@@ -75,7 +98,7 @@ func (in *inbox) filled(n int) {
 func (in *inbox) handled(size int) {
 	in.pending = in.pending[size:]
 	if len(in.pending) == 0 && cap(in.buf) > freeInboxSize {
-		in.buf, in.pending = make([]byte, 0, freeInboxSize), nil
+		in.buf, in.pending = nil, nil
 		in.count(0)
 	}
 }

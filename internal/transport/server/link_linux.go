@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 const (
@@ -18,30 +20,45 @@ const (
 
 // link is a stream in the care of a poller. Only the poller's goroutine calls its methods.
 type link struct {
-	*stream
 	poller *poller
 	conn   net.Conn // the socket, or TLS on top of it
 	socket *socket
 
 	gatheringSince time.Time // zero unless it is in the poller's gathering
 
+	sending int  // bytes of the outbox that were written, but are partly in socket.rest
 	unread  bool // conn may have input, which TLS can hold when the socket has none
 	queued  bool
-	sending int // bytes of the outbox that were written, but are partly in socket.rest
 	closed  bool
 	doomed  atomic.Bool // it was told to hang up
 	resting atomic.Bool // its client has asked for too many chores
+
+	stream
 }
 
 func newLink(p *poller, pass *pass, socket *socket, early []byte) *link {
 	l := &link{poller: p, conn: pass.conn, socket: socket, unread: true}
-	wake := func() { p.wake(l) }
-	l.stream = newStream(p.server, pass, early, wake, func() {
-		l.doomed.Store(true)
-		wake()
-	})
-	l.quota, l.replies = p.quota, &p.replies
+	l.start(p.server, pass, early, l)
+	l.quota, l.intake, l.replies = p.quota, &p.intake, &p.replies
 	return l
+}
+
+func (l *link) wake() { l.poller.wake(l) }
+
+func (l *link) hangUp() {
+	l.doomed.Store(true)
+	l.wake()
+}
+
+func (l *link) prefetch() {
+	prefetch.Between(l, &l.stream)
+	l.stream.prefetch()
+}
+
+// prefetchSocket follows prefetch.
+func (l *link) prefetchSocket() {
+	prefetch.Object(l.socket)
+	l.prefetchAccess()
 }
 
 // wantsTurn leaves out a client that is behind with its answers.
@@ -51,6 +68,7 @@ func (l *link) wantsTurn() bool {
 
 // receive takes a turn, and reads whenever it has no request in hand.
 func (l *link) receive(now time.Time) {
+	l.in.borrow(&l.poller.input)
 	turn := l.beginTurn(now)
 	for reads := 0; turn.left > 0 && reads < turnReads && l.wantsTurn(); reads++ {
 		if !l.in.ready() {
@@ -61,6 +79,7 @@ func (l *link) receive(now time.Time) {
 		}
 	}
 	turn.end()
+	l.in.giveBack()
 	if rest := l.payForChores(); rest > 0 {
 		l.resting.Store(true)
 		time.AfterFunc(rest, func() {
@@ -118,7 +137,7 @@ func (l *link) send() {
 
 func (l *link) close() {
 	l.closed = true
-	delete(l.poller.links, int32(l.socket.fd))
+	l.poller.links[l.socket.fd] = nil
 	l.poller.epoll.remove(l.socket.fd)
 	unix.Close(l.socket.fd)
 	l.end()

@@ -112,12 +112,15 @@ func newMetrics(registry *prometheus.Registry, s *Server) *metrics {
 
 // answered counts any answer, whether the backend or the server gave it.
 func (m *metrics) answered(k kind, response *api.Response) {
-	answer := response.GetAnswer()
+	m.count(k, response.GetAnswer().GetOutcome(), response.GetAnswer().GetCause())
+}
+
+func (m *metrics) count(k kind, outcome api.Outcome, cause api.Cause) {
 	// A later version of another node may know more outcomes.
-	if outcome := uint(answer.GetOutcome()); outcome < uint(len(m.answers[k])) {
+	if uint(outcome) < uint(len(m.answers[k])) {
 		m.answers[k][outcome].Inc()
 	}
-	if cause := answer.GetCause(); cause != api.Cause_CAUSE_UNSPECIFIED {
+	if cause != api.Cause_CAUSE_UNSPECIFIED {
 		m.causes.WithLabelValues(cause.String()).Inc()
 	}
 }

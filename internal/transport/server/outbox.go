@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 
@@ -18,12 +19,13 @@ const (
 	keptBufferSize = 2 << 10
 	// maxChunkSize bounds one write, so that a slow client is seen to make progress.
 	maxChunkSize = 64 << 10
+
+	gatherField = 10 << 3 // begins a Response's GatherMicros
 )
 
 // outbox holds the encoded responses of a stream until its one writer takes them.
 type outbox struct {
-	// wake tells the writer that the outbox is no longer empty. It must not block.
-	wake     func()
+	writer   carrier
 	buffered *buffers     // the node's count
 	unsent   atomic.Int64 // frames, and whatever the writer has taken and not yet sent
 	sent     atomic.Int64 // bytes, ever
@@ -36,14 +38,25 @@ type outbox struct {
 	// The writer has sent taken up to offset.
 	taken  []byte
 	offset int
+
+	// room is the first buffer. Most streams need no other, and it is fetched with them.
+	room [384]byte
 }
 
-// add queues response, unless it is large and there is no room. It never waits for I/O.
-func (o *outbox) add(response *api.Response) (fits bool) {
-	if (o.unsent.Load() > maxUnsent || o.buffered.Load() > o.buffered.limit) && response.SizeVT() > smallResponseSize {
+// add queues an encoded response with its GatherMicros, unless it is large and there is no room. It never waits for I/O.
+func (o *outbox) add(response []byte, gatherMicros uint32) (fits bool) {
+	if len(response) > smallResponseSize && (o.unsent.Load() > maxUnsent || o.buffered.Load() > o.buffered.limit) {
 		return false
 	}
-	o.extend(func(frames []byte) []byte { return api.AppendFrame(frames, response) })
+	o.extend(func(frames []byte) []byte {
+		start := len(frames)
+		frames = append(api.BeginFrame(frames), response...)
+		if gatherMicros != 0 {
+			frames = binary.AppendUvarint(append(frames, gatherField), uint64(gatherMicros))
+		}
+		api.EndFrame(frames[start:])
+		return frames
+	})
 	return true
 }
 
@@ -63,12 +76,12 @@ func (o *outbox) extend(with func([]byte) []byte) {
 	o.awake = true
 	o.mu.Unlock()
 	if asleep {
-		o.wake()
+		o.writer.wake()
 	}
 }
 
 // next returns bytes to send, or none if the outbox is empty. Only then will
-// wake be called again. The writer tells advance how many it sent.
+// the writer be woken again. The writer tells advance how many it sent.
 func (o *outbox) next() []byte {
 	if o.offset == len(o.taken) {
 		spare := o.taken[:0]

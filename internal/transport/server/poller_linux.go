@@ -42,7 +42,7 @@ func (ps *pollers) start(s *Server) error {
 		if err != nil {
 			return err
 		}
-		ps.all = append(ps.all, &poller{server: s, quota: s.calls.newQuota(), epoll: epoll, links: map[int32]*link{}})
+		ps.all = append(ps.all, &poller{server: s, quota: s.calls.newQuota(), epoll: epoll})
 	}
 	return nil
 }
@@ -55,7 +55,7 @@ func (ps *pollers) adopt(pass *pass, early []byte) (st *stream, start func() err
 	}
 	p := ps.all[ps.next.Add(1)%uint32(len(ps.all))]
 	l := newLink(p, pass, socket, early)
-	return l.stream, func() error { return p.add(l) }
+	return &l.stream, func() error { return p.add(l) }
 }
 
 // poller moves the bytes of many streams on one goroutine, in passes.
@@ -78,7 +78,10 @@ type poller struct {
 	// quota counts the work that the backend has yet to reply to.
 	quota *quota
 
-	links     map[int32]*link
+	intake intake
+	input  [freeInboxSize]byte // lent to each link for its turn
+
+	links     []*link // by file descriptor
 	queue     []*link // with input, in the order of their turns
 	left      int     // how many at its front the last pass did not get to
 	gathering []*link // with replies that wait for more
@@ -110,11 +113,11 @@ func (p *poller) run() {
 	defer p.stop()
 	for !p.server.hasStopped() {
 		started := time.Now()
-		p.replies.finish()
+		p.replies.finish(&p.intake)
 		events := p.epoll.poll()
 		p.note(events)
 		full := p.giveTurns()
-		p.replies.finish()
+		p.replies.finish(&p.intake)
 		// This comes first: a reply wakes its link before it ceases to be owed.
 		owed := p.quota.work.Load()
 		p.sendReplies(started)
@@ -133,6 +136,13 @@ func (p *poller) run() {
 // note queues the links that have input, and resumes those that waited for room to write.
 func (p *poller) note(events []unix.EpollEvent) {
 	p.welcome()
+	// A stream has mostly left the caches since its last request.
+	for _, event := range events {
+		p.links[event.Fd].prefetch()
+	}
+	for _, event := range events {
+		p.links[event.Fd].prefetchSocket()
+	}
 	for _, event := range events {
 		l := p.links[event.Fd]
 		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
@@ -174,6 +184,7 @@ func (p *poller) giveTurns() (full bool) {
 		p.enqueue(l)
 		done++
 	}
+	p.intake.flush(p.server.backend)
 	// Those that an earlier pass left are marked already.
 	for _, l := range p.queue[min(max(done, p.left), queued):queued] {
 		l.hold(!l.closed)
@@ -187,7 +198,10 @@ func (p *poller) welcome() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, l := range p.joined {
-		p.links[int32(l.socket.fd)] = l
+		if missing := l.socket.fd + 1 - len(p.links); missing > 0 {
+			p.links = append(p.links, make([]*link, missing)...)
+		}
+		p.links[l.socket.fd] = l
 	}
 	p.joined = nil
 }
@@ -200,6 +214,9 @@ func (p *poller) sendReplies(now time.Time) {
 	// Some may have joined during this pass. One that was closed first would stay in links, and be closed again.
 	p.welcome()
 	for _, l := range woken {
+		l.prefetch()
+	}
+	for _, l := range woken {
 		if l.gatheringSince.IsZero() {
 			l.gatheringSince = now
 			p.gathering = append(p.gathering, l)
@@ -208,6 +225,9 @@ func (p *poller) sendReplies(now time.Time) {
 	clear(woken)
 	p.spare = woken[:0]
 
+	for _, l := range p.gathering {
+		l.prefetchSocket()
+	}
 	usual := p.server.gather.replies()
 	p.gathering = slices.DeleteFunc(p.gathering, func(l *link) bool {
 		if now.Sub(l.gatheringSince) < l.patience(usual) && l.expectsCompany() {
@@ -224,7 +244,9 @@ func (p *poller) sendReplies(now time.Time) {
 func (p *poller) stop() {
 	p.welcome()
 	for _, l := range p.links {
-		l.close()
+		if l != nil {
+			l.close()
+		}
 	}
 	p.replies.close()
 	p.epoll.close()

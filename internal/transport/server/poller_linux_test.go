@@ -23,7 +23,7 @@ func TestAStreamThatEndsInThePassThatItJoinedIsClosedOnce(t *testing.T) {
 
 	epoll, err := newEpoll()
 	require.NoError(t, err)
-	p := &poller{server: r.Server, epoll: epoll, links: map[int32]*link{}}
+	p := &poller{server: r.Server, epoll: epoll}
 	l := newLink(p, &pass{conn: conn}, socketUnder(conn), nil)
 	r.countConnection(conn, http.StateNew)
 	require.NoError(t, p.add(l))

@@ -14,34 +14,53 @@ const tagsPerChore = 256
 // what a pong leaves out, so a call is listed until its response is in the outbox.
 type openCalls struct {
 	mu    sync.Mutex
-	calls []*streamCall
+	open  int32
+	free  int32 // the first free slot, plus 1
+	slots []slot
+	// Most streams need no other room.
+	room [8]slot
 }
 
-func (o *openCalls) add(c *streamCall, tag uint64) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	c.tag, c.listedAt = tag, len(o.calls)
-	o.calls = append(o.calls, c)
+// slot holds a call's tag. A free one is in a chain, so no call is touched for another's sake.
+type slot struct {
+	tag      uint64
+	nextFree int32
+	used     bool
 }
 
-func (o *openCalls) remove(c *streamCall) {
+func (o *openCalls) add(tag uint64) (at int32) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	end := len(o.calls) - 1
-	last := o.calls[end]
-	o.calls[c.listedAt], last.listedAt = last, c.listedAt
-	o.calls[end], o.calls = nil, o.calls[:end]
-	if end == 0 && cap(o.calls) > tagsPerChore {
-		o.calls = nil
+	if o.slots == nil {
+		o.slots = o.room[:0]
+	}
+	if at = o.free - 1; at >= 0 {
+		o.free = o.slots[at].nextFree
+	} else {
+		at, o.slots = int32(len(o.slots)), append(o.slots, slot{})
+	}
+	o.slots[at] = slot{tag: tag, used: true}
+	o.open++
+	return at
+}
+
+func (o *openCalls) remove(at int32) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.slots[at], o.free = slot{nextFree: o.free}, at+1
+	if o.open--; o.open == 0 {
+		o.slots, o.free = nil, 0
 	}
 }
 
 func (o *openCalls) tags() []uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	tags := make([]uint64, len(o.calls))
-	for i, c := range o.calls {
-		tags[i] = c.tag
+	tags := make([]uint64, 0, o.open)
+	for _, s := range o.slots {
+		if s.used {
+			tags = append(tags, s.tag)
+		}
 	}
 	return tags
 }

@@ -28,7 +28,7 @@ func newPump(s *Server, pass *pass, early []byte) (st *stream, start func() erro
 		readDone:  make(chan struct{}),
 		writeDone: make(chan struct{}),
 	}
-	p.stream = newStream(s, pass, early, func() { signal(p.filled) }, p.closeSocket)
+	p.stream = newStream(s, pass, early, p)
 	return p.stream, func() error {
 		s.routines.Go(p.runReader)
 		s.routines.Go(p.runWriter)
@@ -36,8 +36,10 @@ func newPump(s *Server, pass *pass, early []byte) (st *stream, start func() erro
 	}
 }
 
-// closeSocket skips the farewell of TLS, which would wait for a client that does not read.
-func (p *pump) closeSocket() {
+func (p *pump) wake() { signal(p.filled) }
+
+// hangUp skips the farewell of TLS, which would wait for a client that does not read.
+func (p *pump) hangUp() {
 	if secure, ok := p.conn.(*tls.Conn); ok {
 		secure.NetConn().Close()
 		return
@@ -58,7 +60,7 @@ func (p *pump) runReader() {
 	if p.failed.Load() {
 		_, _ = io.Copy(io.Discard, p.conn) // Until either side hangs up.
 	}
-	p.closeSocket()
+	p.hangUp()
 	close(p.readDone)
 	<-p.writeDone
 	p.end()
@@ -107,7 +109,7 @@ func (p *pump) queueForTurn() {
 
 func (p *pump) runWriter() {
 	defer close(p.writeDone)
-	defer p.closeSocket()
+	defer p.hangUp()
 	for {
 		select {
 		case <-p.filled:

@@ -74,7 +74,7 @@ func TestAFloodIsSubmittedATurnAtATime(t *testing.T) {
 	for tag := range uint64(turns * turnFrames) {
 		flood = api.AppendFrame(flood, write(tag+1, "hub"))
 	}
-	st := newStream(server, new(pass), flood, func() {}, func() {})
+	st := newStream(server, new(pass), flood, nobody{})
 	for turn := 1; turn <= turns; turn++ {
 		st.takeTurn(time.Now())
 		require.Equal(t, turn*turnFrames, submitted)
@@ -94,7 +94,7 @@ func TestHTTPIsRefusedAtTheDoorBeyondItsPart(t *testing.T) {
 
 func TestLargeAnswersAreCountedAsTheyAreMade(t *testing.T) {
 	page := &api.HistoryPage{Events: []*api.Event{{Event: strings.Repeat("x", api.MaxPageSize)}}}
-	st := newStream(strictServer(t), new(pass), nil, func() {}, func() {})
+	st := newStream(strictServer(t), new(pass), nil, nobody{})
 	st.replies = new(replies) // Its poller never comes round.
 	request := &api.Request{Request: &api.Request_History{History: &api.HistoryRequest{Key: "k", Field: "f"}}}
 	for range 100 {

@@ -142,7 +142,7 @@ func TestAStreamFullOfCopiesGivesBackItsPlace(t *testing.T) {
 }
 
 func TestTheTurnOfANamesLastStreamMayComeAfterItsEnd(t *testing.T) {
-	st := &stream{pass: &pass{account: &account{}, grant: &token.Grant{Claims: token.Claims{Clients: 1}}}}
+	st := &stream{pass: pass{account: &account{}, grant: &token.Grant{Claims: token.Claims{Clients: 1}}}}
 	require.Positive(t, st.turnSize())
 }
 

@@ -25,10 +25,10 @@ import (
 
 // Backend is the node behind the port. Its methods are called from many goroutines, and none may block.
 type Backend interface {
-	// Submit takes a checked request that has a key. The call gets exactly one
-	// reply, within about timeout.Call unless the node is stuck or stopping.
+	// Submit takes checked requests that have keys, and does not keep the slice. Each call gets
+	// exactly one reply, within about timeout.Call unless the node is stuck or stopping.
 	// The backend sets the response's Now, Tag and Hint.
-	Submit(*call.Call)
+	Submit(...*call.Call)
 	// Now returns cluster time, or 0 while that is unknown.
 	Now() uint64
 	// Ready says why /readyz should fail, or returns nil.
@@ -190,7 +190,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		close(s.stopped)
 	}
 	for st := range s.streams {
-		st.hangUp()
+		st.carrier.hangUp()
 	}
 	s.streams = nil
 	s.mu.Unlock()

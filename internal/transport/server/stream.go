@@ -7,39 +7,63 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
+
+// carrier moves a stream's bytes. Its methods are called from any goroutine, and do not block.
+type carrier interface {
+	// wake says that the outbox is no longer empty.
+	wake()
+	// hangUp ends the connection.
+	hangUp()
+}
 
 // stream is the protocol of one upgraded connection, without the I/O. One
 // goroutine at a time gives it input. Replies come from any.
 type stream struct {
 	server  *Server
-	pass    *pass
+	pass    pass
 	lapsed  atomic.Pointer[api.Answer] // why its token no longer holds
-	hangUp  func()                     // ends the connection, from any goroutine
-	in      inbox
-	out     outbox
+	carrier carrier
 	open    atomic.Int64 // the work of its open calls
 	quota   *quota       // its reader's
-	replies *replies     // its poller's, if it has one
+	intake  *intake      // its poller's, if it has one
+	replies *replies     // the same
 	held    atomic.Bool  // it has requests, and is not being read
 	behind  atomic.Bool  // its last turn left input
 	failed  atomic.Bool  // it takes no more input
+	crude   bool         // its last turn met copies, on an overloaded node
 	turns   atomic.Int64
-	excess  int  // copies beyond fairCopies, since it was last read to its end
-	crude   bool // its last turn met copies, on an overloaded node
-	chores  int  // not yet paid for
-	seen    sighting
+	excess  int // copies beyond fairCopies, since it was last read to its end
+	chores  int // not yet paid for
+	in      inbox
 	copies  copies
 	calls   openCalls
+	out     outbox
+	seen    sighting
 }
 
-func newStream(server *Server, pass *pass, early []byte, wake, hangUp func()) *stream {
-	st := &stream{server: server, pass: pass, quota: server.pumps, hangUp: hangUp}
+func newStream(server *Server, pass *pass, early []byte, by carrier) *stream {
+	st := new(stream)
+	st.start(server, pass, early, by)
+	return st
+}
+
+func (st *stream) start(server *Server, pass *pass, early []byte, by carrier) {
+	st.server, st.pass, st.quota, st.carrier = server, *pass, server.pumps, by
 	st.in.start(&server.buffered, early)
 	st.copies.vacancies = &server.vacancies
-	st.out.buffered, st.out.wake = &server.buffered, wake
-	return st
+	st.out.buffered, st.out.writer, st.out.frames = &server.buffered, by, st.out.room[:0]
+}
+
+// prefetch fetches all that an ordinary request or response touches, but for prefetchAccess.
+func (st *stream) prefetch() { prefetch.Between(st, &st.out.room[len(st.out.room)/3]) }
+
+// prefetchAccess follows prefetch.
+func (st *stream) prefetchAccess() {
+	prefetch.Object(st.pass.account)
+	prefetch.Object(st.pass.grant)
 }
 
 // end is the last call by the goroutine that gives the stream its input.
@@ -70,13 +94,13 @@ func (st *stream) fail(reason string, notice *api.Answer) {
 }
 
 func (st *stream) handle(message []byte, now time.Time) {
-	c := spareCalls.Get().(*streamCall)
+	c := st.intake.newCall()
 	if !st.prepare(c, message, now) {
 		st.chores += len(message) / bytesPerChore
-		c.recycle()
+		st.intake.recycle(c)
 		return
 	}
-	st.server.backend.Submit(&c.call)
+	st.intake.submit(st.server.backend, &c.call)
 }
 
 // prepare makes c the call for message, or else answers it and returns false.
@@ -102,7 +126,7 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 			st.refuse(request, refusal)
 			return false
 		}
-		st.calls.add(c, request.Tag)
+		c.slot = st.calls.add(request.Tag)
 		c.stream, c.replies = st, st.replies
 		c.started, c.kind = now, kindOf(request)
 		if write := request.GetWrite(); write != nil {
@@ -141,13 +165,15 @@ func (st *stream) refuse(request *api.Request, refusal *api.Answer) {
 // notify tells the client something about the stream as a whole, under tag 0.
 func (st *stream) notify(notice *api.Answer) { st.send(st.server.stamp(notice.Response())) }
 
-func (st *stream) send(response *api.Response) {
-	response.GatherMicros = st.server.gather.micros()
-	if !st.out.add(response) {
+func (st *stream) send(response *api.Response) { st.sendEncoded(api.AppendMessage(nil, response)) }
+
+func (st *stream) sendEncoded(response []byte) {
+	gather := st.server.gather.micros()
+	if !st.out.add(response, gather) {
 		// UNKNOWN is true of any request, and far smaller than the answer.
-		instead := overloaded("too many answers are waiting to be sent").Response()
-		instead.Tag, instead.Now = response.Tag, response.Now
-		st.out.add(instead)
+		instead, large := overloaded("too many answers are waiting to be sent").Response(), decodeOwn(response)
+		instead.Tag, instead.Now = large.Tag, large.Now
+		st.out.add(api.AppendMessage(nil, instead), gather)
 	}
 }
 

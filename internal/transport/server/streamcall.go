@@ -5,60 +5,84 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
-
-var spareCalls = sync.Pool{New: func() any { return new(streamCall) }}
 
 // streamCall is all that the server keeps for a request. After the reply it is
 // used again, which call.Call allows, so a write leaves little garbage.
 type streamCall struct {
-	call     call.Call
-	replies  *replies // nil without a poller
-	response *api.Response
-	stream   *stream
-	started  time.Time
-	kind     kind
-	tag      uint64
-	listedAt int // in the stream's openCalls, under their lock
+	stream  *stream
+	replies *replies // nil without a poller
+	started time.Time
 	// original is set if copies of the request may be waiting for its response.
 	original *original
-	decoder  api.Decoder
+	slot     int32 // in the stream's openCalls
+	kind     kind
+
+	// These are the response.
+	outcome api.Outcome
+	cause   api.Cause
+	encoded []byte
+	room    [88]byte
+
+	call    call.Call
+	decoder api.Decoder
 }
 
-// Reply runs in the node's round, so it leaves all that it can to the stream's poller.
+// Reply runs in the node's round. It encodes the response while that is in
+// this processor's cache, and leaves the rest to the stream's poller.
 func (c *streamCall) Reply(response *api.Response) {
-	c.response = response
+	answer := response.GetAnswer()
+	c.outcome, c.cause = answer.GetOutcome(), answer.GetCause()
+	c.encoded = api.AppendMessage(c.room[:0], response)
+	c.handBack()
+}
+
+func (c *streamCall) handBack() {
 	// A large response goes straight to the outbox, which has a bound on bytes.
-	large := response.GetAnswer() == nil && response.SizeVT() > keptBufferSize
-	if large || c.replies == nil || !c.replies.add(c) {
+	if len(c.encoded) > keptBufferSize || c.replies == nil || !c.replies.add(c) {
 		c.finish(time.Now())
+		spareCalls.Put(c)
 	}
 }
 
-// finish encodes the response and counts it.
+// finish queues the response and counts it. The call is then free for another request.
 func (c *streamCall) finish(now time.Time) {
-	st, server, response := c.stream, c.stream.server, c.response
-	server.metrics.answered(c.kind, response)
+	st, server := c.stream, c.stream.server
+	server.metrics.count(c.kind, c.outcome, c.cause)
 	if !c.call.Waits() {
 		server.metrics.waited(c.kind, now.Sub(c.started))
 	}
-	st.send(response)
-	st.calls.remove(c)
+	st.sendEncoded(c.encoded)
+	st.calls.remove(c.slot)
 	if c.original != nil {
-		for _, tag := range st.copies.settle(c.original, response) {
-			response.Tag = tag
-			server.metrics.answered(kindWrite, response)
-			st.send(response)
-		}
+		c.answerCopies()
 	}
 	st.countOpen(&c.call, -1)
-	c.recycle()
+	c.clear()
 }
 
-func (c *streamCall) recycle() {
-	c.call, c.response, c.stream, c.original = call.Call{}, nil, nil, nil
-	spareCalls.Put(c)
+func (c *streamCall) answerCopies() {
+	st, response := c.stream, decodeOwn(c.encoded)
+	for _, tag := range st.copies.settle(c.original, response) {
+		response.Tag = tag
+		st.server.metrics.answered(kindWrite, response)
+		st.send(response)
+	}
+}
+
+func (c *streamCall) clear() {
+	c.call, c.encoded, c.stream, c.original = call.Call{}, nil, nil, nil
+}
+
+// decodeOwn decodes a response that this node has encoded.
+func decodeOwn(encoded []byte) *api.Response {
+	response := new(api.Response)
+	if err := response.UnmarshalVT(encoded); err != nil {
+		panic(err)
+	}
+	return response
 }
 
 // replies holds answered calls until a poller finishes them. It has their
@@ -81,14 +105,30 @@ func (rs *replies) add(c *streamCall) bool {
 	return !rs.closed
 }
 
-func (rs *replies) finish() {
+// finish gives the calls back to their intake. It fetches memory for several at once, as all of it is cold.
+func (rs *replies) finish(to *intake) {
 	rs.mu.Lock()
 	calls := rs.calls
 	rs.calls = rs.spare
 	rs.mu.Unlock()
 	now := time.Now()
-	for _, c := range calls {
-		c.finish(now)
+	const step = 6 // calls between the fetch of a pointer and of what it points at
+	for i := -3 * step; i < len(calls); i++ {
+		if ahead := i + 3*step; ahead < len(calls) {
+			c := calls[ahead]
+			prefetch.Between(c, &c.decoder)
+			prefetch.From(&c.decoder, 1)
+		}
+		if ahead := i + 2*step; ahead >= 0 && ahead < len(calls) {
+			calls[ahead].stream.prefetch()
+		}
+		if ahead := i + step; ahead >= 0 && ahead < len(calls) {
+			calls[ahead].stream.prefetchAccess()
+		}
+		if i >= 0 {
+			calls[i].finish(now)
+			to.recycle(calls[i])
+		}
 	}
 	clear(calls)
 	rs.spare = calls[:0]
@@ -98,5 +138,5 @@ func (rs *replies) close() {
 	rs.mu.Lock()
 	rs.closed = true
 	rs.mu.Unlock()
-	rs.finish()
+	rs.finish(nil)
 }

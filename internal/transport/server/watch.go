@@ -40,13 +40,13 @@ func (st *stream) watch(now time.Time) {
 
 	switch {
 	case now.Sub(seen.healthy) > timeout.LastWords:
-		st.hangUp()
+		st.carrier.hangUp()
 	case now.Sub(seen.reading) > timeout.SlowClient:
 		st.server.metrics.dropped(droppedNotReading)
-		st.hangUp()
+		st.carrier.hangUp()
 	case now.Sub(seen.writing) > timeout.SlowClient:
 		st.server.metrics.dropped(droppedUnfinished)
-		st.hangUp()
+		st.carrier.hangUp()
 	case now.After(seen.noticeAt):
 		// The client's pings lie unread behind its requests, and resends would too.
 		seen.noticeAt = now.Add(timeout.NextNotice)

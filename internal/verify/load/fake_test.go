@@ -100,7 +100,13 @@ func (f *fake) Map(owners bool) *api.ShardMap {
 // has reports whether the fake has the bug, and shows it on this call.
 func (f *fake) has(b bug) bool { return f.bug == b && f.calls.Add(1)%20 == 0 }
 
-func (f *fake) Submit(c *call.Call) {
+func (f *fake) Submit(calls ...*call.Call) {
+	for _, c := range calls {
+		f.answer(c)
+	}
+}
+
+func (f *fake) answer(c *call.Call) {
 	s := &f.shards[api.ShardOf(c.Request.Key(), len(f.shards))]
 	s.mu.Lock()
 	response := f.respond(s, c.Request)

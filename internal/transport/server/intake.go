@@ -1,0 +1,63 @@
+package server
+
+import (
+	"sync"
+
+	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+const (
+	// submitBatch calls go to the backend together, or fewer at the end of a pass.
+	submitBatch = 32
+	// maxSpareCalls covers the ups and downs of a poller's open calls. More go to spareCalls, which the collector empties.
+	maxSpareCalls = 1024
+)
+
+var spareCalls = sync.Pool{New: func() any { return new(streamCall) }}
+
+// intake is a poller's way to make calls and submit them, without touching what
+// other goroutines use for each one. A nil intake does it one call at a time, for any goroutine.
+type intake struct {
+	spare []*streamCall
+	batch []*call.Call
+}
+
+func (in *intake) newCall() *streamCall {
+	if in == nil || len(in.spare) == 0 {
+		return spareCalls.Get().(*streamCall)
+	}
+	last := len(in.spare) - 1
+	c := in.spare[last]
+	in.spare[last], in.spare = nil, in.spare[:last]
+	if last >= 2 {
+		prefetch.ObjectToChange(in.spare[last-2])
+	}
+	return c
+}
+
+func (in *intake) recycle(c *streamCall) {
+	if in == nil || len(in.spare) == maxSpareCalls {
+		spareCalls.Put(c)
+		return
+	}
+	in.spare = append(in.spare, c)
+}
+
+func (in *intake) submit(backend Backend, c *call.Call) {
+	if in == nil {
+		backend.Submit(c)
+		return
+	}
+	if in.batch = append(in.batch, c); len(in.batch) == submitBatch {
+		in.flush(backend)
+	}
+}
+
+func (in *intake) flush(backend Backend) {
+	if len(in.batch) > 0 {
+		backend.Submit(in.batch...)
+		clear(in.batch)
+		in.batch = in.batch[:0]
+	}
+}
