@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kamstrup/intmap"
+
 	"github.com/parcelwise/waybill/api"
 )
 
@@ -34,14 +36,14 @@ type clusterMap struct {
 	nodes  []*node
 
 	// Only a direct client has these.
-	byID   map[uint32]*node
+	byID   intmap.Map[uint32, *node]
 	owners []uint32
 	terms  []uint64
 	hints  int // taken since the last map
 }
 
 func newClusterMap(seeds []string, direct bool) clusterMap {
-	m := clusterMap{direct: direct}
+	m := clusterMap{direct: direct, byID: newTable[uint32, *node]()}
 	for _, addr := range seeds {
 		m.nodeAt(addr).seed = true
 	}
@@ -67,14 +69,12 @@ func (m *clusterMap) takeNodes(addresses []*api.NodeAddress) (orphans []*Link) {
 	for _, n := range m.nodes {
 		n.listed = false
 	}
-	if m.direct {
-		m.byID = make(map[uint32]*node, len(addresses))
-	}
+	m.byID.Clear()
 	for _, address := range addresses {
 		n := m.nodeAt(address.Address)
 		n.listed, n.zone = true, address.Zone
 		if m.direct {
-			m.byID[address.Id] = n
+			m.byID.Put(address.Id, n)
 		}
 	}
 	m.nodes = slices.DeleteFunc(m.nodes, func(n *node) bool {
@@ -114,7 +114,7 @@ func (m *clusterMap) takeHint(hint *api.Hint) (limit time.Duration, stale bool) 
 		m.hints = 0
 		return refreshAfterHints, true
 	}
-	return refreshAfterTrouble, m.byID[hint.Node] == nil
+	return refreshAfterTrouble, !m.byID.Has(hint.Node)
 }
 
 // owner returns the node that is thought to own shard, or nil.
@@ -122,5 +122,6 @@ func (m *clusterMap) owner(shard uint32) *node {
 	if m.owners == nil {
 		return nil
 	}
-	return m.byID[m.owners[shard]]
+	owner, _ := m.byID.Get(m.owners[shard])
+	return owner
 }

@@ -3,7 +3,13 @@ package session
 import (
 	"container/heap"
 	"time"
+
+	"github.com/kamstrup/intmap"
 )
+
+// newTable returns a map that is one array. A look-up in one of Go's own follows up to
+// four pointers, and a client that calls now and then finds none of them in the cache.
+func newTable[K intmap.IntKey, V any]() intmap.Map[K, V] { return *intmap.New[K, V](4) }
 
 // A call can be in several lists at once, through one hook each.
 const (

@@ -1,6 +1,10 @@
 package session
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/kamstrup/intmap"
+)
 
 // A lane holds one program's unresolved writes to one shard, in the order in
 // which they must apply. A write leaves when it has a final answer.
@@ -23,20 +27,47 @@ type laneKey struct {
 }
 
 type lanes struct {
-	prefix string // of this program's identities
-	byKey  map[laneKey]*lane
+	prefix    string                    // of this program's identities
+	own       intmap.Map[uint32, *lane] // by shard
+	strangers map[laneKey]*lane
 	// spare saves an allocation for most writes, as they have a lane to themselves.
 	spare []*lane
 }
 
-func newLanes(name string) lanes { return lanes{prefix: name + "/", byKey: map[laneKey]*lane{}} }
+func newLanes(name string) lanes {
+	return lanes{prefix: name + "/", own: newTable[uint32, *lane](), strangers: map[laneKey]*lane{}}
+}
+
+func (ls *lanes) find(key laneKey) *lane {
+	if key.stranger != "" {
+		return ls.strangers[key]
+	}
+	l, _ := ls.own.Get(key.shard)
+	return l
+}
+
+func (ls *lanes) list(l *lane) {
+	if l.key.stranger != "" {
+		ls.strangers[l.key] = l
+	} else {
+		ls.own.Put(l.key.shard, l)
+	}
+}
+
+func (ls *lanes) unlist(l *lane) {
+	if l.key.stranger != "" {
+		delete(ls.strangers, l.key)
+	} else {
+		ls.own.Del(l.key.shard)
+	}
+}
 
 func (ls *lanes) laneOf(w *Call) *lane {
 	key := laneKey{shard: w.shard}
 	if suffix, ok := strings.CutPrefix(w.Write.Client, ls.prefix); !ok || len(suffix) != SuffixSize {
 		key.stranger = w.Write.Client // Empty for a new write.
 	}
-	l := ls.byKey[key]
+	l := ls.find(key)
 	if l != nil {
 		return l
 	}
@@ -45,7 +76,8 @@ func (ls *lanes) laneOf(w *Call) *lane {
 	} else {
 		l = new(lane)
 	}
-	l.key, ls.byKey[key] = key, l
+	l.key = key
+	ls.list(l)
 	return l
 }
 
@@ -93,7 +125,7 @@ func (ls *lanes) leave(w *Call) {
 	}
 	w.lane, w.earlier, w.later = nil, nil, nil
 	if l.last == nil {
-		delete(ls.byKey, l.key)
+		ls.unlist(l)
 		ls.spare = append(ls.spare, l)
 	}
 }

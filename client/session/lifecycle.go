@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kamstrup/intmap"
+
 	"github.com/parcelwise/waybill/api"
 )
 
@@ -29,14 +31,14 @@ const (
 // calls lists every call that the session knows, by state and oldest first.
 type calls struct {
 	lists    [abandoned + 1]callList
-	byNumber map[uint64]*Call // active and abandoned
+	byNumber intmap.Map[uint64, *Call] // active and abandoned
 	numbered uint64
 	maps     int // among the active
 	// Reads that wait for events take no place in flight, or they could keep writes out.
 	waiting [abandoned + 1]int
 }
 
-func newCalls() calls { return calls{byNumber: map[uint64]*Call{}} }
+func newCalls() calls { return calls{byNumber: newTable[uint64, *Call]()} }
 
 func (cs *calls) inFlight() int { return cs.lists[active].size - cs.maps - cs.waiting[active] }
 
@@ -52,9 +54,9 @@ func (cs *calls) move(w *Call, to callState) {
 	case to == active:
 		cs.numbered++
 		w.number = cs.numbered
-		cs.byNumber[w.number] = w
+		cs.byNumber.Put(w.number, w)
 	case to == unlisted:
-		delete(cs.byNumber, w.number)
+		cs.byNumber.Del(w.number)
 	}
 	if w.Kind == Map && to == active {
 		cs.maps++

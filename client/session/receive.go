@@ -20,7 +20,7 @@ func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 	}
 	if r.Tag == 0 || r.Tag&pingTag != 0 {
 		s.takeStatus(link, r)
-	} else if w := s.calls.byNumber[r.Tag>>attemptBits]; w != nil {
+	} else if w, open := s.calls.byNumber.Get(r.Tag >> attemptBits); open {
 		s.takeAnswer(w, link, r)
 	}
 	s.wakeAt(link.probeAt(&s.pace))

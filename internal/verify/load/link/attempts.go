@@ -1,6 +1,7 @@
 package link
 
 import (
+	"maps"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,8 @@ type write struct {
 	client      string
 	lastSent    time.Time
 	sends, open int
+	// first is the memory of its first attempt.
+	first send
 	// delivered is set once a final answer has got through the link, and ended
 	// once that was the answer to one of the library's own attempts.
 	delivered, ended bool
@@ -59,21 +62,25 @@ func (t *Tap) sent(link client.Link, r *api.Request, now time.Time) *write {
 	} else if t.ownSends >= maxOwnSends {
 		t.sweep(now, patience, 0)
 	}
-	s := send{at: now, seq: request.GetSeq()}
+	var s *send
+	w, known := t.writes.Get(request.GetSeq())
+	if request != nil && !known {
+		w = &write{client: request.Client}
+		t.writes.Put(request.Seq, w)
+		s = &w.first
+	} else {
+		s = new(send)
+	}
+	s.at, s.seq = now, request.GetSeq()
 	if t.config.Trace != nil {
 		s.node, s.request = link.Addr(), withoutOps(r)
 	}
-	t.sends[r.Tag] = s
+	t.sends.Put(r.Tag, s)
 	if r.Tag >= firstOwnTag {
 		t.ownSends++
 	}
 	if request == nil {
 		return nil
-	}
-	w := t.writes[s.seq]
-	if w == nil {
-		w = &write{client: request.Client}
-		t.writes[s.seq] = w
 	}
 	w.lastSent = now
 	w.sends++
@@ -92,7 +99,7 @@ func withoutOps(r *api.Request) *api.Request {
 
 // answered notes a response, which the link passes or loses.
 func (t *Tap) answered(r *api.Response, pass bool) {
-	s, found := t.sends[r.Tag]
+	s, found := t.sends.Get(r.Tag)
 	if !found {
 		return
 	}
@@ -100,7 +107,7 @@ func (t *Tap) answered(r *api.Response, pass bool) {
 	final := r.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN
 	// The trace has the usual answer already, as that of the call.
 	usual := pass && final && r.Tag < firstOwnTag
-	if w := t.writes[s.seq]; w != nil {
+	if w, known := t.writes.Get(s.seq); known {
 		t.compare(w, s.seq, r.GetAnswer())
 		usual = usual && w.sends == 1
 		w.delivered = w.delivered || pass && final
@@ -127,15 +134,15 @@ func (t *Tap) compare(w *write, seq uint64, a *api.Answer) {
 }
 
 // forget drops an attempt, and its id once that can get no more answers.
-func (t *Tap) forget(tag uint64, s send) {
-	delete(t.sends, tag)
+func (t *Tap) forget(tag uint64, s *send) {
+	t.sends.Del(tag)
 	if tag >= firstOwnTag {
 		t.ownSends--
 	}
-	if w := t.writes[s.seq]; w != nil {
+	if w, known := t.writes.Get(s.seq); known {
 		w.open--
 		if w.open == 0 && w.ended {
-			delete(t.writes, s.seq)
+			t.writes.Del(s.seq)
 		}
 	}
 }
@@ -143,20 +150,21 @@ func (t *Tap) forget(tag uint64, s send) {
 // sweep gives up on the library's attempts that have been silent for age, and on the tap's after ownAge.
 func (t *Tap) sweep(now time.Time, age, ownAge time.Duration) {
 	t.swept = now
-	for tag, s := range t.sends {
+	// These maps must not change while they are walked.
+	for tag, s := range maps.Collect(t.sends.All()) {
 		if silence := now.Sub(s.at); silence >= age || tag >= firstOwnTag && silence >= ownAge {
 			t.forget(tag, s)
 			t.record(s, nil)
 		}
 	}
-	for seq, w := range t.writes {
+	for seq, w := range maps.Collect(t.writes.All()) {
 		if now.Sub(w.lastSent) >= patience {
-			delete(t.writes, seq)
+			t.writes.Del(seq)
 		}
 	}
 }
 
-func (t *Tap) record(s send, r *api.Response) {
+func (t *Tap) record(s *send, r *api.Response) {
 	if t.config.Trace != nil {
 		t.config.Trace.Record(trace.Exchange{
 			Kind: trace.Attempt, Sent: s.at, Received: time.Now(),

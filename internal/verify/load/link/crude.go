@@ -42,7 +42,7 @@ func (t *Tap) resendDue() {
 	for len(n.writes) > 0 && !n.writes[0].resendAt.After(now) {
 		w := n.writes[0]
 		n.writes[0], n.writes = nil, n.writes[1:]
-		if !t.running || w.delivered || t.writes[w.latest.GetWrite().Seq] != w {
+		if listed, _ := t.writes.Get(w.latest.GetWrite().Seq); !t.running || w.delivered || listed != w {
 			continue
 		}
 		w.latest.Tag, w.resendAt = t.ownTag(), now.Add(crudeGap)

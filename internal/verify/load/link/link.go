@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kamstrup/intmap"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/verify/load/ledger"
@@ -36,9 +38,9 @@ type Tap struct {
 	random  *rand.Rand
 	running bool
 	// sends holds the attempts that have no response yet, by tag.
-	sends map[uint64]send
+	sends intmap.Map[uint64, *send]
 	// writes holds the ids that may get another answer, by seq.
-	writes  map[uint64]*write
+	writes  intmap.Map[uint64, *write]
 	swept   time.Time
 	ownTags uint64
 	// ownSends counts those of sends that the tap itself made.
@@ -58,8 +60,8 @@ func New(config Config) *Tap {
 	return &Tap{
 		config: config,
 		random: rand.New(rand.NewPCG(config.Seed, 0)),
-		sends:  map[uint64]send{},
-		writes: map[uint64]*write{},
+		sends:  *intmap.New[uint64, *send](4),
+		writes: *intmap.New[uint64, *write](4),
 		links:  map[string]client.Link{},
 		swept:  time.Now(),
 	}

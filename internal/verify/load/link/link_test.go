@@ -49,7 +49,7 @@ func TestABadLinkLosesCopiesAndBreaks(t *testing.T) {
 		assert.InDelta(t, 5000, lostResponses, 300)
 		assert.InDelta(t, 1000, link.sent.Load(), 150)
 		assert.InDelta(t, 200, link.broken.Load(), 60)
-		assert.Less(t, len(tap.writes), 100, "lost answers must be forgotten")
+		assert.Less(t, tap.writes.Len(), 100, "lost answers must be forgotten")
 	})
 }
 
@@ -79,7 +79,7 @@ func TestACrudeClientStopsOnAnAnswerThatWasLongInComing(t *testing.T) {
 			tap.Response(link, applied(1+tag))
 		}
 		time.Sleep(time.Second)
-		assert.LessOrEqual(t, len(tap.sends), maxOwnSends)
+		assert.LessOrEqual(t, tap.sends.Len(), maxOwnSends)
 		assert.EqualValues(t, 40*writes, tap.Stop())
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/parcelwise/waybill/internal/base/hugepage"
 )
 
 const (
@@ -34,11 +36,12 @@ func Heap(rate float64) (undo func()) {
 	}
 	room := uint64(max(minRoom, min(rate*garbagePerWrite*collectEvery.Seconds(), float64(machineMemory()/8), maxRoom)))
 	percent := debug.SetGCPercent(-1)
-	touch(room + minRoom)
+	touch(minRoom + room/8)
+	ballast := touch(room - room/8)
 	runtime.GC()
 
 	stop := make(chan struct{})
-	go collect(room, stop)
+	go collect(room, ballast, stop)
 	return func() {
 		close(stop)
 		debug.SetGCPercent(percent)
@@ -46,23 +49,28 @@ func Heap(rate float64) (undo func()) {
 }
 
 // touch takes the heap's page faults now. In a virtual machine they are slow enough to show.
-func touch(size uint64) {
+// It asks for huge pages, as each request visits the memory of another of thousands of clients.
+func touch(size uint64) (blocks [][]byte) {
+	blocks = make([][]byte, size/blockSize)
 	var wg sync.WaitGroup
-	for range size / blockSize {
+	for b := range blocks {
 		wg.Go(func() {
 			block := make([]byte, blockSize)
+			hugepage.For(block)
 			for i := 0; i < len(block); i += os.Getpagesize() {
 				block[i] = 1
 			}
+			blocks[b] = block
 		})
 	}
 	wg.Wait()
+	return blocks
 }
 
-func collect(room uint64, stop <-chan struct{}) {
+// collect makes its first collection early, in the warm-up, as the first under load is the slowest. Until
+// then it keeps the ballast. The runtime gives back to the system whatever a collection finds unused.
+func collect(room uint64, ballast [][]byte, stop <-chan struct{}) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	// The first collection under load is the slowest, so it comes early, in the warm-up.
-	allowed := room / 8
 	for tick := time.Tick(pollGap); ; {
 		select {
 		case <-tick:
@@ -70,10 +78,16 @@ func collect(room uint64, stop <-chan struct{}) {
 			return
 		}
 		metrics.Read(heap)
+		live, all := heap[0].Value.Uint64(), heap[1].Value.Uint64()
 		// A live heap that outgrows the room may double, or collections would never end.
-		if live, all := heap[0].Value.Uint64(), heap[1].Value.Uint64(); all > live+max(allowed, live) {
+		allowed := max(room, live)
+		if ballast != nil {
+			allowed = room / 8
+		}
+		if all > live+allowed {
+			clear(ballast)
+			ballast = nil
 			runtime.GC()
-			allowed = room
 		}
 	}
 }
