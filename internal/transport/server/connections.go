@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/http"
 	"syscall"
+
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 // receiveBuffer is about how many bytes a stream may have on their way, or unread in the kernel.
@@ -78,7 +80,18 @@ func (s *Server) forget(st *stream) {
 func (s *Server) eachStream(visit func(*stream)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// This runs ten times a second, and finds every stream cold.
+	var ahead [16]*stream
+	count := 0
 	for st := range s.streams {
+		prefetch.Object(st)
+		next := &ahead[count%len(ahead)]
+		if *next != nil {
+			visit(*next)
+		}
+		*next, count = st, count+1
+	}
+	for _, st := range ahead[:min(count, len(ahead))] {
 		visit(st)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -50,10 +51,7 @@ func (l *link) hangUp() {
 	l.wake()
 }
 
-func (l *link) prefetch() {
-	prefetch.Between(l, &l.stream)
-	l.stream.prefetch()
-}
+func (l *link) prefetch() { prefetch.From(l, unsafe.Offsetof(l.stream)+hotStream) }
 
 // prefetchSocket follows prefetch.
 func (l *link) prefetchSocket() {

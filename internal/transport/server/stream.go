@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
@@ -57,8 +58,10 @@ func (st *stream) start(server *Server, pass *pass, early []byte, by carrier) {
 	st.out.buffered, st.out.writer, st.out.frames = &server.buffered, by, st.out.room[:0]
 }
 
-// prefetch fetches all that an ordinary request or response touches, but for prefetchAccess.
-func (st *stream) prefetch() { prefetch.Between(st, &st.out.room[len(st.out.room)/3]) }
+// hotStream is the part of a stream that an ordinary request or response touches.
+const hotStream = unsafe.Offsetof(stream{}.out) + unsafe.Offsetof(outbox{}.room) + 128
+
+func (st *stream) prefetch() { prefetch.From(st, hotStream) }
 
 // prefetchAccess follows prefetch.
 func (st *stream) prefetchAccess() {

@@ -3,6 +3,7 @@ package server
 import (
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
@@ -29,6 +30,9 @@ type streamCall struct {
 	call    call.Call
 	decoder api.Decoder
 }
+
+// answeredCall is the part of a call that finish touches.
+const answeredCall = unsafe.Offsetof(streamCall{}.decoder) + unsafe.Sizeof(api.Request{})
 
 // Reply runs in the node's round. It encodes the response while that is in
 // this processor's cache, and leaves the rest to the stream's poller.
@@ -115,9 +119,7 @@ func (rs *replies) finish(to *intake) {
 	const step = 6 // calls between the fetch of a pointer and of what it points at
 	for i := -3 * step; i < len(calls); i++ {
 		if ahead := i + 3*step; ahead < len(calls) {
-			c := calls[ahead]
-			prefetch.Between(c, &c.decoder)
-			prefetch.From(&c.decoder, 1)
+			prefetch.From(calls[ahead], answeredCall)
 		}
 		if ahead := i + 2*step; ahead >= 0 && ahead < len(calls) {
 			calls[ahead].stream.prefetch()
