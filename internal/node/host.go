@@ -20,6 +20,7 @@ const loaders = 32
 type host struct {
 	node       *Node
 	syncWanted chan struct{}
+	synced     atomic.Uint64
 
 	loads   chan func()
 	working sync.WaitGroup
@@ -63,6 +64,8 @@ func (h *host) Sync() {
 	}
 }
 
+func (h *host) Synced() uint64 { return h.synced.Load() }
+
 // runSyncs is the one goroutine that syncs the log. All that is appended during a sync shares the next.
 func (h *host) runSyncs() {
 	n := h.node
@@ -78,6 +81,7 @@ func (h *host) runSyncs() {
 			n.fail(fmt.Errorf("sync the log: %w", err))
 			return
 		}
+		h.synced.Store(synced)
 		n.inbox.add(func(in *core.Input) { in.Synced = synced })
 		n.timings.syncs.Observe(time.Since(began).Seconds())
 	}

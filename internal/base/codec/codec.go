@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"unsafe"
 )
 
@@ -14,6 +15,22 @@ var ErrMalformed = errors.New("malformed encoding")
 // AppendUint appends n as a varint.
 func AppendUint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int32 | ~int64](buf []byte, n T) []byte {
 	return binary.AppendUvarint(buf, uint64(n))
+}
+
+// AppendUints appends a varint for each number.
+func AppendUints(buf []byte, numbers ...uint64) []byte {
+	at := len(buf)
+	buf = slices.Grow(buf, len(numbers)*binary.MaxVarintLen64)
+	buf = buf[:cap(buf)]
+	for _, n := range numbers {
+		for ; n >= 0x80; n >>= 7 {
+			buf[at] = byte(n) | 0x80
+			at++
+		}
+		buf[at] = byte(n)
+		at++
+	}
+	return buf[:at]
 }
 
 // AppendFixed appends n in eight bytes, which suits hashes and times.
@@ -68,19 +85,35 @@ func (r *Reader) Fail() {
 }
 
 // Uint reads a varint.
-func (r *Reader) Uint() uint64 {
-	buf, at, n := r.buf, r.at, uint64(0)
+func (r *Reader) Uint() (n uint64) {
+	if n, r.at = varint(r.buf, r.at); r.at < 0 {
+		r.Fail()
+	}
+	return n
+}
+
+// Uints fills a list with varints, at less cost than Uint for each.
+func (r *Reader) Uints(numbers []uint64) {
+	buf, at := r.buf, r.at
+	for i := range numbers {
+		numbers[i], at = varint(buf, at)
+	}
+	if r.at = at; at < 0 {
+		r.Fail()
+	}
+}
+
+// varint returns the number at an offset, and where it ends. If there is none it returns 0 and -1.
+func varint(buf []byte, at int) (n uint64, end int) {
 	for shift := uint(0); uint(at) < uint(len(buf)) && shift < 64; shift += 7 {
 		b := buf[at]
 		at++
 		n |= uint64(b&0x7f) << shift
 		if b < 0x80 && (shift < 63 || b <= 1) {
-			r.at = at
-			return n
+			return n, at
 		}
 	}
-	r.Fail()
-	return 0
+	return 0, -1
 }
 
 // Count reads the length of a list whose items take at least a byte each, so

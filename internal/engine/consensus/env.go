@@ -59,6 +59,22 @@ type SharedLog interface {
 	End() uint64
 }
 
+// compose begins a message, which is good until the next is begun. Here and in promise, a struct is
+// filled in where it lies. To copy one that was just written would wait for all earlier writes to memory.
+func (env *Env) compose(kind pb.MessageType, from, to membership.ReplicaID, term uint64) *wire.RaftMessage {
+	m := &env.outgoing
+	*m = wire.RaftMessage{}
+	m.Type, m.From, m.To, m.Term = kind, uint64(from), uint64(to), term
+	return m
+}
+
+// promise has an acknowledgement sent once all that the batch holds is synced.
+func (env *Env) promise(shard uint32, from, to membership.ReplicaID, term, index uint64) {
+	env.owed.fast = append(env.owed.fast, acknowledgement{})
+	a := &env.owed.fast[len(env.owed.fast)-1]
+	a.shard, a.from, a.to, a.term, a.index = shard, from, to, term, index
+}
+
 // Flush adds what the replicas have written to the shared log.
 func (env *Env) Flush(shared SharedLog) {
 	env.Batch.Flush(shared)
@@ -83,19 +99,29 @@ func (env *Env) Due(synced uint64) (count int) {
 	return count
 }
 
+// Acknowledge is the part of Synced that looks at no replica, and so may be done at any time.
+func (env *Env) Acknowledge(synced uint64, send func(shard uint32, m *wire.RaftMessage)) {
+	for i := 0; i < len(env.unsynced) && env.unsynced[i].end <= synced; i++ {
+		p := &env.unsynced[i]
+		for _, a := range p.fast {
+			m := env.compose(pb.MsgAppResp, a.from, a.to, a.term)
+			m.Index = a.index
+			send(a.shard, m)
+		}
+		p.fast = p.fast[:0]
+	}
+}
+
 // Synced delivers all that waited for the shared log to be synced this far. It gives
 // acknowledgements to send, and names to advance each shard that may have work for Advance.
 func (env *Env) Synced(synced uint64, send func(shard uint32, m *wire.RaftMessage), advance func(shard uint32)) {
 	progress := synced > env.synced
 	env.synced = synced
+	env.Acknowledge(synced, send)
 	for len(env.unsynced) > 0 && env.unsynced[0].end <= synced {
 		p := env.unsynced[0]
 		env.unsynced = slices.Delete(env.unsynced, 0, 1)
-		for _, a := range p.fast {
-			env.outgoing = wire.RaftMessage{Type: pb.MsgAppResp, From: uint64(a.from), To: uint64(a.to), Term: a.term, Index: a.index}
-			send(a.shard, &env.outgoing)
-		}
-		env.spare = p.fast[:0]
+		env.spare = p.fast
 		for _, owed := range p.library {
 			if owed.raft.deliverAll(owed.messages) {
 				advance(owed.raft.log.Shard)

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
@@ -49,7 +50,9 @@ func (r *Raft) stepFast(m *wire.RaftMessage) (taken bool) {
 		return r.takeAnswer(m)
 	case m.Type == pb.MsgHeartbeat:
 		r.fast.commit = max(r.fast.commit, m.Commit)
-		r.send(wire.RaftMessage{Type: pb.MsgHeartbeatResp, To: m.From, Term: m.Term, Context: m.Context})
+		answer := r.env.compose(pb.MsgHeartbeatResp, r.self(), membership.ReplicaID(m.From), m.Term)
+		answer.Context = m.Context
+		r.host.Send(answer)
 		return true
 	default:
 		return m.Type == pb.MsgApp && r.follow(m)
@@ -65,8 +68,7 @@ func (r *Raft) follow(m *wire.RaftMessage) bool {
 	r.env.Batch.Append(&r.log, m.Entries)
 	index := r.Last().Index
 	r.fast.commit = max(r.fast.commit, min(m.Commit, index))
-	owed := &r.env.owed
-	owed.fast = append(owed.fast, acknowledgement{shard: r.log.Shard, from: r.self(), to: r.leader, term: m.Term, index: index})
+	r.env.promise(r.log.Shard, r.self(), r.leader, m.Term, index)
 	return true
 }
 

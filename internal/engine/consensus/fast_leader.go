@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -43,8 +42,6 @@ func (r *Raft) isFull(f *follower) bool {
 }
 
 func (f follower) isOverdue() bool { return f.asked || f.match < f.sentAtTick }
-
-func (l *fastLeader) followers() []follower { return l.all[:l.count] }
 
 func (l *fastLeader) find(id membership.ReplicaID) *follower {
 	for i := range l.count {
@@ -103,16 +100,10 @@ func (r *Raft) feed(f *follower) {
 		if len(entries) == 0 {
 			return
 		}
-		term, _ := r.log.Term(f.sent)
-		r.send(wire.RaftMessage{
-			Type:    pb.MsgApp,
-			To:      uint64(f.id),
-			Term:    r.Term(),
-			LogTerm: term,
-			Index:   f.sent,
-			Commit:  r.log.Hard.Commit,
-			Entries: entries,
-		})
+		m := r.env.compose(pb.MsgApp, r.self(), f.id, r.Term())
+		m.LogTerm, _ = r.log.Term(f.sent)
+		m.Index, m.Commit, m.Entries = f.sent, r.log.Hard.Commit, entries
+		r.host.Send(m)
 		f.sent += uint64(len(entries))
 	}
 }
@@ -141,16 +132,24 @@ func (r *Raft) takeAnswer(m *wire.RaftMessage) bool {
 // The leader's own copy may not be synced yet, so none of this may be acted on until it is.
 func (r *Raft) countCommit() {
 	lead := &r.fast.lead
-	reached := r.Last().Index
-	if lead.needed > 0 {
-		var matches [maxFastFollowers]uint64
-		for i, f := range lead.followers() {
-			matches[i] = f.match
-		}
-		slices.Sort(matches[:lead.count])
-		reached = matches[lead.count-lead.needed]
+	if lead.needed == 0 {
+		r.fast.commit = r.Last().Index
 	}
-	r.fast.commit = max(r.fast.commit, reached)
+	for i := range lead.count {
+		if index := lead.all[i].match; lead.holders(index) >= lead.needed {
+			r.fast.commit = max(r.fast.commit, index)
+		}
+	}
+}
+
+// holders counts the followers whose disks hold an entry.
+func (l *fastLeader) holders(index uint64) (count int) {
+	for i := range l.count {
+		if l.all[i].match >= index {
+			count++
+		}
+	}
+	return count
 }
 
 // tickFast sends heartbeats. It returns false if anything has gone a whole tick unanswered.

@@ -122,7 +122,9 @@ func (r *Raft) handle(ready raft.Ready) {
 }
 
 func (r *Raft) sendForLibrary(m *pb.Message) {
-	r.send(wire.FromLibrary(m))
+	r.env.outgoing = wire.FromLibrary(m)
+	r.env.outgoing.From = r.log.Replica
+	r.host.Send(&r.env.outgoing)
 }
 
 // append writes new entries and votes to the shared log.

@@ -152,13 +152,9 @@ func (r *Raft) HasUnsent() bool { return !r.OnFastPath() && r.library.HasReady()
 func (r *Raft) Heartbeat(to membership.ReplicaID) { r.sendHeartbeat(to, 0) }
 
 func (r *Raft) sendHeartbeat(to membership.ReplicaID, commit uint64) {
-	r.send(wire.RaftMessage{Type: pb.MsgHeartbeat, To: uint64(to), Term: r.Term(), Commit: commit})
-}
-
-func (r *Raft) send(m wire.RaftMessage) {
-	m.From = r.log.Replica
-	r.env.outgoing = m
-	r.host.Send(&r.env.outgoing)
+	m := r.env.compose(pb.MsgHeartbeat, r.self(), to, r.Term())
+	m.Commit = commit
+	r.host.Send(m)
 }
 
 func (r *Raft) apply(entries []raftlog.Entry) {

@@ -187,6 +187,8 @@ func (n *benchNode) Send(to cluster.NodeID, packet []byte) {
 
 func (n *benchNode) Sync() { n.syncing = true }
 
+func (n *benchNode) Synced() uint64 { return 0 }
+
 func (n *benchNode) Go(work func() error, done func()) {
 	n.chores = append(n.chores, func() {
 		require.NoError(n, work())

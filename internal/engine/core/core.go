@@ -37,6 +37,8 @@ type Host interface {
 	Send(to cluster.NodeID, packet []byte)
 	// Sync asks for the log to be synced. The result comes back as Input.Synced.
 	Sync()
+	// Synced returns how far the log is synced by now, which may be further than the round was told.
+	Synced() uint64
 	// Go runs work that waits for the disk. If it fails, the node must stop.
 	Go(work func() error, done func())
 	// Load is Go for the reads that calls need. Thousands may wait, but never ahead of other work.

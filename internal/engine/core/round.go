@@ -91,6 +91,7 @@ func (c *Core) Round(in *Input) error {
 	c.sendSnapshots()
 	c.startStoreJob()
 	c.requestSync()
+	c.acknowledgeLateSync()
 	c.sendPackets(in.Wall)
 	// A node at rest takes several beats at once, which would hold up its calls.
 	c.round.beats.schedule(len(in.Calls) == 0 && c.resting())

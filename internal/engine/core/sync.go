@@ -65,6 +65,17 @@ func (c *Core) noteSynced(position uint64) {
 	}
 }
 
+// acknowledgeLateSync is for a sync that has ended during the round. Its acknowledgements
+// go with this round's packets, and so reach the owners a whole round sooner.
+func (c *Core) acknowledgeLateSync() {
+	if synced := c.host.Synced(); synced > c.syncs.synced {
+		c.syncs.synced = synced
+		for _, l := range c.lanes {
+			l.shards.Raft.Acknowledge(synced, l.shards.SendRaft)
+		}
+	}
+}
+
 // requestSync asks for the one sync that covers this round's writes to all shards.
 func (c *Core) requestSync() {
 	s := &c.syncs

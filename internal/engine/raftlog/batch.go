@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -41,8 +40,7 @@ func (b *Batch) Append(l *Log, entries []Entry) {
 	for i := range entries {
 		e := &entries[i]
 		stored := b.appendEntry(e)
-		at := placeOf(stored, inBatch|uint64(len(b.record())-len(stored)))
-		l.add(Entry{EntryID: e.EntryID, Type: e.Type, Data: stored[1:], chunk: b.current}, at)
+		l.add(e.EntryID, stored, inBatch|uint64(len(b.record())-len(stored)), b.current)
 		b.current.held++
 	}
 }
@@ -91,10 +89,6 @@ func (b *Batch) appendEntry(e *Entry) (stored []byte) {
 	buf := codec.AppendUint(codec.AppendUint(b.buf, e.Term), 1+len(e.Data))
 	b.buf = append(append(buf, byte(e.Type)), e.Data...)
 	return slices.Clip(b.buf[len(buf):])
-}
-
-func placeOf(stored []byte, position uint64) place {
-	return place{position: position, size: uint32(len(stored)), checksum: crc32.Checksum(stored, castagnoli)}
 }
 
 // Appender is the shared log. Append copies the record and returns its position.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
@@ -123,25 +124,27 @@ func (l *Log) FirstIndex() (uint64, error) { return l.base() + 1, nil }
 // LastIndex implements raft.Storage.
 func (l *Log) LastIndex() (uint64, error) { return l.last.Index, nil }
 
-// add appends e, in place of any entries from its index on.
-func (l *Log) add(e Entry, at place) {
-	if replaced := int(l.last.Index + 1 - e.Index); replaced > 0 {
+// add appends an entry, in place of any from its index on. It keeps stored, which is the entry's type and data.
+func (l *Log) add(id EntryID, stored []byte, position uint64, in *chunk) {
+	if replaced := int(l.last.Index + 1 - id.Index); replaced > 0 {
 		l.places = l.places[:len(l.places)-replaced]
 		letGo(l.tail[len(l.tail)-replaced:])
 		l.tail = slices.Delete(l.tail, len(l.tail)-replaced, len(l.tail))
-		l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index >= e.Index })
+		l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index >= id.Index })
 		kept := l.terms[len(l.terms)-1]
 		l.last.Term, l.lastTermFrom = kept.Term, kept.Index
 	}
-	if e.Term != l.last.Term {
-		l.terms, l.lastTermFrom = append(l.terms, e.EntryID), e.Index
+	if id.Term != l.last.Term {
+		l.terms, l.lastTermFrom = append(l.terms, id), id.Index
 	}
 	if len(l.places) == cap(l.places) {
 		l.trimmed = 0
 	}
-	l.last, l.lastAt = e.EntryID, at.position
-	l.places = append(l.places, at)
-	l.tail = append(l.tail, e)
+	l.last, l.lastAt = id, position
+	l.places = append(l.places, place{position: position, size: uint32(len(stored)), checksum: crc32.Checksum(stored, castagnoli)})
+	l.tail = append(l.tail, Entry{})
+	e := &l.tail[len(l.tail)-1]
+	e.EntryID, e.Type, e.Data, e.chunk = id, pb.EntryType(stored[0]), stored[1:], in
 }
 
 // Release lets go of the entries up to index, which are applied.

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
@@ -76,9 +74,8 @@ func (rec *Recovery) append(r *codec.Reader, recordEnd uint64) {
 			r.Fail()
 			return
 		}
-		at := placeOf(stored, recordEnd-uint64(r.Len()+len(stored)))
 		id := EntryID{Index: index + i, Term: term}
-		l.add(Entry{EntryID: id, Type: pb.EntryType(stored[0]), Data: bytes.Clone(stored[1:])}, at)
+		l.add(id, bytes.Clone(stored), recordEnd-uint64(r.Len()+len(stored)), nil)
 	}
 }
 

@@ -86,7 +86,9 @@ func appendAPI(buf []byte, m api.Message) []byte {
 // ReadMessage reads the next message of a section into m. The data of Raft
 // entries shares the section's bytes, and their list is reused by the next read into m.
 func ReadMessage(r *codec.Reader, m *Message) error {
-	*m = Message{Kind: Kind(r.Uint()), Shard: uint32(r.Uint()), Raft: RaftMessage{Entries: m.Raft.Entries[:0]}}
+	entries := m.Raft.Entries[:0]
+	*m = Message{}
+	m.Kind, m.Shard, m.Raft.Entries = Kind(r.Uint()), uint32(r.Uint()), entries
 	switch m.Kind {
 	case Raft:
 		readRaft(r, &m.Raft)

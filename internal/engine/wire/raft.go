@@ -56,17 +56,15 @@ func (m *RaftMessage) ToLibrary() *pb.Message {
 }
 
 func appendRaft(buf []byte, m *RaftMessage) []byte {
-	buf = codec.AppendUint(buf, m.Type)
-	for _, n := range [...]uint64{m.To, m.From, m.Term, m.LogTerm, m.Index, m.Commit} {
-		buf = codec.AppendUint(buf, n)
-	}
+	buf = codec.AppendUints(buf, uint64(m.Type), m.To, m.From, m.Term, m.LogTerm, m.Index, m.Commit)
 	buf = codec.AppendBool(buf, m.Reject)
 	if m.Reject {
 		buf = codec.AppendUint(buf, m.RejectHint)
 	}
 	buf = codec.AppendBytes(buf, m.Context)
 	buf = codec.AppendUint(buf, len(m.Entries))
-	for _, e := range m.Entries {
+	for i := range m.Entries {
+		e := &m.Entries[i]
 		buf = codec.AppendUint(buf, e.Term)
 		buf = codec.AppendUint(buf, e.Type)
 		buf = codec.AppendBytes(buf, e.Data)
@@ -83,8 +81,9 @@ func appendRaft(buf []byte, m *RaftMessage) []byte {
 
 // readRaft fills in m, which must be empty.
 func readRaft(r *codec.Reader, m *RaftMessage) {
-	m.Type, m.To, m.From, m.Term = pb.MessageType(r.Uint()), r.Uint(), r.Uint(), r.Uint()
-	m.LogTerm, m.Index, m.Commit = r.Uint(), r.Uint(), r.Uint()
+	var n [7]uint64
+	r.Uints(n[:])
+	m.Type, m.To, m.From, m.Term, m.LogTerm, m.Index, m.Commit = pb.MessageType(n[0]), n[1], n[2], n[3], n[4], n[5], n[6]
 	m.Reject = r.Bool()
 	if m.Reject {
 		m.RejectHint = r.Uint()
@@ -93,8 +92,9 @@ func readRaft(r *codec.Reader, m *RaftMessage) {
 		m.Context = context
 	}
 	for i := range uint64(r.Count()) {
-		id := raftlog.EntryID{Index: m.Index + 1 + i, Term: r.Uint()}
-		m.Entries = append(m.Entries, raftlog.Entry{EntryID: id, Type: pb.EntryType(r.Uint()), Data: r.Bytes()})
+		m.Entries = append(m.Entries, raftlog.Entry{})
+		e := &m.Entries[i]
+		e.Index, e.Term, e.Type, e.Data = m.Index+1+i, r.Uint(), pb.EntryType(r.Uint()), r.Bytes()
 	}
 	switch m.Type {
 	case pb.MsgHeartbeat:

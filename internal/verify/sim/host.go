@@ -86,6 +86,7 @@ func (p *process) Sync() {
 			p.machine.fail(err)
 			return
 		}
+		p.synced = synced
 		p.onDisk(0, func() {
 			p.input.Synced, p.syncing = synced, false
 			p.wake()
@@ -95,6 +96,9 @@ func (p *process) Sync() {
 		})
 	})
 }
+
+// Synced implements core.Host. It knows of a sync for a while before a round is told.
+func (p *process) Synced() uint64 { return p.synced }
 
 // SendSnapshot implements core.Host. A snapshot may arrive long after its
 // sender has given up on it, or has died.

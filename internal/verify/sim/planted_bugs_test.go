@@ -88,7 +88,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "acknowledged-before-sync", breaks: SyncedOnMajority,
 		file: "engine/consensus/env.go",
-		old:  "env.unsynced[0].end <= synced", new: "true",
+		old:  "env.unsynced[i].end <= synced", new: "true",
 	},
 	{
 		name: "read-without-majority", breaks: StrongReads,
@@ -300,7 +300,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "fast-commit-without-followers", breaks: SameEntries,
 		file: "engine/consensus/fast_leader.go",
-		old:  "if lead.needed > 0 {", new: "if false {",
+		old:  "if lead.needed == 0 {", new: "if true {",
 	},
 	{
 		name: "fast-commit-before-own-sync", breaks: SameEntries,
@@ -320,12 +320,27 @@ var plantedBugs = []plantedBug{
 	{
 		name: "fast-commit-of-what-was-only-sent", breaks: SyncedOnMajority,
 		file: "engine/consensus/fast_leader.go",
-		old:  "matches[i] = f.match", new: "matches[i] = f.sent",
+		old:  "f.match, f.sent = max(f.match, m.Index),", new: "f.match, f.sent = max(f.sent, m.Index),",
 	},
 	{
 		name: "fast-follower-acknowledges-too-much", breaks: SyncedOnMajority,
 		file: "engine/consensus/fast.go",
-		old:  "term: m.Term, index: index}", new: "term: m.Term, index: index + 1}",
+		old:  "r.leader, m.Term, index)", new: "r.leader, m.Term, index+1)",
+	},
+	{
+		name: "late-acknowledgement-of-what-is-not-synced", breaks: SyncedOnMajority,
+		file: "engine/core/sync.go",
+		old:  "Acknowledge(synced,", new: "Acknowledge(c.syncs.requested,",
+	},
+	{
+		name: "chunk-used-again-under-an-entry", breaks: NoPanic,
+		file: "engine/raftlog/chunk.go",
+		old:  "return old.held == 0 && len", new: "return old.held <= 1 && len",
+	},
+	{
+		name: "library-keeps-a-packets-bytes", breaks: NoPanic,
+		file: "engine/raftlog/entry.go",
+		old:  "{ours: e.Clone()}", new: "{ours: e}",
 	},
 	{
 		name: "fast-follower-never-applies-the-last", breaks: Liveness,

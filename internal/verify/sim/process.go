@@ -25,6 +25,7 @@ type process struct {
 	pausedUntil time.Duration
 
 	syncing, syncWanted bool
+	synced              uint64
 	// atEnd has what must happen if the process ends.
 	atEnd []func()
 
