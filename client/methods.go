@@ -147,6 +147,6 @@ func (c *Client) awaitReceipt(ctx context.Context, r *request) (Receipt, error) 
 }
 
 func (c *Client) submitWrite(ctx context.Context, r *request, done func(Receipt, error)) error {
-	r.done = func(r *request) { done(r.receipt, r.err) }
+	r.done, r.written = (*request).reportWrite, done
 	return c.driver.submit(ctx, r)
 }

@@ -14,13 +14,17 @@ type Op = *api.Op
 
 // cloneAll is for every crossing between the caller's memory and the library's.
 // A write can be sent again long after its caller has stopped waiting.
-func cloneAll[T interface{ CloneVT() T }](parts []T) []T {
+func cloneAll[T any](parts []T, clone func(T) T) []T {
 	own := slices.Clone(parts)
 	for i, part := range own {
-		own[i] = part.CloneVT()
+		own[i] = clone(part)
 	}
 	return own
 }
+
+func cloneOps(ops []Op) []Op { return cloneAll(ops, Op.Clone) }
+
+func cloneFollowUps(then []FollowUp) []FollowUp { return cloneAll(then, FollowUp.CloneVT) }
 
 // FollowUp is a change to another record that a write brings about. See [Client.WriteThen].
 type FollowUp = *api.FollowUp
@@ -29,16 +33,7 @@ type FollowUp = *api.FollowUp
 func Then(key string, ops ...Op) FollowUp { return &api.FollowUp{Key: key, Ops: ops} }
 
 // Add adds amount to a counter. Its result is the new total.
-func Add(field string, amount int64) Op {
-	// One allocation holds the three layers of the message, here and below.
-	o := &struct {
-		op   api.Op
-		kind api.Op_Add
-		body api.Add
-	}{body: api.Add{Field: field, Amount: amount}}
-	o.op.Op, o.kind.Add = &o.kind, &o.body
-	return &o.op
-}
+func Add(field string, amount int64) Op { return api.NewAdd(field, amount) }
 
 // AddWithin is Add, but the write is not applied if the total would be under min or over max.
 func AddWithin(field string, amount, min, max int64) Op {
@@ -49,27 +44,11 @@ func AddWithin(field string, amount, min, max int64) Op {
 }
 
 // Append adds an event to a history. Its result is the event's position.
-func Append(field, event string) Op {
-	o := &struct {
-		op   api.Op
-		kind api.Op_Append
-		body api.Append
-	}{body: api.Append{Field: field, Event: event}}
-	o.op.Op, o.kind.Append = &o.kind, &o.body
-	return &o.op
-}
+func Append(field, event string) Op { return api.NewAppend(field, event) }
 
 // Move changes a state. The write is not applied unless the state is from. A
 // state that was never set is "".
-func Move(field, from, to string) Op {
-	o := &struct {
-		op   api.Op
-		kind api.Op_Move
-		body api.Move
-	}{body: api.Move{Field: field, From: from, To: to}}
-	o.op.Op, o.kind.Move = &o.kind, &o.body
-	return &o.op
-}
+func Move(field, from, to string) Op { return api.NewMove(field, from, to) }
 
 // Set changes a state, whatever it was.
 func Set(field, to string) Op { return &api.Op{Op: &api.Op_Set{Set: &api.Set{Field: field, To: to}}} }

@@ -101,8 +101,7 @@ func (c *conn) deliver(buf []byte, r *api.Response) (rest []byte, need int, err 
 			}
 			return rest, need, nil
 		}
-		r.Reset()
-		if err := r.UnmarshalVT(message); err != nil {
+		if err := r.Decode(message); err != nil {
 			return nil, 0, err
 		}
 		if tap := d.config.Tap; tap != nil && !tap.Response(tapped{c}, r) {

@@ -14,6 +14,7 @@ type request struct {
 	call    session.Call
 	unwatch func() bool
 	done    func(*request)
+	written func(Receipt, error) // the caller's, which saves each write a closure
 
 	// The end. None of this changes once the request is on driver.ended.
 	receipt   Receipt
@@ -24,8 +25,8 @@ type request struct {
 
 func newRequest(kind session.Kind, s SavedWrite) *request {
 	r := new(request)
-	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, cloneAll(s.Ops))
-	r.call.Write.Then = cloneAll(s.Then)
+	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, cloneOps(s.Ops))
+	r.call.Write.Then = cloneFollowUps(s.Then)
 	r.receipt.ID = s.ID
 	return r
 }
@@ -148,7 +149,7 @@ func (r *request) id() ID {
 }
 
 func (r *request) saved() SavedWrite {
-	return SavedWrite{ID: r.id(), After: r.call.After(), Ops: cloneAll(r.call.Write.Ops), Then: cloneAll(r.call.Write.Then)}
+	return SavedWrite{ID: r.id(), After: r.call.After(), Ops: cloneOps(r.call.Write.Ops), Then: cloneFollowUps(r.call.Write.Then)}
 }
 
 // unanswered returns the error for a call that ends without a final answer.
@@ -163,6 +164,8 @@ func (r *request) unanswered(why error) error {
 		return unansweredRead(why)
 	}
 }
+
+func (r *request) reportWrite() { r.written(r.receipt, r.err) }
 
 // report runs the callback, outside the client's lock.
 func (r *request) report() {
