@@ -3,9 +3,13 @@ package api
 import "github.com/cespare/xxhash/v2"
 
 // ShardOf returns the shard of key in a cluster with the given number of shards.
-func ShardOf(key string, shards int) uint32 {
-	return uint32(xxhash.Sum64String(key) % uint64(shards))
-}
+func ShardOf(key string, shards int) uint32 { return ShardOfHash(HashOf(key), shards) }
+
+// HashOf returns the hash that decides a key's shard.
+func HashOf(key string) uint64 { return xxhash.Sum64String(key) }
+
+// ShardOfHash is ShardOf for a key that has been hashed.
+func ShardOfHash(hash uint64, shards int) uint32 { return uint32(hash % uint64(shards)) }
 
 // Shard returns the shard that r is for. If r names one itself, that may not exist.
 func (r *Request) Shard(shards int) uint32 {

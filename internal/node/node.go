@@ -21,7 +21,9 @@ import (
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/revocation"
 	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/storage/cache"
 	"github.com/parcelwise/waybill/internal/storage/directory"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -190,7 +192,7 @@ func (n *Node) open(budget budget) error {
 	if err := n.requireFormat(layout); err != nil {
 		return err
 	}
-	heads, err := cache.New(int(budget.heads), n.config.HugePages)
+	heads, err := cache.New(wire.Lanes, int(budget.heads), n.config.HugePages)
 	if err != nil {
 		return err
 	}
@@ -218,7 +220,7 @@ func (n *Node) open(budget budget) error {
 		Log:             wal.Config{FS: vfs.Default, Dir: n.directory.Log()},
 		Store:           stored,
 		Checkpoint:      checkpoint,
-		Cache:           heads,
+		Cache:           func(lane int) owner.Cache { return heads[lane] },
 		WarmUp:          budget.warmUp(layout.Shards),
 		CheckpointSize:  budget.checkpoint,
 		RetainedLog:     n.config.RetainedLog,

@@ -34,6 +34,8 @@ const (
 	PatrolRecords
 	// OvertakenKeys bounds the keys that one warm-up must leave out. With more it is dropped.
 	OvertakenKeys
+	// CreatedKeys bounds the new keys that one lane's owners note between checkpoints. With more, new keys are looked for in the store.
+	CreatedKeys
 
 	// RoutedCalls bounds each of a shard's parked and forwarded calls. More are refused.
 	RoutedCalls
@@ -93,6 +95,7 @@ var limits = [Count]struct {
 	WholeHeadBytes:   {"whole_head_bytes", 256},
 	PatrolRecords:    {"patrol_records", 1024},
 	OvertakenKeys:    {"overtaken_keys", 4 << 10},
+	CreatedKeys:      {"created_keys", 64 << 10},
 	RoutedCalls:      {"routed_calls", 32 << 10},
 	MergedCopies:     {"merged_copies", 128},
 	SectionBytes:     {"section_bytes", 2 << 20},

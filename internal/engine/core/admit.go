@@ -23,11 +23,10 @@ func (c *Core) arrive(next *call.Call) {
 		next.Refuse(api.Cause_NOT_SERVING, "this node is starting, and has not reached the others yet")
 		return
 	}
-	if needed := formatFor(next.Request); needed > c.layout.Formats.InUse {
-		c.refuseFormat(next, needed)
+	if c.refusesFormat(next) {
 		return
 	}
-	shard := next.Request.Shard(len(c.slots))
+	shard := next.Shard(len(c.slots))
 	if int(shard) >= len(c.slots) {
 		next.Refuse(api.Cause_MALFORMED, "the cluster has no such shard")
 		return

@@ -15,6 +15,8 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/recycle"
+	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/cache"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -91,12 +93,12 @@ func newTrio(b *testing.B, shards int) *trio {
 		stored, _, err := store.Open(store.Config{Dir: b.TempDir()})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, stored.Close()) })
-		heads, err := cache.New(64<<20, true)
+		heads, err := cache.New(wire.Lanes, 64<<20, true)
 		require.NoError(b, err)
 		n.core, err = Open(Config{
 			Self: n.id, Map: layout, Host: n, Nonce: uint64(n.id), Limits: &limit.Table{}, Logger: slog.Default(),
 			Identity: &identity.Identity{Disk: node.FoundingDisk}, SaveIdentity: func(identity.Identity) error { return nil },
-			Log: wal.Config{FS: vfs.Default, Dir: b.TempDir()}, Store: stored, Cache: heads, CheckpointSize: 64 << 20,
+			Log: wal.Config{FS: vfs.Default, Dir: b.TempDir()}, Store: stored, Cache: func(lane int) owner.Cache { return heads[lane] }, CheckpointSize: 64 << 20,
 		})
 		require.NoError(b, err)
 		t.nodes = append(t.nodes, n)
@@ -163,6 +165,7 @@ func (t *trio) submit(request *api.Request) {
 	decoded, err := c.decoder.Decode(api.AppendMessage(nil, request))
 	require.NoError(t, err)
 	c.Call = call.Call{Request: decoded, Replier: c}
+	c.Prepare()
 	n := t.nodes[api.ShardOf(request.Key(), t.shards)%3]
 	n.in.Calls = append(n.in.Calls, &c.Call)
 }
@@ -171,6 +174,11 @@ type benchCall struct {
 	call.Call
 	trio    *trio
 	decoder api.Decoder
+}
+
+func (c *benchCall) ReplyEncoded([]byte, uint64) {
+	c.trio.applied++
+	c.trio.spare = append(c.trio.spare, c)
 }
 
 func (c *benchCall) Reply(response *api.Response) {

@@ -83,6 +83,7 @@ func (c *Core) checkpoint() {
 }
 
 func (l *lane) restate() (summaries []state.Summary) {
+	l.shards.Owners.CheckpointBegins()
 	raft := &l.shards.Raft
 	for _, s := range l.slots {
 		if s.replica != nil {

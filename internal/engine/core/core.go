@@ -64,8 +64,9 @@ type Config struct {
 	Log        wal.Config
 	Store      state.Store
 	Checkpoint state.Checkpoint
-	Cache      owner.Cache
-	WarmUp     owner.WarmUp
+	// Cache returns each lane's own.
+	Cache  func(lane int) owner.Cache
+	WarmUp owner.WarmUp
 
 	// CheckpointSize is how much may be applied or logged between checkpoints.
 	// It bounds the store's buffers and the time that a restart takes.

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -10,32 +8,43 @@ import (
 
 // formatFor returns the format that a request needs, or 0 if any will do. The node that a client
 // chose must check this, as an older owner would drop what it does not know and apply the rest.
-func formatFor(request *api.Request) cluster.Format {
-	if len(request.GetWrite().GetThen()) > 0 || request.GetRefused() != nil {
-		return cluster.FollowUpFormat
-	}
+func formatFor(request *api.Request) (needed cluster.Format) {
 	if h := request.GetHistory(); h.GetLast() != 0 || h.GetWaitMillis() != 0 || h.GetCursor() != "" {
 		return cluster.FeedFormat
 	}
-	if slices.ContainsFunc(request.GetWrite().GetOps(), needsFeedFormat) {
-		return cluster.FeedFormat
+	if request.GetRefused() != nil {
+		return cluster.FollowUpFormat
 	}
-	return 0
+	for _, followUp := range request.GetWrite().GetThen() {
+		needed = max(needed, cluster.FollowUpFormat, formatForOps(followUp.Ops))
+	}
+	return max(needed, formatForOps(request.GetWrite().GetOps()))
 }
 
-func needsFeedFormat(op *api.Op) bool {
-	switch op.Op.(type) {
-	case *api.Op_Trim, *api.Op_Set, *api.Op_Delete:
-		return true
+func formatForOps(ops []*api.Op) (needed cluster.Format) {
+	for _, op := range ops {
+		switch op.Op.(type) {
+		case *api.Op_Trim, *api.Op_Set, *api.Op_Delete:
+			needed = max(needed, cluster.FeedFormat)
+		}
 	}
-	return false
+	return needed
 }
 
-func (c *Core) refuseFormat(refused *call.Call, needed cluster.Format) {
-	if needed <= c.layout.Formats.Required {
+// refusesFormat answers a call that needs a format which is not in use.
+func (c *Core) refusesFormat(next *call.Call) (refused bool) {
+	formats := c.layout.Formats
+	if formats.InUse >= cluster.NewestFormat {
+		return false
+	}
+	switch needed := formatFor(next.Request); {
+	case needed <= formats.InUse:
+		return false
+	case needed <= formats.Required:
 		// Other nodes may be a step ahead, and have taken a copy.
-		refused.Refuse(api.Cause_NOT_SERVING, "this node is finishing an upgrade")
-		return
+		next.Refuse(api.Cause_NOT_SERVING, "this node is finishing an upgrade")
+	default:
+		next.Refuse(api.Cause_MALFORMED, "this request needs a newer format than the cluster has: see `waybill upgrade finalize`")
 	}
-	refused.Refuse(api.Cause_MALFORMED, "this request needs a newer format than the cluster has: see `waybill upgrade finalize`")
+	return true
 }

@@ -66,10 +66,11 @@ func (c *Core) makeLanes() {
 			Owners: owner.Env{
 				Now:    &c.now,
 				Policy: once.Policy{Window: c.layout.Window, KeepOutcomes: c.layout.KeepOutcomes},
-				Cache:  c.config.Cache,
+				Cache:  c.config.Cache(i),
 				WarmUp: c.config.WarmUp,
 				Limits: c.config.Limits,
 				Load:   l.queueLoad,
+				Lacks:  c.config.Store.Lacks,
 				Route:  c.route,
 
 				Shards:  c.layout.Shards,

@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -56,26 +57,21 @@ func (s *slot) prefetchWhole() {
 	s.replica.PrefetchWhole()
 }
 
-// callSpread is about how far a call's request lies behind it, if a stream made it.
-const callSpread = 448
-
 func prefetchKeys(calls []*call.Call) {
 	for _, c := range calls {
-		prefetch.From(c, callSpread)
-	}
-	for _, c := range calls {
-		prefetch.String(c.Request.Key())
+		c.PrefetchShard()
 	}
 }
 
 func prefetchCalls(calls []arrival) {
 	for _, a := range calls {
 		prefetch.Object(a.slot)
+		prefetch.Object(a.call)
 	}
 	for _, a := range calls {
 		a.slot.prefetchWhole()
 	}
-	for pass := range shard.SubmitPasses {
+	for pass := range owner.SubmitPasses {
 		for _, a := range calls {
 			if a.slot.replica != nil {
 				a.slot.replica.PrefetchSubmit(pass, a.call)

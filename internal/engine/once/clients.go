@@ -1,6 +1,11 @@
 package once
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/parcelwise/waybill/internal/base/prefetch"
+)
 
 const minClientSlots = 8
 
@@ -26,6 +31,13 @@ func (t *clientTable) find(client ClientKey) *clientSlot {
 		if s := &t.slots[i&uint64(len(t.slots)-1)]; s.empty() || s.client == client {
 			return s
 		}
+	}
+}
+
+func (t *clientTable) prefetch(client ClientKey) {
+	if t.count > 0 {
+		// Most searches end in the first slot or the second.
+		prefetch.From(&t.slots[client[0]&uint64(len(t.slots)-1)], 2*unsafe.Sizeof(clientSlot{}))
 	}
 }
 

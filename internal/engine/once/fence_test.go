@@ -14,7 +14,7 @@ import (
 func TestRowsOfTheFence(t *testing.T) {
 	policy := Policy{Window: time.Minute}
 	times := entry.Times{Time: 500, Horizon: 100, KeptFrom: 50, Lost: 200, Fence: 300}
-	record := &entry.Completion{Answer: AppendAnswer(nil, &api.Answer{Outcome: api.Outcome_APPLIED})}
+	record := &entry.Completion{Answer: api.AppendMessage(nil, &api.Answer{Outcome: api.Outcome_APPLIED})}
 	for name, c := range map[string]struct {
 		attempt Attempt
 		found   state.Found

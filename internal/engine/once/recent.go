@@ -22,10 +22,7 @@ type Latest struct {
 }
 
 // ClientKey stands for a client's name.
-type ClientKey digest.Sum
-
-// KeyOf returns the key of a client.
-func KeyOf(client string) ClientKey { return ClientKey(digest.String(client)) }
+type ClientKey = digest.Sum
 
 // NewRecent starts a new owner's memory. No record of the shard is above
 // highest, so there is nothing to load.
@@ -37,6 +34,9 @@ func NewRecent(highest uint64) Recent {
 func (r *Recent) Latest(client ClientKey) (Latest, bool) {
 	return r.clients.get(client)
 }
+
+// Prefetch asks the processor for what Latest and Add will need.
+func (r *Recent) Prefetch(client ClientKey) { r.clients.prefetch(client) }
 
 // Covers reports whether every client with a record from seq on is in memory.
 func (r *Recent) Covers(seq uint64) bool { return seq > r.floor }

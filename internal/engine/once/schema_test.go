@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/operation"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
 
@@ -15,7 +17,7 @@ func TestEveryOperationOfTheSchemaIsEvaluatedAndFingerprinted(t *testing.T) {
 	seen := make(map[uint64]protoreflect.FullName)
 	requireNew := func(op *api.Op, what protoreflect.FullName) {
 		write := &api.Request{Request: &api.Request_Write{Write: &api.WriteRequest{Ops: []*api.Op{op}}}}
-		fingerprint := new(Fingerprinter).Of(write)
+		fingerprint := (&call.Call{Request: write}).Brief().Fingerprint
 		require.NotContains(t, seen, fingerprint, "%s is no part of the fingerprint", what)
 		seen[fingerprint] = what
 	}
@@ -33,8 +35,8 @@ func TestEveryOperationOfTheSchemaIsEvaluatedAndFingerprinted(t *testing.T) {
 		}
 
 		first := &api.Op{Op: &api.Op_Add{Add: &api.Add{Field: "first"}}}
-		if effect, err := new(record.Evaluator).Evaluate(nil, []*api.Op{first, op}, 1, 1); err == nil {
-			require.NotNil(t, effect.Results[1], "%s is not evaluated", kinds.Get(i).FullName())
+		if effect, err := new(record.Evaluator).Evaluate(nil, operation.Pack(nil, first, op), 1, 1); err == nil {
+			require.Len(t, call.DecodeAnswer(effect.Answer).Results, 2, "%s is not evaluated", kinds.Get(i).FullName())
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -52,31 +53,17 @@ func minus(a, b uint64) uint64 {
 
 // Attempt is one copy of a write or of its cancel.
 type Attempt struct {
-	Client string
-	Seq    uint64
+	Seq uint64
 	// After is 0 for a cancel, which waits for no predecessor.
 	After uint64
 }
 
-// AttemptOf returns the id in a write, cancel or look-up.
-func AttemptOf(request *api.Request) Attempt {
-	if w := request.GetWrite(); w != nil {
-		return Attempt{Client: w.Client, Seq: w.Seq, After: w.After}
-	}
-	id := request.GetCancel()
-	if id == nil {
-		id = request.GetOutcome()
-	}
-	return Attempt{Client: id.Client, Seq: id.Seq}
-}
-
-// Query returns what must be known of the client's records to judge a.
-func (a Attempt) Query(t entry.Times) state.Query {
-	query := state.Query{Client: a.Client, Seq: a.Seq, Since: a.Seq}
+// Since returns the seq from which the client's records must be known to judge a.
+func (a Attempt) Since(t entry.Times) uint64 {
 	if a.hasPredecessor(t) {
-		query.Since = a.After
+		return a.After
 	}
-	return query
+	return a.Seq
 }
 
 // hasPredecessor is false once the predecessor has expired or is fenced, as it can then never apply.
@@ -159,7 +146,7 @@ func LookUp(seq uint64, found state.Found, t entry.Times, keptFrom uint64) *api.
 	case seq < keptFrom:
 		return &api.Answer{Outcome: api.Outcome_EXPIRED, Reason: "the outcome of this id is no longer kept"}
 	case found.Record != nil:
-		return decodeAnswer(found.Record.Answer)
+		return call.DecodeAnswer(found.Record.Answer)
 	case seq < t.Lost:
 		return Lost.Answer()
 	case found.Latest > seq:

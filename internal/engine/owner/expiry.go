@@ -3,7 +3,6 @@ package owner
 import (
 	"time"
 
-	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
@@ -24,15 +23,15 @@ type patrol struct {
 }
 
 // eraseIfExpired logs the erasure of a record whose time is up.
-func (o *Owner) eraseIfExpired(key string, h *head) {
-	if record.Marked(h.latest()) && record.Expired(h.latest(), o.times().Time) {
-		o.erase(key, h)
+func (o *Owner) eraseIfExpired(h *head) {
+	if record.Marked(h.latest) && record.Expired(h.latest, o.times().Time) {
+		o.erase(h)
 	}
 }
 
-func (o *Owner) erase(key string, h *head) {
-	o.change(key, h, record.Effect{})
-	o.add(&entry.Write{Key: codec.View(key)})
+func (o *Owner) erase(h *head) {
+	o.change(h, &record.Effect{})
+	o.add(&entry.Write{Key: h.key})
 }
 
 // patrolDeadlines erases the expired records that nobody asks for.
@@ -57,9 +56,9 @@ func (o *Owner) patrolDeadlines() {
 		// The store's list is as old as its last checkpoint, so only the head can tell.
 		for _, d := range due {
 			if head, ok := o.head(d.Key); ok {
-				o.eraseIfExpired(d.Key, head)
+				o.eraseIfExpired(head)
 			} else {
-				o.loadHead(d.Key, &task{})
+				o.loadHead(head, &task{})
 			}
 		}
 	})

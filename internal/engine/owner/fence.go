@@ -14,7 +14,7 @@ func (o *Owner) SetTooFew(tooFew bool) { o.tooFew = tooFew }
 
 // Open logs the fence of a shard that was restored closed. It has served nobody, so no pending entry holds a write.
 func (o *Owner) Open(fence uint64) {
-	if o.applied.Times.Fence != entry.Closed || len(o.pending.entries) > 0 {
+	if o.applied.Times.Fence != entry.Closed || !o.pending.empty() {
 		return
 	}
 	open := o.open()
@@ -25,4 +25,4 @@ func (o *Owner) Open(fence uint64) {
 }
 
 // Idle reports whether the owner has no call and no entry in progress.
-func (o *Owner) Idle() bool { return o.tasks.open == 0 && len(o.pending.entries) == 0 }
+func (o *Owner) Idle() bool { return o.tasks.open == 0 && o.pending.empty() }

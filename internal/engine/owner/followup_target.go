@@ -5,6 +5,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/operation"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -69,21 +70,22 @@ func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 	key := queued.FollowUp.Key
 	head, ok := o.head(key)
 	if !ok {
-		o.loadHeads(key, t, encoded[1:])
+		o.loadHeads(head, t, encoded[1:])
 		return false
 	}
-	o.eraseIfExpired(key, head)
-	effect, err := o.env.evaluator.Evaluate(head.latest(), queued.FollowUp.Ops, o.times().Time, o.applied.Lineage)
+	o.eraseIfExpired(head)
+	o.env.packedOps = operation.Pack(o.env.packedOps[:0], queued.FollowUp.Ops...)
+	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times().Time, o.applied.Lineage)
 	if err != nil {
 		return o.refuseFollowUp(t, queued, err)
 	}
 	if len(effect.Patch) > 0 {
 		o.add(&entry.Write{
 			Client: codec.View(queued.Client), Seq: queued.Seq,
-			Key: codec.View(key), Head: o.change(key, head, effect), Events: effect.Events,
+			Key: codec.View(key), Head: o.change(head, &effect), Events: effect.Events,
 		})
-	} else if len(head.latest()) > 0 {
-		o.erase(key, head)
+	} else if len(head.latest) > 0 {
+		o.erase(head)
 	}
 	o.env.Stats.FollowUpsApplied++
 	return true
@@ -99,9 +101,9 @@ func (o *Owner) decodeFollowUp(encoded []byte) *api.QueuedFollowUp {
 }
 
 // loadHeads makes t wait for one head, and has those of the later follow-ups read meanwhile.
-func (o *Owner) loadHeads(key string, t *task, later [][]byte) {
-	_, begun := o.loading[key]
-	if o.loadHead(key, t); begun {
+func (o *Owner) loadHeads(h *head, t *task, later [][]byte) {
+	_, begun := o.loading[h.id]
+	if o.loadHead(h, t); begun {
 		return
 	}
 	for _, encoded := range later {

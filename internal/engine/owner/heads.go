@@ -1,169 +1,204 @@
 package owner
 
 import (
-	"sync"
+	"bytes"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// Cache keeps applied heads for all the owners on a node. It may forget a key
-// at any time, but must never return any value but the last one set. It copies both ways.
+// A write changes its head in the cache as soon as it is decided, so its commit need not visit the
+// head again. Each pending entry keeps the heads that it changes as it found them. Those are what
+// reads see, and with the entry's writes they make up for a head that the cache has lost.
+
+// Cache keeps the latest heads for the owners on one goroutine, as package cache does. It
+// may forget a key at any time, but must never return any value but the last one set.
 type Cache interface {
-	Get(dst, key []byte) (value []byte, ok bool)
-	Set(key, value []byte)
-	// Prefetch is a hint that one of those will soon be called.
-	Prefetch(key []byte)
+	Get(key [2]uint64) (value []byte, version uint64, ok bool)
+	Set(key [2]uint64, value []byte, version uint64)
+	PrefetchIndex(key [2]uint64)
+	PrefetchEntry(key [2]uint64)
 }
 
-// head is a record's head as an owner knows it. It is empty for a key never written.
-//
-// A head with pending writes is pinned: it is in Env.pinned, and the cache's copy does not count. Any
-// other is only a copy from the cache, which the next look-up overwrites. While a head is being
-// loaded it is neither pinned nor cached, so no write to it is evaluated, and the load stays current.
+// head is a record's head as an owner knows it. There is only one, which the next look-up overwrites.
 type head struct {
-	// name is the key in the cache. It starts with the shard and the ownership, so that
-	// heads which were cached before another owner may have changed them are never found.
-	name []byte
-	// applied is what reads see. While the head is pinned, pending is what the next write builds on.
-	applied, pending []byte
-	pins             int
-	// size is what the head counts for among the pending bytes.
-	size int
+	key []byte
+	id  call.KeyID
+	// latest is what the next write builds on. It is empty if there is no record.
+	latest []byte
+	// entry is the number of the entry that last changed it, or 0 if that was applied long ago.
+	entry uint64
 }
 
-// spareHeads keeps their buffers, as a head may be large and is pinned only for a moment.
-var spareHeads = sync.Pool{New: func() any { return new(head) }}
-
-func (h *head) latest() []byte {
-	if h.pins == 0 {
-		return h.applied
-	}
-	return h.pending
+// change is a write's change to a head.
+type change struct {
+	id call.KeyID
+	// before is set in an entry's first change to each head.
+	before    span
+	loss      loss
+	creates   bool
+	hasEvents bool
 }
 
-// looseHead returns the one head that is not pinned, under the name of a key.
-func (o *Owner) looseHead(key string) *head {
-	if o.env.loose == nil {
-		o.env.loose = spareHeads.Get().(*head)
-	}
-	h := o.env.loose
-	h.name = append(codec.AppendUint(codec.AppendUint(h.name[:0], o.shard), o.ownership), key...)
-	return h
-}
+// cacheKey includes the ownership, so that heads which another owner may have changed since are never found.
+func (o *Owner) cacheKey(id call.KeyID) [2]uint64 { return [2]uint64{id.Secret, id.Hash + o.ownership} }
 
-// head returns a key's head, if it is in memory.
+// head returns a key's head, unless that takes a read of the store.
 func (o *Owner) head(key string) (h *head, ok bool) {
-	h = o.looseHead(key)
-	if pinned := o.env.pinned[string(h.name)]; pinned != nil {
-		return pinned, true
-	}
-	h.applied, ok = o.env.Cache.Get(h.applied[:0], h.name)
-	return h, ok
+	return o.headOf(codec.View(key), call.IDOf(key))
 }
 
-func (o *Owner) pin(h *head) {
-	if h.pins++; h.pins > 1 {
-		return
-	}
-	if o.env.pinned == nil {
-		o.env.pinned = make(map[string]*head)
-	}
-	o.env.pinned[codec.ViewString(h.name)], o.env.loose = h, nil
-	h.pending, h.size = append(h.pending[:0], h.applied...), 2*len(h.applied)
-	o.grow(h.size)
+func (o *Owner) headOf(key []byte, id call.KeyID) (h *head, ok bool) {
+	h = &o.env.head
+	h.key, h.id = key, id
+	h.latest, h.entry, ok = o.env.Cache.Get(o.cacheKey(id))
+	return h, ok || o.findUncached(h)
 }
 
-// unpin undoes a pin. After the last, all of the head's writes are applied.
-func (o *Owner) unpin(h *head) {
-	if h.pins--; h.pins > 0 {
-		return
+// findUncached fills in a head that the cache lacks, if it can. While a head is being
+// loaded it never can. So no write to it is evaluated, and the load stays current.
+func (o *Owner) findUncached(h *head) (ok bool) {
+	h.latest = nil
+	if _, loading := o.loading[h.id]; loading {
+		return false
 	}
-	if !o.resigned {
-		o.env.Cache.Set(h.name, h.pending)
+	for e := o.pending.first; e != nil; e = e.next {
+		if before, changes := e.headBefore(h.id); changes {
+			o.replay(h, e, before)
+			return true
+		}
 	}
-	delete(o.env.pinned, codec.ViewString(h.name))
-	o.grow(-h.size)
-	spareHeads.Put(h)
+	if loaded := &o.env.loaded; loaded.id == h.id {
+		h.latest = o.env.copyHead(loaded.latest)
+		return true
+	}
+	return o.isNew(h)
+}
+
+// replay rebuilds a head from the pending entries, from the first that changes it.
+func (o *Owner) replay(h *head, first *pendingEntry, before []byte) {
+	h.latest = o.env.copyHead(before)
+	var write entry.Write
+	for e := first; e != nil; e = e.next {
+		for r := entry.Read(e.data); r.Next(&write); {
+			if bytes.Equal(write.Key, h.key) {
+				h.latest, h.entry = record.Apply(h.latest, write.Head), e.number
+			}
+		}
+	}
+	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)
+}
+
+// copyHead returns a copy that has room to grow, and is good until the next.
+func (env *Env) copyHead(head []byte) []byte {
+	const room = 1 << 10
+	if cap(env.headSpace) < len(head)+room/2 {
+		env.headSpace = make([]byte, len(head)+room)
+	}
+	return append(env.headSpace[:0], head...)
+}
+
+// headBefore returns a head as the entry found it, if the entry changes it.
+func (e *pendingEntry) headBefore(id call.KeyID) (head []byte, changes bool) {
+	for i := range e.changes {
+		if c := &e.changes[i]; c.id == id {
+			return c.before.of(e.kept), true
+		}
+	}
+	return nil, false
+}
+
+// appliedHead returns a head as reads must see it.
+func (o *Owner) appliedHead(h *head) []byte {
+	for e := o.pending.first; h.entry > o.pending.applied; e = e.next {
+		if before, changes := e.headBefore(h.id); changes {
+			return before
+		}
+	}
+	return h.latest
 }
 
 // change gives a head an effect, or an erasure's empty one, in the open entry. It returns what to log:
 // the patch only if the head is large, since a store reads a whole head from one place.
-func (o *Owner) change(key string, h *head, effect record.Effect) (logged []byte) {
-	patch := effect.Patch
-	isLarge := o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest()))
-	o.pin(h)
-	h.pending = record.Apply(h.pending, patch)
-	if logged = h.pending; isLarge {
-		logged = patch
-	}
+func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 	open := o.open()
-	open.heads = append(open.heads, logged...)
-	open.changes = append(open.changes, change{key: key, head: h, size: len(logged), loss: lossOf(effect), hasEvents: len(effect.Events) > 0})
+	c := change{id: h.id, loss: lossOf(effect), creates: len(h.latest) == 0, hasEvents: len(effect.Events) > 0}
+	if h.entry != open.number {
+		h.entry, c.before = open.number, o.keep(open, h.latest)
+	}
+	open.changes = append(open.changes, c)
+
+	if o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest)) {
+		h.latest, logged = record.Apply(h.latest, effect.Patch), effect.Patch
+	} else {
+		h.latest = record.Apply(o.env.copyHead(h.latest), effect.Patch)
+		logged = h.latest
+	}
+	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)
+	o.applied.Expiring = o.applied.Expiring || record.Marked(logged)
 	return logged
 }
 
-// applyChanges shows an entry's changes to reads.
-func (o *Owner) applyChanges(e *pendingEntry) {
-	rest := e.heads
-	for _, c := range e.changes {
-		logged := rest[:c.size]
-		rest = rest[c.size:]
-		o.applied.Expiring = o.applied.Expiring || record.Marked(logged)
-		if c.loss != intact && o.paging[c.key] != nil {
-			o.paging[c.key].changes[c.loss]++
+// applyChanges tells all who watch for an entry's changes.
+func (o *Owner) applyChanges(changes []change) {
+	for i := range changes {
+		if c := &changes[i]; c.creates {
+			o.env.noteCreated(c.id)
 		}
-		applied := c.head.pending
-		if c.head.pins > 1 {
-			c.head.applied = record.Apply(c.head.applied, logged)
-			applied = c.head.applied
+	}
+	if o.paging == nil && o.readers.keys == nil && o.warming.overtaken == nil {
+		return
+	}
+	for _, c := range changes {
+		if c.loss != intact && o.paging[c.id] != nil {
+			o.paging[c.id].changes[c.loss]++
 		}
-		if (c.hasEvents || c.loss != intact) && o.readers.keys[c.key] > 0 {
-			o.wake(c.key, applied)
+		if (c.hasEvents || c.loss != intact) && o.readers.keys[c.id] > 0 {
+			o.wake(c.id)
 		}
-		o.warming.overtake(c.key, o.env.Limits)
-		o.unpin(c.head)
+		o.warming.overtake(c.id, o.env.Limits)
 	}
 }
 
 // loadHead makes t wait for a head that is not in memory.
-func (o *Owner) loadHead(key string, t *task) {
-	waiting, started := o.loading[key]
-	o.loading[key] = append(waiting, t)
+func (o *Owner) loadHead(h *head, t *task) {
+	waiting, started := o.loading[h.id]
+	o.loading[h.id] = append(waiting, t)
 	if started {
 		return
 	}
 	o.env.Stats.HeadLoads++
-	var loaded []byte
+	key := string(h.key)
+	loaded := head{key: codec.View(key), id: h.id}
 	read := func(store state.Reader) (err error) {
-		loaded, err = store.Head(o.shard, key)
+		loaded.latest, err = store.Head(o.shard, key)
 		return err
 	}
-	o.load(read, func() { o.headLoaded(key, loaded) })
+	o.load(read, func() { o.headLoaded(loaded) })
 	o.considerWarmUp()
 }
 
 // prefetchHead has a head loaded that a write will soon need.
 func (o *Owner) prefetchHead(key string) {
-	if _, started := o.loading[key]; started {
-		return
-	}
-	if _, ok := o.head(key); !ok {
-		o.loadHead(key, &task{})
+	h, ok := o.head(key)
+	if _, started := o.loading[h.id]; !ok && !started {
+		o.loadHead(h, &task{})
 	}
 }
 
-func (o *Owner) headLoaded(key string, loaded []byte) {
-	waiting := o.loading[key]
-	delete(o.loading, key)
+func (o *Owner) headLoaded(loaded head) {
+	waiting := o.loading[loaded.id]
+	delete(o.loading, loaded.id)
 
-	// The pin keeps even the smallest cache from losing the head before it is used.
-	h := o.looseHead(key)
-	h.applied = append(h.applied[:0], loaded...)
-	o.pin(h)
-	o.eraseIfExpired(key, h)
+	// Not even the smallest cache can then lose the head before it is used.
+	o.env.loaded = loaded
+	o.env.Cache.Set(o.cacheKey(loaded.id), loaded.latest, 0)
+	h, _ := o.headOf(loaded.key, loaded.id)
+	o.eraseIfExpired(h)
 	for _, t := range waiting {
 		if t.answered() {
 			continue
@@ -174,6 +209,5 @@ func (o *Owner) headLoaded(key string, loaded []byte) {
 			o.readRecord(t)
 		}
 	}
-	o.warming.overtake(key, o.env.Limits)
-	o.unpin(h)
+	o.env.loaded = head{}
 }

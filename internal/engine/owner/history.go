@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -16,7 +16,7 @@ import (
 // shard, so a cursor names all three. A history gets its incarnation when a reader first wants one.
 
 func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
-	history := record.HistoryOf(h.applied, request.Field, o.applied.Lineage)
+	history := record.HistoryOf(o.appliedHead(h), request.Field, o.applied.Lineage)
 	start, _ := request.Start()
 	if refusal := o.checkStart(start, history); refusal != nil {
 		o.answer(t, refusal)
@@ -59,11 +59,11 @@ func (o *Owner) checkStart(start api.Cursor, history record.History) (refusal *a
 // incarnate has the read served again, once the history's incarnation has committed.
 // That is a shard time later than any that an earlier history of the name can have had.
 func (o *Owner) incarnate(t *task, request *api.HistoryRequest, h *head) {
-	key, lineage := request.Key, o.applied.Lineage
-	if latest := record.HistoryOf(h.latest(), request.Field, lineage); latest.Length > 0 && latest.Incarnation == 0 {
+	lineage := o.applied.Lineage
+	if latest := record.HistoryOf(h.latest, request.Field, lineage); latest.Length > 0 && latest.Incarnation == 0 {
 		o.notBefore = o.times().Time + 1
-		patch := record.Incarnate(h.latest(), request.Field, o.times().Time, lineage)
-		o.add(&entry.Write{Key: codec.View(key), Head: o.change(key, h, record.Effect{Patch: patch})})
+		patch := record.Incarnate(h.latest, request.Field, o.times().Time, lineage)
+		o.add(&entry.Write{Key: h.key, Head: o.change(h, &record.Effect{Patch: patch})})
 	}
 	open := o.open()
 	open.reads = append(open.reads, t)
@@ -81,7 +81,7 @@ func (o *Owner) readPage(t *task, history record.History, first, last uint64) {
 		}
 		return err
 	}
-	lost := o.watchLosses(key)
+	lost := o.watchLosses(t.call.Brief().KeyID)
 	o.load(read, func() {
 		switch loss := lost(); {
 		case loss == replaced || loss == trimmed && missing != nil:
@@ -116,7 +116,7 @@ const (
 	replaced
 )
 
-func lossOf(effect record.Effect) (worst loss) {
+func lossOf(effect *record.Effect) (worst loss) {
 	if len(effect.Patch) == 0 {
 		return replaced
 	}
@@ -139,7 +139,10 @@ type paging struct {
 }
 
 // watchLosses returns a function to be called once, which reports the record's worst loss since.
-func (o *Owner) watchLosses(key string) (lost func() loss) {
+func (o *Owner) watchLosses(key call.KeyID) (lost func() loss) {
+	if o.paging == nil {
+		o.paging = make(map[call.KeyID]*paging)
+	}
 	p := o.paging[key]
 	if p == nil {
 		p = &paging{}
@@ -151,6 +154,9 @@ func (o *Owner) watchLosses(key string) (lost func() loss) {
 		p.pages--
 		if p.pages == 0 {
 			delete(o.paging, key)
+		}
+		if len(o.paging) == 0 {
+			o.paging = nil
 		}
 		worst := replaced
 		for worst > intact && p.changes[worst] == before[worst] {

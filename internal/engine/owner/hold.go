@@ -15,7 +15,8 @@ const (
 )
 
 // hold keeps a write until its client's latest record changes, or for holdTime.
-func (o *Owner) hold(t *task, client once.ClientKey) {
+func (o *Owner) hold(t *task) {
+	client := t.call.Brief().ClientID
 	held := o.held[client]
 	// Held writes leave half of the owner's places free, or they could keep out the very writes that they wait for.
 	if o.env.Limits.Reached(limit.HeldWrites, len(held)) || o.env.Limits.Reached(limit.OwnerCalls, 2*o.holding+1) {
@@ -30,8 +31,8 @@ func (o *Owner) hold(t *task, client once.ClientKey) {
 	t.heldUntil = o.env.Now.Mono + holdTime
 	// It must not keep its own predecessor from being admitted.
 	o.tasks.charge = o.tasks.charge.Minus(t.call.Charge())
-	i, _ := slices.BinarySearchFunc(held, t.attempt().Seq, func(other *task, seq uint64) int {
-		return cmp.Compare(other.attempt().Seq, seq)
+	i, _ := slices.BinarySearchFunc(held, t.call.Brief().Seq, func(other *task, seq uint64) int {
+		return cmp.Compare(other.call.Brief().Seq, seq)
 	})
 	o.held[client] = slices.Insert(held, i, t)
 }
@@ -43,7 +44,7 @@ func (o *Owner) unhold(t *task) {
 	}
 	o.holding--
 	t.heldUntil, o.tasks.charge = 0, o.tasks.charge.Plus(t.call.Charge())
-	client := once.KeyOf(t.attempt().Client)
+	client := t.call.Brief().ClientID
 	held := o.held[client]
 	i := slices.Index(held, t)
 	held = slices.Delete(held, i, i+1)
@@ -57,10 +58,10 @@ func (o *Owner) unhold(t *task) {
 // releaseHeld decides, lowest seq first, the client's held writes that need
 // wait no longer. Each that is recorded releases its own successor.
 func (o *Owner) releaseHeld(client once.ClientKey) {
-	for len(o.held) > 0 {
+	for o.holding > 0 {
 		held := o.held[client]
 		latest, _ := o.recent.Latest(client)
-		i := slices.IndexFunc(held, func(t *task) bool { return t.attempt().After <= latest.Seq })
+		i := slices.IndexFunc(held, func(t *task) bool { return t.call.Brief().After <= latest.Seq })
 		if i < 0 {
 			return
 		}

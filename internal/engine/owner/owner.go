@@ -36,6 +36,8 @@ type Env struct {
 	Limits *limit.Table
 	// Load runs read on another goroutine, and later done on this one.
 	Load func(shard uint32, read func(state.Reader) error, done func())
+	// Lacks is state.Store's.
+	Lacks func(shard uint32, key string) bool
 	// Route describes an owned shard.
 	Route func(shard uint32) *api.Route
 	// Shards is how many the cluster has.
@@ -51,19 +53,19 @@ type Env struct {
 	Stats  Stats
 
 	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
-	pendingSize int
-	waiting     []*Owner
-	// pinned and loose are the heads of all the owners. One table stays in the processor's cache, where one each would not.
-	pinned       map[string]*head
-	loose        *head
+	pendingSize  int
+	waiting      []*Owner
+	created      created
 	waitingReads int
 
-	ownerships    uint64
-	warmUps       int
-	nextWarmUp    time.Duration
-	evaluator     record.Evaluator
-	fingerprinter once.Fingerprinter
-	scratch       []byte
+	ownerships uint64
+	warmUps    int
+	nextWarmUp time.Duration
+	evaluator  record.Evaluator
+	// These are scratch space. Loaded is set while the tasks that have waited for it are resumed.
+	head, loaded         head
+	headSpace, packedOps []byte
+	spareTask            *task
 
 	queueMemory followup.Memory
 	// privateKey and privateHead are scratch space too.
@@ -86,7 +88,7 @@ type Applied struct {
 	Times entry.Times
 	// Highest is the highest seq that the shard has ever recorded.
 	Highest uint64
-	// Expiring is set once any record has had a time to live.
+	// Expiring is set once any record has had a time to live, if only in a pending entry.
 	Expiring bool
 	// Private is set once the shard has a private record.
 	Private bool
@@ -94,42 +96,43 @@ type Applied struct {
 	Lineage uint64
 }
 
-// Owner is one unbroken ownership of one shard.
+// Owner is one unbroken ownership of one shard. The fields that every write reads come first.
 type Owner struct {
-	env   *Env
-	shard uint32
+	env              *Env
+	shard            uint32
+	tooFew, resigned bool
 	// ownership tells this owner from all others that the node has had.
 	ownership uint64
 
 	applied Applied
 	recent  once.Recent
+	reach   reach
 	pending pending
 	tasks   tasks
-	// held has the writes that wait for their predecessors, in order of seq, and holding counts them.
-	held    map[once.ClientKey][]*task
-	holding int
-	// waiting has the writes that wait for room, in order of arrival. While listed, the owner is in Env.waiting.
-	waiting []*task
-	listed  bool
+	// notBefore is a time that no later decision may be logged before, such as one in another shard's log.
+	notBefore uint64
 	// unconfirmed has the reads that wait for a majority's word, in order of arrival.
 	unconfirmed []*task
 
-	// loading has the tasks that wait for each head that is being read from the store.
-	loading map[string][]*task
+	// These three watch for changes. Each has a map that is nil while it does not.
+	paging  map[call.KeyID]*paging
+	readers readers
 	warming warming
 
-	patrol  patrol
-	paging  map[string]*paging
-	readers readers
+	// holding counts the writes that wait for their predecessors, and held has them in order of seq.
+	holding int
+	held    map[once.ClientKey][]*task
+	// waiting has the writes that wait for room, in order of arrival. While listed, the owner is in Env.waiting.
+	waiting []*task
+	listed  bool
+	// loading has the tasks that wait for each head that is being read from the store.
+	loading map[call.KeyID][]*task
+	// Until so many checkpoints have begun, the store may have records from earlier owners that none has saved.
+	inheritedUntil uint64
 
+	patrol patrol
 	// followUps is nil while the shard has had nothing to do with any.
 	followUps *followUps
-	// notBefore is a time that no later decision may be logged before, such as one in another shard's log.
-	notBefore uint64
-
-	reach    reach
-	tooFew   bool
-	resigned bool
 }
 
 // New starts an ownership. Every entry in the shard's log must be applied, and one
@@ -142,10 +145,11 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		applied:   applied,
 		recent:    once.NewRecent(applied.Highest),
 		ownership: env.ownerships,
-		loading:   make(map[string][]*task),
+		loading:   make(map[call.KeyID][]*task),
 		held:      make(map[once.ClientKey][]*task),
-		paging:    make(map[string]*paging),
 		reach:     reach{swept: env.Now.Mono},
+
+		inheritedUntil: env.created.covered(),
 	}
 	if applied.Private {
 		o.loadFollowUps()
@@ -155,19 +159,22 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 
 // Submit takes a call. The owner either answers it or returns it from Resign.
 func (o *Owner) Submit(c *call.Call) {
-	t := o.tasks.add(c)
-	if o.heldTooLong() {
+	t, kind := o.tasks.start(c, o.env.spareTask), c.Brief().Kind
+	o.env.spareTask = nil
+	switch {
+	case o.heldTooLong():
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the owner has too much work in progress"))
-		return
-	}
-	if !o.Serves() {
+	case !o.Serves():
 		o.answer(t, api.Refusal(api.Cause_RESTORING, "the shard is being restored or recovered, and does not serve yet"))
-		return
-	}
-	if logs(c.Request) {
+	case kind != call.Other || logs(c.Request):
 		o.decide(t)
-	} else {
+	default:
 		o.awaitConfirmation(t)
+	}
+	if !t.answered() {
+		o.tasks.enlist(t)
+	} else if kind == call.Write {
+		o.env.spareTask = t
 	}
 }
 
@@ -184,7 +191,7 @@ func logs(request *api.Request) bool {
 
 func (o *Owner) heldTooLong() bool {
 	p := &o.pending
-	return p.heldBack && o.env.Now.Mono-p.entries[p.proposed].opened > maxHeldTime
+	return p.heldBack && o.env.Now.Mono-p.unproposed.opened > maxHeldTime
 }
 
 // Tick answers the calls that have waited too long, and lets old records go.
@@ -197,8 +204,11 @@ func (o *Owner) Tick() {
 			o.answer(t, once.Waiting.Answer())
 		case now.Mono >= t.call.Deadline:
 			o.unhold(t)
-			o.answer(t, api.Refusal(api.Cause_TIMED_OUT, "the owner could not settle the request in time"))
+			o.answer(t, timedOut())
 		}
+	}
+	for _, c := range o.takeDecided(func(c *call.Call) bool { return now.Mono >= c.Deadline }) {
+		o.respond(c, timedOut().Response())
 	}
 	o.waiting = slices.DeleteFunc(o.waiting, (*task).answered)
 	if span, due := o.reach.sweep(now.Mono); due {
@@ -215,10 +225,14 @@ func (o *Owner) Tick() {
 	}
 }
 
+func timedOut() *api.Answer {
+	return api.Refusal(api.Cause_TIMED_OUT, "the owner could not settle the request in time")
+}
+
 // holdsStaleRecords reports whether an idle shard should log the time, which
 // alone lets its completion records leave the disk.
 func (o *Owner) holdsStaleRecords() bool {
-	if o.applied.Highest < o.applied.Times.KeptFrom || len(o.pending.entries) > 0 {
+	if o.applied.Highest < o.applied.Times.KeptFrom || !o.pending.empty() {
 		return false
 	}
 	policy := o.env.Policy
@@ -235,10 +249,10 @@ func (o *Owner) Progress() (inProgress call.Charge, served int) {
 // Remembered returns the number of clients whose latest record is in memory.
 func (o *Owner) Remembered() int { return o.recent.Len() }
 
-// Suspend returns the calls still unanswered, in order of arrival, and keeps all
+// Suspend returns the calls still unanswered, as Resign does, and keeps all
 // else. Their writes may yet commit, and a call that comes again is a retry like any other.
 func (o *Owner) Suspend() []*call.Call {
-	var calls []*call.Call
+	calls := o.takeDecided(anyCall)
 	for _, t := range slices.Clone(o.tasks.unanswered()) {
 		o.unhold(t)
 		calls = append(calls, o.tasks.finish(t))
@@ -246,25 +260,22 @@ func (o *Owner) Suspend() []*call.Call {
 	return append(calls, o.takeReaders()...)
 }
 
-// Resign ends the ownership and returns the calls still unanswered, in order of
-// arrival. Their writes may yet commit; the next owner will find their records.
+// Resign ends the ownership and returns the calls still unanswered: the decided ones, and then
+// the rest in order of arrival. Their writes may yet commit; the next owner will find their records.
 func (o *Owner) Resign() []*call.Call {
 	o.resigned = true
-	for _, e := range o.pending.entries {
-		for _, c := range e.changes {
-			o.unpin(c.head)
-		}
-	}
 	o.leaveRoom()
 	if o.followUps != nil && o.followUps.queue != nil {
 		o.followUps.queue.Close()
 	}
-	var calls []*call.Call
+	calls := o.takeDecided(anyCall)
 	for _, t := range o.tasks.unanswered() {
 		calls = append(calls, t.call)
 	}
 	return append(calls, o.takeReaders()...)
 }
+
+func anyCall(*call.Call) bool { return true }
 
 // load reads the store off this goroutine. The result is dropped if the owner has resigned.
 func (o *Owner) load(read func(state.Reader) error, done func()) {
@@ -281,10 +292,20 @@ func (o *Owner) answer(t *task, answer *api.Answer) {
 
 func (o *Owner) reply(t *task, response *api.Response) {
 	if c := o.tasks.finish(t); c != nil {
-		if response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
-			o.tasks.served += c.Charge().Work
-		}
-		response.Now = o.env.Now.Cluster
-		c.Reply(response)
+		o.respond(c, response)
 	}
+}
+
+func (o *Owner) respond(c *call.Call, response *api.Response) {
+	if response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
+		o.tasks.served += c.Charge().Work
+	}
+	response.Now = o.env.Now.Cluster
+	c.Reply(response)
+}
+
+// answerEncoded is respond for a final answer as a completion record holds it.
+func (o *Owner) answerEncoded(c *call.Call, answer []byte) {
+	o.tasks.served += c.Charge().Work
+	c.Answer(answer, o.env.Now.Cluster)
 }

@@ -1,12 +1,12 @@
 package owner
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
@@ -19,6 +19,9 @@ const (
 
 // pendingEntry is a log entry that is not yet applied, with all that waits for it.
 type pendingEntry struct {
+	// The owner numbers its entries from 1.
+	number uint64
+	next   *pendingEntry
 	opened time.Duration
 	// closed is set when it is full, or its times are too old to decide any more writes by.
 	closed  bool
@@ -26,9 +29,9 @@ type pendingEntry struct {
 	highest uint64
 	data    []byte
 	changes []change
-	// heads has what the changes have logged, end to end.
-	heads   []byte
-	answers []*task
+	answers []answer
+	// kept has the bytes of those two.
+	kept []byte
 	// retries are other copies of ids that this entry settles.
 	retries []*task
 	// reads arrived before the entry was proposed, so its commit confirms them.
@@ -38,50 +41,89 @@ type pendingEntry struct {
 	queued uint64
 }
 
+// answer is a final answer, encoded. Its call is nil if that could not wait.
+type answer struct {
+	call    *call.Call
+	encoded span
+}
+
 type reply struct {
 	task     *task
 	response *api.Response
 }
 
-// change is a write's pin on a head, and the size of what it has logged of that.
-type change struct {
-	key       string
-	head      *head
-	size      int
-	loss      loss
-	hasEvents bool
+// span is a part of what an entry has kept.
+type span struct{ from, to uint32 }
+
+func (s span) of(kept []byte) []byte { return kept[s.from:s.to] }
+
+func (o *Owner) keep(e *pendingEntry, bytes []byte) span {
+	from := len(e.kept)
+	e.kept = append(e.kept, bytes...)
+	o.grow(len(bytes))
+	return span{uint32(from), uint32(len(e.kept))}
 }
 
 // spareEntries keeps their buffers. The one that was used last is still in the processor's cache, where a shard's own would not be.
 var spareEntries = sync.Pool{New: func() any { return new(pendingEntry) }}
 
-// pending holds the owner's entries in log order. It numbers them from 1.
+func (e *pendingEntry) recycle() {
+	const maxData, maxKept = 16 << 10, 64 << 10
+	if cap(e.data) <= maxData && cap(e.kept) <= maxKept {
+		clear(e.answers)
+		*e = pendingEntry{data: e.data[:0], changes: e.changes[:0], answers: e.answers[:0], kept: e.kept[:0]}
+		spareEntries.Put(e)
+	}
+}
+
+// pending lists the owner's entries in log order.
 type pending struct {
-	entries []*pendingEntry
+	// unproposed is the first that Raft has yet to accept. Each is nil if there is none.
+	first, unproposed, last *pendingEntry
 	// applied is the number of the last applied entry.
 	applied uint64
-	// proposed counts the entries at the front that Raft has accepted.
-	proposed int
-	size     int
+	size    int
 	// heldBack is set while an entry waits for room on a link.
 	heldBack bool
 	// joining is set while the open entry must stay open.
 	joining bool
 }
 
+func (p *pending) empty() bool { return p.first == nil }
+
 func (p *pending) numbered(number uint64) *pendingEntry {
-	return p.entries[number-p.applied-1]
+	e := p.first
+	for e.number != number {
+		e = e.next
+	}
+	return e
 }
 
 // open returns the entry that takes new writes, or nil.
 func (p *pending) open() *pendingEntry {
-	if len(p.entries) == p.proposed {
+	if p.unproposed == nil || p.last.closed {
 		return nil
 	}
-	if last := p.entries[len(p.entries)-1]; !last.closed {
-		return last
+	return p.last
+}
+
+func (p *pending) push(e *pendingEntry) {
+	if p.empty() {
+		e.number, p.first = p.applied+1, e
+	} else {
+		e.number, p.last.next = p.last.number+1, e
 	}
-	return nil
+	if p.last = e; p.unproposed == nil {
+		p.unproposed = e
+	}
+}
+
+func (p *pending) pop() *pendingEntry {
+	e := p.first
+	if p.applied, p.first = e.number, e.next; p.empty() {
+		p.last = nil
+	}
+	return e
 }
 
 // add puts w into the open entry, and returns that entry's number.
@@ -94,7 +136,7 @@ func (o *Owner) add(w *entry.Write) uint64 {
 		o.closeIfFull(open)
 	}
 	o.grow(len(open.data) - before)
-	return p.applied + uint64(len(p.entries))
+	return open.number
 }
 
 func (o *Owner) closeIfFull(open *pendingEntry) {
@@ -122,8 +164,8 @@ func (o *Owner) times() entry.Times {
 		}
 	}
 	latest := o.applied.Times
-	if n := len(o.pending.entries); n > 0 {
-		latest = o.pending.entries[n-1].times
+	if last := o.pending.last; last != nil {
+		latest = last.times
 	}
 	return o.env.Policy.Advance(latest, max(o.env.Now.Cluster, o.notBefore))
 }
@@ -137,7 +179,7 @@ func (o *Owner) open() *pendingEntry {
 	open := spareEntries.Get().(*pendingEntry)
 	open.opened, open.times = o.env.Now.Mono, o.times()
 	open.data = entry.AppendTimes(open.data, open.times)
-	p.entries = append(p.entries, open)
+	p.push(open)
 	o.grow(len(open.data))
 	return open
 }
@@ -150,12 +192,12 @@ func (o *Owner) LogTime() { o.open() }
 func (o *Owner) Propose(hasRoom func() bool, propose func(data []byte) error) error {
 	p := &o.pending
 	p.heldBack = false
-	for ; p.proposed < len(p.entries); p.proposed++ {
+	for ; p.unproposed != nil; p.unproposed = p.unproposed.next {
 		if !hasRoom() {
 			p.heldBack = true
 			break
 		}
-		if err := propose(p.entries[p.proposed].data); err != nil {
+		if err := propose(p.unproposed.data); err != nil {
 			return err
 		}
 	}
@@ -165,18 +207,15 @@ func (o *Owner) Propose(hasRoom func() bool, propose func(data []byte) error) er
 // Applied tells the owner that the oldest entry it proposed is committed and
 // in the store. This is the only place where a write is first acknowledged.
 func (o *Owner) Applied() {
-	p := &o.pending
-	e := p.entries[0]
-	p.entries = slices.Delete(p.entries, 0, 1)
-	p.applied++
-	p.proposed--
-	o.grow(-len(e.data))
+	e := o.pending.pop()
+	o.grow(-len(e.data) - len(e.kept))
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
-	o.applyChanges(e)
-	for _, t := range e.answers {
-		if !t.answered() {
-			o.answer(t, t.answer)
+	o.applyChanges(e.changes)
+	for _, a := range e.answers {
+		if a.call != nil {
+			o.tasks.charge = o.tasks.charge.Minus(a.call.Charge())
+			o.answerEncoded(a.call, a.encoded.of(e.kept))
 		}
 	}
 	for _, r := range e.replies {
@@ -190,12 +229,18 @@ func (o *Owner) Applied() {
 	for _, t := range e.reads {
 		o.read(t)
 	}
+	e.recycle()
+}
 
-	const maxSpareSize = 4 << 10
-	if cap(e.data) <= maxSpareSize {
-		clear(e.changes)
-		clear(e.answers)
-		*e = pendingEntry{data: e.data[:0], changes: e.changes[:0], heads: e.heads[:0], answers: e.answers[:0]}
-		spareEntries.Put(e)
+// takeDecided takes from the entries those calls that unwanted picks, in log order.
+func (o *Owner) takeDecided(unwanted func(*call.Call) bool) (calls []*call.Call) {
+	for e := o.pending.first; e != nil; e = e.next {
+		for i, a := range e.answers {
+			if a.call != nil && unwanted(a.call) {
+				o.tasks.charge = o.tasks.charge.Minus(a.call.Charge())
+				calls, e.answers[i].call = append(calls, a.call), nil
+			}
+		}
 	}
+	return calls
 }

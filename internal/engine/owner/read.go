@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -70,38 +71,40 @@ func (o *Owner) read(t *task) {
 // readRecord serves a record or a page of one of its histories.
 func (o *Owner) readRecord(t *task) {
 	request := t.call.Request
-	head, ok := o.head(request.Key())
-	switch {
-	case !ok:
-		o.loadHead(request.Key(), t)
-	case record.Expired(head.applied, o.times().Time):
+	head, ok := o.headOf(codec.View(request.Key()), t.call.Brief().KeyID)
+	if !ok {
+		o.loadHead(head, t)
+		return
+	}
+	switch applied := o.appliedHead(head); {
+	case record.Marked(applied) && record.Expired(applied, o.times().Time):
 		// Only this owner's clock says so, until the erasure has committed.
-		o.eraseIfExpired(request.Key(), head)
+		o.eraseIfExpired(head)
 		open := o.open()
 		open.reads = append(open.reads, t)
-	case len(head.applied) == 0 && !t.call.Waits() && request.GetHistory().GetCursor() == "":
+	case len(applied) == 0 && !t.call.Waits() && request.GetHistory().GetCursor() == "":
 		o.reply(t, &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
 	case request.GetHistory() != nil:
 		o.readHistory(t, request.GetHistory(), head)
 	default:
-		o.reply(t, &api.Response{Response: &api.Response_Record{Record: record.Read(head.applied)}})
+		o.reply(t, &api.Response{Response: &api.Response_Record{Record: record.Read(applied)}})
 	}
 }
 
 // lookUp says what became of an id.
 func (o *Owner) lookUp(t *task) {
-	attempt, now, applied := t.attempt(), o.times(), o.applied.Times
-	passed := func(was, is uint64) bool { return was <= attempt.Seq && attempt.Seq < is }
+	seq, now, applied := t.call.Brief().Seq, o.times(), o.applied.Times
+	passed := func(was, is uint64) bool { return was <= seq && seq < is }
 	switch {
-	case attempt.Seq < applied.KeptFrom:
-		o.answer(t, once.LookUp(attempt.Seq, state.Found{}, applied, applied.KeptFrom))
+	case seq < applied.KeptFrom:
+		o.answer(t, once.LookUp(seq, state.Found{}, applied, applied.KeptFrom))
 	case passed(applied.Horizon, now.Horizon) || passed(applied.KeptFrom, now.KeptFrom):
 		// Time has changed the answer, but that counts only once it is in the log.
 		open := o.open()
 		open.reads = append(open.reads, t)
 	default:
-		o.query(attempt.Query(applied), func(found state.Found) {
-			o.answer(t, once.LookUp(attempt.Seq, found, applied, o.applied.Times.KeptFrom))
+		o.query(t.query(applied), func(found state.Found) {
+			o.answer(t, once.LookUp(seq, found, applied, o.applied.Times.KeptFrom))
 		})
 	}
 }

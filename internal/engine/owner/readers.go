@@ -18,17 +18,18 @@ import (
 // If its time runs out first, it is told what was true when it was confirmed.
 
 type reader struct {
-	call       *call.Call
-	key, field string
-	until      time.Duration
-	seen       record.History
-	first      uint64
+	call  *call.Call
+	key   call.KeyID
+	field string
+	until time.Duration
+	seen  record.History
+	first uint64
 }
 
 type readers struct {
 	// waiting is in order of arrival, and keys counts them.
 	waiting []reader
-	keys    map[string]int
+	keys    map[call.KeyID]int
 	// None's time is up before soonest.
 	soonest time.Duration
 	woken   []*call.Call
@@ -42,11 +43,11 @@ func (o *Owner) awaitEvent(t *task, seen record.History, first uint64) {
 	c, rs := o.tasks.finish(t), &o.readers
 	o.tasks.served += c.Charge().Work
 	if rs.keys == nil {
-		rs.keys = make(map[string]int)
+		rs.keys = make(map[call.KeyID]int)
 	}
-	request := c.Request.GetHistory()
-	rs.waiting = append(rs.waiting, reader{c, request.Key, request.Field, c.WaitsUntil(), seen, first})
-	rs.keys[request.Key]++
+	key := c.Brief().KeyID
+	rs.waiting = append(rs.waiting, reader{c, key, c.Request.GetHistory().Field, c.WaitsUntil(), seen, first})
+	rs.keys[key]++
 	rs.soonest = min(rs.soonest, c.WaitsUntil())
 	o.env.waitingReads++
 }
@@ -71,18 +72,23 @@ func (o *Owner) release(take func(*reader) bool) {
 	}
 }
 
-// wake follows a change that has left a record with an applied head.
-func (o *Owner) wake(key string, head []byte) {
+// wake follows an applied change to a record. If the cache has lost its head, all its readers look for themselves.
+func (o *Owner) wake(key call.KeyID) {
 	var field string
 	var now record.History
+	var known bool
 	o.release(func(r *reader) bool {
 		if r.key != key {
 			return false
 		}
 		if r.field != field {
-			field, now = r.field, record.HistoryOf(head, r.field, o.applied.Lineage)
+			var h *head
+			if h, known = o.head(r.call.Request.Key()); known {
+				now = record.HistoryOf(o.appliedHead(h), r.field, o.applied.Lineage)
+			}
+			field = r.field
 		}
-		if now.Length == r.seen.Length && now.Incarnation == r.seen.Incarnation {
+		if known && now.Length == r.seen.Length && now.Incarnation == r.seen.Incarnation {
 			return false
 		}
 		o.readers.woken = append(o.readers.woken, r.call)

@@ -3,7 +3,6 @@ package owner_test
 import (
 	"errors"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/cache"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -50,23 +50,15 @@ type load struct {
 	done func()
 }
 
-type cache map[string][]byte
-
-func (c cache) Prefetch([]byte) {}
-
-func (c cache) Set(key, value []byte) { c[string(key)] = slices.Clone(value) }
-
-func (c cache) Get(dst, key []byte) ([]byte, bool) {
-	value, ok := c[string(key)]
-	return append(dst, value...), ok
-}
-
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, room: anyNumber, now: clock.Now{Mono: time.Second, Cluster: start}, store: state.NewMemory()}
+	heads, err := cache.New(1, 4<<20, false)
+	require.NoError(t, err)
 	r.env = &owner.Env{
 		Now:    &r.now,
 		Policy: once.Policy{Window: window, KeepOutcomes: keep},
-		Cache:  cache{},
+		Cache:  heads[0],
+		Lacks:  r.store.Lacks,
 		Limits: &limit.Table{},
 		Load: func(_ uint32, read func(state.Reader) error, done func()) {
 			r.loads = append(r.loads, load{read, done})

@@ -4,24 +4,22 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// task is a call on its way through the owner. It waits in one place at a time.
+// task is a call that has yet to be decided or read. It waits in one place at a time.
 type task struct {
-	// call is nil once answered. A task that timed out stays where it was
-	// waiting, so each step that resumes one checks for that.
+	// call is nil once it is answered, or has its answer in an entry. A task that timed
+	// out stays where it was waiting, so each step that resumes one checks for that.
 	call *call.Call
 
 	// found is what the store said of the client, when memory had made foundSweeps sweeps.
 	found       *state.Found
 	foundSweeps uint64
 
-	// answer is given when the entry that the task waits for is applied.
-	answer *api.Answer
 	// heldUntil is set while a write waits for its predecessor.
 	heldUntil time.Duration
 	// confirmation numbers the round of messages that will confirm a read.
@@ -30,42 +28,64 @@ type task struct {
 
 func (t *task) answered() bool { return t.call == nil }
 
-func (t *task) attempt() once.Attempt { return once.AttemptOf(t.call.Request) }
-
-// tasks lists an owner's calls in order of arrival, wherever each is waiting.
-type tasks struct {
-	list []*task
-	open int
-	// charge is that of the open ones but for the held, and served the work of those that lately got a real answer.
-	charge call.Charge
-	served int
+// query returns what the store is asked about the task's client.
+func (t *task) query(times entry.Times) state.Query {
+	brief := t.call.Brief()
+	return state.Query{Client: string(brief.Client()), Seq: brief.Seq, Since: attemptOf(brief).Since(times)}
 }
 
-func (ts *tasks) add(c *call.Call) *task {
+func attemptOf(brief *call.Brief) once.Attempt {
+	return once.Attempt{Seq: brief.Seq, After: brief.After}
+}
+
+// tasks keeps count of an owner's calls.
+type tasks struct {
+	// charge is that of all but the held, and served the work of those that lately got a real answer.
+	charge call.Charge
+	served int
+	// list has the tasks that have had to wait, in order of arrival. Open counts those not yet answered.
+	open int
+	list []*task
+}
+
+// start returns a task for a call. Most writes never wait, so they can all have the same one.
+func (ts *tasks) start(c *call.Call, spare *task) *task {
+	if spare == nil {
+		spare = new(task)
+	}
+	spare.call = c
+	ts.open++
+	ts.charge = ts.charge.Plus(c.Charge())
+	return spare
+}
+
+// enlist notes that a task waits.
+func (ts *tasks) enlist(t *task) {
 	if len(ts.list) > 2*ts.open {
 		ts.unanswered()
 	}
-	t := &task{call: c}
 	ts.list = append(ts.list, t)
-	ts.open++
-	ts.charge = ts.charge.Plus(c.Charge())
-	return t
 }
 
-// finish returns the task's call, or nil if it was already answered.
-func (ts *tasks) finish(t *task) *call.Call {
+// end returns the call of an unanswered task, and keeps its charge.
+func (ts *tasks) end(t *task) *call.Call {
 	c := t.call
-	if c != nil {
-		*t = task{}
-		ts.open--
-		ts.charge = ts.charge.Minus(c.Charge())
-	}
-	if ts.open == 0 {
-		// This spares add a look at tasks that have left the processor's cache.
+	*t = task{}
+	if ts.open--; ts.open == 0 && len(ts.list) > 0 {
+		// This spares enlist a look at tasks that have left the processor's cache.
 		clear(ts.list)
 		ts.list = ts.list[:0]
 	}
 	return c
+}
+
+// finish returns the task's call, or nil if it was already answered.
+func (ts *tasks) finish(t *task) *call.Call {
+	if t.answered() {
+		return nil
+	}
+	ts.charge = ts.charge.Minus(t.call.Charge())
+	return ts.end(t)
 }
 
 func (ts *tasks) unanswered() []*task {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -29,10 +30,10 @@ type warming struct {
 	loads int
 	begun bool
 	// overtaken has the keys whose heads were applied while the store was read. It is nil at other times.
-	overtaken map[string]bool
+	overtaken map[call.KeyID]bool
 }
 
-func (w *warming) overtake(key string, limits *limit.Table) {
+func (w *warming) overtake(key call.KeyID, limits *limit.Table) {
 	switch {
 	case w.overtaken == nil:
 	case !limits.Reached(limit.OvertakenKeys, len(w.overtaken)):
@@ -49,7 +50,7 @@ func (o *Owner) considerWarmUp() {
 	if w.begun || w.loads < env.WarmUp.After || !env.mayWarmUp() {
 		return
 	}
-	w.begun, w.overtaken = true, make(map[string]bool)
+	w.begun, w.overtaken = true, make(map[call.KeyID]bool)
 	env.warmUps++
 	env.nextWarmUp = env.Now.Mono + warmUpGap
 
@@ -77,9 +78,15 @@ func (o *Owner) warm(latest []state.Head) {
 		return
 	}
 	o.warming.overtaken = nil
+	for e := o.pending.first; e != nil; e = e.next {
+		for _, c := range e.changes {
+			overtaken[c.id] = true
+		}
+	}
 	for _, head := range latest {
-		if _, loading := o.loading[head.Key]; !loading && !overtaken[head.Key] {
-			o.env.Cache.Set(o.looseHead(head.Key).name, head.Value)
+		id := call.IDOf(head.Key)
+		if _, loading := o.loading[id]; !loading && !overtaken[id] {
+			o.env.Cache.Set(o.cacheKey(id), head.Value, 0)
 		}
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -16,25 +16,28 @@ func (o *Owner) decide(t *task) {
 	if t.answered() {
 		return
 	}
+	if t.call.Brief().Kind != call.Other {
+		o.judge(t)
+		return
+	}
 	switch body := t.call.Request.Request.(type) {
 	case *api.Request_Delivery:
 		o.takeDelivery(t, body.Delivery)
 	case *api.Request_Refused:
 		o.clearRefused(t, body.Refused.ClearThrough)
-	default:
-		o.judge(t)
 	}
 }
 
 // judge is decide for a write or a cancel.
 func (o *Owner) judge(t *task) {
-	attempt, times := t.attempt(), o.times()
-	client, query := once.KeyOf(attempt.Client), attempt.Query(times)
+	brief, times := t.call.Brief(), o.times()
+	attempt := attemptOf(brief)
+	since := attempt.Since(times)
 
 	var found state.Found
 	if attempt.Seq >= times.Horizon {
 		var known bool
-		found, known = o.recall(t, client, query)
+		found, known = o.recall(t, since)
 		if !known {
 			return
 		}
@@ -46,37 +49,42 @@ func (o *Owner) judge(t *task) {
 			o.answer(t, verdict.Answer())
 		} else {
 			// Only this owner's clock says so. The next owner's might not.
-			o.answerOnCommit(t, verdict.Answer())
+			o.answerOnCommit(t, api.AppendMessage(nil, verdict.Answer()))
 		}
 	case once.Recorded:
 		o.env.Stats.Duplicates++
-		o.answer(t, once.Replay(found.Record, o.env.fingerprinter.Of(t.call.Request)))
+		if once.IsRetry(found.Record, brief.Fingerprint) {
+			o.answerEncoded(o.tasks.finish(t), found.Record.Answer)
+		} else {
+			o.answer(t, once.Reused())
+		}
 	case once.Lost, once.Superseded, once.Fenced, once.ClockAhead:
 		o.answer(t, verdict.Answer())
 	case once.Waiting:
-		o.hold(t, client)
+		o.hold(t)
 	case once.Fresh:
-		o.reach.note(query.Since, o.env.Now.Cluster)
+		o.reach.note(since, o.env.Now.Cluster)
 		if o.HasRoom() {
-			o.evaluate(t, attempt, client)
+			o.evaluate(t)
 		} else {
 			o.awaitRoom(t)
 		}
 	}
 }
 
-// recall answers the query from memory, or from the task's read of the store.
+// recall tells what the client has recorded since a seq, from memory, or from the task's read of the store.
 // If neither can, it makes the task wait and returns false.
 //
 // A record or a supersession comes only from the store or an applied entry, and so from
 // committed state. Memory only ever shows that an id is new.
-func (o *Owner) recall(t *task, client once.ClientKey, query state.Query) (found state.Found, known bool) {
-	if t.found != nil && (t.found.Record != nil || t.found.Latest > query.Seq) {
+func (o *Owner) recall(t *task, since uint64) (found state.Found, known bool) {
+	brief := t.call.Brief()
+	if t.found != nil && (t.found.Record != nil || t.found.Latest > brief.Seq) {
 		return *t.found, true
 	}
-	latest, inMemory := o.recent.Latest(client)
+	latest, inMemory := o.recent.Latest(brief.ClientID)
 	switch {
-	case inMemory && latest.Seq < query.Seq:
+	case inMemory && latest.Seq < brief.Seq:
 		return state.Found{Latest: latest.Seq}, true
 	case inMemory && latest.Entry > o.pending.applied:
 		// The entry that settles this id is pending. It is in the store once applied.
@@ -84,7 +92,7 @@ func (o *Owner) recall(t *task, client once.ClientKey, query state.Query) (found
 		pending.retries = append(pending.retries, t)
 	case inMemory:
 		o.find(t)
-	case o.recent.Covers(query.Since):
+	case o.recent.Covers(since):
 		return state.Found{}, true
 	case t.found != nil && t.foundSweeps == o.recent.Sweeps():
 		// Had the client gained a record since that read, it would be in memory.
@@ -116,7 +124,8 @@ func (o *Owner) decideRetries(e *pendingEntry) {
 		if t.answered() {
 			continue
 		}
-		if record, ok := records[id{t.attempt().Client, t.attempt().Seq}]; ok {
+		brief := t.call.Brief()
+		if record, ok := records[id{string(brief.Client()), brief.Seq}]; ok {
 			record.Answer = bytes.Clone(record.Answer)
 			t.found = &state.Found{Record: &record}
 			o.decide(t)
@@ -132,7 +141,7 @@ func (o *Owner) find(t *task) {
 		return
 	}
 	sweeps := o.recent.Sweeps()
-	o.query(t.attempt().Query(o.applied.Times), func(found state.Found) {
+	o.query(t.query(o.applied.Times), func(found state.Found) {
 		t.found, t.foundSweeps = &found, sweeps
 		o.decide(t)
 	})
@@ -149,69 +158,70 @@ func (o *Owner) query(query state.Query, done func(state.Found)) {
 }
 
 // evaluate puts a fresh write's effect and its completion record into the open entry.
-func (o *Owner) evaluate(t *task, attempt once.Attempt, client once.ClientKey) {
-	request := t.call.Request
-	decided := entry.Write{Client: codec.View(attempt.Client), Seq: attempt.Seq}
-
-	write := request.GetWrite()
-	if len(write.GetThen()) > 0 && !o.mayQueue(t, write.Then) {
-		return
+func (o *Owner) evaluate(t *task) {
+	brief := t.call.Brief()
+	var withThen *api.WriteRequest
+	if brief.Kind == call.WriteThen {
+		if withThen = t.call.Request.GetWrite(); !o.mayQueue(t, withThen.Then) {
+			return
+		}
 	}
-	var answer *api.Answer
+
+	decided := entry.Write{Client: brief.Client(), Seq: brief.Seq}
+	decided.Fingerprint = brief.Fingerprint
+	var applies bool
 	var emptied *head
-	if write == nil {
-		answer = once.Cancelled()
-	} else if head, ok := o.head(write.Key); ok {
-		o.eraseIfExpired(write.Key, head)
-		answer, emptied = o.takeEffect(write, head, &decided)
+	if brief.Kind == call.Cancel {
+		decided.Answer = api.AppendMessage(nil, once.Cancelled())
+	} else if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
+		o.eraseIfExpired(head)
+		applies, emptied = o.takeEffect(brief.Ops(), head, &decided)
 	} else {
-		o.loadHead(write.Key, t)
+		o.loadHead(head, t)
 		return
 	}
 
-	o.env.scratch = once.AppendAnswer(o.env.scratch[:0], answer)
-	decided.Completion = entry.Completion{Fingerprint: o.env.fingerprinter.Of(request), Answer: o.env.scratch}
-	o.answerOnCommit(t, answer)
+	o.answerOnCommit(t, decided.Answer)
 	var number uint64
-	if len(write.GetThen()) == 0 && emptied == nil || answer.Outcome != api.Outcome_APPLIED {
+	if withThen == nil && emptied == nil || !applies {
 		number = o.add(&decided)
 	} else {
 		o.inOneEntry(func() {
 			number = o.add(&decided)
 			if emptied != nil {
-				o.erase(write.Key, emptied)
+				o.erase(emptied)
 			}
-			if len(write.Then) > 0 {
-				o.queueFollowUps(write)
+			if withThen != nil {
+				o.queueFollowUps(withThen)
 			}
 		})
 	}
-	o.recent.Add(client, once.Latest{Seq: attempt.Seq, Entry: number})
+	o.recent.Add(brief.ClientID, once.Latest{Seq: brief.Seq, Entry: number})
 	o.env.Stats.Decided++
-	o.releaseHeld(client)
+	o.releaseHeld(brief.ClientID)
 }
 
-// takeEffect evaluates a write on a head, and gives decided its effect unless a condition fails.
-// A write that leaves no field has no effect of its own. It returns the head, if that must be erased.
-func (o *Owner) takeEffect(write *api.WriteRequest, h *head, decided *entry.Write) (_ *api.Answer, emptied *head) {
-	open := o.open()
-	effect, err := o.env.evaluator.Evaluate(h.latest(), write.Ops, open.times.Time, o.applied.Lineage)
+// takeEffect evaluates a write on a head, and gives decided its answer, and its effect unless a condition
+// fails. A write that leaves no field has no effect of its own. It returns the head, if that must be erased.
+func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies bool, emptied *head) {
+	effect, err := o.env.evaluator.Evaluate(h.latest, ops, o.open().times.Time, o.applied.Lineage)
 	if err != nil {
-		return api.Refusal(api.Cause_CONDITION_FAILED, err.Error()), nil
+		decided.Answer = api.AppendMessage(nil, api.Refusal(api.Cause_CONDITION_FAILED, err.Error()))
+		return false, nil
 	}
+	decided.Answer = effect.Answer
 	if len(effect.Patch) > 0 {
-		decided.Key, decided.Head, decided.Events = codec.View(write.Key), o.change(write.Key, h, effect), effect.Events
-	} else if len(h.latest()) > 0 {
+		decided.Key, decided.Head, decided.Events = h.key, o.change(h, &effect), effect.Events
+	} else if len(h.latest) > 0 {
 		emptied = h
 	}
-	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: effect.Results}, emptied
+	return true, emptied
 }
 
-// answerOnCommit gives the answer when the open entry has been applied.
-func (o *Owner) answerOnCommit(t *task, answer *api.Answer) {
-	t.answer = answer
+// answerOnCommit gives an encoded answer when the open entry has been applied.
+func (o *Owner) answerOnCommit(t *task, encoded []byte) {
 	open := o.open()
-	open.answers = append(open.answers, t)
+	open.answers = append(open.answers, answer{call: o.tasks.end(t), encoded: o.keep(open, encoded)})
 }
 
 // replyOnCommit is answerOnCommit for any other response.

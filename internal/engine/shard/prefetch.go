@@ -8,8 +8,8 @@ import (
 
 // These ask the processor for the memory that a replica is about to need, and change nothing.
 
-// SubmitPasses and FlushPasses are how many pointers deep PrefetchSubmit and PrefetchFlush go.
-const SubmitPasses, FlushPasses = 2, 1 + owner.AppliedPasses
+// FlushPasses is how many pointers deep PrefetchFlush goes.
+const FlushPasses = 1 + owner.AppliedPasses
 
 // PrefetchRaft is for an append, or for its acknowledgement if the replica leads. It reads nothing of the
 // replica: without the test for nil, the compiler would make its own, by a load that waits.
@@ -40,21 +40,18 @@ func (r *Replica) PrefetchCommitted(commit uint64) {
 
 // PrefetchOwner is for a message that may reach the owner.
 func (r *Replica) PrefetchOwner() {
-	prefetch.Object(r.leader.ownership.owner)
+	r.leader.ownership.owner.Prefetch()
 	prefetch.Slice(r.state.Group.Members)
 }
 
 // PrefetchSubmit is for Submit, and the proposal that follows.
 func (r *Replica) PrefetchSubmit(pass int, c *call.Call) {
-	switch o := r.leader.ownership.owner; {
-	case o == nil:
-	case pass == 0:
-		prefetch.Object(o)
-		prefetch.String(c.Request.Key())
-		prefetch.Slice(r.state.Group.Members)
-		r.Log().PrefetchEnd()
-	default:
-		o.PrefetchSubmit(c)
+	if o := r.leader.ownership.owner; o != nil {
+		o.PrefetchSubmit(pass, &r.roster.env.Owners, c)
+		if pass == 0 {
+			prefetch.Slice(r.state.Group.Members)
+			r.Log().PrefetchEnd()
+		}
 	}
 }
 
@@ -63,7 +60,7 @@ func (r *Replica) PrefetchFlush(pass int) {
 	o, committed := r.leader.ownership.owner, r.raft.Committed(0)
 	switch pass {
 	case 0:
-		prefetch.Object(o)
+		o.Prefetch()
 		r.Log().PrefetchEnd()
 		return
 	case 1:

@@ -2,6 +2,7 @@
 package call
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -12,6 +13,12 @@ import (
 // response. It is called from many goroutines.
 type Replier interface {
 	Reply(*api.Response)
+}
+
+// EncodedReplier is a Replier that can also take a write's final answer as the bytes of
+// an api.Answer, and the cluster time. It must not keep the bytes.
+type EncodedReplier interface {
+	ReplyEncoded(answer []byte, now uint64)
 }
 
 // Call is a checked request about one key. It gets exactly one reply.
@@ -28,12 +35,34 @@ type Call struct {
 	Deadline time.Duration
 
 	charge Charge
+	brief  Brief
 }
 
 // Reply answers the call. It takes over response.
 func (c *Call) Reply(response *api.Response) {
 	response.Tag = c.Request.Tag
 	c.Replier.Reply(response)
+}
+
+// Answer is Reply for an answer as a completion record holds it.
+func (c *Call) Answer(encoded []byte, now uint64) {
+	if replier, ok := c.Replier.(EncodedReplier); ok {
+		replier.ReplyEncoded(encoded, now)
+		return
+	}
+	response := DecodeAnswer(encoded).Response()
+	response.Now = now
+	c.Reply(response)
+}
+
+// DecodeAnswer decodes an answer that an owner has made.
+func DecodeAnswer(encoded []byte) *api.Answer {
+	answer := &api.Answer{}
+	if err := answer.UnmarshalVT(encoded); err != nil {
+		// Answers are checksummed wherever they rest or travel, so this is a bug.
+		panic(fmt.Sprintf("call: malformed answer %x: %v", encoded, err))
+	}
+	return answer
 }
 
 // Refuse answers the call with the outcome that goes with cause.

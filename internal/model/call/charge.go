@@ -60,3 +60,6 @@ func chargeOf(request *api.Request) Charge {
 	size := request.SizeVT()
 	return Charge{Work: max(1, len(request.GetDelivery().GetNumbers())) + size/BytesPerWork, Bytes: memoryPerWork + 2*size}
 }
+
+// requestSize returns the size of the write that has a charge.
+func requestSize(charge Charge) int { return (charge.Bytes - memoryPerWork) / 2 }

@@ -1,21 +1,25 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/operation"
 )
 
-// Effect is what a write does to its record.
+// Effect is what a write does to its record. It is valid until the evaluator's next use.
 type Effect struct {
-	// Patch and Events are valid until the evaluator's next use. No patch can remove a field,
-	// so after a delete Patch is a whole head. It is empty if no field is left.
-	Patch   []byte
-	Events  []entry.Event
-	Results []*api.Result
+	// No patch can remove a field, so after a delete Patch is a whole head. It is empty if no field is left.
+	Patch  []byte
+	Events []entry.Event
+	// Answer is an encoded api.Answer, with a result for each operation.
+	Answer []byte
 }
 
 // Evaluator works out effects. It only holds scratch space, for one goroutine.
@@ -26,33 +30,34 @@ type Evaluator struct {
 	added  int
 	events []entry.Event
 	patch  []byte
+	answer answer
 }
 
-// Evaluate returns the effect of checked operations on a record, or the
+// Evaluate returns the effect of packed operations on a record, or the
 // condition that one of them failed. It does not change head. Now is the
 // shard's time, at which the record must not have expired.
-func (e *Evaluator) Evaluate(head []byte, ops []*api.Op, now, lineage uint64) (Effect, error) {
+func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (Effect, error) {
 	e.head, e.fields, e.added, e.events = head, e.fields[:0], 0, e.events[:0]
+	e.answer.begin()
 	expiresAt, expires, deletes := ExpiresAt(head), false, false
-	results := make([]*api.Result, len(ops))
-	for i, op := range ops {
+	var op operation.Op
+	for r := codec.NewReader(ops); r.More(); {
 		var err error
-		switch op := op.Op.(type) {
-		case *api.Op_Add:
-			results[i], err = e.add(op.Add)
-		case *api.Op_Append:
-			results[i], err = e.append(op.Append, lineage)
-		case *api.Op_Move:
-			results[i], err = e.move(op.Move)
-		case *api.Op_Set:
-			results[i], err = e.set(op.Set)
-		case *api.Op_Trim:
-			results[i], err = e.trim(op.Trim)
-		case *api.Op_Delete:
-			results[i], deletes = e.delete(op.Delete), true
-		case *api.Op_Expire:
-			expiresAt, expires = deadline(op.Expire, now), true
-			results[i] = &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: expiresAt}}
+		switch op.Read(&r); op.Kind {
+		case operation.Add:
+			err = e.add(&op)
+		case operation.Append:
+			err = e.append(&op, lineage)
+		case operation.Move, operation.Set:
+			err = e.move(&op)
+		case operation.Trim:
+			err = e.trim(&op)
+		case operation.Delete:
+			e.delete(&op)
+			deletes = true
+		case operation.Expire:
+			expiresAt, expires = deadline(op.TTLSeconds, now), true
+			e.answer.addNumber(resultExpiresAt, expiresAt)
 		}
 		if err != nil {
 			return Effect{}, err
@@ -62,80 +67,76 @@ func (e *Evaluator) Evaluate(head []byte, ops []*api.Op, now, lineage uint64) (E
 		if expires {
 			return Effect{}, errNoRecord
 		}
-		return Effect{Results: results}, nil
+		return Effect{Answer: e.answer}, nil
 	}
 	e.patch = AppendExpiry(e.patch[:0], ExpiresAt(head), expiresAt)
 	e.patch = appendFields(append(e.patch, patchMark), e.fields)
 	if deletes {
 		e.patch = without(Under(e.patch, head), e.fields)
 	}
-	return Effect{Patch: e.patch, Events: e.events, Results: results}, nil
+	return Effect{Patch: e.patch, Events: e.events, Answer: e.answer}, nil
 }
 
-func (e *Evaluator) add(op *api.Add) (*api.Result, error) {
+func (e *Evaluator) add(op *operation.Op) error {
 	f, err := e.field(op.Field, counter)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	total := f.number + op.Amount
 	switch {
 	case (total > f.number) != (op.Amount > 0):
-		return nil, fmt.Errorf("%s is %d, and adding %d would overflow it", op.Field, f.number, op.Amount)
-	case op.Min != nil && total < *op.Min:
-		return nil, fmt.Errorf("%s would be %d, which is below the minimum of %d", op.Field, total, *op.Min)
-	case op.Max != nil && total > *op.Max:
-		return nil, fmt.Errorf("%s would be %d, which is above the maximum of %d", op.Field, total, *op.Max)
+		return fmt.Errorf("%s is %d, and adding %d would overflow it", op.Field, f.number, op.Amount)
+	case total < op.Min:
+		return fmt.Errorf("%s would be %d, which is below the minimum of %d", op.Field, total, op.Min)
+	case total > op.Max:
+		return fmt.Errorf("%s would be %d, which is above the maximum of %d", op.Field, total, op.Max)
 	}
 	f.number = total
-	return &api.Result{Result: &api.Result_Total{Total: total}}, nil
+	e.answer.addNumber(resultTotal, uint64(total))
+	return nil
 }
 
-func (e *Evaluator) append(op *api.Append, lineage uint64) (*api.Result, error) {
+func (e *Evaluator) append(op *operation.Op, lineage uint64) error {
 	f, err := e.field(op.Field, history)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	f.inherit(lineage)
 	f.number++
 	position := uint64(f.number)
-	e.events = append(e.events, entry.Event{Field: f.name, Position: position, Text: codec.View(op.Event)})
-	return &api.Result{Result: &api.Result_Position{Position: position}}, nil
+	e.events = append(e.events, entry.Event{Field: f.name, Position: position, Text: op.Event})
+	e.answer.addNumber(resultPosition, position)
+	return nil
 }
 
-func (e *Evaluator) move(op *api.Move) (*api.Result, error) {
+// move is also for a set, which has no condition.
+func (e *Evaluator) move(op *operation.Op) error {
 	f, err := e.field(op.Field, state)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if string(f.state) != op.From {
-		return nil, fmt.Errorf("%s is %q, not %q", op.Field, f.state, op.From)
+	if op.Kind == operation.Move && !bytes.Equal(f.state, op.From) {
+		return fmt.Errorf("%s is %q, not %q", op.Field, f.state, op.From)
 	}
-	f.state = codec.View(op.To)
-	return &api.Result{Result: &api.Result_State{State: op.To}}, nil
+	f.state = op.To
+	e.answer.addState(op.To)
+	return nil
 }
 
-func (e *Evaluator) set(op *api.Set) (*api.Result, error) {
-	f, err := e.field(op.Field, state)
-	if err != nil {
-		return nil, err
-	}
-	f.state = codec.View(op.To)
-	return &api.Result{Result: &api.Result_State{State: op.To}}, nil
-}
-
-func (e *Evaluator) trim(op *api.Trim) (*api.Result, error) {
+func (e *Evaluator) trim(op *operation.Op) error {
 	f := e.find(op.Field)
 	if f.kind != absent && f.kind != history {
-		return nil, wrongKind(f, history)
+		return wrongKind(f, history)
 	}
 	if before := min(op.Before, uint64(f.number)+1); before > f.notes.trimmed+1 {
 		f.notes.trimmed = before - 1
 		e.events = append(e.events, entry.Drop(f.name, before))
 	}
-	return &api.Result{Result: &api.Result_First{First: f.notes.trimmed + 1}}, nil
+	e.answer.addNumber(resultFirst, f.notes.trimmed+1)
+	return nil
 }
 
-func (e *Evaluator) delete(op *api.Delete) *api.Result {
+func (e *Evaluator) delete(op *operation.Op) {
 	f := e.find(op.Field)
 	existed := f.kind != absent
 	if existed {
@@ -143,18 +144,18 @@ func (e *Evaluator) delete(op *api.Delete) *api.Result {
 	}
 	if f.kind == history {
 		// No write may have two events at one position.
-		e.events = slices.DeleteFunc(e.events, func(event entry.Event) bool { return string(event.Field) == op.Field })
+		e.events = slices.DeleteFunc(e.events, func(event entry.Event) bool { return bytes.Equal(event.Field, op.Field) })
 		e.events = append(e.events, entry.Drop(f.name, entry.All))
 	}
 	*f = field{name: f.name}
-	return &api.Result{Result: &api.Result_Existed{Existed: existed}}
+	e.answer.addNumber(resultExisted, protowire.EncodeBool(existed))
 }
 
 // count returns how many fields the record has by now.
 func (e *Evaluator) count() int { return countFields(fieldsOf(e.head)) + e.added }
 
 // field finds a field, or adds it. Its first use fixes its kind.
-func (e *Evaluator) field(name string, want kind) (*field, error) {
+func (e *Evaluator) field(name []byte, want kind) (*field, error) {
 	f := e.find(name)
 	if f.kind == absent {
 		if e.count() == api.MaxFields {
@@ -170,15 +171,15 @@ func (e *Evaluator) field(name string, want kind) (*field, error) {
 }
 
 // find returns a field as the operations have left it, which may be absent.
-func (e *Evaluator) find(name string) *field {
+func (e *Evaluator) find(name []byte) *field {
 	for i := range e.fields {
-		if string(e.fields[i].name) == name {
+		if bytes.Equal(e.fields[i].name, name) {
 			return &e.fields[i]
 		}
 	}
 	f := decodeField(e.head, name)
 	// The head may be patched while the effect's events still name the field.
-	f.name = codec.View(name)
+	f.name = name
 	e.fields = append(e.fields, f)
 	return &e.fields[len(e.fields)-1]
 }

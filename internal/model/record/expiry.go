@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"time"
-
-	"github.com/parcelwise/waybill/api"
 )
 
 // The head of a record with a time to live starts with expiryMark and the
@@ -51,9 +49,9 @@ func AppendExpiry(buf []byte, was, is uint64) []byte {
 	return binary.LittleEndian.AppendUint64(append(buf, expiryMark), is)
 }
 
-func deadline(op *api.Expire, now uint64) uint64 {
-	if op.GetTtlSeconds() == 0 {
+func deadline(ttlSeconds, now uint64) uint64 {
+	if ttlSeconds == 0 {
 		return 0
 	}
-	return now + uint64(op.TtlSeconds)*uint64(time.Second.Microseconds())
+	return now + ttlSeconds*uint64(time.Second.Microseconds())
 }

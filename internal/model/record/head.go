@@ -72,8 +72,8 @@ func skimField(fields []byte) (name []byte, size int) {
 }
 
 // decodeField returns the named field of a head, or an absent one. The head of a key never written is empty.
-func decodeField(head []byte, name string) field {
-	from, _ := findField(fieldsOf(head), codec.View(name))
+func decodeField(head, name []byte) field {
+	from, _ := findField(fieldsOf(head), name)
 	if len(from) == 0 {
 		return field{}
 	}

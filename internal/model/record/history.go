@@ -53,7 +53,7 @@ type History struct {
 
 // HistoryOf describes a field of a record in a shard of some lineage. Its Length is 0 if that is no history.
 func HistoryOf(head []byte, name string, lineage uint64) History {
-	f := decodeField(head, name)
+	f := decodeField(head, codec.View(name))
 	if f.kind != history {
 		return History{First: 1}
 	}
@@ -63,7 +63,7 @@ func HistoryOf(head []byte, name string, lineage uint64) History {
 
 // Incarnate returns the patch that gives one of a head's histories its incarnation.
 func Incarnate(head []byte, name string, incarnation, lineage uint64) []byte {
-	f := decodeField(head, name)
+	f := decodeField(head, codec.View(name))
 	f.notes.incarnation, f.notes.lineage = incarnation, lineage
 	patch := AppendExpiry(nil, ExpiresAt(head), ExpiresAt(head))
 	return f.appendNoted(append(patch, patchMark))

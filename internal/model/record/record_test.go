@@ -12,6 +12,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/operation"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
 
@@ -21,7 +23,7 @@ type outcome struct {
 }
 
 func evaluate(t testing.TB, head []byte, ops ...*api.Op) outcome {
-	effect, err := new(record.Evaluator).Evaluate(head, ops, 0, 0)
+	effect, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, ops...), 0, 0)
 	require.NoError(t, err)
 	return outcome{Effect: effect, Head: record.Under(effect.Patch, head)}
 }
@@ -38,7 +40,7 @@ func TestOperationsSeeEachOther(t *testing.T) {
 		Histories: map[string]uint64{"history": 2},
 	}
 	require.True(t, want.EqualVT(record.Read(effect.Head)))
-	require.EqualValues(t, 2, effect.Results[5].GetPosition())
+	require.EqualValues(t, 2, call.DecodeAnswer(effect.Answer).Results[5].GetPosition())
 	require.Equal(t, "b", string(effect.Events[1].Text))
 	require.EqualValues(t, 2, record.HistoryOf(effect.Head, "history", 0).Length)
 	require.Zero(t, record.HistoryOf(effect.Head, "cents", 0).Length)
@@ -55,7 +57,7 @@ func TestFailedConditions(t *testing.T) {
 		"a counter, not a state": client.Move("up", "", "x"),
 		"a state, not a history": client.Append("state", "x"),
 	} {
-		_, err := new(record.Evaluator).Evaluate(head, []*api.Op{op}, 0, 0)
+		_, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, op), 0, 0)
 		require.ErrorContains(t, err, reason)
 	}
 }
@@ -66,7 +68,7 @@ func TestRecordHasBoundedFields(t *testing.T) {
 		head = evaluate(t, head, client.Add(fmt.Sprint(i), 1)).Head
 	}
 	evaluate(t, head, client.Add("0", 1))
-	_, err := new(record.Evaluator).Evaluate(head, []*api.Op{client.Add("one more", 1)}, 0, 0)
+	_, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, client.Add("one more", 1)), 0, 0)
 	require.ErrorContains(t, err, "limit")
 }
 

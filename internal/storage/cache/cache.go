@@ -1,86 +1,102 @@
 // Package cache keeps short values in a fixed amount of memory, outside Go's heap.
 //
-// A look-up waits for memory twice: for one bucket of the index, and for the
-// entry. Entries lie end to end in a ring, where new ones overwrite the oldest.
+// A look-up reads one bucket of the index, and then the entry. Both can be prefetched.
+// Entries lie end to end in a ring, where new ones overwrite the oldest.
 // A value that still fits its entry is changed in place, so a busy key pushes
 // out no others, and a key that is used near the end of its life starts a new one.
 package cache
 
 import (
 	"fmt"
-	"hash/maphash"
 	"runtime"
-	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/parcelwise/waybill/internal/base/hugepage"
-	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 const (
-	// Each stripe has its own lock and memory.
-	stripes = 16
 	// indexShare is the part of the memory that goes to the index: a slot for every 56 bytes of entries.
 	indexShare = 8
-	// A stripe must have room for several of the largest entry.
-	minStripeSize = 8 * maxEntrySize
+	// A quarter of the ring must have room for two of the largest entry.
+	minSize = 10 * maxEntrySize
 )
 
+// Key is a hash that is too long to collide. Its first half must be unpredictable, as it picks the bucket.
+type Key = [2]uint64
+
 // Cache may forget a key at any time, but never returns any value but the last
-// one set. It is safe for concurrent use.
+// one set. It has no lock, which would cost more than all else that it does.
 type Cache struct {
-	seed    maphash.Seed
-	stripes [stripes]stripe
+	index []bucket
+	data  []byte
+	// end is the position of the next entry. Positions only rise, and an
+	// entry is live until the end is a whole lap ahead of it.
+	end uint64
+
+	memory *mapping
+	// Each cache changes its end on another processor.
+	_ [64]byte
 }
 
-type stripe struct {
-	sync.Mutex
-	ring
-}
+// mapping is memory that is given back once no cache uses it.
+type mapping struct{ bytes []byte }
 
-// New returns a cache of about size bytes, most of which it takes from the system only as they are used.
-func New(size int, hugePages bool) (*Cache, error) {
-	stripeSize := max(size/stripes, minStripeSize) &^ (indexShare*bucketSize - 1)
-	memory, err := unix.Mmap(-1, 0, stripes*stripeSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+// New returns some caches of about size bytes together, most of which they take from the system only as they are used.
+func New(count, size int, hugePages bool) ([]*Cache, error) {
+	each := max(size/count, minSize) &^ (indexShare*bucketSize - 1)
+	bytes, err := unix.Mmap(-1, 0, count*each, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for a cache: %w", size, err)
 	}
 	if hugePages {
-		hugepage.For(memory)
+		hugepage.For(bytes)
 	}
-	c := &Cache{seed: maphash.MakeSeed()}
-	// Each use of the memory is followed by an Unlock, which keeps c alive until then.
-	runtime.AddCleanup(c, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
-	for i := range c.stripes {
-		own, indexSize := memory[i*stripeSize:][:stripeSize], stripeSize/indexShare
-		index := unsafe.Slice((*bucket)(unsafe.Pointer(&own[0])), indexSize/bucketSize)
-		c.stripes[i].ring = newRing(index, own[indexSize:])
+	memory := &mapping{bytes}
+	runtime.AddCleanup(memory, func(bytes []byte) { _ = unix.Munmap(bytes) }, bytes)
+
+	// The indexes lie together, as every part of them is in use from the start.
+	indexSize := each / indexShare
+	indexes, rings := bytes[:count*indexSize], bytes[count*indexSize:]
+	caches := make([]*Cache, count)
+	for i := range caches {
+		index := unsafe.Slice((*bucket)(unsafe.Pointer(&indexes[i*indexSize])), indexSize/bucketSize)
+		caches[i] = newCache(index, rings[i*(each-indexSize):][:each-indexSize])
+		caches[i].memory = memory
 	}
-	return c, nil
+	return caches, nil
 }
 
-// Get appends the key's value to dst, if the cache has it.
-func (c *Cache) Get(dst, key []byte) (value []byte, ok bool) {
-	hash := maphash.Bytes(c.seed, key)
-	s := &c.stripes[hash%stripes]
-	s.Lock()
-	defer s.Unlock()
-	return s.get(dst, hash/stripes, key)
+func newCache(index []bucket, data []byte) *Cache {
+	// Starting at the third lap makes a slot of zeros a dead one.
+	return &Cache{index: index, data: data, end: 2 * uint64(len(data))}
 }
 
-// Set copies a value into the cache.
-func (c *Cache) Set(key, value []byte) {
-	hash := maphash.Bytes(c.seed, key)
-	s := &c.stripes[hash%stripes]
-	s.Lock()
-	defer s.Unlock()
-	s.set(hash/stripes, key, value)
+// Get returns a key's value and version, if the cache has them. The value is the cache's own memory, which
+// is good until the next Get or Set. Whoever changes it, within its capacity, must pass it to Set next.
+func (c *Cache) Get(key Key) (value []byte, version uint64, ok bool) {
+	s, e := c.find(key)
+	if s == nil {
+		return nil, 0, false
+	}
+	if c.isOld(*s) {
+		*s = c.add(key, e.value(), e.version)
+		e = c.entry(*s)
+	}
+	return e.value(), e.version, true
 }
 
-// Prefetch asks the processor for a key's part of the index.
-func (c *Cache) Prefetch(key []byte) {
-	hash := maphash.Bytes(c.seed, key)
-	prefetch.Object(c.stripes[hash%stripes].bucket(hash / stripes))
+// Set copies a value into the cache, with a number to go with it.
+func (c *Cache) Set(key Key, value []byte, version uint64) {
+	s, e := c.find(key)
+	switch {
+	case s == nil:
+		*c.bucket(key).oldest() = c.add(key, value, version)
+	case c.isOld(*s) || len(value) > int(e.room):
+		*s = c.add(key, value, version)
+	default:
+		e.size, e.version = uint16(len(value)), version
+		copy(e.value(), value)
+	}
 }

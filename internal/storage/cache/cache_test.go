@@ -4,87 +4,79 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
 // A tiny ring with weak hashes meets every collision, and laps thousands of times.
 func TestNeverReturnsAnOldValue(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	r, last, hits := newRing(make([]bucket, 2), make([]byte, 512)), map[string][]byte{}, 0
-	for step := range 300_000 {
+	c, last, hits := newCache(make([]bucket, 2), make([]byte, 1024)), map[Key]string{}, 0
+	for step := range uint64(300_000) {
 		n := random.Uint64N(30)
-		key, hash := fmt.Append(nil, n), n%2<<43|n%3
-		if random.IntN(2) == 0 {
-			value := bytes.Repeat(fmt.Append(nil, step), random.IntN(8))
-			if random.IntN(500) == 0 {
-				value = make([]byte, maxEntrySize)
-			}
-			r.set(hash, key, value)
-			last[string(key)] = value
-		} else if value, ok := r.get([]byte("+"), hash, key); ok {
-			require.Contains(t, last, string(key))
-			require.Equal(t, "+"+string(last[string(key)]), string(value))
-			hits++
+		key, value := Key{n%2<<63 | n%3, n}, bytes.Repeat(fmt.Append(nil, step), random.IntN(8))
+		if random.IntN(500) == 0 {
+			value = make([]byte, maxEntrySize)
 		}
+		if random.IntN(2) == 0 {
+			got, version, ok := c.Get(key)
+			if !ok {
+				continue
+			}
+			require.Equal(t, last[key], fmt.Sprint(version, got))
+			if hits++; hits%2 == 0 {
+				continue
+			}
+			value = append(got[:0], value...)
+		}
+		last[key] = fmt.Sprint(step, value)
+		c.Set(key, value, step)
 	}
 	require.Greater(t, hits, 30_000)
 }
 
-func newCache(t testing.TB, size int) *Cache {
-	c, err := New(size, false)
-	require.NoError(t, err)
-	return c
-}
-
 func TestKeysInUseOutliveTheOthers(t *testing.T) {
-	r, value := newRing(make([]bucket, 1024), make([]byte, 4096)), make([]byte, 50)
-	r.set(0, []byte("read"), value)
-	r.set(0, []byte("idle"), value)
+	c, value := newCache(make([]bucket, 1024), make([]byte, 4096)), make([]byte, 50)
+	read, idle := Key{0, 1}, Key{0, 2}
+	c.Set(read, value, 0)
+	c.Set(idle, value, 0)
 	for n := range uint64(1000) {
-		r.set(n<<34, fmt.Append(nil, n), value)
-		_, ok := r.get(nil, 0, []byte("read"))
+		c.Set(Key{n << 54}, value, 0)
+		_, _, ok := c.Get(read)
 		require.True(t, ok)
 	}
-	_, ok := r.get(nil, 0, []byte("idle"))
+	_, _, ok := c.Get(idle)
 	require.False(t, ok)
 }
 
 func TestBusyKeysPushOutNoOthers(t *testing.T) {
-	c := newCache(t, 8<<20)
-	c.Set([]byte("idle"), nil)
-	var writers sync.WaitGroup
-	for w := range 4 {
-		writers.Go(func() {
-			for n := range 50_000 {
-				key, value := fmt.Append(nil, w, n%50), fmt.Appendf(nil, "%200d", n)
-				c.Set(key, value)
-				got, _ := c.Get(nil, key)
-				assert.True(t, bytes.Equal(value, got))
-			}
-		})
+	caches, err := New(2, 2<<20, false)
+	require.NoError(t, err)
+	idle := Key{1 << 63}
+	for i, c := range caches {
+		c.Set(idle, []byte{byte(i)}, 0)
+		for n := range uint64(50_000) {
+			c.Set(Key{n % 50 << 56, 1}, fmt.Appendf(nil, "%200d", n), n)
+		}
 	}
-	writers.Wait()
-	_, ok := c.Get(nil, []byte("idle"))
-	require.True(t, ok)
+	for i, c := range caches {
+		value, _, _ := c.Get(idle)
+		require.Equal(t, []byte{byte(i)}, value)
+	}
 }
 
 // BenchmarkGetAndSet changes the heads of a million parcels at random.
 func BenchmarkGetAndSet(b *testing.B) {
-	c := newCache(b, 256<<20)
-	key, head, got := []byte("0123/abcdefgh/parcel/...."), make([]byte, 40), []byte(nil)
-	misses := 0
+	caches, err := New(1, 256<<20, false)
+	require.NoError(b, err)
+	c, head, misses := caches[0], make([]byte, 40), 0
 	for b.Loop() {
-		n := rand.Uint32N(1 << 20)
-		key[21], key[22], key[23] = byte(n), byte(n>>8), byte(n>>16)
-		var ok bool
-		if got, ok = c.Get(got[:0], key); !ok {
+		key := Key{rand.Uint64N(1<<20) * 0x9e3779b97f4a7c15}
+		if _, _, ok := c.Get(key); !ok {
 			misses++
 		}
-		c.Set(key, head)
+		c.Set(key, head, 0)
 	}
 	b.ReportMetric(100*float64(misses)/float64(b.N), "%missed")
 }

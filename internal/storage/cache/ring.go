@@ -1,14 +1,13 @@
 package cache
 
 import (
-	"bytes"
-	"encoding/binary"
-	"slices"
+	"unsafe"
+
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 const (
-	// An entry is the sizes of its key, its value and itself, then the key, the value and some slack.
-	headerSize = 3 * 2
+	headerSize = int(unsafe.Offsetof(entry{}.room) + unsafe.Sizeof(entry{}.room))
 	// slack lets a value grow a little where it is.
 	slack        = 4
 	alignment    = 8
@@ -19,106 +18,91 @@ const (
 	bucketSize = 64
 )
 
-// A slot is an entry's position, above some bits of its key's hash. So older entries have lower slots.
+// An entry is followed in the ring by room bytes, which start with its value.
+type entry struct {
+	key        Key
+	version    uint64
+	size, room uint16
+}
+
+func (e *entry) value() []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(e), headerSize)), e.room)[:e.size]
+}
+
+// A slot is an entry's position, above some bits of its key. So older entries have lower slots.
 type slot uint64
 
 func (s slot) position() uint64 { return uint64(s) >> tagBits * alignment }
 
+func (s slot) mayHave(key Key) bool { return (uint64(s)^key[0])&tagMask == 0 }
+
 // A bucket is one line of the processor's cache. A key has at most one live slot.
 type bucket [bucketSize / 8]slot
 
-type ring struct {
-	index []bucket
-	data  []byte
-	// end is the position of the next entry. Positions only rise, and an
-	// entry is live until the end is a whole lap ahead of it.
-	end uint64
-}
-
-func newRing(index []bucket, data []byte) ring {
-	// Starting at the third lap makes a slot of zeros a dead one.
-	return ring{index: index, data: data, end: 2 * uint64(len(data))}
-}
-
-func (r *ring) get(dst []byte, hash uint64, key []byte) ([]byte, bool) {
-	s, e := r.find(hash, key)
-	if s == nil {
-		return dst, false
+func (b *bucket) oldest() *slot {
+	oldest := &b[0]
+	for i := range b {
+		if b[i] < *oldest {
+			oldest = &b[i]
+		}
 	}
-	before := len(dst)
-	dst = append(dst, e.value()...)
-	if r.isOld(*s) {
-		*s = r.add(hash, key, dst[before:])
-	}
-	return dst, true
+	return oldest
 }
 
-func (r *ring) set(hash uint64, key, value []byte) {
-	s, e := r.find(hash, key)
-	switch {
-	case s == nil:
-		b := r.bucket(hash)[:]
-		b[slices.Index(b, slices.Min(b))] = r.add(hash, key, value)
-	case r.isOld(*s) || headerSize+len(key)+len(value) > len(e):
-		*s = r.add(hash, key, value)
-	default:
-		e.setValue(value)
-	}
+func (c *Cache) bucket(key Key) *bucket { return &c.index[key[0]>>32*uint64(len(c.index))>>32] }
+
+func (c *Cache) entry(s slot) *entry {
+	return (*entry)(unsafe.Pointer(&c.data[s.position()%uint64(len(c.data))]))
 }
 
-func (r *ring) bucket(hash uint64) *bucket {
-	return &r.index[uint64(uint32(hash>>tagBits))*uint64(len(r.index))>>32]
-}
+func (c *Cache) age(s slot) uint64 { return c.end - s.position() }
 
-func (r *ring) age(s slot) uint64 { return r.end - s.position() }
+func (c *Cache) isLive(s slot) bool { return c.age(s) <= uint64(len(c.data)) }
 
-func (r *ring) isOld(s slot) bool { return r.age(s) > uint64(len(r.data))*3/4 }
+func (c *Cache) isOld(s slot) bool { return c.age(s) > uint64(len(c.data))*3/4 }
 
 // find returns a key's live slot and its entry, or nil.
-func (r *ring) find(hash uint64, key []byte) (*slot, entry) {
-	b, lap := r.bucket(hash), uint64(len(r.data))
+func (c *Cache) find(key Key) (*slot, *entry) {
+	b := c.bucket(key)
 	for i, s := range b {
-		if uint64(s)&tagMask != hash&tagMask || r.age(s) > lap {
-			continue
-		}
-		if e := entryAt(r.data[s.position()%lap:]); bytes.Equal(e.key(), key) {
-			return &b[i], e
+		if s.mayHave(key) && c.isLive(s) {
+			if e := c.entry(s); e.key == key {
+				return &b[i], e
+			}
 		}
 	}
 	return nil, nil
 }
 
 // add writes a new entry, and returns its slot. For one that is too large, that is a dead slot.
-func (r *ring) add(hash uint64, key, value []byte) slot {
-	size := uint64(headerSize+len(key)+len(value)+slack+alignment-1) &^ (alignment - 1)
+func (c *Cache) add(key Key, value []byte, version uint64) slot {
+	size := uint64(headerSize+len(value)+slack+alignment-1) &^ (alignment - 1)
 	if size > maxEntrySize {
 		return 0
 	}
-	lap := uint64(len(r.data))
-	if left := lap - r.end%lap; left < size {
-		r.end += left
+	lap := uint64(len(c.data))
+	if left := lap - c.end%lap; left < size {
+		c.end += left
 	}
-	e := entry(r.data[r.end%lap:][:size])
-	binary.LittleEndian.PutUint16(e, uint16(len(key)))
-	binary.LittleEndian.PutUint16(e[4:], uint16(size))
-	copy(e[headerSize:], key)
-	e.setValue(value)
-	s := slot(r.end/alignment<<tagBits | hash&tagMask)
-	r.end += size
+	// The value goes first, as it may lie in the very memory that this overwrites.
+	room := c.data[c.end%lap:][headerSize:size]
+	copy(room, value)
+	s := slot(c.end/alignment<<tagBits | key[0]&tagMask)
+	e := c.entry(s)
+	e.key, e.version, e.size, e.room = key, version, uint16(len(value)), uint16(len(room))
+	c.end += size
 	return s
 }
 
-type entry []byte
+// PrefetchIndex asks the processor for a key's bucket. It needs only the first half of the key.
+func (c *Cache) PrefetchIndex(key Key) { prefetch.Object(c.bucket(key)) }
 
-func entryAt(data []byte) entry { return data[:binary.LittleEndian.Uint16(data[4:])] }
-
-func (e entry) key() []byte { return e[headerSize:][:binary.LittleEndian.Uint16(e)] }
-
-func (e entry) value() []byte {
-	return e[headerSize+len(e.key()):][:binary.LittleEndian.Uint16(e[2:])]
-}
-
-func (e entry) setValue(value []byte) {
-	binary.LittleEndian.PutUint16(e[2:], uint16(len(value)))
-	copy(e.value(), value)
+// PrefetchEntry follows PrefetchIndex, and asks for what that bucket points at.
+func (c *Cache) PrefetchEntry(key Key) {
+	const usualSize = 80
+	for _, s := range c.bucket(key) {
+		if s.mayHave(key) && c.isLive(s) {
+			prefetch.From(c.entry(s), usualSize)
+		}
+	}
 }

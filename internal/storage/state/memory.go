@@ -126,6 +126,13 @@ func (m *Memory) Apply(shard uint32, data []byte) {
 	m.buffered += int64(len(data))
 }
 
+// Lacks implements Store.
+func (m *Memory) Lacks(shard uint32, key string) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.durable[shard] == nil || len(m.durable[shard].heads[key]) == 0
+}
+
 // Buffered implements Store.
 func (m *Memory) Buffered() int64 {
 	m.mu.Lock()

@@ -112,6 +112,10 @@ type Store interface {
 	// shards may be concurrent.
 	Apply(shard uint32, data []byte)
 
+	// Lacks reports, at once, that the checkpoints and replacements which have finished
+	// hold no record under a key. If it cannot tell without the disk, it says false.
+	Lacks(shard uint32, key string) bool
+
 	// Buffered returns the bytes of memory that a checkpoint begun now would free.
 	Buffered() int64
 

@@ -124,6 +124,13 @@ func (s *Store) Head(shard uint32, key string) (value []byte, err error) {
 	return nil, nil
 }
 
+// Lacks implements state.Store.
+func (s *Store) Lacks(shard uint32, key string) bool {
+	v := s.current()
+	tenancy := v.shards[shard]
+	return !tenancy.lost && s.failure.check() == nil && len(v.mayHave(tenancy.slot, codec.View(key))) == 0
+}
+
 // mayHave returns the segments whose filters admit a key, newest first.
 func (v *view) mayHave(slot slot, key []byte) (segments []*segment) {
 	hash := filterHash(slot, key)

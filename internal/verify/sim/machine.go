@@ -87,7 +87,7 @@ func (m *machine) start() {
 		Log:            wal.Config{FS: d.mount(), Dir: p.directory.Log(), SegmentSize: w.shape.segmentSize},
 		Store:          watchedStore{Store: stored, process: p},
 		Checkpoint:     checkpoint,
-		Cache:          &cache{world: w, heads: make(map[string][]byte)},
+		Cache:          func(int) owner.Cache { return &cache{world: w, heads: make(map[[2]uint64]cached)} },
 		WarmUp:         owner.WarmUp{After: 1, Size: 1 << 20},
 		CheckpointSize: w.shape.checkpointSize,
 		RetainedLog:    w.shape.retainedLog,
@@ -187,17 +187,26 @@ func (m *machine) replaceDisk() {
 // cache is a small cache of heads that forgets at random.
 type cache struct {
 	world *world
-	heads map[string][]byte
+	heads map[[2]uint64]cached
 }
 
-func (c *cache) Get(dst, key []byte) ([]byte, bool) {
+type cached struct {
+	head    []byte
+	version uint64
+}
+
+func (c *cache) Get(key [2]uint64) ([]byte, uint64, bool) {
 	if c.world.dice.chance(c.world.shape.forgetting) {
-		delete(c.heads, string(key))
+		delete(c.heads, key)
 	}
-	head, ok := c.heads[string(key)]
-	return append(dst, head...), ok
+	found, ok := c.heads[key]
+	return found.head, found.version, ok
 }
 
-func (c *cache) Prefetch([]byte) {}
+func (c *cache) Set(key [2]uint64, head []byte, version uint64) {
+	c.heads[key] = cached{append([]byte(nil), head...), version}
+}
 
-func (c *cache) Set(key, value []byte) { c.heads[string(key)] = append([]byte(nil), value...) }
+func (c *cache) PrefetchIndex([2]uint64) {}
+
+func (c *cache) PrefetchEntry([2]uint64) {}

@@ -28,17 +28,17 @@ var plantedBugs = []plantedBug{
 	{
 		name: "expiry-shown-before-commit", breaks: StrongReads, expiring: true,
 		file: "engine/owner/read.go",
-		old:  "o.eraseIfExpired(request.Key(), head)", new: "o.reply(t, &api.Response{Response: &api.Response_NotFound{}})",
+		old:  "o.eraseIfExpired(head)", new: "o.reply(t, &api.Response{Response: &api.Response_NotFound{}})",
 	},
 	{
 		name: "expiry-by-the-owners-clock", breaks: OnTime, expiring: true,
 		file: "engine/owner/expiry.go",
-		old:  "record.Expired(h.latest(), o.times().Time)", new: "record.Expired(h.latest(), o.env.Now.Cluster)",
+		old:  "record.Expired(h.latest, o.times().Time)", new: "record.Expired(h.latest, o.env.Now.Cluster)",
 	},
 	{
 		name: "expiry-skipped-by-a-write", breaks: OnTime, expiring: true,
 		file: "engine/owner/write.go",
-		old:  "o.eraseIfExpired(write.Key, head)", new: "",
+		old:  "o.eraseIfExpired(head)", new: "",
 	},
 	{
 		name: "expiry-races-a-page", breaks: StrongReads, script: "TestPageOfARecordThatStartsAnew",
@@ -78,7 +78,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "answer-before-commit", breaks: SyncedOnMajority,
 		file: "engine/owner/write.go",
-		old:  "t.answer = answer", new: "o.answer(t, answer)",
+		old:  "o.answerOnCommit(t, decided.Answer)", new: "brief = new(*brief)\n\to.answerEncoded(o.tasks.finish(t), decided.Answer)",
 	},
 	{
 		name: "no-fsync", breaks: SyncedOnMajority,
@@ -98,7 +98,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "read-of-pending-state", breaks: StrongReads,
 		file: "engine/owner/read.go",
-		old:  "record.Read(head.applied)", new: "record.Read(head.latest())",
+		old:  "record.Read(applied)", new: "record.Read(head.latest)",
 	},
 	{
 		name: "owner-before-own-entry", breaks: StrongReads,
@@ -133,7 +133,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "fingerprint-ignored", breaks: AnswersAgree,
 		file: "engine/once/completion.go",
-		old:  "fingerprint != record.Fingerprint &&", new: "false &&",
+		old:  "fingerprint == record.Fingerprint ||", new: "true ||",
 	},
 	{
 		name: "time-follows-the-wall-clock", breaks: FullWindow,
@@ -266,9 +266,29 @@ var plantedBugs = []plantedBug{
 		old:  "delete(ix.patches, string(w.Key))", new: "",
 	},
 	{
-		name: "pinned-head-not-patched-for-reads", breaks: StrongReads,
+		name: "later-entry-keeps-no-head-for-reads", breaks: StrongReads,
 		file: "engine/owner/heads.go",
-		old:  "c.head.pins > 1", new: "false",
+		old:  "h.entry, c.before = open.number, o.keep(open, h.latest)", new: "if h.entry <= o.pending.applied {\nc.before = o.keep(open, h.latest)\n}\nh.entry = open.number",
+	},
+	{
+		name: "lost-head-rebuilt-from-one-entry", breaks: RightResults,
+		file: "engine/owner/heads.go",
+		old:  "for e := first; e != nil; e = e.next {", new: "for e := first; e != nil; e = nil {",
+	},
+	{
+		name: "created-key-taken-for-new", breaks: RightResults,
+		file: "engine/owner/created.go",
+		old:  "!newer && !older &&", new: "!newer && (older || !older) &&",
+	},
+	{
+		name: "inherited-key-taken-for-new", breaks: RightResults,
+		file: "engine/owner/created.go",
+		old:  "max(c.wholeAt, o.inheritedUntil)", new: "c.wholeAt",
+	},
+	{
+		name: "warm-up-overwrites-a-pending-head", breaks: RightResults,
+		file: "engine/owner/warmup.go",
+		old:  "overtaken[c.id] = true", new: "_ = c",
 	},
 	{
 		name: "mark-ahead-of-the-disk", breaks: HealthyDisks,
@@ -561,6 +581,6 @@ var plantedBugs = []plantedBug{
 	{
 		name: "warm-up-brings-back-an-old-head", breaks: RightResults,
 		file: "engine/owner/warmup.go",
-		old:  "!loading && !overtaken[head.Key]", new: "!loading",
+		old:  "!loading && !overtaken[id]", new: "!loading",
 	},
 }

@@ -51,7 +51,7 @@ var plantedFeedBugs = []plantedBug{
 	{
 		name: "emptied-record-not-erased", breaks: RightResults, feeds: true,
 		file: "engine/owner/write.go",
-		old:  "o.erase(write.Key, emptied)", new: "",
+		old:  "o.erase(emptied)", new: "",
 	},
 	{
 		name: "reader-not-woken", breaks: ReadersWoken, feeds: true,
@@ -70,7 +70,7 @@ var plantedFeedBugs = []plantedBug{
 	},
 	{
 		name: "trim-left-out-of-the-fingerprint", breaks: AnswersAgree, feeds: true,
-		file: "engine/once/completion.go",
+		file: "model/operation/operation.go",
 		old:  "buf = codec.AppendUint(buf, op.Trim.Before)", new: "",
 	},
 	{

@@ -36,7 +36,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "follow-up-of-a-failed-write", breaks: FollowUpsOnce, followUps: true,
 		file: "engine/owner/write.go",
-		old:  " || answer.Outcome != api.Outcome_APPLIED", new: "",
+		old:  " || !applies", new: " || !applies && false",
 	},
 	{
 		name: "follow-up-in-a-later-entry", breaks: FollowUpsOnce, followUps: true,
@@ -95,7 +95,7 @@ var plantedFollowUpBugs = []plantedBug{
 	},
 	{
 		name: "follow-ups-left-out-of-the-fingerprint", breaks: AnswersAgree, followUps: true,
-		file: "engine/once/completion.go",
-		old:  "range write.Then {", new: "range write.Then[:0] {",
+		file: "model/call/brief.go",
+		old:  "b.text[b.keyAt:])", new: "b.text[b.keyAt:b.opsEnd])",
 	},
 }

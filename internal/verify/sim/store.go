@@ -152,6 +152,8 @@ func (s *realStore) Apply(shard uint32, data []byte) {
 }
 
 // Buffered implements state.Store. The real count moves in steps that are larger than any checkpoint here.
+func (s *realStore) Lacks(shard uint32, key string) bool { return s.real.Lacks(shard, key) }
+
 func (s *realStore) Buffered() int64 { return s.model.Buffered() }
 
 // BeginCheckpoint implements state.Store.

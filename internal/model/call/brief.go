@@ -1,0 +1,133 @@
+package call
+
+import (
+	"hash/maphash"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/digest"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/model/operation"
+)
+
+// AnyFingerprint is a cancel's. A cancel has no operations, so it matches every
+// record, and its own record matches every write.
+const AnyFingerprint = 0
+
+// Kind tells the requests that a Brief has all of from the rest.
+type Kind uint8
+
+// The zero Kind is that of a brief not yet made.
+const (
+	// Write is a write without follow-ups, and WriteThen one with some.
+	Write Kind = iota + 1
+	WriteThen
+	Cancel
+	// Other is any read, or a delivery.
+	Other
+)
+
+// A Brief is what routing and deciding a write take, in a few adjacent lines of memory. The
+// request is a score of objects, in the cache of the processor that decoded it. So that one makes the brief.
+type Brief struct {
+	Kind Kind
+	// The parts of text are the client's name, the key, the operations, and the follow-ups.
+	keyAt, opsAt, opsEnd uint32
+
+	KeyID KeyID
+	// The rest is for requests with an id. After is 0 for all but writes.
+	ClientID   digest.Sum
+	Seq, After uint64
+	// Fingerprint covers the key, the operations and the follow-ups. `after` is left out because a retry may change it.
+	Fingerprint uint64
+
+	text []byte
+	// space holds the text of an ordinary write.
+	space [216]byte
+}
+
+// KeyID stands for a key. It must never be stored or sent.
+type KeyID struct {
+	// Hash is api.HashOf. Secret is keyed by this process, so ids collide neither by chance nor by design.
+	Hash, Secret uint64
+}
+
+var keySeed = maphash.MakeSeed()
+
+// IDOf returns the id of a key.
+func IDOf(key string) KeyID {
+	return KeyID{Hash: api.HashOf(key), Secret: maphash.String(keySeed, key)}
+}
+
+// Brief returns the call's brief, which never changes.
+func (c *Call) Brief() *Brief {
+	if c.brief.Kind == 0 {
+		c.Prepare()
+	}
+	return &c.brief
+}
+
+// Prepare makes the brief now. Whoever has just decoded and checked the request does that at the least cost.
+func (c *Call) Prepare() {
+	b, request := &c.brief, c.Request
+	key := request.Key()
+	b.Kind, b.KeyID, b.text = Other, IDOf(key), b.space[:0]
+	switch body := request.Request.(type) {
+	case *api.Request_Write:
+		if size := requestSize(c.Charge()); size > 2*len(b.space) {
+			b.text = make([]byte, 0, size)
+		}
+		b.takeWrite(body.Write)
+	case *api.Request_Cancel:
+		b.Kind, b.Fingerprint = Cancel, AnyFingerprint
+		b.takeID(body.Cancel.GetClient(), body.Cancel.GetSeq(), key)
+	case *api.Request_Outcome:
+		b.takeID(body.Outcome.GetClient(), body.Outcome.GetSeq(), key)
+	}
+}
+
+func (b *Brief) takeID(client string, seq uint64, key string) {
+	b.ClientID, b.Seq = digest.String(client), seq
+	b.text = append(b.text, client...)
+	b.keyAt = uint32(len(b.text))
+	b.text = codec.AppendBytes(b.text, key)
+	b.opsAt = uint32(len(b.text))
+}
+
+func (b *Brief) takeWrite(write *api.WriteRequest) {
+	b.takeID(write.GetClient(), write.GetSeq(), write.GetKey())
+	b.Kind, b.After = Write, write.GetAfter()
+	b.text = operation.Pack(b.text, write.GetOps()...)
+	b.opsEnd = uint32(len(b.text))
+	for _, followUp := range write.GetThen() {
+		b.Kind = WriteThen
+		b.text = operation.Pack(codec.AppendBytes(append(b.text, '>'), followUp.Key), followUp.Ops...)
+	}
+	b.Fingerprint = max(xxhash.Sum64(b.text[b.keyAt:]), AnyFingerprint+1)
+}
+
+// Client returns the name in a request's id. Like Key and Ops, it is good until the reply.
+func (b *Brief) Client() []byte { return b.text[:b.keyAt] }
+
+// Key returns the key of a request with an id.
+func (b *Brief) Key() []byte {
+	r := codec.NewReader(b.text[b.keyAt:b.opsAt])
+	return r.Bytes()
+}
+
+// Ops returns a write's operations, as package operation packs them.
+func (b *Brief) Ops() []byte { return b.text[b.opsAt:b.opsEnd] }
+
+// PrefetchShard asks the processor for what Shard reads.
+func (c *Call) PrefetchShard() { prefetch.From(c, unsafe.Offsetof(c.brief)+unsafe.Offsetof(c.brief.ClientID)) }
+
+// Shard returns the shard that the call is for. If it names one itself, that may not exist.
+func (c *Call) Shard(shards int) uint32 {
+	if b := c.Brief(); b.Kind != Other {
+		return api.ShardOfHash(b.KeyID.Hash, shards)
+	}
+	return c.Request.Shard(shards)
+}
