@@ -210,4 +210,5 @@ func (o *Owner) headLoaded(loaded head) {
 		}
 	}
 	o.env.loaded = head{}
+	o.warming.overtake(loaded.id, o.env.Limits)
 }

@@ -122,7 +122,9 @@ func (b *Brief) Key() []byte {
 func (b *Brief) Ops() []byte { return b.text[b.opsAt:b.opsEnd] }
 
 // PrefetchShard asks the processor for what Shard reads.
-func (c *Call) PrefetchShard() { prefetch.From(c, unsafe.Offsetof(c.brief)+unsafe.Offsetof(c.brief.ClientID)) }
+func (c *Call) PrefetchShard() {
+	prefetch.From(c, unsafe.Offsetof(c.brief)+unsafe.Offsetof(c.brief.ClientID))
+}
 
 // Shard returns the shard that the call is for. If it names one itself, that may not exist.
 func (c *Call) Shard(shards int) uint32 {

@@ -43,7 +43,7 @@ var plantedDisasterBugs = []plantedBug{
 	{
 		name: "restore-serves-early", breaks: TrueRefusals, disaster: true,
 		file: "engine/owner/owner.go",
-		old:  "if !o.Serves() {", new: "if o.tooFew {",
+		old:  "case !o.Serves():", new: "case o.tooFew:",
 	},
 	{
 		name: "lost-id-called-not-applied", breaks: TrueRefusals, disaster: true,

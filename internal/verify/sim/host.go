@@ -187,6 +187,12 @@ func (s watchedStore) Apply(shard uint32, data []byte) {
 	s.Store.Apply(shard, data)
 }
 
+// Lacks is unsure as often as the cache forgets. The owner must then read the store.
+func (s watchedStore) Lacks(shard uint32, key string) bool {
+	w := s.process.world
+	return s.Store.Lacks(shard, key) && !w.dice.chance(w.shape.forgetting)
+}
+
 func (s watchedStore) BeginCheckpoint(c state.Checkpoint) func() error {
 	finish := s.Store.BeginCheckpoint(c)
 	return func() error {

@@ -20,6 +20,7 @@ var tightLimits = [limit.Count][]int{
 	limit.WholeHeadBytes:   {1, 12},
 	limit.PatrolRecords:    {1, 2},
 	limit.OvertakenKeys:    {1},
+	limit.CreatedKeys:      {1},
 	limit.RoutedCalls:      {2, 6},
 	limit.MergedCopies:     {1, 2},
 	limit.SectionBytes:     {300, 1000},
