@@ -21,6 +21,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | A node | |
 |---|---|
 | [Speed](speed.md) | Each bottleneck in turn |
+| [The roofline](roofline.md) | What the machine charges, and the least that a write can cost |
 | [Replicating by the packet](by-the-packet.md) | It saved little. Overlapping the waits for memory saved more |
 | [The waits on a write's way](batching-delay.md) | Each stage timed, and one batching delay |
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
