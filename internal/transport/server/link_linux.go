@@ -24,6 +24,7 @@ type link struct {
 	poller *poller
 	conn   net.Conn // the socket, or TLS on top of it
 	socket *socket
+	tls    *tlsMemory // nil without TLS
 
 	gatheringSince time.Time // zero unless it is in the poller's gathering
 
@@ -38,7 +39,7 @@ type link struct {
 }
 
 func newLink(p *poller, pass *pass, socket *socket, early []byte) *link {
-	l := &link{poller: p, conn: pass.conn, socket: socket, unread: true}
+	l := &link{poller: p, conn: pass.conn, socket: socket, tls: findTLSMemory(pass.conn), unread: true}
 	l.start(p.server, pass, early, l)
 	l.quota, l.intake, l.replies = p.quota, &p.intake, &p.replies
 	return l
@@ -56,6 +57,7 @@ func (l *link) prefetch() { prefetch.From(l, unsafe.Offsetof(l.stream)+hotStream
 // prefetchSocket follows prefetch.
 func (l *link) prefetchSocket() {
 	prefetch.Object(l.socket)
+	prefetch.Object(l.tls)
 	l.prefetchAccess()
 }
 
@@ -137,6 +139,7 @@ func (l *link) close() {
 	l.closed = true
 	l.poller.links[l.socket.fd] = nil
 	l.poller.epoll.remove(l.socket.fd)
+	_ = l.socket.dropPeeked() // Unread input would make this a reset.
 	unix.Close(l.socket.fd)
 	l.end()
 }

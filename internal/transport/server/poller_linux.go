@@ -81,11 +81,11 @@ type poller struct {
 	intake intake
 	input  [freeInboxSize]byte // lent to each link for its turn
 
-	links     []*link // by file descriptor
-	queue     []*link // with input, in the order of their turns
-	left      int     // how many at its front the last pass did not get to
-	gathering []*link // with replies that wait for more
-	spare     []*link
+	links      []*link // by file descriptor
+	queue      []*link // with input, in the order of their turns
+	left       int     // how many at its front the last pass did not get to
+	gathering  []*link // with replies that wait for more
+	spare, due []*link
 }
 
 func (p *poller) add(l *link) error {
@@ -177,6 +177,9 @@ func (p *poller) giveTurns() (full bool) {
 		if full = p.quota.full(); full {
 			break
 		}
+		if done+1 < queued {
+			p.queue[done+1].tls.prefetchRead()
+		}
 		l := p.queue[done]
 		l.queued = false
 		l.hold(false)
@@ -225,19 +228,26 @@ func (p *poller) sendReplies(now time.Time) {
 	clear(woken)
 	p.spare = woken[:0]
 
-	for _, l := range p.gathering {
-		l.prefetchSocket()
-	}
 	usual := p.server.gather.replies()
+	due := p.due[:0]
 	p.gathering = slices.DeleteFunc(p.gathering, func(l *link) bool {
 		if now.Sub(l.gatheringSince) < l.patience(usual) && l.expectsCompany() {
 			return false
 		}
+		l.prefetchSocket()
+		due = append(due, l)
+		return true
+	})
+	for i, l := range due {
+		if i+1 < len(due) {
+			due[i+1].tls.prefetchWrite()
+		}
 		l.gatheringSince = time.Time{}
 		l.send()
 		p.enqueue(l) // It may have been waiting for its client to catch up.
-		return true
-	})
+	}
+	clear(due)
+	p.due = due
 }
 
 // stop runs once the server takes no more streams.

@@ -29,6 +29,12 @@ type socket struct {
 	ending bool
 	// rest is what Write accepted and the kernel has not yet.
 	rest []byte
+
+	// Linux sends a bare ACK when a read empties a socket that has two packets unacknowledged, and that costs
+	// twice what the read does. So while the last read has had no reply, the next one only peeks.
+	// Its bytes are dropped once a reply has carried the ACK, or before more are read.
+	unacked bool
+	peeked  int
 }
 
 // socketListener puts each TCP connection in a socket.
@@ -74,12 +80,35 @@ func (s *socket) Read(p []byte) (int, error) {
 	if !s.readable {
 		return 0, errWouldBlock
 	}
-	n, err := s.transfer(unix.SYS_RECVFROM, p, 0)
+	if err := s.dropPeeked(); err != nil {
+		return 0, err
+	}
+	var flags uintptr
+	if s.unacked {
+		flags = unix.MSG_PEEK
+	}
+	n, err := s.transfer(unix.SYS_RECVFROM, p, flags)
+	if s.unacked {
+		s.peeked = n
+	}
+	s.unacked = n < len(p) // Otherwise this is a long transfer, which needs its ACKs.
 	s.readable = n == len(p) || s.ending
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return n, err
+}
+
+// dropPeeked has the kernel discard what was peeked at, which takes no buffer.
+func (s *socket) dropPeeked() error {
+	for s.peeked > 0 {
+		n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.fd), 0, uintptr(s.peeked), unix.MSG_TRUNC|unix.MSG_DONTWAIT, 0, 0)
+		if errno != 0 || n == 0 {
+			return net.ErrClosed // Only a reset takes bytes away.
+		}
+		s.peeked -= int(n)
+	}
+	return nil
 }
 
 // Write accepts all of p, because TLS cannot resume half a record. The caller
@@ -120,7 +149,11 @@ func (s *socket) send(p []byte) (int, error) {
 	if err == errWouldBlock {
 		return 0, nil
 	}
-	return n, err
+	if err != nil {
+		return 0, err
+	}
+	s.unacked = false
+	return n, s.dropPeeked()
 }
 
 // transfer makes a system call that cannot block, and so need not be announced to the scheduler.
