@@ -40,6 +40,15 @@ func TestAnOrdinaryAnswerIsDecodedInOnePiece(t *testing.T) {
 	require.EqualValues(t, 1, testing.AllocsPerRun(10, func() { r.Decode(message) }))
 }
 
+func TestAnEncodedAnswerIsWrapped(t *testing.T) {
+	for _, answer := range []*Answer{{Outcome: Outcome_APPLIED, Results: []*Result{state}}, Refusal(Cause_CANCELLED, "why")} {
+		encoded, want := AppendMessage(nil, answer), answer.Response()
+		want.Tag, want.Now = 1<<40, minSeq
+		require.Equal(t, AppendMessage(nil, want), AppendAnswer(nil, want.Tag, want.Now, encoded))
+		require.Equal(t, answer.Outcome == Outcome_APPLIED, IsApplied(encoded))
+	}
+}
+
 func TestACloneIsEqualAndSeparate(t *testing.T) {
 	later := NewMove("state", "", "sorted")
 	later.GetMove().unknownFields = []byte{9 << 3, 1}

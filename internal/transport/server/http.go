@@ -172,7 +172,7 @@ func (c *httpCall) Reply(response *api.Response) {
 }
 
 func (c *httpCall) count(sign int64) {
-	c.account.countOpen(c.quota.count(&c.call, sign))
+	c.account.countOpen(c.quota.count(loadOf(&c.call), sign))
 }
 
 // conclude gives a response the time, if it lacks that, and counts it.

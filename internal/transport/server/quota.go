@@ -55,10 +55,18 @@ func (q *quota) add(work int64) {
 	q.all.work.Add(work)
 }
 
+// load is what an open call counts as.
+type load struct {
+	work  int32
+	waits bool
+}
+
+func loadOf(c *call.Call) load { return load{work: int32(c.Charge().Work), waits: c.Waits()} }
+
 // count adds a call to the open ones, or with a sign of -1 takes it back. It returns the change in its client's work.
-func (q *quota) count(c *call.Call, sign int64) (work int64) {
-	work = sign * int64(c.Charge().Work)
-	if c.Waits() {
+func (q *quota) count(l load, sign int64) (work int64) {
+	work = sign * int64(l.work)
+	if l.waits {
 		q.all.waiting.Add(sign)
 	} else {
 		q.add(work)

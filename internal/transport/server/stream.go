@@ -130,13 +130,15 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 			return false
 		}
 		c.slot = st.calls.add(request.Tag)
-		c.stream, c.replies = st, st.replies
+		c.stream, c.replies, c.tag = st, st.replies, request.Tag
 		c.started, c.kind = now, kindOf(request)
 		if write := request.GetWrite(); write != nil {
 			c.original = st.copies.note(message, write.Seq, time.Duration(server.window.Load()), now)
 		}
 		c.call = call.Call{Request: request, Replier: c}
-		st.countOpen(&c.call, 1)
+		c.call.Prepare()
+		c.load = loadOf(&c.call)
+		st.countOpen(c.load, 1)
 		return true
 	}
 	return false
@@ -151,8 +153,8 @@ func (st *stream) sendMap(request *api.Request, owners bool) {
 	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))
 }
 
-func (st *stream) countOpen(c *call.Call, sign int64) {
-	work := st.quota.count(c, sign)
+func (st *stream) countOpen(l load, sign int64) {
+	work := st.quota.count(l, sign)
 	st.open.Add(work)
 	st.pass.account.countOpen(work)
 }

@@ -14,25 +14,27 @@ import (
 // used again, which call.Call allows, so a write leaves little garbage.
 type streamCall struct {
 	stream  *stream
-	replies *replies // nil without a poller
 	started time.Time
 	// original is set if copies of the request may be waiting for its response.
 	original *original
+	load     load
 	slot     int32 // in the stream's openCalls
 	kind     kind
 
-	// These are the response.
+	// A reply touches only these.
+	replies *replies // nil without a poller
+	tag     uint64
 	outcome api.Outcome
 	cause   api.Cause
 	encoded []byte
-	room    [88]byte
+	room    [80]byte
 
 	call    call.Call
 	decoder api.Decoder
 }
 
 // answeredCall is the part of a call that finish touches.
-const answeredCall = unsafe.Offsetof(streamCall{}.decoder) + unsafe.Sizeof(api.Request{})
+const answeredCall = unsafe.Offsetof(streamCall{}.call) + unsafe.Offsetof(call.Call{}.Forwarded)
 
 // Reply runs in the node's round. It encodes the response while that is in
 // this processor's cache, and leaves the rest to the stream's poller.
@@ -40,6 +42,17 @@ func (c *streamCall) Reply(response *api.Response) {
 	answer := response.GetAnswer()
 	c.outcome, c.cause = answer.GetOutcome(), answer.GetCause()
 	c.encoded = api.AppendMessage(c.room[:0], response)
+	c.handBack()
+}
+
+// ReplyEncoded implements [call.EncodedReplier].
+func (c *streamCall) ReplyEncoded(answer []byte, now uint64) {
+	c.outcome, c.cause = api.Outcome_APPLIED, 0
+	if !api.IsApplied(answer) {
+		refusal := call.DecodeAnswer(answer)
+		c.outcome, c.cause = refusal.Outcome, refusal.Cause
+	}
+	c.encoded = api.AppendAnswer(c.room[:0], c.tag, now, answer)
 	c.handBack()
 }
 
@@ -55,7 +68,7 @@ func (c *streamCall) handBack() {
 func (c *streamCall) finish(now time.Time) {
 	st, server := c.stream, c.stream.server
 	server.metrics.count(c.kind, c.outcome, c.cause)
-	if !c.call.Waits() {
+	if !c.load.waits {
 		server.metrics.waited(c.kind, now.Sub(c.started))
 	}
 	st.sendEncoded(c.encoded)
@@ -63,7 +76,7 @@ func (c *streamCall) finish(now time.Time) {
 	if c.original != nil {
 		c.answerCopies()
 	}
-	st.countOpen(&c.call, -1)
+	st.countOpen(c.load, -1)
 	c.clear()
 }
 
@@ -76,8 +89,12 @@ func (c *streamCall) answerCopies() {
 	}
 }
 
+// clear lets go of whatever could be large. The rest is left for prepare to overwrite, as it is cold now.
 func (c *streamCall) clear() {
-	c.call, c.encoded, c.stream, c.original = call.Call{}, nil, nil, nil
+	c.call.Request, c.call.Replier, c.encoded, c.stream, c.original = nil, nil, nil, nil, nil
+	if c.load.work > 1 {
+		c.call = call.Call{}
+	}
 }
 
 // decodeOwn decodes a response that this node has encoded.
