@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -13,6 +14,10 @@ import (
 
 // errWouldBlock is a timeout because that is the one error after which a tls.Conn can read on.
 var errWouldBlock = os.ErrDeadlineExceeded
+
+// maxPeeked bounds what stays in the kernel once it has been read. More may be part of a long
+// transfer, which would stop for good if those bytes kept its window shut.
+const maxPeeked = 2 << 10
 
 // socket is an ordinary connection for as long as it speaks HTTP. Once detached,
 // it belongs to a poller, and neither Read nor Write ever waits. TLS lies on
@@ -91,7 +96,9 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.unacked {
 		s.peeked = n
 	}
-	s.unacked = n < len(p) // Otherwise this is a long transfer, which needs its ACKs.
+	if s.unacked = n < min(len(p), maxPeeked); !s.unacked {
+		err = cmp.Or(err, s.dropPeeked())
+	}
 	s.readable = n == len(p) || s.ending
 	if n == 0 && err == nil {
 		return 0, io.EOF

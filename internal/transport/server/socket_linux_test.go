@@ -29,16 +29,17 @@ func TestASocketYieldsEachByteOnce(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random, peeks := rand.New(source), 0
 	for range 2000 {
-		sent := make([]byte, 1+random.IntN(300))
+		sent := make([]byte, 1+random.IntN(300<<random.IntN(6)))
 		source.Read(sent)
 		_, err := client.Write(sent)
 		require.NoError(t, err)
 		var got []byte
 		for len(got) < len(sent) {
-			room := make([]byte, 1+random.IntN(400))
+			room := make([]byte, 1+random.IntN(400<<random.IntN(6)))
 			s.readable = true
 			n, err := s.Read(room)
 			require.True(t, err == nil || err == errWouldBlock, err)
+			require.Less(t, s.peeked, maxPeeked)
 			got, peeks = append(got, room[:n]...), peeks+min(s.peeked, 1)
 			if random.IntN(3) == 0 {
 				_, err := s.Write([]byte("a reply"))
