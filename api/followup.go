@@ -34,8 +34,8 @@ func (r *Request) CheckFromNode() *Answer {
 	case *Request_Refused:
 		return nil
 	case *Request_Delivery:
-		if n := len(body.Delivery.GetNumbers()); n == 0 || n != len(body.Delivery.FollowUps) {
-			return Refusal(Cause_MALFORMED, "a delivery needs follow-ups, and a number for each")
+		if n := len(body.Delivery.GetNumbers()); n != len(body.Delivery.GetFollowUps()) || n != len(body.Delivery.GetTerms()) {
+			return Refusal(Cause_MALFORMED, "a delivery needs a number and a term for each follow-up")
 		}
 		return nil
 	}

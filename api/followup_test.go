@@ -38,7 +38,7 @@ func TestFollowUpsAreChecked(t *testing.T) {
 }
 
 func TestNoClientMayDeliverOrClear(t *testing.T) {
-	delivery := &Delivery{Numbers: []uint64{1}, FollowUps: [][]byte{nil}}
+	delivery := &Delivery{Numbers: []uint64{1}, Terms: []uint64{1}, FollowUps: [][]byte{nil}}
 	for _, request := range []*Request{
 		{Request: &Request_Delivery{Delivery: delivery}},
 		{Request: &Request_Refused{Refused: &RefusedRequest{}}},

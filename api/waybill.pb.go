@@ -1754,7 +1754,78 @@ func (x *QueuedFollowUp) GetFollowUp() *FollowUp {
 	return nil
 }
 
-// Delivery brings the oldest follow-ups that one shard has queued for another. Only nodes send it.
+// DeliveryMark sums up the follow-ups that one shard has done for another.
+type DeliveryMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the last, and the term in which it was queued.
+	Number uint64 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	Term   uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// How many they are, and a hash of all their numbers and terms.
+	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Digest        uint32 `protobuf:"fixed32,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliveryMark) Reset() {
+	*x = DeliveryMark{}
+	mi := &file_waybill_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryMark) ProtoMessage() {}
+
+func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryMark.ProtoReflect.Descriptor instead.
+func (*DeliveryMark) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DeliveryMark) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *DeliveryMark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *DeliveryMark) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *DeliveryMark) GetDigest() uint32 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+// Delivery brings the oldest follow-ups that one shard has queued for another, if any. Only nodes send it.
 type Delivery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -1762,14 +1833,18 @@ type Delivery struct {
 	// These rise. None is below the shard time of the follow-up's write.
 	Numbers []uint64 `protobuf:"fixed64,3,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
 	// An encoded QueuedFollowUp for each number.
-	FollowUps     [][]byte `protobuf:"bytes,4,rep,name=follow_ups,json=followUps,proto3" json:"follow_ups,omitempty"`
+	FollowUps [][]byte `protobuf:"bytes,4,rep,name=follow_ups,json=followUps,proto3" json:"follow_ups,omitempty"`
+	// The term in which each was queued.
+	Terms []uint64 `protobuf:"varint,5,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	// The mark that they follow.
+	After         *DeliveryMark `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1856,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1869,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{22}
+	return file_waybill_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Delivery) GetSource() uint32 {
@@ -1825,10 +1900,24 @@ func (x *Delivery) GetFollowUps() [][]byte {
 	return nil
 }
 
-// Delivered acknowledges the follow-ups up to a number, which were all done by a shard time.
+func (x *Delivery) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Delivery) GetAfter() *DeliveryMark {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// Delivered has the target's mark, as of a shard time.
 type Delivered struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Through       uint64                 `protobuf:"fixed64,1,opt,name=through,proto3" json:"through,omitempty"`
+	Mark          *DeliveryMark          `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	Time          uint64                 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1836,7 +1925,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1937,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,14 +1950,14 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{23}
+	return file_waybill_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *Delivered) GetThrough() uint64 {
+func (x *Delivered) GetMark() *DeliveryMark {
 	if x != nil {
-		return x.Through
+		return x.Mark
 	}
-	return 0
+	return nil
 }
 
 func (x *Delivered) GetTime() uint64 {
@@ -1878,21 +1967,24 @@ func (x *Delivered) GetTime() uint64 {
 	return 0
 }
 
-// RefusedRequest reads a shard's list of the follow-ups that could not apply. It is for operators.
+// RefusedRequest reads a shard's list of the follow-ups that need an operator.
 type RefusedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The first position wanted.
 	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	// If set, those up to this position are dropped for good, and none is read.
-	ClearThrough  uint64 `protobuf:"varint,3,opt,name=clear_through,json=clearThrough,proto3" json:"clear_through,omitempty"`
+	ClearThrough uint64 `protobuf:"varint,3,opt,name=clear_through,json=clearThrough,proto3" json:"clear_through,omitempty"`
+	// If set, none is read. The answer comes once these shards agree with this one on the follow-ups
+	// that they have done for it, and so have listed all that a forced recovery has cost.
+	Reconcile     []uint32 `protobuf:"varint,4,rep,packed,name=reconcile,proto3" json:"reconcile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefusedRequest) Reset() {
 	*x = RefusedRequest{}
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1996,7 @@ func (x *RefusedRequest) String() string {
 func (*RefusedRequest) ProtoMessage() {}
 
 func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2009,7 @@ func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRequest.ProtoReflect.Descriptor instead.
 func (*RefusedRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{24}
+	return file_waybill_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RefusedRequest) GetShard() uint32 {
@@ -1941,24 +2033,34 @@ func (x *RefusedRequest) GetClearThrough() uint64 {
 	return 0
 }
 
+func (x *RefusedRequest) GetReconcile() []uint32 {
+	if x != nil {
+		return x.Reconcile
+	}
+	return nil
+}
+
+// RefusedFollowUp has a follow-up and the id of its write, or else a gap.
 type RefusedFollowUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Positions count from 1 in each shard, and are not used again.
+	// Positions count from 1 in each shard, and only a restore or a recovery uses them again.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// When it was refused: cluster time, in microseconds since 1970.
-	Time   uint64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The id of the write that it followed.
-	Client        string    `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
-	Seq           uint64    `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
-	FollowUp      *FollowUp `protobuf:"bytes,6,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	// When it was listed: cluster time, in microseconds since 1970.
+	Time     uint64    `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Reason   string    `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Client   string    `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
+	Seq      uint64    `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	FollowUp *FollowUp `protobuf:"bytes,6,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	// Set if it may have applied all the same, before a forced recovery.
+	InDoubt       bool         `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Gap           *FollowUpGap `protobuf:"bytes,8,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefusedFollowUp) Reset() {
 	*x = RefusedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2072,7 @@ func (x *RefusedFollowUp) String() string {
 func (*RefusedFollowUp) ProtoMessage() {}
 
 func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2085,7 @@ func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedFollowUp.ProtoReflect.Descriptor instead.
 func (*RefusedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{25}
+	return file_waybill_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RefusedFollowUp) GetPosition() uint64 {
@@ -2028,18 +2130,122 @@ func (x *RefusedFollowUp) GetFollowUp() *FollowUp {
 	return nil
 }
 
+func (x *RefusedFollowUp) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *RefusedFollowUp) GetGap() *FollowUpGap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+// FollowUpGap stands for follow-ups between two shards, of which a forced recovery has left only one half.
+type FollowUpGap struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target uint32                 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	// The shard that was recovered: the target has lost their effects, or the source their writes.
+	LostByTarget bool `protobuf:"varint,3,opt,name=lost_by_target,json=lostByTarget,proto3" json:"lost_by_target,omitempty"`
+	// Their writes are from after one cluster time, and up to another.
+	After   uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64 `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
+	// How many they are. If the source has lost them, this includes any that it lists as in doubt and that did apply.
+	Count         uint32 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowUpGap) Reset() {
+	*x = FollowUpGap{}
+	mi := &file_waybill_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowUpGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowUpGap) ProtoMessage() {}
+
+func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowUpGap.ProtoReflect.Descriptor instead.
+func (*FollowUpGap) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *FollowUpGap) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *FollowUpGap) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *FollowUpGap) GetLostByTarget() bool {
+	if x != nil {
+		return x.LostByTarget
+	}
+	return false
+}
+
+func (x *FollowUpGap) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *FollowUpGap) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *FollowUpGap) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type RefusedPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refused []*RefusedFollowUp     `protobuf:"bytes,1,rep,name=refused,proto3" json:"refused,omitempty"`
 	// Where the next page starts, or 0 on the last page.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Set if the shard may ever have queued a follow-up, or done one.
+	Used          bool `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefusedPage) Reset() {
 	*x = RefusedPage{}
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2257,7 @@ func (x *RefusedPage) String() string {
 func (*RefusedPage) ProtoMessage() {}
 
 func (x *RefusedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2270,7 @@ func (x *RefusedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPage.ProtoReflect.Descriptor instead.
 func (*RefusedPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{26}
+	return file_waybill_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RefusedPage) GetRefused() []*RefusedFollowUp {
@@ -2081,6 +2287,13 @@ func (x *RefusedPage) GetNext() uint64 {
 	return 0
 }
 
+func (x *RefusedPage) GetUsed() bool {
+	if x != nil {
+		return x.Used
+	}
+	return false
+}
+
 // Hint names a shard's owner. A cache takes a hint only from a later term.
 type Hint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2093,7 +2306,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2318,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2331,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27}
+	return file_waybill_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -2155,7 +2368,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2380,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2393,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{28}
+	return file_waybill_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -2221,7 +2434,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2446,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2459,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{29}
+	return file_waybill_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -2271,7 +2484,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2496,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2509,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{30}
+	return file_waybill_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -2358,7 +2571,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2583,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2596,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{31}
+	return file_waybill_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2567,7 +2780,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2792,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2805,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{32}
+	return file_waybill_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -2634,7 +2847,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2859,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2872,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{33}
+	return file_waybill_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -2961,30 +3174,48 @@ const file_waybill_proto_rawDesc = "" +
 	"\x0eQueuedFollowUp\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x121\n" +
-	"\tfollow_up\x18\x03 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\"s\n" +
+	"\tfollow_up\x18\x03 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\"h\n" +
+	"\fDeliveryMark\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\aR\x06digest\"\xb9\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x18\n" +
 	"\anumbers\x18\x03 \x03(\x06R\anumbers\x12\x1d\n" +
 	"\n" +
-	"follow_ups\x18\x04 \x03(\fR\tfollowUps\"9\n" +
-	"\tDelivered\x12\x18\n" +
-	"\athrough\x18\x01 \x01(\x06R\athrough\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x06R\x04time\"_\n" +
+	"follow_ups\x18\x04 \x03(\fR\tfollowUps\x12\x14\n" +
+	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12.\n" +
+	"\x05after\x18\x06 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x05after\"M\n" +
+	"\tDelivered\x12,\n" +
+	"\x04mark\x18\x01 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x04mark\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x06R\x04time\"}\n" +
 	"\x0eRefusedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
-	"\rclear_through\x18\x03 \x01(\x04R\fclearThrough\"\xb6\x01\n" +
+	"\rclear_through\x18\x03 \x01(\x04R\fclearThrough\x12\x1c\n" +
+	"\treconcile\x18\x04 \x03(\rR\treconcile\"\xfc\x01\n" +
 	"\x0fRefusedFollowUp\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06client\x18\x04 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x121\n" +
-	"\tfollow_up\x18\x06 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\"X\n" +
+	"\tfollow_up\x18\x06 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\x12\x19\n" +
+	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12)\n" +
+	"\x03gap\x18\b \x01(\v2\x17.waybill.v1.FollowUpGapR\x03gap\"\xa9\x01\n" +
+	"\vFollowUpGap\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\rR\x06target\x12$\n" +
+	"\x0elost_by_target\x18\x03 \x01(\bR\flostByTarget\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\x12\x14\n" +
+	"\x05count\x18\x06 \x01(\rR\x05count\"l\n" +
 	"\vRefusedPage\x125\n" +
 	"\arefused\x18\x01 \x03(\v2\x1b.waybill.v1.RefusedFollowUpR\arefused\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"D\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
+	"\x04used\x18\x03 \x01(\bR\x04used\"D\n" +
 	"\x04Hint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -3098,7 +3329,7 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),            // 0: waybill.v1.Outcome
 	(Cause)(0),              // 1: waybill.v1.Cause
@@ -3124,21 +3355,23 @@ var file_waybill_proto_goTypes = []any{
 	(*Empty)(nil),           // 21: waybill.v1.Empty
 	(*Time)(nil),            // 22: waybill.v1.Time
 	(*QueuedFollowUp)(nil),  // 23: waybill.v1.QueuedFollowUp
-	(*Delivery)(nil),        // 24: waybill.v1.Delivery
-	(*Delivered)(nil),       // 25: waybill.v1.Delivered
-	(*RefusedRequest)(nil),  // 26: waybill.v1.RefusedRequest
-	(*RefusedFollowUp)(nil), // 27: waybill.v1.RefusedFollowUp
-	(*RefusedPage)(nil),     // 28: waybill.v1.RefusedPage
-	(*Hint)(nil),            // 29: waybill.v1.Hint
-	(*NodeAddress)(nil),     // 30: waybill.v1.NodeAddress
-	(*MapRequest)(nil),      // 31: waybill.v1.MapRequest
-	(*ShardMap)(nil),        // 32: waybill.v1.ShardMap
-	(*Request)(nil),         // 33: waybill.v1.Request
-	(*Pong)(nil),            // 34: waybill.v1.Pong
-	(*Response)(nil),        // 35: waybill.v1.Response
-	nil,                     // 36: waybill.v1.Record.CountersEntry
-	nil,                     // 37: waybill.v1.Record.StatesEntry
-	nil,                     // 38: waybill.v1.Record.HistoriesEntry
+	(*DeliveryMark)(nil),    // 24: waybill.v1.DeliveryMark
+	(*Delivery)(nil),        // 25: waybill.v1.Delivery
+	(*Delivered)(nil),       // 26: waybill.v1.Delivered
+	(*RefusedRequest)(nil),  // 27: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil), // 28: waybill.v1.RefusedFollowUp
+	(*FollowUpGap)(nil),     // 29: waybill.v1.FollowUpGap
+	(*RefusedPage)(nil),     // 30: waybill.v1.RefusedPage
+	(*Hint)(nil),            // 31: waybill.v1.Hint
+	(*NodeAddress)(nil),     // 32: waybill.v1.NodeAddress
+	(*MapRequest)(nil),      // 33: waybill.v1.MapRequest
+	(*ShardMap)(nil),        // 34: waybill.v1.ShardMap
+	(*Request)(nil),         // 35: waybill.v1.Request
+	(*Pong)(nil),            // 36: waybill.v1.Pong
+	(*Response)(nil),        // 37: waybill.v1.Response
+	nil,                     // 38: waybill.v1.Record.CountersEntry
+	nil,                     // 39: waybill.v1.Record.StatesEntry
+	nil,                     // 40: waybill.v1.Record.HistoriesEntry
 }
 var file_waybill_proto_depIdxs = []int32{
 	4,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
@@ -3154,53 +3387,56 @@ var file_waybill_proto_depIdxs = []int32{
 	0,  // 10: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
 	12, // 11: waybill.v1.Answer.results:type_name -> waybill.v1.Result
 	1,  // 12: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	36, // 13: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	37, // 14: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	38, // 15: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	38, // 13: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	39, // 14: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	40, // 15: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
 	18, // 16: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
 	3,  // 17: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	3,  // 18: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	27, // 19: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	30, // 20: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	2,  // 21: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	14, // 22: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	14, // 23: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	15, // 24: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	17, // 25: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	15, // 26: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	31, // 27: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	21, // 28: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	24, // 29: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	26, // 30: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	29, // 31: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	13, // 32: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	16, // 33: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	19, // 34: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	20, // 35: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	32, // 36: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	21, // 37: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	34, // 38: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	25, // 39: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	28, // 40: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	2,  // 41: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	14, // 42: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	14, // 43: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	15, // 44: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	17, // 45: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	15, // 46: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	21, // 47: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	13, // 48: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	13, // 49: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	13, // 50: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	16, // 51: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	19, // 52: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	20, // 53: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	22, // 54: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	48, // [48:55] is the sub-list for method output_type
-	41, // [41:48] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	24, // 18: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
+	24, // 19: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	3,  // 20: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	29, // 21: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	28, // 22: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	32, // 23: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	2,  // 24: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	14, // 25: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	14, // 26: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	15, // 27: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	17, // 28: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	15, // 29: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	33, // 30: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	21, // 31: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	25, // 32: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	27, // 33: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	31, // 34: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	13, // 35: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	16, // 36: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	19, // 37: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	20, // 38: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	34, // 39: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	21, // 40: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	36, // 41: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	26, // 42: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	30, // 43: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	2,  // 44: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	14, // 45: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	14, // 46: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	15, // 47: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	17, // 48: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	15, // 49: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	21, // 50: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	13, // 51: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	13, // 52: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	13, // 53: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	16, // 54: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	19, // 55: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	20, // 56: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	22, // 57: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	51, // [51:58] is the sub-list for method output_type
+	44, // [44:51] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -3226,7 +3462,7 @@ func file_waybill_proto_init() {
 		(*Result_First)(nil),
 		(*Result_Existed)(nil),
 	}
-	file_waybill_proto_msgTypes[31].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[33].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -3238,7 +3474,7 @@ func file_waybill_proto_init() {
 		(*Request_Delivery)(nil),
 		(*Request_Refused)(nil),
 	}
-	file_waybill_proto_msgTypes[33].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[35].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -3255,7 +3491,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,14 @@ func newShardRecoverCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintln(out, "all shards serve")
+		lost, err := backup.Reconcile(cmd.Context(), client, sayTo(cmd))
+		if err != nil {
+			return fmt.Errorf("%w\nSome follow-ups that were lost may not be listed yet: run this again", err)
+		}
+		if lost != (backup.LostFollowUps{}) {
+			fmt.Fprintf(out, "follow-ups: %d have lost their effects, %d have lost their writes, and %d are in doubt. See `waybill refused list`\n",
+				lost.Effects, lost.Writes, lost.InDoubt)
+		}
 		return nil
 	}
 	return cmd

@@ -10,18 +10,18 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
 func newRefusedCommand() *cobra.Command {
 	list := &cobra.Command{
 		Use: "list", Aliases: []string{"ls"}, Short: "List the follow-ups that could not apply",
 		Long: "List shows each follow-up that its record could not take, with the id of its write.\n" +
-			"With --json it shows their operations too.",
+			"With --json it shows their operations too. It also shows the follow-ups that a forced recovery has lost, or left in doubt.",
 	}
 	return noun("refused", "List and clear follow-ups that could not apply",
 		showAs(list, listRefused, printRefused), newRefusedClearCommand())
@@ -41,26 +41,13 @@ func (r refusedRow) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string]any{"shard": r.shard, "refused": json.RawMessage(refused)})
 }
 
-// listRefused asks every shard, as the counts in a survey leave out those that are changing owners.
 func listRefused(client *admin.Client, ctx context.Context) ([]refusedRow, error) {
 	shards, err := client.Shards(ctx)
 	if err != nil {
 		return nil, err
 	}
-	lists := make([][]*api.RefusedFollowUp, len(shards))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(8)
-	quiet := *client
-	quiet.Progress = nil
-	for shard := range lists {
-		group.Go(func() (err error) {
-			if lists[shard], err = quiet.Refused(ctx, shard); err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	lists, _, err := client.AllRefused(ctx, len(shards))
+	if err != nil {
 		return nil, err
 	}
 	rows := []refusedRow{}
@@ -76,8 +63,20 @@ func printRefused(w io.Writer, rows []refusedRow) {
 	fmt.Fprintln(w, "SHARD\tPOSITION\tTIME\tKEY\tCLIENT\tSEQ\tREASON")
 	for _, r := range rows {
 		at := time.UnixMicro(int64(r.Time)).UTC().Format(time.RFC3339)
-		fmt.Fprintf(w, "%d\t%d\t%s\t%q\t%q\t%d\t%q\n", r.shard, r.Position, at, r.FollowUp.GetKey(), r.Client, r.Seq, r.Reason)
+		fmt.Fprintf(w, "%d\t%d\t%s\t%q\t%q\t%d\t%q\n", r.shard, r.Position, at, r.FollowUp.GetKey(), r.Client, r.Seq, r.why())
 	}
+}
+
+func (r refusedRow) why() string {
+	gap := r.Gap
+	if gap == nil {
+		return r.Reason
+	}
+	span := "up to " + archive.Describe(gap.Through)
+	if gap.After != 0 {
+		span = "after " + archive.Describe(gap.After) + " and " + span
+	}
+	return fmt.Sprintf("%s: %d from shard %d to shard %d, written %s", r.Reason, gap.Count, gap.Source, gap.Target, span)
 }
 
 func newRefusedClearCommand() *cobra.Command {

@@ -13,6 +13,7 @@ type Whereabouts struct {
 	Revision uint64           `json:"revision"`
 	Settings cluster.Settings `json:"settings"`
 	Restore  *cluster.Restore `json:"restore,omitempty"`
+	Format   cluster.Format   `json:"format,omitempty"`
 	// Now is the latest cluster time that any node reported.
 	Now uint64 `json:"now"`
 	// Names has all nodes, and Addrs those that answered.
@@ -36,7 +37,7 @@ type ShardWhereabouts struct {
 func (h *handler) whereabouts(*http.Request) (any, error) {
 	state, seen := h.look()
 	w := Whereabouts{
-		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore,
+		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore, Format: state.Formats.InUse,
 		Revision: state.Revision, Now: seen.Now(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
 	}
 	for _, n := range state.Nodes {

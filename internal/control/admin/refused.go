@@ -5,9 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/parcelwise/waybill/api"
@@ -30,6 +33,7 @@ func RefusedFollowUps(submit func(...*call.Call)) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+RefusedPath+"{shard}", serve)
 	mux.HandleFunc("DELETE "+RefusedPath+"{shard}", serve)
+	mux.HandleFunc("POST "+RefusedPath+"{shard}/reconcile", serve)
 	return mux
 }
 
@@ -39,7 +43,11 @@ func refusedRequest(r *http.Request) (*api.RefusedRequest, error) {
 		return nil, refuse(http.StatusNotFound, "there is no shard %q", r.PathValue("shard"))
 	}
 	request := &api.RefusedRequest{Shard: uint32(shard)}
-	if r.Method == http.MethodDelete {
+	if r.Method == http.MethodPost {
+		if err := json.NewDecoder(io.LimitReader(r.Body, api.MaxPageSize)).Decode(&request.Reconcile); err != nil || len(request.Reconcile) == 0 {
+			return nil, refuse(http.StatusBadRequest, "the body must be a list of shards")
+		}
+	} else if r.Method == http.MethodDelete {
 		if request.ClearThrough, err = strconv.ParseUint(r.FormValue("through"), 10, 64); err != nil || request.ClearThrough == 0 {
 			return nil, refuse(http.StatusBadRequest, "through must be the last position to clear")
 		}
@@ -71,20 +79,66 @@ func askOwner(ctx context.Context, submit func(...*call.Call), request *api.Refu
 	}
 }
 
-// Refused lists the follow-ups that a shard has refused, and that nobody has cleared.
-func (c *Client) Refused(ctx context.Context, shard int) (list []*api.RefusedFollowUp, _ error) {
+// Refused lists what a shard has refused or lost of follow-ups, and nobody has cleared.
+// Used is false if the shard has never had to do with any.
+func (c *Client) Refused(ctx context.Context, shard int) (list []*api.RefusedFollowUp, used bool, _ error) {
 	for from := uint64(1); from != 0; {
 		var text json.RawMessage
 		var page api.RefusedPage
 		if err := c.submit(ctx, "GET", fmt.Sprintf("refused/%d?from=%d", shard, from), nil, &text); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if err := protojson.Unmarshal(text, &page); err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		list, from = append(list, page.Refused...), page.Next
+		list, used, from = append(list, page.Refused...), page.Used, page.Next
 	}
-	return list, nil
+	return list, used, nil
+}
+
+// AllRefused asks every shard, as the counts in a survey leave out those that are changing owners. Its results are by shard.
+func (c *Client) AllRefused(ctx context.Context, shards int) (lists [][]*api.RefusedFollowUp, used []bool, _ error) {
+	lists, used = make([][]*api.RefusedFollowUp, shards), make([]bool, shards)
+	return lists, used, c.eachShard(ctx, shards, func(ctx context.Context, c *Client, shard int) (err error) {
+		lists[shard], used[shard], err = c.Refused(ctx, shard)
+		return err
+	})
+}
+
+// Reconcile returns once these pairs of shards have listed all the follow-ups that a forced recovery has cost them.
+func (c *Client) Reconcile(ctx context.Context, shards int, wanted func(source, target int) bool) error {
+	// So many targets can answer well within a call's time.
+	const atOnce = 500
+	return c.eachShard(ctx, shards, func(ctx context.Context, c *Client, source int) error {
+		var targets []int
+		for target := range shards {
+			if wanted(source, target) {
+				targets = append(targets, target)
+			}
+		}
+		for some := range slices.Chunk(targets, atOnce) {
+			if err := c.submit(ctx, "POST", fmt.Sprintf("refused/%d/reconcile", source), some, new(struct{})); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Client) eachShard(ctx context.Context, shards int, ask func(context.Context, *Client, int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	quiet := *c
+	quiet.Progress = nil
+	for shard := range shards {
+		group.Go(func() error {
+			if err := ask(ctx, &quiet, shard); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // ClearRefused drops a shard's refused follow-ups up to a position, for good.

@@ -53,10 +53,12 @@ func (l *lane) collectDeliveries() {
 	ds.outgoing, ds.answered = emptied(ds.outgoing), emptied(ds.answered)
 }
 
-// returnDeliveries gives the owners their responses. They log nothing on that, so no slot needs a flush.
+// returnDeliveries gives the owners their responses.
 func (l *lane) returnDeliveries() {
 	for _, d := range l.deliveries.returned {
-		d.from.Delivered(d.body.Delivery, d.response)
+		if d.from.Delivered(d.body.Delivery, d.response) {
+			l.core.slots[d.body.Delivery.Source].touch()
+		}
 	}
 	l.deliveries.returned = emptied(l.deliveries.returned)
 }

@@ -16,6 +16,7 @@ const (
 	kindState   = 's'
 	kindSlot    = 'q'
 	kindMark    = 'm'
+	kindReceipt = 'a'
 	kindRefused = 'r'
 
 	// refusedPlaces is the size of the ring that holds the refused, and so at least
@@ -45,6 +46,9 @@ func SlotKey(slot uint32) Key { return keyOf(kindSlot, slot) }
 
 // MarkKey is where a target keeps its mark for a source.
 func MarkKey(source uint32) Key { return keyOf(kindMark, source) }
+
+// ReceiptKey is where a source keeps its receipt from a target.
+func ReceiptKey(target uint32) Key { return keyOf(kindReceipt, target) }
 
 // RefusedKey is where the refused follow-up at a position is, until it is cleared.
 func RefusedKey(position uint64) Key { return keyOf(kindRefused, uint32(position%refusedPlaces)) }
@@ -80,8 +84,8 @@ func ReadState(head []byte) (State, error) {
 
 // Slot is what a slot holds. A blank one has no Number.
 type Slot struct {
-	Number uint64
-	Target uint32
+	Number, Term uint64
+	Target       uint32
 	// Data is an encoded api.QueuedFollowUp.
 	Data []byte
 }
@@ -89,7 +93,7 @@ type Slot struct {
 // Append appends the slot's head to buf.
 func (s Slot) Append(buf []byte) []byte {
 	buf = codec.AppendFixed(append(buf, record.OpaqueMark), s.Number)
-	return codec.AppendBytes(codec.AppendUint(buf, s.Target), s.Data)
+	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(buf, s.Term), s.Target), s.Data)
 }
 
 // ReadSlot reads what Append wrote, or Blank. The result shares head's bytes.
@@ -98,23 +102,36 @@ func ReadSlot(head []byte) (Slot, error) {
 		return Slot{}, nil
 	}
 	r := codec.NewReader(head[1:])
-	s := Slot{Number: r.Fixed(), Target: uint32(r.Uint()), Data: r.Bytes()}
+	s := Slot{Number: r.Fixed(), Term: r.Uint(), Target: uint32(r.Uint()), Data: r.Bytes()}
 	return s, r.Err()
 }
 
-// AppendMark appends a mark's head to buf.
-func AppendMark(buf []byte, number uint64) []byte {
-	return codec.AppendFixed(append(buf, record.OpaqueMark), number)
+// Append appends the mark's head to buf.
+func (m Mark) Append(buf []byte) []byte {
+	buf = codec.AppendUint(codec.AppendFixed(append(buf, record.OpaqueMark), m.Number), m.Term)
+	return codec.AppendUint(codec.AppendUint(buf, m.Count), m.Digest)
 }
 
-// ReadMark reads what AppendMark wrote. A mark that was never written is 0.
-func ReadMark(head []byte) (uint64, error) {
+// ReadMark reads what Append wrote, or a head that was never written.
+func ReadMark(head []byte) (Mark, error) {
+	receipt, err := ReadReceipt(head)
+	return receipt.Mark, err
+}
+
+// Append appends the receipt's head to buf.
+func (r Receipt) Append(buf []byte) []byte { return codec.AppendFixed(r.Mark.Append(buf), r.Through) }
+
+// ReadReceipt reads what Append wrote, or a head that was never written.
+func ReadReceipt(head []byte) (receipt Receipt, _ error) {
 	if len(head) == 0 {
-		return 0, nil
+		return receipt, nil
 	}
 	r := codec.NewReader(head[1:])
-	number := r.Fixed()
-	return number, r.Err()
+	receipt.Mark = Mark{Number: r.Fixed(), Term: r.Uint(), Count: uint32(r.Uint()), Digest: uint32(r.Uint())}
+	if r.More() {
+		receipt.Through = r.Fixed()
+	}
+	return receipt, r.Err()
 }
 
 // AppendRefused appends the head of a refused follow-up to buf.

@@ -10,11 +10,14 @@ import (
 // overhead is what a follow-up counts for besides its bytes, so that bounds on bytes bound counts too.
 const overhead = 192
 
+// backlogShare is the least part of a line that a delivery takes. So a backlog goes in a number of round trips that hardly grows with it.
+const backlogShare = 32
+
 // Item is a queued follow-up.
 type Item struct {
-	Number uint64
-	Slot   uint32
-	Size   uint32
+	Number, Term uint64
+	Slot         uint32
+	Size         uint32
 	// Data is an encoded api.QueuedFollowUp, or nil if only the slot has it.
 	Data []byte
 }
@@ -30,16 +33,40 @@ type line struct {
 	busy bool
 	// failing is set from a delivery that came to nothing until one that did not.
 	failing bool
+	// unreconciled is set from Reconcile until the target agrees. Asked means that the last delivery was made since.
+	unreconciled, asked bool
+}
+
+// spent is a slot that holds an acknowledged follow-up. Slots are given up last first, so only
+// the last that an answer has freed needs its target's receipt logged with it.
+type spent struct {
+	slot, target uint32
+	needsReceipt bool
 }
 
 // Memory counts the bytes of follow-ups that some queues hold.
 type Memory int
 
-// Queue is one owner's picture of its shard's slots, pending entries included.
+// Host acts for a Queue.
+type Host interface {
+	// Deliver must lead to one of Acknowledged, Failed or Rest, later. The items are good until it returns.
+	Deliver(target uint32, after Mark, items []Item)
+	// LoadReceipt must lead to Resume, later.
+	LoadReceipt(target uint32)
+	// LogReceipt puts one into the open entry.
+	LogReceipt(target uint32, receipt Receipt)
+}
+
+// Queue is one owner's picture of its shard's slots and receipts, pending entries included.
 // It says what to log and what to send, and does neither.
 type Queue struct {
 	limits *limit.Table
 	memory *Memory
+	host   Host
+
+	// marks has the latest that is known of each target's. If allMarks is set, there are no others.
+	marks    map[uint32]Mark
+	allMarks bool
 
 	lines         map[uint32]*line
 	count, weight int
@@ -52,7 +79,7 @@ type Queue struct {
 	// Each slot below slots is in a line, spent or blank. A spent one still holds an
 	// acknowledged follow-up. Most are soon used again, and that removes it for free.
 	slots uint32
-	spent []uint32
+	spent []spent
 	// blank is in falling order.
 	blank []uint32
 }
@@ -69,8 +96,12 @@ type Found struct {
 }
 
 // NewQueue returns the queue of a shard with this state and all the slots that it counts.
-func NewQueue(limits *limit.Table, memory *Memory, state State, found []Found) *Queue {
-	q := &Queue{limits: limits, memory: memory, lines: map[uint32]*line{}, last: state.Last, slots: state.Slots}
+// IsNew means that the shard has no receipts.
+func NewQueue(limits *limit.Table, memory *Memory, host Host, state State, found []Found, isNew bool) *Queue {
+	q := &Queue{
+		limits: limits, memory: memory, host: host, marks: map[uint32]Mark{}, allMarks: isNew,
+		lines: map[uint32]*line{}, last: state.Last, slots: state.Slots,
+	}
 	slices.SortFunc(found, func(a, b Found) int { return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.Slot, a.Slot)) })
 	for _, f := range found {
 		if f.Number == 0 {
@@ -95,8 +126,8 @@ func (q *Queue) Len() int { return q.count }
 // Oldest returns the lowest number that is not acknowledged, or 0.
 func (q *Queue) Oldest() (oldest uint64) {
 	for _, l := range q.lines {
-		if number := l.items[0].Number; oldest == 0 || number < oldest {
-			oldest = number
+		if len(l.items) > 0 && (oldest == 0 || l.items[0].Number < oldest) {
+			oldest = l.items[0].Number
 		}
 	}
 	return oldest
@@ -112,10 +143,10 @@ func (q *Queue) HasRoom(target uint32) bool {
 	return !q.limits.Reached(limit.QueueBytes, taken)
 }
 
-// Add queues a follow-up whose write is logged at a shard time. The caller must log it in the
+// Add queues a follow-up whose write is logged at a shard time, in a term. The caller must log it in the
 // item's slot, in the same entry, and the state too if Slots has changed. The queue may keep data.
-func (q *Queue) Add(target uint32, data []byte, time uint64) Item {
-	item := Item{Number: max(q.last+1, time), Slot: q.takeSlot(), Size: uint32(len(data))}
+func (q *Queue) Add(target uint32, data []byte, time, term uint64) Item {
+	item := Item{Number: max(q.last+1, time), Term: term, Slot: q.takeSlot(), Size: uint32(len(data))}
 	if l := q.lines[target]; (l == nil || !l.failing) && !q.limits.Reached(limit.QueueMemory, int(*q.memory)) {
 		item.Data = data
 		*q.memory += Memory(len(data))
@@ -127,7 +158,7 @@ func (q *Queue) Add(target uint32, data []byte, time uint64) Item {
 func (q *Queue) takeSlot() (slot uint32) {
 	switch {
 	case len(q.spent) > 0:
-		slot, q.spent = pop(q.spent)
+		slot = q.takeSpent()
 	case len(q.blank) > 0:
 		slot, q.blank = pop(q.blank)
 	default:
@@ -137,16 +168,36 @@ func (q *Queue) takeSlot() (slot uint32) {
 	return slot
 }
 
-func pop(slots []uint32) (last uint32, rest []uint32) {
-	return slots[len(slots)-1], slots[:len(slots)-1]
+func (q *Queue) takeSpent() uint32 {
+	var last spent
+	if last, q.spent = pop(q.spent); last.needsReceipt {
+		q.host.LogReceipt(last.target, q.Receipt(last.target))
+	}
+	return last.slot
 }
 
-func (q *Queue) push(target uint32, item Item) {
+// Receipt returns what may be logged of a target whose mark is known.
+func (q *Queue) Receipt(target uint32) Receipt {
+	receipt := Receipt{Mark: q.marks[target], Through: q.last}
+	if l := q.lines[target]; l != nil && len(l.items) > 0 {
+		receipt.Through = l.items[0].Number - 1
+	}
+	return receipt
+}
+
+func pop[T any](list []T) (last T, rest []T) { return list[len(list)-1], list[:len(list)-1] }
+
+func (q *Queue) line(target uint32) *line {
 	l := q.lines[target]
 	if l == nil {
 		l = &line{target: target}
 		q.lines[target] = l
 	}
+	return l
+}
+
+func (q *Queue) push(target uint32, item Item) {
+	l := q.line(target)
 	l.items, l.weight = append(l.items, item), l.weight+item.weight()
 	q.count, q.weight, q.last = q.count+1, q.weight+item.weight(), max(q.last, item.Number)
 	q.uncommitted = append(q.uncommitted, uncommitted{item.Number, l})
@@ -162,43 +213,88 @@ func (q *Queue) Commit(number uint64) {
 	q.uncommitted = slices.Delete(q.uncommitted, 0, n)
 }
 
+// shift removes the first of a line, and returns its slot.
+func (q *Queue) shift(l *line) (slot uint32) {
+	item := &l.items[0]
+	q.count, q.weight, l.weight = q.count-1, q.weight-item.weight(), l.weight-item.weight()
+	q.forget(item)
+	l.items = l.items[1:]
+	return item.Slot
+}
+
+func (q *Queue) sendable(l *line, i int) bool {
+	return i < len(l.items) && l.items[i].Number <= q.committed
+}
+
 func (q *Queue) wake(l *line) {
-	if !l.busy && l.items[0].Number <= q.committed {
+	if !l.busy && (l.unreconciled || q.sendable(l, 0)) {
 		l.busy, q.ready = true, append(q.ready, l)
 	}
 }
 
-// Send calls deliver for each target that has follow-ups waiting and no delivery on its way. Each call
-// must lead to one of Acknowledged or Failed, later. The items are good until deliver returns.
-func (q *Queue) Send(deliver func(target uint32, items []Item)) {
+// idle ends what a line was busy with.
+func (q *Queue) idle(l *line) {
+	if l.busy, l.failing = false, false; len(l.items) == 0 && !l.unreconciled {
+		delete(q.lines, l.target)
+	} else {
+		q.wake(l)
+	}
+}
+
+// Send makes a delivery for each target that has something waiting, and none on its way.
+func (q *Queue) Send() {
 	for _, l := range q.ready {
-		// One is enough to find out whether a target is back.
-		n, weight := 1, l.items[0].weight()
-		for !l.failing && n < len(l.items) && l.items[n].Number <= q.committed && !q.limits.Reached(limit.DeliveryBytes, weight) {
-			n, weight = n+1, weight+l.items[n].weight()
+		if after, known := q.marks[l.target]; known || q.allMarks {
+			l.asked = l.unreconciled
+			q.host.Deliver(l.target, after, l.items[:q.deliverySize(l)])
+		} else {
+			q.host.LoadReceipt(l.target)
 		}
-		deliver(l.target, l.items[:n])
 	}
 	clear(q.ready)
 	q.ready = q.ready[:0]
 }
 
-// Acknowledged ends a delivery, whose follow-ups are done up to a number. That
-// may be beyond what was sent, and beyond what is committed if another owner has taken over.
-func (q *Queue) Acknowledged(target uint32, through uint64) {
+func (q *Queue) deliverySize(l *line) (n int) {
+	for weight := 0; q.sendable(l, n); n++ {
+		// One is enough to find out whether a target is back.
+		if n > 0 && (l.failing || weight >= l.weight/backlogShare && q.limits.Reached(limit.DeliveryBytes, weight)) {
+			break
+		}
+		weight += l.items[n].weight()
+	}
+	return n
+}
+
+// Resume takes the receipt that an earlier owner has logged.
+func (q *Queue) Resume(target uint32, receipt Receipt) {
 	l := q.lines[target]
-	for len(l.items) > 0 && l.items[0].Number <= min(through, q.committed) {
-		item := &l.items[0]
-		q.count, q.weight, l.weight = q.count-1, q.weight-item.weight(), l.weight-item.weight()
-		q.spent = append(q.spent, item.Slot)
-		q.forget(item)
-		l.items = l.items[1:]
+	for len(l.items) > 0 && l.items[0].Number <= receipt.Through {
+		q.spent = append(q.spent, spent{slot: q.shift(l)})
 	}
-	if l.busy, l.failing = false, false; len(l.items) == 0 {
-		delete(q.lines, target)
-	} else {
-		q.wake(l)
+	q.marks[target] = receipt.Mark
+	q.idle(l)
+}
+
+// Acknowledged ends a delivery with the target's mark, which may be beyond what was sent.
+// It returns false, and does nothing, if the mark is foreign (reconcile.go).
+func (q *Queue) Acknowledged(target uint32, mark Mark) bool {
+	l, ours, n := q.lines[target], q.marks[target], 0
+	for ; ours.Number < mark.Number && q.sendable(l, n); n++ {
+		ours = ours.Next(l.items[n].Number, l.items[n].Term)
 	}
+	if ours != mark {
+		return false
+	}
+	for i := range n {
+		q.spent = append(q.spent, spent{slot: q.shift(l), target: target, needsReceipt: i == n-1})
+	}
+	if n > 0 {
+		q.marks[target] = mark
+	}
+	l.unreconciled = l.unreconciled && !l.asked
+	q.idle(l)
+	return true
 }
 
 // Failed ends a delivery that came to nothing. The target may be away for long, so it is left no memory.
@@ -213,16 +309,22 @@ func (q *Queue) Failed(target uint32) {
 // Retry lets the deliveries that failed be sent again.
 func (q *Queue) Retry() { q.ready, q.resting = append(q.ready, q.resting...), nil }
 
-// Sweep returns up to most spent slots. The caller must log them as blank, and the state with them.
+// Sweep returns up to most spent slots. The caller must log them as blank, and the state, in the same entry.
 func (q *Queue) Sweep(most int) []uint32 {
-	kept := max(0, len(q.spent)-most)
-	swept := slices.Clone(q.spent[kept:])
-	q.spent, q.blank = q.spent[:kept], append(q.blank, swept...)
+	swept := make([]uint32, min(most, len(q.spent)))
+	for i := range swept {
+		swept[i] = q.takeSpent()
+	}
+	q.release(swept)
+	return swept
+}
+
+func (q *Queue) release(slots []uint32) {
+	q.blank = append(q.blank, slots...)
 	slices.SortFunc(q.blank, func(a, b uint32) int { return cmp.Compare(b, a) })
 	for len(q.blank) > 0 && q.blank[0] == q.slots-1 {
 		q.blank, q.slots = q.blank[1:], q.slots-1
 	}
-	return swept
 }
 
 // Spent counts the slots that Sweep has yet to return.

@@ -11,6 +11,7 @@ import (
 
 // Package followup has the rules. An owner is a source (followup_source.go) and
 // a target (followup_target.go), and keeps a list of the refused (followup_refused.go).
+// That also has what a forced recovery has cost (followup_reconcile.go).
 
 // slotsAtOnce bounds the slots that one job reads, and that one tick sweeps.
 const slotsAtOnce = 256
@@ -23,10 +24,14 @@ type followUps struct {
 	sweepAt time.Duration
 
 	// marks has those that have been read or written, by source. If allMarks is set, there are no others.
-	marks    map[uint32]uint64
+	marks    map[uint32]followup.Mark
 	allMarks bool
 
 	cleared, refused uint64
+
+	// reconciling has the tasks that wait for targets to agree. Nothing is sent again until the entry numbered listedBy is applied.
+	reconciling []*task
+	listedBy    uint64
 }
 
 // FollowUps describes the shard's. It knows of none for a moment, while a new owner reads them.
@@ -82,7 +87,7 @@ func (o *Owner) loadSlots(kept followup.State, found []followup.Found) {
 			if err != nil {
 				return err
 			}
-			item := followup.Item{Number: slot.Number, Slot: index, Size: uint32(len(slot.Data))}
+			item := followup.Item{Number: slot.Number, Term: slot.Term, Slot: index, Size: uint32(len(slot.Data))}
 			found = append(found, followup.Found{Item: item, Target: slot.Target})
 		}
 		return nil
@@ -91,8 +96,8 @@ func (o *Owner) loadSlots(kept followup.State, found []followup.Found) {
 
 func (o *Owner) startFollowUps(kept followup.State, found []followup.Found) {
 	f := o.followUps
-	f.queue = followup.NewQueue(o.env.Limits, &o.env.queueMemory, kept, found)
-	f.marks, f.cleared, f.refused = map[uint32]uint64{}, kept.Cleared, kept.Refused
+	f.queue = followup.NewQueue(o.env.Limits, &o.env.queueMemory, (*source)(o), kept, found, f.allMarks)
+	f.marks, f.cleared, f.refused = map[uint32]followup.Mark{}, kept.Cleared, kept.Refused
 	f.sweepAt = o.env.Now.Mono + sweepSlotsPeriod
 	o.sendFollowUps()
 	for _, t := range f.waiting {

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"fmt"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/followup"
@@ -9,18 +11,28 @@ import (
 
 // refuseFollowUp lists a follow-up that cannot apply. If the list is full it stays with its source, and the task is answered.
 func (o *Owner) refuseFollowUp(t *task, queued *api.QueuedFollowUp, why error) (done bool) {
-	f := o.followUps
-	if o.env.Limits.Reached(limit.RefusedFollowUps, f.state().Listed()) {
-		o.answer(t, api.Refusal(api.Cause_QUEUE_FULL, "the list of refused follow-ups is full"))
+	if o.listIsFull() {
+		o.answer(t, o.fullList())
 		return false
 	}
-	f.refused++
-	o.logPrivate(followup.RefusedKey(f.refused), followup.AppendRefused(o.env.privateHead, &api.RefusedFollowUp{
-		Position: f.refused, Time: o.times().Time, Reason: why.Error(),
-		Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp,
-	}))
+	o.list(&api.RefusedFollowUp{Reason: why.Error(), Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp})
 	o.logFollowUpState()
 	return true
+}
+
+func (o *Owner) listIsFull() bool {
+	return o.env.Limits.Reached(limit.RefusedFollowUps, o.followUps.state().Listed())
+}
+
+func (o *Owner) fullList() *api.Answer {
+	return api.Refusal(api.Cause_QUEUE_FULL, fmt.Sprintf("shard %d's list of refused follow-ups is full: see `waybill refused`", o.shard))
+}
+
+// list adds to the list. The caller must log the state in the same entry.
+func (o *Owner) list(refused *api.RefusedFollowUp) {
+	o.followUps.refused++
+	refused.Position, refused.Time = o.followUps.refused, o.times().Time
+	o.logPrivate(followup.RefusedKey(refused.Position), followup.AppendRefused(o.env.privateHead, refused))
 }
 
 // clearRefused drops the list up to a position. To do so twice is harmless, as positions are not used again.
@@ -45,7 +57,7 @@ func (o *Owner) clearRefused(t *task, through uint64) {
 
 // listRefused serves a confirmed read of the list.
 func (o *Owner) listRefused(t *task, from uint64) {
-	page := &api.RefusedPage{}
+	page := &api.RefusedPage{Used: o.followUps != nil}
 	o.load(func(store state.Reader) error {
 		kept, err := readPrivate(store, o.shard, followup.StateKey(), followup.ReadState)
 		for position, size := max(from, kept.Cleared+1), 0; err == nil && position <= kept.Refused; position++ {

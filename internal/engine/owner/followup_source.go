@@ -2,6 +2,7 @@ package owner
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -33,8 +34,8 @@ func (o *Owner) queueFollowUps(write *api.WriteRequest) {
 	for _, f := range write.Then {
 		target := api.ShardOf(f.Key, o.env.Shards)
 		data := api.AppendMessage(nil, &api.QueuedFollowUp{Client: write.Client, Seq: write.Seq, FollowUp: f})
-		item := queue.Add(target, data, open.times.Time)
-		slot := followup.Slot{Number: item.Number, Target: target, Data: data}
+		item := queue.Add(target, data, open.times.Time, o.applied.Term)
+		slot := followup.Slot{Number: item.Number, Term: item.Term, Target: target, Data: data}
 		o.logPrivate(followup.SlotKey(item.Slot), slot.Append(o.env.privateHead))
 		open.queued = item.Number
 		o.env.Stats.FollowUpsQueued++
@@ -46,16 +47,37 @@ func (o *Owner) queueFollowUps(write *api.WriteRequest) {
 
 func (o *Owner) sendFollowUps() {
 	if o.Serves() {
-		o.followUps.queue.Send(o.sendDelivery)
+		o.followUps.queue.Send()
 	}
 }
 
-// sendDelivery first reads the follow-ups that are not in memory. Their slots cannot change until they are acknowledged.
-func (o *Owner) sendDelivery(target uint32, items []followup.Item) {
-	d := &api.Delivery{Source: o.shard, Target: target, Numbers: make([]uint64, len(items)), FollowUps: make([][]byte, len(items))}
+// source is an owner as the host of its queue.
+type source Owner
+
+func (s *source) LogReceipt(target uint32, receipt followup.Receipt) {
+	(*Owner)(s).logPrivate(followup.ReceiptKey(target), receipt.Append(s.env.privateHead))
+}
+
+func (s *source) LoadReceipt(target uint32) {
+	o := (*Owner)(s)
+	var receipt followup.Receipt
+	o.load(func(store state.Reader) (err error) {
+		receipt, err = readPrivate(store, o.shard, followup.ReceiptKey(target), followup.ReadReceipt)
+		return err
+	}, func() {
+		o.followUps.queue.Resume(target, receipt)
+		o.sendFollowUps()
+	})
+}
+
+// Deliver first reads the follow-ups that are not in memory. Their slots cannot change until they are acknowledged.
+func (s *source) Deliver(target uint32, after followup.Mark, items []followup.Item) {
+	o, n := (*Owner)(s), len(items)
+	both := make([]uint64, 2*n)
+	d := &api.Delivery{Source: o.shard, Target: target, After: after.Message(), Numbers: both[:n:n], Terms: both[n:], FollowUps: make([][]byte, n)}
 	var missing []uint32
 	for i, item := range items {
-		if d.Numbers[i], d.FollowUps[i] = item.Number, item.Data; item.Data == nil {
+		if d.Numbers[i], d.Terms[i], d.FollowUps[i] = item.Number, item.Term, item.Data; item.Data == nil {
 			missing = append(missing, item.Slot)
 		}
 	}
@@ -81,25 +103,38 @@ func fillDelivery(store state.Reader, d *api.Delivery, slots []uint32) error {
 	return nil
 }
 
-// Delivered takes the response to one of the owner's deliveries.
-func (o *Owner) Delivered(d *api.Delivery, response *api.Response) {
+// Delivered takes the response to one of the owner's deliveries. It reports whether it may have logged or answered anything.
+func (o *Owner) Delivered(d *api.Delivery, response *api.Response) (acted bool) {
 	if o.resigned {
-		return
+		return false
 	}
-	done := response.GetDelivered()
-	if done.GetThrough() < d.Numbers[0] {
-		o.followUps.queue.Failed(d.Target)
-		return
+	f, done := o.followUps, response.GetDelivered()
+	mark, reconciling := followup.MarkOf(done.GetMark()), len(f.reconciling) > 0
+	o.notBefore = max(o.notBefore, done.GetTime())
+	switch {
+	case done == nil:
+		f.queue.Failed(d.Target)
+		o.stopReconciling(d.Target, response.GetAnswer())
+	case mark.Term > o.applied.Term:
+		// Another owner has taken over. What this one logged on that could not commit, but a recovery could revive it.
+		f.queue.Failed(d.Target)
+	case f.queue.Acknowledged(d.Target, mark):
+		o.sendFollowUps()
+		o.answerReconciled()
+	default:
+		o.listForeign(d, mark)
+		return true
 	}
-	o.notBefore = max(o.notBefore, done.Time)
-	o.followUps.queue.Acknowledged(d.Target, done.Through)
-	o.sendFollowUps()
+	return reconciling
 }
 
 // tendQueue sends again what has failed, and now and then blanks the spent slots.
 func (o *Owner) tendQueue() {
 	f := o.followUps
-	f.queue.Retry()
+	if o.pending.applied >= f.listedBy {
+		f.queue.Retry()
+	}
+	f.reconciling = slices.DeleteFunc(f.reconciling, (*task).answered)
 	o.sendFollowUps()
 	if f.queue.Spent() == 0 || o.env.Now.Mono < f.sweepAt || o.env.Congested || !o.HasRoom() {
 		return

@@ -14,28 +14,46 @@ func (o *Owner) takeDelivery(t *task, d *api.Delivery) {
 	if !o.awaitFollowUps(t) || !o.awaitMark(t, d.Source) {
 		return
 	}
-	marks, last := o.followUps.marks, d.Numbers[len(d.Numbers)-1]
-	o.notBefore = max(o.notBefore, last)
+	after := followup.MarkOf(d.After)
+	o.notBefore = max(o.notBefore, after.Number)
+	if n := len(d.Numbers); n > 0 {
+		o.notBefore = max(o.notBefore, d.Numbers[n-1])
+	}
 	o.inOneEntry(func() {
-		before := marks[d.Source]
-		for i, number := range d.Numbers {
-			if number <= marks[d.Source] {
-				continue
-			}
-			if !o.takeFollowUp(t, d.FollowUps[i:]) {
-				break
-			}
-			marks[d.Source] = number
+		before := o.followUps.marks[d.Source]
+		mark, finished := o.advanceMark(t, d, before)
+		if mark != before {
+			o.followUps.marks[d.Source] = mark
+			o.logPrivate(followup.MarkKey(d.Source), mark.Append(o.env.privateHead))
 		}
-		if marks[d.Source] != before {
-			o.logPrivate(followup.MarkKey(d.Source), followup.AppendMark(o.env.privateHead, marks[d.Source]))
-		}
-		if marks[d.Source] >= last {
+		if finished {
 			// Even a copy waits for a commit, as the mark may be in a pending entry.
-			done := &api.Delivered{Through: marks[d.Source], Time: o.open().times.Time}
+			done := &api.Delivered{Mark: mark.Message(), Time: o.open().times.Time}
 			o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
 		}
 	})
+}
+
+// advanceMark does those of a delivery that follow the mark. If it does not finish, the task waits or is answered.
+func (o *Owner) advanceMark(t *task, d *api.Delivery, mark followup.Mark) (_ followup.Mark, finished bool) {
+	theirs := followup.MarkOf(d.After)
+	if theirs.Number > mark.Number {
+		if !o.listMissing(t, mark.Gap(theirs, d)) {
+			return mark, false
+		}
+		mark = theirs
+	}
+	for i, number := range d.Numbers {
+		isNext := theirs == mark
+		if theirs = theirs.Next(number, d.Terms[i]); !isNext {
+			continue
+		}
+		if !o.takeFollowUp(t, d.FollowUps[i:]) {
+			return mark, false
+		}
+		mark = theirs
+	}
+	return mark, true
 }
 
 // awaitMark reports whether a source's mark is known. If not, t is decided again when it is.
@@ -44,13 +62,15 @@ func (o *Owner) awaitMark(t *task, source uint32) (known bool) {
 	if _, known := f.marks[source]; known || f.allMarks {
 		return true
 	}
-	var mark uint64
+	var mark followup.Mark
 	o.load(func(store state.Reader) (err error) {
 		mark, err = readPrivate(store, o.shard, followup.MarkKey(source), followup.ReadMark)
 		return err
 	}, func() {
 		// Another delivery may have read it, and gone on.
-		f.marks[source] = max(f.marks[source], mark)
+		if _, known := f.marks[source]; !known {
+			f.marks[source] = mark
+		}
 		o.decide(t)
 	})
 	return false

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 )
 
@@ -20,7 +21,11 @@ func (r *rig) catchDeliveries(shards int) *[]*api.Delivery {
 }
 
 func (r *rig) acknowledge(d *api.Delivery) {
-	done := &api.Delivered{Through: d.Numbers[len(d.Numbers)-1]}
+	mark := followup.MarkOf(d.After)
+	for i, number := range d.Numbers {
+		mark = mark.Next(number, d.Terms[i])
+	}
+	done := &api.Delivered{Mark: mark.Message()}
 	r.owner.Delivered(d, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
 }
 

@@ -94,6 +94,8 @@ type Applied struct {
 	Private bool
 	// Lineage differs between a shard and any that was restored or recovered from it.
 	Lineage uint64
+	// Term is the owner's, and FirstTerm at or below all of its generation's.
+	Term, FirstTerm uint64
 }
 
 // Owner is one unbroken ownership of one shard. The fields that every write reads come first.
@@ -184,7 +186,7 @@ func logs(request *api.Request) bool {
 	case *api.Request_Write, *api.Request_Cancel, *api.Request_Delivery:
 		return true
 	case *api.Request_Refused:
-		return body.Refused.GetClearThrough() != 0
+		return body.Refused.GetClearThrough() != 0 || len(body.Refused.GetReconcile()) > 0
 	}
 	return false
 }

@@ -24,7 +24,11 @@ func (o *Owner) decide(t *task) {
 	case *api.Request_Delivery:
 		o.takeDelivery(t, body.Delivery)
 	case *api.Request_Refused:
-		o.clearRefused(t, body.Refused.ClearThrough)
+		if len(body.Refused.Reconcile) > 0 {
+			o.reconcile(t, body.Refused.Reconcile)
+		} else {
+			o.clearRefused(t, body.Refused.ClearThrough)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
+	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -41,7 +42,7 @@ func (o *ownership) mayBegin() bool {
 
 func (o *ownership) begin() {
 	start := owner.Applied{Times: o.state.Times, Highest: o.state.Highest, Expiring: o.state.Expiring, Private: o.state.Private}
-	start.Lineage = o.lineage()
+	start.Lineage, start.Term, start.FirstTerm = o.lineage(), o.raft.Term(), membership.FirstTerm(o.state.Replica.Generation())
 	o.owner = owner.New(&o.env.Owners, o.state.Shard, start)
 	o.countVoters()
 	o.env.Stats.Ownerships++

@@ -22,6 +22,10 @@ type followUp struct {
 	doomed bool
 	// done is the entry that applied or refused it, or nil.
 	done *loggedEntry
+	// number is the one that it was last queued under, and doneAs the one that it had when it was first done.
+	number, doneAs uint64
+	// wasDone means that a recovery of its target has undone it, or kept it. Doubted means that its source lists it so.
+	wasDone, doubted bool
 }
 
 func (f *followUp) String() string { return "follow-up " + f.text }
@@ -34,8 +38,8 @@ type books struct {
 	unqueued []*followUp
 	slots    map[string]*followUp
 
-	// refused has all that this shard has refused. The first cleared are gone, and an operator has asked that of mayClear.
-	refused           []*followUp
+	// refused has all that this shard has listed. The first cleared are gone, and an operator has asked that of mayClear.
+	refused           []*api.RefusedFollowUp
 	cleared, mayClear int
 }
 
@@ -68,7 +72,7 @@ func (w *world) recordPrivate(l *ledger, e *loggedEntry, logged *entry.Write) {
 func (w *world) recordSlot(l *ledger, e *loggedEntry, logged *entry.Write) {
 	old := l.books.slots[string(logged.Key)]
 	switch {
-	case old == nil || e.restored():
+	case old == nil || e.restored() || old.wasDone || old.doubted:
 	case old.done == nil:
 		w.violate(FollowUpsOnce, "%v leaves its slot before it is done", old)
 	case old.done.times.Time > e.times.Time:
@@ -92,13 +96,16 @@ func (w *world) recordSlot(l *ledger, e *loggedEntry, logged *entry.Write) {
 	}
 	w.logf("shard %d entry %d queues %v as %d", l.shard, e.index, f, slot.Number)
 	l.books.unqueued = slices.DeleteFunc(l.books.unqueued, func(other *followUp) bool { return other == f })
-	l.books.slots[string(logged.Key)] = f
+	l.books.slots[string(logged.Key)], f.number = f, slot.Number
 }
 
 // settleFollowUp takes one that its target has applied or refused.
 func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client string, seq uint64) {
 	w.logf("shard %d entry %d does %v", l.shard, e.index, f)
-	if e.restored() {
+	if !f.wasDone && f.done == nil {
+		f.doneAs = f.number
+	}
+	if e.restored() || f.done == nil && w.excused(f) {
 		f.done = e
 		return
 	}
@@ -148,18 +155,22 @@ func (w *world) recordRefused(l *ledger, e *loggedEntry, logged *entry.Write) {
 		}
 		return
 	}
+	l.books.refused = append(l.books.refused, refused)
+	w.checkRefused(l, refused)
+	if refused.Gap != nil || refused.InDoubt {
+		w.recordLoss(l, e, refused)
+		return
+	}
 	f := w.named(refused.FollowUp)
 	w.settleFollowUp(l, e, f, refused.Client, refused.Seq)
-	if !f.doomed {
+	if !f.doomed || !f.then.EqualVT(refused.FollowUp) {
 		w.violate(RightResults, "%v is refused: %s", f, refused.Reason)
 	}
 	w.reach(FollowUpRefused)
-	l.books.refused = append(l.books.refused, f)
-	w.checkRefused(l, refused)
 }
 
 func (w *world) checkRefused(l *ledger, refused *api.RefusedFollowUp) {
-	if at := int(refused.Position) - 1; at < 0 || at >= len(l.books.refused) || !l.books.refused[at].then.EqualVT(refused.FollowUp) {
+	if at := int(refused.Position) - 1; at < 0 || at >= len(l.books.refused) || !l.books.refused[at].EqualVT(refused) {
 		w.violate(RefusedKept, "shard %d lists %v, which it did not refuse at that position", l.shard, refused)
 	}
 }

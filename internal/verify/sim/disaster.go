@@ -49,7 +49,10 @@ func runDisaster(seed uint64, log io.Writer) Result {
 	if seed >= RestoredFollowUpSeeds {
 		shape.followUps, shape.shards = pick(dice, 0.5, 0.9), max(shape.shards, 2)
 	}
-	if seed%2 == 0 || shape.followUps > 0 {
+	if seed >= RecoveredFollowUpSeeds {
+		shape.think /= pick[time.Duration](dice, 1, 4)
+		shape.shrink(dice, &followUpLimits, pick(dice, 0, 0.3))
+	} else if seed%2 == 0 || shape.followUps > 0 {
 		return runRestore(shape, dice, log)
 	}
 	return newWorld(shape, dice, log).play((*world).loseMostDisks)
@@ -135,7 +138,7 @@ func (c *copied) stage(m *machine) state.Staged {
 }
 
 // refound has m found a generation from a copy. Was is the ledger that the copy came from.
-func (w *world) refound(m *machine, c copied, was *ledger, generation uint64, found func(*core.Core, shard.Summary, uint64, state.Staged, func(bool))) {
+func (w *world) refound(m *machine, c copied, was *ledger, generation uint64, recovers bool) {
 	var kept [][]byte
 	for _, e := range was.history() {
 		if e.index <= c.summary.Applied.Index {
@@ -144,10 +147,15 @@ func (w *world) refound(m *machine, c copied, was *ledger, generation uint64, fo
 	}
 	staged := c.stage(m)
 	l := newLedger(was.shard, membership.Refound(generation, m.id, m.disk.id))
-	l.generation = generation
+	l.generation, l.recovered = generation, recovers
 	maps.Copy(l.leaders, w.ledgers[l.shard].leaders)
 	w.ledgers[l.shard] = l
 	w.rewind(l, was, append(kept, c.entries...))
+	found := (*core.Core).Restore
+	if recovers {
+		found = (*core.Core).Recover
+		w.resettle(l, was)
+	}
 	l.last = &loggedEntry{index: c.summary.Applied.Index, times: c.summary.Times}
 	l.groups[0].from = l.last.index
 	w.logf("%v founds generation %d of shard %d, with %d of its %d changes", m, generation, l.shard, l.written, was.written)
@@ -173,6 +181,7 @@ func (w *world) rewind(l, was *ledger, kept [][]byte) {
 			wr.recorded, wr.final, wr.expired = nil, nil, false
 		}
 	}
+	w.unsettle(l)
 	for _, data := range kept {
 		e := &loggedEntry{data: data, times: entry.Read(data).Times, onMajority: true}
 		l.inherited = append(l.inherited, e)

@@ -99,6 +99,7 @@ func (w *world) listIsFull(l *ledger) bool {
 
 func (w *world) readRefused(l *ledger) {
 	w.operate(&api.RefusedRequest{Shard: l.shard}, func(page *api.RefusedPage) {
+		l := w.ledgers[l.shard] // It may have been recovered.
 		w.checkRefusedPage(l, page)
 		if n := len(page.Refused); n > 0 && (w.calm || w.dice.chance(0.3)) {
 			through := page.Refused[n-1].Position

@@ -18,6 +18,8 @@ type plantedBug struct {
 	disaster bool
 	// followUps bugs are hunted with FollowUpSeeds.
 	followUps bool
+	// recovered bugs are hunted with RecoveredFollowUpSeeds.
+	recovered bool
 	// feeds bugs are hunted in FeedSeeds.
 	feeds bool
 	// maskedByRestart also takes away the care that follows a restart, which is a second defence against this bug.

@@ -6,12 +6,12 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "follow-up-done-again", breaks: FollowUpsOnce, followUps: true,
 		file: "engine/owner/followup_target.go",
-		old:  "if number <= marks[d.Source] {", new: "if number < marks[d.Source] {",
+		old:  "isNext := theirs == mark", new: "isNext := theirs == mark || number == mark.Number",
 	},
 	{
 		name: "mark-not-logged", breaks: FollowUpsOnce, followUps: true,
 		file: "engine/owner/followup_target.go",
-		old:  "if marks[d.Source] != before {", new: "if marks[d.Source] < before {",
+		old:  "o.logPrivate(followup.MarkKey(d.Source), mark.Append(o.env.privateHead))", new: "",
 	},
 	{
 		name: "mark-not-read", breaks: FollowUpsOnce, followUps: true,
@@ -21,7 +21,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "mark-read-late-goes-back", breaks: FollowUpsOnce, followUps: true,
 		file: "engine/owner/followup_target.go",
-		old:  "max(f.marks[source], mark)", new: "mark",
+		old:  "known := f.marks[source]; !known {", new: "known := f.marks[source]; !known || true {",
 	},
 	{
 		name: "delivery-acknowledged-before-commit", breaks: FollowUpsOnce, followUps: true,
@@ -31,7 +31,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "follow-up-sent-before-commit", breaks: FollowUpsOnce, followUps: true,
 		file: "engine/followup/queue.go",
-		old:  "n < len(l.items) && l.items[n].Number <= q.committed", new: "n < len(l.items)",
+		old:  "i < len(l.items) && l.items[i].Number <= q.committed", new: "i < len(l.items) && l.items[0].Number <= q.committed",
 	},
 	{
 		name: "follow-up-of-a-failed-write", breaks: FollowUpsOnce, followUps: true,
@@ -46,7 +46,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "follow-up-passed-over", breaks: FollowUpOrder, followUps: true,
 		file: "engine/owner/followup_target.go",
-		old:  "d.FollowUps[i:]) {\n\t\t\t\tbreak", new: "d.FollowUps[i:]) && t.answered() {\n\t\t\t\tbreak",
+		old:  "d.FollowUps[i:]) {", new: "d.FollowUps[i:]) && t.answered() {",
 	},
 	{
 		name: "queue-in-order-of-slots", breaks: FollowUpOrder, followUps: true,
@@ -76,12 +76,12 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "follow-up-ahead-of-its-write", breaks: WholeCuts, followUps: true,
 		file: "engine/owner/followup_target.go",
-		old:  "o.notBefore = max(o.notBefore, last)", new: "",
+		old:  "o.notBefore = max(o.notBefore, d.Numbers[n-1])", new: "",
 	},
 	{
 		name: "slot-given-up-ahead-of-the-target", breaks: WholeCuts, followUps: true,
 		file: "engine/owner/followup_source.go",
-		old:  "o.notBefore = max(o.notBefore, done.Time)", new: "",
+		old:  "o.notBefore = max(o.notBefore, done.GetTime())", new: "",
 	},
 	{
 		name: "refused-follow-up-dropped", breaks: FollowUpsOnce, followUps: true,
@@ -97,5 +97,55 @@ var plantedFollowUpBugs = []plantedBug{
 		name: "follow-ups-left-out-of-the-fingerprint", breaks: AnswersAgree, followUps: true,
 		file: "model/call/brief.go",
 		old:  "b.text[b.keyAt:])", new: "b.text[b.keyAt:b.opsEnd])",
+	},
+	{
+		name: "receipt-not-logged", breaks: LossesListed, followUps: true,
+		file: "engine/followup/queue.go",
+		old:  "needsReceipt: i == n-1", new: "needsReceipt: i == n",
+	},
+	{
+		name: "spent-slots-sent-again", breaks: FollowUpsOnce, followUps: true,
+		file: "engine/followup/queue.go",
+		old:  "l.items[0].Number <= receipt.Through {", new: "l.items[0].Number < receipt.Through {",
+	},
+	{
+		name: "marks-compared-by-number", breaks: FollowUpsOnce, recovered: true,
+		file: "engine/followup/queue.go",
+		old:  "if ours != mark {", new: "if ours != mark && n == 0 {",
+	},
+	{
+		name: "doubtful-follow-up-sent", breaks: FollowUpsOnce, recovered: true,
+		file: "engine/followup/reconcile.go",
+		old:  "item.Term < firstTerm && item.Term != foreign.Term", new: "item.Term < firstTerm && item.Term > foreign.Term",
+	},
+	{
+		name: "new-follow-up-doubted", breaks: LossesListed, recovered: true,
+		file: "engine/followup/reconcile.go",
+		old:  "item.Term < firstTerm && item.Term != foreign.Term", new: "item.Term != foreign.Term",
+	},
+	{
+		name: "done-follow-up-sent-after-a-recovery", breaks: FollowUpsOnce, recovered: true,
+		file: "engine/followup/reconcile.go",
+		old:  "l.items[0].Term == foreign.Term &&", new: "l.items[0].Term > foreign.Term &&",
+	},
+	{
+		name: "missing-follow-ups-not-listed", breaks: LossesListed, recovered: true,
+		file: "engine/owner/followup_target.go",
+		old:  "if !o.listMissing(t, mark.Gap(theirs, d)) {", new: "if false {",
+	},
+	{
+		name: "orphans-not-listed", breaks: LossesListed, recovered: true,
+		file: "engine/owner/followup_reconcile.go",
+		old:  "o.list(&api.RefusedFollowUp{Gap: gap, Reason: \"these", new: "_ = (&api.RefusedFollowUp{Gap: gap, Reason: \"these",
+	},
+	{
+		name: "idle-pairs-not-reconciled", breaks: LossesListed, recovered: true,
+		file: "engine/followup/reconcile.go",
+		old:  "l.unreconciled, l.asked = true, false", new: "l.asked = false",
+	},
+	{
+		name: "doubtful-follow-up-stays-queued", breaks: Liveness, recovered: true,
+		file: "engine/owner/followup_reconcile.go",
+		old:  "o.logBlank(followup.SlotKey(o.followUps.queue.Withdraw(target)))", new: "o.followUps.queue.Withdraw(target)",
 	},
 }

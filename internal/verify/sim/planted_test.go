@@ -84,6 +84,9 @@ func catch(t *testing.T, bug plantedBug, overlay string) {
 	if bug.followUps {
 		command.Args = append(command.Args, "-first", strconv.Itoa(FollowUpSeeds))
 	}
+	if bug.recovered {
+		command.Args = append(command.Args, "-first", strconv.Itoa(RecoveredFollowUpSeeds))
+	}
 	if bug.feeds {
 		command.Args = append(command.Args, "-first", strconv.Itoa(FeedSeeds))
 	}

@@ -23,6 +23,7 @@ const (
 	FollowUpsOnce    Property = "each follow-up of an applied write is done once, and no other ever"
 	FollowUpOrder    Property = "follow-ups from one shard to another keep their order"
 	RefusedKept      Property = "a follow-up that cannot apply is listed until it is cleared"
+	LossesListed     Property = "what a forced recovery has cost of follow-ups is listed, and nothing else"
 	WholeCuts        Property = "at any one shard time, no follow-up is lost or ahead of its write"
 	TrueCursors      Property = "no two histories of a name have the same incarnation"
 	ReadersWoken     Property = "a read waits until there is an event, and no longer"

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
-	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // loseMostDisks destroys a majority of one shard's disks, and plays the operator who forces a recovery. Clients never stop.
@@ -29,7 +27,14 @@ func (w *world) loseMostDisks() {
 	}
 	w.dice.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
 	doomed := w.shape.replicas/2 + 1
-	if w.dice.chance(0.6) {
+	if owner := w.owner(0); w.shape.followUps > 0 && owner != nil && w.dice.chance(0.5) {
+		// The owner is spared, with a tail that the others will overwrite.
+		victims = append(slices.DeleteFunc(victims, func(m *machine) bool { return m == owner }), owner)
+		for _, spared := range victims[doomed:] {
+			w.isolate(spared, 8*time.Second)
+		}
+		w.runFor(w.dice.between(2*time.Second, 7*time.Second))
+	} else if w.dice.chance(0.6) {
 		for _, spared := range victims[doomed:] {
 			w.after(w.dice.between(0, time.Second), func() { w.isolate(spared, 3*time.Second) })
 		}
@@ -57,6 +62,10 @@ func (w *world) loseMostDisks() {
 	w.hauntAll()
 	w.strikeFor(w.shape.window/15 + 6*time.Second)
 	w.settle()
+	if w.shape.followUps > 0 {
+		w.reconcileAll()
+		w.checkLossesListed()
+	}
 }
 
 // remains returns each shard's, once every node can say.
@@ -105,10 +114,7 @@ func (w *world) recoverLost() {
 		c := copyOf(m, survivor)
 		c.entries = survivor.Tail()
 		held := w.heldBySurvivors(was)
-		w.refound(m, c, was, generation, func(c *core.Core, summary shard.Summary, generation uint64, data state.Staged, reply func(bool)) {
-			w.ledgers[id].recovered = true
-			c.Recover(summary, generation, data, reply)
-		})
+		w.refound(m, c, was, generation, true)
 		for _, wr := range held {
 			if wr.recorded == nil {
 				w.violate(NothingLost, "the recovery has lost %v, which a survivor had", wr)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/once"
 )
 
@@ -76,7 +75,7 @@ func (w *world) restore(copies []copied, cut uint64, old []*ledger) {
 		layout.Restore = &cluster.Restore{Cut: cut, First: generation, Last: generation}
 	})
 	for _, shard := range shards {
-		w.refound(w.machine(w.layout().Placements[shard].Nodes[0]), copies[shard], old[shard], generation, (*core.Core).Restore)
+		w.refound(w.machine(w.layout().Placements[shard].Nodes[0]), copies[shard], old[shard], generation, false)
 	}
 	w.checkCut()
 	w.startClients()

@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/admin"
+)
+
+// LostFollowUps counts those that forced recoveries have cost, and that are still listed.
+type LostFollowUps struct {
+	// Effects were lost by their targets. Writes were lost by their sources, and their follow-ups have applied.
+	Effects, Writes, InDoubt int
+}
+
+// Reconcile follows Recover. It has the recovered shards and all others compare their follow-ups, which
+// a pair does by itself only with its next delivery. So when it returns, the shards' lists are whole.
+func Reconcile(ctx context.Context, client *admin.Client, say func(string)) (lost LostFollowUps, _ error) {
+	r, err := connect(ctx, client)
+	if err != nil {
+		return lost, err
+	}
+	defer r.close()
+	view := r.view()
+	if view.Format < cluster.FollowUpFormat {
+		return lost, nil
+	}
+	defer showProgress(say, func() string { return "the shards are comparing their follow-ups" })()
+	_, used, err := r.client.AllRefused(ctx, len(view.Shards))
+	if err != nil {
+		return lost, err
+	}
+	recovered := func(shard int) bool {
+		generation := view.Shards[shard].Generation
+		return generation > 0 && (view.Restore == nil || generation > view.Restore.Last)
+	}
+	// A recovered shard may have lost all that showed it to have had follow-ups. The other of the pair then shows it.
+	err = r.client.Reconcile(ctx, len(used), func(source, target int) bool {
+		return recovered(source) && used[target] || recovered(target) && used[source]
+	})
+	if err != nil {
+		return lost, err
+	}
+	lists, _, err := r.client.AllRefused(ctx, len(used))
+	for _, list := range lists {
+		for _, listed := range list {
+			lost.add(listed)
+		}
+	}
+	return lost, err
+}
+
+func (l *LostFollowUps) add(listed *api.RefusedFollowUp) {
+	switch {
+	case listed.InDoubt:
+		l.InDoubt++
+	case listed.Gap.GetLostByTarget():
+		l.Effects += int(listed.Gap.Count)
+	default:
+		l.Writes += int(listed.Gap.GetCount())
+	}
+}
