@@ -1,7 +1,9 @@
 package test
 
 import (
+	"fmt"
 	"maps"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/load"
@@ -53,4 +57,69 @@ func TestMoneyIsConservedInARestore(t *testing.T) {
 		require.Greater(t, collected, 1_000_000)
 		require.Equal(t, collected, held)
 	}, patience, 100*time.Millisecond)
+}
+
+func keyIn(shard uint32, shards int, prefix string) string {
+	for i := 0; ; i++ {
+		if key := fmt.Sprint(prefix, i); api.ShardOf(key, shards) == shard {
+			return key
+		}
+	}
+}
+
+func TestARecoveryListsTheFollowUpsThatItCost(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 5, Shards: 2, Window: shortWindow})
+	survivor, n2, n3, n4 := c.Node("n1"), c.Node("n2"), c.Node("n3"), c.Node("n4")
+	do := func(args ...string) string { return begin(t, nil, append(args, "--addr", n4.Listen)...).succeeds() }
+	do("shard", "move", "0", "--to", "n2,n3,n1")
+	do("shard", "move", "1", "--to", "n4,n5,n1")
+	library, err := client.Dial(t.Context(), client.Config{Name: "scanner", Addrs: []string{n4.Listen}})
+	require.NoError(t, err)
+	defer library.Close()
+	paid := [2]int{}
+	pay := func(from, to uint32, times int) {
+		driver := keyIn(to, 2, "driver/")
+		for range times {
+			_, err := library.WriteThen(t.Context(), keyIn(from, 2, "parcel/"), []client.Op{client.Add("cod_cents", 1)},
+				client.Then(driver, client.Add("cash", 1), client.Append("history", "paid")))
+			require.NoError(t, err)
+		}
+		paid[to] += times
+		require.Eventually(t, func() bool { return c.record(n4, driver).Counters["cash"] == strconv.Itoa(paid[to]) }, patience, 10*time.Millisecond)
+		require.Eventually(t, func() bool {
+			status, err := (&admin.Client{Addr: n4.URL()}).Status(t.Context())
+			return err == nil && status.ShardsOwned == 2 && status.FollowUps.Queued == 0
+		}, patience, 50*time.Millisecond)
+	}
+	// With n3 down, the survivor is part of shard 0's majority.
+	n3.Kill()
+	pay(0, 1, 2)
+	pay(1, 0, 2)
+	// A shard's next follow-up takes the slot of its last, which could otherwise be sent again.
+	pay(0, 0, 1)
+	c.restart(n3)
+	survivor.Kill()
+	pay(0, 1, 3)
+	pay(1, 0, 5)
+	pay(1, 1, 1)
+	history := "/v1/history?field=history&key=" + keyIn(0, 2, "driver/")
+	cursor := c.settle(n4, history+"&cursor=new", nil).Cursor
+
+	for _, lost := range []*devcluster.Node{n2, n3} {
+		lost.Kill()
+		require.NoError(t, os.RemoveAll(lost.Dir))
+	}
+	for _, node := range []*devcluster.Node{survivor, n2, n3} {
+		require.NoError(t, node.Restart())
+	}
+	require.Eventually(t, func() bool { return len(c.whereabouts().Addrs) == 5 }, patience, 50*time.Millisecond)
+	require.Contains(t, do("shard", "recover", "--accept-loss"), "5 have lost their effects, 3 have lost their writes, and 0 are in doubt")
+	list := do("refused", "list")
+	require.Contains(t, list, "lost their writes in a forced recovery: 3 from shard 0 to shard 1, written after 20")
+	require.Contains(t, list, "lost them in a forced recovery: 5 from shard 1 to shard 0, written after 20")
+	require.Equal(t, "REPLACED", c.settle(n4, history+"&cursor="+cursor, nil).Cause)
+
+	paid[0] -= 5
+	pay(0, 1, 1)
+	pay(1, 0, 1)
 }
