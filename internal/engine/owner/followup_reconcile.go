@@ -45,8 +45,8 @@ func (o *Owner) listForeign(d *api.Delivery, foreign followup.Mark) {
 			(*source)(o).LogReceipt(d.Target, f.queue.Receipt(d.Target))
 		}
 		o.logFollowUpState()
+		f.listedBy = o.open().number
 	})
-	f.listedBy = o.pending.applied + uint64(len(o.pending.entries))
 	f.queue.Rest(d.Target)
 }
 
