@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -73,6 +74,10 @@ type loadRun struct {
 	ideal   idealQueue
 	times   times
 	figures Figures
+
+	// steps has each write's way, if there is a log to tell it to. worst is the write that came nearest to its limit, or went furthest beyond.
+	steps map[*write][]string
+	worst wait
 }
 
 // times are the turning points of a run.
@@ -135,15 +140,21 @@ func (r *loadRun) begin() {
 	r.runFor(warmUp)
 }
 
-// Play runs the scenario. If log is not nil, it gets a line for each quarter of a second.
+// Play runs the scenario. If log is not nil, it gets a line for each quarter of a second, and the way of the worst write.
 func (s Scenario) Play(log io.Writer) (Figures, Result) {
 	r := newLoadRun(s, nil)
+	if log != nil {
+		r.steps = map[*write][]string{}
+	}
 	result := r.play(func(*world) {
 		r.figures.Capacity = r.capacity(0).writes
 		r.begin()
 		r.watch(log)
 		r.tell()
 		r.judge()
+		if w := r.worst; log != nil && w.write != nil {
+			fmt.Fprintf(log, "The worst write was %s's, due at %.2f: %s\n", w.write.request.Client, w.due.Seconds(), strings.Join(r.steps[w.write], ", "))
+		}
 		r.settle()
 	})
 	return r.figures, result
@@ -225,6 +236,12 @@ func (r *loadRun) watch(log io.Writer) {
 		fmt.Fprintln(log)
 		served, attempts = r.served, r.attemptsMade
 	})
+}
+
+func (r *loadRun) note(w *write, step string, n *chargedNode) {
+	if r.steps != nil && w != nil {
+		r.steps[w] = append(r.steps[w], fmt.Sprintf("%.2f %s %v", r.now.Seconds(), step, n.machine))
+	}
 }
 
 func (n *chargedNode) describe() string {

@@ -64,7 +64,7 @@ func (c *caller) Done(call *session.Call, response *api.Response, why error) {
 	if response.GetAnswer().GetOutcome() != api.Outcome_APPLIED {
 		r.violate(TrueRefusals, "a write with no condition ends with %v (%v)", response, why)
 	}
-	r.waits[number].done = r.now
+	r.waits[number].done, r.waits[number].write = r.now, r.writes[idOf(&call.Write)]
 	r.served++
 }
 
@@ -154,6 +154,7 @@ func (c *conn) Send(request *api.Request, _ time.Duration) {
 	if f.write, f.after = r.writes[idOf(sent)], sent.After; f.write == nil {
 		f.write = r.newWrite(&api.WriteRequest{Client: sent.Client, Seq: sent.Seq, After: sent.After, Key: sent.Key, Ops: sent.Ops})
 	}
+	r.note(f.write, "sent to", c.node)
 	c.transmit(f)
 	if r.scenario.crude {
 		f.write.sends++

@@ -30,6 +30,8 @@ type wait struct {
 	ideal time.Duration
 	// clean is set if its client's link loses nothing.
 	clean bool
+	// write is set with done.
+	write *write
 }
 
 // gather makes the clients.

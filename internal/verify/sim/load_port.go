@@ -242,6 +242,7 @@ func (p *port) turn(c *conn) (requests, copies int) {
 
 func (p *port) take(c *conn, f frame) {
 	n, request := p.node, f.request
+	n.run.note(f.write, "read by", n)
 	if !n.started && request.GetPing() == nil {
 		p.unsent = append(p.unsent, p.reply(c, f, api.Refusal(api.Cause_NOT_SERVING, "this node is starting").Response()))
 		return
@@ -277,6 +278,7 @@ func (p *port) take(c *conn, f frame) {
 }
 
 func (p *port) reply(c *conn, to frame, response *api.Response) reply {
+	p.node.run.note(to.write, response.GetAnswer().GetCause().String()+" from", p.node)
 	if !c.closed && !c.severed {
 		p.node.run.noteKept(p.node.process, to.arrived)
 	}

@@ -140,6 +140,7 @@ func (r *loadRun) judgeWaits() {
 		from, until = t.undone, never
 	}
 	var worst, allowed, due time.Duration
+	furthest := -never
 	for _, w := range r.waits {
 		if !w.clean {
 			if w.due < until {
@@ -158,8 +159,15 @@ func (r *loadRun) judgeWaits() {
 			ideal += t.undone - t.fault + r.costs[costStartUp]
 		}
 		promised := f.Room && trigger.promise != 0 && w.due < until
-		if limit := scale(ideal, idealFactor) + idealSlack; !promised && took-limit > worst-allowed {
+		limit := scale(ideal, idealFactor) + idealSlack
+		if !promised && took-limit > worst-allowed {
 			worst, allowed, due = took, limit, w.due
+		}
+		if promised {
+			limit = max(from-w.due, 0) + trigger.promise
+		}
+		if took-limit > furthest {
+			furthest, r.worst = took-limit, w
 		}
 	}
 	f.atMost(NearIdeal, worst.Seconds(), allowed.Seconds(), "%.3f s, of %.3f, from %.2f", worst.Seconds(), allowed.Seconds(), due.Seconds())
