@@ -22,6 +22,8 @@ import (
 const (
 	// dialTimeout is what a machine gets to accept a connection, and its node again to answer.
 	dialTimeout = 5 * time.Second
+	// startWait is how many seconds of the latter a node that is starting may take, if the dial is patient.
+	startWait = "3"
 	// maxHandshakeSize bounds what is read of the answer to the upgrade.
 	maxHandshakeSize = 16 << 10
 )
@@ -36,7 +38,7 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 func (d *driver) Dial(dial *session.Dial) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	d.goroutines.Go(func() {
-		c, err := d.dialer.connect(ctx, dial.Addr, func() {
+		c, err := d.dialer.connect(ctx, dial, func() {
 			d.lock()
 			defer d.unlock()
 			d.session.Accepted(dial)
@@ -81,8 +83,9 @@ func (d *dialer) openSocket(ctx context.Context, addr string) (socket net.Conn, 
 	return socket, time.Since(began), err
 }
 
-// connectWith opens a stream to addr. It returns a *RefusedError if the node refuses the token.
-func (d *dialer) connectWith(ctx context.Context, addr, token string, accepted func()) (*conn, error) {
+// connectWith opens a stream. It returns a *RefusedError if the node refuses the token.
+func (d *dialer) connectWith(ctx context.Context, dial *session.Dial, token string, accepted func()) (*conn, error) {
+	addr := dial.Addr
 	socket, roundTrip, err := d.openSocket(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -102,7 +105,7 @@ func (d *dialer) connectWith(ctx context.Context, addr, token string, accepted f
 
 	unwatch := context.AfterFunc(ctx, c.Close)
 	began := time.Now()
-	err = c.upgrade(token)
+	err = c.upgrade(token, dial.Patient)
 	c.roundTrip = time.Since(began)
 	if !unwatch() {
 		err = ctx.Err()
@@ -114,11 +117,14 @@ func (d *dialer) connectWith(ctx context.Context, addr, token string, accepted f
 	return c, nil
 }
 
-func (c *conn) upgrade(token string) error {
+func (c *conn) upgrade(token string, patient bool) error {
 	request := "GET " + api.StreamPath + " HTTP/1.1\r\nHost: " + c.addr +
 		"\r\nConnection: Upgrade\r\nUpgrade: " + api.StreamProtocol + "\r\n"
 	if token != "" {
 		request += "Authorization: Bearer " + token + "\r\n"
+	}
+	if patient {
+		request += "Prefer: wait=" + startWait + "\r\n"
 	}
 	if _, err := io.WriteString(c.stream, request+"\r\n"); err != nil {
 		return err

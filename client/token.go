@@ -8,15 +8,16 @@ import (
 	"unicode"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/session"
 )
 
-// connect opens a stream to addr, with a new token if the present one is no good.
+// connect opens a stream, with a new token if the present one is no good.
 // It returns a *RefusedError if the node refuses the client for good.
-func (d *dialer) connect(ctx context.Context, addr string, accepted func()) (*conn, error) {
+func (d *dialer) connect(ctx context.Context, dial *session.Dial, accepted func()) (*conn, error) {
 	d.mu.Lock()
 	token := d.token
 	d.mu.Unlock()
-	c, err := d.connectWith(ctx, addr, token, accepted)
+	c, err := d.connectWith(ctx, dial, token, accepted)
 	if refusal, ok := errors.AsType[*RefusedError](err); !ok || !d.renewsAfter(refusal.Cause) {
 		return c, err
 	}
@@ -24,7 +25,7 @@ func (d *dialer) connect(ctx context.Context, addr string, accepted func()) (*co
 		// Like a network that is down, this may pass, so it ends no call.
 		return nil, fmt.Errorf("renewing the token: %v", err)
 	}
-	return d.connectWith(ctx, addr, token, accepted)
+	return d.connectWith(ctx, dial, token, accepted)
 }
 
 func (d *dialer) renewsAfter(cause api.Cause) bool {

@@ -21,8 +21,11 @@ type Link struct {
 // Dial is a connection that is being opened.
 type Dial struct {
 	Addr string
+	// Patient means that other dials have failed, so a node that is starting should keep this one until it serves.
+	Patient bool
 
 	node     *node
+	at       time.Duration
 	cancel   func()
 	accepted bool
 }
@@ -39,6 +42,8 @@ type links struct {
 	// home takes whatever does not go straight to an owner. It is chosen again after any trouble.
 	home   *Link
 	search search
+	// ownersAt is when it may dial owners again.
+	ownersAt time.Duration
 	// gathering is set if any connection may have requests that wait for company.
 	gathering bool
 }
@@ -57,16 +62,19 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 		conn.Close()
 		return nil
 	}
-	if len(ls.open) == 0 && ls.search.dials > eagerDials {
+	afterOutage := len(ls.open) == 0 && ls.search.dials > eagerDials
+	if afterOutage {
 		// The cluster may be starting again, and on another time. New writes wait until a node
 		// has told it, which also spares the nodes a backlog that they could only refuse.
 		s.stamper.doubted = true
+		// The longer this took, the more clients still lack their first connection.
+		ls.ownersAt = s.now + min(2*(s.now-d.at), longBackoff)
 	}
-	if ls.single {
+	if ls.single || afterOutage {
 		ls.cancelDials()
-		for len(ls.open) > 0 {
-			s.closeLink(ls.open[0])
-		}
+	}
+	for ls.single && len(ls.open) > 0 {
+		s.closeLink(ls.open[0])
 	}
 	if s.cluster.shards == 0 {
 		s.pace.roundTrip = roundTrip // Later there are better measures: a handshake is slow whenever either end is busy.
@@ -134,8 +142,8 @@ func (ls *links) closeAll() {
 	}
 }
 
-func (ls *links) dial(n *node) {
-	d := &Dial{Addr: n.addr, node: n}
+func (ls *links) dial(n *node, now time.Duration) {
+	d := &Dial{Addr: n.addr, Patient: len(ls.open) == 0 && ls.search.dials >= eagerDials, node: n, at: now}
 	n.dialling, ls.pending = true, append(ls.pending, d)
 	d.cancel = ls.host.Dial(d)
 }

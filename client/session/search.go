@@ -55,7 +55,7 @@ func (ls *links) dialAnother(nodes []*node, now time.Duration) (again time.Durat
 	if n == nil {
 		return never
 	}
-	ls.dial(n)
+	ls.dial(n, now)
 	ls.search = search{dials: oneMore(ls.search.dials), latest: n, dialledAt: now, jitter: newJitter(ls.rand), holdTo: ls.search.holdTo}
 	return ls.nextDialAt()
 }
@@ -87,8 +87,8 @@ func (ls *links) nextDialAt() time.Duration {
 // dialOwner only saves a forward, so nothing waits for it. A client has no more such dials than connections:
 // after an outage, hub servers that dialled every node at once would keep all clients waiting for their first.
 func (ls *links) dialOwner(n *node, now time.Duration) {
-	if !n.dialling && now >= n.dialAt && len(ls.pending) < len(ls.open) {
-		ls.dial(n)
+	if !n.dialling && now >= max(n.dialAt, ls.ownersAt) && len(ls.pending) < len(ls.open) {
+		ls.dial(n, now)
 	}
 }
 

@@ -62,3 +62,23 @@ func TestAHubServerDialsForAsLongAsItsCallsWait(t *testing.T) {
 		require.NotSame(t, failed, host.dial)
 	}
 }
+
+func TestAfterALongOutageAHubServerWaitsForANodeAndThenLetsOthersConnect(t *testing.T) {
+	s, host := hubInAnOutage(t)
+	now := time.Second
+	for range eagerDials {
+		require.False(t, host.dial.Patient, "another node may be serving")
+		s.DialFailed(now, host.dial, io.EOF)
+	}
+	now += maxBackoff
+	s.Tick(now)
+	require.True(t, host.dial.Patient)
+
+	const took = time.Second
+	s.Dialled(now+took, host.dial, host, 0)
+	owner := choose(s.cluster.nodes, s.config.Rand, now, func(n *node) bool { return n.link == nil && n.failures == 0 })
+	s.links.dialOwner(owner, now+2*took)
+	require.Empty(t, s.links.pending)
+	s.links.dialOwner(owner, now+3*took)
+	require.Len(t, s.links.pending, 1)
+}

@@ -89,7 +89,8 @@ type Server struct {
 	accounts  accounts
 
 	// window is the cluster's, as a time.Duration, or 0 until it is known.
-	window atomic.Int64
+	window  atomic.Int64
+	started chan struct{}
 
 	connections    atomic.Int64
 	maxConnections int64
@@ -119,6 +120,7 @@ func New(config Config) *Server {
 		maxConnections: connectionLimit(),
 		firstPump:      make(chan struct{}, 1),
 		streams:        map[*stream]struct{}{},
+		started:        make(chan struct{}),
 		stopped:        make(chan struct{}),
 	}
 	if s.overloaded == nil {
@@ -134,7 +136,7 @@ func New(config Config) *Server {
 	s.metrics = newMetrics(registry, s)
 	s.rpc = newRPCService(s)
 	s.http = &http.Server{
-		Handler:           s.guard(s.splitByProtocol(s.routes(registry, config.Extra))),
+		Handler:           s.awaitStart(s.guard(s.splitByProtocol(s.routes(registry, config.Extra)))),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		IdleTimeout:       2 * time.Minute,
@@ -215,6 +217,7 @@ func (s *Server) keepHouse() {
 		if s.window.Load() == 0 {
 			s.window.Store(int64(time.Duration(s.backend.Map(false).GetWindowMicros()) * time.Microsecond))
 		}
+		s.noteStart()
 		select {
 		case now := <-watch.C:
 			s.eachStream(func(st *stream) { st.watch(now) })

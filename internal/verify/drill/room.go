@@ -17,6 +17,8 @@ import (
 // So before its faults, a drill offers more than its load for a calm spell.
 const (
 	calmSpell = 5 * time.Second
+	// secureWarmup lets the hub servers shake hands with all owners first. That is no lack of room, and would excuse the run.
+	secureWarmup = 6 * time.Second
 	// roomFactor is how much more. It is that of the promise.
 	roomFactor = 1.25
 	// roomyP99 is met only if the backlog grows by less than a twentieth of the spell's writes.
@@ -54,6 +56,9 @@ func (d *drill) lookForRoom(ctx context.Context) error {
 	config := d.standardLoad(d.roomRate(), calmSpell)
 	config.Seed, config.TraceDir = ^d.Seed, filepath.Join(d.Dir, "calm")
 	config.Warmup, config.RetryRate = 2*time.Second, 0
+	if d.Secure {
+		config.Warmup = secureWarmup
+	}
 	result, err := load.Run(ctx, config)
 	if err == nil {
 		err = result.Err()

@@ -15,8 +15,8 @@ const (
 	badLoss = 0.05
 	// crudeEvery is how often a crude client sends a copy of each open write.
 	crudeEvery = 50 * time.Millisecond
-	// dialTimeout is as in package client, and synRetry as in TCP.
-	dialTimeout, synRetry = 5 * time.Second, time.Second
+	// dialTimeout and startWait are as in package client, and synRetry as in TCP.
+	dialTimeout, startWait, synRetry = 5 * time.Second, 3 * time.Second, time.Second
 )
 
 var errNetwork = errors.New("the simulated connection has failed")
@@ -128,17 +128,25 @@ func (d *dialling) connect() {
 		d.session.Accepted(d.dial)
 		d.allowTime()
 		opened, began := &conn{caller: d.caller, node: n, dialling: d, copies: make(map[*write][]frame)}, r.now
-		n.port.accept(opened, func() {
-			r.after(4*r.costs[costLatency], func() {
-				if d.ended || opened.severed {
-					opened.Close()
-					return
-				}
-				d.ended = true
-				opened.link = d.session.Dialled(r.now, d.dial, opened, r.now-began)
-			})
-		})
+		n.port.accept(opened, func() { d.upgrade(opened, began, r.now+startWait) })
 	}
+}
+
+// upgrade ends the dial. A node that is starting keeps a patient one for a while.
+func (d *dialling) upgrade(opened *conn, began, until time.Duration) {
+	r, n := d.run, opened.node
+	if d.dial.Patient && r.now < until && (!n.started || n.clusterTime() == 0) {
+		n.after(watchInterval, func() { d.upgrade(opened, began, until) })
+		return
+	}
+	r.after(4*r.costs[costLatency], func() {
+		if d.ended || opened.severed {
+			opened.Close()
+			return
+		}
+		d.ended = true
+		opened.link = d.session.Dialled(r.now, d.dial, opened, r.now-began)
+	})
 }
 
 // Send implements session.Conn.

@@ -15,6 +15,7 @@ import (
 const (
 	turnFrames            = 64
 	passTime              = 5 * time.Millisecond
+	watchInterval         = 100 * time.Millisecond
 	fairCopies, maxExcess = 16, 512
 	// readFrames is about how many one read of a socket brings.
 	readFrames = 160
@@ -96,7 +97,7 @@ func (p *port) watch() {
 		}
 	}
 	p.work()
-	n.after(100*time.Millisecond, p.watch)
+	n.after(watchInterval, p.watch)
 }
 
 // accept shakes hands.
