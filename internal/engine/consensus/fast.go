@@ -11,14 +11,6 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
-// fastPath is all that a replica on the fast path keeps beside its log.
-type fastPath struct {
-	// commit is how far the log is committed, once this node's disk holds it too. Only then does it become the log's.
-	commit uint64
-	// lead is for a leader only.
-	lead fastLeader
-}
-
 // OnFastPath reports whether the replica does without the library.
 func (r *Raft) OnFastPath() bool { return r.library == nil }
 
@@ -30,7 +22,7 @@ func (r *Raft) TryFastPath(now time.Duration) {
 	if r.log.Hard.Commit != r.log.Applied() || slices.ContainsFunc(r.log.Unapplied(), raftlog.Entry.ChangesMembers) {
 		return
 	}
-	r.fast = fastPath{commit: r.log.Hard.Commit}
+	r.commit, r.lead = r.log.Hard.Commit, fastLeader{}
 	if r.Leads() {
 		if !r.planFastLeader(now) {
 			return
@@ -49,7 +41,7 @@ func (r *Raft) stepFast(m *wire.RaftMessage) (taken bool) {
 	case r.Leads():
 		return r.takeAnswer(m)
 	case m.Type == pb.MsgHeartbeat:
-		r.fast.commit = max(r.fast.commit, m.Commit)
+		r.commit = max(r.commit, m.Commit)
 		answer := r.env.compose(pb.MsgHeartbeatResp, r.self(), membership.ReplicaID(m.From), m.Term)
 		answer.Context = m.Context
 		r.host.Send(answer)
@@ -67,15 +59,15 @@ func (r *Raft) follow(m *wire.RaftMessage) bool {
 	}
 	r.env.Batch.Append(&r.log, m.Entries)
 	index := r.Last().Index
-	r.fast.commit = max(r.fast.commit, min(m.Commit, index))
+	r.commit = max(r.commit, min(m.Commit, index))
 	r.env.promise(r.log.Shard, r.self(), r.leader, m.Term, index)
 	return true
 }
 
 // applyFast applies what is both committed and on this node's disk, and reports whether there was any.
 func (r *Raft) applyFast() bool {
-	applied, ready := r.log.Applied(), min(r.fast.commit, r.synced())
-	if ready < r.fast.commit {
+	applied, ready := r.log.Applied(), min(r.commit, r.synced())
+	if ready < r.commit {
 		r.awaitSync()
 	}
 	if ready == applied {

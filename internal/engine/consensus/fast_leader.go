@@ -54,7 +54,7 @@ func (l *fastLeader) find(id membership.ReplicaID) *follower {
 
 // planFastLeader returns false unless the leader has a live majority that takes its entries, and nothing else needs the library.
 func (r *Raft) planFastLeader(now time.Duration) bool {
-	lead, members := &r.fast.lead, r.group.Members
+	lead, members := &r.lead, r.group.Members
 	appliedTerm, _ := r.log.Term(r.log.Applied())
 	if appliedTerm != r.Term() || r.library.BasicStatus().LeadTransferee != 0 || len(members) > 1+maxFastFollowers {
 		return false
@@ -86,7 +86,7 @@ func (r *Raft) planFastLeader(now time.Duration) bool {
 func (r *Raft) replicate(data []byte) {
 	id := raftlog.EntryID{Index: r.Last().Index + 1, Term: r.Term()}
 	r.env.Batch.Append(&r.log, []raftlog.Entry{{EntryID: id, Data: data}})
-	lead := &r.fast.lead
+	lead := &r.lead
 	for i := range lead.count {
 		r.feed(&lead.all[i])
 	}
@@ -111,7 +111,7 @@ func (r *Raft) feed(f *follower) {
 // takeAnswer takes a follower's answer, unless it is a refusal or from one that was left out.
 func (r *Raft) takeAnswer(m *wire.RaftMessage) bool {
 	from := membership.ReplicaID(m.From)
-	f := r.fast.lead.find(from)
+	f := r.lead.find(from)
 	switch {
 	case f == nil:
 		// One whose disk has stalled may still answer heartbeats, and the library could do nothing for it.
@@ -131,13 +131,13 @@ func (r *Raft) takeAnswer(m *wire.RaftMessage) bool {
 // countCommit commits what enough followers hold to make a majority with the leader.
 // The leader's own copy may not be synced yet, so none of this may be acted on until it is.
 func (r *Raft) countCommit() {
-	lead := &r.fast.lead
+	lead := &r.lead
 	if lead.needed == 0 {
-		r.fast.commit = r.Last().Index
+		r.commit = r.Last().Index
 	}
 	for i := range lead.count {
 		if index := lead.all[i].match; lead.holders(index) >= lead.needed {
-			r.fast.commit = max(r.fast.commit, index)
+			r.commit = max(r.commit, index)
 		}
 	}
 }
@@ -154,7 +154,7 @@ func (l *fastLeader) holders(index uint64) (count int) {
 
 // tickFast sends heartbeats. It returns false if anything has gone a whole tick unanswered.
 func (r *Raft) tickFast(now time.Duration) bool {
-	lead := &r.fast.lead
+	lead := &r.lead
 	for i := range lead.count {
 		switch f := &lead.all[i]; {
 		case !f.isOverdue():

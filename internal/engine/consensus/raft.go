@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"time"
+	"unsafe"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -35,7 +36,7 @@ type Host interface {
 	Excuses(id membership.ReplicaID, since time.Duration) bool
 }
 
-// Raft is one replica's part in its shard's Raft group. The fields that the fast path needs come first.
+// Raft is one replica's part in its shard's Raft group. Its fields are in the order that gives the fast path the fewest cache lines.
 type Raft struct {
 	env *Env
 	// library is nil while the replica is on the fast path.
@@ -50,12 +51,15 @@ type Raft struct {
 	probing bool
 
 	host Host
-	log  raftlog.Log
-	fast fastPath
+	// commit is how far the fast path has committed the log, once this node's disk holds it too. Only then does it become the log's.
+	commit uint64
+	log    raftlog.Log
 
-	// group has the members as of the last applied entry.
-	group    *membership.Group
 	fallback fallback
+	// lead is for a leader on the fast path.
+	lead fastLeader
+	// group has the members as of the last applied entry.
+	group *membership.Group
 }
 
 // Start makes r a follower that knows of no leader. It takes over the log, which must
@@ -91,7 +95,7 @@ func (r *Raft) Leader() membership.ReplicaID { return r.leader }
 // Step takes a message from another replica, and reports whether Advance should follow soon.
 func (r *Raft) Step(m *wire.RaftMessage) (advance bool) {
 	if r.OnFastPath() && r.stepFast(m) {
-		return r.fast.commit > r.log.Applied()
+		return r.commit > r.log.Applied()
 	}
 	r.stepOrHold(m.ToLibrary())
 	return true
@@ -131,17 +135,15 @@ func (r *Raft) Committed(commit uint64) []raftlog.Entry {
 	if !r.OnFastPath() {
 		return nil
 	}
-	return r.log.Unapplied()[:min(max(r.fast.commit, commit), r.Last().Index)-r.log.Applied()]
+	return r.log.Unapplied()[:min(max(r.commit, commit), r.Last().Index)-r.log.Applied()]
 }
 
-// Prefetch fetches what a follower on the fast path needs of r, or else a leader of three.
-func (r *Raft) Prefetch(leads bool) {
-	switch {
-	case r == nil:
-	case leads:
-		prefetch.Between(r, &r.fast.lead.all[2])
-	default:
-		prefetch.Between(r, &r.fast.lead)
+// Prefetch fetches what the fast path needs of r, and PrefetchLead what a leader of three needs besides.
+func (r *Raft) Prefetch() { prefetch.From(r, unsafe.Offsetof(r.log)+raftlog.BusyBytes) }
+
+func (r *Raft) PrefetchLead() {
+	if r != nil {
+		prefetch.Between(&r.lead, &r.lead.all[2])
 	}
 }
 

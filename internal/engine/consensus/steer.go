@@ -12,7 +12,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
-// These are the host's ways to steer the library. All but SendMore and EachProgress leave the fast path.
+// These are the host's ways to steer the library. All but SendMore, EachProgress and AllFollowers leave the fast path.
 
 // Campaign starts an election, with a pre-vote. It does nothing for a replica that has no vote.
 func (r *Raft) Campaign() { _ = r.slowPath().Campaign() }
@@ -96,7 +96,7 @@ func (r *Raft) ApplyChange(e *raftlog.Entry) (membership.Group, error) {
 func (r *Raft) SendMore(to membership.ReplicaID) {
 	if !r.OnFastPath() {
 		r.stepFrom(to, pb.MsgHeartbeatResp, 0)
-	} else if f := r.fast.lead.find(to); f != nil {
+	} else if f := r.lead.find(to); f != nil {
 		r.feed(f)
 	}
 }
@@ -118,11 +118,21 @@ func (r *Raft) EachProgress(visit func(membership.ReplicaID, tracker.Progress)) 
 		progress := tracker.Progress{State: tracker.StateProbe, Next: r.Last().Index + 1}
 		if m.ID == r.self() {
 			progress.State, progress.Match = tracker.StateReplicate, r.synced()
-		} else if f := r.fast.lead.find(m.ID); f != nil {
+		} else if f := r.lead.find(m.ID); f != nil {
 			progress = tracker.Progress{State: tracker.StateReplicate, Match: f.match, Next: f.sent + 1, MsgAppFlowPaused: r.isFull(f)}
 		}
 		visit(m.ID, progress)
 	}
+}
+
+// AllFollowers reports whether all those that a leader on the fast path sends entries to pass a test.
+func (r *Raft) AllFollowers(test func(membership.ReplicaID) bool) bool {
+	for i := range r.lead.count {
+		if !test(r.lead.all[i].id) {
+			return false
+		}
+	}
+	return true
 }
 
 // StepDown makes a leader a follower in the same term.

@@ -126,7 +126,7 @@ func (s *slot) takeTurn(to cluster.NodeID, share int) int {
 	before := l.shards.Outbox.Size(to)
 	l.turn, s.waitsSince = linkShare{wish: wish{slot: s, to: to}, until: before + share}, 0
 	s.touch()
-	l.flush()
+	l.flush(0)
 	l.turn = linkShare{}
 	return l.shards.Outbox.Size(to) - before
 }

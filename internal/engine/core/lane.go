@@ -111,6 +111,9 @@ func (c *Core) makeLanes() {
 	}
 }
 
+// slot spares a look at the core's list, in which a lane's slots lie far apart.
+func (l *lane) slot(shard uint32) *slot { return l.slots[shard/wire.Lanes] }
+
 func (l *lane) hasWork() bool {
 	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty)+l.deliveries.len() > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 ||
 		l.shards.Owners.CanResume()
@@ -145,16 +148,17 @@ func (l *lane) run() {
 	if c.round.beat || c.round.changed {
 		l.poll()
 	}
-	l.shards.Raft.Synced(c.syncs.synced, l.shards.SendRaft, func(shard uint32) { c.slots[shard].touch() })
+	l.shards.Raft.Synced(c.syncs.synced, l.shards.SendRaft, func(shard uint32) { l.slot(shard).touch() })
 	l.returnDeliveries()
 	l.submitGranted()
 	l.receive()
-	l.shards.Owners.ResumeWaiting(func(shard uint32) { c.slots[shard].touch() })
+	l.shards.Owners.ResumeWaiting(func(shard uint32) { l.slot(shard).touch() })
 	for _, load := range l.loaded {
 		load.slot.loading--
 		load.done()
 		load.slot.touch()
 	}
+	cold := len(l.dirty)
 	for calls := range slices.Chunk(l.calls, readAhead) {
 		prefetchCalls(calls)
 		for _, a := range calls {
@@ -164,16 +168,17 @@ func (l *lane) run() {
 	}
 	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
 
-	l.flush()
+	l.flush(cold)
 }
 
 // flush has the touched slots act, and adds what they logged to the shared log.
-func (l *lane) flush() {
+// The first so many are cold, and calls have just fetched the others.
+func (l *lane) flush(cold int) {
 	c := l.core
 	// Flushing one slot may touch it again.
 	for i := 0; i < len(l.dirty); i++ {
-		if i%readAhead == 0 {
-			prefetchFlushes(l.dirty[i:min(i+readAhead, len(l.dirty))])
+		if i%readAhead == 0 && i < cold {
+			prefetchFlushes(l.dirty[i:min(i+readAhead, cold)])
 		}
 		l.dirty[i].flush()
 	}
@@ -197,6 +202,7 @@ func (l *lane) poll() {
 		return !s.restless
 	})
 	for n := r.beats.count - r.beats.due; n < r.beats.count; n++ {
+		prefetchTicks(l.slots[min(n%beatsPerTick, len(l.slots)):])
 		for i := n % beatsPerTick; i < len(l.slots); i += beatsPerTick {
 			l.slots[i].tick()
 		}

@@ -18,33 +18,31 @@ import (
 // readAhead is how many messages, calls or slots are prefetched together. More would push each other out of the cache.
 const readAhead = 32
 
-func (l *lane) prefetchMessages(messages []received) {
-	slots := l.core.slots
+// prefetchMessages takes messages whose slots have been asked for.
+func prefetchMessages(messages []received) {
 	for i := range messages {
-		prefetch.From(slots[messages[i].Shard], 1)
-	}
-	for i := range messages {
-		m := &messages[i]
-		if s := slots[m.Shard]; !m.is(pb.MsgApp) && !m.is(pb.MsgAppResp) {
-			s.prefetchWhole()
-		} else {
-			s.replica.PrefetchRaft(m.is(pb.MsgAppResp))
-		}
-	}
-	for i := range messages {
-		m := &messages[i]
-		switch replica := slots[m.Shard].replica; {
-		case replica == nil || m.is(pb.MsgAppResp):
+		switch m := &messages[i]; {
 		case m.is(pb.MsgApp):
-			replica.Log().PrefetchEnd()
+			m.slot.replica.PrefetchAppend()
+		case m.is(pb.MsgAppResp):
+			m.slot.replica.PrefetchAnswer()
 		default:
-			replica.PrefetchOwner()
+			m.slot.prefetchWhole()
+			m.slot.replica.PrefetchGroup()
 		}
 	}
 	for i := range messages {
-		m := &messages[i]
-		if replica := slots[m.Shard].replica; replica != nil && m.is(pb.MsgApp) {
-			replica.PrefetchCommitted(m.Raft.Commit)
+		switch m := &messages[i]; {
+		case m.slot.replica == nil || m.is(pb.MsgAppResp):
+		case m.is(pb.MsgApp):
+			m.slot.replica.Log().PrefetchEnd()
+		default:
+			m.slot.replica.PrefetchOwner()
+		}
+	}
+	for i := range messages {
+		if m := &messages[i]; m.slot.replica != nil && m.is(pb.MsgApp) {
+			m.slot.replica.PrefetchCommitted(m.Raft.Commit)
 		}
 	}
 }
@@ -53,8 +51,23 @@ func (m *received) is(kind pb.MessageType) bool { return m.Kind == wire.Raft && 
 
 func (s *slot) prefetchWhole() {
 	prefetch.Object(s)
-	prefetch.Object(s.router)
-	s.replica.PrefetchWhole()
+	s.router.Prefetch()
+	s.replica.PrefetchLeader()
+}
+
+// prefetchTicks is for every beatsPerTick-th slot. A tick visits all the parts of a replica.
+func prefetchTicks(slots []*slot) {
+	for i := 0; i < len(slots); i += beatsPerTick {
+		prefetch.Object(slots[i])
+	}
+	for i := 0; i < len(slots); i += beatsPerTick {
+		prefetch.Object(slots[i].replica)
+	}
+	for i := 0; i < len(slots); i += beatsPerTick {
+		if replica := slots[i].replica; replica != nil {
+			replica.PrefetchOwner()
+		}
+	}
 }
 
 func prefetchKeys(calls []*call.Call) {

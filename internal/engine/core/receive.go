@@ -60,6 +60,7 @@ func (c *Core) warnMalformed(from cluster.NodeID, err error) {
 // received is a message, and what is known of its packet.
 type received struct {
 	wire.Message
+	slot    *slot
 	from    cluster.NodeID
 	trusted bool
 }
@@ -83,21 +84,22 @@ func (l *lane) receive() {
 				c.warnMalformed(s.from, err)
 				break
 			}
-			m.from, m.trusted = s.from, s.trusted
+			m.slot, m.from, m.trusted = l.slot(m.Shard), s.from, s.trusted
+			prefetch.From(m.slot, 1)
 			if count++; count == readAhead {
-				l.deliver(buffer[:count])
+				deliver(buffer[:count])
 				count = 0
 			}
 		}
 	}
-	l.deliver(buffer[:count])
+	deliver(buffer[:count])
 }
 
-func (l *lane) deliver(messages []received) {
-	l.prefetchMessages(messages)
+func deliver(messages []received) {
+	prefetchMessages(messages)
 	for i := range messages {
 		m := &messages[i]
-		if s := l.core.slots[m.Shard]; m.Kind != wire.Raft {
+		if s := m.slot; m.Kind != wire.Raft {
 			s.receive(m.from, m.trusted, &m.Message)
 		} else if m.trusted && membership.ReplicaID(m.Raft.From).Node() == m.from {
 			s.step(&m.Raft)

@@ -7,6 +7,7 @@ package raftlog
 import (
 	"hash/crc32"
 	"slices"
+	"unsafe"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -54,6 +55,9 @@ type Log struct {
 	// trimmed counts the places that were cut from the front of their array, and still take its room.
 	trimmed int
 }
+
+// BusyBytes is how much of a Log an append and a release use.
+const BusyBytes = unsafe.Offsetof(Log{}.terms)
 
 // New returns an empty log that follows base.
 func New(shard uint32, replica uint64, base EntryID) *Log {

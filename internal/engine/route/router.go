@@ -10,10 +10,12 @@ package route
 import (
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -84,6 +86,11 @@ type Router struct {
 // New returns a router that knows of no owner.
 func New(env *Env, shard uint32) *Router {
 	return &Router{env: env, shard: shard}
+}
+
+// Prefetch asks the processor for what Submit, Update and Busy need at an owner.
+func (r *Router) Prefetch() {
+	prefetch.From(r, unsafe.Offsetof(r.flights)+unsafe.Offsetof(r.flights.open))
 }
 
 // Hint returns the latest owner heard of, or the zero Hint. Any goroutine may call it.

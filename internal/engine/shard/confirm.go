@@ -15,7 +15,7 @@ const numberSize = 8
 
 // confirmations lasts for one term.
 type confirmations struct {
-	asked uint64
+	asked, confirmed uint64
 	// heard has the highest number that each member has sent back.
 	heard []confirmation
 }
@@ -49,15 +49,18 @@ func (o *ownership) askToConfirm() {
 }
 
 // confirm notes a member's answer, and tells the owner once a majority has given it.
-func (o *ownership) confirm(from membership.ReplicaID, number uint64) {
+func (o *ownership) confirm(from membership.ReplicaID, number uint64) (told bool) {
 	c := &o.confirmations
 	heard := c.of(from)
-	if number <= heard.number {
-		return
+	if number <= max(heard.number, c.confirmed) {
+		return false
 	}
 	heard.number = number
 	agrees := func(m membership.Member) bool { return c.of(m.ID).number >= number }
-	if o.owns() && o.state.Group.HasMajority(agrees) {
-		o.owner.Confirmed(number)
+	if !o.owns() || !o.state.Group.HasMajority(agrees) {
+		return false
 	}
+	c.confirmed = number
+	o.owner.Confirmed(number)
+	return true
 }

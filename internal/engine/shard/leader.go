@@ -162,16 +162,17 @@ func (l *leader) completeHeartbeat(m *wire.RaftMessage) {
 	}
 }
 
-// takeHeartbeatAnswer takes from an answer what is not for Raft.
-func (l *leader) takeHeartbeatAnswer(m *wire.RaftMessage) {
+// takeHeartbeatAnswer takes from an answer what is not for Raft, and reports whether that has confirmed any reads.
+func (l *leader) takeHeartbeatAnswer(m *wire.RaftMessage) (confirmed bool) {
 	from := membership.ReplicaID(m.From)
 	_, member := l.state.Group.Member(from)
 	if member && l.raft.Leads() && m.Term == l.raft.Term() && len(m.Context) == numberSize {
 		l.transfer.noteAnswer(from, m.Unwilling)
-		l.ownership.confirm(from, binary.LittleEndian.Uint64(m.Context))
+		confirmed = l.ownership.confirm(from, binary.LittleEndian.Uint64(m.Context))
 	}
 	// The library would take the number for one of its own.
 	m.Context = nil
+	return confirmed
 }
 
 func (l *leader) describe() cluster.OwnedShard {

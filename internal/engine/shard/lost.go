@@ -15,7 +15,7 @@ import (
 func (r *Replica) Lose() { r.doubt.lost = true }
 
 // Lost reports whether the replica waits for a snapshot after Lose.
-func (r *Replica) Lost() bool { return r.doubt.lost }
+func (r *Replica) Lost() bool { return !r.raft.OnFastPath() && r.doubt.lost }
 
 func (r *Replica) askForSnapshot() {
 	for _, node := range r.roster.peerNodes() {

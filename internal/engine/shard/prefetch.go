@@ -11,22 +11,41 @@ import (
 // FlushPasses is how many pointers deep PrefetchFlush goes.
 const FlushPasses = 1 + owner.AppliedPasses
 
-// PrefetchRaft is for an append, or for its acknowledgement if the replica leads. It reads nothing of the
-// replica: without the test for nil, the compiler would make its own, by a load that waits.
-func (r *Replica) PrefetchRaft(leads bool) {
+// The next four read nothing of the replica. Without the test for nil, the compiler would make its own, by a load that waits.
+
+// PrefetchAppend is for an append from the leader.
+func (r *Replica) PrefetchAppend() {
 	if r != nil {
 		prefetch.Between(r, &r.state.Group)
-		r.raft.Prefetch(leads)
-		prefetch.Between(&r.election.settled, &r.doubt.raft)
+		r.raft.Prefetch()
 	}
 }
 
-// PrefetchWhole is for a call, a heartbeat or a Flush. It too reads nothing of the replica.
-func (r *Replica) PrefetchWhole() {
+// PrefetchAnswer is for a follower's acknowledgement.
+func (r *Replica) PrefetchAnswer() {
 	if r != nil {
-		r.PrefetchRaft(true)
+		prefetch.Object(&r.roster)
+		r.raft.Prefetch()
+		r.raft.PrefetchLead()
+	}
+}
+
+// PrefetchLeader is for a call, or a Flush.
+func (r *Replica) PrefetchLeader() {
+	if r != nil {
+		r.PrefetchAppend()
+		r.raft.PrefetchLead()
+		prefetch.Object(&r.doubt.active)
+		prefetch.Between(&r.leader, &r.leader.transfer.next)
+		prefetch.Object(&r.leader.move.briskUntil)
+	}
+}
+
+// PrefetchGroup is for a heartbeat or its answer, after PrefetchLeader.
+func (r *Replica) PrefetchGroup() {
+	if r != nil {
 		prefetch.Object(&r.state.Group.Members)
-		prefetch.Between(&r.leader, &r.leader.move.departed)
+		prefetch.Object(&r.election.doubt)
 	}
 }
 
@@ -42,6 +61,7 @@ func (r *Replica) PrefetchCommitted(commit uint64) {
 func (r *Replica) PrefetchOwner() {
 	r.leader.ownership.owner.Prefetch()
 	prefetch.Slice(r.state.Group.Members)
+	prefetch.Slice(r.leader.ownership.confirmations.heard)
 }
 
 // PrefetchSubmit is for Submit, and the proposal that follows.
@@ -49,7 +69,6 @@ func (r *Replica) PrefetchSubmit(pass int, c *call.Call) {
 	if o := r.leader.ownership.owner; o != nil {
 		o.PrefetchSubmit(pass, &r.roster.env.Owners, c)
 		if pass == 0 {
-			prefetch.Slice(r.state.Group.Members)
 			r.Log().PrefetchEnd()
 		}
 	}

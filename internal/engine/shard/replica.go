@@ -22,14 +22,16 @@ type Replica struct {
 	// ticked is set until the Flush after a tick. Trying the fast path no oftener
 	// keeps a troubled replica from going to and fro.
 	ticked bool
+	// heard is set if the leader has been heard since the last tick.
+	heard bool
 	// state is the summary of all that has been applied.
 	state Summary
 	raft  consensus.Raft
 
-	leader   leader
 	restart  restart
 	election election
 	doubt    doubt
+	leader   leader
 }
 
 // New starts a replica from its applied state and its log.
@@ -48,7 +50,7 @@ func New(env *Env, state Summary, log *raftlog.Log) *Replica {
 // Step takes a message from another replica's Raft, and reports whether a Flush should follow.
 func (r *Replica) Step(m *wire.RaftMessage) (flush bool) {
 	env := r.roster.env
-	if m.To != uint64(r.state.Replica) || r.doubt.silences() || r.Superseded() {
+	if m.To != uint64(r.state.Replica) || r.silenced() || r.Superseded() {
 		return false
 	}
 	switch m.Type {
@@ -74,8 +76,7 @@ func (r *Replica) Step(m *wire.RaftMessage) (flush bool) {
 			return false
 		}
 	case pb.MsgHeartbeatResp:
-		r.leader.takeHeartbeatAnswer(m)
-		flush = true // Reads that it has confirmed may have made entries.
+		flush = r.leader.takeHeartbeatAnswer(m) // Reads that it has confirmed may have made entries.
 	}
 	advance := r.raft.Step(m)
 	if advance && r.raft.OnFastPath() && !r.raft.Leads() {
@@ -86,11 +87,19 @@ func (r *Replica) Step(m *wire.RaftMessage) (flush bool) {
 	return advance || flush
 }
 
+// silenced spares a look at doubt: a replica that has its own reason for silence hears no leader, and so never takes the fast path.
+func (r *Replica) silenced() bool {
+	return (!r.raft.OnFastPath() || r.roster.env.Caution != Trusting) && r.doubt.silences()
+}
+
 func (r *Replica) heardLeader(term, leaderCommit uint64) {
 	if term < r.raft.Term() {
 		return
 	}
-	r.election.heardLeader()
+	// On the fast path only a tick can make the silence long enough to matter.
+	if r.heard = r.raft.OnFastPath(); !r.heard {
+		r.election.heardLeader()
+	}
 	if r.goal == 0 {
 		r.goal = leaderCommit
 	}
@@ -153,7 +162,10 @@ func (r *Replica) Tick() {
 		r.askIfReplaced()
 		return
 	}
-	r.ticked = true
+	if r.heard {
+		r.election.heardLeader()
+	}
+	r.ticked, r.heard = true, false
 	r.restart.tick()
 	if r.Lost() {
 		r.askForSnapshot()

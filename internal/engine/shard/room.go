@@ -14,7 +14,7 @@ import (
 
 // roomForEntry reports whether one more entry may be proposed. If not, a later flush asks again.
 func (o *ownership) roomForEntry() bool {
-	if o.raft.OnFastPath() && o.allHaveRoom() {
+	if o.raft.OnFastPath() && o.raft.AllFollowers(o.keepsUp) {
 		return true
 	}
 	// The library's last entry may have yet to take its room.
@@ -62,11 +62,16 @@ func (o *ownership) inStep() func(membership.Member) bool {
 // allHaveRoom is the ordinary case, in which there is nothing to choose.
 func (r roster) allHaveRoom() bool {
 	for _, m := range r.state.Group.Members {
-		if node := m.ID.Node(); m.ID != r.state.Replica && r.env.Peers.Live(node) && !r.env.HasSpareRoom(node) {
+		if m.ID != r.state.Replica && !r.keepsUp(m.ID) {
 			return false
 		}
 	}
 	return true
+}
+
+// keepsUp is false for a live follower whose link has no room to spare.
+func (r roster) keepsUp(id membership.ReplicaID) bool {
+	return !r.env.Peers.Live(id.Node()) || r.env.HasSpareRoom(id.Node())
 }
 
 func (r roster) roomToward(usable func(membership.Member) bool) bool {

@@ -327,7 +327,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "fast-commit-before-own-sync", breaks: SameEntries,
 		file: "engine/consensus/fast.go",
-		old:  "min(r.fast.commit, r.synced())", new: "r.fast.commit",
+		old:  "min(r.commit, r.synced())", new: "r.commit",
 	},
 	{
 		name: "fast-follower-takes-any-append", breaks: NoPanic,
@@ -367,7 +367,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "fast-follower-never-applies-the-last", breaks: Liveness,
 		file: "engine/consensus/fast.go",
-		old:  "r.fast.commit = max(r.fast.commit, m.Commit)", new: "",
+		old:  "r.commit = max(r.commit, m.Commit)", new: "",
 	},
 	{
 		name: "fallen-back-before-the-sync", breaks: SameEntries,
