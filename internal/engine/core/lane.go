@@ -17,8 +17,10 @@ import (
 
 // lane is a share of the node's shards that one goroutine works on at a time.
 type lane struct {
-	core      *Core
+	core *Core
+	// slots points into table, where a shard's slot is found with no look at memory.
 	slots     []*slot
+	table     []slot
 	shards    shard.Env
 	routes    route.Env
 	allowance *admission.Allowance
@@ -61,6 +63,7 @@ func (c *Core) makeLanes() {
 	c.queue = admission.New(&c.now, c.config.Limits)
 	for i := range c.lanes {
 		l := &lane{core: c, allowance: c.queue.NewAllowance()}
+		l.table = make([]slot, (c.layout.Shards+wire.Lanes-1-i)/wire.Lanes)
 		c.outboxes[i].Limits = c.config.Limits
 		l.shards = shard.Env{
 			Owners: owner.Env{
@@ -103,7 +106,8 @@ func (c *Core) makeLanes() {
 	}
 	for id := range uint32(c.layout.Shards) {
 		l := c.lanes[wire.LaneOf(id)]
-		s := &slot{lane: l, shard: id, router: route.New(&l.routes, id)}
+		s := l.slot(id)
+		s.lane, s.shard, s.router = l, id, route.New(&l.routes, id)
 		s.queue.ID = id
 		c.queue.Add(&s.queue)
 		l.slots = append(l.slots, s)
@@ -111,8 +115,7 @@ func (c *Core) makeLanes() {
 	}
 }
 
-// slot spares a look at the core's list, in which a lane's slots lie far apart.
-func (l *lane) slot(shard uint32) *slot { return l.slots[shard/wire.Lanes] }
+func (l *lane) slot(shard uint32) *slot { return &l.table[shard/wire.Lanes] }
 
 func (l *lane) hasWork() bool {
 	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty)+l.deliveries.len() > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 ||

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
+	"unsafe"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -85,7 +86,7 @@ func (l *lane) receive() {
 				break
 			}
 			m.slot, m.from, m.trusted = l.slot(m.Shard), s.from, s.trusted
-			prefetch.From(m.slot, 1)
+			prefetch.From(m.slot, unsafe.Offsetof(m.slot.waitsSince))
 			if count++; count == readAhead {
 				deliver(buffer[:count])
 				count = 0

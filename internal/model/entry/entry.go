@@ -128,8 +128,14 @@ type Reader struct {
 }
 
 // Read starts reading the entry in data.
-func Read(data []byte) Reader {
-	r := Reader{codec: codec.NewReader(data)}
+func Read(data []byte) (r Reader) {
+	// This much is inlined, which spares the caller a copy of the reader.
+	r.start(data)
+	return r
+}
+
+func (r *Reader) start(data []byte) {
+	r.codec = codec.NewReader(data)
 	switch r.codec.Uint() {
 	case plain:
 	case fenced:
@@ -140,7 +146,6 @@ func Read(data []byte) Reader {
 	r.Times.Time = r.codec.Fixed()
 	r.Times.Horizon = r.Times.Time - r.codec.Uint()
 	r.Times.KeptFrom = r.Times.Horizon - r.codec.Uint()
-	return r
 }
 
 // ReadWrites starts reading writes that were taken out of their entries.
