@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	fields "github.com/parcelwise/waybill/internal/model/record"
 )
@@ -36,9 +37,8 @@ type batch struct {
 	latest          fold
 }
 
-// newBatch is called in a new epoch, for about size bytes of writes. The batch must be ended.
-func (s *Store) newBatch(size int) (*batch, error) {
-	const smallWrite = 64
+// newBatch is called in a new epoch. The batch must be ended.
+func (s *Store) newBatch() (*batch, error) {
 	v, iter, err := s.pinned()
 	if err != nil {
 		return nil, err
@@ -48,12 +48,13 @@ func (s *Store) newBatch(size int) (*batch, error) {
 		packNumber: v.nextPack,
 		expiry:     expiry{view: v, disk: iter, garbage: s.newTableWriter(kindHole)},
 		lists:      s.newTableWriter(kindList),
-		heads:      s.newHeadWriter(s.newSegmentWriter(kindHeads, s.epoch, s.epoch), size/smallWrite),
+		heads:      headWriter{segmentWriter: s.newSegmentWriter(kindHeads, s.epoch, s.epoch)},
 		texts:      s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
 		records:    recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
 	}
 	b.heads.forMerging()
 	b.records.forMerging()
+	b.texts.plainTables = &s.plainTexts
 	return b, nil
 }
 
@@ -100,6 +101,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 	})
 	b.endPack()
 	b.expiry.deadlines.flush(b.lists)
+	b.mayPause()
 }
 
 // sort finds the two orders in which a slot's writes are needed.
@@ -107,7 +109,11 @@ func (b *batch) sort(chunks []chunk) {
 	b.byKey.reset()
 	b.byClient.reset()
 	w := &b.write
+	fetched := 0
 	for i, chunk := range chunks {
+		for ; fetched < min(i+readAhead, len(chunks)); fetched++ {
+			prefetch.Slice(chunks[fetched])
+		}
 		for at := range walk(placeOf(i, 0), chunk, w) {
 			if len(w.Key) > 0 {
 				b.byKey.add(w.Key, at)
@@ -120,12 +126,17 @@ func (b *batch) sort(chunks []chunk) {
 	}
 }
 
-// count notes that add has read some bytes. It reads each write three times.
+// count notes that add has read some bytes. An ordinary slot has no pause in its midst, where its writes would go cold.
 func (b *batch) count(bytes int) {
-	const passes, betweenPauses = 3, 32 << 10
-	b.worked += bytes
-	if b.pause != nil && b.worked-b.pausedAt >= betweenPauses {
-		b.pausedAt = b.worked
+	const betweenPauses = 512 << 10
+	if b.worked += bytes; b.worked-b.pausedAt >= betweenPauses {
+		b.mayPause()
+	}
+}
+
+func (b *batch) mayPause() {
+	const passes = 3 // Add reads each write so many times.
+	if b.pausedAt = b.worked; b.pause != nil {
 		b.pause(b.worked / passes)
 	}
 }

@@ -39,19 +39,20 @@ func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.
 	}
 	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(next.shards[a].slot, next.shards[b].slot) })
 
-	b, err := s.newBatch(int(frozen.size.Load()))
+	b, err := s.newBatch()
 	if err != nil {
 		return err
 	}
 	pace := pacer{time.Now()}
 	b.pause = func(done int) {
-		if pace.due(0) && s.hasTimeToRest(done) {
-			pace.rest()
+		if pace.due() && s.hasTimeToRest(done) {
+			pace.rest(0)
 		}
 	}
-	var scratch []byte
+	var chunks []chunk
 	for _, shard := range shards {
-		b.add(next.shards[shard].slot, frozen.backlog(shard).chunks(&scratch, s.sizes.gathered))
+		chunks = frozen.backlog(shard).appendChunks(chunks[:0])
+		b.add(next.shards[shard].slot, chunks)
 	}
 	paths, err := closeTables(append(b.end(next), s.writeNotes(next, summaries))...)
 	if err := cmp.Or(err, s.interleave()); err != nil {

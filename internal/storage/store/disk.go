@@ -20,7 +20,7 @@ const (
 	// bytesPerSync keeps the dirty pages few, so that the log's fsync never queues behind a whole table.
 	bytesPerSync = 512 << 10
 	// tableWriteSize is about a millisecond's work for a checkpoint or a compaction.
-	tableWriteSize = 128 << 10
+	tableWriteSize = 256 << 10
 	// compactionWrites is how Pebble marks the tables that its compactions write.
 	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 )
@@ -103,11 +103,10 @@ func (f *tableFile) SyncData() error {
 	return f.File.SyncData()
 }
 
+// SyncTo leaves what is buffered. Writes then stay aligned, and the kernel can cache each in one piece.
 func (f *tableFile) SyncTo(length int64) (fullSync bool, err error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
+	_, err = f.File.SyncTo(length)
+	return false, err
 }
 
 func (f *tableFile) Close() error {
@@ -125,8 +124,8 @@ type compactedFile struct {
 }
 
 func (f *compactedFile) Write(p []byte) (int, error) {
-	if f.pace.due(int(f.sublevels.Load()-compactAtSublevels) / 3) {
-		f.pace.rest()
+	if f.pace.due() {
+		f.pace.rest(int(f.sublevels.Load()-compactAtSublevels) / 3)
 	}
 	return f.tableFile.Write(p)
 }

@@ -98,10 +98,6 @@ func requireRightOrDamaged(t *testing.T, w *writer, disk vfs.FS, model *state.Me
 	if errors.Is(err, state.ErrBadBlock) {
 		err = open(true)
 	}
-	if errors.Is(err, state.ErrBadBlock) {
-		// Pebble's own look at the table, in the background, came before the salvage was over.
-		err = open(true)
-	}
 	if err != nil {
 		require.ErrorIs(t, err, state.ErrDamaged, what)
 	}

@@ -35,7 +35,9 @@ func filterBits(hash uint64) uint64 {
 
 func (f filter) admits(hash uint64) bool { return filterBits(hash)&^*f.word(hash) == 0 }
 
-func filterWords(keys int) int { return 1 << bits.Len(uint(keys*filterBitsPerKey/64)) }
+func (s *Store) filterWords(keys int) int {
+	return min(1<<bits.Len(uint(keys*filterBitsPerKey/64)), s.maxFilterWords())
+}
 
 // foldedTo returns a filter of at most so many words, which admits all that f does.
 func (f filter) foldedTo(words int) filter {
@@ -51,13 +53,17 @@ func (f filter) foldedTo(words int) filter {
 
 // filterBuilder sets bits for many keys at a time, so that its waits for memory overlap.
 type filterBuilder struct {
+	// words may start too large, and shrinks to fit. If it starts nil, all hashes are kept until the end.
 	words  filter
 	hashes []uint64
 }
 
 func (b *filterBuilder) add(hash uint64) {
+	if len(b.hashes) == cap(b.hashes) {
+		b.hashes = doubled(b.hashes)
+	}
 	b.hashes = append(b.hashes, hash)
-	if len(b.hashes) == 1024 {
+	if len(b.hashes) == 1024 && b.words != nil {
 		b.flush()
 	}
 }
@@ -69,9 +75,12 @@ func (b *filterBuilder) flush() {
 	b.hashes = b.hashes[:0]
 }
 
-func (b *filterBuilder) finish(keys int) filter {
+func (b *filterBuilder) finish(words int) filter {
+	if b.words == nil {
+		b.words = make(filter, words)
+	}
 	b.flush()
-	return b.words.foldedTo(filterWords(keys))
+	return b.words.foldedTo(words)
 }
 
 // setFilter follows the last pack.

@@ -170,11 +170,6 @@ type headWriter struct {
 	last head
 }
 
-// newHeadWriter takes a generous guess at the number of heads. The filter shrinks to fit in the end.
-func (s *Store) newHeadWriter(out *segmentWriter, heads int) headWriter {
-	return headWriter{segmentWriter: out, filter: filterBuilder{words: make(filter, min(filterWords(heads), s.maxFilterWords()))}}
-}
-
 func (w *headWriter) add(h *head) {
 	if h.slot != w.last.slot || len(w.pack) >= w.sizes.pack {
 		w.flush()
@@ -198,7 +193,7 @@ func (w *headWriter) flush() {
 func (w *headWriter) close() {
 	w.flush()
 	if w.segment.size > 0 {
-		w.setFilter(w.filter.finish(w.segment.items))
+		w.setFilter(w.filter.finish(w.store.filterWords(w.segment.items)))
 	}
 }
 

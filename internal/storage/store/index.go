@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"iter"
-	"slices"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -45,13 +44,10 @@ func mix(hash, more uint64) uint64 { return hash*0x9e3779b97f4a7c15 + more }
 // walk reads into w each write of some entries, and yields its place.
 func (b blocks) walk(entries []extent, w *entry.Write) iter.Seq[place] {
 	return func(yield func(place) bool) {
-		for batch := range slices.Chunk(entries, prefetchBatch) {
-			b.prefetch(batch)
-			for _, e := range batch {
-				for at := range walk(placeOf(int(e.block), int(e.offset)), b.writes(e), w) {
-					if !yield(at) {
-						return
-					}
+		for e := range b.each(entries) {
+			for at := range walk(placeOf(int(e.block), int(e.offset)), b.writes(e), w) {
+				if !yield(at) {
+					return
 				}
 			}
 		}

@@ -28,8 +28,6 @@ type sizes struct {
 	pack int
 	// listTable and packTable are when tables end.
 	listTable, packTable int
-	// gathered is the most of one shard that a checkpoint copies out of the tape.
-	gathered int
 	// stagePiece is when a piece of a snapshot ends.
 	stagePiece int
 	// frame is when a frame of a snapshot ends.
@@ -48,7 +46,6 @@ var defaultSizes = sizes{
 	pack:             4 << 10,
 	listTable:        16 << 20,
 	packTable:        128 << 20,
-	gathered:         1 << 20,
 	stagePiece:       16 << 20,
 	frame:            64 << 10,
 	glance:           32 << 10,

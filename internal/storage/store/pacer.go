@@ -2,21 +2,21 @@ package store
 
 import "time"
 
-// Background work that ran flat out would take a whole core from the writes
-// for seconds. It rests between stints instead, as far as it has time to.
-const stint, rest = 300 * time.Microsecond, time.Millisecond
+// Background work that ran flat out would take a whole core from the writes for
+// seconds. It rests between stints instead, as far as it has time to. Shorter
+// stints would cost more: each starts with a wake-up, and on a cold processor.
+const stint, rest = time.Millisecond, 3200 * time.Microsecond
 
-// maxUrgency makes stints of about 10 ms.
+// maxUrgency leaves a tenth of the time to rests.
 const maxUrgency = 5
 
 type pacer struct{ rested time.Time }
 
-// due reports whether the stint is over. Each step of urgency doubles its length.
-func (p *pacer) due(urgency int) bool {
-	return time.Since(p.rested) >= stint<<min(max(urgency, 0), maxUrgency)
-}
+// due reports whether the stint is over.
+func (p *pacer) due() bool { return time.Since(p.rested) >= stint }
 
-func (p *pacer) rest() {
-	time.Sleep(rest)
+// rest is halved by each step of urgency.
+func (p *pacer) rest(urgency int) {
+	time.Sleep(rest >> min(max(urgency, 0), maxUrgency))
 	p.rested = time.Now()
 }

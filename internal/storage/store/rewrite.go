@@ -52,7 +52,8 @@ func (r *rewrite) mergeHeads(inputs []*segment) error {
 	for _, input := range inputs {
 		items += input.items
 	}
-	w := r.store.newHeadWriter(r.out, items)
+	w := headWriter{segmentWriter: r.out}
+	w.filter.words = make(filter, r.store.filterWords(items))
 	// An erased record's head must stay while it has older ones to hide.
 	nothingOlder := inputs[0] == r.heads[0]
 	err := eachHead(r.iter, inputs, 0, noSlot, func(h *head) error {
@@ -111,11 +112,11 @@ func (r *rewrite) did(effort int) error {
 	if r.store.simulation != nil {
 		return cmp.Or(r.store.interleave(), r.out.err, r.giveWay())
 	}
-	if !r.pace.due(r.waiting - 1) {
+	if !r.pace.due() {
 		return nil
 	}
 	err := cmp.Or(r.ctx.Err(), r.out.err, r.giveWay())
-	r.pace.rest()
+	r.pace.rest(r.waiting - 1)
 	return err
 }
 

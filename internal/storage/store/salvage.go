@@ -56,10 +56,9 @@ func (s *Store) suspects() ([]string, error) {
 func tableName(table *pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
 
 // salvage replaces the suspects that are still part of the database.
-func (s *Store) salvage() error {
-	suspects, err := s.suspects()
-	if err != nil || len(suspects) == 0 {
-		return err
+func (s *Store) salvage(suspects []string) error {
+	if len(suspects) == 0 {
+		return nil
 	}
 	levels, err := s.db.SSTables()
 	for _, table := range slices.Concat(levels...) {
@@ -167,15 +166,15 @@ func (s *Store) markLost(missing gap) (err error) {
 	return s.db.Ingest(context.Background(), paths)
 }
 
-// forgetSuspects deletes the old tables, unless they may be the best copy of something.
-func (s *Store) forgetSuspects(v *view) error {
+// forgetSuspects deletes the tables that were replaced, unless they may be the best copy of something.
+// Pebble looks at its tables in the background, and may have found a new suspect since the salvage.
+func (s *Store) forgetSuspects(v *view, salvaged []string) (err error) {
 	for _, t := range v.shards {
 		if t.lost {
 			return nil
 		}
 	}
-	suspects, err := s.suspects()
-	for _, name := range suspects {
+	for _, name := range salvaged {
 		err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.dir, name)))
 	}
 	return err

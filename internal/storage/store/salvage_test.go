@@ -176,3 +176,25 @@ func TestBadBlockInAStoreWithoutShards(t *testing.T) {
 	s, _ = mustOpen(t, quietConfig(disk))
 	require.NoError(t, s.Close())
 }
+
+// Pebble reads its tables in the background as soon as it is open, and may name a suspect while the store starts.
+func TestSuspectFoundDuringAStartIsKept(t *testing.T) {
+	t.Parallel()
+	original, _ := filledDisk(t, newWriter(11), 1)
+	s, _ := mustOpen(t, quietConfig(original))
+	name := tableOf(t, s, kindTexts)
+	require.NoError(t, s.Close())
+
+	disk := original.CrashClone(vfs.CrashCloneCfg{})
+	suspect := disk.PathJoin(testDir, suspectPrefix+name)
+	s, _ = mustOpen(t, quietConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		// With no suspects, the first read of a table comes after the salvage.
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+			_ = disk.Link(disk.PathJoin(testDir, name), suspect)
+		}
+		return nil
+	}))))
+	defer s.Close()
+	_, err := disk.Stat(suspect)
+	require.NoError(t, err)
+}

@@ -21,7 +21,6 @@ func (sim *Simulation) sizes() *sizes {
 		pack:             sim.Pack,
 		listTable:        4 * sim.Pack,
 		packTable:        8 * sim.Pack,
-		gathered:         4 * sim.Pack,
 		stagePiece:       8 * sim.Pack,
 		frame:            2 * sim.Pack,
 		glance:           8 * sim.Pack,

@@ -2,73 +2,119 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 )
 
-// sorter puts writes in order of a name, and those of one name in the order
-// that they were added. It sorts plain integers, which is several times faster
-// than comparing names: each is four bytes of a name, and then the write's number.
+// sorter puts writes in order of a name, and those of one name in the order that they
+// were added. It sorts by eight bytes of the names at a time, and by counting, since
+// the processor guesses half of all comparisons wrong.
 type sorter struct {
 	// names has each name as appendName encodes it, so none is a prefix of another.
-	names []byte
-	items []sortItem
-	order []uint64
+	names        []byte
+	items, spare []sortItem
 }
 
 type sortItem struct {
+	// word is the part of the name that is being sorted by.
+	word       uint64
 	start, end uint32
 	at         place
 }
 
-func (s *sorter) reset() {
-	s.names, s.items, s.order = s.names[:0], s.items[:0], s.order[:0]
-}
+func (s *sorter) reset() { s.names, s.items = s.names[:0], s.items[:0] }
 
 func (s *sorter) add(name []byte, at place) {
 	if len(s.items) == cap(s.items) {
 		// Append grows a long slice by only a quarter, and would copy a hot shard's five times over.
-		s.names, s.items, s.order = doubled(s.names), doubled(s.items), doubled(s.order)
+		s.names, s.items = doubled(s.names), doubled(s.items)
 	}
 	start := len(s.names)
 	s.names = appendName(s.names, name)
-	s.order = append(s.order, uint64(len(s.items)))
-	s.items = append(s.items, sortItem{uint32(start), uint32(len(s.names)), at})
+	s.items = append(s.items, sortItem{0, uint32(start), uint32(len(s.names)), at})
 }
 
 func doubled[T any](s []T) []T { return slices.Grow(s, len(s)) }
 
 // each visits the writes in order, and says which is the last of its name.
 func (s *sorter) each(visit func(at place, last bool)) {
-	if len(s.order) > 0 {
-		s.names = append(s.names, 0, 0, 0, 0) // Four bytes can now be read anywhere in a name.
-		s.sortFrom(0, s.order, visit)
+	if len(s.items) > 0 {
+		s.names = binary.BigEndian.AppendUint64(s.names, 0) // A word can now be read anywhere in a name.
+		s.spare = slices.Grow(s.spare[:0], len(s.items))
+		s.sortFrom(0, s.items, visit)
 	}
 }
 
 // sortFrom sorts and visits writes whose names agree in their first depth bytes.
 // After the first step that includes their lengths.
-func (s *sorter) sortFrom(depth uint32, order []uint64, visit func(at place, last bool)) {
-	if first := s.items[uint32(order[0])]; len(order) == 1 || first.start+depth >= first.end {
-		for i, number := range order {
-			visit(s.items[uint32(number)].at, i == len(order)-1)
+func (s *sorter) sortFrom(depth uint32, items []sortItem, visit func(at place, last bool)) {
+	if len(items) == 1 || items[0].start+depth >= items[0].end {
+		for i := range items {
+			visit(items[i].at, i == len(items)-1)
 		}
 		return
 	}
-	for i, number := range order {
-		item := &s.items[uint32(number)]
-		part := binary.BigEndian.Uint32(s.names[item.start+depth:])
-		if left := item.end - item.start - depth; left < 4 {
-			part &^= 1<<(32-8*left) - 1
-		}
-		order[i] = uint64(part)<<32 | uint64(uint32(number))
+	for i := range items {
+		item := &items[i]
+		left := uint64(item.end - item.start - depth)
+		item.word = binary.BigEndian.Uint64(s.names[item.start+depth:]) &^ (math.MaxUint64 >> (8 * left))
 	}
-	slices.Sort(order)
-	for len(order) > 0 {
+	sortByWord(items, s.spare[:len(items)])
+	for len(items) > 0 {
 		same := 1
-		for same < len(order) && order[same]>>32 == order[0]>>32 {
+		for same < len(items) && items[same].word == items[0].word {
 			same++
 		}
-		s.sortFrom(depth+4, order[:same], visit)
-		order = order[same:]
+		s.sortFrom(depth+8, items[:same], visit)
+		items = items[same:]
+	}
+}
+
+// fewItems are quicker to sort by insertion.
+const fewItems = 12
+
+// sortByWord is a stable radix sort. It goes by the first byte in which the words differ.
+func sortByWord(items, spare []sortItem) {
+	if len(items) <= fewItems {
+		for i := 1; i < len(items); i++ {
+			item, at := items[i], i
+			for ; at > 0 && items[at-1].word > item.word; at-- {
+				items[at] = items[at-1]
+			}
+			items[at] = item
+		}
+		return
+	}
+	var differ uint64
+	for i := range items {
+		differ |= items[i].word ^ items[0].word
+	}
+	if differ == 0 {
+		return
+	}
+	shift := (bits.Len64(differ) - 1) & 56
+	// The bits that never differ narrow the range of that byte.
+	lowest := int(byte((items[0].word &^ differ) >> shift))
+	highest := lowest | int(byte(differ>>shift))
+	var next [256]uint32
+	for i := range items {
+		next[byte(items[i].word>>shift)]++
+	}
+	for digit, sum := lowest, uint32(0); digit <= highest; digit++ {
+		next[digit], sum = sum, sum+next[digit]
+	}
+	for _, item := range items {
+		at := &next[byte(item.word>>shift)]
+		spare[*at] = item
+		*at++
+	}
+	copy(items, spare)
+	start := uint32(0)
+	for _, end := range next[lowest : highest+1] {
+		if end-start > 1 {
+			sortByWord(items[start:end], spare[start:end])
+		}
+		start = end
 	}
 }

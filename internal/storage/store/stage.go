@@ -86,9 +86,10 @@ func (ps *pieces) add(p *piece) {
 }
 
 // take returns the oldest pieces, in order of slot. A snapshot has only one at a time.
-func (ps *pieces) take() (taken []*piece, size int) {
+func (ps *pieces) take() (taken []*piece) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	size := 0
 	for _, p := range ps.waiting {
 		if size < sharedCommit {
 			taken, size = append(taken, p), size+p.size
@@ -96,7 +97,7 @@ func (ps *pieces) take() (taken []*piece, size int) {
 	}
 	ps.waiting = slices.Delete(ps.waiting, 0, len(taken))
 	slices.SortFunc(taken, func(a, b *piece) int { return cmp.Compare(a.slot, b.slot) })
-	return taken, size
+	return taken
 }
 
 func (s *Store) stagePiece(p *piece) error {
@@ -121,12 +122,12 @@ func (s *Store) stagePiece(p *piece) error {
 
 // commitPieces returns an error only if the store must fail, which all that wait will then find.
 func (s *Store) commitPieces() error {
-	taken, size := s.pieces.take()
+	taken := s.pieces.take()
 	if len(taken) == 0 {
 		return nil
 	}
 	next := s.planEpoch()
-	b, err := s.newBatch(size)
+	b, err := s.newBatch()
 	if err != nil {
 		return err
 	}

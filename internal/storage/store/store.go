@@ -76,8 +76,10 @@ type Store struct {
 	slots     slots
 	pieces    pieces
 	lastTable atomic.Uint64
-	purging   purging
-	tidied    tidied
+	// plainTexts is how many more tables of new texts go uncompressed.
+	plainTexts atomic.Int32
+	purging    purging
+	tidied     tidied
 	// sublevels is Pebble's count at the last commit.
 	sublevels atomic.Int32
 	scrubbing scrubbing
@@ -158,7 +160,11 @@ func (s *Store) recover() (state.Checkpoint, error) {
 	if err := errors.Join(s.fs.RemoveAll(scratch), s.fs.MkdirAll(scratch, 0o755)); err != nil {
 		return state.Checkpoint{}, err
 	}
-	if err := s.salvage(); err != nil {
+	suspects, err := s.suspects()
+	if err == nil {
+		err = s.salvage(suspects)
+	}
+	if err != nil {
 		return state.Checkpoint{}, err
 	}
 	v, c, err := s.load()
@@ -168,7 +174,7 @@ func (s *Store) recover() (state.Checkpoint, error) {
 	if s.epoch < s.mark.epoch {
 		return c, damaged("the database had reached epoch %d, and is back at %d", s.mark.epoch, s.epoch)
 	}
-	if err := s.forgetSuspects(v); err != nil {
+	if err := s.forgetSuspects(v, suspects); err != nil {
 		return c, err
 	}
 	return c, s.publish(v, nil)

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -24,6 +24,10 @@ type tableWriter struct {
 
 	// reach is where the last deleted range ends. Tables must not overlap, so none ends before it.
 	reach []byte
+
+	// plainTables, if set, counts down the tables that skip compression because an earlier one hardly shrank.
+	plainTables *atomic.Int32
+	compressing bool
 
 	table *sstable.Writer
 	paths []string
@@ -74,15 +78,43 @@ func (w *tableWriter) startTable() {
 	}
 	w.paths = append(w.paths, path)
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.options)
+	options := w.options
+	if w.compressing = w.plainTables == nil || w.plainTables.Add(-1) < 0; !w.compressing {
+		options.BlockSize, options.Compression = largeBlock, sstable.NoCompression
+	}
+	w.table = sstable.NewWriter(writable{file}, options)
 }
 
 func (w *tableWriter) endTable() {
 	if w.table != nil {
-		w.err = cmp.Or(w.err, w.table.Close())
+		w.fail(w.table.Close())
+		if w.plainTables != nil && w.compressing && w.err == nil {
+			w.judgeCompression()
+		}
 	}
 	w.table, w.taken = nil, 0
 }
+
+// judgeCompression spares the next tables the attempt, if it did little for one that is large enough to tell.
+func (w *tableWriter) judgeCompression() {
+	const telling, spared = 1 << 20, 31
+	w.plainTables.Store(0)
+	if meta, err := w.table.Metadata(); err == nil && w.taken >= telling && int(meta.Size) > w.taken-w.taken/16 {
+		w.plainTables.Store(spared)
+	}
+}
+
+// writable is a file for Pebble's writer, which would otherwise add a buffer of its own to the disk's.
+type writable struct{ file vfs.File }
+
+func (w writable) Write(p []byte) error {
+	_, err := w.file.Write(p)
+	return err
+}
+
+func (w writable) Finish() error { return errors.Join(w.file.Sync(), w.file.Close()) }
+
+func (w writable) Abort() { _ = w.file.Close() }
 
 func (w *tableWriter) set(key, value []byte) {
 	if w.ready(key, value) {

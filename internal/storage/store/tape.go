@@ -1,21 +1,28 @@
 package store
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 const (
-	blockSize = 256 << 10
-	// extentSize is the memory of an extent in a buffer, with the slack of growing.
-	extentSize = 16
+	// tracks is a multiple of the node's lanes, so that no two of those write to the same one.
+	tracks    = 16
+	blockSize = 64 << 10
+	// extentSize is the memory of an extent, undealt and then in a buffer.
+	extentSize = 16 + 12
+	// writeAhead is how much of a block is fetched for the next entry.
+	writeAhead = 384
 )
 
-// spareBlocks saves the collector from a tape's worth of garbage at every checkpoint.
-var spareBlocks = sync.Pool{New: func() any { return new([blockSize]byte) }}
+// These save the collector from a tape's worth of garbage at every checkpoint.
+var (
+	spareBlocks  = sync.Pool{New: func() any { return new([blockSize]byte) }}
+	spareUndealt sync.Pool
+)
 
 // Apply implements state.Store.
 func (s *Store) Apply(shard uint32, data []byte) {
@@ -31,59 +38,44 @@ func (s *Store) Apply(shard uint32, data []byte) {
 // Buffered implements state.Store.
 func (s *Store) Buffered() int64 { return s.active.Load().size.Load() }
 
-// A tape has the entries applied to all shards between two checkpoints, end to
-// end. Writing in one place keeps Apply in the processor's cache. Entries are
-// dealt out to their shards' buffers a block at a time, or sooner for a reader.
+// A tape has the entries applied to all shards between two checkpoints, end to end
+// on a few tracks. Writing in few places keeps Apply in the processor's cache.
+// Entries are dealt out to their shards' buffers only when somebody reads them.
 type tape struct {
+	tracks [tracks]track
 	// size is the memory of the tape, its buffers and their indexes.
 	size atomic.Int64
 	// holders are the store and its readings. The last to let go frees the blocks for reuse.
 	holders atomic.Int32
+}
 
-	mu     sync.Mutex
-	blocks blocks
-	// used is the bytes written to the last block.
-	used    int
+// A track has the shards whose numbers leave the same remainder.
+type track struct {
+	mu sync.Mutex
+	// free is the rest of the last block, and next is where that starts.
+	free    []byte
+	next    extent
 	undealt []undealt
+	blocks  blocks
+	// size is the bytes in blocks. The tape's size lacks the uncounted extents.
+	size, uncounted int
 
 	// dealing guards the rest, and each buffer's entries. It is taken before mu.
 	dealing sync.Mutex
 	// hand is swapped with undealt.
 	hand []undealt
-	// buffers are by shard, and nil for one without entries.
+	// buffers are by shard/tracks, and nil for one without entries.
 	buffers []*buffer
+
+	_ [64]byte // Neighbours share no cache line.
 }
 
 // An extent is where an entry's writes are.
 type extent struct{ block, offset, size uint32 }
 
 type undealt struct {
-	shard uint32
+	buffer uint32
 	extent
-}
-
-// blocks are a tape's memory. What has been written to them does not change while the tape is held.
-type blocks [][]byte
-
-func (b blocks) from(at place) []byte {
-	block, offset := at.split()
-	return b[block][offset:]
-}
-
-func (b blocks) writes(e extent) []byte { return b[e.block][e.offset:][:e.size] }
-
-// prefetch touches entries in a loop so short that its waits for memory overlap.
-//
-//go:noinline
-func (b blocks) prefetch(entries []extent) (sum byte) {
-	const line, lines = 64, 4
-	for _, e := range entries {
-		writes := b.writes(e)
-		for at := 0; at < lines*line; at += line {
-			sum += writes[min(at, len(writes)-1)]
-		}
-	}
-	return sum
 }
 
 func newTape() *tape {
@@ -96,160 +88,122 @@ func (t *tape) release() {
 	if t.holders.Add(-1) > 0 {
 		return
 	}
-	for _, block := range t.blocks {
-		if len(block) == blockSize {
-			spareBlocks.Put((*[blockSize]byte)(block))
+	for i := range t.tracks {
+		k := &t.tracks[i]
+		for _, block := range k.blocks {
+			if len(block) == blockSize {
+				spareBlocks.Put((*[blockSize]byte)(block))
+			}
+		}
+		if spare := k.hand[:0]; cap(spare) > 0 {
+			spareUndealt.Put(&spare)
 		}
 	}
 }
 
 func (t *tape) add(shard uint32, writes []byte) {
-	// Whoever is dealing already may be a reader, for which a round must not wait.
-	if newBlock := t.write(shard, writes); newBlock && t.dealing.TryLock() {
-		defer t.dealing.Unlock()
-		t.deal()
+	k := &t.tracks[shard%tracks]
+	k.mu.Lock()
+	if len(writes) > len(k.free) {
+		t.size.Add(int64(k.addBlock(len(writes))))
 	}
+	k.next.size = uint32(copy(k.free, writes))
+	k.undealt = append(k.undealt, undealt{shard / tracks, k.next})
+	k.free = k.free[len(writes):]
+	k.next.offset += k.next.size
+	k.uncounted++
+	// Unlock waits for the copy's memory, so the next had better be there.
+	prefetch.Slice(k.free[:min(len(k.free), writeAhead)])
+	prefetch.Next(k.undealt)
+	k.mu.Unlock()
 }
 
-func (t *tape) write(shard uint32, writes []byte) (newBlock bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	newBlock = len(t.blocks) == 0 || t.used+len(writes) > len(t.blocks[len(t.blocks)-1])
-	if newBlock {
-		t.addBlock(len(writes))
-	}
-	last := len(t.blocks) - 1
-	t.undealt = append(t.undealt, undealt{shard, extent{uint32(last), uint32(t.used), uint32(len(writes))}})
-	t.used += copy(t.blocks[last][t.used:], writes)
-	return newBlock
-}
-
-func (t *tape) addBlock(room int) {
-	// The first blocks are small, for a store that is nearly idle.
-	size := max(room, min(blockSize, int(t.size.Load())+1<<10))
-	if size == blockSize {
-		block := spareBlocks.Get().(*[blockSize]byte)[:]
-		// This brings the block into the processor's cache far faster than the entries would, one by one.
-		clear(block)
-		t.blocks = append(t.blocks, block)
-	} else {
-		t.blocks = append(t.blocks, make([]byte, size))
-	}
-	t.used = 0
-	t.size.Add(int64(size))
-}
-
-// deal brings the buffers up to date, and returns blocks that hold all their
-// entries. The caller holds t.dealing.
-func (t *tape) deal() blocks {
-	t.mu.Lock()
-	blocks := t.blocks
-	t.hand, t.undealt = t.undealt, t.hand[:0]
-	t.mu.Unlock()
-
-	for _, e := range t.hand {
-		b := t.buffer(e.shard)
-		if b == nil {
-			b = &buffer{tape: t, entries: make([]extent, 0, 16)}
-			t.buffers = append(t.buffers, make([]*buffer, max(0, int(e.shard)+1-len(t.buffers)))...)
-			t.buffers[e.shard] = b
+// addBlock returns by how much the track's memory has grown since its last call.
+func (k *track) addBlock(room int) (grown int) {
+	if k.size == 0 {
+		if spare, ok := spareUndealt.Get().(*[]undealt); ok {
+			k.undealt = *spare
 		}
-		b.entries = append(b.entries, e.extent)
 	}
-	t.size.Add(int64(len(t.hand) * extentSize))
+	// The first blocks are small, for a store that is nearly idle.
+	if size := max(room, min(blockSize, k.size+1<<10)); size == blockSize {
+		k.free = spareBlocks.Get().(*[blockSize]byte)[:]
+	} else {
+		k.free = make([]byte, size)
+	}
+	k.next = extent{block: uint32(len(k.blocks))}
+	k.blocks, k.size = append(k.blocks, k.free), k.size+len(k.free)
+	grown, k.uncounted = len(k.free)+k.uncounted*extentSize, 0
+	return grown
+}
+
+// deal brings a track's buffers up to date, and returns blocks that hold all their
+// entries. The caller holds k.dealing.
+func (t *tape) deal(k *track) blocks {
+	k.mu.Lock()
+	blocks, hand := k.blocks, k.undealt
+	if len(hand) > 0 {
+		k.hand, k.undealt = hand, k.hand[:0]
+	}
+	k.mu.Unlock()
+
+	for _, e := range hand {
+		b := k.buffer(e.buffer)
+		if b == nil {
+			b = &buffer{tape: t}
+			k.buffers = append(k.buffers, make([]*buffer, max(0, int(e.buffer)+1-len(k.buffers)))...)
+			k.buffers[e.buffer] = b
+		}
+		b.due++
+	}
+	for _, e := range hand {
+		k.buffers[e.buffer].add(e.extent)
+	}
 	return blocks
 }
 
-func (t *tape) buffer(shard uint32) *buffer {
-	if int(shard) >= len(t.buffers) {
+func (k *track) buffer(number uint32) *buffer {
+	if int(number) >= len(k.buffers) {
 		return nil
 	}
-	return t.buffers[shard]
-}
-
-// A buffer is one shard's part of a tape.
-type buffer struct {
-	tape    *tape
-	entries []extent
-
-	// indexing guards the rest.
-	indexing sync.Mutex
-	// seen is the longest backlog that was searched. Every search covers it all,
-	// so none can miss a write that came before one that another has found.
-	seen    backlog
-	indexes [indexKinds]index
-	scratch entry.Write
-}
-
-// A backlog is what a buffer held at one moment.
-type backlog struct {
-	*buffer
-	blocks  blocks
-	entries []extent
+	return k.buffers[number]
 }
 
 // backlog returns a shard's entries so far. If there are none, it has no buffer.
 func (t *tape) backlog(shard uint32) backlog {
-	t.dealing.Lock()
-	defer t.dealing.Unlock()
-	blocks := t.deal()
-	if b := t.buffer(shard); b != nil {
+	k := &t.tracks[shard%tracks]
+	k.dealing.Lock()
+	defer k.dealing.Unlock()
+	blocks := t.deal(k)
+	if b := k.buffer(shard / tracks); b != nil {
 		return backlog{b, blocks, b.entries}
 	}
 	return backlog{}
 }
 
-// prefetchBatch is how many entries are fetched ahead of their use.
-const prefetchBatch = 64
-
-// gather appends the backlog's writes to buf, side by side.
-func (b backlog) gather(buf []byte) []byte {
-	for batch := range slices.Chunk(b.entries, prefetchBatch) {
-		b.blocks.prefetch(batch)
-		for _, e := range batch {
-			buf = append(buf, b.blocks.writes(e)...)
-		}
-	}
-	return buf
-}
-
-// chunks returns the backlog's writes. An ordinary shard's lie all over the tape,
-// and are gathered in scratch, where they stay in the processor's cache. A hot
-// shard's would not fit there, and copying so much can hold up a collection, and so the node.
-func (b backlog) chunks(scratch *[]byte, maxGathered int) []chunk {
-	size := 0
-	for _, e := range b.entries {
-		size += int(e.size)
-	}
-	if size <= maxGathered {
-		*scratch = b.gather((*scratch)[:0])
-		return []chunk{*scratch}
-	}
-	chunks := make([]chunk, len(b.entries))
-	for i, e := range b.entries {
-		chunks[i] = b.blocks.writes(e)
-	}
-	return chunks
-}
-
 // drop forgets a shard's entries so far.
 func (t *tape) drop(shard uint32) {
-	t.dealing.Lock()
-	defer t.dealing.Unlock()
-	t.deal()
-	if t.buffer(shard) != nil {
-		t.buffers[shard] = nil
+	k := &t.tracks[shard%tracks]
+	k.dealing.Lock()
+	defer k.dealing.Unlock()
+	t.deal(k)
+	if k.buffer(shard/tracks) != nil {
+		k.buffers[shard/tracks] = nil
 	}
 }
 
+// shards goes track by track. New slots are handed out in this order, so later checkpoints mostly read one track at a time.
 func (t *tape) shards() (shards []uint32) {
-	t.dealing.Lock()
-	defer t.dealing.Unlock()
-	t.deal()
-	for shard, b := range t.buffers {
-		if b != nil {
-			shards = append(shards, uint32(shard))
+	for i := range uint32(tracks) {
+		k := &t.tracks[i]
+		k.dealing.Lock()
+		t.deal(k)
+		for number, b := range k.buffers {
+			if b != nil {
+				shards = append(shards, uint32(number)*tracks+i)
+			}
 		}
+		k.dealing.Unlock()
 	}
 	return shards
 }

@@ -65,7 +65,7 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-marks-an-epoch-before-its-commit", breaks: HealthyDisks,
 		file: "storage/store/checkpoint.go",
-		old:  "	var scratch []byte\n", new: "	var scratch []byte\n	_ = s.mark.advance(s.epoch)\n",
+		old:  "	var chunks []chunk\n", new: "	var chunks []chunk\n	_ = s.mark.advance(s.epoch)\n",
 	},
 	{
 		name: "store-names-a-manifest-before-it-exists", breaks: HealthyDisks, script: "TestPowerFailsAtEachStepOfAStoresStart",

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestSorterAgreesWithAStableSort(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		prefixes := rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 0, 300), 1, 3).Draw(t, "prefixes")
+		name := rapid.Custom(func(t *rapid.T) []byte {
+			return slices.Concat(rapid.SampledFrom(prefixes).Draw(t, "prefix"), rapid.SliceOfN(rapid.Byte(), 0, 3).Draw(t, "suffix"))
+		})
+		count := rapid.IntRange(0, 400).Draw(t, "count")
+		names := rapid.SliceOfN(name, count, count).Draw(t, "names")
+		var s sorter
+		var want []place
+		for i, name := range names {
+			s.add(name, place(i))
+			want = append(want, place(i))
+		}
+		slices.SortStableFunc(want, func(a, b place) int { return compareNames(names[a], names[b]) })
+		s.each(func(at place, last bool) {
+			require.Equal(t, want[0], at)
+			want = want[1:]
+			require.Equal(t, len(want) == 0 || !bytes.Equal(names[want[0]], names[at]), last)
+		})
+		require.Empty(t, want)
+	})
+}
