@@ -164,3 +164,58 @@ The four gained nothing that these runs could show, and are gone. Asking is wort
 a page that takes seconds. So asking is now the operator's choice, `serve --huge-pages`, and is off unless chosen. `d6d600a` still has all of it.
 
 The steering of Go's collector stays. Without it a node's memory [climbs for minutes](storms.md#memory-that-would-not-level-off), and `GOGC` already turns it off.
+
+## Huge pages by default
+
+With `--huge-pages` a write cost 36.5 µs, and without it 40.7, so the safe default was the slow one. The flag is now gone. No memory that a node uses is marked for huge pages, so none of
+its threads ever takes the fault of one. A goroutine takes that fault on a spare page, and then has the kernel move the node's memory into it (package `hugepage`).
+In one run with a different setting on each node, that was as cheap as the flag, and small pages cost 15% more.
+
+### Three ways to stall
+
+A huge page that the host has yet to supply costs 4 to 7 ms here, and has cost 700. Who waits for it depends on how it is taken:
+
+| Taken by | Who waits |
+|---|---|
+| A fault in marked memory | That thread, which may be running a round |
+| `MADV_POPULATE_WRITE`, or any system call | All: it holds the lock on the process's mappings, and the next `mmap` queues everybody behind it |
+| `MADV_COLLAPSE`, or the kernel's own daemon | All: the first touch is the copy, under that lock |
+| A plain store from a goroutine | All, as soon as a collection wants to stop it |
+| **A plain store, in a mapping of its own, between `entersyscall` and `exitsyscall`** | Nobody. Since Linux 6.4 such a fault locks only its mapping |
+
+So the last row pays for the page. It then frees it, and at once asks for `MADV_COLLAPSE` on the same processor, whose next free page it should be.
+We checked that by the pages' frame numbers, collapsing 1 GiB at a time. A slow collapse is one into another page that took over 3 ms.
+
+| Spare pages, and collapses after freeing them | Machine | Into a spare page | Slow | Median, ms |
+|---|---|--:|--:|--:|
+| None | 32 cores | 0 of 513 | most | 6.7 |
+| 1 and 1, on any processor | 32 cores | 492 of 514 | not counted | 1.9 |
+| 1 and 1 | 32 cores | 512 of 513 | not counted | 1.0 |
+| None | 8 cores | 0 of 515 | 123 | 1.2 |
+| 1 and 1, three runs | 8 cores | 59 to 73% | 0, and over 1% in another run | 1.0 |
+| 8 and 4, two runs | 8 cores | 503 of 513, 492 of 516 | 4, 3 | 0.9, 1.0 |
+| 8 and 1 | 8 cores | 485 of 514 | 0 | 0.8 |
+
+**We had expected one spare page to do.** But a small machine's processors keep short lists of free pages, and a page that overflows one is joined to its neighbour. We took 8 and 2.
+So this is not a guarantee: up to one collapse in a hundred may still meet a cold page, where before every first touch did. A node makes about 500 in its life, and an idle one a few dozen.
+
+Two designs would be guarantees, and were not built. Moving a touched page into place with `mremap` loses data unless we own the place, and Go's heap is not ours. `UFFDIO_MOVE` refuses a place that is in use,
+but Docker forbids its system call by default, and it cannot mend memory that began in small pages.
+
+### Behind, and ahead
+
+Every quarter of a second, if there have been faults, a scan of the page map finds each 2 MiB that is half in use. That covers the caches, malloc and Go's own tables, which the flag had missed (150 MiB of 980).
+But a node under load adds 100 MiB a second to its heap, and the threads that serve took those faults in small pages first. So the heap's next two seconds, up to its goal, are collapsed while still empty. An idle node takes nothing ahead.
+
+Each node of a run had its own setting, at 180,000 writes a second. These are hundredths of a second of CPU in each 4 s, from the start:
+
+| Run | Setting | | | | | | | |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | Small pages | 816 | 1,209 | 1,149 | 1,174 | 1,168 | 1,227 | 1,241 |
+| 1 | Marked, as by the flag | 659 | 1,011 | 972 | 1,019 | 1,012 | 1,045 | 1,051 |
+| 1 | **Behind and ahead** | 723 | 1,193 | 1,030 | 1,105 | 1,026 | 1,087 | 1,066 |
+| 2 | Marked | 779 | 1,100 | 1,049 | 1,013 | 1,059 | 1,078 | 942 |
+| 2 | Behind only | 878 | 1,168 | 1,223 | 1,033 | 1,074 | 1,036 | 905 |
+| 2 | **Behind and ahead** | 806 | 1,183 | 1,019 | 1,028 | 1,043 | 1,017 | 886 |
+
+The first seconds cost more than with the flag, but on a thread that nobody waits for. Our first version rested as long as it had worked, and needed 15 s to catch up, as its work is mostly waiting for a processor.

@@ -70,7 +70,6 @@ func newServeCommand() *cobra.Command {
 	flags.DurationVar(&who.Settings.Window, "window", 15*time.Minute, "how long a new cluster answers a retry with its original result")
 	flags.DurationVar(&who.Settings.KeepOutcomes, "keep-outcomes", 24*time.Hour, "how long a new cluster keeps outcomes for look-up")
 	flags.StringVar(&s.memory, "memory", "2GiB", "the memory budget")
-	flags.BoolVar(&s.node.HugePages, "huge-pages", false, "ask Linux for huge pages, which save CPU, but can stall a virtual machine whose host is short of memory")
 	flags.StringVar(&s.retainedLog, "retained-log", "1GiB", "log kept for nodes that have been away; beyond it they need snapshots")
 	flags.DurationVar(&s.node.Balancer.ReplaceAfter, "replace-after", balancer.DefaultReplaceAfter, "how long a node may be silent before its replicas are rebuilt elsewhere")
 	flags.IntVar(&s.node.Balancer.MovesPerNode, "moves-per-node", balancer.DefaultMovesPerNode, "how many shards the balancer has one node send and receive at a time")

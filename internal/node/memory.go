@@ -59,15 +59,19 @@ func (b budget) warmUp(shards int) owner.WarmUp {
 func (n *Node) CallMemory() int64 { return n.config.Memory / 10 }
 
 // prepareHeap lets garbage pile up, so that collections are rare, but only within the budget.
-func (b budget) prepareHeap(hugePages bool) {
-	if hugePages {
-		// The limit also covers Go's own bookkeeping, which lies elsewhere.
-		hugepage.ForHeap(b.heap - b.heap/16)
-	}
+func (b budget) prepareHeap() *hugepage.Heap {
+	heap := hugepage.ReserveHeap(b.usualHeap)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(100 * garbagePerLive)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.heap)
+	}
+	return heap
+}
+
+func (n *Node) useHugePages(heap *hugepage.Heap) {
+	if err := hugepage.Collapse(n.failed, heap); err != nil {
+		n.config.Logger.Info("memory stays in small pages, which costs some CPU", "error", err)
 	}
 }

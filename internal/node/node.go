@@ -46,8 +46,6 @@ type Config struct {
 	Credentials *pki.Credentials
 	// Memory is the budget for the whole process, in bytes.
 	Memory int64
-	// HugePages asks the system for them: see package hugepage.
-	HugePages bool
 	// RetainedLog is how many bytes of log are kept for nodes that have been away.
 	RetainedLog uint64
 	Logger      *slog.Logger
@@ -145,7 +143,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	n.followRevocations(ctx)
 	var loops sync.WaitGroup
 	budget := splitMemory(n.config.Memory)
-	budget.prepareHeap(n.config.HugePages)
+	heap := budget.prepareHeap()
 	if err := n.open(budget); err != nil {
 		return n.judge(err)
 	}
@@ -155,6 +153,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	loops.Go(n.runRounds)
 	loops.Go(func() { n.pacer.Run(n.failed) })
 	loops.Go(func() { budget.limitGarbage(n.failed) })
+	loops.Go(func() { n.useHugePages(heap) })
 	loops.Go(n.host.runSyncs)
 	loops.Go(n.followRoots)
 	loops.Go(func() { n.dropSetAside(n.failed) })
@@ -192,7 +191,7 @@ func (n *Node) open(budget budget) error {
 	if err := n.requireFormat(layout); err != nil {
 		return err
 	}
-	heads, err := cache.New(wire.Lanes, int(budget.heads), n.config.HugePages)
+	heads, err := cache.New(wire.Lanes, int(budget.heads))
 	if err != nil {
 		return err
 	}

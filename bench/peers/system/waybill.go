@@ -53,7 +53,6 @@ func runWaybill(ctx context.Context, trial Trial) (Result, error) {
 	}
 	bench := host.Servers{Dir: trial.Dir, CPUs: trial.LoadCPUs}
 	cmd := bench.Command(ctx, filepath.Join(trial.Bin, "waybill"), append(args, trial.Settings.serverFlags()...)...)
-	cmd.Env = append(cmd.Environ(), "WAYBILL_HUGE_PAGES=true") // Like the peers, it gets its best setting.
 	var progress bytes.Buffer
 	cmd.Stderr = &progress
 	output, err := cmd.Output()

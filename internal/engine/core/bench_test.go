@@ -93,7 +93,7 @@ func newTrio(b *testing.B, shards int) *trio {
 		stored, _, err := store.Open(store.Config{Dir: b.TempDir()})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, stored.Close()) })
-		heads, err := cache.New(wire.Lanes, 64<<20, true)
+		heads, err := cache.New(wire.Lanes, 64<<20)
 		require.NoError(b, err)
 		n.core, err = Open(Config{
 			Self: n.id, Map: layout, Host: n, Nonce: uint64(n.id), Limits: &limit.Table{}, Logger: slog.Default(),

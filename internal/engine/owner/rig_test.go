@@ -52,7 +52,7 @@ type load struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, room: anyNumber, now: clock.Now{Mono: time.Second, Cluster: start}, store: state.NewMemory()}
-	heads, err := cache.New(1, 4<<20, false)
+	heads, err := cache.New(1, 4<<20)
 	require.NoError(t, err)
 	r.env = &owner.Env{
 		Now:    &r.now,

@@ -12,8 +12,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/parcelwise/waybill/internal/base/hugepage"
 )
 
 const (
@@ -44,14 +42,11 @@ type Cache struct {
 type mapping struct{ bytes []byte }
 
 // New returns some caches of about size bytes together, most of which they take from the system only as they are used.
-func New(count, size int, hugePages bool) ([]*Cache, error) {
+func New(count, size int) ([]*Cache, error) {
 	each := max(size/count, minSize) &^ (indexShare*bucketSize - 1)
 	bytes, err := unix.Mmap(-1, 0, count*each, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for a cache: %w", size, err)
-	}
-	if hugePages {
-		hugepage.For(bytes)
 	}
 	memory := &mapping{bytes}
 	runtime.AddCleanup(memory, func(bytes []byte) { _ = unix.Munmap(bytes) }, bytes)

@@ -51,7 +51,7 @@ func TestKeysInUseOutliveTheOthers(t *testing.T) {
 }
 
 func TestBusyKeysPushOutNoOthers(t *testing.T) {
-	caches, err := New(2, 2<<20, false)
+	caches, err := New(2, 2<<20)
 	require.NoError(t, err)
 	idle := Key{1 << 63}
 	for i, c := range caches {
@@ -68,7 +68,7 @@ func TestBusyKeysPushOutNoOthers(t *testing.T) {
 
 // BenchmarkGetAndSet changes the heads of a million parcels at random.
 func BenchmarkGetAndSet(b *testing.B) {
-	caches, err := New(1, 256<<20, false)
+	caches, err := New(1, 256<<20)
 	require.NoError(b, err)
 	c, head, misses := caches[0], make([]byte, 40), 0
 	for b.Loop() {

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package hugepage
+
+import (
+	"context"
+	"errors"
+)
+
+// Collapse is not supported on this system.
+func Collapse(context.Context, *Heap) error { return errors.ErrUnsupported }
+
+// For does nothing on this system.
+func For([]byte) {}
+
+func givenOnRequest() bool { return false }
