@@ -11,7 +11,7 @@ import (
 )
 
 // A client that resends without pause can send ten copies for each write, and
-// the owner would search its store for every one. So once a stream has repeated
+// the owner would search its store for every one. So while a stream often repeats
 // itself, the node remembers its writes for a moment, and answers their copies
 // without even decoding them.
 const (
@@ -19,6 +19,9 @@ const (
 	// calmTime how long a stream must go without a repeat before nothing is remembered.
 	copyMemory = 2 * time.Second
 	calmTime   = 5 * time.Second
+	// A new write earns one credit and a repeat costs repeatCost. Only a repeat that finds too little counts:
+	// remembering costs more than it saves on a link that merely loses a tenth of its messages.
+	repeatCost, maxCredit = 4, 48
 	// maxOriginals bounds a stream's writes remembered, and maxCopies those that wait for one of them.
 	maxOriginals = 2048
 	maxCopies    = 128
@@ -80,6 +83,7 @@ type copies struct {
 	mu sync.Mutex
 	// highest is the highest seq so far, and so tells when the last thing read was sent.
 	highest    uint64
+	credit     int
 	lastRepeat time.Time
 	// byContent is nil while the stream is calm.
 	byContent map[content]*original
@@ -99,30 +103,38 @@ func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() ui
 	switch o := cs.byContent[c]; {
 	case !ok || o == nil || clusterTime() >= o.goodUntil:
 	case !o.answered && lastOnly && len(o.waiting) > 0:
-		o.waiting[len(o.waiting)-1], cs.lastRepeat = tag, now
+		o.waiting[len(o.waiting)-1] = tag
+		cs.repeated(now)
 		return tag, nil, true
 	case !o.answered && len(o.waiting) < maxCopies:
 		o.waiting = append(o.waiting, tag)
-		cs.lastRepeat = now
+		cs.repeated(now)
 		return tag, nil, true
 	case o.answer.encoded != nil:
-		cs.lastRepeat = now
+		cs.repeated(now)
 		return tag, &o.answer, true
 	}
 	return 0, nil, false
+}
+
+func (cs *copies) repeated(now time.Time) {
+	if cs.credit -= repeatCost; cs.credit >= 0 {
+		return
+	}
+	cs.credit, cs.lastRepeat = 0, now
+	if cs.byContent == nil {
+		cs.byContent = make(map[content]*original)
+	}
 }
 
 // note takes a write on its way to the backend. It returns what to settle with the response, or nil.
 func (cs *copies) note(message []byte, seq uint64, window time.Duration, now time.Time) *original {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	repeat := seq <= cs.highest
-	cs.highest = max(cs.highest, seq)
-	if repeat {
-		cs.lastRepeat = now
-		if cs.byContent == nil {
-			cs.byContent = make(map[content]*original)
-		}
+	if seq > cs.highest {
+		cs.highest, cs.credit = seq, min(cs.credit+1, maxCredit)
+	} else {
+		cs.repeated(now)
 	}
 	if cs.byContent == nil {
 		return nil
