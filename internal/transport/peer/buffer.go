@@ -33,16 +33,24 @@ func (r *elasticReader) Read(p []byte) (int, error) {
 		if len(p) >= largeBuffer {
 			return r.source.Read(p)
 		}
-		buffer := r.buffer()
-		n, err := r.source.Read(buffer)
-		if n == 0 {
+		if err := r.fill(); err != nil {
 			return 0, err
 		}
-		r.unread, r.busy = buffer[:n], n >= smallBuffer
 	}
 	n := copy(p, r.unread)
 	r.unread = r.unread[n:]
 	return n, nil
+}
+
+// fill waits for input. Nothing may be unread.
+func (r *elasticReader) fill() error {
+	buffer := r.buffer()
+	n, err := r.source.Read(buffer)
+	if n == 0 {
+		return err
+	}
+	r.unread, r.busy = buffer[:n], n >= smallBuffer
+	return nil
 }
 
 // buffer returns where to read next. Nothing may be unread.

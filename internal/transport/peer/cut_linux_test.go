@@ -70,7 +70,7 @@ func cutAndHeal(t testing.TB, outage func(sender *node)) (sent, came time.Durati
 	var listener cuttable
 	a, b := w.start(t, 1), w.start(t, 2, listener.install)
 	defer a.stop()
-	link(t, a, b)
+	connect(t, a, b)
 	listener.setCut(t, true)
 	cut := time.Now()
 	sendSteadily(t, a, 2, func() uint64 { return uint64(time.Since(cut)) })

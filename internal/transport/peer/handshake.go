@@ -22,6 +22,8 @@ const (
 	packetsPath = "/peer/packets"
 	streamPath  = "/peer/stream"
 	maxAnswer   = 4 << 10
+	// sharedKey, in the query, says that the dialer also takes packets on its link. Older programs do not.
+	sharedKey = "shared"
 )
 
 // errRejected means that something answered, but would not be the peer.
@@ -34,6 +36,7 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 		"from":    {strconv.Itoa(int(l.config.Self))},
 		"at":      {l.config.At},
 		"to":      {strconv.Itoa(int(to))},
+		sharedKey: {"1"},
 	}
 	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n",
 		path, query.Encode(), address, protocol)

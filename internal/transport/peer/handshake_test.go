@@ -78,7 +78,7 @@ func TestBothEndsMustBeVouchedFor(t *testing.T) {
 func TestTLS(t *testing.T) {
 	var w network
 	a, b, plain := w.start(t, 1, withTLS), w.start(t, 2, withTLS), w.start(t, 3)
-	link(t, a, b)
+	connect(t, a, b)
 	conn, err := a.OpenStream(context.Background(), 2)
 	require.NoError(t, err)
 	_, err = io.ReadFull(conn, make([]byte, 1))

@@ -1,101 +1,114 @@
 package peer
 
 import (
-	"context"
 	"errors"
-	"net"
 	"net/http"
 	"sync"
 
-	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-// inbound keeps one node's packets in order from one connection to the next.
+// inbound keeps one node's packets in order from one link to the next.
 type inbound struct {
-	// newest is the connection with the highest ticket. Links.mu guards both.
-	newest net.Conn
-	ticket uint64
-	// delivering is held for as long as a connection is read.
+	// newest is the link with the highest ticket that the node sends on, or nil. Links.mu guards it.
+	newest *link
+	// delivering is held for as long as a link is read.
 	delivering sync.Mutex
 }
 
 func (l *Links) acceptPackets(w http.ResponseWriter, r *http.Request) {
+	trust := l.trust()
 	from, conn, ok := l.admit(w, r)
 	if !ok {
 		return
 	}
-	// A goroutine of our own lets the HTTP server free its buffers.
-	if !l.spawn(func() { l.receive(from, conn) }) {
-		conn.Close()
-	}
-}
-
-// receive delivers a connection's packets until it ends.
-func (l *Links) receive(from cluster.NodeID, raw net.Conn) {
-	defer abort(raw)
-	defer context.AfterFunc(l.ctx, func() { abort(raw) })()
-
-	// The sender gives up an unused link first, unless it has vanished.
-	conn := &idleConn{Conn: raw, in: raw, limit: 2 * l.unusedAfter}
 	// A sender waits for the welcome before it uses a connection, so those it
 	// uses have rising tickets. One that it has given up fails the welcome, and
 	// so can't displace the one in use.
-	ticket := l.tickets.Add(1)
-	if welcome(conn) != nil {
-		return
-	}
-	in := l.supersede(from, raw, ticket)
-	in.delivering.Lock()
-	err := l.deliver(from, conn)
-	in.delivering.Unlock()
+	k := l.newLink(trust, from, &idleConn{Conn: conn, in: conn, limit: timeout.Stuck}, false)
+	_, listed := l.config.Address(from)
+	shared := listed && r.URL.Query().Has(sharedKey)
 
+	// A goroutine of our own lets the HTTP server free its buffers.
+	l.spawn(func() {
+		if err := welcome(k.conn); err != nil {
+			k.end(err)
+			return
+		}
+		if shared {
+			l.outboundTo(from).offer(k)
+		}
+		l.receive(k)
+	})
+}
+
+// receive delivers a link's packets until it ends. TCP's keep-alive ends one whose other machine has vanished.
+func (l *Links) receive(k *link) {
+	defer abort(k.conn.Conn)
+	err := l.deliver(k)
 	switch {
 	case errors.Is(err, errBadFrame):
 		l.counters.badPackets.Add(1)
-		l.warn("broke a link that carried a bad packet", "node", from, "error", err)
-	case err != errGoodbye && !errors.Is(err, net.ErrClosed):
-		l.outboundTo(from).probe()
+		l.warn("broke a link that carried a bad packet", "node", k.node, "error", err)
+	case err == errGoodbye:
+		l.retire(k)
+	case !k.dialed && !k.leaving.Load() && k.ctx.Err() == nil:
+		l.outboundTo(k.node).probe()
 	}
+	k.end(err)
 }
 
-// supersede ends the older of conn and the node's newest connection so far.
-func (l *Links) supersede(from cluster.NodeID, conn net.Conn, ticket uint64) *inbound {
-	l.mu.Lock()
-	in := l.mu.inbound[from]
-	if in == nil {
-		in = new(inbound)
-		l.mu.inbound[from] = in
+func (l *Links) deliver(k *link) error {
+	source := &elasticReader{source: k.conn.in}
+	if k.dialed {
+		// The node may never send on this one, and then it must displace no other.
+		if err := source.fill(); err != nil {
+			return err
+		}
 	}
-	older := conn
-	if ticket > in.ticket {
-		older = in.newest
-		in.newest, in.ticket = socket(conn), ticket
-	}
-	l.mu.Unlock()
-	if older != nil {
-		abort(older)
-	}
-	return in
-}
+	in := l.supersede(k)
+	in.delivering.Lock()
+	defer in.delivering.Unlock()
 
-func (l *Links) deliver(from cluster.NodeID, conn net.Conn) error {
-	frames := frameReader{in: &elasticReader{source: conn}}
+	frames := frameReader{in: source}
 	for {
 		packet, err := frames.next()
 		if err != nil {
 			return err
 		}
+		k.heard.Store(true)
 		l.counters.packetsReceived.Add(1)
 		l.counters.bytesReceived.Add(uint64(len(packet)))
-		l.config.Handler.Received(from, packet)
+		l.config.Handler.Received(k.node, packet)
 	}
 }
 
-// HangUp ends the links that bring packets, so that every sender must shake hands again.
-func (l *Links) HangUp() {
+var errSuperseded = errors.New("the node has a newer link")
+
+// supersede ends the older of a link and its node's newest so far.
+func (l *Links) supersede(k *link) *inbound {
+	l.mu.Lock()
+	in := l.mu.inbound[k.node]
+	if in == nil {
+		in = new(inbound)
+		l.mu.inbound[k.node] = in
+	}
+	older := k
+	if in.newest == nil || k.ticket > in.newest.ticket {
+		older, in.newest = in.newest, k
+	}
+	l.mu.Unlock()
+	if older != nil {
+		older.end(errSuperseded)
+	}
+	return in
+}
+
+// retire lets a node that has said goodbye on a link go on with an older one.
+func (l *Links) retire(k *link) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, in := range l.mu.inbound {
-		abort(in.newest)
+	if in := l.mu.inbound[k.node]; in.newest == k {
+		in.newest = nil
 	}
 }

@@ -2,8 +2,11 @@
 // connections that begin as HTTP upgrades on the peer port.
 //
 // Packets are best effort: those from one node arrive whole and in order, or
-// not at all. Each direction has its own connection, which the sender dials
-// when it first has something to say and closes after a minute without use.
+// not at all. A node dials when it first has something to say, and the link is
+// closed after a minute without use.
+//
+// Two nodes share one link, so that TCP's acknowledgements ride on their packets and
+// need none of their own. If both have dialed, the one with the higher id gives way.
 package peer
 
 import (
@@ -72,7 +75,7 @@ type Links struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	streams  chan struct{} // a slot for each incoming stream
-	tickets  atomic.Uint64 // numbers incoming links
+	tickets  atomic.Uint64 // numbers the links
 	warnings *rate.Limiter
 	counters counters
 
@@ -80,6 +83,9 @@ type Links struct {
 		sync.Mutex
 		outbound map[cluster.NodeID]*outbound
 		inbound  map[cluster.NodeID]*inbound
+		// trust is what the present links were opened on. hangUp ends it, and them.
+		trust  context.Context
+		hangUp context.CancelFunc
 	}
 }
 
@@ -96,6 +102,7 @@ func New(config Config) *Links {
 		warnings:    rate.NewLimiter(rate.Every(5*time.Second), 10),
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.mu.trust, l.mu.hangUp = context.WithCancel(l.ctx)
 	l.mu.outbound = make(map[cluster.NodeID]*outbound)
 	l.mu.inbound = make(map[cluster.NodeID]*inbound)
 	return l
@@ -126,6 +133,20 @@ func (l *Links) Close() error {
 	l.mu.Unlock()
 	l.running.Wait()
 	return nil
+}
+
+// HangUp ends all links, so that every node must shake hands again.
+func (l *Links) HangUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.mu.hangUp()
+	l.mu.trust, l.mu.hangUp = context.WithCancel(l.ctx)
+}
+
+func (l *Links) trust() context.Context {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.mu.trust
 }
 
 func (l *Links) outboundTo(node cluster.NodeID) *outbound {

@@ -107,9 +107,9 @@ func eventually(t testing.TB, condition func() bool) {
 	require.Eventually(t, condition, patience, time.Millisecond)
 }
 
-// link sends until a packet gets through, since one may go stale on a slow
+// connect sends until a packet gets through, since one may go stale on a slow
 // machine before the first dial is done.
-func link(t testing.TB, from, to *node) {
+func connect(t testing.TB, from, to *node) {
 	t.Helper()
 	dropped := from.Stats().DroppedUnreachable
 	from.Send(to.config.Self, []byte("hello"))
@@ -130,7 +130,7 @@ func link(t testing.TB, from, to *node) {
 func TestPacketsArriveWholeAndInOrder(t *testing.T) {
 	var w network
 	a, b := w.start(t, 1), w.start(t, 2)
-	link(t, a, b)
+	connect(t, a, b)
 	sizes := []int{0, 1, 100, smallBuffer - frameHeaderSize, smallBuffer, 3, largeBuffer - 1, largeBuffer, 9, 3 << 20, 5, MaxPacket}
 	total := len("hello")
 	for i, size := range sizes {
@@ -151,8 +151,8 @@ func TestPacketsArriveWholeAndInOrder(t *testing.T) {
 func TestStoppedNodeIsGone(t *testing.T) {
 	var w network
 	sender, middle, receiver := w.start(t, 1), w.start(t, 2), w.start(t, 3)
-	link(t, sender, middle)
-	link(t, middle, receiver)
+	connect(t, sender, middle)
+	connect(t, middle, receiver)
 	middle.stop()
 	require.EqualValues(t, 2, await(t, sender.gone))
 	require.EqualValues(t, 2, await(t, receiver.gone))
@@ -205,13 +205,63 @@ func TestUnusedLinkClosesQuietly(t *testing.T) {
 	a := w.start(t, 1, func(n *node) { n.unusedAfter = 50 * time.Millisecond })
 	b := w.start(t, 2)
 	for range 2 {
-		link(t, a, b)
+		connect(t, a, b)
 		eventually(t, func() bool { return !a.inUse(2) })
 	}
 	require.GreaterOrEqual(t, a.Stats().Connects, uint64(2))
 	require.Zero(t, b.Stats().Connects, "the receiver had no cause to probe")
 	require.Empty(t, a.gone)
 	require.Empty(t, b.gone)
+}
+
+func TestTwoNodesShareOneLink(t *testing.T) {
+	var w network
+	a, b := w.start(t, 1), w.start(t, 2)
+	connect(t, b, a)
+	connect(t, a, b)
+	require.Zero(t, a.Stats().Connects)
+
+	a.HangUp()
+	eventually(t, func() bool { return a.Stats().Connects+b.Stats().Connects > 1 })
+	a.stop()
+	require.EqualValues(t, 1, await(t, b.gone))
+}
+
+func TestNodesThatBothDialLoseNothingOnTheirWayToOneLink(t *testing.T) {
+	for range 20 {
+		var w network
+		a, b := w.start(t, 1), w.start(t, 2)
+		for number := range uint64(20) {
+			a.Send(2, numberedPacket(number, 100))
+			b.Send(1, numberedPacket(number, 100))
+			require.Equal(t, number, binary.BigEndian.Uint64(await(t, a.packets)))
+			require.Equal(t, number, binary.BigEndian.Uint64(await(t, b.packets)))
+		}
+		require.Equal(t, a.hearsOn(2).conn.LocalAddr().String(), b.hearsOn(1).conn.RemoteAddr().String())
+		a.stop()
+		b.stop()
+	}
+}
+
+func TestADialerThatTakesNoPacketsIsDialed(t *testing.T) {
+	var w network
+	a, b := w.start(t, 1), w.start(t, 2)
+	old, err := net.Dial("tcp", b.server.Listener.Addr().String())
+	require.NoError(t, err)
+	defer old.Close()
+	_, err = io.WriteString(old, "GET "+packetsPath+"?cluster=test&from=1&to=2 HTTP/1.1\r\nHost: b\r\nUpgrade: "+protocol+"\r\n\r\n")
+	require.NoError(t, err)
+	eventually(t, func() bool { return b.hearsOn(1) != nil })
+	connect(t, b, a)
+}
+
+func (n *node) hearsOn(from cluster.NodeID) *link {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if in := n.mu.inbound[from]; in != nil {
+		return in.newest
+	}
+	return nil
 }
 
 func (n *node) inUse(to cluster.NodeID) bool {
@@ -225,7 +275,7 @@ func (n *node) inUse(to cluster.NodeID) bool {
 func (n *node) breakLink(from cluster.NodeID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	abort(n.mu.inbound[from].newest)
+	abort(n.mu.inbound[from].newest.conn.Conn)
 }
 
 func numberedPacket(number uint64, size int) []byte {
@@ -272,7 +322,7 @@ func TestSlowReceiverKeepsItsLink(t *testing.T) {
 	t.Parallel()
 	var w network
 	a, b := w.start(t, 1), w.start(t, 2)
-	link(t, a, b)
+	connect(t, a, b)
 	var accepted []uint64
 	// The receiver takes nothing for several times the silence allowed.
 	for number, end := uint64(0), time.Now().Add(4*timeout.Silence); time.Now().Before(end) || a.Stats().DroppedFull == 0; number++ {
@@ -294,7 +344,7 @@ func TestNothingStaleAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	var w network
 	a, b := w.start(t, 1), w.start(t, 2)
-	link(t, a, b)
+	connect(t, a, b)
 	b.stop()
 	await(t, a.gone)
 	a.Send(2, []byte("stale"))
@@ -304,7 +354,7 @@ func TestNothingStaleAfterAnOutage(t *testing.T) {
 	require.Empty(t, a.gone, "one break is one Gone")
 
 	b = w.start(t, 2)
-	link(t, a, b)
+	connect(t, a, b)
 	require.EqualValues(t, 1, b.Stats().PacketsReceived)
 }
 
@@ -313,7 +363,7 @@ func TestSlowReceiverKeepsItsLinkUnderATrickle(t *testing.T) {
 	t.Parallel()
 	var w network
 	a, b := w.start(t, 1), w.start(t, 2)
-	link(t, a, b)
+	connect(t, a, b)
 	var sent uint64
 	for end := time.Now().Add(6 * timeout.Silence); time.Now().Before(end); sent++ {
 		a.Send(2, numberedPacket(sent, 200))

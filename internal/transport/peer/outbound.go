@@ -17,7 +17,7 @@ const (
 	startGrace = 10 * time.Second
 )
 
-// outbound is the link to one node. It has a goroutine only while it is in use.
+// outbound sends to one node. It has a goroutine only while it is in use.
 type outbound struct {
 	links *Links
 	node  cluster.NodeID
@@ -30,6 +30,8 @@ type outbound struct {
 		// suspect means that a link with the node broke, and that no dial has
 		// yet shown whether its process is still there.
 		suspect bool
+		// offered is the latest link that the node has dialed, until we send on it.
+		offered *link
 	}
 
 	// These belong to the goroutine.
@@ -56,6 +58,20 @@ func (o *outbound) probe() {
 	defer o.mu.Unlock()
 	o.mu.suspect = true
 	o.rouse()
+}
+
+// offer says that the node takes packets on a link that it has dialed.
+func (o *outbound) offer(k *link) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.mu.offered == nil || k.ticket > o.mu.offered.ticket {
+		o.mu.offered = k
+	}
+}
+
+// mustGiveWay reports whether to leave the link in use for the offered one. The caller holds mu.
+func (o *outbound) mustGiveWay() bool {
+	return o.mu.offered != nil && o.mu.offered.ctx.Err() == nil && o.links.config.Self > o.node
 }
 
 // rouse starts or wakes the goroutine. The caller holds mu.
@@ -86,20 +102,41 @@ func (o *outbound) run() {
 	}
 	for failures := 0; o.wanted(); failures++ {
 		began := time.Now()
-		conn, err := l.dial(l.ctx, o.node, packetsPath, timeout.Stuck)
+		k, err := o.open()
 		o.dropStale()
 		if err != nil {
 			o.failed(err)
 		} else {
 			o.reached = true
-			l.counters.connects.Add(1)
-			o.setSuspect(o.serve(conn) != errGoodbye)
+			o.setSuspect(o.serve(k) != errGoodbye)
 			if time.Since(began) > timeout.MaxRedial {
 				failures = 0
 			}
 		}
 		_ = sleep.For(l.ctx, redialGap(failures)-time.Since(began))
 	}
+}
+
+// open returns the link that the node has dialed, or else dials one.
+func (o *outbound) open() (*link, error) {
+	l := o.links
+	o.mu.Lock()
+	k := o.mu.offered
+	o.mu.offered = nil
+	o.mu.Unlock()
+	if k != nil && k.ctx.Err() == nil {
+		return k, nil
+	}
+
+	trust := l.trust()
+	conn, err := l.dial(l.ctx, o.node, packetsPath, timeout.Stuck)
+	if err != nil {
+		return nil, err
+	}
+	l.counters.connects.Add(1)
+	k = l.newLink(trust, o.node, conn, true)
+	l.spawn(func() { l.receive(k) })
+	return k, nil
 }
 
 // redialGap is the time from the start of one dial to the next. The first two

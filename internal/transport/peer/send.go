@@ -5,44 +5,34 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
-// serve sends packets until the connection breaks or falls out of use.
-func (o *outbound) serve(conn *idleConn) error {
-	// The receiver never writes, so a read returns only when the link breaks.
-	ctx, broken := context.WithCancelCause(o.links.ctx)
-	var reader sync.WaitGroup
-	reader.Go(func() {
-		conn.Conn.Read(make([]byte, 1))
-		broken(nil)
-	})
-	stop := context.AfterFunc(ctx, func() { abort(conn.Conn) })
-	watched := watch(conn, broken)
-
-	err := o.pump(ctx, watched)
+// serve sends packets until the link breaks or falls out of use, and returns why it ended.
+func (o *outbound) serve(k *link) error {
+	watched := watch(k.conn, k.end)
+	err := o.pump(k, watched)
 	watched.stop()
-	if stop() && err == errGoodbye {
-		conn.Close()
-	} else {
-		abort(conn.Conn)
-	}
-	reader.Wait()
-	if silent, ok := errors.AsType[silence](context.Cause(ctx)); ok {
+	k.end(err)
+	if silent, ok := errors.AsType[silence](context.Cause(k.ctx)); ok {
 		o.confirm(silent)
 	}
 	return err
 }
 
-func (o *outbound) pump(ctx context.Context, conn io.Writer) error {
+func (o *outbound) pump(k *link, conn io.Writer) error {
 	unused := time.NewTimer(o.links.unusedAfter)
 	defer unused.Stop()
 	var packets []queued
-	for ctx.Err() == nil {
+	for k.ctx.Err() == nil {
 		o.mu.Lock()
+		if o.mustGiveWay() {
+			o.mu.Unlock()
+			k.sayGoodbye()
+			return errSuperseded
+		}
 		packets = o.mu.queue.takeAll(packets)
 		o.mu.Unlock()
 		if len(packets) > 0 {
@@ -53,17 +43,20 @@ func (o *outbound) pump(ctx context.Context, conn io.Writer) error {
 
 		select {
 		case <-o.wake:
-		case <-ctx.Done():
+		case <-k.ctx.Done():
 		case <-unused.C:
+			if k.heard.Swap(false) {
+				o.lastUsed = time.Now()
+			}
 			left := o.links.unusedAfter - time.Since(o.lastUsed)
 			if left <= 0 {
-				conn.Write(appendFrameHeader(nil, goodbye, 0))
+				k.sayGoodbye()
 				return errGoodbye
 			}
 			unused.Reset(left)
 		}
 	}
-	return ctx.Err()
+	return context.Cause(k.ctx)
 }
 
 // flush writes packets with as few system calls as their size allows.

@@ -71,8 +71,8 @@ func (s *strike) cutIn() error {
 	return s.drop(s.into(n), n)
 }
 
-// cutDial is the one-way cut that TCP survives. Dropping packets one way also
-// drops acknowledgements, and so soon stops both directions.
+// cutDial is the one-way cut that TCP survives: the victim is left with the links that others
+// dial. Dropping all packets one way also drops acknowledgements, and so soon stops both directions.
 func (s *strike) cutDial() error {
 	n := s.victim()
 	var flows []rig.Flow
