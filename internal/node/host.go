@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ const loaders = 32
 // host does the core's waiting.
 type host struct {
 	node       *Node
+	lanes      int
 	syncWanted chan struct{}
 	synced     atomic.Uint64
 
@@ -30,17 +32,20 @@ type host struct {
 }
 
 func (h *host) init(n *Node) {
-	h.node = n
+	h.node, h.lanes = n, lanesFor(runtime.GOMAXPROCS(0))
 	h.syncWanted = make(chan struct{}, 1)
 	h.snapshots = newSnapshotLimits(n.config.Memory)
-	h.loads, h.helpers = make(chan func()), make(chan func(), wire.Lanes)
+	h.loads, h.helpers = make(chan func()), make(chan func(), h.lanes)
 	for range loaders {
 		go runAll(h.loads)
 	}
-	for range wire.Lanes - 1 {
+	for range h.lanes - 1 {
 		go runAll(h.helpers)
 	}
 }
+
+// lanesFor returns the largest power of two that so many processors can work on at once.
+func lanesFor(processors int) int { return min(1<<(bits.Len(uint(processors))-1), wire.Sections) }
 
 func runAll(work <-chan func()) {
 	for do := range work {

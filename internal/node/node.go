@@ -23,7 +23,6 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
-	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/storage/cache"
 	"github.com/parcelwise/waybill/internal/storage/directory"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -191,7 +190,7 @@ func (n *Node) open(budget budget) error {
 	if err := n.requireFormat(layout); err != nil {
 		return err
 	}
-	heads, err := cache.New(wire.Lanes, int(budget.heads))
+	heads, err := cache.New(n.host.lanes, int(budget.heads))
 	if err != nil {
 		return err
 	}
@@ -213,6 +212,7 @@ func (n *Node) open(budget budget) error {
 		Self:            self.ID,
 		Map:             layout,
 		Host:            &n.host,
+		Lanes:           n.host.lanes,
 		Identity:        n.directory.Identity,
 		Nonce:           identity.Random(),
 		SaveIdentity:    n.directory.SaveIdentity,

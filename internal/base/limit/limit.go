@@ -42,7 +42,7 @@ const (
 	// MergedCopies bounds the copies of a write that are parked as one. More are refused.
 	MergedCopies
 
-	// SectionBytes bounds one lane's part of a packet, so that the packet fits a link's queue.
+	// SectionBytes bounds one section of a packet, so that the packet fits a link's queue.
 	// A message past it is dropped, as the network might have done.
 	SectionBytes
 	// UnsyncedBytes bounds the shared log's bytes in memory. The node then takes no more entries.

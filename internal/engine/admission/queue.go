@@ -103,7 +103,7 @@ func (q *Queue) Begin(round Round, granted func(*Shard)) {
 	}
 	// Few goroutines use up their allowances, so each may have twice its share of the work.
 	shares := len(q.allowances)
-	share := call.Charge{Work: (2*room.Work + shares - 1) / shares, Bytes: room.Bytes / shares}
+	share := call.Charge{Work: (min(2, shares)*room.Work + shares - 1) / shares, Bytes: room.Bytes / shares}
 	for _, a := range q.allowances {
 		a.room = share
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/admission"
-	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -32,7 +31,7 @@ func (c *Core) arrive(next *call.Call) {
 		return
 	}
 	next.Deadline = c.now.Mono + timeout.Call
-	l := c.lanes[wire.LaneOf(shard)]
+	l := c.laneOf(shard)
 	l.calls = append(l.calls, arrival{slot: c.slots[shard], call: next})
 }
 

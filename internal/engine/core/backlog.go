@@ -6,7 +6,6 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
-	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
 // Heartbeats share a link with all else. A node that sends more than the link
@@ -38,7 +37,7 @@ func (l *lane) hasRoom(to cluster.NodeID) bool {
 	c := l.core
 	overtakes := int(to) < len(c.backlogs) && len(c.backlogs[to]) > 0
 	// What overflows a section is lost, and a loss has every forwarded call sent again.
-	room := min(c.peers.Room(to)/wire.Lanes, c.config.Limits.Of(limit.SectionBytes)/2)
+	room := min(c.peers.Room(to)/len(c.lanes), c.config.Limits.Of(limit.SectionBytes)/2)
 	return !overtakes && l.shards.Outbox.Size(to) < room
 }
 

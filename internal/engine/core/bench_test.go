@@ -16,7 +16,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/engine/owner"
-	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/cache"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -54,6 +53,8 @@ func BenchmarkRounds(b *testing.B) {
 		})
 	}
 }
+
+const benchLanes = 4
 
 type trio struct {
 	*testing.B
@@ -93,10 +94,10 @@ func newTrio(b *testing.B, shards int) *trio {
 		stored, _, err := store.Open(store.Config{Dir: b.TempDir()})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, stored.Close()) })
-		heads, err := cache.New(wire.Lanes, 64<<20)
+		heads, err := cache.New(benchLanes, 64<<20)
 		require.NoError(b, err)
 		n.core, err = Open(Config{
-			Self: n.id, Map: layout, Host: n, Nonce: uint64(n.id), Limits: &limit.Table{}, Logger: slog.Default(),
+			Self: n.id, Map: layout, Host: n, Lanes: benchLanes, Nonce: uint64(n.id), Limits: &limit.Table{}, Logger: slog.Default(),
 			Identity: &identity.Identity{Disk: node.FoundingDisk}, SaveIdentity: func(identity.Identity) error { return nil },
 			Log: wal.Config{FS: vfs.Default, Dir: b.TempDir()}, Store: stored, Cache: func(lane int) owner.Cache { return heads[lane] }, CheckpointSize: 64 << 20,
 		})

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -71,9 +70,9 @@ func (c *Core) checkpoint() {
 	checkpoint := state.Checkpoint{ReplayFrom: jobs.replayFrom}
 	c.batch.Note(c.peers.AppendMarks(nil, true))
 	c.batch.Flush(c.log)
-	var summaries [wire.Lanes][]state.Summary
-	c.host.Parallel(wire.Lanes, 1+len(c.slots)/workPerGoroutine, func(i int) { summaries[i] = c.lanes[i].restate() })
-	checkpoint.Summaries = slices.Concat(summaries[:]...)
+	summaries := make([][]state.Summary, len(c.lanes))
+	c.host.Parallel(len(c.lanes), 1+len(c.slots)/workPerGoroutine, func(i int) { summaries[i] = c.lanes[i].restate() })
+	checkpoint.Summaries = slices.Concat(summaries...)
 	finish := c.config.Store.BeginCheckpoint(checkpoint)
 
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()

@@ -55,6 +55,8 @@ type Config struct {
 	Self cluster.NodeID
 	Map  *cluster.Map
 	Host Host
+	// Lanes is a power of two, up to wire.Sections. Each lane costs something in every round, so there should be no more than can run side by side.
+	Lanes int
 
 	// Identity gains a run, whose nonce is Nonce. SaveIdentity makes it durable.
 	Identity     *identity.Identity
@@ -96,8 +98,8 @@ type Core struct {
 	// batch is for what the node logs as a whole.
 	batch raftlog.Batch
 
-	lanes    [wire.Lanes]*lane
-	outboxes [wire.Lanes]wire.Outbox
+	lanes    []*lane
+	outboxes []wire.Outbox
 	// slots is indexed by shard.
 	slots []*slot
 	// backlogs has, for each node, the slots that wait for the link to it, longest first.

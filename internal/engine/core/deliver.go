@@ -3,7 +3,6 @@ package core
 import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/owner"
-	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -27,7 +26,7 @@ type deliveries struct {
 }
 
 func (l *lane) queueDelivery(body *api.Delivery, from *owner.Owner) {
-	d := &delivery{from: from, target: l.core.lanes[wire.LaneOf(body.Target)]}
+	d := &delivery{from: from, target: l.core.laneOf(body.Target)}
 	d.body.Delivery, d.request.Request = body, &d.body
 	d.call.Request, d.call.Replier = &d.request, d
 	l.deliveries.outgoing = append(l.deliveries.outgoing, d)
@@ -47,7 +46,7 @@ func (l *lane) collectDeliveries() {
 		l.core.arrive(&d.call)
 	}
 	for _, d := range ds.answered {
-		source := &l.core.lanes[wire.LaneOf(d.body.Delivery.Source)].deliveries
+		source := &l.core.laneOf(d.body.Delivery.Source).deliveries
 		source.returned = append(source.returned, d)
 	}
 	ds.outgoing, ds.answered = emptied(ds.outgoing), emptied(ds.answered)

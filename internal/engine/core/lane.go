@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/engine/admission"
@@ -61,9 +62,10 @@ type load struct {
 
 func (c *Core) makeLanes() {
 	c.queue = admission.New(&c.now, c.config.Limits)
+	c.lanes, c.outboxes = make([]*lane, c.config.Lanes), make([]wire.Outbox, c.config.Lanes)
 	for i := range c.lanes {
 		l := &lane{core: c, allowance: c.queue.NewAllowance()}
-		l.table = make([]slot, (c.layout.Shards+wire.Lanes-1-i)/wire.Lanes)
+		l.table = make([]slot, (c.layout.Shards+len(c.lanes)-1-i)/len(c.lanes))
 		c.outboxes[i].Limits = c.config.Limits
 		l.shards = shard.Env{
 			Owners: owner.Env{
@@ -105,7 +107,7 @@ func (c *Core) makeLanes() {
 		c.lanes[i] = l
 	}
 	for id := range uint32(c.layout.Shards) {
-		l := c.lanes[wire.LaneOf(id)]
+		l := c.laneOf(id)
 		s := l.slot(id)
 		s.lane, s.shard, s.router = l, id, route.New(&l.routes, id)
 		s.queue.ID = id
@@ -115,7 +117,12 @@ func (c *Core) makeLanes() {
 	}
 }
 
-func (l *lane) slot(shard uint32) *slot { return &l.table[shard/wire.Lanes] }
+func (l *lane) slot(shard uint32) *slot {
+	return &l.table[shard>>bits.TrailingZeros(uint(len(l.core.lanes)))]
+}
+
+// laneOf returns the lane of a shard, or of a section.
+func (c *Core) laneOf(shard uint32) *lane { return c.lanes[int(shard)&(len(c.lanes)-1)] }
 
 func (l *lane) hasWork() bool {
 	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty)+l.deliveries.len() > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 ||

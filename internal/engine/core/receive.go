@@ -24,7 +24,7 @@ type Packet struct {
 	Data []byte
 }
 
-// section is the part of a packet that is about this lane's shards.
+// section is a part of a packet that is about this lane's shards.
 type section struct {
 	from    cluster.NodeID
 	data    []byte
@@ -47,7 +47,7 @@ func (c *Core) receive(p Packet) error {
 	}
 	for i, data := range packet.Sections {
 		if len(data) > 0 {
-			l := c.lanes[i]
+			l := c.laneOf(uint32(i))
 			l.sections = append(l.sections, section{from: p.From, data: data, trusted: receipt.Trusted})
 		}
 	}
@@ -81,7 +81,7 @@ func (l *lane) receive() {
 		for r := codec.NewReader(s.data); r.More(); {
 			m := &buffer[count]
 			err := wire.ReadMessage(&r, &m.Message)
-			if err != nil || int(m.Shard) >= len(c.slots) || c.lanes[wire.LaneOf(m.Shard)] != l {
+			if err != nil || int(m.Shard) >= len(c.slots) || c.laneOf(m.Shard) != l {
 				c.warnMalformed(s.from, err)
 				break
 			}

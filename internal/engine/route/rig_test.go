@@ -41,7 +41,7 @@ type rig struct {
 	*require.Assertions
 	replica   replica
 	env       route.Env
-	outboxes  [wire.Lanes]wire.Outbox
+	outboxes  [1]wire.Outbox
 	linksFull bool
 }
 
@@ -79,7 +79,7 @@ func (r *rig) losePacket(from cluster.NodeID) {
 
 // sent takes all that was sent to a node, and returns the messages of one kind.
 func (r *rig) sent(to cluster.NodeID, kind wire.Kind) (messages []wire.Message) {
-	packet, err := wire.Unpack(wire.Pack(to, &liveness.Heartbeat{}, &r.outboxes))
+	packet, err := wire.Unpack(wire.Pack(to, &liveness.Heartbeat{}, r.outboxes[:]))
 	r.NoError(err)
 	for section := codec.NewReader(packet.Sections[0]); section.More(); {
 		var m wire.Message

@@ -16,11 +16,11 @@ import (
 const peer = 2
 
 func pack(heartbeat *liveness.Heartbeat, messages []wire.Message) []byte {
-	var outboxes [wire.Lanes]wire.Outbox
+	outboxes := make([]wire.Outbox, 4)
 	for _, m := range messages {
-		outboxes[wire.LaneOf(m.Shard)].Send(peer, &m)
+		outboxes[wire.SectionOf(m.Shard)/4].Send(peer, &m)
 	}
-	return wire.Pack(peer, heartbeat, &outboxes)
+	return wire.Pack(peer, heartbeat, outboxes)
 }
 
 func unpack(data []byte) (heartbeat liveness.Heartbeat, messages []wire.Message, err error) {

@@ -1,7 +1,7 @@
 // Package wire is the format of the packets between nodes.
 //
 // One packet carries all that a round has to say to a peer, for every shard:
-// a heartbeat, and then a section of messages for each lane that has any.
+// a heartbeat, and then those of its sections of messages that have any.
 package wire
 
 import (

@@ -14,12 +14,12 @@ import (
 
 const version = 2
 
-// Lanes is the number of sets that a node's shards are split into, to be worked
-// on side by side. It is the same on all nodes, so a section goes to its lane unread.
-const Lanes = 16
+// Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
+// nodes, and each of a node's lanes has whole sections, so a section goes to its lane unread.
+const Sections = 16
 
-// LaneOf returns the lane of a shard.
-func LaneOf(shard uint32) int { return int(shard % Lanes) }
+// SectionOf returns the section of a shard.
+func SectionOf(shard uint32) int { return int(shard % Sections) }
 
 const (
 	// maxKeptSize bounds the buffer that an outbox keeps for a peer between rounds.
@@ -31,74 +31,91 @@ const (
 // Outbox gathers one lane's messages during a round.
 type Outbox struct {
 	Limits *limit.Table
-	// sections is indexed by node.
-	sections [][]byte
+	nodes  []unpacked
 	// To lists the nodes that have messages waiting. The caller resets it once it has packed them.
 	To []cluster.NodeID
 	// Dropped lists those that a message was left out for, as their sections were full. The caller resets it too.
 	Dropped []cluster.NodeID
 }
 
+// unpacked is what waits for one node.
+type unpacked struct {
+	size     int
+	sections [Sections][]byte
+}
+
 // Send adds a message for a node.
 func (o *Outbox) Send(to cluster.NodeID, m *Message) {
-	if o.open(to) {
-		o.sections[to] = appendMessage(o.sections[to], m)
+	if u, i := o.open(to, m.Shard); u != nil {
+		u.set(i, appendMessage(u.sections[i], m))
 	}
 }
 
 // SendRaft is Send for a message between replicas.
 func (o *Outbox) SendRaft(to cluster.NodeID, shard uint32, m *RaftMessage) {
-	if o.open(to) {
-		o.sections[to] = appendRaft(codec.AppendUint(append(o.sections[to], byte(Raft)), shard), m)
+	if u, i := o.open(to, shard); u != nil {
+		u.set(i, appendRaft(codec.AppendUint(append(u.sections[i], byte(Raft)), shard), m))
 	}
 }
 
-// open reports whether a node's section has room for another message.
-func (o *Outbox) open(to cluster.NodeID) bool {
-	for len(o.sections) <= int(to) {
-		o.sections = append(o.sections, nil)
+// open returns where a shard's next message goes, or nil if its section is full.
+func (o *Outbox) open(to cluster.NodeID, shard uint32) (u *unpacked, section int) {
+	for len(o.nodes) <= int(to) {
+		o.nodes = append(o.nodes, unpacked{})
 	}
-	section := o.sections[to]
-	if len(section) == 0 {
+	u, section = &o.nodes[to], SectionOf(shard)
+	if u.size == 0 {
 		o.To = append(o.To, to)
 	}
-	full := o.Limits.Reached(limit.SectionBytes, len(section))
-	if full && !slices.Contains(o.Dropped, to) {
+	if !o.Limits.Reached(limit.SectionBytes, len(u.sections[section])) {
+		return u, section
+	}
+	if !slices.Contains(o.Dropped, to) {
 		o.Dropped = append(o.Dropped, to)
 	}
-	return !full
+	return nil, 0
+}
+
+func (u *unpacked) set(section int, messages []byte) {
+	u.size += len(messages) - len(u.sections[section])
+	u.sections[section] = messages
 }
 
 // Size returns the bytes that wait for a node.
-func (o *Outbox) Size(to cluster.NodeID) int { return len(o.section(to)) }
-
-func (o *Outbox) section(to cluster.NodeID) []byte {
-	if int(to) >= len(o.sections) {
-		return nil
+func (o *Outbox) Size(to cluster.NodeID) int {
+	if int(to) >= len(o.nodes) {
+		return 0
 	}
-	return o.sections[to]
+	return o.nodes[to].size
 }
 
-// Pack returns a new packet for a node, and takes its messages out of the outboxes.
-func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes *[Lanes]Outbox) []byte {
-	size := headerRoom
-	for lane := range outboxes {
-		if n := len(outboxes[lane].section(to)); n > 0 {
-			size += 1 + binary.MaxVarintLen32 + n
-		}
+// Pack returns a packet for a node, in memory from package recycle, and takes its messages out of the outboxes.
+// No two of those may have messages of one section.
+func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes []Outbox) []byte {
+	size := headerRoom + Sections*(1+binary.MaxVarintLen32)
+	for i := range outboxes {
+		size += outboxes[i].Size(to)
 	}
 	packet := heartbeat.Append(append(recycle.Get(size)[:0], version))
-	for lane := range outboxes {
-		outbox := &outboxes[lane]
-		section := outbox.section(to)
+	for i := range outboxes {
+		if outboxes[i].Size(to) > 0 {
+			packet = outboxes[i].nodes[to].moveTo(packet)
+		}
+	}
+	return packet
+}
+
+func (u *unpacked) moveTo(packet []byte) []byte {
+	for i := 0; u.size > 0; i++ {
+		section := u.sections[i]
 		if len(section) == 0 {
 			continue
 		}
-		packet = codec.AppendBytes(append(packet, byte(lane)), section)
-		outbox.sections[to] = section[:0]
+		packet = codec.AppendBytes(append(packet, byte(i)), section)
 		if cap(section) > maxKeptSize {
-			outbox.sections[to] = nil
+			section = nil
 		}
+		u.set(i, section[:0])
 	}
 	return packet
 }
@@ -106,7 +123,7 @@ func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes *[Lanes]Out
 // Packet is a packet taken apart. Its sections share the packet's bytes.
 type Packet struct {
 	Heartbeat liveness.Heartbeat
-	Sections  [Lanes][]byte
+	Sections  [Sections][]byte
 }
 
 // Unpack reads what Pack wrote.
@@ -117,12 +134,12 @@ func Unpack(data []byte) (Packet, error) {
 	}
 	packet := Packet{Heartbeat: liveness.ReadHeartbeat(&r)}
 	for r.More() {
-		lane := r.Uint()
-		if lane >= Lanes {
+		section := r.Uint()
+		if section >= Sections {
 			r.Fail()
 			break
 		}
-		packet.Sections[lane] = r.Bytes()
+		packet.Sections[section] = r.Bytes()
 	}
 	return packet, r.Err()
 }

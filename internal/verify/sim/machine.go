@@ -81,6 +81,7 @@ func (m *machine) start() {
 		Self:           m.id,
 		Map:            m.layout,
 		Host:           p,
+		Lanes:          w.shape.lanes(m.id),
 		Identity:       id,
 		Nonce:          w.dice.Uint64(),
 		SaveIdentity:   p.directory.SaveIdentity,

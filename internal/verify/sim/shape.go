@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
@@ -20,6 +21,8 @@ type shape struct {
 	forgetting float64
 	// store is nil where state.Memory stands in for the real one.
 	store *storeShape
+	// fewLanes, if not 0, gives nodes fewer lanes than sections, and not all the same number.
+	fewLanes uint64
 	// keysPerShard is 0 for the usual number.
 	keysPerShard int
 
@@ -91,8 +94,8 @@ func drawShape(d dice) shape {
 		ambush:    pick(d, 0, 0.05, 0.3),
 	}
 	if d.chance(0.03) {
-		// Only so many shards make some share a lane.
-		s.shards = wire.Lanes + 3
+		// Only so many shards make some share a section of a packet.
+		s.shards = wire.Sections + 3
 	}
 	s.lameMinority = s.nodes > 1 && d.chance(0.25)
 	s.keepOutcomes = s.window * pick[time.Duration](d, 1, 2, 100)
@@ -109,4 +112,11 @@ func drawShape(d dice) shape {
 		}
 	}
 	return s
+}
+
+func (s *shape) lanes(node cluster.NodeID) int {
+	if s.fewLanes == 0 {
+		return wire.Sections
+	}
+	return 1 << ((s.fewLanes + uint64(node)) % 4)
 }

@@ -59,6 +59,9 @@ func Run(seed uint64, log io.Writer) Result {
 	}
 	dice := newDice(seed)
 	shape := drawShape(dice)
+	if seed%3 == 1 {
+		shape.fewLanes = seed
+	}
 	if seed >= ExpiringSeeds {
 		shape.expiry = pick(dice, 0.05, 0.2, 0.6)
 	}
