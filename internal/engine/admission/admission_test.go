@@ -290,3 +290,23 @@ func BenchmarkLongQueue(b *testing.B) {
 		}
 	}
 }
+
+func TestALastingFloodOfReadsShutsOutNoWrite(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	r.limits.table.Set(limit.OwnerCalls, 2)
+	flood := func(d time.Duration) {
+		for range d / (50 * time.Millisecond) {
+			for range 3 {
+				r.offer(0, page)
+			}
+			r.finishAll()
+			r.round(50 * time.Millisecond)
+		}
+	}
+	flood(time.Minute)
+	var sent []*call.Call
+	for seq := r.now.Cluster; len(sent) < 2; flood(timeout.Call) {
+		sent = append(sent, r.offer(0, write(seq)))
+	}
+	r.True(slices.Contains(r.order, sent[0]) || slices.Contains(r.order, sent[1]))
+}

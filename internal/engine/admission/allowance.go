@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
@@ -39,7 +40,8 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 		q.refuse(c, "too many requests are waiting for this owner", q.Pressure().Delay)
 		return false
 	}
-	s.push(waiter{rank: q.rank(c.Request), until: c.Deadline - timeout.ToFinish, charge: charge, call: c})
+	rank, hasSeq := q.rank(c.Request)
+	s.push(waiter{rank: rank, hasSeq: hasSeq, until: c.Deadline - timeout.ToFinish, charge: charge, call: c})
 	a.waiting += charge.Work
 	if !s.listed {
 		s.listed, a.listed = true, append(a.listed, s)
@@ -70,14 +72,24 @@ func (a *Allowance) Withdraw(s *Shard) []*call.Call {
 func hasRoom(room call.Charge) bool { return room.Work > 0 && room.Bytes > 0 }
 
 // rank returns the time from which a request counts as having waited.
-func (q *Queue) rank(request *api.Request) uint64 {
+func (q *Queue) rank(request *api.Request) (_ uint64, hasSeq bool) {
 	if seq := max(request.GetWrite().GetSeq(), request.GetCancel().GetSeq(), request.GetOutcome().GetSeq()); seq != 0 {
-		return min(seq, q.now.Cluster)
+		return min(seq, q.now.Cluster), true
 	}
 	// A read has no seq to keep its place by, so it must get in at its first attempt. A delivery
 	// counts as one: ranked by the age of its follow-ups, a backlog of them would shut out all clients.
 	if q.oldest != 0 {
-		return min(q.now.Cluster, q.oldest+uint64(timeout.InProgress.Microseconds()))
+		return min(q.now.Cluster, q.oldest+uint64(timeout.InProgress.Microseconds())), false
 	}
-	return q.now.Cluster
+	return q.now.Cluster, false
+}
+
+// standing returns the rank that later reads go by. A read's own was borrowed when it came, and moves on as it waits.
+// Otherwise reads that each waited for over timeout.InProgress would hand on ranks ever further in the past, and shut out all writes.
+func (w *waiter) standing(now time.Duration) uint64 {
+	if w.hasSeq {
+		return w.rank
+	}
+	arrived := w.until + timeout.ToFinish - timeout.Call
+	return w.rank + uint64(max(0, now-arrived).Microseconds())
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -229,8 +230,9 @@ func (q *Queue) survey() {
 		if !q.setsAside(s) {
 			spread += min(s.work, enough/hotShards+1)
 		}
-		if len(s.waiting) > 0 && !q.setsAside(s) && (q.oldest == 0 || s.waiting[0].rank < q.oldest) {
-			q.oldest = s.waiting[0].rank
+		if len(s.waiting) > 0 && !q.setsAside(s) {
+			rank := s.waiting[0].standing(q.now.Mono)
+			q.oldest = min(cmp.Or(q.oldest, rank), rank)
 		}
 	}
 	q.long = spread >= enough

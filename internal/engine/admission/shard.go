@@ -29,6 +29,7 @@ type Shard struct {
 type waiter struct {
 	// rank is a cluster time. Arrival breaks ties, so that a client's calls keep their order.
 	rank, arrival uint64
+	hasSeq        bool
 	// until is the last moment at which admitting it is worth while.
 	until  time.Duration
 	charge call.Charge
