@@ -132,5 +132,5 @@ func TestAReaderIsNeverSilentlyMoved(t *testing.T) {
 	require.NoError(t, err)
 	_, err = library.Consume("feed", "history", end.Cursor).Next(t.Context())
 	require.ErrorIs(t, err, client.ErrLostPlace)
-	refused(read(c, "&cursor="+end.Cursor), "REPLACED", "")
+	refused(read(c, "&cursor="+end.Cursor), "REPLACED", "4")
 }

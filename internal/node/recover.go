@@ -40,7 +40,7 @@ func (t *transfer) revive() error {
 	survivor := func(c *core.Core) *shard.Replica {
 		replica := c.Survivor(id, generation)
 		if replica != nil {
-			tail = replica.Tail()
+			tail = replica.Tail(generation)
 		}
 		return replica
 	}

@@ -18,10 +18,13 @@ const (
 	kindMark    = 'm'
 	kindReceipt = 'a'
 	kindRefused = 'r'
+	kindEnd     = 'e'
 
 	// refusedPlaces is the size of the ring that holds the refused, and so at least
 	// limit.RefusedFollowUps. It is part of the format.
 	refusedPlaces = 1 << 10
+	// endPlaces bounds the ends of feeds that a shard keeps. It is part of the format too.
+	endPlaces = 4093
 )
 
 // Blank is the head of a slot, or of a place in the list of refused follow-ups, that holds nothing.
@@ -52,6 +55,9 @@ func ReceiptKey(target uint32) Key { return keyOf(kindReceipt, target) }
 
 // RefusedKey is where the refused follow-up at a position is, until it is cleared.
 func RefusedKey(position uint64) Key { return keyOf(kindRefused, uint32(position%refusedPlaces)) }
+
+// EndKey is where the last position of a feed is, once that incarnation is gone.
+func EndKey(incarnation uint64) Key { return keyOf(kindEnd, uint32(incarnation%endPlaces)) }
 
 // State tells a new owner where the rest is.
 type State struct {

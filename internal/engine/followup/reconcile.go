@@ -1,6 +1,10 @@
 package followup
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+)
 
 // A target's mark is foreign if it is not what the source's own follow-ups lead to. The source has then been
 // recovered, and the target has done some that it has lost. These methods end a delivery that was answered so.
@@ -38,16 +42,16 @@ func (q *Queue) Withdraw(target uint32) (slot uint32) {
 	return slot
 }
 
-// Adopt goes on from a foreign mark, once nothing is doubtful. It returns the last mark that the two are known
-// to share. The caller must list the gap between them, and log the receipt, in one entry.
-func (q *Queue) Adopt(target uint32, foreign Mark) (shared Mark) {
-	l, shared := q.lines[target], q.marks[target]
+// Adopt goes on from a foreign mark, once nothing is doubtful. The caller must list the gap, and log the receipt, in one entry.
+func (q *Queue) Adopt(d *api.Delivery, foreign Mark) *api.FollowUpGap {
+	l, ours := q.lines[d.Target], q.marks[d.Target]
 	for len(l.items) > 0 && l.items[0].Term == foreign.Term && l.items[0].Number <= foreign.Number {
-		shared = shared.Next(l.items[0].Number, foreign.Term)
+		// The gap still starts before these. After two recoveries, what is lost may be there.
+		ours.Count++
 		q.spent = append(q.spent, spent{slot: q.shift(l)})
 	}
-	q.marks[target] = foreign
-	return shared
+	q.marks[d.Target] = foreign
+	return ours.Gap(foreign, d)
 }
 
 // Rest ends the delivery. The caller must not Retry until what it has logged has committed.

@@ -40,7 +40,7 @@ func (o *Owner) listForeign(d *api.Delivery, foreign followup.Mark) {
 		if doubtful := f.queue.Doubtful(d.Target, foreign, o.applied.FirstTerm); doubtful > 0 {
 			o.listDoubtful(d.Target, d.FollowUps[:min(doubtful, len(d.FollowUps))])
 		} else {
-			gap := f.queue.Adopt(d.Target, foreign).Gap(foreign, d)
+			gap := f.queue.Adopt(d, foreign)
 			o.list(&api.RefusedFollowUp{Gap: gap, Reason: "these follow-ups were done, and this shard lost their writes in a forced recovery"})
 			(*source)(o).LogReceipt(d.Target, f.queue.Receipt(d.Target))
 		}

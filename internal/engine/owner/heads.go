@@ -127,6 +127,9 @@ func (o *Owner) appliedHead(h *head) []byte {
 func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 	open := o.open()
 	c := change{id: h.id, loss: lossOf(effect), creates: len(h.latest) == 0, hasEvents: len(effect.Events) > 0}
+	if c.loss == replaced {
+		o.noteEnds(h.latest, effect)
+	}
 	if h.entry != open.number {
 		h.entry, c.before = open.number, o.keep(open, h.latest)
 	}

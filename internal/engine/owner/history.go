@@ -18,6 +18,10 @@ import (
 func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
 	history := record.HistoryOf(o.appliedHead(h), request.Field, o.applied.Lineage)
 	start, _ := request.Start()
+	if start.Incarnation != 0 && start.Incarnation != history.Incarnation {
+		o.refuseReplaced(t, start)
+		return
+	}
 	if refusal := o.checkStart(start, history); refusal != nil {
 		o.answer(t, refusal)
 		return
@@ -44,11 +48,14 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
 // checkStart refuses a read that would skip events, or take others for those that it has seen.
 func (o *Owner) checkStart(start api.Cursor, history record.History) (refusal *api.Answer) {
 	switch {
-	case start.Incarnation != 0 && start.Incarnation != history.Incarnation:
-		refusal = api.Refusal(api.Cause_REPLACED, "the cursor's history is gone: it was deleted, has expired, or was not in a backup that was restored")
 	case start.Incarnation != 0 && start.Lineage != o.applied.Lineage:
-		refusal = api.Refusal(api.Cause_REWOUND, fmt.Sprintf("the history was restored as far as position %d, and any later events are new ones", history.Inherited))
-		refusal.Position = history.Inherited
+		// Of any lineage but the last, nothing is known.
+		sure := uint64(0)
+		if start.Lineage == history.Parent {
+			sure = history.Inherited
+		}
+		refusal = api.Refusal(api.Cause_REWOUND, fmt.Sprintf("the shard was restored or recovered, and events after position %d may be other ones than before", sure))
+		refusal.Position = sure
 	case start.Position != 0 && start.Position < history.First:
 		refusal = api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the history was trimmed, and its first position is now %d", history.First))
 		refusal.Position = history.First

@@ -28,8 +28,8 @@ func (r roster) superseded() bool {
 }
 
 // lineage is another after each restore or recovery. Clusters that were restored from one backup may be in the same generation.
-func (r roster) lineage() uint64 {
-	return xxhash.Sum64String(r.env.Map.ID) + r.state.Replica.Generation()
+func (r roster) lineage(generation uint64) uint64 {
+	return xxhash.Sum64String(r.env.Map.ID) + generation
 }
 
 // Superseded reports whether the shard has a later generation. The replica then only keeps its data.

@@ -42,7 +42,8 @@ func (o *ownership) mayBegin() bool {
 
 func (o *ownership) begin() {
 	start := owner.Applied{Times: o.state.Times, Highest: o.state.Highest, Expiring: o.state.Expiring, Private: o.state.Private}
-	start.Lineage, start.Term, start.FirstTerm = o.lineage(), o.raft.Term(), membership.FirstTerm(o.state.Replica.Generation())
+	generation := o.state.Replica.Generation()
+	start.Lineage, start.Term, start.FirstTerm = o.lineage(generation), o.raft.Term(), membership.FirstTerm(generation)
 	o.owner = owner.New(&o.env.Owners, o.state.Shard, start)
 	o.countVoters()
 	o.env.Stats.Ownerships++

@@ -1,12 +1,12 @@
 package shard
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 // Remains is what a replica could give to a forced recovery.
@@ -35,11 +35,12 @@ func (r *Replica) Remains() Remains {
 
 func hasWrites(e raftlog.Entry) bool { return !e.ChangesMembers() && len(e.Data) > 0 }
 
-// Tail returns a copy of the entries of writes that are not applied. Any may have been acknowledged, so a recovery keeps all.
-func (r *Replica) Tail() (tail [][]byte) {
+// Tail returns the entries of writes that are not applied, as a later generation takes them. Any may have been acknowledged, so it keeps all.
+func (r *Replica) Tail(generation uint64) (tail [][]byte) {
+	unsure := record.Tail{Lineage: r.roster.lineage(generation)}
 	for _, e := range r.Log().Unapplied() {
 		if hasWrites(e) {
-			tail = append(tail, bytes.Clone(e.Data))
+			tail = append(tail, unsure.Rewrite(e.Data))
 		}
 	}
 	return tail

@@ -1,7 +1,11 @@
 package record
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // notedHistory is the kind under which a history with notes is encoded. Its value is a
@@ -14,14 +18,14 @@ type notes struct {
 	trimmed uint64
 	// incarnation is 0 until a reader wants a cursor. It goes with the field, so a new history has another.
 	incarnation uint64
-	// lineage is the shard's as of the last event, and inherited the length with which that lineage found the history.
-	lineage, inherited uint64
+	// lineage is the shard's as of the last event. That lineage found the history with the length inherited, and in the lineage parent.
+	lineage, inherited, parent uint64
 }
 
 func (f *field) readNoted(r *codec.Reader) {
 	value := codec.NewReader(r.Bytes())
 	f.kind, f.number = history, int64(value.Uint())
-	f.notes = notes{value.Uint(), value.Uint(), value.Uint(), value.Uint()}
+	f.notes = notes{value.Uint(), value.Uint(), value.Uint(), value.Uint(), value.Uint()}
 	if value.Err() != nil {
 		r.Fail()
 	}
@@ -29,7 +33,7 @@ func (f *field) readNoted(r *codec.Reader) {
 
 func (f *field) appendNoted(buf []byte) []byte {
 	value, n := make([]byte, 0, 64), f.notes
-	for _, number := range [...]uint64{uint64(f.number), n.trimmed, n.incarnation, n.lineage, n.inherited} {
+	for _, number := range [...]uint64{uint64(f.number), n.trimmed, n.incarnation, n.lineage, n.inherited, n.parent} {
 		value = codec.AppendUint(value, number)
 	}
 	return codec.AppendBytes(appendName(buf, notedHistory, f.name), value)
@@ -38,7 +42,7 @@ func (f *field) appendNoted(buf []byte) []byte {
 // inherit notes how long a history was that a restore has brought into a lineage.
 func (f *field) inherit(lineage uint64) {
 	if f.notes.incarnation != 0 && f.notes.lineage != lineage {
-		f.notes.lineage, f.notes.inherited = lineage, uint64(f.number)
+		f.notes.parent, f.notes.lineage, f.notes.inherited = f.notes.lineage, lineage, uint64(f.number)
 	}
 }
 
@@ -47,18 +51,34 @@ type History struct {
 	First, Length uint64
 	// Incarnation is 0 if it has not been given one.
 	Incarnation uint64
-	// Inherited is the length that the latest restore left it with, if it had its incarnation by then.
-	Inherited uint64
+	// Its first Inherited events are sure to be those that it had in the lineage Parent, before the latest restore or recovery.
+	Inherited, Parent uint64
 }
 
 // HistoryOf describes a field of a record in a shard of some lineage. Its Length is 0 if that is no history.
 func HistoryOf(head []byte, name string, lineage uint64) History {
-	f := decodeField(head, codec.View(name))
+	return decodeField(head, codec.View(name)).history(lineage)
+}
+
+func (f field) history(lineage uint64) History {
 	if f.kind != history {
 		return History{First: 1}
 	}
 	f.inherit(lineage)
-	return History{First: f.notes.trimmed + 1, Length: uint64(f.number), Incarnation: f.notes.incarnation, Inherited: f.notes.inherited}
+	n := &f.notes
+	return History{First: n.trimmed + 1, Length: uint64(f.number), Incarnation: n.incarnation, Inherited: n.inherited, Parent: n.parent}
+}
+
+// Ended returns those of a head's histories that have an incarnation, and that an effect deletes or erases.
+func Ended(head []byte, effect *Effect) (ended []History) {
+	for r := codec.NewReader(fieldsOf(head)); r.More(); {
+		f := readField(&r)
+		deletes := func(e entry.Event) bool { return e.DropsBefore() == entry.All && bytes.Equal(e.Field, f.name) }
+		if f.notes.incarnation != 0 && (len(effect.Patch) == 0 || slices.ContainsFunc(effect.Events, deletes)) {
+			ended = append(ended, f.history(f.notes.lineage))
+		}
+	}
+	return ended
 }
 
 // Incarnate returns the patch that gives one of a head's histories its incarnation.

@@ -34,7 +34,7 @@ func TestAHistoryRemembersWhatARestoreLeft(t *testing.T) {
 	event := client.Append("h", "x")
 	head := after(t, nil, original, event, event, client.Add("n", 1))
 	head = record.Under(record.Incarnate(head, "h", 77, original), head)
-	want := record.History{First: 1, Length: 2, Incarnation: 77, Inherited: 2}
+	want := record.History{First: 1, Length: 2, Incarnation: 77, Inherited: 2, Parent: original}
 	require.Equal(t, want, record.HistoryOf(head, "h", restored))
 
 	head = after(t, head, restored, event, client.Trim("h", 2), event)

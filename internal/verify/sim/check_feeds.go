@@ -165,9 +165,12 @@ func (w *world) checkFeedRead(a *attempt, response *api.Response) {
 		return
 	}
 	l, versions := w.ledgerOf(a.request.Key()), w.feed(a.request.Key()).versions
+	w.checkCursor(l, a, response)
+	start, _ := cmp.Or(a.request.GetHistory(), &api.HistoryRequest{}).Start()
+	rewound := start.Incarnation != 0 && w.lineages[lineage{l.shard, start.Lineage}] != l
 	for i, v := range versions {
 		superseded := i+1 < len(versions) && versions[i+1].position <= a.floor
-		if superseded || v.expired(a.shardTime) || !v.shows(a.request.GetHistory(), response) {
+		if superseded || v.expired(a.shardTime) || !v.shows(a.request.GetHistory(), rewound, response) {
 			continue
 		}
 		l.shown = max(l.shown, v.position)
@@ -197,7 +200,7 @@ func (w *world) reachByFeedRead(a *attempt, v version, response *api.Response) {
 }
 
 // shows reports whether a response fits the version. The request is nil for a read of the record.
-func (v version) shows(request *api.HistoryRequest, response *api.Response) bool {
+func (v version) shows(request *api.HistoryRequest, rewound bool, response *api.Response) bool {
 	if len(v.fields) == 0 && request.Wait() == 0 && request.GetCursor() == "" {
 		return response.GetNotFound() != nil
 	}
@@ -210,6 +213,8 @@ func (v version) shows(request *api.HistoryRequest, response *api.Response) bool
 	switch {
 	case start.Incarnation != 0 && start.Incarnation != field.incarnation:
 		return answer.GetCause() == api.Cause_REPLACED
+	case rewound:
+		return answer.GetCause() == api.Cause_REWOUND
 	case from <= field.trimmed:
 		return answer.GetCause() == api.Cause_TRIMMED && int(answer.Position) == field.trimmed+1
 	case page == nil:

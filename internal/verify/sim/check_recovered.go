@@ -15,13 +15,15 @@ import (
 const RecoveredFollowUpSeeds = DisasterSeeds + 2*ExpiringSeeds/10
 
 // RecoveredMarks are what those seeds must reach.
-var RecoveredMarks = []Mark{FollowUpMissing, FollowUpOrphaned, FollowUpDoubted, FollowUpRedone}
+var RecoveredMarks = []Mark{FollowUpMissing, FollowUpOrphaned, FollowUpDoubted, FollowUpRedone, CursorRewound, CursorForked}
 
 const (
 	FollowUpMissing  Mark = "a follow-up that its target had lost was listed"
 	FollowUpOrphaned Mark = "a follow-up whose write was lost was listed"
 	FollowUpDoubted  Mark = "a follow-up was listed as in doubt"
 	FollowUpRedone   Mark = "a follow-up that its target had lost was done again"
+	CursorRewound    Mark = "a reader was told how much of its history a disaster had left"
+	CursorForked     Mark = "a recovery kept other events than a reader may have seen"
 )
 
 // allFollowUps returns them in an order that a seed fixes.
@@ -65,7 +67,7 @@ func (w *world) excused(f *followUp) bool {
 		w.reach(FollowUpRedone)
 		return true
 	}
-	return !f.wasDone && f.of.undone && w.ledgerOf(f.of.request.Key).recovered
+	return !f.wasDone && f.number != 0 && !f.survives() && w.ledgerOf(f.of.request.Key).recovered
 }
 
 // gapOf returns the listed gap that has f, as it was done.

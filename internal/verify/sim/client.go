@@ -195,6 +195,11 @@ func (w *world) haunt(wr *write) {
 	delay := pick(w.dice, w.dice.upTo(4*time.Second), w.dice.between(0, min(3*w.shape.window/2, 15*time.Second)))
 	w.after(delay, func() {
 		form := pick(w.dice, wr.copy, wr.copy, wr.copy, wr.cancel, wr.lookUp, wr.lookUp, wr.reuse)
-		w.transmit(form(), wr, func(*api.Response) { w.haunt(wr) })
+		request := form()
+		if w.recoveryIsDue && request.GetWrite() != nil {
+			// A deposed owner may log other content under the id, and a recovery keep that. The ledger knows one content for an id.
+			request = wr.copy()
+		}
+		w.transmit(request, wr, func(*api.Response) { w.haunt(wr) })
 	})
 }

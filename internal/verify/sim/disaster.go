@@ -52,6 +52,10 @@ func runDisaster(seed uint64, log io.Writer) Result {
 	if seed >= RecoveredFollowUpSeeds {
 		shape.think /= pick[time.Duration](dice, 1, 4)
 		shape.shrink(dice, &followUpLimits, pick(dice, 0, 0.3))
+		shape.feeds, shape.deletes = pick(dice, 0, 0.5), pick(dice, 0, 0.02)
+		if shape.feeds > 0 && dice.chance(0.25) {
+			return runRestore(shape, dice, log)
+		}
 	} else if seed%2 == 0 || shape.followUps > 0 {
 		return runRestore(shape, dice, log)
 	}

@@ -63,7 +63,7 @@ var plantedDisasterBugs = []plantedBug{
 	{
 		name: "recovery-drops-the-tail", breaks: NothingLost, disaster: true,
 		file: "engine/shard/remains.go",
-		old:  "tail = append(tail, bytes.Clone(e.Data))", new: "_ = bytes.Clone(e.Data)",
+		old:  "tail = append(tail, unsure.Rewrite(e.Data))", new: "_ = unsure.Rewrite(e.Data)",
 	},
 	{
 		name: "recovery-from-any-survivor", breaks: NothingLost, disaster: true,

@@ -17,12 +17,13 @@ const (
 	ReaderTimedOut Mark = "a read waited in vain"
 	ReadTrimmed    Mark = "a read began below the first event kept"
 	CursorReplaced Mark = "a cursor's history had been replaced by another"
+	EndTold        Mark = "a reader was told where its history had ended"
 	RecordEmptied  Mark = "a record lost its last field"
 	LateTrim       Mark = "a long history was trimmed"
 )
 
 // FeedMarks lists them.
-var FeedMarks = append(limitMarks(&feedLimits), ReaderWoken, ReaderTimedOut, ReadTrimmed, CursorReplaced, RecordEmptied, LateTrim)
+var FeedMarks = append(limitMarks(&feedLimits), ReaderWoken, ReaderTimedOut, ReadTrimmed, CursorReplaced, EndTold, RecordEmptied, LateTrim)
 
 // A feed's record has a history in historyField, and anything at all in otherField.
 const otherField = "o"
@@ -131,8 +132,13 @@ type consumer struct {
 }
 
 func (w *world) startConsumers() {
+	for _, c := range w.consumers {
+		c.world = w // It comes from the cluster that this one is restored from.
+		c.ask()
+	}
 	for range 1 + w.dice.IntN(4) {
 		c := &consumer{world: w, key: pick(w.dice, feedKeys...), field: pick(w.dice, historyField, historyField, otherField), cursor: api.NewCursor}
+		w.consumers = append(w.consumers, c)
 		c.ask()
 	}
 }

@@ -6,7 +6,7 @@ var plantedFeedBugs = []plantedBug{
 	{
 		name: "cursor-outlives-its-history", breaks: StrongReads, feeds: true,
 		file: "engine/owner/history.go",
-		old:  "start.Incarnation != 0 && start.Incarnation != history.Incarnation:", new: "start.Incarnation != 0 && history.Length == 0:",
+		old:  "start.Incarnation != 0 && start.Incarnation != history.Incarnation {", new: "start.Incarnation != 0 && history.Length == 0 {",
 	},
 	{
 		name: "cursor-without-an-incarnation", breaks: StrongReads, feeds: true,
@@ -82,5 +82,25 @@ var plantedFeedBugs = []plantedBug{
 		name: "store-keeps-a-deleted-history", breaks: TrueStore, feeds: true,
 		file: "storage/store/drop.go",
 		old:  "max(b.drops[string(field)], before)", new: "before",
+	},
+	{
+		name: "end-of-a-history-not-noted", breaks: TrueCursors, feeds: true,
+		file: "engine/owner/heads.go",
+		old:  "o.noteEnds(h.latest, effect)", new: "",
+	},
+	{
+		name: "tail-taken-for-what-readers-saw", breaks: TrueCursors, recovered: true,
+		file: "model/record/tail.go",
+		old:  "f.notes.inherited = sure", new: "_ = sure",
+	},
+	{
+		name: "cursor-outlives-a-recovery", breaks: TrueCursors, recovered: true,
+		file: "engine/shard/generation.go",
+		old:  "(r.env.Map.ID) + generation", new: "(r.env.Map.ID)",
+	},
+	{
+		name: "rewound-cursor-served", breaks: StrongReads, recovered: true,
+		file: "engine/owner/history.go",
+		old:  "start.Incarnation != 0 && start.Lineage != o.applied.Lineage:", new: "start.Incarnation != 0 && start.Lineage != o.applied.Lineage && start.Position > history.Length+1:",
 	},
 }

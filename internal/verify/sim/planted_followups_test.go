@@ -104,7 +104,7 @@ var plantedFollowUpBugs = []plantedBug{
 		old:  "needsReceipt: i == n-1", new: "needsReceipt: i == n",
 	},
 	{
-		name: "spent-slots-sent-again", breaks: FollowUpsOnce, followUps: true,
+		name: "spent-slots-sent-again", breaks: LossesListed, followUps: true,
 		file: "engine/followup/queue.go",
 		old:  "l.items[0].Number <= receipt.Through {", new: "l.items[0].Number < receipt.Through {",
 	},

@@ -12,7 +12,7 @@ import (
 
 // loseMostDisks destroys a majority of one shard's disks, and plays the operator who forces a recovery. Clients never stop.
 func (w *world) loseMostDisks() {
-	w.shape.faultTime = 0
+	w.shape.faultTime, w.recoveryIsDue = 0, w.shape.followUps > 0
 	w.runFor(2 * time.Second)
 	w.awaitMap()
 	w.startClients()
@@ -53,6 +53,7 @@ func (w *world) loseMostDisks() {
 		w.recoverLost()
 		return !slices.ContainsFunc(w.ledgers, w.isShort)
 	})
+	w.recoveryIsDue = false
 	if m := victims[0]; w.dice.chance(0.5) {
 		w.reach(OldDiskReturned)
 		m.restart(powerCut, 0)
@@ -112,7 +113,7 @@ func (w *world) recoverLost() {
 		m, was := w.machine(all[best].Replica.Node()), w.ledgers[id]
 		survivor := m.process.core.Survivor(id, generation)
 		c := copyOf(m, survivor)
-		c.entries = survivor.Tail()
+		c.entries = survivor.Tail(generation)
 		held := w.heldBySurvivors(was)
 		w.refound(m, c, was, generation, true)
 		for _, wr := range held {

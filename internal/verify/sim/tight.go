@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
@@ -88,14 +89,14 @@ func (w *world) reachByLimits() {
 }
 
 // checkPending goes by the log, and not by the owner's own count. The last write may
-// pass the bound, together with the erasure of an expired record that it meets, and its private records.
+// pass the bound, together with the erasure of an expired record that it meets, and the private records of both.
 func (w *world) checkPending(m *machine, replica *shard.Replica) {
 	bound := w.shape.limits[limit.PendingBytes]
 	if bound == 0 || !replica.Owns() {
 		return
 	}
 	var write entry.Write
-	size, last := 0, 0
+	size, last, erased := 0, 0, 0
 	for _, e := range replica.Log().Unapplied() {
 		if e.ChangesMembers() {
 			continue
@@ -105,9 +106,13 @@ func (w *world) checkPending(m *machine, replica *shard.Replica) {
 				w.violate(Bounded, "%v has logged a write with %d bytes pending", m, size)
 			}
 			encoded := len(entry.AppendWrite(nil, &write))
-			size, last = size+encoded, 0
-			if write.Erases() {
-				last = encoded
+			switch size += encoded; {
+			case entry.IsPrivate(write.Key) && write.Key[1] == followup.EndKey(0)[1]:
+				last += encoded
+			case write.Erases():
+				last, erased = last-erased+encoded, encoded
+			default:
+				last, erased = 0, 0
 			}
 		}
 	}

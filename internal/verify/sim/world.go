@@ -112,6 +112,8 @@ type world struct {
 	// calm is set once the faults have stopped.
 	calm        bool
 	zombieUntil time.Duration
+	// recoveryIsDue is set until a forced recovery with follow-ups is over.
+	recoveryIsDue bool
 
 	machines []*machine
 	disks    map[cluster.DiskID]*disk
@@ -132,6 +134,9 @@ type world struct {
 
 	// followUps has every one that was drafted, by the text of its event.
 	followUps map[string]*followUp
+	// lineages has the ledger that each was first shown from.
+	lineages  map[lineage]*ledger
+	consumers []*consumer
 
 	ledgers []*ledger
 	time    timeline
@@ -150,6 +155,7 @@ func newWorld(shape shape, dice dice, log io.Writer) *world {
 		disks:     make(map[cluster.DiskID]*disk),
 		writes:    make(map[writeID]*write),
 		followUps: make(map[string]*followUp),
+		lineages:  make(map[lineage]*ledger),
 		digest:    xxhash.New(),
 		reached:   make(map[Mark]int),
 	}
