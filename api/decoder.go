@@ -83,6 +83,15 @@ func (d *Decoder) Decode(message []byte) (*Request, error) {
 	return request, nil
 }
 
+// DecodeFromNode is Decode for what another node has screened, or made itself. It returns a request even with an error.
+func (d *Decoder) DecodeFromNode(message []byte) (*Request, error) {
+	if len(message) <= maxPlainSize && d.plain(message) {
+		return &d.request, nil
+	}
+	request := new(Request)
+	return request, request.UnmarshalVT(message)
+}
+
 // plain reports whether message is a write or a read of a record, as encoders lay
 // it out: known fields only, in the order of their numbers.
 func (d *Decoder) plain(message []byte) bool {

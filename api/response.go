@@ -1,23 +1,8 @@
 package api
 
 import (
-	"bytes"
-
 	"google.golang.org/protobuf/encoding/protowire"
 )
-
-// AppendAnswer appends the Response that carries an encoded Answer.
-func AppendAnswer(buf []byte, tag, now uint64, answer []byte) []byte {
-	const tagField, nowField, answerField = 1 << 3, 2 << 3, 4<<3 | 2
-	buf = protowire.AppendVarint(append(buf, tagField), tag)
-	buf = protowire.AppendVarint(append(buf, nowField), now)
-	return protowire.AppendBytes(append(buf, answerField), answer)
-}
-
-// IsApplied reports whether an encoded Answer begins with the outcome APPLIED, as all such that nodes encode do.
-func IsApplied(answer []byte) bool {
-	return bytes.HasPrefix(answer, []byte{1 << 3, byte(Outcome_APPLIED)})
-}
 
 // maxPlainResults is how many results an answer may have, and be decoded in one piece.
 const maxPlainResults = 2

@@ -42,10 +42,11 @@ func TestAnOrdinaryAnswerIsDecodedInOnePiece(t *testing.T) {
 
 func TestAnEncodedAnswerIsWrapped(t *testing.T) {
 	for _, answer := range []*Answer{{Outcome: Outcome_APPLIED, Results: []*Result{state}}, Refusal(Cause_CANCELLED, "why")} {
-		encoded, want := AppendMessage(nil, answer), answer.Response()
+		want := answer.Response()
 		want.Tag, want.Now = 1<<40, minSeq
-		require.Equal(t, AppendMessage(nil, want), AppendAnswer(nil, want.Tag, want.Now, encoded))
-		require.Equal(t, answer.Outcome == Outcome_APPLIED, IsApplied(encoded))
+		encoded := Encoded{Body: AppendMessage(nil, answer), Now: want.Now}
+		require.Equal(t, AppendMessage(nil, want), encoded.Append(nil, want.Tag))
+		require.Equal(t, answer.Outcome == Outcome_APPLIED, encoded.Applied())
 	}
 }
 

@@ -20,6 +20,11 @@ func ObjectToChange[T any](p *T) { ownLines(uintptr(unsafe.Pointer(p)), unsafe.S
 // From fetches so many bytes, starting at p.
 func From[T any](p *T, size uintptr) { lines(uintptr(unsafe.Pointer(p)), size) }
 
+// Around fetches some bytes before p, and some from there on, in order to change them.
+func Around[T any](p *T, before, from uintptr) {
+	ownLines(uintptr(unsafe.Pointer(p))-before, before+from)
+}
+
 // Between fetches from a struct or one of its fields, up to a later field.
 func Between[A, B any](from *A, to *B) {
 	start := uintptr(unsafe.Pointer(from))

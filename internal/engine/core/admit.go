@@ -67,7 +67,7 @@ func (l *lane) submitGranted() {
 		s.touch()
 	}
 	for calls := range slices.Chunk(l.admitted, readAhead) {
-		prefetchCalls(calls)
+		l.prefetchCalls(calls)
 		for _, a := range calls {
 			a.slot.replica.Submit(a.call)
 		}

@@ -177,8 +177,10 @@ type benchCall struct {
 	decoder api.Decoder
 }
 
-func (c *benchCall) ReplyEncoded([]byte, uint64) {
-	c.trio.applied++
+func (c *benchCall) ReplyEncoded(e api.Encoded) {
+	if e.Applied() {
+		c.trio.applied++
+	}
 	c.trio.spare = append(c.trio.spare, c)
 }
 

@@ -29,6 +29,8 @@ type lane struct {
 	// The round's input.
 	sections []section
 	calls    []arrival
+	// visitors are the calls in the sections.
+	visitors []arrival
 	// granted has the slots whose calls the queue has admitted.
 	granted  []*slot
 	admitted []arrival
@@ -162,6 +164,7 @@ func (l *lane) run() {
 	l.returnDeliveries()
 	l.submitGranted()
 	l.receive()
+	l.submit(l.visitors)
 	l.shards.Owners.ResumeWaiting(func(shard uint32) { l.slot(shard).touch() })
 	for _, load := range l.loaded {
 		load.slot.loading--
@@ -169,16 +172,21 @@ func (l *lane) run() {
 		load.slot.touch()
 	}
 	cold := len(l.dirty)
-	for calls := range slices.Chunk(l.calls, readAhead) {
-		prefetchCalls(calls)
+	l.submit(l.calls)
+	l.sections, l.loaded = emptied(l.sections), emptied(l.loaded)
+	l.calls, l.visitors = emptied(l.calls), emptied(l.visitors)
+
+	l.flush(cold)
+}
+
+func (l *lane) submit(arrivals []arrival) {
+	for calls := range slices.Chunk(arrivals, readAhead) {
+		l.prefetchCalls(calls)
 		for _, a := range calls {
 			a.slot.router.Submit(a.call)
 			a.slot.touch()
 		}
 	}
-	l.sections, l.loaded, l.calls = emptied(l.sections), emptied(l.loaded), emptied(l.calls)
-
-	l.flush(cold)
 }
 
 // flush has the touched slots act, and adds what they logged to the shared log.

@@ -76,7 +76,8 @@ func prefetchKeys(calls []*call.Call) {
 	}
 }
 
-func prefetchCalls(calls []arrival) {
+func (l *lane) prefetchCalls(calls []arrival) {
+	l.shards.Owners.Prefetch(len(calls))
 	for _, a := range calls {
 		prefetch.Object(a.slot)
 		prefetch.Object(a.call)

@@ -113,9 +113,11 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 	s.touch()
 	switch m.Kind {
 	case wire.Forward:
-		s.router.Forwarded(from, m.ID, m.Request)
+		if c := s.router.Forwarded(from, m.ID, m.Body); c != nil {
+			s.lane.visitors = append(s.lane.visitors, arrival{slot: s, call: c})
+		}
 	case wire.Reply:
-		s.router.Replied(from, m.ID, m.Response)
+		s.router.Replied(from, m.ID, m.Body)
 	case wire.WhoOwns:
 		s.router.Asked(from)
 	case wire.Owner:

@@ -22,9 +22,13 @@ type patrol struct {
 	reading bool
 }
 
+func (o *Owner) hasExpired(head []byte) bool {
+	return record.Marked(head) && record.Expired(head, o.times().Time)
+}
+
 // eraseIfExpired logs the erasure of a record whose time is up.
 func (o *Owner) eraseIfExpired(h *head) {
-	if record.Marked(h.latest) && record.Expired(h.latest, o.times().Time) {
+	if o.hasExpired(h.latest) {
 		o.erase(h)
 	}
 }

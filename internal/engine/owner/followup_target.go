@@ -102,7 +102,7 @@ func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 	if len(effect.Patch) > 0 {
 		o.add(&entry.Write{
 			Client: codec.View(queued.Client), Seq: queued.Seq,
-			Key: codec.View(key), Head: o.change(head, &effect), Events: effect.Events,
+			Key: codec.View(key), Head: o.change(head, effect), Events: effect.Events,
 		})
 	} else if len(head.latest) > 0 {
 		o.erase(head)

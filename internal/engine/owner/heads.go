@@ -93,12 +93,8 @@ func (o *Owner) replay(h *head, first *pendingEntry, before []byte) {
 	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)
 }
 
-// copyHead returns a copy that has room to grow, and is good until the next.
+// copyHead returns a copy that is good until the next. A small one has room to grow.
 func (env *Env) copyHead(head []byte) []byte {
-	const room = 1 << 10
-	if cap(env.headSpace) < len(head)+room/2 {
-		env.headSpace = make([]byte, len(head)+room)
-	}
 	return append(env.headSpace[:0], head...)
 }
 

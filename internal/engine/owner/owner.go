@@ -63,9 +63,14 @@ type Env struct {
 	nextWarmUp time.Duration
 	evaluator  record.Evaluator
 	// These are scratch space. Loaded is set while the tasks that have waited for it are resumed.
-	head, loaded         head
-	headSpace, packedOps []byte
-	spareTask            *task
+	head, loaded  head
+	headSpace     [384]byte
+	packedOps     []byte
+	encodedRecord []byte
+	spareTask     *task
+	// spareSize is the memory of spareEntries.
+	spareEntries []*pendingEntry
+	spareSize    int
 
 	queueMemory followup.Memory
 	// privateKey and privateHead are scratch space too.
@@ -168,6 +173,8 @@ func (o *Owner) Submit(c *call.Call) {
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the owner has too much work in progress"))
 	case !o.Serves():
 		o.answer(t, api.Refusal(api.Cause_RESTORING, "the shard is being restored or recovered, and does not serve yet"))
+	case kind == call.Read:
+		o.readAhead(t)
 	case kind != call.Other || logs(c.Request):
 		o.decide(t)
 	default:
@@ -175,7 +182,7 @@ func (o *Owner) Submit(c *call.Call) {
 	}
 	if !t.answered() {
 		o.tasks.enlist(t)
-	} else if kind == call.Write {
+	} else if kind == call.Write || kind == call.Read {
 		o.env.spareTask = t
 	}
 }
@@ -306,8 +313,8 @@ func (o *Owner) respond(c *call.Call, response *api.Response) {
 	c.Reply(response)
 }
 
-// answerEncoded is respond for a final answer as a completion record holds it.
-func (o *Owner) answerEncoded(c *call.Call, answer []byte) {
+// respondEncoded is respond for a record, or for a final answer as a completion record holds it.
+func (o *Owner) respondEncoded(c *call.Call, body []byte) {
 	o.tasks.served += c.Charge().Work
-	c.Answer(answer, o.env.Now.Cluster)
+	c.ReplyEncoded(api.Encoded{Body: body, IsRecord: c.Brief().Kind == call.Read, Now: o.env.Now.Cluster})
 }

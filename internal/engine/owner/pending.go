@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -19,6 +18,11 @@ const (
 
 // pendingEntry is a log entry that is not yet applied, with all that waits for it.
 type pendingEntry struct {
+	entryState
+	room entryRoom
+}
+
+type entryState struct {
 	// The owner numbers its entries from 1.
 	number uint64
 	next   *pendingEntry
@@ -41,7 +45,7 @@ type pendingEntry struct {
 	queued uint64
 }
 
-// answer is a final answer, encoded. Its call is nil if that could not wait.
+// answer is a final answer or a record, encoded. Its call is nil if that could not wait.
 type answer struct {
 	call    *call.Call
 	encoded span
@@ -64,15 +68,44 @@ func (o *Owner) keep(e *pendingEntry, bytes []byte) span {
 	return span{uint32(from), uint32(len(e.kept))}
 }
 
-// spareEntries keeps their buffers. The one that was used last is still in the processor's cache, where a shard's own would not be.
-var spareEntries = sync.Pool{New: func() any { return new(pendingEntry) }}
+// entryRoom is where an entry of a few writes has all its parts, so that they can be prefetched together.
+type entryRoom struct {
+	answers [4]answer
+	changes [4]change
+	kept    [320]byte
+	data    [1024]byte
+}
 
-func (e *pendingEntry) recycle() {
-	const maxData, maxKept = 16 << 10, 64 << 10
-	if cap(e.data) <= maxData && cap(e.kept) <= maxKept {
-		clear(e.answers)
-		*e = pendingEntry{data: e.data[:0], changes: e.changes[:0], answers: e.answers[:0], kept: e.kept[:0]}
-		spareEntries.Put(e)
+// newEntry takes the spare entry that was used last, which is the most likely to be in the processor's cache.
+func (env *Env) newEntry() *pendingEntry {
+	if n := len(env.spareEntries); n > 0 {
+		e := env.spareEntries[n-1]
+		env.spareEntries, env.spareSize = env.spareEntries[:n-1], env.spareSize-e.memory()
+		return e
+	}
+	e := new(pendingEntry)
+	e.useRoom()
+	return e
+}
+
+func (e *pendingEntry) useRoom() {
+	room := &e.room
+	e.answers, e.changes, e.kept, e.data = room.answers[:0], room.changes[:0], room.kept[:0], room.data[:0]
+}
+
+// memory is about how much an entry holds.
+func (e *pendingEntry) memory() int { return 2*cap(e.data) + cap(e.kept) }
+
+// recycle keeps an entry's larger buffers only if it has needed them.
+func (env *Env) recycle(e *pendingEntry) {
+	const maxSpareSize = 1 << 20
+	clear(e.answers)
+	if len(e.data) <= len(e.room.data) && len(e.kept) <= len(e.room.kept) {
+		e.useRoom()
+	}
+	e.entryState = entryState{data: e.data[:0], changes: e.changes[:0], answers: e.answers[:0], kept: e.kept[:0]}
+	if env.spareSize+e.memory() <= maxSpareSize {
+		env.spareEntries, env.spareSize = append(env.spareEntries, e), env.spareSize+e.memory()
 	}
 }
 
@@ -176,7 +209,7 @@ func (o *Owner) open() *pendingEntry {
 	if open := p.open(); open != nil {
 		return open
 	}
-	open := spareEntries.Get().(*pendingEntry)
+	open := o.env.newEntry()
 	open.opened, open.times = o.env.Now.Mono, o.times()
 	open.data = entry.AppendTimes(open.data, open.times)
 	p.push(open)
@@ -215,7 +248,7 @@ func (o *Owner) Applied() {
 	for _, a := range e.answers {
 		if a.call != nil {
 			o.tasks.charge = o.tasks.charge.Minus(a.call.Charge())
-			o.answerEncoded(a.call, a.encoded.of(e.kept))
+			o.respondEncoded(a.call, a.encoded.of(e.kept))
 		}
 	}
 	for _, r := range e.replies {
@@ -229,7 +262,7 @@ func (o *Owner) Applied() {
 	for _, t := range e.reads {
 		o.read(t)
 	}
-	e.recycle()
+	o.env.recycle(e)
 }
 
 // takeDecided takes from the entries those calls that unwanted picks, in log order.

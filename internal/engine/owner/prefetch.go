@@ -8,6 +8,20 @@ import (
 // These ask the processor for the memory that an owner is about to need, and change
 // nothing. Where there are passes, each reads only what the one before has asked for.
 
+// These are about how much of its room an entry uses.
+const usualKept, usualData = 96, 256
+
+// Prefetch is for so many calls of Submit, at any of the owners.
+func (env *Env) Prefetch(calls int) {
+	prefetch.Object(env)
+	for _, e := range env.spareEntries[max(len(env.spareEntries)-calls, 0):] {
+		if e != nil {
+			prefetch.Between(e, &e.room.kept[usualKept])
+			prefetch.From(&e.room.data, usualData)
+		}
+	}
+}
+
 // Prefetch is for any use of the owner. It reads nothing, and o may be nil.
 func (o *Owner) Prefetch() {
 	if o != nil {
@@ -16,7 +30,7 @@ func (o *Owner) Prefetch() {
 }
 
 // SubmitPasses and AppliedPasses are how many pointers deep PrefetchSubmit and PrefetchApplied go.
-const SubmitPasses, AppliedPasses = 2, 3
+const SubmitPasses, AppliedPasses = 2, 2
 
 // PrefetchSubmit is for Submit.
 func (o *Owner) PrefetchSubmit(pass int, env *Env, c *call.Call) {
@@ -29,7 +43,9 @@ func (o *Owner) PrefetchSubmit(pass int, env *Env, c *call.Call) {
 	}
 	env.Cache.PrefetchEntry(key)
 	o.recent.Prefetch(brief.ClientID)
-	prefetch.Object(o.pending.last)
+	if last := o.pending.last; last != nil {
+		prefetch.Object(&last.entryState)
+	}
 }
 
 // PrefetchApplied is for the next Applied.
@@ -37,15 +53,11 @@ func (o *Owner) PrefetchApplied(pass int) {
 	switch e := o.pending.first; {
 	case e == nil:
 	case pass == 0:
-		prefetch.Object(e)
-	case pass == 1:
-		prefetch.Slice(e.changes)
-		prefetch.Slice(e.answers)
-		prefetch.Slice(e.kept)
+		prefetch.Between(e, &e.room.kept[usualKept])
 	default:
 		// A long entry's first calls would have left the cache again by the time of its last.
 		for _, a := range e.answers[:min(len(e.answers), 16)] {
-			prefetch.From(a.call, 1)
+			a.call.PrefetchReply()
 		}
 	}
 }

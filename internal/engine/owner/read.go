@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
@@ -14,6 +15,33 @@ import (
 // that the owner's term is still the latest. Applied state then holds every
 // acknowledged write: earlier owners' were applied before this one began, and
 // this owner acknowledges only what it has applied.
+
+// readAhead reads a record as the call arrives, while its head is prefetched. The confirmation
+// then proves that this was the owner already, so the record was up to date at that moment.
+func (o *Owner) readAhead(t *task) {
+	brief := t.call.Brief()
+	var applied []byte
+	if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
+		applied = o.appliedHead(head)
+	}
+	switch {
+	case len(applied) == 0 || o.hasExpired(applied):
+		o.awaitConfirmation(t)
+	case o.pending.open() != nil && len(applied) <= maxRidingRecord:
+		o.answerOnCommit(t, o.encodeRecord(applied))
+	default:
+		t.record = bytes.Clone(o.encodeRecord(applied))
+		o.awaitConfirmation(t)
+	}
+}
+
+// maxRidingRecord bounds those that wait inside an entry, where they take room from writes.
+const maxRidingRecord = 256
+
+func (o *Owner) encodeRecord(head []byte) []byte {
+	o.env.encodedRecord = record.AppendMessage(o.env.encodedRecord[:0], head)
+	return o.env.encodedRecord
+}
 
 // awaitConfirmation has a read confirmed by the open entry if there is one, which costs nothing.
 func (o *Owner) awaitConfirmation(t *task) {
@@ -56,6 +84,10 @@ func (o *Owner) read(t *task) {
 	if t.answered() {
 		return
 	}
+	if found := t.record; found != nil {
+		o.respondEncoded(o.tasks.finish(t), found)
+		return
+	}
 	switch t.call.Request.Request.(type) {
 	case *api.Request_Outcome:
 		o.lookUp(t)
@@ -77,7 +109,7 @@ func (o *Owner) readRecord(t *task) {
 		return
 	}
 	switch applied := o.appliedHead(head); {
-	case record.Marked(applied) && record.Expired(applied, o.times().Time):
+	case o.hasExpired(applied):
 		// Only this owner's clock says so, until the erasure has committed.
 		o.eraseIfExpired(head)
 		open := o.open()
@@ -87,7 +119,7 @@ func (o *Owner) readRecord(t *task) {
 	case request.GetHistory() != nil:
 		o.readHistory(t, request.GetHistory(), head)
 	default:
-		o.reply(t, &api.Response{Response: &api.Response_Record{Record: record.Read(applied)}})
+		o.respondEncoded(o.tasks.finish(t), o.encodeRecord(applied))
 	}
 }
 

@@ -24,6 +24,8 @@ type task struct {
 	heldUntil time.Duration
 	// confirmation numbers the round of messages that will confirm a read.
 	confirmation uint64
+	// record is what a read of one has found as it arrived, encoded.
+	record []byte
 }
 
 func (t *task) answered() bool { return t.call == nil }

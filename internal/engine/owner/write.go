@@ -58,7 +58,7 @@ func (o *Owner) judge(t *task) {
 	case once.Recorded:
 		o.env.Stats.Duplicates++
 		if once.IsRetry(found.Record, brief.Fingerprint) {
-			o.answerEncoded(o.tasks.finish(t), found.Record.Answer)
+			o.respondEncoded(o.tasks.finish(t), found.Record.Answer)
 		} else {
 			o.answer(t, once.Reused())
 		}
@@ -215,7 +215,7 @@ func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies b
 	}
 	decided.Answer = effect.Answer
 	if len(effect.Patch) > 0 {
-		decided.Key, decided.Head, decided.Events = h.key, o.change(h, &effect), effect.Events
+		decided.Key, decided.Head, decided.Events = h.key, o.change(h, effect), effect.Events
 	} else if len(h.latest) > 0 {
 		emptied = h
 	}

@@ -13,9 +13,6 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
-// maxFreeReply is the largest answer to a read that needs no room on the link.
-const maxFreeReply = 16 << 10
-
 // flight is a forwarded call. Its call is nil once it has landed.
 type flight struct {
 	number uint64
@@ -70,24 +67,36 @@ func (r *Router) sendFlight(f *flight) {
 		f.due, request = max(f.call.WaitsUntil(), f.sent+time.Millisecond), request.CloneVT()
 		request.GetHistory().SetWait(f.due - f.sent)
 	}
-	r.send(f.to, wire.Message{Kind: wire.Forward, ID: r.env.FirstID + f.number, Request: request})
+	r.sendBody(f.to, wire.Forward, r.env.FirstID+f.number, api.AppendMessage(r.env.scratch[:0], request))
 }
 
 // Replied takes the reply to a forwarded call.
-func (r *Router) Replied(from cluster.NodeID, id uint64, response *api.Response) {
+func (r *Router) Replied(from cluster.NodeID, id uint64, encoded []byte) {
 	i, listed := slices.BinarySearchFunc(r.flights.list, id-r.env.FirstID, func(f flight, number uint64) int {
 		return cmp.Compare(f.number, number)
 	})
 	if !listed || r.flights.list[i].call == nil {
 		return
 	}
-	learnt := r.learn(Hint{Node: cluster.NodeID(response.Hint.GetNode()), Term: response.Hint.GetTerm()})
-	if response.GetAnswer().GetCause() == api.Cause_NO_OWNER {
-		r.denied = !learnt
-		r.recall(func(f *flight) bool { return f.to == from })
-		return
+	var learnt bool
+	if e, ok := api.CutApplied(encoded); ok {
+		learnt = r.learn(Hint{Node: cluster.NodeID(e.Node), Term: e.Term})
+		e.Now = r.env.Now.Cluster
+		r.addHint(&e)
+		r.flights.land(&r.flights.list[i]).ReplyEncoded(e)
+	} else {
+		response := new(api.Response)
+		if response.UnmarshalVT(encoded) != nil {
+			return // It is as good as lost.
+		}
+		learnt = r.learn(Hint{Node: cluster.NodeID(response.Hint.GetNode()), Term: response.Hint.GetTerm()})
+		if response.GetAnswer().GetCause() == api.Cause_NO_OWNER {
+			r.denied = !learnt
+			r.recall(func(f *flight) bool { return f.to == from })
+			return
+		}
+		r.reply(r.flights.land(&r.flights.list[i]), response)
 	}
-	r.reply(r.flights.land(&r.flights.list[i]), response)
 	r.flights.trim()
 	if learnt {
 		r.recallFlights()
@@ -140,35 +149,4 @@ func (r *Router) pollFlights() (overdue bool) {
 // filled its section, the loss of what follows would have it sent again, and so on for ever.
 func (r *Router) hasRoomToResend(f *flight) bool {
 	return r.env.HasRoom(f.to) && 2*(r.env.Outbox.Size(f.to)+f.call.Request.SizeVT()) <= r.env.Limits.Of(limit.SectionBytes)
-}
-
-// Forwarded takes a call that another node has forwarded.
-func (r *Router) Forwarded(from cluster.NodeID, id uint64, request *api.Request) {
-	v := &visitor{router: r, from: from, id: id}
-	v.call = call.Call{Request: request, Replier: v, Forwarded: true, Deadline: r.now() + timeout.Call}
-	// The other node has checked it, but nothing that it sends may stop this one.
-	if refusal := request.CheckFromNode(); refusal != nil || request.Shard(r.env.Map.Shards) != r.shard {
-		r.refuse(&v.call, api.Cause_NO_OWNER, "the forwarded request is not valid for this shard")
-		return
-	}
-	r.Submit(&v.call)
-}
-
-// visitor is a call from another node, and its way back.
-type visitor struct {
-	call   call.Call
-	router *Router
-	from   cluster.NodeID
-	id     uint64
-}
-
-func (v *visitor) Reply(response *api.Response) {
-	// No window holds replies back, and a burst of large ones would crowd out the entries.
-	if v.call.Request.GetWrite() == nil && response.SizeVT() > maxFreeReply && !v.router.env.HasRoom(v.from) {
-		now := response.Now
-		response = api.Refusal(api.Cause_OVERLOADED, "the owner's link to this node is full").Response()
-		response.Tag, response.Now = v.call.Request.Tag, now
-	}
-	response.Hint = v.router.apiHint()
-	v.router.send(v.from, wire.Message{Kind: wire.Reply, ID: v.id, Response: response})
 }

@@ -94,7 +94,9 @@ func (r *rig) sent(to cluster.NodeID, kind wire.Kind) (messages []wire.Message) 
 // forwarded returns the seqs of the writes that were forwarded to a node.
 func (r *rig) forwarded(to cluster.NodeID) (seqs []uint64) {
 	for _, m := range r.sent(to, wire.Forward) {
-		seqs = append(seqs, m.Request.GetWrite().Seq-epoch)
+		request := new(api.Request)
+		r.NoError(request.UnmarshalVT(m.Body))
+		seqs = append(seqs, request.GetWrite().Seq-epoch)
 	}
 	return seqs
 }
@@ -117,10 +119,12 @@ func write(seq uint64, amount int64) *api.Request {
 	return &api.Request{Request: &api.Request_Write{Write: &api.WriteRequest{Client: "c", Seq: epoch + seq, Key: "k", Ops: []*api.Op{add}}}}
 }
 
-func applied() *api.Response { return (&api.Answer{Outcome: api.Outcome_APPLIED}).Response() }
+func applied() []byte {
+	return (&api.Encoded{Body: api.AppendMessage(nil, &api.Answer{Outcome: api.Outcome_APPLIED})}).Append(nil, 0)
+}
 
-func bounce(node uint32, term uint64) *api.Response {
+func bounce(node uint32, term uint64) []byte {
 	response := api.Refusal(api.Cause_NO_OWNER, "not here").Response()
 	response.Hint = &api.Hint{Node: node, Term: term}
-	return response
+	return api.AppendMessage(nil, response)
 }

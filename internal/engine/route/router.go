@@ -43,6 +43,8 @@ type Env struct {
 	Parked      int
 	ParkingFull bool
 	Stats       Stats
+
+	scratch []byte
 }
 
 // Stats count what routers have done.
@@ -199,6 +201,19 @@ func (r *Router) apiHint() *api.Hint {
 		return nil
 	}
 	return &api.Hint{Shard: r.shard, Node: uint32(r.hint.Node), Term: r.hint.Term}
+}
+
+func (r *Router) addHint(e *api.Encoded) {
+	e.Shard, e.Node, e.Term = r.shard, uint32(r.hint.Node), r.hint.Term
+}
+
+// sendBody takes body as the scratch space for the next.
+func (r *Router) sendBody(to cluster.NodeID, kind wire.Kind, id uint64, body []byte) {
+	const maxScratch = 64 << 10
+	r.send(to, wire.Message{Kind: kind, ID: id, Body: body})
+	if cap(body) <= maxScratch {
+		r.env.scratch = body
+	}
 }
 
 func (r *Router) send(to cluster.NodeID, m wire.Message) {

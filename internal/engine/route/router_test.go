@@ -38,14 +38,16 @@ func TestForwardedCallIsNeverForwardedAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			story(r, func() { r.Forwarded(2, 77, write(1, 1)) })
+			story(r, func() { r.Submit(r.Forwarded(2, 77, api.AppendMessage(nil, write(1, 1)))) })
 			r.wait(2 * timeout.Call)
 			r.Empty(r.forwarded(3))
 			back := r.sent(2, wire.Reply)
 			r.Len(back, 1)
 			r.EqualValues(77, back[0].ID)
-			r.True(back[0].Response.Hint.EqualVT(&api.Hint{Node: 3, Term: 5}))
-			r.Equal(api.Cause_NO_OWNER, back[0].Response.GetAnswer().Cause)
+			response := new(api.Response)
+			r.NoError(response.UnmarshalVT(back[0].Body))
+			r.True(response.Hint.EqualVT(&api.Hint{Node: 3, Term: 5}))
+			r.Equal(api.Cause_NO_OWNER, response.GetAnswer().Cause)
 			r.EqualValues(1, r.env.Stats.Bounces)
 		})
 	}
@@ -111,7 +113,7 @@ func TestOnlyIdenticalCopiesAreMerged(t *testing.T) {
 	r.follow(1, 5)
 	r.Len(r.replica.calls, 2)
 
-	r.replica.calls[0].Reply(applied())
+	r.replica.calls[0].Reply((&api.Answer{Outcome: api.Outcome_APPLIED}).Response())
 	r.Equal([]int{1, 1, 0}, []int{len(*first), len(*second), len(*reuse)})
 	r.Equal([]uint64{0, 9}, []uint64{(*first)[0].Tag, (*second)[0].Tag})
 }

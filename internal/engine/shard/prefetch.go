@@ -64,13 +64,15 @@ func (r *Replica) PrefetchOwner() {
 	prefetch.Slice(r.leader.ownership.confirmations.heard)
 }
 
-// PrefetchSubmit is for Submit, and the proposal that follows.
+// PrefetchSubmit is for Submit and the proposal that follows, or else for forwarding the call.
 func (r *Replica) PrefetchSubmit(pass int, c *call.Call) {
 	if o := r.leader.ownership.owner; o != nil {
 		o.PrefetchSubmit(pass, &r.roster.env.Owners, c)
 		if pass == 0 {
 			r.Log().PrefetchEnd()
 		}
+	} else {
+		c.PrefetchRequest(pass)
 	}
 }
 

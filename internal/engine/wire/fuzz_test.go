@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -43,8 +42,8 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgAppResp, Term: 2, Reject: true}},
 		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgHeartbeat, Term: 2, LeaderCommit: 9, HeldBy: 77}},
 		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgHeartbeatResp, Term: 2, Unwilling: true}},
-		{Kind: wire.Forward, ID: 5, Request: &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: "k"}}}},
-		{Kind: wire.Reply, ID: 5, Response: api.Refusal(api.Cause_NO_OWNER, "none").Response()},
+		{Kind: wire.Forward, ID: 5, Body: []byte("request")},
+		{Kind: wire.Reply, ID: 5, Body: []byte("response")},
 		{Kind: wire.WhoOwns},
 		{Kind: wire.Owner, Node: 3, Term: 4},
 		{Kind: wire.IsMember, ID: 6},

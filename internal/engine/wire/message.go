@@ -5,7 +5,6 @@
 package wire
 
 import (
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -17,9 +16,9 @@ type Kind uint8
 const (
 	// Raft is a message between two replicas.
 	Raft Kind = iota + 1
-	// Forward passes a client's Request to the owner, under an ID.
+	// Forward passes a client's request to the owner, under an ID.
 	Forward
-	// Reply brings back the Response to the Forward with that ID.
+	// Reply brings back the response to the Forward with that ID.
 	Reply
 	// WhoOwns asks a replica's node for the shard's owner.
 	WhoOwns
@@ -46,13 +45,13 @@ type Message struct {
 	Kind  Kind
 	Shard uint32
 
-	Raft     RaftMessage
-	ID       uint64
-	Request  *api.Request
-	Response *api.Response
-	Node     cluster.NodeID
-	Term     uint64
-	Last     raftlog.EntryID
+	Raft RaftMessage
+	ID   uint64
+	// Body is an encoded api.Request or api.Response.
+	Body []byte
+	Node cluster.NodeID
+	Term uint64
+	Last raftlog.EntryID
 }
 
 func appendMessage(buf []byte, m *Message) []byte {
@@ -61,10 +60,8 @@ func appendMessage(buf []byte, m *Message) []byte {
 	switch m.Kind {
 	case Raft:
 		buf = appendRaft(buf, &m.Raft)
-	case Forward:
-		buf = appendAPI(codec.AppendFixed(buf, m.ID), m.Request)
-	case Reply:
-		buf = appendAPI(codec.AppendFixed(buf, m.ID), m.Response)
+	case Forward, Reply:
+		buf = codec.AppendBytes(codec.AppendFixed(buf, m.ID), m.Body)
 	case Owner:
 		buf = codec.AppendUint(codec.AppendUint(buf, m.Node), m.Term)
 	case IsMember, Removed, HowFar:
@@ -79,12 +76,8 @@ func appendMessage(buf []byte, m *Message) []byte {
 	return buf
 }
 
-func appendAPI(buf []byte, m api.Message) []byte {
-	return api.AppendMessage(codec.AppendUint(buf, m.SizeVT()), m)
-}
-
-// ReadMessage reads the next message of a section into m. The data of Raft
-// entries shares the section's bytes, and their list is reused by the next read into m.
+// ReadMessage reads the next message of a section into m. Its Body and the data of Raft
+// entries share the section's bytes, and their list is reused by the next read into m.
 func ReadMessage(r *codec.Reader, m *Message) error {
 	entries := m.Raft.Entries[:0]
 	*m = Message{}
@@ -92,16 +85,8 @@ func ReadMessage(r *codec.Reader, m *Message) error {
 	switch m.Kind {
 	case Raft:
 		readRaft(r, &m.Raft)
-	case Forward:
-		m.ID, m.Request = r.Fixed(), &api.Request{}
-		if m.Request.UnmarshalVT(r.Bytes()) != nil {
-			r.Fail()
-		}
-	case Reply:
-		m.ID, m.Response = r.Fixed(), &api.Response{}
-		if m.Response.UnmarshalVT(r.Bytes()) != nil {
-			r.Fail()
-		}
+	case Forward, Reply:
+		m.ID, m.Body = r.Fixed(), r.Bytes()
 	case WhoOwns:
 	case Owner:
 		m.Node, m.Term = cluster.NodeID(r.Uint()), r.Uint()

@@ -26,11 +26,13 @@ const (
 	Write Kind = iota + 1
 	WriteThen
 	Cancel
-	// Other is any read, or a delivery.
+	// Read is a read of a record.
+	Read
+	// Other is any other read, or a delivery.
 	Other
 )
 
-// A Brief is what routing and deciding a write take, in a few adjacent lines of memory. The
+// A Brief is what routing and serving a write or a read take, in a few adjacent lines of memory. The
 // request is a score of objects, in the cache of the processor that decoded it. So that one makes the brief.
 type Brief struct {
 	Kind Kind
@@ -84,6 +86,9 @@ func (c *Call) Prepare() {
 	case *api.Request_Cancel:
 		b.Kind, b.Fingerprint = Cancel, AnyFingerprint
 		b.takeID(body.Cancel.GetClient(), body.Cancel.GetSeq(), key)
+	case *api.Request_Record:
+		b.Kind = Read
+		b.takeKey(key)
 	case *api.Request_Outcome:
 		b.takeID(body.Outcome.GetClient(), body.Outcome.GetSeq(), key)
 	}
@@ -92,6 +97,10 @@ func (c *Call) Prepare() {
 func (b *Brief) takeID(client string, seq uint64, key string) {
 	b.ClientID, b.Seq = digest.String(client), seq
 	b.text = append(b.text, client...)
+	b.takeKey(key)
+}
+
+func (b *Brief) takeKey(key string) {
 	b.keyAt = uint32(len(b.text))
 	b.text = codec.AppendBytes(b.text, key)
 	b.opsAt = uint32(len(b.text))
@@ -112,7 +121,7 @@ func (b *Brief) takeWrite(write *api.WriteRequest) {
 // Client returns the name in a request's id. Like Key and Ops, it is good until the reply.
 func (b *Brief) Client() []byte { return b.text[:b.keyAt] }
 
-// Key returns the key of a request with an id.
+// Key returns the key of a Read, or of a request with an id.
 func (b *Brief) Key() []byte {
 	r := codec.NewReader(b.text[b.keyAt:b.opsAt])
 	return r.Bytes()
@@ -124,6 +133,23 @@ func (b *Brief) Ops() []byte { return b.text[b.opsAt:b.opsEnd] }
 // PrefetchShard asks the processor for what Shard reads.
 func (c *Call) PrefetchShard() {
 	prefetch.From(c, unsafe.Offsetof(c.brief)+unsafe.Offsetof(c.brief.ClientID))
+}
+
+// PrefetchReply asks for what a reply touches. A Replier that holds its call has its own fields just before that.
+func (c *Call) PrefetchReply() {
+	const before = 128
+	if c != nil {
+		prefetch.Around(c, before, unsafe.Offsetof(c.brief)+1)
+	}
+}
+
+// PrefetchRequest asks for the request in pass 0, and for its strings in pass 1.
+func (c *Call) PrefetchRequest(pass int) {
+	if pass == 0 {
+		prefetch.From(c.Request, unsafe.Sizeof(api.Decoder{}))
+	} else {
+		prefetch.String(c.Request.Key())
+	}
 }
 
 // Shard returns the shard that the call is for. If it names one itself, that may not exist.

@@ -15,10 +15,9 @@ type Replier interface {
 	Reply(*api.Response)
 }
 
-// EncodedReplier is a Replier that can also take a write's final answer as the bytes of
-// an api.Answer, and the cluster time. It must not keep the bytes.
+// EncodedReplier is a Replier that can also take a response whose body is encoded. It must not keep the bytes.
 type EncodedReplier interface {
-	ReplyEncoded(answer []byte, now uint64)
+	ReplyEncoded(api.Encoded)
 }
 
 // Call is a checked request about one key. It gets exactly one reply.
@@ -44,14 +43,16 @@ func (c *Call) Reply(response *api.Response) {
 	c.Replier.Reply(response)
 }
 
-// Answer is Reply for an answer as a completion record holds it.
-func (c *Call) Answer(encoded []byte, now uint64) {
+// ReplyEncoded is Reply for a response whose body is encoded, and known to be well-formed.
+func (c *Call) ReplyEncoded(e api.Encoded) {
 	if replier, ok := c.Replier.(EncodedReplier); ok {
-		replier.ReplyEncoded(encoded, now)
+		replier.ReplyEncoded(e)
 		return
 	}
-	response := DecodeAnswer(encoded).Response()
-	response.Now = now
+	response, err := e.Response()
+	if err != nil {
+		panic(fmt.Sprintf("call: malformed response %x: %v", e.Body, err))
+	}
 	c.Reply(response)
 }
 

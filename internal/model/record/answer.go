@@ -4,11 +4,13 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
 // An answer is logged, stored and sent as the bytes of an api.Answer, so the evaluator writes it as such.
+// A record that is read goes straight to bytes too, as an api.Record would take a map for each kind of field.
 
-// These are the schema's numbers for the fields of an Answer, and of a Result.
+// These are the schema's numbers for the fields of an Answer, a Result, a Record and an entry of a map.
 const (
 	answerOutcome = 1
 	answerResult  = 3
@@ -19,6 +21,14 @@ const (
 	resultExpiresAt = 4
 	resultFirst     = 5
 	resultExisted   = 6
+
+	recordCounters  = 1
+	recordStates    = 2
+	recordHistories = 3
+	recordExpiresAt = 4
+
+	mapKey   = 1
+	mapValue = 2
 )
 
 type answer []byte
@@ -40,4 +50,44 @@ func (a *answer) addState(state []byte) {
 	size := uint64(1 + protowire.SizeBytes(len(state)))
 	buf := protowire.AppendVarint(append(*a, tag(answerResult, protowire.BytesType)), size)
 	*a = protowire.AppendBytes(append(buf, tag(resultState, protowire.BytesType)), state)
+}
+
+// AppendMessage appends the api.Record that head describes.
+func AppendMessage(buf, head []byte) []byte {
+	for r := codec.NewReader(fieldsOf(head)); r.More(); {
+		switch f := readField(&r); f.kind {
+		case counter:
+			buf = appendNumberEntry(buf, recordCounters, &f)
+		case history:
+			buf = appendNumberEntry(buf, recordHistories, &f)
+		case state:
+			buf = beginEntry(buf, recordStates, f.name, protowire.SizeBytes(len(f.state)))
+			buf = protowire.AppendBytes(append(buf, tag(mapValue, protowire.BytesType)), f.state)
+		}
+	}
+	if at := ExpiresAt(head); at != 0 {
+		buf = protowire.AppendVarint(append(buf, tag(recordExpiresAt, protowire.VarintType)), at)
+	}
+	return buf
+}
+
+func appendNumberEntry(buf []byte, in protowire.Number, f *field) []byte {
+	buf = beginEntry(buf, in, f.name, protowire.SizeVarint(uint64(f.number)))
+	return protowire.AppendVarint(append(buf, tag(mapValue, protowire.VarintType)), uint64(f.number))
+}
+
+// beginEntry appends all of a map's entry but its value, which has a size besides its tag.
+func beginEntry(buf []byte, in protowire.Number, key []byte, valueSize int) []byte {
+	size := 1 + protowire.SizeBytes(len(key)) + 1 + valueSize
+	buf = protowire.AppendVarint(append(buf, tag(in, protowire.BytesType)), uint64(size))
+	return protowire.AppendBytes(append(buf, tag(mapKey, protowire.BytesType)), key)
+}
+
+// Read returns the record that head describes.
+func Read(head []byte) *api.Record {
+	record := new(api.Record)
+	if err := record.UnmarshalVT(AppendMessage(nil, head)); err != nil {
+		panic(err)
+	}
+	return record
 }

@@ -31,50 +31,65 @@ type Evaluator struct {
 	events []entry.Event
 	patch  []byte
 	answer answer
+	effect Effect
+	op     operation.Op
+
+	// room is where those lists start out, so that an evaluator can be prefetched in one piece.
+	room struct {
+		answer [48]byte
+		patch  [96]byte
+		events [1]entry.Event
+		fields [2]field
+	}
 }
 
 // Evaluate returns the effect of packed operations on a record, or the
 // condition that one of them failed. It does not change head. Now is the
 // shard's time, at which the record must not have expired.
-func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (Effect, error) {
+func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, error) {
+	if e.fields == nil {
+		e.fields, e.events, e.patch, e.answer = e.room.fields[:], e.room.events[:], e.room.patch[:], e.room.answer[:]
+	}
 	e.head, e.fields, e.added, e.events = head, e.fields[:0], 0, e.events[:0]
 	e.answer.begin()
 	expiresAt, expires, deletes := ExpiresAt(head), false, false
-	var op operation.Op
+	op := &e.op
 	for r := codec.NewReader(ops); r.More(); {
 		var err error
 		switch op.Read(&r); op.Kind {
 		case operation.Add:
-			err = e.add(&op)
+			err = e.add(op)
 		case operation.Append:
-			err = e.append(&op, lineage)
+			err = e.append(op, lineage)
 		case operation.Move, operation.Set:
-			err = e.move(&op)
+			err = e.move(op)
 		case operation.Trim:
-			err = e.trim(&op)
+			err = e.trim(op)
 		case operation.Delete:
-			e.delete(&op)
+			e.delete(op)
 			deletes = true
 		case operation.Expire:
 			expiresAt, expires = deadline(op.TTLSeconds, now), true
 			e.answer.addNumber(resultExpiresAt, expiresAt)
 		}
 		if err != nil {
-			return Effect{}, err
+			return nil, err
 		}
 	}
 	if (deletes || len(head) == 0) && e.count() == 0 {
 		if expires {
-			return Effect{}, errNoRecord
+			return nil, errNoRecord
 		}
-		return Effect{Answer: e.answer}, nil
+		e.effect = Effect{Answer: e.answer}
+		return &e.effect, nil
 	}
 	e.patch = AppendExpiry(e.patch[:0], ExpiresAt(head), expiresAt)
 	e.patch = appendFields(append(e.patch, patchMark), e.fields)
 	if deletes {
 		e.patch = without(Under(e.patch, head), e.fields)
 	}
-	return Effect{Patch: e.patch, Events: e.events, Answer: e.answer}, nil
+	e.effect.Patch, e.effect.Events, e.effect.Answer = e.patch, e.events, e.answer
+	return &e.effect, nil
 }
 
 func (e *Evaluator) add(op *operation.Op) error {

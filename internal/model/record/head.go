@@ -99,26 +99,3 @@ func appendFields(buf []byte, fields []field) []byte {
 func appendName(buf []byte, k kind, name []byte) []byte {
 	return codec.AppendBytes(codec.AppendUint(buf, k), name)
 }
-
-// Read returns the record that head describes.
-func Read(head []byte) *api.Record {
-	record := &api.Record{ExpiresAt: ExpiresAt(head)}
-	for r := codec.NewReader(fieldsOf(head)); r.More(); {
-		switch f := readField(&r); f.kind {
-		case counter:
-			put(&record.Counters, f.name, f.number)
-		case state:
-			put(&record.States, f.name, string(f.state))
-		case history:
-			put(&record.Histories, f.name, uint64(f.number))
-		}
-	}
-	return record
-}
-
-func put[V any](fields *map[string]V, name []byte, value V) {
-	if *fields == nil {
-		*fields = make(map[string]V)
-	}
-	(*fields)[string(name)] = value
-}

@@ -18,7 +18,7 @@ import (
 )
 
 type outcome struct {
-	record.Effect
+	*record.Effect
 	Head []byte
 }
 

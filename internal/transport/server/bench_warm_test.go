@@ -14,7 +14,7 @@ func BenchmarkWarmWrite(b *testing.B) {
 	results := []*api.Result{{Result: &api.Result_State{State: "loaded"}}, {Result: &api.Result_Position{Position: 7}}}
 	answer := api.AppendMessage(nil, &api.Answer{Outcome: api.Outcome_APPLIED, Results: results})
 	const now = 1_800_000_000_000_000
-	s := New(Config{Backend: &fakeBackend{submit: func(c *call.Call) { c.Answer(answer, now) }}})
+	s := New(Config{Backend: &fakeBackend{submit: func(c *call.Call) { c.ReplyEncoded(api.Encoded{Body: answer, Now: now}) }}})
 	defer s.Shutdown(b.Context())
 	st := newStream(s, new(pass), nil, nobody{})
 	st.intake, st.replies = new(intake), new(replies)

@@ -45,14 +45,18 @@ func (c *streamCall) Reply(response *api.Response) {
 	c.handBack()
 }
 
+var _ call.EncodedReplier = (*streamCall)(nil)
+
 // ReplyEncoded implements [call.EncodedReplier].
-func (c *streamCall) ReplyEncoded(answer []byte, now uint64) {
-	c.outcome, c.cause = api.Outcome_APPLIED, 0
-	if !api.IsApplied(answer) {
-		refusal := call.DecodeAnswer(answer)
+func (c *streamCall) ReplyEncoded(e api.Encoded) {
+	c.outcome, c.cause = 0, 0
+	if e.Applied() {
+		c.outcome = api.Outcome_APPLIED
+	} else if !e.IsRecord {
+		refusal := call.DecodeAnswer(e.Body)
 		c.outcome, c.cause = refusal.Outcome, refusal.Cause
 	}
-	c.encoded = api.AppendAnswer(c.room[:0], c.tag, now, answer)
+	c.encoded = e.Append(c.room[:0], c.tag)
 	c.handBack()
 }
 

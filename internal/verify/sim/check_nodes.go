@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -120,14 +121,21 @@ func (w *world) inspectPacket(from, to *machine, data []byte) {
 			if m.Kind != wire.Forward {
 				continue
 			}
-			if m.Request.Key() == "" {
+			request := forwarded(&m)
+			if request.Key() == "" {
 				continue // It is a delivery or an operator's, and not a client's.
 			}
-			if a := w.attempts[m.Request.Tag]; a.process != from.process {
+			if a := w.attempts[request.Tag]; a.process != from.process {
 				w.violate(OneForward, "%v forwards the %v, which %v got from its client", from, a, a.process.machine)
 			}
 		}
 	}
+}
+
+func forwarded(m *wire.Message) *api.Request {
+	request := new(api.Request)
+	must(request.UnmarshalVT(m.Body))
+	return request
 }
 
 func (w *world) logMessage(from, to *machine, m *wire.Message) {
@@ -136,7 +144,7 @@ func (w *world) logMessage(from, to *machine, m *wire.Message) {
 		w.logf("  %v>%v shard %d %v to %v term %d index %d commit %d entries %d reject %v", from, to, m.Shard,
 			r.Type, membership.ReplicaID(r.To), r.Term, r.Index, r.Commit, len(r.Entries), r.Reject)
 	case wire.Forward:
-		w.logf("  %v>%v forwards #%d", from, to, m.Request.Tag)
+		w.logf("  %v>%v forwards #%d", from, to, forwarded(m).Tag)
 	case wire.IsMember:
 		w.logf("  %v>%v shard %d asks if %v is a member", from, to, m.Shard, membership.ReplicaID(m.ID))
 	case wire.Removed:

@@ -35,7 +35,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "expiry-by-the-owners-clock", breaks: OnTime, expiring: true,
 		file: "engine/owner/expiry.go",
-		old:  "record.Expired(h.latest, o.times().Time)", new: "record.Expired(h.latest, o.env.Now.Cluster)",
+		old:  "record.Expired(head, o.times().Time)", new: "record.Expired(head, o.env.Now.Cluster)",
 	},
 	{
 		name: "expiry-skipped-by-a-write", breaks: OnTime, expiring: true,
@@ -80,7 +80,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "answer-before-commit", breaks: SyncedOnMajority,
 		file: "engine/owner/write.go",
-		old:  "o.answerOnCommit(t, decided.Answer)", new: "brief = new(*brief)\n\to.answerEncoded(o.tasks.finish(t), decided.Answer)",
+		old:  "o.answerOnCommit(t, decided.Answer)", new: "brief = new(*brief)\n\to.respondEncoded(o.tasks.finish(t), decided.Answer)",
 	},
 	{
 		name: "no-fsync", breaks: SyncedOnMajority,
@@ -95,12 +95,12 @@ var plantedBugs = []plantedBug{
 	{
 		name: "read-without-majority", breaks: StrongReads,
 		file: "engine/owner/owner.go",
-		old:  "o.awaitConfirmation(t)", new: "o.read(t)",
+		old:  "o.readAhead(t)", new: "o.read(t)",
 	},
 	{
 		name: "read-of-pending-state", breaks: StrongReads,
 		file: "engine/owner/read.go",
-		old:  "record.Read(applied)", new: "record.Read(head.latest)",
+		old:  "applied = o.appliedHead(head)", new: "applied = head.latest",
 	},
 	{
 		name: "owner-before-own-entry", breaks: StrongReads,

@@ -1,0 +1,88 @@
+package api
+
+import "google.golang.org/protobuf/encoding/protowire"
+
+// These are the schema's numbers for the fields of a Response.
+const (
+	responseTag protowire.Number = iota + 1
+	responseNow
+	responseHint
+	responseAnswer
+	responseRecord
+)
+
+// Encoded is a Response, less its tag, whose body is encoded already. A node makes and
+// keeps final answers in that form, and so can pass them on without allocating.
+type Encoded struct {
+	// Body is a Record if IsRecord is set, and otherwise an Answer.
+	Body     []byte
+	IsRecord bool
+	Now      uint64
+	// These are the Hint. There is none if Term is 0.
+	Shard, Node uint32
+	Term        uint64
+}
+
+// Applied reports whether the body is an answer that says APPLIED.
+func (e *Encoded) Applied() bool {
+	f := fields{data: e.Body, end: len(e.Body)}
+	return !e.IsRecord && f.number(1) == uint64(Outcome_APPLIED)
+}
+
+// Append appends the Response to buf.
+func (e *Encoded) Append(buf []byte, tag uint64) []byte {
+	buf = appendNumber(appendNumber(buf, responseTag, tag), responseNow, e.Now)
+	if e.Term != 0 {
+		var room [24]byte
+		hint := appendNumber(appendNumber(room[:0], 1, uint64(e.Shard)), 2, uint64(e.Node))
+		buf = appendBytes(buf, responseHint, appendNumber(hint, 3, e.Term))
+	}
+	if e.IsRecord {
+		return appendBytes(buf, responseRecord, e.Body)
+	}
+	return appendBytes(buf, responseAnswer, e.Body)
+}
+
+// Response decodes e.
+func (e *Encoded) Response() (*Response, error) {
+	response := new(Response)
+	return response, response.Decode(e.Append(make([]byte, 0, 64+len(e.Body)), 0))
+}
+
+// CutApplied takes a Response apart, if it is a well-formed APPLIED as Append lays it out. The body shares its bytes.
+func CutApplied(message []byte) (e Encoded, ok bool) {
+	f := fields{data: message, end: len(message)}
+	f.number(responseTag)
+	e.Now = f.number(responseNow)
+	if f.enter(responseHint) {
+		e.Shard, e.Node, e.Term = uint32(f.number(1)), uint32(f.number(2)), f.number(3)
+		if f.at != f.end {
+			return e, false
+		}
+		f.end = len(message)
+	}
+	if !f.enter(responseAnswer) || f.end != len(message) {
+		return e, false
+	}
+	e.Body, ok = message[f.at:], f.number(1) == uint64(Outcome_APPLIED)
+	for ok && f.enter(3) {
+		// The usual results are a total, a position or a state.
+		_, total := f.varint(1, protowire.VarintType)
+		_, position := f.varint(2, protowire.VarintType)
+		end := f.end
+		ok = total == end || position == end || f.enter(3) && f.end == end
+		f.at, f.end = end, len(message)
+	}
+	return e, ok && f.at == len(message)
+}
+
+func appendNumber(buf []byte, field protowire.Number, value uint64) []byte {
+	if value == 0 {
+		return buf
+	}
+	return protowire.AppendVarint(append(buf, byte(protowire.EncodeTag(field, protowire.VarintType))), value)
+}
+
+func appendBytes(buf []byte, field protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(append(buf, byte(protowire.EncodeTag(field, protowire.BytesType))), value)
+}

@@ -1,0 +1,81 @@
+package route
+
+import (
+	"sync"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// maxFreeReply is the largest answer to a read that needs no room on the link.
+const maxFreeReply = 16 << 10
+
+// visitor is a call from another node, and its way back. After the reply it is used again.
+type visitor struct {
+	router *Router
+	from   cluster.NodeID
+	id     uint64
+	tag    uint64
+	call   call.Call
+
+	decoder api.Decoder
+}
+
+var _ call.EncodedReplier = (*visitor)(nil)
+
+var spareVisitors = sync.Pool{New: func() any { return new(visitor) }}
+
+// Forwarded takes a request that another node has forwarded. Unless it refuses that, it returns a call to Submit.
+func (r *Router) Forwarded(from cluster.NodeID, id uint64, encoded []byte) *call.Call {
+	v := spareVisitors.Get().(*visitor)
+	request, err := v.decoder.DecodeFromNode(encoded)
+	v.router, v.from, v.id, v.tag = r, from, id, request.Tag
+	v.call = call.Call{Request: request, Replier: v, Forwarded: true, Deadline: r.now() + timeout.Call}
+	// The other node has checked it, but nothing that it sends may stop this one.
+	if err != nil || request.CheckFromNode() != nil || v.call.Shard(r.env.Map.Shards) != r.shard {
+		r.refuse(&v.call, api.Cause_NO_OWNER, "the forwarded request is not valid for this shard")
+		return nil
+	}
+	return &v.call
+}
+
+func (v *visitor) Reply(response *api.Response) {
+	r := v.router
+	if v.isTooLarge(response.SizeVT()) {
+		now := response.Now
+		response = linkFull()
+		response.Tag, response.Now = v.tag, now
+	}
+	response.Hint = r.apiHint()
+	v.leave(api.AppendMessage(r.env.scratch[:0], response))
+}
+
+func (v *visitor) ReplyEncoded(e api.Encoded) {
+	if v.isTooLarge(len(e.Body)) {
+		response := linkFull()
+		response.Now = e.Now
+		v.call.Reply(response)
+		return
+	}
+	r := v.router
+	r.addHint(&e)
+	v.leave(e.Append(r.env.scratch[:0], v.tag))
+}
+
+// isTooLarge is for the answers to reads. No window holds replies back, and a burst of large ones would crowd out the entries.
+func (v *visitor) isTooLarge(size int) bool {
+	return size > maxFreeReply && v.call.Request.GetWrite() == nil && !v.router.env.HasRoom(v.from)
+}
+
+func linkFull() *api.Response {
+	return api.Refusal(api.Cause_OVERLOADED, "the owner's link to this node is full").Response()
+}
+
+func (v *visitor) leave(response []byte) {
+	v.router.sendBody(v.from, wire.Reply, v.id, response)
+	v.router, v.call = nil, call.Call{}
+	spareVisitors.Put(v)
+}
