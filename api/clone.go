@@ -37,3 +37,21 @@ func NewMove(field, from, to string) *Op {
 	s.op.Op, s.kind.Move = &s.kind, &s.body
 	return &s.op
 }
+
+type addSpace struct {
+	op   Op
+	kind Op_Add
+	body Add
+}
+
+type appendSpace struct {
+	op   Op
+	kind Op_Append
+	body Append
+}
+
+type moveSpace struct {
+	op   Op
+	kind Op_Move
+	body Move
+}

@@ -73,3 +73,16 @@ func tagOf(encoded []byte) (tag uint64) {
 	}
 	return tag
 }
+
+// DecodeRequest returns the request in message, if that passes Screen. With an error the request has only its tag.
+func DecodeRequest(message []byte) (*Request, error) {
+	request := new(Request)
+	err := Screen(message, request.ProtoReflect().Descriptor())
+	if err == nil {
+		err = request.UnmarshalVT(message)
+	}
+	if err != nil {
+		return &Request{Tag: tagOf(message)}, err
+	}
+	return request, nil
+}

@@ -152,6 +152,11 @@ func (g *Grant) Forbids(request *api.Request) *api.Answer {
 	default:
 		return api.Refusal(api.Cause_FORBIDDEN, "no role allows this kind of request")
 	}
+	return g.ForbidsClient(client)
+}
+
+// ForbidsClient returns the refusal if the holder may not write under a client's name.
+func (g *Grant) ForbidsClient(client string) *api.Answer {
 	if refusal := g.Needs(Write); refusal != nil {
 		return refusal
 	}

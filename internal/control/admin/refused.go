@@ -63,7 +63,7 @@ func (r replies) Reply(response *api.Response) { r <- response }
 
 func askOwner(ctx context.Context, submit func(...*call.Call), request *api.RefusedRequest) (json.RawMessage, error) {
 	reply := make(replies, 1)
-	submit(&call.Call{Request: &api.Request{Request: &api.Request_Refused{Refused: request}}, Replier: reply})
+	submit(call.New(&api.Request{Request: &api.Request_Refused{Refused: request}}, reply))
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()

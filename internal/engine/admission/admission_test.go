@@ -59,7 +59,8 @@ func write(seq uint64) *api.Request {
 var page = &api.Request{Request: &api.Request_History{History: &api.HistoryRequest{}}}
 
 func (r *rig) offer(shard int, request *api.Request) *call.Call {
-	c := &call.Call{Request: request, Replier: r, Deadline: r.now.Mono + timeout.Call}
+	c := call.New(request, r)
+	c.Deadline = r.now.Mono + timeout.Call
 	if r.allowance.Offer(r.shards[shard], c) {
 		r.take(shard, c)
 	}

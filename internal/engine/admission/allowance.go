@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -40,7 +39,7 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 		q.refuse(c, "too many requests are waiting for this owner", q.Pressure().Delay)
 		return false
 	}
-	rank, hasSeq := q.rank(c.Request)
+	rank, hasSeq := q.rank(c)
 	s.push(waiter{rank: rank, hasSeq: hasSeq, until: c.Deadline - timeout.ToFinish, charge: charge, call: c})
 	a.waiting += charge.Work
 	if !s.listed {
@@ -72,8 +71,8 @@ func (a *Allowance) Withdraw(s *Shard) []*call.Call {
 func hasRoom(room call.Charge) bool { return room.Work > 0 && room.Bytes > 0 }
 
 // rank returns the time from which a request counts as having waited.
-func (q *Queue) rank(request *api.Request) (_ uint64, hasSeq bool) {
-	if seq := max(request.GetWrite().GetSeq(), request.GetCancel().GetSeq(), request.GetOutcome().GetSeq()); seq != 0 {
+func (q *Queue) rank(c *call.Call) (_ uint64, hasSeq bool) {
+	if seq := c.Brief().Seq; seq != 0 {
 		return min(seq, q.now.Cluster), true
 	}
 	// A read has no seq to keep its place by, so it must get in at its first attempt. A delivery

@@ -163,18 +163,14 @@ func (t *trio) submit(request *api.Request) {
 	if n := len(t.spare); n > 0 {
 		c, t.spare = t.spare[n-1], t.spare[:n-1]
 	}
-	decoded, err := c.decoder.Decode(api.AppendMessage(nil, request))
-	require.NoError(t, err)
-	c.Call = call.Call{Request: decoded, Replier: c}
-	c.Prepare()
+	require.True(t, c.TakePlain(api.AppendMessage(nil, request), c))
 	n := t.nodes[api.ShardOf(request.Key(), t.shards)%3]
 	n.in.Calls = append(n.in.Calls, &c.Call)
 }
 
 type benchCall struct {
-	call.Call
-	trio    *trio
-	decoder api.Decoder
+	trio *trio
+	call.Space
 }
 
 func (c *benchCall) ReplyEncoded(e api.Encoded) {

@@ -28,7 +28,7 @@ type deliveries struct {
 func (l *lane) queueDelivery(body *api.Delivery, from *owner.Owner) {
 	d := &delivery{from: from, target: l.core.laneOf(body.Target)}
 	d.body.Delivery, d.request.Request = body, &d.body
-	d.call.Request, d.call.Replier = &d.request, d
+	d.call.Reset(&d.request, d)
 	l.deliveries.outgoing = append(l.deliveries.outgoing, d)
 }
 

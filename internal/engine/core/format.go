@@ -37,7 +37,7 @@ func (c *Core) refusesFormat(next *call.Call) (refused bool) {
 	if formats.InUse >= cluster.NewestFormat {
 		return false
 	}
-	switch needed := formatFor(next.Request); {
+	switch needed := formatFor(next.Request()); {
 	case needed <= formats.InUse:
 		return false
 	case needed <= formats.Required:

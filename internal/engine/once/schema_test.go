@@ -17,7 +17,7 @@ func TestEveryOperationOfTheSchemaIsEvaluatedAndFingerprinted(t *testing.T) {
 	seen := make(map[uint64]protoreflect.FullName)
 	requireNew := func(op *api.Op, what protoreflect.FullName) {
 		write := &api.Request{Request: &api.Request_Write{Write: &api.WriteRequest{Ops: []*api.Op{op}}}}
-		fingerprint := (&call.Call{Request: write}).Brief().Fingerprint
+		fingerprint := call.New(write, nil).Brief().Fingerprint
 		require.NotContains(t, seen, fingerprint, "%s is no part of the fingerprint", what)
 		seen[fingerprint] = what
 	}

@@ -83,7 +83,7 @@ func (o *Owner) answerReconciled() {
 	f := o.followUps
 	disagrees := func(target uint32) bool { return !f.queue.Reconciled(target) }
 	for _, t := range f.reconciling {
-		if !t.answered() && !slices.ContainsFunc(t.call.Request.GetRefused().Reconcile, disagrees) {
+		if !t.answered() && !slices.ContainsFunc(t.call.Request().GetRefused().Reconcile, disagrees) {
 			o.reply(t, &api.Response{Response: &api.Response_Refused{Refused: &api.RefusedPage{}}})
 		}
 	}
@@ -92,7 +92,7 @@ func (o *Owner) answerReconciled() {
 // stopReconciling passes on a refusal that only an operator can mend.
 func (o *Owner) stopReconciling(target uint32, refusal *api.Answer) {
 	for _, t := range o.followUps.reconciling {
-		if refusal.GetCause() == api.Cause_QUEUE_FULL && !t.answered() && slices.Contains(t.call.Request.GetRefused().Reconcile, target) {
+		if refusal.GetCause() == api.Cause_QUEUE_FULL && !t.answered() && slices.Contains(t.call.Request().GetRefused().Reconcile, target) {
 			o.answer(t, refusal)
 		}
 	}

@@ -202,7 +202,7 @@ func (o *Owner) headLoaded(loaded head) {
 		if t.answered() {
 			continue
 		}
-		if logs(t.call.Request) {
+		if logs(t.call) {
 			o.decide(t)
 		} else {
 			o.readRecord(t)

@@ -77,7 +77,7 @@ func (o *Owner) incarnate(t *task, request *api.HistoryRequest, h *head) {
 }
 
 func (o *Owner) readPage(t *task, history record.History, first, last uint64) {
-	request := t.call.Request.GetHistory()
+	request := t.call.History()
 	key, field := request.Key, request.Field
 	var events []*api.Event
 	var missing error

@@ -23,9 +23,9 @@ func (o *Owner) hold(t *task) {
 		o.answer(t, once.Waiting.Answer())
 		return
 	}
-	if write := t.call.Request.GetWrite(); write != nil {
+	if b := t.call.Brief(); b.IsWrite() {
 		// The predecessor may be waiting for its own head. A pipeline would otherwise read them one at a time.
-		o.prefetchHead(write.Key)
+		o.prefetchHead(string(b.Key()))
 	}
 	o.holding++
 	t.heldUntil = o.env.Now.Mono + holdTime

@@ -175,7 +175,7 @@ func (o *Owner) Submit(c *call.Call) {
 		o.answer(t, api.Refusal(api.Cause_RESTORING, "the shard is being restored or recovered, and does not serve yet"))
 	case kind == call.Read:
 		o.readAhead(t)
-	case kind != call.Other || logs(c.Request):
+	case logs(c):
 		o.decide(t)
 	default:
 		o.awaitConfirmation(t)
@@ -188,9 +188,12 @@ func (o *Owner) Submit(c *call.Call) {
 }
 
 // logs tells the requests that are decided from those that are read.
-func logs(request *api.Request) bool {
-	switch body := request.Request.(type) {
-	case *api.Request_Write, *api.Request_Cancel, *api.Request_Delivery:
+func logs(c *call.Call) bool {
+	if kind := c.Brief().Kind; kind != call.Other {
+		return kind != call.Read
+	}
+	switch body := c.Request().Request.(type) {
+	case *api.Request_Delivery:
 		return true
 	case *api.Request_Refused:
 		return body.Refused.GetClearThrough() != 0 || len(body.Refused.GetReconcile()) > 0

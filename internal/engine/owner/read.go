@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -88,13 +88,17 @@ func (o *Owner) read(t *task) {
 		o.respondEncoded(o.tasks.finish(t), found)
 		return
 	}
-	switch t.call.Request.Request.(type) {
+	if t.call.Brief().Kind == call.Read {
+		o.readRecord(t)
+		return
+	}
+	switch t.call.Request().Request.(type) {
 	case *api.Request_Outcome:
 		o.lookUp(t)
 	case *api.Request_Route:
 		o.reply(t, &api.Response{Response: &api.Response_Route{Route: o.env.Route(o.shard)}})
 	case *api.Request_Refused:
-		o.listRefused(t, t.call.Request.GetRefused().GetFrom())
+		o.listRefused(t, t.call.Request().GetRefused().GetFrom())
 	default:
 		o.readRecord(t)
 	}
@@ -102,8 +106,8 @@ func (o *Owner) read(t *task) {
 
 // readRecord serves a record or a page of one of its histories.
 func (o *Owner) readRecord(t *task) {
-	request := t.call.Request
-	head, ok := o.headOf(codec.View(request.Key()), t.call.Brief().KeyID)
+	history := t.call.History()
+	head, ok := o.headOf(t.call.Brief().Key(), t.call.Brief().KeyID)
 	if !ok {
 		o.loadHead(head, t)
 		return
@@ -114,10 +118,10 @@ func (o *Owner) readRecord(t *task) {
 		o.eraseIfExpired(head)
 		open := o.open()
 		open.reads = append(open.reads, t)
-	case len(applied) == 0 && !t.call.Waits() && request.GetHistory().GetCursor() == "":
+	case len(applied) == 0 && !t.call.Waits() && history.GetCursor() == "":
 		o.reply(t, &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
-	case request.GetHistory() != nil:
-		o.readHistory(t, request.GetHistory(), head)
+	case history != nil:
+		o.readHistory(t, history, head)
 	default:
 		o.respondEncoded(o.tasks.finish(t), o.encodeRecord(applied))
 	}

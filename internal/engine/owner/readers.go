@@ -46,7 +46,7 @@ func (o *Owner) awaitEvent(t *task, seen record.History, first uint64) {
 		rs.keys = make(map[call.KeyID]int)
 	}
 	key := c.Brief().KeyID
-	rs.waiting = append(rs.waiting, reader{c, key, c.Request.GetHistory().Field, c.WaitsUntil(), seen, first})
+	rs.waiting = append(rs.waiting, reader{c, key, c.History().Field, c.WaitsUntil(), seen, first})
 	rs.keys[key]++
 	rs.soonest = min(rs.soonest, c.WaitsUntil())
 	o.env.waitingReads++
@@ -83,7 +83,7 @@ func (o *Owner) wake(key call.KeyID) {
 		}
 		if r.field != field {
 			var h *head
-			if h, known = o.head(r.call.Request.Key()); known {
+			if h, known = o.head(r.call.Request().Key()); known {
 				now = record.HistoryOf(o.appliedHead(h), r.field, o.applied.Lineage)
 			}
 			field = r.field
@@ -126,7 +126,7 @@ func (o *Owner) Poll() {
 			rs.soonest = min(rs.soonest, r.until)
 			return false
 		}
-		response := o.page(r.call.Request.GetHistory(), r.seen, r.first, nil)
+		response := o.page(r.call.History(), r.seen, r.first, nil)
 		response.Now = now.Cluster
 		r.call.Reply(response)
 		return true

@@ -93,7 +93,9 @@ func (a *attempt) total() int64 {
 
 func (r *rig) submit(request *api.Request) *attempt {
 	a := &attempt{t: r.t}
-	r.owner.Submit(&call.Call{Request: request, Replier: a, Deadline: r.now.Mono + timeout.Call})
+	c := call.New(request, a)
+	c.Deadline = r.now.Mono + timeout.Call
+	r.owner.Submit(c)
 	return a
 }
 

@@ -20,7 +20,7 @@ func (o *Owner) decide(t *task) {
 		o.judge(t)
 		return
 	}
-	switch body := t.call.Request.Request.(type) {
+	switch body := t.call.Request().Request.(type) {
 	case *api.Request_Delivery:
 		o.takeDelivery(t, body.Delivery)
 	case *api.Request_Refused:
@@ -166,7 +166,7 @@ func (o *Owner) evaluate(t *task) {
 	brief := t.call.Brief()
 	var withThen *api.WriteRequest
 	if brief.Kind == call.WriteThen {
-		if withThen = t.call.Request.GetWrite(); !o.mayQueue(t, withThen.Then) {
+		if withThen = t.call.Request().GetWrite(); !o.mayQueue(t, withThen.Then) {
 			return
 		}
 	}

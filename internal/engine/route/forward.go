@@ -61,13 +61,17 @@ func (r *Router) forward(c *call.Call, to cluster.NodeID) {
 
 func (r *Router) sendFlight(f *flight) {
 	f.sent, f.due = r.now(), r.now()
-	request := f.call.Request
+	body := r.env.scratch[:0]
 	if f.call.Waits() {
 		// The owner gets what is left of the wait, which another may have had a part of.
-		f.due, request = max(f.call.WaitsUntil(), f.sent+time.Millisecond), request.CloneVT()
+		request := f.call.Request().CloneVT()
+		f.due = max(f.call.WaitsUntil(), f.sent+time.Millisecond)
 		request.GetHistory().SetWait(f.due - f.sent)
+		body = api.AppendMessage(body, request)
+	} else {
+		body = f.call.AppendRequest(body)
 	}
-	r.sendBody(f.to, wire.Forward, r.env.FirstID+f.number, api.AppendMessage(r.env.scratch[:0], request))
+	r.sendBody(f.to, wire.Forward, r.env.FirstID+f.number, body)
 }
 
 // Replied takes the reply to a forwarded call.
@@ -148,5 +152,5 @@ func (r *Router) pollFlights() (overdue bool) {
 // hasRoomToResend counts the request's own size. Resends come first in a round, and if one
 // filled its section, the loss of what follows would have it sent again, and so on for ever.
 func (r *Router) hasRoomToResend(f *flight) bool {
-	return r.env.HasRoom(f.to) && 2*(r.env.Outbox.Size(f.to)+f.call.Request.SizeVT()) <= r.env.Limits.Of(limit.SectionBytes)
+	return r.env.HasRoom(f.to) && 2*(r.env.Outbox.Size(f.to)+f.call.RequestSize()) <= r.env.Limits.Of(limit.SectionBytes)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/digest"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -21,19 +22,19 @@ type parking struct {
 }
 
 type writeID struct {
-	client string
+	client digest.Sum
 	seq    uint64
 }
 
-func idOf(w *api.WriteRequest) writeID { return writeID{client: w.GetClient(), seq: w.GetSeq()} }
+func idOf(c *call.Call) writeID { return writeID{client: c.Brief().ClientID, seq: c.Brief().Seq} }
 
 // Parked counts the calls that wait for an owner.
 func (r *Router) Parked() int { return len(r.parked.calls) }
 
 func (r *Router) park(c *call.Call) {
 	p := &r.parked
-	write := c.Request.GetWrite()
-	if write != nil && r.merge(c, p.writes[idOf(write)]) {
+	isWrite := c.Brief().IsWrite()
+	if isWrite && r.merge(c, p.writes[idOf(c)]) {
 		return
 	}
 	if r.env.Limits.Reached(limit.RoutedCalls, len(p.calls)) || r.env.ParkingFull {
@@ -43,11 +44,11 @@ func (r *Router) park(c *call.Call) {
 	r.env.Stats.Parks++
 	r.env.Parked += c.Charge().Work
 	p.calls, p.expiresAt = append(p.calls, c), min(p.expiresAt, c.Deadline)
-	if write != nil {
+	if isWrite {
 		if p.writes == nil {
 			p.writes = make(map[writeID]*call.Call)
 		}
-		p.writes[idOf(write)] = c
+		p.writes[idOf(c)] = c
 	}
 }
 
@@ -110,7 +111,7 @@ func (r *Router) expireParked() {
 func (r *Router) unpark(take func(*call.Call) bool) {
 	p := &r.parked
 	p.calls = slices.DeleteFunc(p.calls, func(c *call.Call) bool {
-		id, work := idOf(c.Request.GetWrite()), c.Charge().Work // The call is gone once take has answered it.
+		id, work := idOf(c), c.Charge().Work // The call is gone once take has answered it.
 		if !take(c) {
 			return false
 		}

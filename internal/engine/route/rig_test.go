@@ -107,7 +107,9 @@ func (rs *replies) Reply(response *api.Response) { *rs = append(*rs, response) }
 
 func (r *rig) submit(request *api.Request) *replies {
 	got := &replies{}
-	r.Submit(&call.Call{Request: request, Replier: got, Deadline: r.env.Now.Mono + timeout.Call})
+	c := call.New(request, got)
+	c.Deadline = r.env.Now.Mono + timeout.Call
+	r.Submit(c)
 	return got
 }
 

@@ -18,10 +18,7 @@ type visitor struct {
 	router *Router
 	from   cluster.NodeID
 	id     uint64
-	tag    uint64
-	call   call.Call
-
-	decoder api.Decoder
+	call   call.Space
 }
 
 var _ call.EncodedReplier = (*visitor)(nil)
@@ -31,15 +28,20 @@ var spareVisitors = sync.Pool{New: func() any { return new(visitor) }}
 // Forwarded takes a request that another node has forwarded. Unless it refuses that, it returns a call to Submit.
 func (r *Router) Forwarded(from cluster.NodeID, id uint64, encoded []byte) *call.Call {
 	v := spareVisitors.Get().(*visitor)
-	request, err := v.decoder.DecodeFromNode(encoded)
-	v.router, v.from, v.id, v.tag = r, from, id, request.Tag
-	v.call = call.Call{Request: request, Replier: v, Forwarded: true, Deadline: r.now() + timeout.Call}
+	v.router, v.from, v.id = r, from, id
 	// The other node has checked it, but nothing that it sends may stop this one.
-	if err != nil || request.CheckFromNode() != nil || v.call.Shard(r.env.Map.Shards) != r.shard {
-		r.refuse(&v.call, api.Cause_NO_OWNER, "the forwarded request is not valid for this shard")
+	good := v.call.TakePlain(encoded, v)
+	if !good {
+		request := new(api.Request)
+		good = request.UnmarshalVT(encoded) == nil && request.CheckFromNode() == nil
+		v.call.Reset(request, v)
+	}
+	v.call.Forwarded, v.call.Deadline = true, r.now()+timeout.Call
+	if !good || v.call.Shard(r.env.Map.Shards) != r.shard {
+		r.refuse(&v.call.Call, api.Cause_NO_OWNER, "the forwarded request is not valid for this shard")
 		return nil
 	}
-	return &v.call
+	return &v.call.Call
 }
 
 func (v *visitor) Reply(response *api.Response) {
@@ -47,7 +49,7 @@ func (v *visitor) Reply(response *api.Response) {
 	if v.isTooLarge(response.SizeVT()) {
 		now := response.Now
 		response = linkFull()
-		response.Tag, response.Now = v.tag, now
+		response.Tag, response.Now = v.call.Tag(), now
 	}
 	response.Hint = r.apiHint()
 	v.leave(api.AppendMessage(r.env.scratch[:0], response))
@@ -62,12 +64,12 @@ func (v *visitor) ReplyEncoded(e api.Encoded) {
 	}
 	r := v.router
 	r.addHint(&e)
-	v.leave(e.Append(r.env.scratch[:0], v.tag))
+	v.leave(e.Append(r.env.scratch[:0], v.call.Tag()))
 }
 
 // isTooLarge is for the answers to reads. No window holds replies back, and a burst of large ones would crowd out the entries.
 func (v *visitor) isTooLarge(size int) bool {
-	return size > maxFreeReply && v.call.Request.GetWrite() == nil && !v.router.env.HasRoom(v.from)
+	return size > maxFreeReply && !v.call.Brief().IsWrite() && !v.router.env.HasRoom(v.from)
 }
 
 func linkFull() *api.Response {
@@ -76,6 +78,7 @@ func linkFull() *api.Response {
 
 func (v *visitor) leave(response []byte) {
 	v.router.sendBody(v.from, wire.Reply, v.id, response)
-	v.router, v.call = nil, call.Call{}
+	v.router = nil
+	v.call.Release()
 	spareVisitors.Put(v)
 }

@@ -71,8 +71,8 @@ func (r *Replica) PrefetchSubmit(pass int, c *call.Call) {
 		if pass == 0 {
 			r.Log().PrefetchEnd()
 		}
-	} else {
-		c.PrefetchRequest(pass)
+	} else if pass == 0 {
+		c.PrefetchRequest()
 	}
 }
 

@@ -74,7 +74,7 @@ func (c *Call) Brief() *Brief {
 
 // Prepare makes the brief now. Whoever has just decoded and checked the request does that at the least cost.
 func (c *Call) Prepare() {
-	b, request := &c.brief, c.Request
+	b, request := &c.brief, c.request
 	key := request.Key()
 	b.Kind, b.KeyID, b.text = Other, IDOf(key), b.space[:0]
 	switch body := request.Request.(type) {
@@ -91,6 +91,8 @@ func (c *Call) Prepare() {
 		b.takeKey(key)
 	case *api.Request_Outcome:
 		b.takeID(body.Outcome.GetClient(), body.Outcome.GetSeq(), key)
+	default:
+		b.takeKey(key)
 	}
 }
 
@@ -115,13 +117,18 @@ func (b *Brief) takeWrite(write *api.WriteRequest) {
 		b.Kind = WriteThen
 		b.text = operation.Pack(codec.AppendBytes(append(b.text, '>'), followUp.Key), followUp.Ops...)
 	}
-	b.Fingerprint = max(xxhash.Sum64(b.text[b.keyAt:]), AnyFingerprint+1)
+	b.Fingerprint = fingerprint(b.text[b.keyAt:])
 }
+
+func fingerprint(content []byte) uint64 { return max(xxhash.Sum64(content), AnyFingerprint+1) }
+
+// IsWrite reports whether the request is a write, with or without follow-ups.
+func (b *Brief) IsWrite() bool { return b.Kind == Write || b.Kind == WriteThen }
 
 // Client returns the name in a request's id. Like Key and Ops, it is good until the reply.
 func (b *Brief) Client() []byte { return b.text[:b.keyAt] }
 
-// Key returns the key of a Read, or of a request with an id.
+// Key returns the request's key.
 func (b *Brief) Key() []byte {
 	r := codec.NewReader(b.text[b.keyAt:b.opsAt])
 	return r.Bytes()
@@ -143,19 +150,13 @@ func (c *Call) PrefetchReply() {
 	}
 }
 
-// PrefetchRequest asks for the request in pass 0, and for its strings in pass 1.
-func (c *Call) PrefetchRequest(pass int) {
-	if pass == 0 {
-		prefetch.From(c.Request, unsafe.Sizeof(api.Decoder{}))
-	} else {
-		prefetch.String(c.Request.Key())
-	}
-}
+// PrefetchRequest asks for what AppendRequest reads.
+func (c *Call) PrefetchRequest() { prefetch.Slice(c.encoded) }
 
 // Shard returns the shard that the call is for. If it names one itself, that may not exist.
 func (c *Call) Shard(shards int) uint32 {
 	if b := c.Brief(); b.Kind != Other {
 		return api.ShardOfHash(b.KeyID.Hash, shards)
 	}
-	return c.Request.Shard(shards)
+	return c.request.Shard(shards)
 }

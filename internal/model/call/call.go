@@ -2,6 +2,7 @@
 package call
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -22,10 +23,9 @@ type EncodedReplier interface {
 
 // Call is a checked request about one key. It gets exactly one reply.
 //
-// With the reply, the Call and its Request go back to their maker, who may use
+// With the reply, the Call and its request go back to their maker, who may use
 // their memory for another. Only the request's strings may be kept beyond that.
 type Call struct {
-	Request *api.Request
 	Replier Replier
 
 	// Forwarded marks a call from another node. It is never forwarded again.
@@ -33,13 +33,41 @@ type Call struct {
 	// Deadline is on the node's monotonic clock.
 	Deadline time.Duration
 
+	tag uint64
+	// A plain request comes encoded, and is decoded only on demand. Any other is only decoded.
+	request *api.Request
+	encoded []byte
+
 	charge Charge
 	brief  Brief
 }
 
+// New returns the call for a checked request.
+func New(request *api.Request, replier Replier) *Call {
+	c := new(Call)
+	c.Reset(request, replier)
+	return c
+}
+
+// Reset is New in place.
+func (c *Call) Reset(request *api.Request, replier Replier) {
+	*c = Call{Replier: replier, tag: request.GetTag(), request: request}
+}
+
+// Release lets go of whatever could be large, once the call is answered. It touches as little memory as it can.
+func (c *Call) Release() {
+	if c.charge.Work > 1 {
+		c.brief.text = nil
+	}
+	c.Replier, c.request, c.encoded = nil, nil, nil
+}
+
+// Tag returns the request's tag.
+func (c *Call) Tag() uint64 { return c.tag }
+
 // Reply answers the call. It takes over response.
 func (c *Call) Reply(response *api.Response) {
-	response.Tag = c.Request.Tag
+	response.Tag = c.tag
 	c.Replier.Reply(response)
 }
 
@@ -86,10 +114,9 @@ func (cs *copies) Reply(response *api.Response) {
 
 // IsCopy reports whether other is about the same write as c, asks the same, and may go the same way.
 func (c *Call) IsCopy(other *Call) bool {
-	a, b := c.Request, other.Request
-	hasID := a.GetWrite() != nil || a.GetCancel() != nil || a.GetOutcome() != nil
-	return hasID && c.Forwarded == other.Forwarded &&
-		a.GetWrite().EqualVT(b.GetWrite()) && a.GetCancel().EqualVT(b.GetCancel()) && a.GetOutcome().EqualVT(b.GetOutcome())
+	a, b := c.Brief(), other.Brief()
+	sameID := a.Seq != 0 && a.Seq == b.Seq && a.keyAt == b.keyAt
+	return sameID && c.Forwarded == other.Forwarded && a.Kind == b.Kind && a.After == b.After && bytes.Equal(a.text, b.text)
 }
 
 // Copies counts the calls that have joined c.
@@ -110,10 +137,13 @@ func (c *Call) Join(other *Call) {
 	joined.others = append(joined.others, other)
 }
 
+// History returns the request for a page of history, if it is that.
+func (c *Call) History() *api.HistoryRequest { return c.request.GetHistory() }
+
 // Waits reports whether the call is a read that may wait for an event.
-func (c *Call) Waits() bool { return c.Request.GetHistory().GetWaitMillis() != 0 }
+func (c *Call) Waits() bool { return c.History().GetWaitMillis() != 0 }
 
 // WaitsUntil returns when a read stops waiting. For any other call, that is its arrival.
 func (c *Call) WaitsUntil() time.Duration {
-	return c.Deadline - timeout.Call + min(c.Request.GetHistory().Wait(), timeout.Wait)
+	return c.Deadline - timeout.Call + min(c.History().Wait(), timeout.Wait)
 }

@@ -36,7 +36,7 @@ func Capacity(memory int64) int { return int(memory / memoryPerWork) }
 // Charge returns the call's charge, which never changes.
 func (c *Call) Charge() Charge {
 	if c.charge.Work == 0 {
-		c.charge = chargeOf(c.Request)
+		c.charge = chargeOf(c.request)
 	}
 	return c.charge
 }
@@ -55,10 +55,15 @@ func chargeOf(request *api.Request) Charge {
 	case *api.Request_Refused:
 		return Charge{Work: pageWork, Bytes: maxPageSize}
 	case *api.Request_Record:
-		return Charge{Work: 1, Bytes: maxRecordSize}
+		return readCharge
 	}
-	size := request.SizeVT()
-	return Charge{Work: max(1, len(request.GetDelivery().GetNumbers())) + size/BytesPerWork, Bytes: memoryPerWork + 2*size}
+	return writeCharge(request.SizeVT(), max(1, len(request.GetDelivery().GetNumbers())))
+}
+
+var readCharge = Charge{Work: 1, Bytes: maxRecordSize}
+
+func writeCharge(size, writes int) Charge {
+	return Charge{Work: writes + size/BytesPerWork, Bytes: memoryPerWork + 2*size}
 }
 
 // requestSize returns the size of the write that has a charge.

@@ -69,7 +69,27 @@ func Pack(buf []byte, ops ...*api.Op) []byte {
 	return buf
 }
 
-func begin(buf []byte, kind Kind, field string) []byte {
+// PackPlain is Pack for an operation that is still in its request's bytes.
+func PackPlain(buf []byte, op *api.PlainOp) []byte {
+	switch op.Kind {
+	case api.PlainAdd:
+		buf = codec.AppendUint(begin(buf, Add, op.Field), op.Amount)
+		if buf = codec.AppendBool(buf, op.HasMin); op.HasMin {
+			buf = codec.AppendUint(buf, op.Min)
+		}
+		if buf = codec.AppendBool(buf, op.HasMax); op.HasMax {
+			buf = codec.AppendUint(buf, op.Max)
+		}
+	case api.PlainAppend:
+		buf = codec.AppendBytes(begin(buf, Append, op.Field), op.Event)
+	case api.PlainMove:
+		buf = codec.AppendBytes(begin(buf, Move, op.Field), op.From)
+		buf = codec.AppendBytes(buf, op.To)
+	}
+	return buf
+}
+
+func begin[T string | []byte](buf []byte, kind Kind, field T) []byte {
 	return codec.AppendBytes(append(buf, byte(kind)), field)
 }
 

@@ -10,7 +10,9 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/origin"
 )
@@ -190,6 +192,11 @@ func (p *pass) forbids(request *api.Request) *api.Answer {
 		return nil
 	}
 	return p.grant.Forbids(request)
+}
+
+// allows is the opposite of forbids, for a plain request.
+func (p *pass) allows(b *call.Brief) bool {
+	return p.grant == nil || b.Kind == call.Read || p.grant.ForbidsClient(codec.ViewString(b.Client())) == nil
 }
 
 // watchToken ends a stream whose token has expired or been revoked. The

@@ -116,7 +116,7 @@ func TestMoreConnectionsGainAClientNothing(t *testing.T) {
 		const each = maxPerClient / 8
 		held := make(chan *call.Call, connectionsPerClient*each)
 		r := start(func(c *call.Call) {
-			if c.Request.GetWrite().Client == "flood" {
+			if c.Request().GetWrite().Client == "flood" {
 				held <- c
 			} else {
 				apply(c)

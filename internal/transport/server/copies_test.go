@@ -157,7 +157,7 @@ func TestAnOverloadedNodeReadsNoMoreCopiesUntilItHasAnswered(t *testing.T) {
 		for _, c := range open {
 			apply(c)
 		}
-		require.Equal(t, "new", (<-calls).Request.Key())
+		require.Equal(t, "new", (<-calls).Request().Key())
 	})
 }
 

@@ -22,11 +22,11 @@ func strictServer(t testing.TB) *Server {
 	s := New(Config{Backend: &fakeBackend{submit: func(c *call.Call) {
 		// A forwarded request is encoded again, and must mean the same to the owner.
 		forwarded := &api.Request{}
-		if err := forwarded.UnmarshalVT(api.AppendMessage(nil, c.Request)); err != nil {
+		if err := forwarded.UnmarshalVT(api.AppendMessage(nil, c.Request())); err != nil {
 			panic(err)
 		}
-		if forwarded.Check() != nil || forwarded.Key() == "" || !proto.Equal(forwarded, c.Request) {
-			panic("a bad request was submitted: " + c.Request.String())
+		if forwarded.Check() != nil || forwarded.Key() == "" || !proto.Equal(forwarded, c.Request()) {
+			panic("a bad request was submitted: " + c.Request().String())
 		}
 		apply(c)
 	}}})

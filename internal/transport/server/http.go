@@ -89,7 +89,7 @@ func (d *door) lead(ctx context.Context, p *pass, k kind, read func() (*api.Requ
 
 	request, refusal := readIfAllowed(p, k, read)
 	if refusal == nil {
-		refusal = d.calls.refusal(request, p.openWork())
+		refusal = d.calls.refusal(request.GetHistory().GetWaitMillis() != 0, p.openWork())
 	}
 	if refusal != nil {
 		return d.stamp(refusal.Response())
@@ -126,7 +126,7 @@ func (d *door) awaitEvent(ctx context.Context, p *pass, history *api.HistoryRequ
 
 func (d *door) ask(p *pass, request *api.Request) *api.Response {
 	c := &httpCall{quota: d.quota, account: p.account, reply: make(chan *api.Response, 1)}
-	c.call = call.Call{Request: request, Replier: c}
+	c.call.Reset(request, c)
 	c.count(1)
 	d.backend.Submit(&c.call)
 

@@ -80,7 +80,7 @@ func TestEndpoints(t *testing.T) {
 	} {
 		t.Run(test.path, func(t *testing.T) {
 			submitted := make(chan *api.Request, 1)
-			r := startRig(t, transport{}, func(c *call.Call) { submitted <- c.Request; reply(c, test.response) })
+			r := startRig(t, transport{}, func(c *call.Call) { submitted <- c.Request(); reply(c, test.response) })
 			got := r.fetch(test.path, test.body)
 			require.Equal(t, test.status, got.status)
 			require.Equal(t, test.want, got.body)
@@ -116,7 +116,7 @@ func TestStatusFollowsOutcomeAndCause(t *testing.T) {
 }
 
 func TestBadInputIsInvalid(t *testing.T) {
-	r := startRig(t, transport{}, func(c *call.Call) { t.Errorf("submitted %v", c.Request); apply(c) })
+	r := startRig(t, transport{}, func(c *call.Call) { t.Errorf("submitted %v", c.Request()); apply(c) })
 	change := func(from, to string) string { return strings.Replace(goodWrite, from, to, 1) }
 	event := fmt.Sprintf(`"append":{"field":"f","event":%q}`, strings.Repeat("x", api.MaxEventSize+1))
 	for _, test := range []struct {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // kind sorts requests for the metrics.
@@ -37,6 +38,16 @@ func kindOf(request *api.Request) kind {
 		return kindRead
 	}
 	return kindOther
+}
+
+func kindOfCall(c *call.Call) kind {
+	switch c.Brief().Kind {
+	case call.Write:
+		return kindWrite
+	case call.Read:
+		return kindRead
+	}
+	return kindOf(c.Request())
 }
 
 // The reasons for which the server hangs up on a client.

@@ -105,13 +105,13 @@ func (o *openWork) limit() int64 {
 }
 
 // refusal returns the answer to a new call, if a client with so much work open may make none.
-func (o *openWork) refusal(request *api.Request, mine int64) *api.Answer {
+func (o *openWork) refusal(waits bool, mine int64) *api.Answer {
 	switch {
 	case o.closed.Load():
 		return api.Refusal(api.Cause_NOT_SERVING, "this node is stopping: retry the same id on another")
 	case mine >= maxPerClient:
 		return overloaded("this client has too many requests open")
-	case request.GetHistory().GetWaitMillis() != 0 && o.waiting.Load() >= o.capacity/waitingWork:
+	case waits && o.waiting.Load() >= o.capacity/waitingWork:
 		return api.Refusal(api.Cause_OVERLOADED, "this node has too many reads that wait for events")
 	}
 	return nil

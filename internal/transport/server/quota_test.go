@@ -41,7 +41,7 @@ func TestHeldStreamsAreReassuredAndLoseNothing(t *testing.T) {
 	eachTransport(t, func(t *testing.T, via transport) {
 		const flood = 1000
 		order := make(chan string, flood+1)
-		r := startRig(t, via, func(c *call.Call) { order <- c.Request.Key(); apply(c) })
+		r := startRig(t, via, func(c *call.Call) { order <- c.Request().Key(); apply(c) })
 		hub, scanner := r.dial(), r.dial()
 		clear := r.jam()
 		var requests []*api.Request
@@ -100,7 +100,7 @@ func TestLargeAnswersAreCountedAsTheyAreMade(t *testing.T) {
 	for range 100 {
 		c := new(streamCall)
 		require.True(t, st.prepare(c, api.AppendMessage(nil, request), time.Now()))
-		reply(&c.call, &api.Response{Response: &api.Response_History{History: page}})
+		reply(&c.call.Call, &api.Response{Response: &api.Response_History{History: page}})
 	}
 	require.Empty(t, st.replies.calls)
 	require.Less(t, st.server.buffered.Load(), int64(2*maxUnsent))

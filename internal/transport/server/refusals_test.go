@@ -67,7 +67,7 @@ func TestARequestThatTheNetworkCutsShortIsUnknown(t *testing.T) {
 }
 
 func TestAnUnknownFieldIsRefusedWhereverItIs(t *testing.T) {
-	r := startRig(t, transport{}, func(c *call.Call) { t.Errorf("submitted %v", c.Request); apply(c) })
+	r := startRig(t, transport{}, func(c *call.Call) { t.Errorf("submitted %v", c.Request()); apply(c) })
 	p, request := r.dial(), write(1, "k")
 	request.GetWrite().Ops = append(request.GetWrite().Ops, &api.Op{Op: &api.Op_Move{Move: &api.Move{Field: "state"}}})
 	var messages []protoreflect.Message

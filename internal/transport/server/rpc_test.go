@@ -74,7 +74,7 @@ func TestRPCServesEveryMethodOfTheSchema(t *testing.T) {
 func TestRPCGivesEveryOutcomeAsAnAnswer(t *testing.T) {
 	eachTransport(t, func(t *testing.T, via transport) {
 		r := startRig(t, via, func(c *call.Call) {
-			reply(c, api.Refusal(api.Cause(api.Cause_value[c.Request.Key()]), "because").Response())
+			reply(c, api.Refusal(api.Cause(api.Cause_value[c.Request().Key()]), "because").Response())
 		})
 		p := r.dialRPC()
 		for name, cause := range api.Cause_value {

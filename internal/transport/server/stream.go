@@ -9,7 +9,6 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
-	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // carrier moves a stream's bytes. Its methods are called from any goroutine, and do not block.
@@ -100,22 +99,43 @@ func (st *stream) handle(message []byte, now time.Time) {
 	c := st.intake.newCall()
 	if !st.prepare(c, message, now) {
 		st.chores += len(message) / bytesPerChore
+		c.clear()
 		st.intake.recycle(c)
 		return
 	}
-	st.intake.submit(st.server.backend, &c.call)
+	st.intake.submit(st.server.backend, &c.call.Call)
 }
 
 // prepare makes c the call for message, or else answers it and returns false.
 func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
-	server := st.server
-	request, err := c.decoder.Decode(message)
+	plain := st.lapsed.Load() == nil && c.call.TakePlain(message, c) && st.pass.allows(c.call.Brief())
+	if !plain && !st.decode(c, message) {
+		return false
+	}
+	server, brief := st.server, c.call.Brief()
+	if refusal := server.calls.refusal(c.call.Waits(), st.mine()); refusal != nil {
+		st.refuse(kindOfCall(&c.call.Call), c.call.Tag(), refusal)
+		return false
+	}
+	c.slot = st.calls.add(c.call.Tag())
+	c.stream, c.replies, c.started, c.kind = st, st.replies, now, kindOfCall(&c.call.Call)
+	if brief.IsWrite() {
+		c.original = st.copies.note(message, brief.Seq, time.Duration(server.window.Load()), now)
+	}
+	c.load = loadOf(&c.call.Call)
+	st.countOpen(c.load, 1)
+	return true
+}
+
+// decode is for a request that is not plain, or not allowed. It answers those that make no call.
+func (st *stream) decode(c *streamCall, message []byte) bool {
+	request, err := api.DecodeRequest(message)
 	if err != nil {
-		st.refuse(request, malformed(fmt.Errorf("the frame does not hold a Request: %w", err)))
+		st.refuse(kindOther, request.Tag, malformed(fmt.Errorf("the frame does not hold a Request: %w", err)))
 		return false
 	}
 	if refusal := cmp.Or(st.lapsed.Load(), request.Check(), st.pass.forbids(request)); refusal != nil {
-		st.refuse(request, refusal)
+		st.refuse(kindOf(request), request.Tag, refusal)
 		return false
 	}
 	switch body := request.Request.(type) {
@@ -125,20 +145,7 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 		st.chores += mapChores
 		st.sendMap(request, body.Map.GetOwners())
 	default:
-		if refusal := server.calls.refusal(request, st.mine()); refusal != nil {
-			st.refuse(request, refusal)
-			return false
-		}
-		c.slot = st.calls.add(request.Tag)
-		c.stream, c.replies, c.tag = st, st.replies, request.Tag
-		c.started, c.kind = now, kindOf(request)
-		if write := request.GetWrite(); write != nil {
-			c.original = st.copies.note(message, write.Seq, time.Duration(server.window.Load()), now)
-		}
-		c.call = call.Call{Request: request, Replier: c}
-		c.call.Prepare()
-		c.load = loadOf(&c.call)
-		st.countOpen(c.load, 1)
+		c.call.Reset(request, c)
 		return true
 	}
 	return false
@@ -147,7 +154,7 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 func (st *stream) sendMap(request *api.Request, owners bool) {
 	shardMap := st.server.backend.Map(owners)
 	if shardMap == nil {
-		st.refuse(request, api.Refusal(api.Cause_NOT_SERVING, "this node does not know the cluster yet: use another"))
+		st.refuse(kindOther, request.Tag, api.Refusal(api.Cause_NOT_SERVING, "this node does not know the cluster yet: use another"))
 		return
 	}
 	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))
@@ -159,11 +166,11 @@ func (st *stream) countOpen(l load, sign int64) {
 	st.pass.account.countOpen(work)
 }
 
-func (st *stream) refuse(request *api.Request, refusal *api.Answer) {
+func (st *stream) refuse(k kind, tag uint64, refusal *api.Answer) {
 	st.chores++
 	response := st.server.stamp(refusal.Response())
-	response.Tag = request.Tag
-	st.server.metrics.answered(kindOf(request), response)
+	response.Tag = tag
+	st.server.metrics.answered(k, response)
 	st.send(response)
 }
 

@@ -86,7 +86,7 @@ func TestBadFrameEndsTheStream(t *testing.T) {
 	damaged[len(damaged)-1] ^= 1
 	tooLong := binary.LittleEndian.AppendUint64(nil, api.MaxFrameSize+1)
 	eachTransport(t, func(t *testing.T, via transport) {
-		r := startRig(t, via, func(c *call.Call) { t.Errorf("submitted %v", c.Request) })
+		r := startRig(t, via, func(c *call.Call) { t.Errorf("submitted %v", c.Request()) })
 		for reason, frame := range map[string][]byte{"checksum": damaged, "limit": tooLong} {
 			p := r.dial()
 			p.sendBytes(append(bytes.Clone(frame), bytes.Repeat(frames(write(2, "k")), 500)...))

@@ -23,18 +23,16 @@ type streamCall struct {
 
 	// A reply touches only these.
 	replies *replies // nil without a poller
-	tag     uint64
 	outcome api.Outcome
 	cause   api.Cause
 	encoded []byte
 	room    [80]byte
 
-	call    call.Call
-	decoder api.Decoder
+	call call.Space
 }
 
 // answeredCall is the part of a call that finish touches.
-const answeredCall = unsafe.Offsetof(streamCall{}.call) + unsafe.Offsetof(call.Call{}.Forwarded)
+const answeredCall = unsafe.Offsetof(streamCall{}.call) + 128
 
 // Reply runs in the node's round. It encodes the response while that is in
 // this processor's cache, and leaves the rest to the stream's poller.
@@ -56,7 +54,7 @@ func (c *streamCall) ReplyEncoded(e api.Encoded) {
 		refusal := call.DecodeAnswer(e.Body)
 		c.outcome, c.cause = refusal.Outcome, refusal.Cause
 	}
-	c.encoded = e.Append(c.room[:0], c.tag)
+	c.encoded = e.Append(c.room[:0], c.call.Tag())
 	c.handBack()
 }
 
@@ -93,12 +91,9 @@ func (c *streamCall) answerCopies() {
 	}
 }
 
-// clear lets go of whatever could be large. The rest is left for prepare to overwrite, as it is cold now.
 func (c *streamCall) clear() {
-	c.call.Request, c.call.Replier, c.encoded, c.stream, c.original = nil, nil, nil, nil, nil
-	if c.load.work > 1 {
-		c.call = call.Call{}
-	}
+	c.encoded, c.stream, c.original = nil, nil, nil
+	c.call.Release()
 }
 
 // decodeOwn decodes a response that this node has encoded.

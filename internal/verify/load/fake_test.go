@@ -107,9 +107,9 @@ func (f *fake) Submit(calls ...*call.Call) {
 }
 
 func (f *fake) answer(c *call.Call) {
-	s := &f.shards[api.ShardOf(c.Request.Key(), len(f.shards))]
+	s := &f.shards[api.ShardOf(c.Request().Key(), len(f.shards))]
 	s.mu.Lock()
-	response := f.respond(s, c.Request)
+	response := f.respond(s, c.Request())
 	s.mu.Unlock()
 	response.Now = f.Now()
 	c.Reply(response)

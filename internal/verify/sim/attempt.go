@@ -89,7 +89,7 @@ func recordRequest(key string) *api.Request {
 type attempt struct {
 	request *api.Request
 	// call is the node's until it replies.
-	call *call.Call
+	call *call.Space
 	// write is nil for a read.
 	write   *write
 	process *process
@@ -136,8 +136,11 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 	if w.log != nil {
 		w.logf("%v gets #%d: %v", m, sent.Tag, a)
 	}
-	a.call = &call.Call{Request: sent, Replier: a}
-	p.input.Calls = append(p.input.Calls, a.call)
+	// Every other attempt comes as on the stream, and the rest as by HTTP.
+	if a.call = new(call.Space); sent.Tag%2 == 0 || !a.call.TakePlain(api.AppendMessage(nil, sent), a) {
+		a.call.Reset(sent, a)
+	}
+	p.input.Calls = append(p.input.Calls, &a.call.Call)
 	p.wake()
 	return a
 }
@@ -166,8 +169,8 @@ func (a *attempt) Reply(response *api.Response) {
 }
 
 // spoil wipes an answered call, as the server would by using it again, so that any later use shows.
-func spoil(c *call.Call) {
-	if write := c.Request.GetWrite(); write != nil {
+func spoil(c *call.Space) {
+	if write := c.Request().GetWrite(); write != nil {
 		for _, op := range write.Ops {
 			*op = api.Op{}
 		}
@@ -176,8 +179,8 @@ func spoil(c *call.Call) {
 		}
 		*write = api.WriteRequest{}
 	}
-	*c.Request = api.Request{}
-	*c = call.Call{}
+	*c.Request() = api.Request{}
+	*c = call.Space{}
 }
 
 // reuses reports whether the attempt has other content than its id's write.

@@ -115,7 +115,7 @@ func (w *world) operate(request *api.RefusedRequest, then func(*api.RefusedPage)
 	w.carry(func() {
 		if p := m.process; p != nil {
 			sent := &api.Request{Request: &api.Request_Refused{Refused: request}}
-			p.input.Calls = append(p.input.Calls, &call.Call{Request: sent, Replier: pageReplier(then)})
+			p.input.Calls = append(p.input.Calls, call.New(sent, pageReplier(then)))
 			p.wake()
 		}
 	})

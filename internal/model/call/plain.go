@@ -1,0 +1,77 @@
+package call
+
+import (
+	"fmt"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/digest"
+	"github.com/parcelwise/waybill/internal/model/operation"
+)
+
+// Space is a call with room for its request's bytes. Its maker uses it again and again.
+type Space struct {
+	Call
+	room [248]byte
+}
+
+// TakePlain makes the call for an encoded request, if that is plain and therefore good: see api.Plain.
+// It goes from the bytes to the brief in one pass, and most such requests are never decoded at all.
+// If it returns false, the call must be Reset.
+func (s *Space) TakePlain(message []byte, replier Replier) bool {
+	var p api.Plain
+	if !p.Begin(message) {
+		return false
+	}
+	b, text := &s.brief, s.brief.space[:0]
+	if len(message) > 2*len(b.space) {
+		text = make([]byte, 0, len(message))
+	}
+	b.Kind, b.ClientID, b.Seq, b.After, b.Fingerprint = Read, digest.Sum{}, 0, 0, 0
+	b.KeyID, s.charge = IDOf(codec.ViewString(p.Key)), readCharge
+	text = append(text, p.Client...)
+	b.keyAt = uint32(len(text))
+	text = codec.AppendBytes(text, p.Key)
+	b.opsAt, b.opsEnd = uint32(len(text)), 0
+	if p.IsWrite {
+		for op := new(api.PlainOp); p.More(); text = operation.PackPlain(text, op) {
+			if !p.Next(op) {
+				return false
+			}
+		}
+		b.Kind, b.ClientID, b.Seq, b.After = Write, digest.Bytes(p.Client), p.Seq, p.After
+		b.opsEnd, b.Fingerprint = uint32(len(text)), fingerprint(text[b.keyAt:])
+		s.charge = writeCharge(len(message), 1)
+	}
+	b.text = text
+	s.Replier, s.Forwarded, s.Deadline = replier, false, 0
+	s.tag, s.request, s.encoded = p.Tag, nil, append(s.room[:0], message...)
+	return true
+}
+
+// Request returns the call's request. For a plain one, the first use costs as much as serving it: prefer the Brief.
+func (c *Call) Request() *api.Request {
+	if c.request == nil {
+		c.request = new(api.Request)
+		if err := c.request.UnmarshalVT(c.encoded); err != nil || c.encoded == nil {
+			panic(fmt.Sprintf("call: the request %x was answered already, or is malformed: %v", c.encoded, err))
+		}
+	}
+	return c.request
+}
+
+// AppendRequest appends the encoded request to buf.
+func (c *Call) AppendRequest(buf []byte) []byte {
+	if c.encoded != nil {
+		return append(buf, c.encoded...)
+	}
+	return api.AppendMessage(buf, c.request)
+}
+
+// RequestSize returns how much AppendRequest appends.
+func (c *Call) RequestSize() int {
+	if c.encoded != nil {
+		return len(c.encoded)
+	}
+	return c.request.SizeVT()
+}
