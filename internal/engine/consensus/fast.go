@@ -41,7 +41,7 @@ func (r *Raft) stepFast(m *wire.RaftMessage) (taken bool) {
 	case r.Leads():
 		return r.takeAnswer(m)
 	case m.Type == pb.MsgHeartbeat:
-		r.commit = max(r.commit, m.Commit)
+		r.hearOfCommit(m.Commit)
 		answer := r.env.compose(pb.MsgHeartbeatResp, r.self(), membership.ReplicaID(m.From), m.Term)
 		answer.Context = m.Context
 		r.host.Send(answer)
@@ -57,11 +57,16 @@ func (r *Raft) follow(m *wire.RaftMessage) bool {
 	if m.Index != last.Index || m.LogTerm != last.Term || slices.ContainsFunc(m.Entries, raftlog.Entry.ChangesMembers) {
 		return false
 	}
+	index := last.Index + uint64(len(m.Entries))
+	r.hearOfCommit(min(m.Commit, index))
 	r.env.Batch.Append(&r.log, m.Entries)
-	index := r.Last().Index
-	r.commit = max(r.commit, min(m.Commit, index))
 	r.env.promise(r.log.Shard, r.self(), r.leader, m.Term, index)
 	return true
+}
+
+func (r *Raft) hearOfCommit(commit uint64) {
+	r.commit = max(r.commit, commit)
+	r.applyFast()
 }
 
 // applyFast applies what is both committed and on this node's disk, and reports whether there was any.

@@ -93,9 +93,10 @@ func (r *Raft) Leads() bool { return r.role == raft.StateLeader }
 func (r *Raft) Leader() membership.ReplicaID { return r.leader }
 
 // Step takes a message from another replica, and reports whether Advance should follow soon.
+// A follower on the fast path never needs that: it applies what it learns to be committed at once.
 func (r *Raft) Step(m *wire.RaftMessage) (advance bool) {
 	if r.OnFastPath() && r.stepFast(m) {
-		return r.commit > r.log.Applied()
+		return r.Leads() && r.commit > r.log.Applied()
 	}
 	r.stepOrHold(m.ToLibrary())
 	return true

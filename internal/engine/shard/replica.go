@@ -78,13 +78,7 @@ func (r *Replica) Step(m *wire.RaftMessage) (flush bool) {
 	case pb.MsgHeartbeatResp:
 		flush = r.leader.takeHeartbeatAnswer(m) // Reads that it has confirmed may have made entries.
 	}
-	advance := r.raft.Step(m)
-	if advance && r.raft.OnFastPath() && !r.raft.Leads() {
-		// Such a follower has only entries to apply, which concerns no other part.
-		r.raft.Advance()
-		return flush
-	}
-	return advance || flush
+	return r.raft.Step(m) || flush
 }
 
 // silenced spares a look at doubt: a replica that has its own reason for silence hears no leader, and so never takes the fast path.

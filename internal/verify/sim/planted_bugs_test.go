@@ -367,7 +367,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "fast-follower-never-applies-the-last", breaks: Liveness,
 		file: "engine/consensus/fast.go",
-		old:  "r.commit = max(r.commit, m.Commit)", new: "",
+		old:  "r.hearOfCommit(m.Commit)", new: "",
 	},
 	{
 		name: "fallen-back-before-the-sync", breaks: SameEntries,
