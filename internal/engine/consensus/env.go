@@ -24,14 +24,17 @@ type Env struct {
 	// owed waits for Batch, and unsynced for earlier records, oldest first.
 	owed     promises
 	unsynced []promises
-	// spare is a delivered list, kept for its memory.
-	spare []acknowledgement
+	// spare has a few delivered lists, kept for their memory.
+	spare [][]acknowledgement
 	// waiting has the replicas that can go no further until more of their own log is synced.
 	waiting []*Raft
 
 	// outgoing is scratch space, so that a message costs no allocation.
 	outgoing wire.RaftMessage
 }
+
+// maxSpare is about how many rounds a sync lasts.
+const maxSpare = 8
 
 // promises are votes and acknowledgements, a replica's to itself included.
 // They count only once the shared log is synced to end.
@@ -81,7 +84,10 @@ func (env *Env) Flush(shared SharedLog) {
 	if len(env.owed.fast)+len(env.owed.library) > 0 {
 		env.owed.end = shared.End()
 		env.unsynced = append(env.unsynced, env.owed)
-		env.owed, env.spare = promises{fast: env.spare}, nil
+		env.owed = promises{}
+		if last := len(env.spare) - 1; last >= 0 {
+			env.owed.fast, env.spare = env.spare[last], env.spare[:last]
+		}
 	}
 }
 
@@ -121,7 +127,7 @@ func (env *Env) Synced(synced uint64, send func(shard uint32, m *wire.RaftMessag
 	for len(env.unsynced) > 0 && env.unsynced[0].end <= synced {
 		p := env.unsynced[0]
 		env.unsynced = slices.Delete(env.unsynced, 0, 1)
-		env.spare = p.fast
+		env.spare = append(env.spare[:min(len(env.spare), maxSpare)], p.fast)
 		for _, owed := range p.library {
 			if owed.raft.deliverAll(owed.messages) {
 				advance(owed.raft.log.Shard)

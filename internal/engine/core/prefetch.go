@@ -18,6 +18,17 @@ import (
 // readAhead is how many messages, calls or slots are prefetched together. More would push each other out of the cache.
 const readAhead = 32
 
+// prefetchSection keeps ahead of a reader, which skips from one message's start to the next
+// and would wait at each. It takes and returns what has not been asked for.
+func prefetchSection(ahead []byte, unread int) []byte {
+	const distance, step = 2 << 10, 512
+	for len(ahead) > 0 && unread-len(ahead) < distance {
+		prefetch.Slice(ahead)
+		ahead = ahead[min(len(ahead), step):]
+	}
+	return ahead
+}
+
 // prefetchMessages takes messages whose slots have been asked for.
 func prefetchMessages(messages []received) {
 	for i := range messages {

@@ -78,7 +78,8 @@ func (l *lane) receive() {
 		prefetch.Slice(s.data)
 	}
 	for _, s := range l.sections {
-		for r := codec.NewReader(s.data); r.More(); {
+		for r, ahead := codec.NewReader(s.data), s.data; r.More(); {
+			ahead = prefetchSection(ahead, r.Len())
 			m := &buffer[count]
 			err := wire.ReadMessage(&r, &m.Message)
 			if err != nil || int(m.Shard) >= len(c.slots) || c.laneOf(m.Shard) != l {

@@ -103,8 +103,9 @@ func (b *Batch) Flush(shared Appender) {
 	}
 	position := shared.Append(b.record())
 	for _, l := range b.unplaced {
-		for i := len(l.places) - 1; i >= 0 && l.places[i].position&inBatch != 0; i-- {
-			l.places[i].position += position - inBatch
+		// Nothing is applied before it is synced, so only the tail can be in the batch.
+		for index := l.last.Index; index > l.Applied() && l.place(index).position&inBatch != 0; index-- {
+			l.place(index).position += position - inBatch
 		}
 		if l.lastAt&inBatch != 0 {
 			l.lastAt += position - inBatch

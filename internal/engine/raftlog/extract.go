@@ -23,7 +23,7 @@ type Extract struct {
 func (l *Log) Extract(from uint64, maxSize int) *Extract {
 	e := &Extract{}
 	for index := from; index <= l.Applied() && e.Size < maxSize; index++ {
-		at := l.places[index-l.base()-1]
+		at := *l.place(index)
 		e.places, e.Size = append(e.places, at), e.Size+int(at.size)
 	}
 	return e
@@ -34,7 +34,7 @@ func (l *Log) Checksum(index uint64) uint32 {
 	if _, kept := l.Position(index); !kept {
 		return 0
 	}
-	return l.places[index-l.base()-1].checksum
+	return l.place(index).checksum
 }
 
 // Len returns the number of entries.

@@ -35,7 +35,7 @@ func (l *Log) Has(index, first uint64) bool {
 	if index > l.Applied() {
 		return true
 	}
-	return index > l.base() && l.places[index-l.base()-1].position >= first
+	return index > l.base() && l.place(index).position >= first
 }
 
 // Position returns where an applied entry lies in the shared log, if it is still kept.
@@ -43,7 +43,7 @@ func (l *Log) Position(index uint64) (position uint64, kept bool) {
 	if index <= l.base() || index > l.Applied() {
 		return 0, false
 	}
-	return l.places[index-l.base()-1].position, true
+	return l.place(index).position, true
 }
 
 // Fetch plans to read a message's worth of entries, from one that is applied
@@ -52,7 +52,7 @@ func (l *Log) Fetch(from uint64, limits *limit.Table) *Fetch {
 	f := &Fetch{log: l, passable: limits.Of(limit.FetchEntries)}
 	for index := from; index <= l.Applied() && !limits.Reached(limit.MessageBytes, f.Size) && !limits.Reached(limit.FetchEntries, len(f.ids)); index++ {
 		term, _ := l.Term(index)
-		at := l.places[index-l.base()-1]
+		at := *l.place(index)
 		f.ids = append(f.ids, EntryID{Index: index, Term: term})
 		f.places = append(f.places, at)
 		f.Size += int(at.size)

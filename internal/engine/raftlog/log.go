@@ -7,6 +7,7 @@ package raftlog
 import (
 	"hash/crc32"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"go.etcd.io/raft/v3"
@@ -22,16 +23,6 @@ type HardState struct {
 	Term, Vote, Commit uint64
 }
 
-// place is where an entry's type and data lie in the shared log.
-type place struct {
-	position uint64
-	size     uint32
-	checksum uint32
-}
-
-// PlaceMemory is about the bytes that a kept entry takes in memory, with the slack of its array.
-const PlaceMemory = 24
-
 // Log is one replica's log. The fields that each append needs come first.
 type Log struct {
 	Shard   uint32
@@ -39,11 +30,11 @@ type Log struct {
 	Hard    HardState
 
 	// last is the last entry, and lastAt its position. They spare a look at the arrays below, which is likely to miss the cache.
-	last   EntryID
-	lastAt uint64
-	// places has every entry after the base, and tail those not yet applied.
-	places []place
-	tail   []Entry
+	last     EntryID
+	lastAt   uint64
+	lastPage *page
+	// tail has the entries that are not yet applied.
+	tail []Entry
 	// lastTermFrom is the first index of the last entry's term that is in terms.
 	lastTermFrom uint64
 	// fetch is the one under way, if any.
@@ -52,8 +43,8 @@ type Log struct {
 	// terms has the first entry of each term. It starts with the base: the
 	// entry before the first that is kept.
 	terms []EntryID
-	// trimmed counts the places that were cut from the front of their array, and still take its room.
-	trimmed int
+	// pages has the place of every entry after the base.
+	pages []*page
 }
 
 // BusyBytes is how much of a Log an append and a release use.
@@ -69,8 +60,7 @@ func New(shard uint32, replica uint64, base EntryID) *Log {
 // Restart drops all entries, because the store holds the state up to base.
 func (l *Log) Restart(base EntryID) {
 	*l = Log{Shard: l.Shard, Replica: l.Replica, Hard: l.Hard, last: base, lastTermFrom: base.Index, terms: []EntryID{base}}
-	// Smaller arrays would share their cache lines with those of other lanes' logs.
-	l.tail, l.places = make([]Entry, 0, 8), make([]place, 0, 4)
+	l.tail = make([]Entry, 0, 8) // A smaller array would share its cache lines with other lanes'.
 	if l.Hard.Term < base.Term {
 		l.Hard.Term, l.Hard.Vote = base.Term, raft.None
 	}
@@ -88,7 +78,7 @@ func (l *Log) Synced(position uint64) uint64 {
 	if l.lastAt < position {
 		return index
 	}
-	for i := len(l.places) - 1; index > l.Applied() && l.places[i].position >= position; i-- {
+	for index > l.Applied() && l.place(index).position >= position {
 		index--
 	}
 	return index
@@ -131,7 +121,7 @@ func (l *Log) LastIndex() (uint64, error) { return l.last.Index, nil }
 // add appends an entry, in place of any from its index on. It keeps stored, which is the entry's type and data.
 func (l *Log) add(id EntryID, stored []byte, position uint64, in *chunk) {
 	if replaced := int(l.last.Index + 1 - id.Index); replaced > 0 {
-		l.places = l.places[:len(l.places)-replaced]
+		l.lastPage = nil
 		letGo(l.tail[len(l.tail)-replaced:])
 		l.tail = slices.Delete(l.tail, len(l.tail)-replaced, len(l.tail))
 		l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index >= id.Index })
@@ -141,11 +131,11 @@ func (l *Log) add(id EntryID, stored []byte, position uint64, in *chunk) {
 	if id.Term != l.last.Term {
 		l.terms, l.lastTermFrom = append(l.terms, id), id.Index
 	}
-	if len(l.places) == cap(l.places) {
-		l.trimmed = 0
+	if l.lastPage == nil || id.Index%pageSize == 0 {
+		l.turnPage(id.Index)
 	}
 	l.last, l.lastAt = id, position
-	l.places = append(l.places, place{position: position, size: uint32(len(stored)), checksum: crc32.Checksum(stored, castagnoli)})
+	*l.place(id.Index) = place{position: position, size: uint32(len(stored)), checksum: crc32.Checksum(stored, castagnoli)}
 	l.tail = append(l.tail, Entry{})
 	e := &l.tail[len(l.tail)-1]
 	e.EntryID, e.Type, e.Data, e.chunk = id, pb.EntryType(stored[0]), stored[1:], in
@@ -163,23 +153,16 @@ func (l *Log) Release(index uint64) {
 
 // Trim forgets the applied entries that lie before a position in the shared log.
 func (l *Log) Trim(position uint64) {
-	count := 0
-	for count < len(l.places)-len(l.tail) && l.places[count].position < position {
-		count++
-	}
+	count := sort.Search(int(l.Applied()-l.base()), func(i int) bool { return l.place(l.base()+1+uint64(i)).position >= position })
 	if count == 0 {
 		return
 	}
 	index := l.base() + uint64(count)
 	term, _ := l.Term(index)
+	l.pages = slices.Delete(l.pages, 0, l.pageOf(index+1))
 	l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index <= index })
 	l.terms = slices.Insert(l.terms, 0, EntryID{Index: index, Term: term})
 	l.lastTermFrom = max(l.lastTermFrom, index)
-	// Moving every shard's places down would hold up a round. A busy one's move when they next grow.
-	l.places, l.trimmed = l.places[count:], l.trimmed+count
-	if l.trimmed+cap(l.places) > 4*len(l.places) {
-		l.places, l.trimmed = append([]place(nil), l.places...), 0
-	}
 }
 
 // Entries returns as many of the entries in [lo, hi) as fit maxSize, and at least
@@ -203,6 +186,8 @@ func (l *Log) Entries(lo, hi, maxSize uint64) []Entry {
 
 // PrefetchEnd fetches the first unapplied entries, less their data, and where the next one goes.
 func (l *Log) PrefetchEnd() {
-	prefetch.Next(l.places)
+	if l.lastPage != nil {
+		prefetch.Object(&l.lastPage[(l.last.Index+1)%pageSize])
+	}
 	prefetch.Slice(l.tail[:min(len(l.tail)+1, cap(l.tail))])
 }

@@ -3,11 +3,13 @@ package raftlog_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
@@ -158,4 +160,40 @@ func TestTrimKeepsUnappliedEntries(t *testing.T) {
 	_, err := r.log.Term(2)
 	r.ErrorIs(err, raft.ErrCompacted)
 	r.Equal("[4/3]", show(r.log.Entries(4, 5, 0)))
+}
+
+// Appends, overwrites, releases and trims meet the ends of pages and of chunks in every way.
+func TestEntriesAreWhatWasAppendedInMemoryAndOnDisk(t *testing.T) {
+	var roomy limit.Table
+	roomy.Set(limit.FetchEntries, 1<<20)
+	for seed := range uint64(20) {
+		r, dice := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		want, term := []string{"", ""}, uint64(2)
+		for range 300 {
+			applied, last := r.log.Applied(), r.log.Last().Index
+			next := last + 1
+			switch dice.IntN(6) {
+			case 0:
+				r.log.Release(applied + dice.Uint64N(next-applied))
+			case 1:
+				r.log.Trim(uint64(len(r.shared) - dice.IntN(1+dice.IntN(len(r.shared)))))
+			case 2:
+				next, term = applied+1+dice.Uint64N(next-applied), term+1
+				fallthrough
+			default:
+				var indexes []uint64
+				want = want[:next]
+				for i := range 1 + dice.Uint64N(20) {
+					indexes, want = append(indexes, next+i), append(want, fmt.Sprintf("%d/%d", next+i, term))
+				}
+				r.append(term, indexes...)
+			}
+			r.Equal(fmt.Sprint(want[r.log.Applied()+1:]), show(r.log.Unapplied()))
+			if first, _ := r.log.FirstIndex(); first <= r.log.Applied() {
+				entries, err := r.finish(r.log.Fetch(first, &roomy), first)
+				r.NoError(err)
+				r.Equal(fmt.Sprint(want[first:]), entries)
+			}
+		}
+	}
 }

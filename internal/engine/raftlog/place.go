@@ -1,0 +1,38 @@
+package raftlog
+
+import "slices"
+
+// place is where an entry's type and data lie in the shared log.
+type place struct {
+	position uint64
+	size     uint32
+	checksum uint32
+}
+
+// PlaceMemory is about the bytes that a kept entry takes in memory.
+const PlaceMemory = 17
+
+// A node keeps millions of places. In pages, none is ever copied to make room for more.
+// An entry's index gives its page and its place there. A log's first page is that of the entry after its base.
+const pageSize = 32
+
+type page [pageSize]place
+
+func (l *Log) pageOf(index uint64) int { return int(index/pageSize - (l.base()+1)/pageSize) }
+
+// place returns that of an entry that the log has.
+func (l *Log) place(index uint64) *place {
+	if index/pageSize == l.last.Index/pageSize {
+		return &l.lastPage[index%pageSize]
+	}
+	return &l.pages[l.pageOf(index)][index%pageSize]
+}
+
+// turnPage makes an entry's page the last.
+func (l *Log) turnPage(index uint64) {
+	n := l.pageOf(index)
+	if n == len(l.pages) {
+		l.pages = append(l.pages, new(page))
+	}
+	l.pages, l.lastPage = slices.Delete(l.pages, n+1, len(l.pages)), l.pages[n]
+}
