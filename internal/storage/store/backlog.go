@@ -13,8 +13,6 @@ import (
 type buffer struct {
 	tape    *tape
 	entries []extent
-	// due is how many entries are about to be added.
-	due int
 
 	// indexing guards the rest.
 	indexing sync.Mutex
@@ -25,9 +23,15 @@ type buffer struct {
 	scratch entry.Write
 }
 
-func (b *buffer) add(e extent) {
-	b.entries = append(slices.Grow(b.entries, b.due), e)
-	b.due--
+// empty leaves a buffer, which may be nil, with room for about as many entries as it had.
+func (b *buffer) empty() {
+	switch {
+	case b == nil:
+	case len(b.entries) < cap(b.entries)/4:
+		*b = buffer{}
+	default:
+		*b = buffer{entries: b.entries[:0]}
+	}
 }
 
 // A backlog is what a buffer held at one moment.

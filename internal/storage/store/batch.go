@@ -21,15 +21,21 @@ type batch struct {
 	// pause, if set, is called every so often with about how many bytes of writes are done.
 	pause            func(done int)
 	worked, pausedAt int
+	// upcoming are the next slot's chunks, which are fetched while this one is worked on.
+	upcoming []chunk
 
 	// The slot being written, and its open pack of texts.
 	slot       slot
 	pack       []byte
 	packNumber uint64
 
+	// The slot's writes by number: where they are, and the first ones decoded.
+	places   []place
+	writes   []entry.Write
+	meanSize int
+
 	// Scratch space.
 	byKey, byClient sorter
-	write           entry.Write
 	events          []event
 	drops           drops
 	stretches       []stretch
@@ -52,6 +58,7 @@ func (s *Store) newBatch() (*batch, error) {
 		texts:      s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
 		records:    recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
 	}
+	b.heads.filter.hashes = s.spareHashes
 	b.heads.forMerging()
 	b.records.forMerging()
 	b.texts.plainTables = &s.plainTexts
@@ -62,19 +69,18 @@ func (s *Store) newBatch() (*batch, error) {
 func (b *batch) add(slot slot, chunks []chunk) {
 	b.slot = slot
 	b.sort(chunks)
-	w := &b.write
-	read := func(at place) {
-		chunk, offset := at.split()
-		b.count(readWrite(chunks[chunk][offset:], w))
-	}
 
-	b.byClient.each(func(at place, _ bool) {
-		read(at)
+	b.byClient.each(func(number int, _ bool) {
+		w := b.read(chunks, number)
 		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
 	})
 	var marked, erased bool
-	b.byKey.each(func(at place, last bool) {
-		read(at)
+	b.byKey.each(func(number int, last bool) {
+		w := b.read(chunks, number)
+		if len(b.upcoming) > 0 {
+			prefetch.Slice(b.upcoming[0])
+			b.upcoming = b.upcoming[1:]
+		}
 		b.latest.add(w.Head)
 		marked = marked || fields.Marked(w.Head)
 		if w.Erases() {
@@ -104,26 +110,53 @@ func (b *batch) add(slot slot, chunks []chunk) {
 	b.mayPause()
 }
 
-// sort finds the two orders in which a slot's writes are needed.
+// sort numbers a slot's writes, and finds the two orders in which they are needed.
 func (b *batch) sort(chunks []chunk) {
 	b.byKey.reset()
 	b.byClient.reset()
-	w := &b.write
-	fetched := 0
+	b.places = b.places[:0]
+	before := b.worked
 	for i, chunk := range chunks {
-		for ; fetched < min(i+readAhead, len(chunks)); fetched++ {
-			prefetch.Slice(chunks[fetched])
+		if i+readAhead < len(chunks) {
+			prefetch.Slice(chunks[i+readAhead])
 		}
-		for at := range walk(placeOf(i, 0), chunk, w) {
+		for r := entry.ReadWrites(chunk); r.Len() > 0; {
+			number, at := len(b.places), placeOf(i, len(chunk)-r.Len())
+			w := b.roomFor(number)
+			if !r.Next(w) {
+				break
+			}
+			b.places = append(b.places, at)
 			if len(w.Key) > 0 {
-				b.byKey.add(w.Key, at)
+				b.byKey.add(w.Key, number)
 			}
 			if w.Completes() {
-				b.byClient.add(w.Client, at)
+				b.byClient.add(w.Client, number)
 			}
 		}
 		b.count(len(chunk))
 	}
+	b.meanSize = (b.worked - before) / max(len(b.places), 1)
+}
+
+// roomFor returns where a write is decoded to. Only a slot's first have a place each, as a hot one has millions.
+func (b *batch) roomFor(number int) *entry.Write {
+	number = min(number, b.texts.sizes.decoded)
+	if number == len(b.writes) {
+		b.writes = append(b.writes, entry.Write{})
+	}
+	return &b.writes[number]
+}
+
+// read returns a write, which is good until the next call.
+func (b *batch) read(chunks []chunk, number int) *entry.Write {
+	w := b.roomFor(number)
+	if number >= b.texts.sizes.decoded {
+		chunk, offset := b.places[number].split()
+		readWrite(chunks[chunk][offset:], w)
+	}
+	b.count(b.meanSize)
+	return w
 }
 
 // count notes that add has read some bytes. An ordinary slot has no pause in its midst, where its writes would go cold.
@@ -214,6 +247,7 @@ func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
 func (b *batch) end(next *view) []*tableWriter {
 	next.nextPack = b.packNumber
 	b.heads.close()
+	b.heads.store.spareHashes = b.heads.filter.hashes
 	next.heads = append(next.heads, b.heads.end()...)
 	b.records.flush()
 	next.records = append(next.records, b.records.end()...)

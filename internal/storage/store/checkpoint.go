@@ -43,17 +43,7 @@ func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.
 	if err != nil {
 		return err
 	}
-	pace := pacer{time.Now()}
-	b.pause = func(done int) {
-		if pace.due() && s.hasTimeToRest(done) {
-			pace.rest(0)
-		}
-	}
-	var chunks []chunk
-	for _, shard := range shards {
-		chunks = frozen.backlog(shard).appendChunks(chunks[:0])
-		b.add(next.shards[shard].slot, chunks)
-	}
+	s.addTape(b, frozen, shards, next)
 	paths, err := closeTables(append(b.end(next), s.writeNotes(next, summaries))...)
 	if err := cmp.Or(err, s.interleave()); err != nil {
 		return err
@@ -66,10 +56,26 @@ func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.
 	return s.mark.advance(s.epoch)
 }
 
-// hasTimeToRest reports whether a checkpoint that has written so many bytes is
-// well ahead of the next, and no snapshot waits for it to end.
-func (s *Store) hasTimeToRest(done int) bool {
-	return s.Buffered() < int64(done)*2/3 && !s.slots.anyStaged()
+// addTape rests now and then, if it is well ahead of the next checkpoint and no snapshot waits for it to end.
+func (s *Store) addTape(b *batch, frozen *tape, shards []uint32, next *view) {
+	pace := pacer{time.Now()}
+	b.pause = func(done int) {
+		if pace.due() && s.Buffered() < int64(done)*2/3 && !s.slots.anyStaged() {
+			pace.rest(0)
+		}
+	}
+	var chunks, upcoming []chunk
+	for i, shard := range shards {
+		if i == 0 {
+			upcoming = frozen.backlog(shard).appendChunks(nil)
+		}
+		chunks, upcoming = upcoming, chunks[:0]
+		if i+1 < len(shards) {
+			upcoming = frozen.backlog(shards[i+1]).appendChunks(upcoming)
+		}
+		b.upcoming = upcoming
+		b.add(next.shards[shard].slot, chunks)
+	}
 }
 
 // Replace implements state.Store. The slots that it leaves are tidied away later.

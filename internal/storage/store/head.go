@@ -166,8 +166,11 @@ type headWriter struct {
 	*segmentWriter
 	filter    filterBuilder
 	pack, key []byte
-	// last is the slot of the open pack, and its last key.
-	last head
+	// last is the slot of the open pack, and where its last head starts.
+	last struct {
+		slot slot
+		item int
+	}
 }
 
 func (w *headWriter) add(h *head) {
@@ -176,14 +179,15 @@ func (w *headWriter) add(h *head) {
 	}
 	before := len(w.pack)
 	w.pack = h.appendTo(w.pack)
-	w.last.slot, w.last.key = h.slot, append(w.last.key[:0], h.key...)
+	w.last.slot, w.last.item = h.slot, before
 	w.count(sample{h.slot, neverExpires}, len(w.pack)-before)
 	w.filter.add(filterHash(h.slot, h.key))
 }
 
 func (w *headWriter) flush() {
 	if len(w.pack) > 0 {
-		w.key = headsKey(w.key[:0], w.segment.last, w.last.slot, w.last.key)
+		last := codec.NewReader(w.pack[w.last.item:])
+		w.key = headsKey(w.key[:0], w.segment.last, w.last.slot, last.Bytes())
 		w.set(w.key, w.pack)
 		w.pack = w.pack[:0]
 	}

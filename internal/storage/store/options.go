@@ -28,6 +28,10 @@ type sizes struct {
 	pack int
 	// listTable and packTable are when tables end.
 	listTable, packTable int
+	// decoded is how many of a slot's writes a checkpoint decodes only once.
+	decoded int
+	// lasting is the size from which a merge's output will stay long enough to be worth compressing.
+	lasting int
 	// stagePiece is when a piece of a snapshot ends.
 	stagePiece int
 	// frame is when a frame of a snapshot ends.
@@ -46,6 +50,8 @@ var defaultSizes = sizes{
 	pack:             4 << 10,
 	listTable:        16 << 20,
 	packTable:        128 << 20,
+	decoded:          2 << 10,
+	lasting:          256 << 20,
 	stagePiece:       16 << 20,
 	frame:            64 << 10,
 	glance:           32 << 10,

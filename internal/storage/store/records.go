@@ -28,14 +28,15 @@ func (r *record) compare(other *record) int {
 	return cmp.Compare(r.seq, other.seq)
 }
 
-// appendAfter adds r, less its slot, to a pack, and gives last its id. It starts with its
-// step in seq if it follows on from the same client's last, and else with 0, client and seq.
+// appendAfter adds r, less its slot, to a pack, and gives last its id, which is good for as long as the pack.
+// It starts with its step in seq if it follows on from the same client's last, and else with 0, client and seq.
 func (r *record) appendAfter(pack []byte, last *record, follows bool) []byte {
 	if follows {
 		pack = codec.AppendUint(pack, r.seq-last.seq)
 	} else {
-		pack = codec.AppendFixed(codec.AppendBytes(append(pack, 0), r.client), r.seq)
-		last.client = append(last.client[:0], r.client...)
+		pack = codec.AppendBytes(append(pack, 0), r.client)
+		last.client = pack[len(pack)-len(r.client):]
+		pack = codec.AppendFixed(pack, r.seq)
 	}
 	last.slot, last.seq = r.slot, r.seq
 	return codec.AppendBytes(codec.AppendFixed(pack, r.Fingerprint), r.Answer)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,6 +28,10 @@ func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error
 	first, last := inputs[0], inputs[len(inputs)-1]
 	r := &rewrite{survey: v, store: s, ctx: ctx, keeps: v.live.keeper(), pace: pacer{time.Now()}}
 	r.out = s.newSegmentWriter(first.kind, first.first, last.last)
+	// The oldest heads are those that most reads go to.
+	if first.kind != kindTexts && totalSize(inputs) < uint64(s.sizes.lasting) && !slices.Contains(v.heads[:min(1, len(v.heads))], first) {
+		r.out.forMerging()
+	}
 	switch first.kind {
 	case kindHeads:
 		r.out.fail(r.mergeHeads(inputs))

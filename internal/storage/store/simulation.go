@@ -21,6 +21,8 @@ func (sim *Simulation) sizes() *sizes {
 		pack:             sim.Pack,
 		listTable:        4 * sim.Pack,
 		packTable:        8 * sim.Pack,
+		decoded:          sim.Pack / 32,
+		lasting:          16 * sim.Pack,
 		stagePiece:       8 * sim.Pack,
 		frame:            2 * sim.Pack,
 		glance:           8 * sim.Pack,

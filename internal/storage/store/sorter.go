@@ -20,25 +20,25 @@ type sortItem struct {
 	// word is the part of the name that is being sorted by.
 	word       uint64
 	start, end uint32
-	at         place
+	number     int
 }
 
 func (s *sorter) reset() { s.names, s.items = s.names[:0], s.items[:0] }
 
-func (s *sorter) add(name []byte, at place) {
+func (s *sorter) add(name []byte, number int) {
 	if len(s.items) == cap(s.items) {
 		// Append grows a long slice by only a quarter, and would copy a hot shard's five times over.
 		s.names, s.items = doubled(s.names), doubled(s.items)
 	}
 	start := len(s.names)
 	s.names = appendName(s.names, name)
-	s.items = append(s.items, sortItem{0, uint32(start), uint32(len(s.names)), at})
+	s.items = append(s.items, sortItem{0, uint32(start), uint32(len(s.names)), number})
 }
 
 func doubled[T any](s []T) []T { return slices.Grow(s, len(s)) }
 
 // each visits the writes in order, and says which is the last of its name.
-func (s *sorter) each(visit func(at place, last bool)) {
+func (s *sorter) each(visit func(number int, last bool)) {
 	if len(s.items) > 0 {
 		s.names = binary.BigEndian.AppendUint64(s.names, 0) // A word can now be read anywhere in a name.
 		s.spare = slices.Grow(s.spare[:0], len(s.items))
@@ -48,10 +48,10 @@ func (s *sorter) each(visit func(at place, last bool)) {
 
 // sortFrom sorts and visits writes whose names agree in their first depth bytes.
 // After the first step that includes their lengths.
-func (s *sorter) sortFrom(depth uint32, items []sortItem, visit func(at place, last bool)) {
-	if len(items) == 1 || items[0].start+depth >= items[0].end {
+func (s *sorter) sortFrom(depth uint32, items []sortItem, visit func(number int, last bool)) {
+	if items[0].start+depth >= items[0].end {
 		for i := range items {
-			visit(items[i].at, i == len(items)-1)
+			visit(items[i].number, i == len(items)-1)
 		}
 		return
 	}
@@ -66,7 +66,11 @@ func (s *sorter) sortFrom(depth uint32, items []sortItem, visit func(at place, l
 		for same < len(items) && items[same].word == items[0].word {
 			same++
 		}
-		s.sortFrom(depth+8, items[:same], visit)
+		if same == 1 {
+			visit(items[0].number, true)
+		} else {
+			s.sortFrom(depth+8, items[:same], visit)
+		}
 		items = items[same:]
 	}
 }

@@ -19,13 +19,13 @@ func TestSorterAgreesWithAStableSort(t *testing.T) {
 		count := rapid.IntRange(0, 400).Draw(t, "count")
 		names := rapid.SliceOfN(name, count, count).Draw(t, "names")
 		var s sorter
-		var want []place
+		var want []int
 		for i, name := range names {
-			s.add(name, place(i))
-			want = append(want, place(i))
+			s.add(name, i)
+			want = append(want, i)
 		}
-		slices.SortStableFunc(want, func(a, b place) int { return compareNames(names[a], names[b]) })
-		s.each(func(at place, last bool) {
+		slices.SortStableFunc(want, func(a, b int) int { return compareNames(names[a], names[b]) })
+		s.each(func(at int, last bool) {
 			require.Equal(t, want[0], at)
 			want = want[1:]
 			require.Equal(t, len(want) == 0 || !bytes.Equal(names[want[0]], names[at]), last)

@@ -63,6 +63,8 @@ type Store struct {
 	building sync.Mutex
 	epoch    uint64
 	mark     *mark
+	// spareHashes is room for the next epoch's filter to be made from.
+	spareHashes []uint64
 
 	// writing is held by whoever changes the database, and so the view. It is taken before mu.
 	writing sync.Mutex

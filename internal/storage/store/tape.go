@@ -22,6 +22,7 @@ const (
 var (
 	spareBlocks  = sync.Pool{New: func() any { return new([blockSize]byte) }}
 	spareUndealt sync.Pool
+	spareBuffers [tracks]sync.Pool
 )
 
 // Apply implements state.Store.
@@ -53,18 +54,17 @@ type tape struct {
 type track struct {
 	mu sync.Mutex
 	// free is the rest of the last block, and next is where that starts.
-	free    []byte
-	next    extent
-	undealt []undealt
-	blocks  blocks
+	free []byte
+	next extent
+	// The dealer swaps these, and then reads hand without the lock.
+	undealt, hand []undealt
+	blocks        blocks
 	// size is the bytes in blocks. The tape's size lacks the uncounted extents.
 	size, uncounted int
 
 	// dealing guards the rest, and each buffer's entries. It is taken before mu.
 	dealing sync.Mutex
-	// hand is swapped with undealt.
-	hand []undealt
-	// buffers are by shard/tracks, and nil for one without entries.
+	// buffers are by shard/tracks.
 	buffers []*buffer
 
 	_ [64]byte // Neighbours share no cache line.
@@ -95,8 +95,12 @@ func (t *tape) release() {
 				spareBlocks.Put((*[blockSize]byte)(block))
 			}
 		}
-		if spare := k.hand[:0]; cap(spare) > 0 {
-			spareUndealt.Put(&spare)
+		if k.size > 0 {
+			spareUndealt.Put(&[2][]undealt{k.undealt[:0], k.hand[:0]})
+			for _, b := range k.buffers {
+				b.empty()
+			}
+			spareBuffers[i].Put(new(k.buffers))
 		}
 	}
 }
@@ -121,8 +125,8 @@ func (t *tape) add(shard uint32, writes []byte) {
 // addBlock returns by how much the track's memory has grown since its last call.
 func (k *track) addBlock(room int) (grown int) {
 	if k.size == 0 {
-		if spare, ok := spareUndealt.Get().(*[]undealt); ok {
-			k.undealt = *spare
+		if spare, ok := spareUndealt.Get().(*[2][]undealt); ok {
+			k.undealt, k.hand = spare[0], spare[1]
 		}
 	}
 	// The first blocks are small, for a store that is nearly idle.
@@ -138,8 +142,9 @@ func (k *track) addBlock(room int) (grown int) {
 }
 
 // deal brings a track's buffers up to date, and returns blocks that hold all their
-// entries. The caller holds k.dealing.
-func (t *tape) deal(k *track) blocks {
+// entries. The caller holds its dealing.
+func (t *tape) deal(number uint32) blocks {
+	k := &t.tracks[number]
 	k.mu.Lock()
 	blocks, hand := k.blocks, k.undealt
 	if len(hand) > 0 {
@@ -147,23 +152,30 @@ func (t *tape) deal(k *track) blocks {
 	}
 	k.mu.Unlock()
 
-	for _, e := range hand {
-		b := k.buffer(e.buffer)
-		if b == nil {
-			b = &buffer{tape: t}
-			k.buffers = append(k.buffers, make([]*buffer, max(0, int(e.buffer)+1-len(k.buffers)))...)
-			k.buffers[e.buffer] = b
+	if len(hand) > 0 && k.buffers == nil {
+		if spare, ok := spareBuffers[number].Get().(*[]*buffer); ok {
+			k.buffers = *spare
 		}
-		b.due++
 	}
 	for _, e := range hand {
-		k.buffers[e.buffer].add(e.extent)
+		if int(e.buffer) >= len(k.buffers) {
+			k.buffers = append(k.buffers, make([]*buffer, int(e.buffer)+1-len(k.buffers))...)
+		}
+		if k.buffers[e.buffer] == nil {
+			k.buffers[e.buffer] = &buffer{}
+		}
+		b := k.buffers[e.buffer]
+		if len(b.entries) == 0 {
+			b.tape = t
+		}
+		b.entries = append(b.entries, e.extent)
 	}
 	return blocks
 }
 
+// buffer returns nil for a shard without entries.
 func (k *track) buffer(number uint32) *buffer {
-	if int(number) >= len(k.buffers) {
+	if int(number) >= len(k.buffers) || k.buffers[number] == nil || len(k.buffers[number].entries) == 0 {
 		return nil
 	}
 	return k.buffers[number]
@@ -174,7 +186,7 @@ func (t *tape) backlog(shard uint32) backlog {
 	k := &t.tracks[shard%tracks]
 	k.dealing.Lock()
 	defer k.dealing.Unlock()
-	blocks := t.deal(k)
+	blocks := t.deal(shard % tracks)
 	if b := k.buffer(shard / tracks); b != nil {
 		return backlog{b, blocks, b.entries}
 	}
@@ -186,7 +198,7 @@ func (t *tape) drop(shard uint32) {
 	k := &t.tracks[shard%tracks]
 	k.dealing.Lock()
 	defer k.dealing.Unlock()
-	t.deal(k)
+	t.deal(shard % tracks)
 	if k.buffer(shard/tracks) != nil {
 		k.buffers[shard/tracks] = nil
 	}
@@ -197,10 +209,10 @@ func (t *tape) shards() (shards []uint32) {
 	for i := range uint32(tracks) {
 		k := &t.tracks[i]
 		k.dealing.Lock()
-		t.deal(k)
-		for number, b := range k.buffers {
-			if b != nil {
-				shards = append(shards, uint32(number)*tracks+i)
+		t.deal(i)
+		for number := range uint32(len(k.buffers)) {
+			if k.buffer(number) != nil {
+				shards = append(shards, number*tracks+i)
 			}
 		}
 		k.dealing.Unlock()

@@ -20,7 +20,7 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-merges-the-older-head", breaks: TrueStore,
 		file: "storage/store/merge.go",
-		old:  "cmp.Compare(other.epoch, c.epoch)", new: "cmp.Compare(c.epoch, other.epoch)",
+		old:  "c.key, ^c.epoch", new: "c.key, c.epoch",
 	},
 	{
 		name: "store-drops-an-erasure-above-older-heads", breaks: TrueStore,
@@ -65,7 +65,7 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-marks-an-epoch-before-its-commit", breaks: HealthyDisks,
 		file: "storage/store/checkpoint.go",
-		old:  "	var chunks []chunk\n", new: "	var chunks []chunk\n	_ = s.mark.advance(s.epoch)\n",
+		old:  "	s.addTape(b, frozen, shards, next)\n", new: "	s.addTape(b, frozen, shards, next)\n	_ = s.mark.advance(s.epoch)\n",
 	},
 	{
 		name: "store-names-a-manifest-before-it-exists", breaks: HealthyDisks, script: "TestPowerFailsAtEachStepOfAStoresStart",
