@@ -65,6 +65,9 @@ func NewReader(buf []byte) Reader {
 	return Reader{buf: buf}
 }
 
+// Reset makes r a reader of buf.
+func (r *Reader) Reset(buf []byte) { r.buf, r.at, r.failed = buf, 0, false }
+
 // Len returns the number of bytes left.
 func (r *Reader) Len() int { return len(r.buf) - r.at }
 

@@ -78,7 +78,8 @@ func (l *lane) receive() {
 		prefetch.Slice(s.data)
 	}
 	for _, s := range l.sections {
-		for r, ahead := codec.NewReader(s.data), s.data; r.More(); {
+		r, ahead := codec.NewReader(s.data), s.data
+		for r.More() {
 			ahead = prefetchSection(ahead, r.Len())
 			m := &buffer[count]
 			err := wire.ReadMessage(&r, &m.Message)

@@ -32,7 +32,7 @@ type Log struct {
 	// last is the last entry, and lastAt its position. They spare a look at the arrays below, which is likely to miss the cache.
 	last     EntryID
 	lastAt   uint64
-	lastPage *page
+	lastPage page
 	// tail has the entries that are not yet applied.
 	tail []Entry
 	// lastTermFrom is the first index of the last entry's term that is in terms.
@@ -44,7 +44,7 @@ type Log struct {
 	// entry before the first that is kept.
 	terms []EntryID
 	// pages has the place of every entry after the base.
-	pages []*page
+	pages []page
 }
 
 // BusyBytes is how much of a Log an append and a release use.

@@ -16,7 +16,8 @@ const PlaceMemory = 17
 // An entry's index gives its page and its place there. A log's first page is that of the entry after its base.
 const pageSize = 32
 
-type page [pageSize]place
+// A page is no pointer to an array, as the test for nil would load its first line.
+type page []place
 
 func (l *Log) pageOf(index uint64) int { return int(index/pageSize - (l.base()+1)/pageSize) }
 
@@ -32,7 +33,7 @@ func (l *Log) place(index uint64) *place {
 func (l *Log) turnPage(index uint64) {
 	n := l.pageOf(index)
 	if n == len(l.pages) {
-		l.pages = append(l.pages, new(page))
+		l.pages = append(l.pages, make(page, pageSize))
 	}
 	l.pages, l.lastPage = slices.Delete(l.pages, n+1, len(l.pages)), l.pages[n]
 }

@@ -45,7 +45,8 @@ func (s *Summary) IsTombstone() bool { return s.Applied.Index == 0 }
 
 // Take adds a committed entry of writes to the summary. W is scratch space.
 func (s *Summary) Take(data []byte, w *entry.Write) error {
-	reader := entry.Read(data)
+	var reader entry.Reader
+	reader.Start(data)
 	for reader.Next(w) {
 		s.Highest = max(s.Highest, w.Seq)
 		s.Expiring = s.Expiring || record.Marked(w.Head)

@@ -129,13 +129,13 @@ type Reader struct {
 
 // Read starts reading the entry in data.
 func Read(data []byte) (r Reader) {
-	// This much is inlined, which spares the caller a copy of the reader.
-	r.start(data)
+	r.Start(data)
 	return r
 }
 
-func (r *Reader) start(data []byte) {
-	r.codec = codec.NewReader(data)
+// Start is Read for a Reader that is still zero, and spares a copy of it.
+func (r *Reader) Start(data []byte) {
+	r.codec.Reset(data)
 	switch r.codec.Uint() {
 	case plain:
 	case fenced:

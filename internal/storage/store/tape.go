@@ -27,7 +27,8 @@ var (
 
 // Apply implements state.Store.
 func (s *Store) Apply(shard uint32, data []byte) {
-	r := entry.Read(data)
+	var r entry.Reader
+	r.Start(data)
 	switch {
 	case r.Err() != nil:
 		s.failure.report(damaged("an entry of shard %d: %v", shard, r.Err()))
