@@ -33,7 +33,7 @@ type rig struct {
 	// room is how many more entries the link takes.
 	room int
 
-	t     *testing.T
+	t     testing.TB
 	now   clock.Now
 	env   *owner.Env
 	store *state.Memory
@@ -50,7 +50,7 @@ type load struct {
 	done func()
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	r := &rig{t: t, room: anyNumber, now: clock.Now{Mono: time.Second, Cluster: start}, store: state.NewMemory()}
 	heads, err := cache.New(1, 4<<20)
 	require.NoError(t, err)
@@ -70,7 +70,7 @@ func newRig(t *testing.T) *rig {
 
 // attempt is a call and its response, once it has one.
 type attempt struct {
-	t        *testing.T
+	t        testing.TB
 	response *api.Response
 }
 
