@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"fmt"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
-	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/cache"
 )
@@ -38,6 +38,7 @@ func BenchmarkWrite(b *testing.B) {
 		{"large-records", 2048, 1, large, add},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
+			defer debug.SetGCPercent(debug.SetGCPercent(2000)) // The garbage is the benchmark's.
 			r := newRig(b)
 			heads, err := cache.New(1, 256<<20)
 			require.NoError(b, err)
@@ -68,7 +69,7 @@ func (w *benchWrites) run(keys, perEntry int, ops []client.Op) {
 		for i := range w.calls {
 			w.seq, w.now.Cluster, key = w.seq+1, w.seq, key+1
 			write := &api.WriteRequest{Client: fmt.Sprint("hub-", i), Seq: w.seq, Key: fmt.Sprint("parcel/", key%keys), Ops: ops}
-			w.calls[i] = call.Call{Request: &api.Request{Request: &api.Request_Write{Write: write}}, Replier: w, Deadline: timeout.Call}
+			w.calls[i].Reset(&api.Request{Request: &api.Request_Write{Write: write}}, w)
 			w.calls[i].Prepare()
 		}
 		began := time.Now()

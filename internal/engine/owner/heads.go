@@ -132,9 +132,9 @@ func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 	open.changes = append(open.changes, c)
 
 	if o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest)) {
-		h.latest, logged = record.Apply(h.latest, effect.Patch), effect.Patch
+		h.latest, logged = effect.ApplyTo(h.latest), effect.Patch
 	} else {
-		h.latest = record.Apply(o.env.copyHead(h.latest), effect.Patch)
+		h.latest = effect.ApplyTo(o.env.copyHead(h.latest))
 		logged = h.latest
 	}
 	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)

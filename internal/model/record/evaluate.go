@@ -20,14 +20,22 @@ type Effect struct {
 	Events []entry.Event
 	// Answer is an encoded api.Answer, with a result for each operation.
 	Answer []byte
+	// firstAt is the offset among the head's fields of the first that the write has used.
+	firstAt int
 }
+
+// ApplyTo is Apply for the head that the effect was worked out on.
+func (e *Effect) ApplyTo(head []byte) []byte { return apply(head, e.Patch, e.firstAt) }
 
 // Evaluator works out effects. It only holds scratch space, for one goroutine.
 type Evaluator struct {
-	head []byte
-	// fields are those that the operations have used so far, and added is by how many the record has grown.
+	// old has the head's fields, and next is the offset of the one after the last that was found.
+	old  []byte
+	next int
+	// had is their number, or -1 if they have not been counted. Added is by how many the record has grown.
+	had, added int
+	// fields are those that the operations have used so far.
 	fields []field
-	added  int
 	events []entry.Event
 	patch  []byte
 	answer answer
@@ -50,7 +58,8 @@ func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, er
 	if e.fields == nil {
 		e.fields, e.events, e.patch, e.answer = e.room.fields[:], e.room.events[:], e.room.patch[:], e.room.answer[:]
 	}
-	e.head, e.fields, e.added, e.events = head, e.fields[:0], 0, e.events[:0]
+	e.old, e.fields, e.events = fieldsOf(head), e.fields[:0], e.events[:0]
+	e.next, e.had, e.added, e.effect.firstAt = 0, -1, 0, 0
 	e.answer.begin()
 	expiresAt, expires, deletes := ExpiresAt(head), false, false
 	op := &e.op
@@ -167,7 +176,12 @@ func (e *Evaluator) delete(op *operation.Op) {
 }
 
 // count returns how many fields the record has by now.
-func (e *Evaluator) count() int { return countFields(fieldsOf(e.head)) + e.added }
+func (e *Evaluator) count() int {
+	if e.had < 0 {
+		e.had = countFields(e.old)
+	}
+	return e.had + e.added
+}
 
 // field finds a field, or adds it. Its first use fixes its kind.
 func (e *Evaluator) field(name []byte, want kind) (*field, error) {
@@ -188,15 +202,24 @@ func (e *Evaluator) field(name []byte, want kind) (*field, error) {
 // find returns a field as the operations have left it, which may be absent.
 func (e *Evaluator) find(name []byte) *field {
 	for i := range e.fields {
-		if bytes.Equal(e.fields[i].name, name) {
+		if sameName(e.fields[i].name, name) {
 			return &e.fields[i]
 		}
 	}
-	f := decodeField(e.head, name)
+	e.fields = append(e.fields, field{})
+	f := &e.fields[len(e.fields)-1]
+	at, size := findField(e.old, name, e.next)
+	if size > 0 {
+		r := codec.NewReader(e.old[at:])
+		f.read(&r)
+		e.next = at + size
+	}
+	if len(e.fields) == 1 {
+		e.effect.firstAt = at
+	}
 	// The head may be patched while the effect's events still name the field.
 	f.name = name
-	e.fields = append(e.fields, f)
-	return &e.fields[len(e.fields)-1]
+	return f
 }
 
 func wrongKind(f *field, want kind) error {

@@ -36,8 +36,14 @@ type field struct {
 
 // A field is encoded as its kind, its name, and its state or number. For a history with notes, see history.go.
 
-func readField(r *codec.Reader) field {
-	f := field{kind: kind(r.Uint()), name: r.Bytes()}
+func readField(r *codec.Reader) (f field) {
+	f.read(r)
+	return f
+}
+
+// read fills in a field that is zero.
+func (f *field) read(r *codec.Reader) {
+	f.kind, f.name = kind(r.Uint()), r.Bytes()
 	switch f.kind {
 	case state:
 		f.state = r.Bytes()
@@ -50,7 +56,6 @@ func readField(r *codec.Reader) field {
 		// Heads are checksummed wherever they rest or travel, so this is a bug.
 		panic("record: a head is malformed")
 	}
-	return f
 }
 
 // skimField returns the first field's name and size. It is several times faster than readField, as
@@ -73,11 +78,11 @@ func skimField(fields []byte) (name []byte, size int) {
 
 // decodeField returns the named field of a head, or an absent one. The head of a key never written is empty.
 func decodeField(head, name []byte) field {
-	from, _ := findField(fieldsOf(head), name)
-	if len(from) == 0 {
+	at, size := findField(fieldsOf(head), name, 0)
+	if size == 0 {
 		return field{}
 	}
-	r := codec.NewReader(from)
+	r := codec.NewReader(fieldsOf(head)[at:])
 	return readField(&r)
 }
 

@@ -28,17 +28,21 @@ func fieldsOf(head []byte) []byte {
 
 // Apply returns head after a write that logged change, which is a patch, a whole head or
 // an erasure's empty one. If head is a patch itself, so may the result be. It reuses head's memory.
-func Apply(head, change []byte) []byte {
+func Apply(head, change []byte) []byte { return apply(head, change, 0) }
+
+// apply starts its search at an offset in head's fields.
+func apply(head, change []byte, at int) []byte {
 	if !IsPatch(change) {
 		return append(head[:0], change...)
 	}
 	head = splice(head, 0, expirySpan(head), change[:expirySpan(change)])
 	for changed := fieldsOf(change); len(changed) > 0; {
 		name, newSize := skimField(changed)
-		old, size := findField(fieldsOf(head), name)
-		at := len(head) - len(old)
-		head = splice(head, at, at+size, changed[:newSize])
-		changed = changed[newSize:]
+		fields := fieldsOf(head)
+		start := len(head) - len(fields)
+		found, size := findField(fields, name, at)
+		head = splice(head, start+found, start+found+size, changed[:newSize])
+		at, changed = found+newSize, changed[newSize:]
 	}
 	return head
 }
@@ -55,8 +59,9 @@ func Under(newer, older []byte) []byte {
 func without(head []byte, fields []field) []byte {
 	for _, f := range fields {
 		if f.kind == absent {
-			from, size := findField(fieldsOf(head), f.name)
-			head = splice(head, len(head)-len(from), len(head)-len(from)+size, nil)
+			start := len(head) - len(fieldsOf(head))
+			at, size := findField(head[start:], f.name, 0)
+			head = splice(head, start+at, start+at+size, nil)
 		}
 	}
 	return head
@@ -71,16 +76,28 @@ func splice(head []byte, from, to int, with []byte) []byte {
 	return slices.Replace(head, from, to, with...)
 }
 
-// findField returns the fields from the named one on, and that one's size. If it is not there, they are none.
-func findField(fields, name []byte) (from []byte, size int) {
-	for len(fields) > 0 {
-		found, size := skimField(fields)
-		if string(found) == string(name) {
-			return fields, size
-		}
-		fields = fields[size:]
+// findField returns the offset and the size of the named field, or else the end and 0. It searches round from the offset
+// of some field. A record's writes tend to name its fields in one order, so each is best looked for after the last.
+func findField(fields, name []byte, from int) (at, size int) {
+	if at, size = findBetween(fields, name, from, len(fields)); size == 0 {
+		at, size = findBetween(fields, name, 0, from)
 	}
-	return nil, 0
+	return at, size
+}
+
+func findBetween(fields, name []byte, from, to int) (at, size int) {
+	for at = from; at < min(to, len(fields)); at += size {
+		var found []byte
+		if found, size = skimField(fields[at:]); sameName(found, name) {
+			return at, size
+		}
+	}
+	return len(fields), 0
+}
+
+// sameName spares most names that differ a call to the runtime.
+func sameName(a, b []byte) bool {
+	return len(a) == len(b) && (len(a) == 0 || a[len(a)-1] == b[len(a)-1]) && string(a) == string(b)
 }
 
 func countFields(fields []byte) (count int) {

@@ -25,7 +25,9 @@ type outcome struct {
 func evaluate(t testing.TB, head []byte, ops ...*api.Op) outcome {
 	effect, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, ops...), 0, 0)
 	require.NoError(t, err)
-	return outcome{Effect: effect, Head: record.Under(effect.Patch, head)}
+	after := record.Under(effect.Patch, head)
+	require.Equal(t, after, effect.ApplyTo(slices.Clone(head)))
+	return outcome{Effect: effect, Head: after}
 }
 
 func TestOperationsSeeEachOther(t *testing.T) {

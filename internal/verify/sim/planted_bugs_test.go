@@ -254,8 +254,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "held-writes-lock-out-their-predecessors", breaks: Liveness, tight: true,
-		file: "engine/owner/hold.go",
-		old:  "2*o.holding+1", new: "0",
+		file: "engine/owner/owner.go",
+		old:  "return o.tasks.charge, served", new: "return o.tasks.charge.Plus(call.Charge{Work: o.holding}), served",
 	},
 	{
 		name: "patches-lost-between-segments", breaks: TrueStore, realStore: true,
