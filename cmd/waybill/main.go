@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	_ "github.com/parcelwise/waybill/cmd/waybill/sysmon" // It acts before main.
 )
 
 func main() {
