@@ -83,6 +83,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("slow", "1 while this node owns no shards because it is much slower than its peers.", slow)
 	gauge("pace_round_microseconds", "How long work has lately waited for a round or a link, as told to the peers.", uint64(stats.Pace.Round.Microseconds()))
+	gauge("pace_taken_percent", "How much of its processors has lately gone to other programs, or to a virtual machine's host.", stats.Pace.Taken)
 	gauge("pace_sync_microseconds", "How much longer it has lately waited for the disk.", uint64(stats.Pace.Sync.Microseconds()))
 	counter("suspensions", "Times that an owner here lost its lease.", stats.Suspensions)
 	counter("forwards", "Requests forwarded to an owner.", stats.Forwards)

@@ -70,6 +70,7 @@ type Node struct {
 	inbox   inbox
 	host    host
 	pacer   pace.Pacer
+	rivals  pace.Rivals
 	// background is the one budget for work that no client waits for.
 	background pace.Budget
 	transfers  transfers
@@ -151,6 +152,7 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 
 	loops.Go(n.runRounds)
 	loops.Go(func() { n.pacer.Run(n.failed) })
+	loops.Go(func() { n.rivals.Run(n.failed) })
 	loops.Go(func() { budget.limitGarbage(n.failed) })
 	loops.Go(func() { n.useHugePages(heap) })
 	loops.Go(n.host.runSyncs)

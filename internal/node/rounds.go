@@ -41,7 +41,7 @@ func (n *Node) runRounds() {
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
 		pacing := n.pacer.Pacing()
-		in.Took, in.Unread = took, n.front.Behind()
+		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)
 			return

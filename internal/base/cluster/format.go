@@ -11,6 +11,8 @@ const (
 	FollowUpFormat Format = 3
 	// FeedFormat adds trim, set and delete, and reads that wait, want the last events or have a cursor.
 	FeedFormat = FollowUpFormat
+	// RivalsFormat adds to heartbeats how much of their sender's processors goes to others.
+	RivalsFormat = FollowUpFormat
 	// NewestFormat is the last that this program reads and writes.
 	NewestFormat = FollowUpFormat
 )

@@ -16,6 +16,8 @@ type Input struct {
 	Wall uint64
 	// Took is how long the last round ran.
 	Took time.Duration
+	// Taken is the percentage of the processors that has lately gone to others than this process.
+	Taken uint64
 	// Unread means that the host has left requests in its sockets, for want of time or of memory.
 	Unread bool
 
@@ -71,7 +73,7 @@ func (c *Core) Round(in *Input) error {
 	for _, node := range in.Silent {
 		c.peers.Silent(node, in.Mono)
 	}
-	c.updateStanding(in.Wall, late)
+	c.updateStanding(in, late)
 	c.admit(in)
 	for calls := range slices.Chunk(in.Calls, readAhead) {
 		prefetchKeys(calls)

@@ -48,7 +48,7 @@ func (c *Core) startStanding() {
 }
 
 // updateStanding settles the node's clock, its trust in its disk, and its leases for this round.
-func (c *Core) updateStanding(wall uint64, late time.Duration) {
+func (c *Core) updateStanding(in *Input, late time.Duration) {
 	s := &c.standing
 	if s.started == 0 {
 		s.started = c.now.Mono
@@ -56,7 +56,7 @@ func (c *Core) updateStanding(wall uint64, late time.Duration) {
 	waited := c.hasWaited()
 
 	if c.round.beat || c.now.Cluster == 0 {
-		c.adjustClock(wall)
+		c.adjustClock(in.Wall)
 	}
 	if c.round.beat {
 		if s.rewatch {
@@ -79,6 +79,9 @@ func (c *Core) updateStanding(wall uint64, late time.Duration) {
 		Leaving: s.leaving,
 	}
 	measured := liveness.Pace{Round: max(late, c.linkWait()), Sync: c.syncs.wait(c.now.Mono), Work: uint64(c.round.served)}
+	if c.layout.Formats.InUse >= cluster.RivalsFormat {
+		measured.Taken = in.Taken
+	}
 	c.round.served = 0
 	c.round.changed = c.peers.Advance(c.now.Mono, own, measured) || s.caution != before
 }

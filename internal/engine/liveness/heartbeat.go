@@ -44,7 +44,7 @@ type Condition struct {
 	Leaving bool
 }
 
-// Append appends the heartbeat's encoding to buf.
+// Append appends the heartbeat's encoding to buf, less Pace.Taken, which package wire adds.
 func (h *Heartbeat) Append(buf []byte) []byte {
 	buf = h.Mark.Append(buf)
 	buf = h.Witnessed.Append(buf)

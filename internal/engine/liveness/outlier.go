@@ -11,12 +11,16 @@ import (
 //
 // Each node judges itself, against the pace that most of its peers keep. If all are
 // slow there is no outlier. Nor is a node one that is late because it does more than
-// they do: its load would follow its shards, and make the next node late.
+// they do: its load would follow its shards, and make the next node late. But if
+// others take its processors, the fault is the machine's, whatever its load.
 
 const (
 	// A node lags if it takes over lagFactor times as long as its peers, and at least lagMargin longer. Less would not double a write's wait.
 	lagFactor = 2
 	lagMargin = 5 * time.Millisecond
+	// A node is robbed if others take robbedMargin more percent of its processors than of its peers'.
+	// Its own load moves that by less: the kernel's work for its packets, or its neighbours' on a machine that nodes share.
+	robbedMargin = 30
 	// Peers that do less than leastWork are idle, and their quick rounds prove nothing.
 	leastWork = 4
 	// Where syncs take seconds, timeout.Lag holds only one or two, and chance would decide. A lag must last this many of the peers'.
@@ -58,16 +62,19 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 		o.rest, o.bar = 0, 0
 	}
 	usual, idle := max(peers.delay(), o.bar), peers.Work < leastWork
-	// A node that is catching up has long rounds for a reason that will pass.
-	alike := condition.Ready && !idle && own.Work <= peers.Work+peers.Work/10
-	byDisk, byRounds := lags(own.Sync, usual), alike && lags(own.delay(), usual)
-	lagging := o.lagging.weigh(peers.able && (byDisk || byRounds), span, max(timeout.Lag, lagSamples*usual))
+	robbed := own.Taken >= peers.Taken+robbedMargin
+	// A node that is catching up has long rounds for a reason that will pass, and so has one that only does more.
+	toBlame := condition.Ready && !idle && (robbed || own.Work <= peers.Work+peers.Work/10)
+	byDisk, byRounds := lags(own.Sync, usual), toBlame && lags(own.delay(), usual)
+	// Where the cause is known, a smaller lag is proof enough.
+	byRivals := toBlame && robbed && own.delay() > usual+usual/4
+	lagging := o.lagging.weigh(peers.able && (byDisk || byRounds || byRivals), span, max(timeout.Lag, lagSamples*usual))
 	o.overrun = lagging && o.slow() && byRounds && !byDisk
 	outdone := o.outdone.weigh(o.slow() && peers.able && peers.delay() > o.delay, span, timeout.Lag)
 
 	switch {
 	case lagging && !o.slow():
-		o.begin(now, own.delay(), byDisk)
+		o.begin(now, own.delay(), byDisk || robbed)
 	case lagging:
 		o.until = max(o.until, now+timeout.Memory)
 	case now >= o.until:
@@ -75,17 +82,19 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	case outdone:
 		// The peers cannot carry our shards either.
 		o.until, o.bar, o.relapseBy = 0, peers.delay(), max(o.relapseBy, now+timeout.Rest)
+	case robbed:
+		o.until = max(o.until, now+timeout.Memory)
 	case peers.able && idle:
 		// With no load, a try costs nothing.
 		o.until = min(o.until, now+timeout.Memory)
 	}
 }
 
-// begin sets how long the verdict stands. A follower syncs as an owner does, so a slow disk
-// goes on showing. Short processors show only under an owner's load, and only a try can tell.
-func (o *outlier) begin(now, delay time.Duration, byDisk bool) {
+// begin sets how long the verdict stands. A follower syncs as an owner does, so a slow disk goes on
+// showing, and so do rivals. Processors that are merely slow show only under an owner's load, and only a try can tell.
+func (o *outlier) begin(now, delay time.Duration, lasting bool) {
 	o.until, o.delay = now+timeout.Memory, delay
-	if !byDisk {
+	if !lasting {
 		o.rest = min(max(2*o.rest, timeout.Rest), timeout.LongestRest)
 		o.until, o.relapseBy = now+o.rest, now+2*o.rest
 	}

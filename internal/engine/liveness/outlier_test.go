@@ -16,6 +16,8 @@ var (
 	slowDisk  = Pace{Round: 2 * ms, Sync: 200 * ms, Work: 1000}
 	slowCPU   = Pace{Round: 40 * ms, Sync: 2 * ms, Work: 900}
 	hot       = Pace{Round: 40 * ms, Sync: 2 * ms, Work: 2000}
+	robbedHot = Pace{Round: 3 * ms, Sync: 2 * ms, Work: 2000, Taken: 50}
+	unharmed  = Pace{Round: 2 * ms, Sync: 2 * ms, Work: 500, Taken: 50}
 	swamped   = Pace{Round: 60 * ms, Sync: 2 * ms, Work: 1500}
 	following = Pace{Round: 3 * ms, Sync: 2 * ms, Work: 500}
 )
@@ -44,6 +46,9 @@ func TestWhoIsAnOutlier(t *testing.T) {
 		"all disks slow":          {slowDisk, slowDisk, false},
 		"all processors short":    {slowCPU, slowCPU, false},
 		"more load than the rest": {hot, sound, false},
+		"a robbed hot owner":      {robbedHot, sound, true},
+		"all robbed":              {robbedHot, unharmed, false},
+		"rivals that do no harm":  {unharmed, sound, false},
 		"idle peers":              {Pace{Round: 40 * ms}, Pace{}, false},
 	} {
 		var j judged
@@ -74,6 +79,15 @@ func TestADiskIsSlowForAsLongAsItShows(t *testing.T) {
 	require.True(t, j.run(time.Hour, slowDisk, sound))
 	require.True(t, j.run(timeout.Memory/2, sound, sound))
 	require.False(t, j.run(timeout.Memory, sound, sound))
+}
+
+func TestARobbedNodeIsSlowForAsLongAsItsRivalsStay(t *testing.T) {
+	var j judged
+	require.True(t, j.run(timeout.Lag, robbedHot, sound))
+	for range 100 {
+		require.True(t, j.run(time.Minute, unharmed, sound))
+	}
+	require.False(t, j.run(timeout.Memory+time.Second, following, sound))
 }
 
 func TestShortProcessorsAreTriedEverMoreSeldom(t *testing.T) {

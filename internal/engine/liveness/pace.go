@@ -17,6 +17,8 @@ type Pace struct {
 	Round, Sync time.Duration
 	// Work is how many calls its owners serve from one heartbeat to the next. A large one counts as several.
 	Work uint64
+	// Taken is the percentage of its processors that goes to other programs, or to a virtual machine's host.
+	Taken uint64
 }
 
 // delay is what logging something takes: a round to write it, the sync, and a round to act on that.
@@ -47,9 +49,10 @@ func (t *Table) measure(round Pace) {
 			Round: smooth(m.smoothed.Round, min(m.Round, timeout.Longest)),
 			Sync:  smooth(m.smoothed.Sync, min(m.Sync, timeout.Longest)),
 			Work:  smooth(m.smoothed.Work, m.Work),
+			Taken: round.Taken,
 		}
 		t.review()
-		t.outlier.judge(t.now, min(elapsed, timeout.Contact/timeout.Multiple), Pace{Round: m.Round, Sync: m.Sync, Work: m.smoothed.Work}, t.self.condition, t.others)
+		t.outlier.judge(t.now, min(elapsed, timeout.Contact/timeout.Multiple), Pace{Round: m.Round, Sync: m.Sync, Work: m.smoothed.Work, Taken: round.Taken}, t.self.condition, t.others)
 		m.since, m.Pace = t.now, Pace{}
 	}
 	// Disks that stop together must learn of each other before any gives up.
@@ -89,8 +92,10 @@ func (t *Table) review() {
 	if t.others.able {
 		slices.SortFunc(live, func(a, b Pace) int { return cmp.Compare(a.Work, b.Work) })
 		work := live[watched/2].Work
+		slices.SortFunc(live, func(a, b Pace) int { return cmp.Compare(a.Taken, b.Taken) })
+		taken := live[watched/2].Taken
 		slices.SortFunc(live, func(a, b Pace) int { return cmp.Compare(a.delay(), b.delay()) })
 		t.others.Pace = live[watched/2]
-		t.others.Work = work
+		t.others.Work, t.others.Taken = work, taken
 	}
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 )
 
-const version = 2
+// The later version adds Pace.Taken after the heartbeat. That stays 0 until all nodes read it.
+const version, versionWithTaken = 2, 3
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
 // nodes, and each of a node's lanes has whole sections, so a section goes to its lane unread.
@@ -97,6 +98,10 @@ func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes []Outbox) [
 		size += outboxes[i].Size(to)
 	}
 	packet := heartbeat.Append(append(recycle.Get(size)[:0], version))
+	if taken := heartbeat.Pace.Taken; taken != 0 {
+		packet[0] = versionWithTaken
+		packet = codec.AppendUint(packet, taken)
+	}
 	for i := range outboxes {
 		if outboxes[i].Size(to) > 0 {
 			packet = outboxes[i].nodes[to].moveTo(packet)
@@ -129,10 +134,14 @@ type Packet struct {
 // Unpack reads what Pack wrote.
 func Unpack(data []byte) (Packet, error) {
 	r := codec.NewReader(data)
-	if got := r.Uint(); got != version {
-		return Packet{}, fmt.Errorf("a packet has version %d, and this node speaks %d", got, version)
+	got := r.Uint()
+	if got != version && got != versionWithTaken {
+		return Packet{}, fmt.Errorf("a packet has version %d, and this node speaks %d", got, versionWithTaken)
 	}
 	packet := Packet{Heartbeat: liveness.ReadHeartbeat(&r)}
+	if got == versionWithTaken {
+		packet.Heartbeat.Pace.Taken = r.Uint()
+	}
 	for r.More() {
 		section := r.Uint()
 		if section >= Sections {

@@ -16,6 +16,7 @@ func readMachine() (times machineTimes) {
 	for id, cpu := range stat.CPU {
 		if allowed.IsSet(int(id)) {
 			times.busy += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+			times.nice += cpu.Nice
 			times.idle += cpu.Idle + cpu.Iowait
 		}
 	}

@@ -22,7 +22,8 @@ type meter struct {
 
 // machineTimes are totals over the processors that this process may run on.
 type machineTimes struct {
-	busy, idle float64
+	// nice is the part of busy that had a low priority.
+	busy, nice, idle float64
 }
 
 func newMeter() *meter { return &meter{at: time.Now(), own: ownTime()} }

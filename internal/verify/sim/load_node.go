@@ -94,6 +94,7 @@ func (n *chargedNode) round() {
 	n.input = core.Input{}
 	h := &n.run.scenario.hardware
 	in.Took, in.Unread = n.took, n.port.behind
+	in.Taken = uint64(100 * (1 - n.health.speed)) // A slow machine is one with rivals.
 	w.time.highest = max(w.time.highest, n.clusterTime())
 	in.Mono, in.Wall = n.mono(), n.machine.wall()
 	n.packets = 0
