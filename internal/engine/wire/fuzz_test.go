@@ -55,9 +55,11 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.Lost, ID: 7},
 	} {
 		m.Shard = uint32(shard)
-		packet := pack(&liveness.Heartbeat{Sent: 1, Watching: true}, []wire.Message{m, m})
-		_, messages, err := unpack(packet)
+		sent := liveness.Heartbeat{Sent: 1, Watching: true, Pace: liveness.Pace{Taken: uint64(shard % 2)}}
+		packet := pack(&sent, []wire.Message{m, m})
+		heartbeat, messages, err := unpack(packet)
 		require.NoError(f, err)
+		require.Equal(f, sent, heartbeat)
 		require.Len(f, messages, 2)
 		f.Add(packet)
 	}
