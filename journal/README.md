@@ -24,6 +24,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The roofline](roofline.md) | What the machine charges, and the least that a write can cost |
 | [Replicating by the packet](by-the-packet.md) | It saved little. Overlapping the waits for memory saved more |
 | [The waits on a write's way](batching-delay.md) | Each stage timed, and one batching delay |
+| [What a small machine pays for](small-machines.md) | Wake-ups and packets: the runtime's monitor, one link for two nodes, and fewer rounds |
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [A hot shard](hot-shard.md) | Why the others waited |
 | [Large records, and uncached keys](patches.md) | Logging only what changed |
