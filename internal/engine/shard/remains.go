@@ -13,7 +13,9 @@ import (
 type Remains struct {
 	Shard   uint32
 	Replica membership.ReplicaID
+	// Group is as of the entry at the index Applied.
 	Group   membership.Group
+	Applied uint64
 	// Last is the end of its log, and Time the latest shard time in it.
 	Last raftlog.EntryID
 	Time uint64
@@ -24,7 +26,7 @@ type Remains struct {
 // Remains describes the replica.
 func (r *Replica) Remains() Remains {
 	s := &r.state
-	remains := Remains{Shard: s.Shard, Replica: s.Replica, Group: s.Group, Last: r.raft.Last(), Time: s.Times.Time, Damaged: r.Lost()}
+	remains := Remains{Shard: s.Shard, Replica: s.Replica, Group: s.Group, Applied: s.Applied.Index, Last: r.raft.Last(), Time: s.Times.Time, Damaged: r.Lost()}
 	for _, e := range r.Log().Unapplied() {
 		if hasWrites(e) {
 			remains.Time = entry.Read(e.Data).Times.Time
@@ -66,5 +68,12 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 	present := func(m membership.Member) bool {
 		return slices.ContainsFunc(all, func(r Remains) bool { return r.Replica == m.ID && !r.Damaged })
 	}
-	return best, !all[best].Group.HasMajority(present)
+	// The longest log need not be that of the replica which knows the latest members.
+	latest := all[best]
+	for _, r := range all {
+		if r.Replica.Generation() == newest && r.Applied > latest.Applied {
+			latest = r
+		}
+	}
+	return best, !latest.Group.HasMajority(present)
 }
