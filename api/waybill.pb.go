@@ -1837,7 +1837,9 @@ type Delivery struct {
 	// The term in which each was queued.
 	Terms []uint64 `protobuf:"varint,5,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	// The mark that they follow.
-	After         *DeliveryMark `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	After *DeliveryMark `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	// The term of the owner that made it.
+	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1912,6 +1914,13 @@ func (x *Delivery) GetAfter() *DeliveryMark {
 		return x.After
 	}
 	return nil
+}
+
+func (x *Delivery) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Delivered has the target's mark, as of a shard time.
@@ -3179,7 +3188,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\aR\x06digest\"\xb9\x01\n" +
+	"\x06digest\x18\x04 \x01(\aR\x06digest\"\xcd\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x18\n" +
@@ -3187,7 +3196,8 @@ const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"follow_ups\x18\x04 \x03(\fR\tfollowUps\x12\x14\n" +
 	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12.\n" +
-	"\x05after\x18\x06 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x05after\"M\n" +
+	"\x05after\x18\x06 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x05after\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"M\n" +
 	"\tDelivered\x12,\n" +
 	"\x04mark\x18\x01 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x04mark\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x06R\x04time\"}\n" +

@@ -54,6 +54,10 @@ func (c *Core) Recover(summary shard.Summary, generation uint64, data state.Stag
 	c.refound(summary, generation, data, reply)
 }
 
+func (c *Core) superseded(shard uint32, term uint64) bool {
+	return int(shard) >= c.layout.Shards || term < membership.FirstTerm(c.layout.Generation(shard))
+}
+
 func (c *Core) mayFound(s *slot, id membership.ReplicaID) bool {
 	if id.Generation() != c.layout.Generation(s.shard) || id.Generation() <= s.lastReplica.Generation() {
 		return false

@@ -80,8 +80,9 @@ func (c *Core) makeLanes() {
 				Lacks:  c.config.Store.Lacks,
 				Route:  c.route,
 
-				Shards:  c.layout.Shards,
-				Deliver: l.queueDelivery,
+				Shards:     c.layout.Shards,
+				Deliver:    l.queueDelivery,
+				Superseded: c.superseded,
 			},
 			Raft:    consensus.Env{Limits: c.config.Limits},
 			Peers:   c.peers,

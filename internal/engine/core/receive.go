@@ -118,6 +118,10 @@ func (s *slot) receive(from cluster.NodeID, trusted bool, m *wire.Message) {
 		if c := s.router.Forwarded(from, m.ID, m.Body); c != nil {
 			s.lane.visitors = append(s.lane.visitors, arrival{slot: s, call: c})
 		}
+	case wire.Relay:
+		if c := s.router.Relayed(from, m.ID, m.Body); c != nil {
+			s.lane.visitors = append(s.lane.visitors, arrival{slot: s, call: c})
+		}
 	case wire.Reply:
 		s.router.Replied(from, m.ID, m.Body)
 	case wire.WhoOwns:

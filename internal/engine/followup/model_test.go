@@ -103,6 +103,7 @@ type mistakes struct {
 	sendsUncommitted, acknowledgesUncommitted, ignoresMark bool
 	targetIgnoresTime, sourceIgnoresTime                   bool
 	listsNoGap, sendsDoubtful, doubtsAll, trustsNumbers    bool
+	takesOldGeneration                                     bool
 	goesOnAtOnce, zombieLists, noDigest                    bool
 }
 
@@ -376,6 +377,9 @@ func (m model) disasters(w world, step stepper) {
 		next.source = w.sourceBehind.owned(0)
 		next.source.time, next.source.firstTerm = fence*(lost+1), w.sourceAhead.term+1
 		next.sourceAhead, next.sourceBehind = next.source.owned(next.source.firstTerm), next.source
+		if !m.takesOldGeneration {
+			next.sent, next.stale = delivery{}, delivery{}
+		}
 		m.hangUp(next.forgetSurvivors(m), "recover the source", step)
 	}
 	if m.ofTarget {

@@ -94,12 +94,13 @@ var (
 	sourceRecovery = faults{writes: 2, failovers: 1, leaps: stillClocks, recoveries: 1, ofSource: true, zombies: true, stale: true}
 	targetRecovery = faults{writes: 2, failovers: 1, leaps: stillClocks, recoveries: 1, ofTarget: true, stale: true, targetLag: true}
 	twoRecoveries  = faults{writes: 2, failovers: 1, leaps: stillClocks, recoveries: 2, ofSource: true, ofTarget: true}
+	lateCopies     = faults{writes: 2, leaps: stillClocks, recoveries: 2, ofSource: true, ofTarget: true, stale: true}
 	longRecovery   = faults{writes: 3, failovers: 2, leaps: stillClocks, recoveries: 1, ofSource: true}
 )
 
 func TestTheRulesHoldInEveryState(t *testing.T) {
 	for name, f := range map[string]faults{
-		"failovers": failovers, "restores": restores, "source": sourceRecovery, "target": targetRecovery, "both": twoRecoveries,
+		"failovers": failovers, "restores": restores, "source": sourceRecovery, "target": targetRecovery, "both": twoRecoveries, "late": lateCopies,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f.writes = int8(min(writes, *issuable))
@@ -127,6 +128,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{model{sourceRecovery, mistakes{zombieLists: true}}, "done twice"},
 		{model{targetRecovery, mistakes{listsNoGap: true}}, "dropped in silence"},
 		{model{twoRecoveries, mistakes{noDigest: true}}, "done without its write, in silence"},
+		{model{lateCopies, mistakes{takesOldGeneration: true}}, "done without its write, in silence"},
 		{model{longRecovery, mistakes{goesOnAtOnce: true}}, "done twice"},
 	} {
 		_, broken, story := c.explore()

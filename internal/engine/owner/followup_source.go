@@ -74,7 +74,7 @@ func (s *source) LoadReceipt(target uint32) {
 func (s *source) Deliver(target uint32, after followup.Mark, items []followup.Item) {
 	o, n := (*Owner)(s), len(items)
 	both := make([]uint64, 2*n)
-	d := &api.Delivery{Source: o.shard, Target: target, After: after.Message(), Numbers: both[:n:n], Terms: both[n:], FollowUps: make([][]byte, n)}
+	d := &api.Delivery{Source: o.shard, Target: target, Term: o.applied.Term, After: after.Message(), Numbers: both[:n:n], Terms: both[n:], FollowUps: make([][]byte, n)}
 	var missing []uint32
 	for i, item := range items {
 		if d.Numbers[i], d.Terms[i], d.FollowUps[i] = item.Number, item.Term, item.Data; item.Data == nil {

@@ -11,6 +11,11 @@ import (
 
 // takeDelivery goes as far as it can now. Whatever the task then waits for, it comes back here and starts from the mark.
 func (o *Owner) takeDelivery(t *task, d *api.Delivery) {
+	if o.env.Superseded(d.Source, d.Term) {
+		// The recovered source may have listed its follow-ups by now, and an operator have made up for them.
+		o.answer(t, api.Refusal(api.Cause_RESTORING, "the delivery is from before its shard was recovered"))
+		return
+	}
 	if !o.awaitFollowUps(t) || !o.awaitMark(t, d.Source) {
 		return
 	}

@@ -15,7 +15,7 @@ import (
 // catchDeliveries puts the rig's shard among others, and returns the deliveries that its owner makes.
 func (r *rig) catchDeliveries(shards int) *[]*api.Delivery {
 	var sent []*api.Delivery
-	r.env.Shards = shards
+	r.env.Shards, r.env.Superseded = shards, func(uint32, uint64) bool { return false }
 	r.env.Deliver = func(d *api.Delivery, _ *owner.Owner) { sent = append(sent, d) }
 	return &sent
 }

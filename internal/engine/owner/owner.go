@@ -42,6 +42,8 @@ type Env struct {
 	Route func(shard uint32) *api.Route
 	// Shards is how many the cluster has.
 	Shards int
+	// Superseded reports whether a shard has had a forced recovery or a restore since a term.
+	Superseded func(shard uint32, term uint64) bool
 	// Deliver takes a delivery to its target, and later calls from.Delivered on this goroutine.
 	Deliver func(d *api.Delivery, from *Owner)
 	// Congested means that the disk is far behind, so work that can wait should.

@@ -18,6 +18,7 @@ type flight struct {
 	number uint64
 	call   *call.Call
 	to     cluster.NodeID
+	kind   wire.Kind
 	// due is when an answer could first be expected.
 	sent, due time.Duration
 }
@@ -46,14 +47,14 @@ func (fs *flights) trim() {
 	}
 }
 
-func (r *Router) forward(c *call.Call, to cluster.NodeID) {
+func (r *Router) forward(c *call.Call, to cluster.NodeID, kind wire.Kind) {
 	fs := &r.flights
 	if r.env.Limits.Reached(limit.RoutedCalls, fs.open) {
 		r.refuse(c, api.Cause_OVERLOADED, "too many requests are on their way to the shard's owner")
 		return
 	}
 	r.env.Stats.Forwards++
-	fs.list = append(fs.list, flight{number: fs.started, call: c, to: to})
+	fs.list = append(fs.list, flight{number: fs.started, call: c, to: to, kind: kind})
 	fs.open++
 	fs.started++
 	r.sendFlight(&fs.list[len(fs.list)-1])
@@ -71,7 +72,7 @@ func (r *Router) sendFlight(f *flight) {
 	} else {
 		body = f.call.AppendRequest(body)
 	}
-	r.sendBody(f.to, wire.Forward, r.env.FirstID+f.number, body)
+	r.sendBody(f.to, f.kind, r.env.FirstID+f.number, body)
 }
 
 // Replied takes the reply to a forwarded call.
@@ -95,7 +96,11 @@ func (r *Router) Replied(from cluster.NodeID, id uint64, encoded []byte) {
 		}
 		learnt = r.learn(Hint{Node: cluster.NodeID(response.Hint.GetNode()), Term: response.Hint.GetTerm()})
 		if response.GetAnswer().GetCause() == api.Cause_NO_OWNER {
-			r.denied = !learnt
+			if r.flights.list[i].kind == wire.Relay {
+				r.relay = 0
+			} else {
+				r.denied = !learnt
+			}
 			r.recall(func(f *flight) bool { return f.to == from })
 			return
 		}

@@ -1,7 +1,7 @@
 // Package route gets each call to its shard's owner, wherever that is now.
 //
 // A call goes to the owner on this node, or is forwarded once. A forwarded call
-// is never forwarded again: it goes back with a hint. Hints are only ever
+// is never forwarded again: it goes back with a hint (but see relay.go). Hints are only ever
 // replaced by those of later terms, so ex-owners cannot bounce a call between
 // them. While there is no owner, calls are parked and one search runs for them
 // all, so that to clients a failover is a pause and no reason to retry.
@@ -77,6 +77,8 @@ type Router struct {
 	hint Hint
 	// denied is set when the hinted node has itself said that it is not the owner.
 	denied bool
+	// relay is a node that has heard from the hinted one, while this one could not.
+	relay cluster.NodeID
 	// shared is the hint, for other goroutines to read.
 	shared atomic.Uint64
 
@@ -122,7 +124,13 @@ func (r *Router) dispatch(c *call.Call) bool {
 		if !r.env.MayForward(r.shard, owner) {
 			return false
 		}
-		r.forward(c, owner)
+		r.forward(c, owner, wire.Forward)
+	case r.hasRelay() && mayRelay(c):
+		if !r.env.MayForward(r.shard, r.relay) {
+			return false
+		}
+		r.forward(c, r.relay, wire.Relay)
+		r.env.Suspects = append(r.env.Suspects, r.hint.Node) // So its link is tried, but not with a delivery.
 	case r.env.Peers.Isolated():
 		r.refuse(c, api.Cause_NO_OWNER, "this node is cut off from the others: try another")
 	case c.Forwarded && (known || r.Local == nil):
@@ -153,7 +161,7 @@ func (r *Router) learn(hint Hint) bool {
 	if hint.Node == 0 || hint.Term <= r.hint.Term {
 		return false
 	}
-	r.hint, r.denied = hint, false
+	r.hint, r.denied, r.relay = hint, false, 0
 	r.shared.Store(hint.Term<<16 | uint64(hint.Node))
 	return true
 }

@@ -109,7 +109,11 @@ func (r *Router) Told(from cluster.NodeID, hint Hint) {
 		// It is the owner after all, or again.
 		r.denied = false
 	case r.search.downSince != 0 && r.now()-r.search.downSince >= timeout.Overdue && r.env.Peers.Recent(from):
+		r.relay = from
 		r.unpark(func(c *call.Call) bool {
+			if mayRelay(c) {
+				return false
+			}
 			r.refuse(c, api.Cause_NO_OWNER, "this node cannot reach the shard's owner: try another")
 			return true
 		})

@@ -38,6 +38,8 @@ const (
 	LeadsNot
 	// Lost asks for a snapshot beyond the Last entry of the replica with this ID, which has lost data.
 	Lost
+	// Relay is a Forward to a node that is not the owner, and may pass it on. Only a delivery goes so.
+	Relay
 )
 
 // Message is one message about one shard. Its kind says which fields are set.
@@ -60,7 +62,7 @@ func appendMessage(buf []byte, m *Message) []byte {
 	switch m.Kind {
 	case Raft:
 		buf = appendRaft(buf, &m.Raft)
-	case Forward, Reply:
+	case Forward, Relay, Reply:
 		buf = codec.AppendBytes(codec.AppendFixed(buf, m.ID), m.Body)
 	case Owner:
 		buf = codec.AppendUint(codec.AppendUint(buf, m.Node), m.Term)
@@ -85,7 +87,7 @@ func ReadMessage(r *codec.Reader, m *Message) error {
 	switch m.Kind {
 	case Raft:
 		readRaft(r, &m.Raft)
-	case Forward, Reply:
+	case Forward, Relay, Reply:
 		m.ID, m.Body = r.Fixed(), r.Bytes()
 	case WhoOwns:
 	case Owner:

@@ -156,9 +156,11 @@ func (a *attempt) Reply(response *api.Response) {
 	w.addToDigest(api.AppendMessage(nil, response))
 	w.checkReply(a, response)
 	a.response = response
-	if a.write != nil {
+	switch {
+	case w.shape.upgrades && w.refusedAsTooNew(a, response):
+	case a.write != nil:
 		w.checkAnswer(a, response.GetAnswer())
-	} else {
+	default:
 		w.checkRead(a, response)
 	}
 	if a.then != nil {

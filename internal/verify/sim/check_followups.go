@@ -22,8 +22,8 @@ type followUp struct {
 	doomed bool
 	// done is the entry that applied or refused it, or nil.
 	done *loggedEntry
-	// number is the one that it was last queued under, and doneAs the one that it had when it was first done.
-	number, doneAs uint64
+	// number is the one that it was last queued under, committedAs that before any recovery, and doneAs the one that it was first done under.
+	number, committedAs, doneAs uint64
 	// wasDone means that a recovery of its target has undone it, or kept it. Doubted means that its source lists it so.
 	wasDone, doubted bool
 }
@@ -97,6 +97,9 @@ func (w *world) recordSlot(l *ledger, e *loggedEntry, logged *entry.Write) {
 	w.logf("shard %d entry %d queues %v as %d", l.shard, e.index, f, slot.Number)
 	l.books.unqueued = slices.DeleteFunc(l.books.unqueued, func(other *followUp) bool { return other == f })
 	l.books.slots[string(logged.Key)], f.number = f, slot.Number
+	if !e.restored() {
+		f.committedAs = slot.Number
+	}
 }
 
 // settleFollowUp takes one that its target has applied or refused.
@@ -104,8 +107,11 @@ func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client st
 	w.logf("shard %d entry %d does %v", l.shard, e.index, f)
 	if !f.wasDone && f.done == nil {
 		f.doneAs = f.number
+		if e.restored() {
+			f.doneAs = f.committedAs
+		}
 	}
-	if e.restored() || f.done == nil && w.excused(f) {
+	if e.restored() || f.done == nil && w.excused(f, e) {
 		f.done = e
 		return
 	}

@@ -118,10 +118,11 @@ func (w *world) inspectPacket(from, to *machine, data []byte) {
 			if w.log != nil {
 				w.logMessage(from, to, &m)
 			}
-			if m.Kind != wire.Forward {
+			if m.Kind != wire.Forward && m.Kind != wire.Relay {
 				continue
 			}
 			request := forwarded(&m)
+			w.checkFormatSent(from, to, request)
 			if request.Key() == "" {
 				continue // It is a delivery or an operator's, and not a client's.
 			}

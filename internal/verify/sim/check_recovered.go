@@ -48,6 +48,7 @@ func (w *world) unsettle(l *ledger) {
 
 // resettle leaves as owed only what must still be delivered, once a recovered shard's ledger is filled.
 func (w *world) resettle(l, was *ledger) {
+	l.foundedAt = w.frontier()
 	l.books.mayClear = max(l.books.mayClear, was.books.mayClear)
 	for _, source := range w.ledgers {
 		for target, owed := range source.books.owed {
@@ -61,13 +62,19 @@ func (f *followUp) survives() bool {
 	return f.of.recorded != nil && f.of.recorded.answer.Outcome == api.Outcome_APPLIED
 }
 
-// excused reports whether f may be done though it is not owed: once more for a target that lost it, or late for a source that did.
-func (w *world) excused(f *followUp) bool {
+// excused reports whether f may be done though it is not its turn. Its target may have lost it, or have decided it before its source was recovered.
+func (w *world) excused(f *followUp, e *loggedEntry) bool {
 	if f.wasDone && w.gapOf(f, true) == nil {
 		w.reach(FollowUpRedone)
 		return true
 	}
-	return !f.wasDone && f.number != 0 && !f.survives() && w.ledgerOf(f.of.request.Key).recovered
+	source, target := w.ledgerOf(f.of.request.Key), w.ledgerOf(f.then.Key)
+	if f.wasDone || f.committedAs == 0 || !source.recovered || e.times.Time > source.foundedAt {
+		return false
+	}
+	f.doneAs = f.committedAs
+	source.books.owed[target.shard] = slices.DeleteFunc(source.books.owed[target.shard], func(other *followUp) bool { return other == f })
+	return true
 }
 
 // gapOf returns the listed gap that has f, as it was done.

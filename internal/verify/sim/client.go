@@ -168,7 +168,7 @@ func (c *client) pursue(wr *write) {
 
 func (c *client) hear(wr *write, request *api.Request, response *api.Response) {
 	switch answer := response.GetAnswer(); {
-	case !slices.Contains(c.open, wr):
+	case !slices.Contains(c.open, wr), answer.Cause == api.Cause_MALFORMED: // It waits for the upgrade.
 	case answer.Outcome == api.Outcome_EXPIRED && request.GetOutcome() == nil:
 		wr.toldExpired = true
 	case answer.Cause == api.Cause_CLOCK_AHEAD && wr.request.Seq > response.Now+uint64(farAhead.Microseconds()):

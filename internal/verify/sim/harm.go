@@ -231,7 +231,7 @@ func (w *world) shareShard(a, b *machine) bool {
 
 func (p *process) testify() {
 	if testimony := p.machine.testimony; testimony != nil {
-		p.input.Packets = append(p.input.Packets, *testimony)
+		p.input.Packets = append(p.input.Packets, core.Packet{From: testimony.From, Data: slices.Clone(testimony.Data)})
 		p.wake()
 	}
 }

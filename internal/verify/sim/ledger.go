@@ -23,6 +23,7 @@ type ledger struct {
 	generation uint64
 	inherited  []*loggedEntry
 	recovered  bool
+	foundedAt  uint64
 	// groups has each membership that the shard has had, oldest first.
 	groups []era
 	// settled is the latest of them that an owner has called settled.
@@ -160,6 +161,7 @@ func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 	var logged entry.Write
 	for reader := entry.Read(e.data); reader.Next(&logged); {
+		w.checkFormatLogged(l, &logged)
 		switch {
 		case entry.IsPrivate(logged.Key):
 			w.recordPrivate(l, e, &logged)

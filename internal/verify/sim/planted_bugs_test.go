@@ -20,6 +20,8 @@ type plantedBug struct {
 	followUps bool
 	// recovered bugs are hunted with RecoveredFollowUpSeeds.
 	recovered bool
+	// upgrade bugs are hunted with UpgradeSeeds.
+	upgrade bool
 	// feeds bugs are hunted in FeedSeeds.
 	feeds bool
 	// maskedByRestart also takes away the care that follows a restart, which is a second defence against this bug.

@@ -104,9 +104,9 @@ var plantedFollowUpBugs = []plantedBug{
 		old:  "needsReceipt: i == n-1", new: "needsReceipt: i == n",
 	},
 	{
-		name: "spent-slots-sent-again", breaks: LossesListed, followUps: true,
+		name: "spent-slots-sent-again", breaks: FollowUpsOnce, followUps: true,
 		file: "engine/followup/queue.go",
-		old:  "l.items[0].Number <= receipt.Through {", new: "l.items[0].Number < receipt.Through {",
+		old:  "l.items[0].Number <= receipt.Through {", new: "l.items[0].Number == receipt.Through {",
 	},
 	{
 		name: "marks-compared-by-number", breaks: FollowUpsOnce, recovered: true,
@@ -147,5 +147,20 @@ var plantedFollowUpBugs = []plantedBug{
 		name: "doubtful-follow-up-stays-queued", breaks: Liveness, recovered: true,
 		file: "engine/owner/followup_reconcile.go",
 		old:  "o.logBlank(followup.SlotKey(o.followUps.queue.Withdraw(target)))", new: "o.followUps.queue.Withdraw(target)",
+	},
+	{
+		name: "follow-up-before-the-upgrade", breaks: OldFormat, upgrade: true,
+		file: "engine/core/format.go",
+		old:  "needed = max(needed, cluster.FollowUpFormat, ", new: "needed = max(needed, ",
+	},
+	{
+		name: "new-format-before-all-require-it", breaks: OldFormat, upgrade: true,
+		file: "engine/core/format.go",
+		old:  "case needed <= formats.InUse:", new: "case needed <= formats.Required:",
+	},
+	{
+		name: "delivery-not-relayed", breaks: Liveness, script: "TestFollowUpsGoRoundACutToAStranger",
+		file: "engine/route/search.go",
+		old:  "r.relay = from", new: "",
 	},
 }

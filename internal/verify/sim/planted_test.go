@@ -87,6 +87,9 @@ func catch(t *testing.T, bug plantedBug, overlay string) {
 	if bug.recovered {
 		command.Args = append(command.Args, "-first", strconv.Itoa(RecoveredFollowUpSeeds))
 	}
+	if bug.upgrade {
+		command.Args = append(command.Args, "-first", strconv.Itoa(UpgradeSeeds))
+	}
 	if bug.feeds {
 		command.Args = append(command.Args, "-first", strconv.Itoa(FeedSeeds))
 	}

@@ -25,7 +25,7 @@ const (
 	RefusedKept      Property = "a follow-up that cannot apply is listed until it is cleared"
 	LossesListed     Property = "what a forced recovery has cost of follow-ups is listed, and nothing else"
 	WholeCuts        Property = "at any one shard time, no follow-up is lost or ahead of its write"
-	TrueCursors      Property = "no two histories of a name have the same incarnation"
+	TrueCursors      Property = "a cursor names one history, and a reader who loses its place is told the truth"
 	ReadersWoken     Property = "a read waits until there is an event, and no longer"
 	OneReply         Property = "every call gets one reply, within 5 s"
 )
@@ -35,6 +35,7 @@ const (
 	OneOwner      Property = "a term has one owner"
 	SameEntries   Property = "replicas apply the same entries"
 	OneForward    Property = "no call is forwarded twice"
+	OldFormat     Property = "nothing of a new format is sent or logged until every node reads it"
 	HealthyDisks  Property = "a healthy disk is never declared stale"
 	LastCopies    Property = "data set aside stays until it is replaced"
 	TrueStore     Property = "the real store answers as its model does"

@@ -60,7 +60,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks) {
+	for _, mark := range slices.Concat(Marks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, UpgradeMarks) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -143,6 +143,8 @@ func TestTightSeeds(t *testing.T) {
 func TestFollowUpSeeds(t *testing.T) { testFamily(t, FollowUpSeeds, FollowUpMarks) }
 
 func TestRecoveredFollowUpSeeds(t *testing.T) { testFamily(t, RecoveredFollowUpSeeds, RecoveredMarks) }
+
+func TestUpgradeSeeds(t *testing.T) { testFamily(t, UpgradeSeeds, UpgradeMarks) }
 
 func TestFeedSeeds(t *testing.T) { testFamily(t, FeedSeeds, FeedMarks) }
 

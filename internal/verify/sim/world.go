@@ -76,6 +76,9 @@ func Run(seed uint64, log io.Writer) Result {
 		shape.useFollowUps(dice)
 	} else if seed/ExpiringSeeds == FeedSeeds/ExpiringSeeds {
 		shape.useFeeds(dice)
+		if seed >= UpgradeSeeds {
+			shape.upgrades, shape.followUps = true, 0.5
+		}
 	} else if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
 		shape.useRealStore(dice)
 	} else if seed >= CrowdedSeeds {
