@@ -88,7 +88,7 @@ func move(from, to string) *api.Op {
 
 var event = &api.Op{Op: &api.Op_Append{Append: &api.Append{Field: "h", Event: "e"}}}
 
-// applied takes an int for a total, a uint for a position and a string for a state.
+// applied takes an int for a total, a uint for a position a string for a state, and any other result as it is.
 func applied(results ...any) *api.Response {
 	answer := &api.Answer{Outcome: api.Outcome_APPLIED}
 	for _, result := range results {
@@ -100,6 +100,8 @@ func applied(results ...any) *api.Response {
 			r.Result = &api.Result_Position{Position: uint64(v)}
 		case string:
 			r.Result = &api.Result_State{State: v}
+		case *api.Result:
+			r = v
 		}
 		answer.Results = append(answer.Results, r)
 	}
@@ -341,6 +343,26 @@ var stories = []struct {
 		s.send(0, collect("a", 0), applied(40)).Received = ms(pick(bad, 15, 5))
 		s.send(10, collect("b", 10), applied(40))
 		s.page(30, collect("b", 10), collect("a", 0))
+	}},
+	{"a set applies again", audit.Edits, func(s *story, bad bool) {
+		set := &api.Op{Op: &api.Op_Set{Set: &api.Set{Field: "s", To: "lost"}}}
+		s.send(0, write("a", 0, "k", set), applied("lost"))
+		s.send(10, write("b", 10, "k", move("lost", "found")), applied("found"))
+		s.read(20, "k", &api.Record{States: map[string]string{"s": pick(bad, "found", "lost")}})
+	}},
+	{"a deleted event comes back", audit.Edits, func(s *story, bad bool) {
+		afresh := write("b", 10, "k", &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Field: "h"}}}, event)
+		s.send(0, scan, applied(uint(1)))
+		s.send(10, afresh, applied(&api.Result{Result: &api.Result_Existed{Existed: true}}, uint(1)))
+		s.page(20, pick(bad, afresh, scan))
+	}},
+	{"a trim takes too much", audit.Edits, func(s *story, bad bool) {
+		trim := write("b", 10, "k", event, &api.Op{Op: &api.Op_Trim{Trim: &api.Trim{Field: "h", Before: 2}}})
+		s.send(0, scan, applied(uint(1)))
+		s.send(10, trim, applied(uint(2), &api.Result{Result: &api.Result_First{First: 2}}))
+		trimmed := refusal(api.Cause_TRIMMED)
+		trimmed.GetAnswer().Position = pick[uint64](bad, 2, 3)
+		s.add(20, &api.Request{Request: &api.Request_History{History: &api.HistoryRequest{Key: "k", Field: "h", From: 1}}}, trimmed)
 	}},
 	{"a write waits too long", audit.BoundedWait, func(s *story, bad bool) {
 		s.send(0, pay, applied(40)).Received = ms(pick(bad, 10_000, 10_001))

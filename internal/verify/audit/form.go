@@ -107,7 +107,11 @@ func resultsFlaw(ops []*api.Op, results []*api.Result) string {
 		case *api.Result_Position:
 			fits = op.GetAppend() != nil && result.Position > 0
 		case *api.Result_State:
-			fits = op.GetMove() != nil && result.State == op.GetMove().To
+			fits = op.GetMove() != nil && result.State == op.GetMove().To || op.GetSet() != nil && result.State == op.GetSet().To
+		case *api.Result_First:
+			fits = op.GetTrim() != nil && result.First > 0
+		case *api.Result_Existed:
+			fits = op.GetDelete() != nil
 		}
 		if !fits {
 			return "a result does not fit its operation"

@@ -90,7 +90,7 @@ func newLedger(key string, exchanges []*exchange) *ledger {
 		absent := x.Response.GetNotFound() != nil
 		if x.Request.GetRecord() != nil && (absent || x.Response.GetRecord() != nil) {
 			l.reads = append(l.reads, x)
-		} else if x.Request.GetHistory() != nil && (absent || x.Response.GetHistory() != nil) {
+		} else if x.Request.GetHistory() != nil && (absent || x.Response.GetHistory() != nil || wasTrimmed(x)) {
 			l.pages = append(l.pages, x)
 		}
 	}
@@ -110,6 +110,8 @@ func (a *auditor) checkLedger(l *ledger) {
 		a.counts.Mixed++
 	case len(l.followUps) > 0:
 		a.checkFollowUps(l)
+	case checkable && l.isEdited():
+		a.checkEdited(l)
 	case checkable:
 		a.checkEffects(l)
 	}

@@ -35,34 +35,43 @@ type model struct {
 }
 
 func (a *auditor) checkLinearizable(l *ledger) {
-	operations, evidence := operationsOf(l)
-	if len(operations) == 0 || len(operations) > maxSearchOps || len(l.fields) > api.MaxFields {
+	if len(l.fields) > api.MaxFields {
 		return
 	}
 	m := model{fields: l.fields, index: map[string]int{}}
 	for i, f := range l.fields {
 		m.index[f.name] = i // Fields of one name and different kinds share a cell.
 	}
-	result := porcupine.CheckOperationsTimeout(porcupine.Model{
+	decided := a.search(l, Linearizable, porcupine.Model{
 		Init:  func() any { return make([]cell, len(m.fields)) },
 		Step:  func(record, input, _ any) (bool, any) { return m.step(record.([]cell), input) },
 		Equal: func(x, y any) bool { return slices.Equal(x.([]cell), y.([]cell)) },
-	}, operations, searchTimeout)
-	if result == porcupine.Unknown {
-		a.counts.Undecided++
-		return
-	}
-	for _, op := range operations {
-		a.tested(Linearizable, micros(op.Call), micros(op.Return))
-	}
-	if len(l.reads) > 0 {
+	})
+	if decided && len(l.reads) > 0 {
 		for _, f := range l.fields {
 			f.vouch(at(l.reads[len(l.reads)-1].Sent))
 		}
 	}
-	if result == porcupine.Illegal {
-		a.broke(Linearizable, evidence[:min(len(evidence), maxSearchLines)], "no order explains the %d operations on %s", len(operations), l.key)
+}
+
+// search has Porcupine order a key's operations, and reports whether it came to a verdict.
+func (a *auditor) search(l *ledger, promise Promise, m porcupine.Model) (decided bool) {
+	operations, evidence := operationsOf(l)
+	if len(operations) == 0 || len(operations) > maxSearchOps {
+		return false
 	}
+	result := porcupine.CheckOperationsTimeout(m, operations, searchTimeout)
+	if result == porcupine.Unknown {
+		a.counts.Undecided++
+		return false
+	}
+	for _, op := range operations {
+		a.tested(promise, micros(op.Call), micros(op.Return))
+	}
+	if result == porcupine.Illegal {
+		a.broke(promise, evidence[:min(len(evidence), maxSearchLines)], "no order explains the %d operations on %s", len(operations), l.key)
+	}
+	return true
 }
 
 // operationsOf lets an open write end never, so that the search may put it last, unseen.
@@ -89,40 +98,40 @@ func (m model) step(record []cell, input any) (bool, []cell) {
 	next := slices.Clone(record)
 	matches := true
 	for i, op := range w.ops() {
-		left, ok := m.apply(next, op)
-		if !ok {
+		name, _ := stepOf(op, nil)
+		c := &next[m.index[name.name]]
+		if !c.take(op) {
 			return w.fate != applied, record
 		}
 		if w.results != nil {
 			_, acknowledged := stepOf(op, w.results[i])
-			matches = matches && left == acknowledged.after
+			matches = matches && c.value == acknowledged.after
 		}
 	}
 	return matches && w.fate != refused, next
 }
 
-// apply changes record and returns the field's new value, unless a condition fails.
-func (m model) apply(record []cell, op *api.Op) (value, bool) {
+// take applies an add, a move or an append, unless a condition fails.
+func (c *cell) take(op *api.Op) (ok bool) {
 	name, s := stepOf(op, nil)
-	c := &record[m.index[name.name]]
 	if c.kind != 0 && c.kind != name.kind {
-		return value{}, false
+		return false
 	}
 	next := value{number: c.value.number + s.change}
 	switch name.kind {
 	case state:
 		next = s.after
 		if c.value != s.before {
-			return value{}, false
+			return false
 		}
 	case counter:
 		overflowed := (next.number < c.value.number) != (s.change < 0)
 		if overflowed || !within(op.GetAdd(), next.number) {
-			return value{}, false
+			return false
 		}
 	}
 	*c = cell{name.kind, next}
-	return next, true
+	return true
 }
 
 func (m model) read(record []cell, x *exchange) bool {

@@ -19,6 +19,7 @@ const (
 	FreshReads                   // chain.go
 	Atomic                       // atomic.go
 	Linearizable                 // linear.go, chain.go
+	Edits                        // edits.go
 	WindowKept                   // window.go
 	WindowClosed                 // window.go
 	LookUp                       // window.go
@@ -40,6 +41,7 @@ var promises = [promiseCount]struct{ name, text, cases string }{
 	FreshReads:    {"fresh-reads", "A read reflects every write acknowledged before it", "reads that followed an acknowledged write"},
 	Atomic:        {"atomic", "A write's operations apply all or not at all", "reads of fields that are written together"},
 	Linearizable:  {"linearizable", "Each key behaves as one copy, conditions included", "operations that Porcupine ordered"},
+	Edits:         {"edits", "So does a key with set, trim or delete, down to its events", "operations on such keys that Porcupine ordered"},
 	WindowKept:    {"window-kept", "No id is EXPIRED inside the window", "answered retries inside the window"},
 	WindowClosed:  {"window-closed", "From 1.2 windows on, a retry gets only EXPIRED", "answered retries that old"},
 	LookUp:        {"look-up", "A settled outcome can be looked up while it is kept", "answered look-ups of settled ids"},

@@ -204,4 +204,7 @@ func (d *drill) reviewLoad(out io.Writer, result *load.Result, report *audit.Rep
 	if d.FollowUps && report.Verdicts[audit.FollowUpsOnce].Cases == 0 {
 		d.findings = append(d.findings, "no follow-up was read back")
 	}
+	if d.FollowUps && report.Verdicts[audit.Edits].Cases == 0 {
+		d.findings = append(d.findings, "no set, trim or delete was checked")
+	}
 }

@@ -52,6 +52,10 @@ func (p *prober) complain(format string, args ...any) {
 func (p *prober) run(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(maxProbes)
+	probes := probes
+	if p.FollowUps {
+		probes = slices.Concat(probes, feedProbes)
+	}
 	for number := 0; sleep.For(ctx, probeGap) == nil; number++ {
 		random := rand.New(rand.NewPCG(p.Seed, 1<<32+uint64(number)))
 		pr := &probe{prober: p, ctx: ctx, random: random, client: fmt.Sprint("probe-", number), era: number / 200}
@@ -114,7 +118,8 @@ func (p *prober) finish(ctx context.Context) error {
 func (p *prober) readBack(ctx context.Context, key string) error {
 	response := p.insist(ctx, trace.Final, p.members(), reading(key))
 	if response.GetRecord().GetHistories()[probeHistory] > 0 {
-		for from := uint64(1); from != 0; from = response.GetHistory().GetNext() {
+		// A refusal has a position if the history was trimmed.
+		for from := uint64(1); from != 0; from = max(response.GetHistory().GetNext(), response.GetAnswer().GetPosition()) {
 			response = p.insist(ctx, trace.Final, p.members(), paging(key, from, api.DefaultPageEvents))
 		}
 	}

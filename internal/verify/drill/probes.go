@@ -40,6 +40,9 @@ var probes = []func(*probe){
 	(*probe).wrongClock,
 }
 
+// feedProbes need the format that follow-ups do.
+var feedProbes = []func(*probe){(*probe).edit}
+
 func (p *probe) key(kind string, among int) string {
 	return p.use(fmt.Sprintf("probe/%s/%d/%d", kind, p.era, p.random.IntN(among)))
 }
@@ -179,4 +182,21 @@ func (p *probe) wrongClock() {
 	}
 	p.try(writing(w))
 	p.settle(writing(p.payment(w.Key)))
+}
+
+// edit sets, trims and deletes. A late copy would undo what others have done since, or bring back what is gone.
+func (p *probe) edit() {
+	key := p.key("edit", 2)
+	length := p.settle(reading(key)).GetRecord().GetHistories()[probeHistory]
+	event, position := client.Append(probeHistory, p.client), 1+p.random.Uint64N(length+2)
+	choices := [][]*api.Op{
+		{event}, {event, event, client.Add(probeCounter, 1)}, {event, client.Set("state", p.client)},
+		{client.Trim(probeHistory, position)}, {event, client.Trim(probeHistory, position)},
+		{client.Delete(probeHistory), event}, {client.Delete("state"), client.Delete(probeCounter), client.Delete(probeHistory)},
+	}
+	w := p.write(key, choices[p.random.IntN(len(choices))]...)
+	p.settle(writing(w))
+	p.try(paging(key, position, 5))
+	p.revisit(w)
+	p.try(reading(key))
 }
