@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -57,6 +58,8 @@ type collapser struct {
 	spare spare
 	// faults is how many the process had taken at the last scan.
 	faults int64
+	// tried is what that scan found. The kernel refuses a place that is not all in one mapping, and would again until it changes.
+	tried map[uintptr]uint64
 }
 
 func newCollapser() (*collapser, error) {
@@ -84,12 +87,16 @@ func (c *collapser) due() ([]uintptr, error) {
 		return nil, err
 	}
 	c.faults = int64(usage.Minflt)
-	return c.pages.mostlySmall()
+	used, err := c.pages.mostlySmall()
+	places := slices.DeleteFunc(slices.Sorted(maps.Keys(used)), func(place uintptr) bool { return used[place] == c.tried[place] })
+	c.tried = used
+	return places, err
 }
 
 func (c *collapser) sweep(ctx context.Context, places []uintptr) {
 	for some := range slices.Chunk(places, collapsedAtOnce) {
 		if !c.collapse(some) || sleep.For(ctx, rest) != nil {
+			c.tried = nil
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package hugepage
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"unsafe"
@@ -66,22 +67,19 @@ func (m *pageMap) scan(start, end uintptr, with, without uint64, visit func(run)
 	return nil
 }
 
-// mostlySmall returns the places for a huge page that have enough small ones in use.
-func (m *pageMap) mostlySmall() (places []uintptr, err error) {
-	var place, used uint64
+// mostlySmall returns the places for a huge page that have enough small ones in use, and how much that is.
+func (m *pageMap) mostlySmall() (used map[uintptr]uint64, err error) {
+	used = map[uintptr]uint64{}
 	err = m.scan(0, endOfMemory, pageIsPresent, pageIsHuge|pageIsFile|pageIsZero, func(r run) {
 		for r.start < r.end {
-			if r.start >= place+hugeSize {
-				place, used = r.start&^(hugeSize-1), 0
-			}
-			size := min(r.end, place+hugeSize) - r.start
-			if used < enough && used+size >= enough {
-				places = append(places, uintptr(place))
-			}
-			used, r.start = used+size, r.start+size
+			place := r.start &^ (hugeSize - 1)
+			end := min(r.end, place+hugeSize)
+			used[uintptr(place)] += end - r.start
+			r.start = end
 		}
 	})
-	return places, err
+	maps.DeleteFunc(used, func(_ uintptr, size uint64) bool { return size < enough })
+	return used, err
 }
 
 func (m *pageMap) isHuge(place uintptr) (huge bool) {

@@ -13,6 +13,8 @@ const (
 	minGrowth = 8
 	// The oldest heads are merged sooner, since all the others may be overwrites of them.
 	oldestHeadsGrowth = 3
+	// Until texts have this many segments, only small ones are worth copying.
+	manyTexts = 1024
 )
 
 // chores returns the rewrites that are due among the segments after an epoch, smallest first.
@@ -22,10 +24,14 @@ func (s *Store) chores(v *survey, after uint64) [][]*segment {
 		return segments[at:]
 	}
 	heads, records, texts := newer(v.heads), newer(v.records), newer(v.texts)
+	maxTexts := s.sizes.maxTextSegment
+	if len(v.texts) < s.sizes.manyTexts {
+		maxTexts /= fanIn
+	}
 	chores := slices.Concat(
-		wasteful(heads, v.live), s.headMerges(heads, len(heads) == len(v.heads)),
-		wasteful(records, v.live), s.merges(records, s.sizes.maxRecordSegment),
-		wasteful(texts, v.live), s.merges(texts, s.sizes.maxTextSegment))
+		wasteful(heads, v), s.headMerges(heads, len(heads) == len(v.heads)),
+		wasteful(records, v), s.merges(records, s.sizes.maxRecordSegment),
+		wasteful(texts, v), s.merges(texts, maxTexts))
 	slices.SortStableFunc(chores, func(a, b []*segment) int { return cmp.Compare(totalSize(a), totalSize(b)) })
 	return chores
 }
@@ -44,10 +50,10 @@ func lateness(chores [][]*segment) int {
 // wasteful returns the segments to rewrite for their garbage. Half garbage is
 // enough once the disk is a third garbage. Until then it is cheaper to wait:
 // a segment of records will soon have expired altogether.
-func wasteful(segments []*segment, live liveSlots) (chores [][]*segment) {
+func wasteful(segments []*segment, v *survey) (chores [][]*segment) {
 	shares, garbage := make([]float64, len(segments)), 0.0
 	for i, segment := range segments {
-		shares[i] = segment.garbageShare(live)
+		shares[i] = segment.garbageShare(v)
 		garbage += shares[i] * float64(segment.size)
 	}
 	enough := 0.9
@@ -72,7 +78,7 @@ func mostVacated(v *survey) (found []*segment) {
 	for _, kind := range segmentKinds {
 		segments := *v.segments(kind)
 		for i, segment := range segments {
-			if share := segment.vacatedShare(v.live); share >= most {
+			if share := segment.vacatedShare(v); share >= most {
 				found, most = segments[i:i+1], share
 			}
 		}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -10,6 +12,9 @@ import (
 // Find implements state.Reader. It relies on each client's records being applied
 // in rising order, so that they also rise from segment to segment to buffer.
 func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err error) {
+	if found, ok := s.findLately(shard, query); ok {
+		return found, nil
+	}
 	r, err := s.read(shard)
 	if err != nil {
 		return found, err
@@ -44,6 +49,41 @@ func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err er
 		found.Latest = first.seq
 	}
 	return found, err
+}
+
+// findLately goes back through a shard's last few entries. Most retries
+// are of those, and then neither an index nor an iterator need be made.
+func (s *Store) findLately(shard uint32, query state.Query) (found state.Found, ok bool) {
+	r, err := s.readIf(shard, func(*view, slot) bool { return false })
+	if err != nil {
+		return found, false
+	}
+	defer r.releaseBacklogs()
+	var w entry.Write
+	left := s.sizes.lately
+	for _, b := range r.backlogs {
+		for i, e := range slices.Backward(b.entries) {
+			if left -= int(e.size); left < 0 {
+				return found, false
+			}
+			prefetch.Slice(b.blocks.writes(b.entries[max(i-readAhead/2, 0)]))
+			for range walk(0, b.blocks.writes(e), &w) {
+				if string(w.Client) != query.Client || !w.Completes() {
+					continue
+				}
+				if w.Seq == query.Seq {
+					return state.Found{Record: &entry.Completion{Fingerprint: w.Fingerprint, Answer: bytes.Clone(w.Answer)}}, true
+				}
+				if ok = ok || w.Seq < query.Seq; w.Seq >= query.Since {
+					found.Latest = max(found.Latest, w.Seq)
+				}
+			}
+			if ok {
+				return found, true // The client's earlier records are lower still.
+			}
+		}
+	}
+	return found, false
 }
 
 func (r *reading) latestInBuffers(client string) uint64 {

@@ -30,7 +30,7 @@ const (
 
 // tinySizes make a few writes fill several packs, tables and pieces.
 var tinySizes = sizes{
-	pack: 100, listTable: 1 << 10, packTable: 2 << 10, decoded: 3, stagePiece: 1,
+	pack: 100, listTable: 1 << 10, packTable: 2 << 10, decoded: 3, lately: 1 << 10, stagePiece: 1,
 	minSegment: 1 << 20, maxTextSegment: 1 << 30, maxRecordSegment: 1 << 30,
 	frame: 64 << 10, glance: 32 << 10, fanIn: fanIn, minGrowth: minGrowth,
 }

@@ -32,6 +32,8 @@ type sizes struct {
 	decoded int
 	// lasting is the size from which a merge's output will stay long enough to be worth compressing.
 	lasting int
+	// lately is how much of a shard's newest writes Find looks through before it uses an index.
+	lately int
 	// stagePiece is when a piece of a snapshot ends.
 	stagePiece int
 	// frame is when a frame of a snapshot ends.
@@ -42,8 +44,8 @@ type sizes struct {
 	minSegment int
 	// Texts are merged only to keep the files few, and records also to keep Find short.
 	maxTextSegment, maxRecordSegment int
-	// These two are counts: see chores.go.
-	fanIn, minGrowth int
+	// These are counts: see chores.go.
+	fanIn, minGrowth, manyTexts int
 }
 
 var defaultSizes = sizes{
@@ -52,6 +54,7 @@ var defaultSizes = sizes{
 	packTable:        128 << 20,
 	decoded:          2 << 10,
 	lasting:          256 << 20,
+	lately:           32 << 10,
 	stagePiece:       16 << 20,
 	frame:            64 << 10,
 	glance:           32 << 10,
@@ -60,6 +63,7 @@ var defaultSizes = sizes{
 	maxRecordSegment: 8 << 30,
 	fanIn:            fanIn,
 	minGrowth:        minGrowth,
+	manyTexts:        manyTexts,
 }
 
 func (s *Store) pebbleOptions(cacheSize int64) *pebble.Options {

@@ -22,6 +22,9 @@ type segment struct {
 	// samples are evenly spaced through the packs. They tell how much of the
 	// segment is garbage, without a count for each shard.
 	samples []sample
+	// vacated is their share in slots that have gone, as of vacatedAt. Only the tidier uses these.
+	vacated   float64
+	vacatedAt vacancies
 
 	// Heads have a filter. The one in memory may have been folded to fewer words than are on disk.
 	filter      atomic.Pointer[filter]
@@ -42,12 +45,21 @@ const maxSamples = 64
 func (s *segment) key() []byte { return packPrefix(nil, s.kind, s.last, noSlot) }
 
 // garbageShare counts expired records, and what vacatedShare does.
-func (s *segment) garbageShare(live liveSlots) float64 { return s.shareNotKept(live.keeper()) }
+func (s *segment) garbageShare(v *survey) float64 {
+	if s.kind != kindRecords {
+		return s.vacatedShare(v)
+	}
+	return s.shareNotKept(v.live.keeper())
+}
 
-// vacatedShare counts the items of slots that are no longer in use.
-func (s *segment) vacatedShare(live liveSlots) float64 {
-	keeps := live.keeper()
-	return s.shareNotKept(func(slot slot, _ uint64) bool { return keeps(slot, neverExpires) })
+// vacatedShare counts the items of slots that are no longer in use. A large store has
+// many thousands of segments, and the tidier asks after every commit, so the answer is kept.
+func (s *segment) vacatedShare(v *survey) float64 {
+	if s.vacatedAt != v.vacancies {
+		keeps := v.live.keeper()
+		s.vacatedAt, s.vacated = v.vacancies, s.shareNotKept(func(slot slot, _ uint64) bool { return keeps(slot, neverExpires) })
+	}
+	return s.vacated
 }
 
 func (s *segment) shareNotKept(keeps func(slot, uint64) bool) float64 {

@@ -23,6 +23,7 @@ func (sim *Simulation) sizes() *sizes {
 		packTable:        8 * sim.Pack,
 		decoded:          sim.Pack / 32,
 		lasting:          16 * sim.Pack,
+		lately:           2 * sim.Pack,
 		stagePiece:       8 * sim.Pack,
 		frame:            2 * sim.Pack,
 		glance:           8 * sim.Pack,

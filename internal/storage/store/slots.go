@@ -14,6 +14,10 @@ type slots struct {
 	staged map[slot]bool
 	// vacated is set when a slot may have been left with lists in it.
 	vacated atomic.Bool
+
+	// surveyed were in use at the last survey.
+	surveyed   liveSlots
+	departures int
 }
 
 func (s *slots) allocate() slot {
@@ -70,6 +74,20 @@ func (s *slots) live(v *view) liveSlots {
 		live[slot] = 0
 	}
 	return live
+}
+
+// vacancies changes whenever a slot has gone out of use, and is never 0.
+type vacancies int
+
+// vacancies is called for each survey. The caller holds Store.writing.
+func (s *slots) vacancies(live liveSlots) vacancies {
+	for slot := range s.surveyed {
+		if _, ok := live[slot]; !ok {
+			s.departures++
+		}
+	}
+	s.surveyed = live
+	return vacancies(1 + s.departures)
 }
 
 // keeper returns a test of whether an item must be kept. It is quickest for items in order of slot.

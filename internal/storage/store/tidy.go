@@ -59,8 +59,9 @@ func (s *Store) tidy(ctx context.Context) (more bool, err error) {
 // A survey is the database as one piece of tidying sees it.
 type survey struct {
 	view
-	live liveSlots
-	iter *pebble.Iterator
+	live      liveSlots
+	vacancies vacancies
+	iter      *pebble.Iterator
 	// waiting is the lateness of the chores. The higher it is, the less the tidier rests.
 	waiting int
 }
@@ -86,7 +87,8 @@ func (s *Store) survey() (*survey, error) {
 		return nil, err
 	}
 	iter, err := v.pin.Clone(pebble.CloneOptions{})
-	return &survey{view: v, live: s.slots.live(&v), iter: iter}, err
+	live := s.slots.live(&v)
+	return &survey{view: v, live: live, vacancies: s.slots.vacancies(live), iter: iter}, err
 }
 
 // deleteVacatedLists hops from slot to slot, and covers the unused ones with tombstones.

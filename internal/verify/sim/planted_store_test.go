@@ -63,6 +63,11 @@ var plantedStoreBugs = []plantedBug{
 		old:  "return f.File.SyncData()", new: "return nil",
 	},
 	{
+		name: "store-stops-looking-at-a-later-record", breaks: TrueStore,
+		file: "storage/store/find.go",
+		old:  "ok = ok || w.Seq < query.Seq;", new: "ok = true;",
+	},
+	{
 		name: "store-marks-an-epoch-before-its-commit", breaks: HealthyDisks,
 		file: "storage/store/checkpoint.go",
 		old:  "	s.addTape(b, frozen, shards, next)\n", new: "	s.addTape(b, frozen, shards, next)\n	_ = s.mark.advance(s.epoch)\n",
