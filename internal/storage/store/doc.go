@@ -9,7 +9,7 @@
 //
 // A write changes all three parts, on three replicas. With a Pebble key for each,
 // that cost 24 µs a replica, most of it in compactions that rewrote what had not
-// changed. Here it costs 3, because the store uses three things that Pebble
+// changed. Here it costs under 2, because the store uses three things that Pebble
 // cannot know:
 //
 //   - The node's log has made every write durable already, so nothing is in a hurry.
@@ -41,8 +41,8 @@
 //	 tape ─▶ sort ────┼─ texts ◀┘ ──────────────▶ copied together; keys never change
 //	                  └─ records, by client ────▶ merged 16 at a time; the expired go
 //
-// Apply only copies an entry to the end of the tape (tape.go). A checkpoint
-// freezes the tape, sorts each shard's part, and writes three segments (batch.go).
+// Apply only copies an entry to the end of one of the tape's tracks (tape.go).
+// A checkpoint freezes the tape, sorts each shard's part, and writes three segments (batch.go).
 // Pebble ingests their tables all at once, with the shards' summaries and the
 // place in the log to replay from (checkpoint.go, commit.go). A segment's keys
 // start with its epoch, so they overlap nothing: Pebble puts the tables on its
@@ -56,7 +56,8 @@
 //   - Events adds up the stretches in all of the record's heads, and fetches their
 //     packs. A head lists only the first 32 events of a history. The later ones'
 //     stretches are in the lists, so a head stays small (history.go).
-//   - Find seeks once in each segment that is recent enough (find.go).
+//   - Find looks through the last few entries, then in the tapes' indexes, and then
+//     seeks once in each segment that is recent enough (find.go).
 //
 // # Formats
 //

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"slices"
 )
@@ -11,16 +10,15 @@ import (
 // were added. It sorts by eight bytes of the names at a time, and by counting, since
 // the processor guesses half of all comparisons wrong.
 type sorter struct {
-	// names has each name as appendName encodes it, so none is a prefix of another.
+	// names has each name as appendName encodes it, so none is a prefix of another, and then a word of zeros.
 	names        []byte
 	items, spare []sortItem
 }
 
 type sortItem struct {
 	// word is the part of the name that is being sorted by.
-	word       uint64
-	start, end uint32
-	number     int
+	word          uint64
+	start, number uint32
 }
 
 func (s *sorter) reset() { s.names, s.items = s.names[:0], s.items[:0] }
@@ -30,9 +28,8 @@ func (s *sorter) add(name []byte, number int) {
 		// Append grows a long slice by only a quarter, and would copy a hot shard's five times over.
 		s.names, s.items = doubled(s.names), doubled(s.items)
 	}
-	start := len(s.names)
-	s.names = appendName(s.names, name)
-	s.items = append(s.items, sortItem{0, uint32(start), uint32(len(s.names)), number})
+	s.items = append(s.items, sortItem{start: uint32(len(s.names)), number: uint32(number)})
+	s.names = binary.BigEndian.AppendUint64(appendName(s.names, name), 0)
 }
 
 func doubled[T any](s []T) []T { return slices.Grow(s, len(s)) }
@@ -40,7 +37,6 @@ func doubled[T any](s []T) []T { return slices.Grow(s, len(s)) }
 // each visits the writes in order, and says which is the last of its name.
 func (s *sorter) each(visit func(number int, last bool)) {
 	if len(s.items) > 0 {
-		s.names = binary.BigEndian.AppendUint64(s.names, 0) // A word can now be read anywhere in a name.
 		s.spare = slices.Grow(s.spare[:0], len(s.items))
 		s.sortFrom(0, s.items, visit)
 	}
@@ -49,16 +45,14 @@ func (s *sorter) each(visit func(number int, last bool)) {
 // sortFrom sorts and visits writes whose names agree in their first depth bytes.
 // After the first step that includes their lengths.
 func (s *sorter) sortFrom(depth uint32, items []sortItem, visit func(number int, last bool)) {
-	if items[0].start+depth >= items[0].end {
-		for i := range items {
-			visit(items[i].number, i == len(items)-1)
+	if length := binary.BigEndian.Uint16(s.names[items[0].start:]); depth >= 2+uint32(length) {
+		for i, item := range items {
+			visit(int(item.number), i == len(items)-1)
 		}
 		return
 	}
-	for i := range items {
-		item := &items[i]
-		left := uint64(item.end - item.start - depth)
-		item.word = binary.BigEndian.Uint64(s.names[item.start+depth:]) &^ (math.MaxUint64 >> (8 * left))
+	for i, item := range items {
+		items[i].word = binary.BigEndian.Uint64(s.names[item.start+depth:])
 	}
 	sortByWord(items, s.spare[:len(items)])
 	for len(items) > 0 {
@@ -67,7 +61,7 @@ func (s *sorter) sortFrom(depth uint32, items []sortItem, visit func(number int,
 			same++
 		}
 		if same == 1 {
-			visit(items[0].number, true)
+			visit(int(items[0].number), true)
 		} else {
 			s.sortFrom(depth+8, items[:same], visit)
 		}
