@@ -120,6 +120,9 @@ func (n *Node) Catalog() *catalog.Catalog { return n.catalog }
 type Front interface {
 	Traffic() cluster.Traffic
 	Behind() bool
+	// Receive and Send do the port's work around a round. Once Send has, the port counts on another round.
+	Receive()
+	Send() bool
 }
 
 // Run serves other nodes on peers, and runs rounds until ctx ends or the node

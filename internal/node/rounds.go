@@ -38,9 +38,13 @@ func (n *Node) runRounds() {
 		case <-n.failed.Done():
 			return
 		}
+		began, pacing := n.mono(), n.pacer.Pacing()
+		busy := pacing.Round > 0
+		if busy {
+			n.front.Receive()
+		}
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
-		pacing := n.pacer.Pacing()
 		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)
@@ -50,7 +54,10 @@ func (n *Node) runRounds() {
 		took = n.mono() - in.Mono
 		n.timings.rounds.Observe(took.Seconds())
 
-		time.Sleep(in.Mono + pacing.Round - n.mono())
+		if busy && n.front.Send() {
+			n.inbox.signal()
+		}
+		time.Sleep(began + pacing.Round - n.mono())
 		timer.Reset(n.core.NextRound() - n.mono())
 	}
 }

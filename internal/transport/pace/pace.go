@@ -7,6 +7,7 @@ package pace
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -72,7 +73,13 @@ func (p *Pacer) observe(use use) {
 	var pacing Pacing
 	if use.cores >= idleCores {
 		pacing.Delay = time.Duration(p.pressure * float64(maxDelay))
-		pacing.Round = max(minRound, time.Duration(p.pressure*float64(maxRound)))
+		pacing.Round = max(shortestRound(runtime.GOMAXPROCS(0)), time.Duration(p.pressure*float64(maxRound)))
 	}
 	p.pacing.Store(&pacing)
+}
+
+// shortestRound spaces a small machine's rounds out. Each costs a sync and a packet to every
+// peer, however little is in it, and a thousand a second take a third of a core.
+func shortestRound(cores int) time.Duration {
+	return min(max(4*minRound/time.Duration(cores), minRound), maxRound)
 }

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 	}
 	pressed := Pacing{Delay: maxDelay, Round: maxRound}
 	require.Equal(t, pressed, settle(use{cores: 4, share: 0.95}))
-	require.Equal(t, Pacing{Round: minRound}, settle(use{cores: 1, share: 0.6}))
+	require.Equal(t, Pacing{Round: shortestRound(runtime.GOMAXPROCS(0)).Round(10 * time.Microsecond)}, settle(use{cores: 1, share: 0.6}))
 	require.Zero(t, settle(use{cores: 0.1, share: 0.95}), "waiting saves nothing on a node that is nearly idle")
 	require.Equal(t, pressed, settle(use{cores: 0.2, share: 1}), "a node that is starved is not idle")
 }

@@ -21,5 +21,5 @@
 //   - inbox.go, outbox.go, gather.go: the bytes on either side, and how long they wait.
 //   - copies.go, cached.go: answering a client that sends one write again and again.
 //   - The files for Linux move many streams' bytes on one goroutine: start with
-//     poller_linux.go. Elsewhere, pump.go does that with two for each.
+//     poller_linux.go, which lend_linux.go shares with the rounds. Elsewhere, pump.go does that with two for each.
 package server

@@ -28,6 +28,8 @@ const (
 type pollers struct {
 	all  []*poller
 	next atomic.Uint32
+	// only is set if there is just one.
+	only atomic.Pointer[poller]
 }
 
 // start runs as many pollers as it could make, also after an error.
@@ -36,13 +38,16 @@ func (ps *pollers) start(s *Server) error {
 		for _, p := range ps.all {
 			s.routines.Go(p.run)
 		}
+		if len(ps.all) == 1 {
+			ps.only.Store(ps.all[0])
+		}
 	}()
 	for range (runtime.GOMAXPROCS(0) + coresPerPoller - 1) / coresPerPoller {
 		epoll, err := newEpoll()
 		if err != nil {
 			return err
 		}
-		ps.all = append(ps.all, &poller{server: s, quota: s.calls.newQuota(), epoll: epoll})
+		ps.all = append(ps.all, &poller{server: s, quota: s.calls.newQuota(), epoll: epoll, alarm: time.NewTimer(0)})
 	}
 	return nil
 }
@@ -68,6 +73,10 @@ func (ps *pollers) adopt(pass *pass, early []byte) (st *stream, start func() err
 type poller struct {
 	server *Server
 	epoll  *epoll
+
+	// passing is held by whoever makes a pass. The goroutine lets go of it only to wait for the alarm.
+	passing sync.Mutex
+	alarm   *time.Timer
 
 	mu     sync.Mutex
 	joined []*link
@@ -110,27 +119,43 @@ func (p *poller) wake(l *link) {
 }
 
 func (p *poller) run() {
+	p.passing.Lock() // It stays locked at the end.
 	defer p.stop()
 	for !p.server.hasStopped() {
 		started := time.Now()
 		p.replies.finish(&p.intake)
-		events := p.epoll.poll()
-		p.note(events)
-		full := p.giveTurns()
-		p.replies.finish(&p.intake)
-		// This comes first: a reply wakes its link before it ceases to be owed.
-		owed := p.quota.work.Load()
-		p.sendReplies(started)
+		more := p.receive()
+		owed := p.send(started)
 
 		switch {
-		case len(events) == maxEvents, len(p.queue) > 0 && !full:
+		case more:
 			runtime.Gosched()
 		case owed > 0 || len(p.queue) > 0 || len(p.gathering) > 0:
-			time.Sleep(pollInterval - time.Since(started))
+			p.alarm.Reset(pollInterval - time.Since(started))
+			p.passing.Unlock()
+			<-p.alarm.C
+			p.passing.Lock()
 		default:
 			p.epoll.wait(idleWait)
 		}
 	}
+}
+
+// receive is the first half of a pass. It reports whether there is more to read at once.
+func (p *poller) receive() (more bool) {
+	events := p.epoll.poll()
+	p.note(events)
+	full := p.giveTurns()
+	return len(events) == maxEvents || len(p.queue) > 0 && !full
+}
+
+// send is the second half. It returns the work that is still owed replies.
+func (p *poller) send(now time.Time) (owed int64) {
+	p.replies.finish(&p.intake)
+	// This comes first: a reply wakes its link before it ceases to be owed.
+	owed = p.quota.work.Load()
+	p.sendReplies(now)
+	return owed
 }
 
 // note queues the links that have input, and resumes those that waited for room to write.

@@ -12,3 +12,9 @@ func pollable(listener net.Listener) net.Listener { return listener }
 func (*pollers) start(*Server) error { return nil }
 
 func (*pollers) adopt(*pass, []byte) (*stream, func() error) { return nil, nil }
+
+// Receive does nothing without a poller.
+func (*Server) Receive() {}
+
+// Send does nothing without a poller.
+func (*Server) Send() (borrowed bool) { return false }
