@@ -46,7 +46,7 @@ type outlier struct {
 	overrun bool
 	// until is set while the node is slow. delay is what it took when it was found so.
 	until, delay time.Duration
-	// rest is how long it last stayed slow for its rounds. It doubles if the node is found so again before relapseBy.
+	// rest is the least that it last stayed slow. It doubles if the node is found so again before relapseBy.
 	rest, relapseBy time.Duration
 	// bar is what the peers took with our shards, when we last had to take those back. It counts until relapseBy.
 	bar time.Duration
@@ -58,7 +58,9 @@ func lags(own, peers time.Duration) bool { return own > max(lagFactor*peers, pee
 
 // judge takes the node's pace over a span of time that has just ended.
 func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, peers others) {
-	if now >= o.relapseBy {
+	if o.slow() {
+		o.relapseBy = now + max(o.rest, timeout.Rest)
+	} else if now >= o.relapseBy {
 		o.rest, o.bar = 0, 0
 	}
 	usual, idle := max(peers.delay(), o.bar), peers.Work < leastWork
@@ -81,7 +83,7 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 		o.until = 0
 	case outdone:
 		// The peers cannot carry our shards either.
-		o.until, o.bar, o.relapseBy = 0, peers.delay(), max(o.relapseBy, now+timeout.Rest)
+		o.until, o.bar = 0, peers.delay()
 	case robbed:
 		o.until = max(o.until, now+timeout.Memory)
 	case peers.able && idle:
@@ -93,9 +95,10 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 // begin sets how long the verdict stands. A follower syncs as an owner does, so a slow disk goes on
 // showing, and so do rivals. Processors that are merely slow show only under an owner's load, and only a try can tell.
 func (o *outlier) begin(now, delay time.Duration, lasting bool) {
-	o.until, o.delay = now+timeout.Memory, delay
-	if !lasting {
-		o.rest = min(max(2*o.rest, timeout.Rest), timeout.LongestRest)
-		o.until, o.relapseBy = now+o.rest, now+2*o.rest
+	least := timeout.Rest
+	if lasting {
+		least = timeout.Memory
 	}
+	o.rest = min(max(2*o.rest, least), timeout.LongestRest)
+	o.until, o.delay = now+o.rest, delay
 }

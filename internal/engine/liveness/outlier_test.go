@@ -81,6 +81,15 @@ func TestADiskIsSlowForAsLongAsItShows(t *testing.T) {
 	require.False(t, j.run(timeout.Memory, sound, sound))
 }
 
+func TestADiskThatIsSlowOnlyUnderLoadIsTriedEverMoreSeldom(t *testing.T) {
+	var j judged
+	for rest := timeout.Memory; rest <= timeout.LongestRest; rest *= 2 {
+		require.True(t, j.run(timeout.Lag, slowDisk, sound))
+		require.True(t, j.run(rest-time.Second, following, sound))
+		require.False(t, j.run(2*time.Second, following, sound))
+	}
+}
+
 func TestARobbedNodeIsSlowForAsLongAsItsRivalsStay(t *testing.T) {
 	var j judged
 	require.True(t, j.run(timeout.Lag, robbedHot, sound))
