@@ -30,9 +30,9 @@ type batch struct {
 	packNumber uint64
 
 	// The slot's writes by number: where they are, and the first ones decoded.
-	places   []place
-	writes   []entry.Write
-	meanSize int
+	places            []place
+	writes            []entry.Write
+	decoded, meanSize int
 
 	// Scratch space.
 	byKey, byClient sorter
@@ -51,6 +51,7 @@ func (s *Store) newBatch() (*batch, error) {
 	}
 	b := &batch{
 		epoch:      s.epoch,
+		decoded:    s.sizes.decoded,
 		packNumber: v.nextPack,
 		expiry:     expiry{view: v, disk: iter, garbage: s.newTableWriter(kindHole)},
 		lists:      s.newTableWriter(kindList),
@@ -86,11 +87,14 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		if w.Erases() {
 			erased, b.events, b.drops = true, b.events[:0], nil
 		}
-		for _, e := range w.Events {
-			if e.Position == 0 {
+		for i := range w.Events {
+			if e := &w.Events[i]; e.Position == 0 {
 				b.drop(e.Field, e.DropsBefore())
 			} else {
-				b.events = append(b.events, event{e.Field, e.Position, w.Client, w.Seq, e.Text})
+				// A literal would be copied, in loads that must wait for its stores.
+				b.events = append(b.events, event{})
+				added := &b.events[len(b.events)-1]
+				added.field, added.position, added.client, added.seq, added.text = e.Field, e.Position, w.Client, w.Seq, e.Text
 			}
 		}
 		if last {
@@ -120,7 +124,8 @@ func (b *batch) sort(chunks []chunk) {
 		if i+readAhead < len(chunks) {
 			prefetch.Slice(chunks[i+readAhead])
 		}
-		for r := entry.ReadWrites(chunk); r.Len() > 0; {
+		r := entry.ReadWrites(chunk)
+		for r.Len() > 0 {
 			number, at := len(b.places), placeOf(i, len(chunk)-r.Len())
 			w := b.roomFor(number)
 			if !r.Next(w) {
@@ -141,7 +146,7 @@ func (b *batch) sort(chunks []chunk) {
 
 // roomFor returns where a write is decoded to. Only a slot's first have a place each, as a hot one has millions.
 func (b *batch) roomFor(number int) *entry.Write {
-	number = min(number, b.texts.sizes.decoded)
+	number = min(number, b.decoded)
 	if number == len(b.writes) {
 		b.writes = append(b.writes, entry.Write{})
 	}
@@ -151,7 +156,7 @@ func (b *batch) roomFor(number int) *entry.Write {
 // read returns a write, which is good until the next call.
 func (b *batch) read(chunks []chunk, number int) *entry.Write {
 	w := b.roomFor(number)
-	if number >= b.texts.sizes.decoded {
+	if number >= b.decoded {
 		chunk, offset := b.places[number].split()
 		readWrite(chunks[chunk][offset:], w)
 	}

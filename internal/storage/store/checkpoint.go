@@ -32,7 +32,10 @@ func (s *Store) BeginCheckpoint(c state.Checkpoint) func() error {
 
 func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.Summary) error {
 	shards := frozen.shards()
-	for _, shard := range slices.Concat(shards, slices.Sorted(maps.Keys(summaries))) {
+	// Shards are written in the order of their slots. If that goes track by track, few pages of memory are in use at a time.
+	all := slices.AppendSeq(slices.Clone(shards), maps.Keys(summaries))
+	slices.SortFunc(all, func(a, b uint32) int { return cmp.Or(cmp.Compare(a%tracks, b%tracks), cmp.Compare(a, b)) })
+	for _, shard := range all {
 		if _, ok := next.shards[shard]; !ok {
 			next.shards[shard] = tenancy{slot: s.slots.allocate()}
 		}

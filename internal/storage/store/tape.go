@@ -205,7 +205,6 @@ func (t *tape) drop(shard uint32) {
 	}
 }
 
-// shards goes track by track. New slots are handed out in this order, so later checkpoints mostly read one track at a time.
 func (t *tape) shards() (shards []uint32) {
 	for i := range uint32(tracks) {
 		k := &t.tracks[i]
