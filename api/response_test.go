@@ -53,9 +53,18 @@ func TestAnEncodedAnswerIsWrapped(t *testing.T) {
 func TestACloneIsEqualAndSeparate(t *testing.T) {
 	later := NewMove("state", "", "sorted")
 	later.GetMove().unknownFields = []byte{9 << 3, 1}
-	for _, op := range []*Op{move, event, add, boundedAdd, expire, later, {}} {
-		clone := op.Clone()
-		require.True(t, proto.Equal(op, clone))
-		require.True(t, op != clone && (op.Op == nil || op.Op != clone.Op))
+	ops := []*Op{move, event, add, boundedAdd, expire, later, {}, NewMove("f", "a", "b"), NewAdd("f", 2), NewAppend("f", "e")}
+	var list OpList
+	for first := range ops {
+		list.Reset()
+		for _, op := range ops[first:] {
+			list.Copy(op)
+		}
+		require.Len(t, list.Ops(), len(ops)-first)
+		for i, clone := range list.Ops() {
+			op := ops[first+i]
+			require.True(t, proto.Equal(op, clone))
+			require.True(t, op != clone && (op.Op == nil || op.Op != clone.Op))
+		}
 	}
 }

@@ -32,7 +32,7 @@ func (c *Client) readPage(ctx context.Context, history *api.HistoryRequest) (*ap
 	r := new(request)
 	r.call.Request.Request = &api.Request_History{History: history}
 	err := c.driver.await(ctx, r)
-	return r.response.GetHistory(), err
+	return r.page, err
 }
 
 // Consumer follows a history, and returns each event once and in order. It is for one goroutine at a time.

@@ -94,13 +94,13 @@ func (c *Client) Outcome(ctx context.Context, id ID) (Receipt, error) {
 func (c *Client) Get(ctx context.Context, key string) (*api.Record, error) {
 	r := newGet(key)
 	err := c.driver.await(ctx, r)
-	return r.response.GetRecord(), err
+	return r.record, err
 }
 
 // GetAsync is Get without the wait, under the rules of WriteAsync.
 func (c *Client) GetAsync(ctx context.Context, key string, done func(*api.Record, error)) error {
 	r := newGet(key)
-	r.done = func(r *request) { done(r.response.GetRecord(), r.err) }
+	r.got = done
 	return c.driver.submit(ctx, r)
 }
 
@@ -109,32 +109,32 @@ func (c *Client) GetAsync(ctx context.Context, key string, done func(*api.Record
 func (c *Client) History(ctx context.Context, key, field string, from uint64, limit int) (*api.HistoryPage, error) {
 	r := newHistory(key, field, from, limit)
 	err := c.driver.await(ctx, r)
-	return r.response.GetHistory(), err
+	return r.page, err
 }
 
 // HistoryAsync is History without the wait, under the rules of WriteAsync.
 func (c *Client) HistoryAsync(ctx context.Context, key, field string, from uint64, limit int, done func(*api.HistoryPage, error)) error {
 	r := newHistory(key, field, from, limit)
-	r.done = func(r *request) { done(r.response.GetHistory(), r.err) }
+	r.paged = done
 	return c.driver.submit(ctx, r)
 }
 
 // Route asks the owner of key where it lives.
 func (c *Client) Route(ctx context.Context, key string) (*api.Route, error) {
-	r := new(request)
+	r := spareRequests.Get().(*request)
 	r.call.Request.Request = &api.Request_Route{Route: &api.KeyRequest{Key: key}}
 	err := c.driver.await(ctx, r)
-	return r.response.GetRoute(), err
+	return r.route, err
 }
 
 func newGet(key string) *request {
-	r := new(request)
+	r := spareRequests.Get().(*request)
 	r.call.Request.Request = &api.Request_Record{Record: &api.KeyRequest{Key: key}}
 	return r
 }
 
 func newHistory(key, field string, from uint64, limit int) *request {
-	r := new(request)
+	r := spareRequests.Get().(*request)
 	r.call.Request.Request = &api.Request_History{History: &api.HistoryRequest{
 		Key: key, Field: field, From: from, Limit: uint32(min(max(limit, 0), api.MaxPageEvents)),
 	}}
@@ -147,6 +147,6 @@ func (c *Client) awaitReceipt(ctx context.Context, r *request) (Receipt, error) 
 }
 
 func (c *Client) submitWrite(ctx context.Context, r *request, done func(Receipt, error)) error {
-	r.done, r.written = (*request).reportWrite, done
+	r.written = done
 	return c.driver.submit(ctx, r)
 }

@@ -14,17 +14,13 @@ type Op = *api.Op
 
 // cloneAll is for every crossing between the caller's memory and the library's.
 // A write can be sent again long after its caller has stopped waiting.
-func cloneAll[T any](parts []T, clone func(T) T) []T {
+func cloneAll[T interface{ CloneVT() T }](parts []T) []T {
 	own := slices.Clone(parts)
 	for i, part := range own {
-		own[i] = clone(part)
+		own[i] = part.CloneVT()
 	}
 	return own
 }
-
-func cloneOps(ops []Op) []Op { return cloneAll(ops, Op.Clone) }
-
-func cloneFollowUps(then []FollowUp) []FollowUp { return cloneAll(then, FollowUp.CloneVT) }
 
 // FollowUp is a change to another record that a write brings about. See [Client.WriteThen].
 type FollowUp = *api.FollowUp

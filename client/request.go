@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client/session"
@@ -13,20 +14,34 @@ import (
 type request struct {
 	call    session.Call
 	unwatch func() bool
-	done    func(*request)
-	written func(Receipt, error) // the caller's, which saves each write a closure
+	// The caller has one of these: it waits, or it has a callback for a write, a record or a page.
+	awaited chan struct{}
+	written func(Receipt, error)
+	got     func(*api.Record, error)
+	paged   func(*api.HistoryPage, error)
 
 	// The end. None of this changes once the request is on driver.ended.
 	receipt   Receipt
-	response  *api.Response // of a read
+	record    *api.Record
+	page      *api.HistoryPage
+	route     *api.Route
 	err       error
+	final     bool // the session has forgotten the call
 	nextEnded *request
+
+	ops api.OpList
 }
 
+// spareRequests are asynchronous ones that nothing refers to any more. A busy program makes hundreds of thousands a second.
+var spareRequests = sync.Pool{New: func() any { return new(request) }}
+
 func newRequest(kind session.Kind, s SavedWrite) *request {
-	r := new(request)
-	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, cloneOps(s.Ops))
-	r.call.Write.Then = cloneFollowUps(s.Then)
+	r := spareRequests.Get().(*request)
+	for _, op := range s.Ops {
+		r.ops.Copy(op)
+	}
+	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, r.ops.Ops())
+	r.call.Write.Then = cloneAll(s.Then)
 	r.receipt.ID = s.ID
 	return r
 }
@@ -37,7 +52,7 @@ func newMapRequest() *request {
 	return r
 }
 
-// submit hands r to the session, and then r.done is called exactly once. Or it returns why not.
+// submit hands r to the session, and then it is reported exactly once. Or it returns why not.
 func (d *driver) submit(ctx context.Context, r *request) error {
 	if answer := r.call.Check(); answer != nil {
 		return refused(answer)
@@ -59,12 +74,11 @@ func (d *driver) submit(ctx context.Context, r *request) error {
 }
 
 func (d *driver) await(ctx context.Context, r *request) error {
-	done := make(chan struct{})
-	r.done = func(*request) { close(done) }
+	r.awaited = make(chan struct{})
 	if err := d.submit(ctx, r); err != nil {
 		return err
 	}
-	<-done
+	<-r.awaited
 	return r.err
 }
 
@@ -105,7 +119,7 @@ func (d *driver) refuseAll(refusal *RefusedError) {
 func (d *driver) Done(w *session.Call, response *api.Response, why error) {
 	r := w.Owner.(*request)
 	r.receipt = Receipt{ID: r.id(), Attempts: w.Attempts}
-	r.err = r.take(response, why)
+	r.err, r.final = r.take(response, why), why == nil
 	r.nextEnded, d.ended = d.ended, r
 }
 
@@ -119,7 +133,7 @@ func (r *request) take(response *api.Response, why error) error {
 	case response.GetNotFound() != nil:
 		return ErrNotFound
 	case answer == nil:
-		r.response = &api.Response{Response: response.Response}
+		r.record, r.page, r.route = response.GetRecord(), response.GetHistory(), response.GetRoute()
 		return nil
 	case answer.Outcome == api.Outcome_APPLIED:
 		r.receipt.Results = answer.Results
@@ -149,7 +163,7 @@ func (r *request) id() ID {
 }
 
 func (r *request) saved() SavedWrite {
-	return SavedWrite{ID: r.id(), After: r.call.After(), Ops: cloneOps(r.call.Write.Ops), Then: cloneFollowUps(r.call.Write.Then)}
+	return SavedWrite{ID: r.id(), After: r.call.After(), Ops: cloneAll(r.call.Write.Ops), Then: cloneAll(r.call.Write.Then)}
 }
 
 // unanswered returns the error for a call that ends without a final answer.
@@ -165,12 +179,23 @@ func (r *request) unanswered(why error) error {
 	}
 }
 
-func (r *request) reportWrite() { r.written(r.receipt, r.err) }
-
 // report runs the callback, outside the client's lock.
 func (r *request) report() {
-	if r.unwatch != nil {
-		r.unwatch()
+	watched := r.unwatch != nil && !r.unwatch()
+	switch {
+	case r.awaited != nil:
+		close(r.awaited)
+		return
+	case r.written != nil:
+		r.written(r.receipt, r.err)
+	case r.got != nil:
+		r.got(r.record, r.err)
+	default:
+		r.paged(r.page, r.err)
 	}
-	r.done(r)
+	// Otherwise the session, the goroutine of its context or that of its save may still have it.
+	if r.final && !watched && r.call.Save == nil {
+		*r = request{}
+		spareRequests.Put(r)
+	}
 }

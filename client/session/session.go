@@ -29,6 +29,7 @@ type Host interface {
 	WakeAt(when time.Duration)
 	// Done ends a call, once. If why is nil, r is its final answer. If not, r
 	// is nil or a refusal. Neither w nor r itself may be read later.
+	// After a final answer, the session has forgotten w by the time that it returns to the host.
 	Done(w *Call, r *api.Response, why error)
 }
 

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -17,20 +18,43 @@ type span struct {
 	began, ended time.Duration
 }
 
+// openWrite is a write that the library has. It is used again, as the generator's collections delay its writes.
+type openWrite struct {
+	seat    *seat
+	member  *member
+	arrival arrival
+	write   ledger.Write
+	began   time.Duration
+	// done is the method end.
+	done func(client.Receipt, error)
+	ops  api.OpList
+}
+
+var spareWrites sync.Pool
+
 // write hands w to the library, which retries until the client is closed.
 func (s *seat) write(m *member, a arrival, w ledger.Write) {
+	o, ok := spareWrites.Get().(*openWrite)
+	if !ok {
+		o = new(openWrite)
+		o.done = o.end
+	}
 	r := s.run
-	key, ops, then, began := r.ledger.Key(w.Target), r.ledger.Ops(w), r.ledger.Then(w), r.now()
-	done := func(receipt client.Receipt, err error) {
-		call := span{began, r.now()}
-		if r.trace != nil && receipt.ID.Seq != 0 {
-			s.record(a, call, receipt.Attempts, writeRequest(receipt.ID, ops, then), answerResponse(receipt, err))
-		}
-		s.endWrite(m, a, w, call, receipt, err)
+	key, ops, then := r.ledger.Key(w.Target), r.ledger.OpsIn(&o.ops, w), r.ledger.Then(w)
+	o.seat, o.member, o.arrival, o.write, o.began = s, m, a, w, r.now()
+	if err := m.client.WriteThenAsync(context.Background(), key, ops, then, o.done); err != nil {
+		o.end(client.Receipt{}, err)
 	}
-	if err := m.client.WriteThenAsync(context.Background(), key, ops, then, done); err != nil {
-		done(client.Receipt{}, err)
+}
+
+func (o *openWrite) end(receipt client.Receipt, err error) {
+	s, r, w := o.seat, o.seat.run, o.write
+	call := span{o.began, r.now()}
+	if r.trace != nil && receipt.ID.Seq != 0 {
+		s.record(o.arrival, call, receipt.Attempts, writeRequest(receipt.ID, r.ledger.Ops(w), r.ledger.Then(w)), answerResponse(receipt, err))
 	}
+	s.endWrite(o.member, o.arrival, w, call, receipt, err)
+	spareWrites.Put(o)
 }
 
 func (s *seat) endWrite(m *member, a arrival, w ledger.Write, call span, receipt client.Receipt, err error) {

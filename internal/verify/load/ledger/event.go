@@ -8,15 +8,16 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// event returns w's event: seven random bits a byte, which is valid UTF-8 and
+// usualEvent is how large an event can be made on the stack.
+const usualEvent = 128
+
+// event puts w's event in an empty buffer: seven random bits a byte, which is valid UTF-8 and
 // within a few percent of the most disorder that valid UTF-8 can hold.
-func (l *Ledger) event(w Write) string {
-	var room [128]byte
-	event := room[:0]
+func (l *Ledger) event(event []byte, w Write) []byte {
 	for word := w.eventSeed; len(event) < l.config.EventSize; word++ {
 		event = binary.LittleEndian.AppendUint64(event, scramble(word)&0x7f7f7f7f7f7f7f7f)
 	}
-	return string(event[:l.config.EventSize])
+	return event[:l.config.EventSize]
 }
 
 func hashEvent(event, client string, seq uint64) uint64 {

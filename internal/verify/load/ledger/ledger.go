@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
 // The fields that the load writes.
@@ -113,16 +114,23 @@ func (l *Ledger) Begin(kind Kind, random *rand.Rand) Write {
 }
 
 // Ops returns w's operations, the same each time.
-func (l *Ledger) Ops(w Write) []client.Op {
+func (l *Ledger) Ops(w Write) []client.Op { return l.OpsIn(new(api.OpList), w) }
+
+// OpsIn is Ops in the memory of list.
+func (l *Ledger) OpsIn(list *api.OpList, w Write) []client.Op {
+	list.Reset()
 	switch w.kind {
 	case Scan:
-		move := client.Move(FieldState, route[w.before.scans], route[w.before.scans+1])
-		return []client.Op{move, client.Append(FieldHistory, l.event(w))}
+		list.Move(FieldState, route[w.before.scans], route[w.before.scans+1])
 	case Cash:
-		return []client.Op{client.Add(FieldCash, w.amount), client.Append(FieldHistory, l.event(w))}
+		list.Add(FieldCash, w.amount)
 	default:
-		return []client.Op{client.Add(FieldTotal, w.amount)}
+		list.Add(FieldTotal, w.amount)
 	}
+	if w.Target.parcel {
+		list.Append(FieldHistory, string(l.event(make([]byte, 0, usualEvent), w)))
+	}
+	return list.Ops()
 }
 
 // Applied checks the results of w and enters it in the ledger.
@@ -133,7 +141,7 @@ func (l *Ledger) Applied(w Write, id client.ID, results []*api.Result) {
 	var err error
 	if w.Target.parcel {
 		err = w.checkParcelResults(results)
-		l.parcels.applied(w, hashEvent(l.event(w), id.Client, id.Seq))
+		l.parcels.applied(w, hashEvent(codec.ViewString(l.event(make([]byte, 0, usualEvent), w)), id.Client, id.Seq))
 	} else {
 		err = l.counters.applied(w, results)
 	}

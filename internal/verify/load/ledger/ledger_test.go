@@ -34,7 +34,7 @@ func TestEventsAreTextThatBarelyCompresses(t *testing.T) {
 	l, _, random := newLedger(Config{LiveParcels: 10})
 	var plain, packed bytes.Buffer
 	for range 1000 {
-		event := l.event(l.Begin(Scan, random))
+		event := string(l.event(nil, l.Begin(Scan, random)))
 		require.Len(t, event, 100)
 		require.True(t, utf8.ValidString(event))
 		plain.WriteString(event)

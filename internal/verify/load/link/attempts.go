@@ -2,6 +2,7 @@ package link
 
 import (
 	"maps"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -51,6 +52,8 @@ type write struct {
 	resendAt time.Time
 }
 
+var spareWrites = sync.Pool{New: func() any { return new(write) }}
+
 // sent notes an attempt, and returns its id's entry if it is a write.
 func (t *Tap) sent(link client.Link, r *api.Request, now time.Time) *write {
 	request := r.GetWrite()
@@ -65,7 +68,8 @@ func (t *Tap) sent(link client.Link, r *api.Request, now time.Time) *write {
 	var s *send
 	w, known := t.writes.Get(request.GetSeq())
 	if request != nil && !known {
-		w = &write{client: request.Client}
+		w = spareWrites.Get().(*write)
+		*w = write{client: request.Client}
 		t.writes.Put(request.Seq, w)
 		s = &w.first
 	} else {
@@ -107,7 +111,8 @@ func (t *Tap) answered(r *api.Response, pass bool) {
 	final := r.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN
 	// The trace has the usual answer already, as that of the call.
 	usual := pass && final && r.Tag < firstOwnTag
-	if w, known := t.writes.Get(s.seq); known {
+	w, known := t.writes.Get(s.seq)
+	if known {
 		t.compare(w, s.seq, r.GetAnswer())
 		usual = usual && w.sends == 1
 		w.delivered = w.delivered || pass && final
@@ -116,6 +121,8 @@ func (t *Tap) answered(r *api.Response, pass bool) {
 	t.forget(r.Tag, s)
 	if !usual {
 		t.record(s, r)
+	} else if known && s == &w.first && !t.config.Crude {
+		spareWrites.Put(w) // Its only attempt has ended it.
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 
 const (
 	// garbagePerWrite is about what the library and the load allocate for a standard write.
-	garbagePerWrite = 1700
-	collectEvery    = 12 * time.Second
+	garbagePerWrite = 700
+	collectEvery    = 30 * time.Second
 	minRoom         = 128 << 20
 	maxRoom         = 8 << 30
 
