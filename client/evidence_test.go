@@ -11,7 +11,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-func TestPingsAreEarlyUntilALinkHasProvedClean(t *testing.T) {
+func TestPingsAreEarlyOnlyAfterALoss(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		tap := newTap()
 		c := f.dial(Config{Tap: tap})
@@ -19,6 +19,7 @@ func TestPingsAreEarlyUntilALinkHasProvedClean(t *testing.T) {
 			tap.lose("lost", 1, 0)
 			return issue(t.Context(), c, key, "lost").applied(t).took
 		}
+		require.Equal(t, 200*time.Millisecond+fakeCommit, recovery())
 		require.Equal(t, 40*time.Millisecond+fakeCommit, recovery())
 		for range 100 {
 			issue(t.Context(), c, key, "clean").applied(t)

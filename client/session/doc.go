@@ -20,6 +20,7 @@
 //	links       connections, and the search for one   links.go, search.go
 //	pace, probe when to ping, and when to give up     probe.go
 //	budget      how many resends                      retry.go
+//	window      how many calls in flight              window.go
 //
 // A Session moves calls between them. A call that has started is at any time in one
 // of these places, so that no event needs to walk all calls:
@@ -28,7 +29,7 @@
 //	timed    until its delay is over
 //	unpaid   until the budget has a resend for it
 //	stalled  until there is a connection, or a fresh sample of cluster time
-//	behind   until its predecessor in the lane is out
+//	behind   until its predecessor in the lane is answered, or out on the same link
 //	saving   until the host has saved its id
 //	nowhere  if its caller has given up, until a later write needs it
 package session

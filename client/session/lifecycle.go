@@ -93,7 +93,7 @@ func (s *Session) Submit(now time.Duration, w *Call) error {
 // admit starts the oldest queued call, if there is room for it.
 func (s *Session) admit() bool {
 	w := s.calls.lists[queued].first
-	if w == nil || s.calls.inFlight() >= s.config.MaxInFlight {
+	if w == nil || s.calls.inFlight() >= s.window.size(s.now) {
 		return false
 	}
 	if s.cluster.shards == 0 {

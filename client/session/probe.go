@@ -11,11 +11,12 @@ import (
 // A connection whose answer is late is pinged. The pong lists what the node still has,
 // and the rest is resent. With no pong the pings are repeated, and then the connection is given up.
 const (
-	// cleanProbe is the least lateness that is worth a ping, and lossyProbe the same on a link that has not proved clean.
+	// cleanProbe is the least lateness that is worth a ping, and lossyProbe the same on a link that has lately lost something.
+	// A new link counts as clean. Otherwise each scanner would add four pings to its first write in an overload.
 	cleanProbe, lossyProbe = 200 * time.Millisecond, 40 * time.Millisecond
 	// slowestProbe bounds the time between pings, however slow the answers.
 	slowestProbe = time.Second
-	// lossMemory is how many answers in a row must come without a loss before a link counts as clean.
+	// lossMemory is how many answers in a row must come without a loss before a link counts as clean again.
 	lossMemory = 100
 	// Pings go at least 1/patienceShare of the wait apart, so that a long wait costs few.
 	patienceShare = 4
@@ -137,6 +138,7 @@ func (s *Session) takeStatus(link *Link, r *api.Response) {
 	if notice := r.GetAnswer(); notice != nil {
 		s.noteTrouble(link, notice)
 		s.pace.mean = max(s.pace.mean, micros(r.RetryAfterMicros))
+		s.window.cut(s.now)
 	}
 	// A tap may send pings under tags of its own.
 	if pingedAt := time.Duration(r.Tag &^ pingTag); r.GetPong() != nil && pingedAt >= link.openedAt && pingedAt <= p.pingedAt {

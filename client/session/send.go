@@ -73,6 +73,9 @@ func (s *Session) send(w *Call) bool {
 	switch link := s.pick(w); {
 	case link == nil:
 		s.stalled.add(w, 0)
+	case w.Kind != Cancel && w.earlier != nil && w.earlier.link != link:
+		// By another way it might arrive first, be refused for that, and go to the back.
+		w.behind = true
 	case link.conn.Full():
 		s.sendAt(w, s.now+shortPause)
 	case w.unstamped() && !s.stamp(w):

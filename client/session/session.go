@@ -66,6 +66,7 @@ type Session struct {
 	links   links
 	pace    pace
 	budget  budget
+	window  window
 	peak    peak
 
 	refresh refresh
@@ -84,8 +85,8 @@ func New(config Config, host Host) *Session {
 		stamper: newStamper(config.Name, config.Rand),
 		cluster: newClusterMap(config.Addrs, config.Direct),
 		links:   links{host: host, rand: config.Rand, single: !config.Direct},
-		pace:    pace{lossy: lossMemory},
 		budget:  newBudget(config.MaxInFlight),
+		window:  newWindow(config.MaxInFlight),
 		refresh: refresh{at: never},
 	}
 }

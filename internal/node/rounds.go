@@ -57,7 +57,11 @@ func (n *Node) runRounds() {
 		if busy && n.front.Send() {
 			n.inbox.signal()
 		}
-		time.Sleep(began + pacing.Round - n.mono())
+		earliest := began + pacing.Round
+		if n.core.Gathers() {
+			earliest = max(earliest, n.core.NextRound())
+		}
+		time.Sleep(earliest - n.mono())
 		timer.Reset(n.core.NextRound() - n.mono())
 	}
 }

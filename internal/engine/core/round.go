@@ -39,6 +39,7 @@ type round struct {
 	beats beats
 	// overloaded is admission's word. parkingFull means that no more calls may wait for owners.
 	overloaded, parkingFull bool
+	unread                  bool
 	// beat is set if timers are due, and changed if some node's standing is new.
 	beat, changed bool
 
@@ -124,6 +125,10 @@ func (c *Core) NextRound() time.Duration {
 	}
 	return c.round.beats.next
 }
+
+// Gathers reports whether input should wait for NextRound. While an overload queues in the
+// sockets, small rounds would take the processors that reading needs, and hurry nobody.
+func (c *Core) Gathers() bool { return c.round.overloaded && c.round.unread }
 
 // Waking a goroutine costs about as much as a few calls, so each should get many.
 const workPerGoroutine = 48

@@ -114,6 +114,9 @@ func (n *chargedNode) round() {
 		n.release()
 		n.earliest = max(began+roundPace, n.pausedUntil)
 		n.roundAt = max(w.now+n.core.NextRound()-n.mono(), w.now, n.earliest)
+		if n.core.Gathers() {
+			n.earliest = n.roundAt
+		}
 		if hasInput(&n.input) {
 			n.wake()
 		}
