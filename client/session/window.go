@@ -3,8 +3,8 @@ package session
 import "time"
 
 const (
-	// regrowth is how long a window takes to open from nothing. Under a notice every second it stays between an eighth and a quarter.
-	regrowth = 8 * time.Second
+	// regrowth is how long a window takes to open from nothing. Under a notice every second it stays between a quarter and a half.
+	regrowth = 4 * time.Second
 	// leastWindow leaves scanners alone. So few calls make no queue, and with fewer a client would only fall behind the others.
 	leastWindow = 8
 )

@@ -33,7 +33,7 @@ func TestANoticeKeepsNewCallsInTheClient(t *testing.T) {
 }
 
 func TestAWindowNeverShuts(t *testing.T) {
-	for most, least := range map[int]int{1: 1, 4: 4, 16: 8, 256: 32} {
+	for most, least := range map[int]int{1: 1, 4: 4, 16: 8, 256: 64} {
 		w := newWindow(most)
 		require.Equal(t, most, w.size(0))
 		for now := time.Duration(0); now < time.Minute; now += time.Second {
@@ -61,8 +61,10 @@ func TestAWriteDoesNotOvertakeItsPredecessorByAnotherNode(t *testing.T) {
 	require.NoError(t, s.Submit(now, second))
 	require.Zero(t, second.Attempts)
 
-	applied := (&api.Answer{Outcome: api.Outcome_APPLIED}).Response()
-	applied.Tag, applied.Now = first.Request.Tag, epoch+1e6
-	s.Received(now, forwarder, applied)
+	for forwarder.out.first != nil {
+		applied := (&api.Answer{Outcome: api.Outcome_APPLIED}).Response()
+		applied.Tag, applied.Now = forwarder.out.first.Request.Tag, epoch+1e6
+		s.Received(now, forwarder, applied)
+	}
 	require.Same(t, direct, second.link)
 }

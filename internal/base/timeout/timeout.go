@@ -84,8 +84,8 @@ const (
 	// Calm is how long a majority must have been live before anyone campaigns. Nodes
 	// come back one by one, and the leader, or the preferred owner, may be the next.
 	Calm = 250 * time.Millisecond
-	// Probation is how long a node must be live before it gets its shards back. They then come
-	// over as long again, as its caches are cold.
+	// Probation is how long a node must be live before it gets its shards back. It outlasts Lag, so a slow node is found out first.
+	// One that is as quick as their owner waits half of it. They then come over another half: its caches are cold, but the others carry its load.
 	Probation = 2 * time.Second
 	// Lag is how long a node must be much slower than its peers before it gives its shards
 	// away. A compaction or a collection is over sooner, and the shards are gone within 5 s.

@@ -59,7 +59,10 @@ func (l *leader) maybeOwn() {
 		return
 	}
 	// To serve for a moment would fill this node's cache in vain, and send clients to the wrong node.
-	l.transfer.yieldToPreferred(l.ticks)
+	// But among the survivors of a failover it is the lesser evil: a second election would double the wait.
+	if home := l.target().Nodes; len(home) > 0 && l.heir() == home[0] {
+		l.transfer.yieldToPreferred(l.ticks)
+	}
 	if l.transfer.underWay() {
 		return
 	}

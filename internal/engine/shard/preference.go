@@ -66,8 +66,11 @@ func (r roster) heir() cluster.NodeID {
 
 // isFit waits for a node to settle in, unless every write to the shard depends on it anyway.
 func (r roster) isFit(node cluster.NodeID) bool {
-	peers := r.env.Peers
-	if peers.LiveFor(node, timeout.Probation) && peers.Condition(node).Ready {
+	peers, probation := r.env.Peers, timeout.Probation
+	if peers.Delay(node) <= peers.Delay(r.state.Replica.Node()) {
+		probation /= 2
+	}
+	if peers.LiveFor(node, probation) && peers.Condition(node).Ready {
 		return true
 	}
 	m, ok := r.state.Group.On(node, peers.Disk(node))

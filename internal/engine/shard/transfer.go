@@ -80,7 +80,7 @@ func (t *transfer) yieldToPreferred(ticksLed int) {
 
 // isTimeToYield spreads out the return of a node's shards. All at once they would stall it, as its caches are cold.
 func (t *transfer) isTimeToYield(ticksLed int) bool {
-	const ticks = uint32(timeout.Probation / timeout.Tick)
+	const ticks = uint32(timeout.Probation / 2 / timeout.Tick)
 	return (uint32(ticksLed)+t.mixedShard())%ticks == 0 || t.isSlow(t.state.Replica.Node())
 }
 
