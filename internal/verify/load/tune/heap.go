@@ -20,6 +20,9 @@ const (
 	minRoom         = 128 << 20
 	maxRoom         = 8 << 30
 
+	// The first collection comes after this share of the room, which is a second of the load.
+	earlyShare = 30
+
 	pollGap   = 50 * time.Millisecond
 	blockSize = 32 << 20
 )
@@ -36,8 +39,8 @@ func Heap(rate float64) (undo func()) {
 	}
 	room := uint64(max(minRoom, min(rate*garbagePerWrite*collectEvery.Seconds(), float64(machineMemory()/8), maxRoom)))
 	percent := debug.SetGCPercent(-1)
-	touch(minRoom + room/8)
-	ballast := touch(room - room/8)
+	touch(minRoom + room/earlyShare)
+	ballast := touch(room - room/earlyShare)
 	runtime.GC()
 
 	stop := make(chan struct{})
@@ -82,7 +85,7 @@ func collect(room uint64, ballast [][]byte, stop <-chan struct{}) {
 		// A live heap that outgrows the room may double, or collections would never end.
 		allowed := max(room, live)
 		if ballast != nil {
-			allowed = room / 8
+			allowed = room / earlyShare
 		}
 		if all > live+allowed {
 			clear(ballast)
