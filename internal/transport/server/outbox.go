@@ -111,9 +111,18 @@ func (o *outbox) close() {
 	o.closed, o.awake = true, true
 }
 
+// count leaves an outbox out of the node's count while room is enough for it, as all pollers would otherwise write that for every reply.
 func (o *outbox) count(bytes int) {
-	o.unsent.Add(int64(bytes))
-	o.buffered.Add(int64(bytes))
+	part := func(unsent int64) int64 {
+		if unsent <= int64(len(o.room)) {
+			return 0
+		}
+		return unsent
+	}
+	unsent := o.unsent.Add(int64(bytes))
+	if change := part(unsent) - part(unsent-int64(bytes)); change != 0 {
+		o.buffered.Add(change)
+	}
 }
 
 func (o *outbox) backedUp() bool { return o.unsent.Load() > backedUpSize }

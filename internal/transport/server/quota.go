@@ -3,6 +3,8 @@ package server
 import (
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -27,7 +29,10 @@ type openWork struct {
 	// quotas is the number of those who take calls in: each poller, the pumps, and HTTP.
 	quotas int64
 
+	// Every call changes work, and reads its neighbours.
+	_    cpu.CacheLinePad
 	work atomic.Int64
+	_    cpu.CacheLinePad
 	// waiting counts the reads that wait for events. They are no load, and no part of work.
 	waiting atomic.Int64
 	// held counts the streams that have input, and are not read.
@@ -42,6 +47,7 @@ type quota struct {
 	all    *openWork
 	work   atomic.Int64
 	behind atomic.Bool
+	_      cpu.CacheLinePad // The next reader's follows.
 }
 
 // newQuota must be called before any is used.
