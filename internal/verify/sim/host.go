@@ -58,7 +58,7 @@ func (p *process) Go(work func() error, done func()) {
 			p.machine.fail(err)
 			return
 		}
-		p.onDisk(p.world.lateWork(), func() { p.between(done) })
+		p.onDisk(p.machine.resultDelay+p.world.lateWork(), func() { p.between(done) })
 	})
 }
 

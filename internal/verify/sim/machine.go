@@ -40,6 +40,8 @@ type machine struct {
 	stalledUntil time.Duration
 	// workDelay holds up the work that the node starts, but not its syncs.
 	workDelay time.Duration
+	// resultDelay comes between such work and the round that hears of it.
+	resultDelay time.Duration
 	// testimony is a peer's packet that proves the disk stale. See witness.
 	testimony *core.Packet
 }

@@ -75,7 +75,7 @@ var plantedBugs = []plantedBug{
 		old:  "floor: highest", new: "floor: 0",
 	},
 	{
-		name: "old-read-of-the-store-trusted", breaks: AtMostOnce,
+		name: "old-read-of-the-store-trusted", breaks: AtMostOnce, script: "TestSearchOfTheStoreOutlivesTheClientsMemory",
 		file: "engine/owner/write.go",
 		old:  "t.found != nil && t.foundSweeps == o.recent.Sweeps()", new: "t.found != nil",
 	},
@@ -255,7 +255,7 @@ var plantedBugs = []plantedBug{
 		old:  "o.grow(-o.pending.size)", new: "",
 	},
 	{
-		name: "held-writes-lock-out-their-predecessors", breaks: Liveness, tight: true,
+		name: "held-writes-lock-out-their-predecessors", breaks: Liveness, script: "TestHeldWriteLeavesRoomForItsPredecessor",
 		file: "engine/owner/owner.go",
 		old:  "return o.tasks.charge, served", new: "return o.tasks.charge.Plus(call.Charge{Work: o.holding}), served",
 	},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/membership"
@@ -469,6 +470,44 @@ func TestLateNewsOfADeathSplitsNoVote(t *testing.T) {
 		s.runFor(230 * time.Millisecond)
 		if s.owner(0) == nil {
 			s.violate(Liveness, "the shard has no owner half a second after the death")
+		}
+	})
+}
+
+// The store finds no record for one copy of a late write. Before the owner hears so, another copy applies and its client is forgotten.
+func TestSearchOfTheStoreOutlivesTheClientsMemory(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		remembered := func() int { return owner.process.core.Replica(0).Remembered() }
+		late := s.stamped(owner)
+		s.runFor(time.Millisecond)
+		s.apply(owner)
+		s.until("the later write's client is forgotten", func() bool { return remembered() == 0 })
+
+		owner.resultDelay = timeout.Call - 200*time.Millisecond
+		first := s.submitWrite(owner, late)
+		s.runFor(50 * time.Millisecond)
+		owner.resultDelay = 0
+		s.Equal(api.Outcome_APPLIED, s.ask(owner, late.copy(), late).Outcome)
+		s.Equal(api.Outcome_APPLIED, s.response(first).GetAnswer().Outcome)
+	})
+}
+
+// The owner has room for one call in progress, and a write arrives before the one that it follows.
+func TestHeldWriteLeavesRoomForItsPredecessor(t *testing.T) {
+	shape := calmShape(3)
+	shape.limits[limit.OwnerCalls] = 2
+	tellOn(t, shape, func(s script) {
+		owner, _, _ := s.cast()
+		c := s.newClient()
+		c.offset = int64(owner.process.clusterTime()) - s.now.Microseconds()
+		first, second := c.draft(s.keys[0]), c.draft(s.keys[0])
+		second.request.After = first.request.Seq
+		held := s.submitWrite(owner, second)
+		s.runFor(100 * time.Millisecond)
+		s.ask(owner, first.copy(), first)
+		if s.response(held).GetAnswer().Cause == api.Cause_WAITING {
+			s.violate(Liveness, "%v has kept out the write that it waited for", second)
 		}
 	})
 }
