@@ -51,9 +51,15 @@ func prefetchMessages(messages []received) {
 			m.slot.replica.PrefetchOwner()
 		}
 	}
-	for i := range messages {
-		if m := &messages[i]; m.slot.replica != nil && m.is(pb.MsgApp) {
-			m.slot.replica.PrefetchCommitted(m.Raft.Commit)
+	for pass := range owner.AppliedPasses {
+		for i := range messages {
+			switch m := &messages[i]; {
+			case m.slot.replica == nil:
+			case m.is(pb.MsgHeartbeatResp):
+				m.slot.replica.PrefetchConfirmed(pass)
+			case m.is(pb.MsgApp) && pass == 0:
+				m.slot.replica.PrefetchCommitted(m.Raft.Commit)
+			}
 		}
 	}
 }

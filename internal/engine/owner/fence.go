@@ -21,8 +21,8 @@ func (o *Owner) Open(fence uint64) {
 	before := len(open.data)
 	open.times.Fence = fence
 	open.data = entry.AppendTimes(open.data[:0], open.times)
-	o.grow(len(open.data) - before)
+	o.charge(open, len(open.data)-before)
 }
 
 // Idle reports whether the owner has no call and no entry in progress.
-func (o *Owner) Idle() bool { return o.tasks.open == 0 && o.pending.empty() }
+func (o *Owner) Idle() bool { return o.tasks.open == 0 && o.pending.empty() && o.unconfirmed.empty() }

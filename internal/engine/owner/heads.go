@@ -80,7 +80,7 @@ func (o *Owner) findUncached(h *head) (ok bool) {
 }
 
 // replay rebuilds a head from the pending entries, from the first that changes it.
-func (o *Owner) replay(h *head, first *pendingEntry, before []byte) {
+func (o *Owner) replay(h *head, first *batch, before []byte) {
 	h.latest = o.env.copyHead(before)
 	var write entry.Write
 	for e := first; e != nil; e = e.next {
@@ -99,7 +99,7 @@ func (env *Env) copyHead(head []byte) []byte {
 }
 
 // headBefore returns a head as the entry found it, if the entry changes it.
-func (e *pendingEntry) headBefore(id call.KeyID) (head []byte, changes bool) {
+func (e *batch) headBefore(id call.KeyID) (head []byte, changes bool) {
 	for i := range e.changes {
 		if c := &e.changes[i]; c.id == id {
 			return c.before.of(e.kept), true
@@ -127,7 +127,8 @@ func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 		o.noteEnds(h.latest, effect)
 	}
 	if h.entry != open.number {
-		h.entry, c.before = open.number, o.keep(open, h.latest)
+		h.entry, c.before = open.number, open.keep(h.latest)
+		o.charge(open, len(h.latest))
 	}
 	open.changes = append(open.changes, c)
 

@@ -70,8 +70,8 @@ type Env struct {
 	packedOps     []byte
 	encodedRecord []byte
 	spareTask     *task
-	// spareSize is the memory of spareEntries.
-	spareEntries []*pendingEntry
+	// spareSize is the memory of spareBatches.
+	spareBatches []*batch
 	spareSize    int
 
 	queueMemory followup.Memory
@@ -120,8 +120,8 @@ type Owner struct {
 	tasks   tasks
 	// notBefore is a time that no later decision may be logged before, such as one in another shard's log.
 	notBefore uint64
-	// unconfirmed has the reads that wait for a majority's word, in order of arrival.
-	unconfirmed []*task
+	// unconfirmed has the reads that no entry will confirm.
+	unconfirmed batches
 
 	// These three watch for changes. Each has a map that is nil while it does not.
 	paging  map[call.KeyID]*paging
@@ -205,7 +205,7 @@ func logs(c *call.Call) bool {
 
 func (o *Owner) heldTooLong() bool {
 	p := &o.pending
-	return p.heldBack && o.env.Now.Mono-p.unproposed.opened > maxHeldTime
+	return p.heldBack && o.env.Now.Mono-p.unsent.opened > maxHeldTime
 }
 
 // Tick answers the calls that have waited too long, and lets old records go.
@@ -221,9 +221,10 @@ func (o *Owner) Tick() {
 			o.answer(t, timedOut())
 		}
 	}
-	for _, c := range o.takeDecided(func(c *call.Call) bool { return now.Mono >= c.Deadline }) {
+	for _, c := range o.takeBatched(func(c *call.Call) bool { return now.Mono >= c.Deadline }) {
 		o.respond(c, timedOut().Response())
 	}
+	o.dropSpentReads()
 	o.waiting = slices.DeleteFunc(o.waiting, (*task).answered)
 	if span, due := o.reach.sweep(now.Mono); due {
 		o.recent.Sweep(now.Cluster-uint64(span.Microseconds()), o.pending.applied)
@@ -266,15 +267,16 @@ func (o *Owner) Remembered() int { return o.recent.Len() }
 // Suspend returns the calls still unanswered, as Resign does, and keeps all
 // else. Their writes may yet commit, and a call that comes again is a retry like any other.
 func (o *Owner) Suspend() []*call.Call {
-	calls := o.takeDecided(anyCall)
+	calls := o.takeBatched(anyCall)
 	for _, t := range slices.Clone(o.tasks.unanswered()) {
 		o.unhold(t)
 		calls = append(calls, o.tasks.finish(t))
 	}
+	o.dropSpentReads()
 	return append(calls, o.takeReaders()...)
 }
 
-// Resign ends the ownership and returns the calls still unanswered: the decided ones, and then
+// Resign ends the ownership and returns the calls still unanswered: those in batches, and then
 // the rest in order of arrival. Their writes may yet commit; the next owner will find their records.
 func (o *Owner) Resign() []*call.Call {
 	o.resigned = true
@@ -282,7 +284,7 @@ func (o *Owner) Resign() []*call.Call {
 	if o.followUps != nil && o.followUps.queue != nil {
 		o.followUps.queue.Close()
 	}
-	calls := o.takeDecided(anyCall)
+	calls := o.takeBatched(anyCall)
 	for _, t := range o.tasks.unanswered() {
 		calls = append(calls, t.call)
 	}

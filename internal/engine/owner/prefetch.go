@@ -14,7 +14,7 @@ const usualKept, usualData = 96, 256
 // Prefetch is for so many calls of Submit, at any of the owners.
 func (env *Env) Prefetch(calls int) {
 	prefetch.Object(env)
-	for _, e := range env.spareEntries[max(len(env.spareEntries)-calls, 0):] {
+	for _, e := range env.spareBatches[max(len(env.spareBatches)-calls, 0):] {
 		if e != nil {
 			prefetch.Between(e, &e.room.kept[usualKept])
 			prefetch.From(&e.room.data, usualData)
@@ -44,19 +44,24 @@ func (o *Owner) PrefetchSubmit(pass int, env *Env, c *call.Call) {
 	env.Cache.PrefetchEntry(key)
 	o.recent.Prefetch(brief.ClientID)
 	if last := o.pending.last; last != nil {
-		prefetch.Object(&last.entryState)
+		prefetch.Object(&last.batchState)
 	}
 }
 
 // PrefetchApplied is for the next Applied.
-func (o *Owner) PrefetchApplied(pass int) {
-	switch e := o.pending.first; {
-	case e == nil:
+func (o *Owner) PrefetchApplied(pass int) { o.pending.first.prefetch(pass) }
+
+// PrefetchConfirmed is for the next Confirmed. It has as many passes.
+func (o *Owner) PrefetchConfirmed(pass int) { o.unconfirmed.first.prefetch(pass) }
+
+func (b *batch) prefetch(pass int) {
+	switch {
+	case b == nil:
 	case pass == 0:
-		prefetch.Between(e, &e.room.kept[usualKept])
+		prefetch.Between(b, &b.room.kept[usualKept])
 	default:
-		// A long entry's first calls would have left the cache again by the time of its last.
-		for _, a := range e.answers[:min(len(e.answers), 16)] {
+		// A long batch's first calls would have left the cache again by the time of its last.
+		for _, a := range b.answers[:min(len(b.answers), 16)] {
 			a.call.PrefetchReply()
 		}
 	}

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
@@ -24,68 +23,73 @@ func (o *Owner) readAhead(t *task) {
 	if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
 		applied = o.appliedHead(head)
 	}
-	switch {
-	case len(applied) == 0 || o.hasExpired(applied):
+	if len(applied) == 0 || o.hasExpired(applied) {
 		o.awaitConfirmation(t)
-	case o.pending.open() != nil && len(applied) <= maxRidingRecord:
-		o.answerOnCommit(t, o.encodeRecord(applied))
-	default:
-		t.record = bytes.Clone(o.encodeRecord(applied))
-		o.awaitConfirmation(t)
+	} else {
+		o.addAnswer(o.confirmer(), t, o.encodeRecord(applied))
 	}
 }
-
-// maxRidingRecord bounds those that wait inside an entry, where they take room from writes.
-const maxRidingRecord = 256
 
 func (o *Owner) encodeRecord(head []byte) []byte {
 	o.env.encodedRecord = record.AppendMessage(o.env.encodedRecord[:0], head)
 	return o.env.encodedRecord
 }
 
-// awaitConfirmation has a read confirmed by the open entry if there is one, which costs nothing.
-func (o *Owner) awaitConfirmation(t *task) {
+// confirmer returns the batch that will confirm a read. The open entry does that at no cost.
+func (o *Owner) confirmer() *batch {
 	if open := o.pending.open(); open != nil {
-		open.reads = append(open.reads, t)
-	} else {
-		o.unconfirmed = append(o.unconfirmed, t)
+		return open
 	}
+	if o.unconfirmed.open() == nil {
+		o.unconfirmed.push(o.env.newBatch())
+	}
+	return o.unconfirmed.last
+}
+
+func (o *Owner) awaitConfirmation(t *task) {
+	b := o.confirmer()
+	b.reads = append(b.reads, t)
 }
 
 // HasNewReads reports whether reads have arrived since the last AskToConfirm.
-func (o *Owner) HasNewReads() bool {
-	return len(o.unconfirmed) > 0 && o.unconfirmed[len(o.unconfirmed)-1].confirmation == 0
-}
+func (o *Owner) HasNewReads() bool { return o.unconfirmed.unsent != nil }
 
 // AskToConfirm makes the new reads wait for Confirmed with this number, which must rise from call to call.
 func (o *Owner) AskToConfirm(number uint64) {
-	for _, t := range slices.Backward(o.unconfirmed) {
-		if t.confirmation != 0 {
-			break
-		}
-		t.confirmation = number
+	for q := &o.unconfirmed; q.unsent != nil; q.unsent = q.unsent.next {
+		q.unsent.number = number
 	}
 }
 
 // Confirmed serves the reads that waited for number, or for an earlier one.
 func (o *Owner) Confirmed(number uint64) {
-	served := 0
-	for _, t := range o.unconfirmed {
-		if !t.answered() && (t.confirmation == 0 || t.confirmation > number) {
-			break
+	for q := &o.unconfirmed; q.first != q.unsent && q.first.number <= number; {
+		b := q.pop()
+		o.giveAnswers(b)
+		for _, t := range b.reads {
+			o.read(t)
 		}
-		o.read(t)
-		served++
+		o.env.recycle(b)
 	}
-	o.unconfirmed = slices.Delete(o.unconfirmed, 0, served)
+}
+
+// dropSpentReads frees the batches whose calls have all left, as no confirmation may ever come.
+func (o *Owner) dropSpentReads() {
+	waits := func(b *batch) bool {
+		return slices.ContainsFunc(b.answers, func(a answer) bool { return a.call != nil }) ||
+			slices.ContainsFunc(b.reads, func(t *task) bool { return !t.answered() })
+	}
+	q := &o.unconfirmed
+	for !q.empty() && !waits(q.first) {
+		o.env.recycle(q.pop())
+	}
+	if open := q.open(); open != nil {
+		open.closed = true
+	}
 }
 
 func (o *Owner) read(t *task) {
 	if t.answered() {
-		return
-	}
-	if found := t.record; found != nil {
-		o.respondEncoded(o.tasks.finish(t), found)
 		return
 	}
 	if t.call.Brief().Kind == call.Read {

@@ -22,10 +22,6 @@ type task struct {
 
 	// heldUntil is set while a write waits for its predecessor.
 	heldUntil time.Duration
-	// confirmation numbers the round of messages that will confirm a read.
-	confirmation uint64
-	// record is what a read of one has found as it arrived, encoded.
-	record []byte
 }
 
 func (t *task) answered() bool { return t.call == nil }

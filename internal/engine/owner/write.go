@@ -109,7 +109,7 @@ func (o *Owner) recall(t *task, since uint64) (found state.Found, known bool) {
 
 // decideRetries takes up the tasks that waited for an entry. It has the records of most,
 // so a write that was late, and therefore sent again, costs no search of the disk.
-func (o *Owner) decideRetries(e *pendingEntry) {
+func (o *Owner) decideRetries(e *batch) {
 	if len(e.retries) == 0 {
 		return
 	}
@@ -223,10 +223,7 @@ func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies b
 }
 
 // answerOnCommit gives an encoded answer when the open entry has been applied.
-func (o *Owner) answerOnCommit(t *task, encoded []byte) {
-	open := o.open()
-	open.answers = append(open.answers, answer{call: o.tasks.end(t), encoded: o.keep(open, encoded)})
-}
+func (o *Owner) answerOnCommit(t *task, encoded []byte) { o.addAnswer(o.open(), t, encoded) }
 
 // replyOnCommit is answerOnCommit for any other response.
 func (o *Owner) replyOnCommit(t *task, response *api.Response) {

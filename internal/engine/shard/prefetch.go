@@ -64,6 +64,13 @@ func (r *Replica) PrefetchOwner() {
 	prefetch.Slice(r.leader.ownership.confirmations.heard)
 }
 
+// PrefetchConfirmed follows PrefetchOwner, for the answer to a heartbeat.
+func (r *Replica) PrefetchConfirmed(pass int) {
+	if o := r.leader.ownership.owner; o != nil {
+		o.PrefetchConfirmed(pass)
+	}
+}
+
 // PrefetchSubmit is for Submit and the proposal that follows, or else for forwarding the call.
 func (r *Replica) PrefetchSubmit(pass int, c *call.Call) {
 	if o := r.leader.ownership.owner; o != nil {

@@ -272,7 +272,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "later-entry-keeps-no-head-for-reads", breaks: StrongReads,
 		file: "engine/owner/heads.go",
-		old:  "h.entry, c.before = open.number, o.keep(open, h.latest)", new: "if h.entry <= o.pending.applied {\nc.before = o.keep(open, h.latest)\n}\nh.entry = open.number",
+		old:  "h.entry, c.before = open.number, open.keep(h.latest)", new: "if h.entry <= o.pending.applied {\nc.before = open.keep(h.latest)\n}\nh.entry = open.number",
 	},
 	{
 		name: "lost-head-rebuilt-from-one-entry", breaks: RightResults,

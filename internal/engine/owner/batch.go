@@ -1,0 +1,172 @@
+package owner
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// batch is what waits for one word from a majority: a log entry that is not yet applied,
+// with its calls, or else only reads, which wait for a heartbeat.
+type batch struct {
+	batchState
+	room batchRoom
+}
+
+type batchState struct {
+	// The owner numbers its entries from 1. Reads get their number from AskToConfirm.
+	number uint64
+	next   *batch
+	opened time.Duration
+	// closed is set when it is full, or its times are too old to decide any more writes by.
+	closed  bool
+	times   entry.Times
+	highest uint64
+	// size is what an entry counts for among the pending bytes. Admission bounds the answers.
+	size    int
+	data    []byte
+	changes []change
+	answers []answer
+	// kept has the bytes of those two.
+	kept []byte
+	// retries are other copies of ids that this entry settles.
+	retries []*task
+	// reads arrived before the majority was asked, so its word confirms them.
+	reads   []*task
+	replies []reply
+	// queued is the number of the last follow-up that it queues, or 0.
+	queued uint64
+}
+
+// answer is a final answer or a record, encoded. Its call is nil if that could not wait.
+type answer struct {
+	call    *call.Call
+	encoded span
+}
+
+type reply struct {
+	task     *task
+	response *api.Response
+}
+
+// span is a part of what a batch has kept.
+type span struct{ from, to uint32 }
+
+func (s span) of(kept []byte) []byte { return kept[s.from:s.to] }
+
+func (b *batch) keep(bytes []byte) span {
+	from := len(b.kept)
+	b.kept = append(b.kept, bytes...)
+	return span{uint32(from), uint32(len(b.kept))}
+}
+
+// batchRoom is where a batch of a few writes has all its parts, so that they can be prefetched together.
+type batchRoom struct {
+	answers [4]answer
+	changes [4]change
+	kept    [320]byte
+	data    [1024]byte
+}
+
+// newBatch takes the spare one that was used last, which is the most likely to be in the processor's cache.
+func (env *Env) newBatch() *batch {
+	if n := len(env.spareBatches); n > 0 {
+		b := env.spareBatches[n-1]
+		env.spareBatches, env.spareSize = env.spareBatches[:n-1], env.spareSize-b.memory()
+		return b
+	}
+	b := new(batch)
+	b.useRoom()
+	return b
+}
+
+func (b *batch) useRoom() {
+	room := &b.room
+	b.answers, b.changes, b.kept, b.data = room.answers[:0], room.changes[:0], room.kept[:0], room.data[:0]
+}
+
+// memory is about how much a batch holds.
+func (b *batch) memory() int { return 2*cap(b.data) + cap(b.kept) }
+
+// recycle keeps a batch's larger buffers only if it has needed them.
+func (env *Env) recycle(b *batch) {
+	const maxSpareSize = 1 << 20
+	clear(b.answers)
+	if len(b.data) <= len(b.room.data) && len(b.kept) <= len(b.room.kept) {
+		b.useRoom()
+	}
+	b.batchState = batchState{data: b.data[:0], changes: b.changes[:0], answers: b.answers[:0], kept: b.kept[:0]}
+	if env.spareSize+b.memory() <= maxSpareSize {
+		env.spareBatches, env.spareSize = append(env.spareBatches, b), env.spareSize+b.memory()
+	}
+}
+
+// batches is a queue. Each field is nil if there is no such batch.
+type batches struct {
+	// unsent is the first that the majority has yet to be asked about.
+	first, unsent, last *batch
+}
+
+func (q *batches) empty() bool { return q.first == nil }
+
+// open returns the batch that takes new calls, or nil.
+func (q *batches) open() *batch {
+	if q.unsent == nil || q.last.closed {
+		return nil
+	}
+	return q.last
+}
+
+func (q *batches) push(b *batch) {
+	if q.empty() {
+		q.first = b
+	} else {
+		q.last.next = b
+	}
+	if q.last = b; q.unsent == nil {
+		q.unsent = b
+	}
+}
+
+func (q *batches) pop() *batch {
+	b := q.first
+	if q.first = b.next; q.empty() {
+		q.last = nil
+	}
+	if q.unsent == b {
+		q.unsent = b.next
+	}
+	return b
+}
+
+// addAnswer has a task's call answered with the batch.
+func (o *Owner) addAnswer(b *batch, t *task, encoded []byte) {
+	b.answers = append(b.answers, answer{call: o.tasks.end(t), encoded: b.keep(encoded)})
+}
+
+// giveAnswers is for a batch that a majority has agreed to.
+func (o *Owner) giveAnswers(b *batch) {
+	for _, a := range b.answers {
+		if a.call != nil {
+			o.tasks.charge = o.tasks.charge.Minus(a.call.Charge())
+			o.respondEncoded(a.call, a.encoded.of(b.kept))
+		}
+	}
+}
+
+// takeBatched takes from their batches those calls that unwanted picks. Writes come in log order.
+func (o *Owner) takeBatched(unwanted func(*call.Call) bool) (calls []*call.Call) {
+	for _, first := range [...]*batch{o.pending.first, o.unconfirmed.first} {
+		for b := first; b != nil; b = b.next {
+			for i, a := range b.answers {
+				if a.call != nil && unwanted(a.call) {
+					o.tasks.charge = o.tasks.charge.Minus(a.call.Charge())
+					calls, b.answers[i].call = append(calls, a.call), nil
+				}
+			}
+		}
+	}
+	return calls
+}
