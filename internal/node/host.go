@@ -44,8 +44,14 @@ func (h *host) init(n *Node) {
 	}
 }
 
-// lanesFor returns the largest power of two that so many processors can work on at once.
-func lanesFor(processors int) int { return min(1<<(bits.Len(uint(processors))-1), wire.Sections) }
+// lanesFor gives a small machine as few lanes as it can use. A larger one gets more than it
+// has processors, so that a round's work is shared out evenly among those that happen to be free.
+func lanesFor(processors int) int {
+	if processors <= 2 {
+		return processors
+	}
+	return min(1<<bits.Len(uint(processors)), wire.Sections)
+}
 
 func runAll(work <-chan func()) {
 	for do := range work {

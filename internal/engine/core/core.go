@@ -55,7 +55,7 @@ type Config struct {
 	Self cluster.NodeID
 	Map  *cluster.Map
 	Host Host
-	// Lanes is a power of two, up to wire.Sections. Each lane costs something in every round, so there should be no more than can run side by side.
+	// Lanes is a power of two, up to wire.Sections. Each lane costs something in every round, so there should be few more than processors.
 	Lanes int
 
 	// Identity gains a run, whose nonce is Nonce. SaveIdentity makes it durable.

@@ -16,10 +16,10 @@ const (
 	// The delay goes from 0 to maxDelay as the processors' use goes from easy to tight.
 	// A hub server sends a node a request every 10 ms or so, and a shorter wait finds little company.
 	maxDelay    = 18 * time.Millisecond
-	easy, tight = 0.75, 0.90
-	// The time between the starts of a busy node's rounds follows it, within these. Below idleCores, it does not wait at all.
-	minRound, maxRound = time.Millisecond, 3 * time.Millisecond
-	idleCores          = 0.2
+	easy, tight = 0.70, 0.85
+	// A busy node's rounds start at least minRound apart. Below idleCores, it does not wait at all.
+	minRound  = time.Millisecond
+	idleCores = 0.2
 
 	period = 100 * time.Millisecond
 	// The delay rises faster than it falls, as too little waiting builds queues.
@@ -73,7 +73,8 @@ func (p *Pacer) observe(use use) {
 	var pacing Pacing
 	if use.cores >= idleCores {
 		pacing.Delay = time.Duration(p.pressure * float64(maxDelay))
-		pacing.Round = max(shortestRound(runtime.GOMAXPROCS(0)), time.Duration(p.pressure*float64(maxRound)))
+		// Rounds follow only a little, as a write waits for three of them. When time runs out, they grow by themselves.
+		pacing.Round = time.Duration((1 + p.pressure/2) * float64(shortestRound(runtime.GOMAXPROCS(0))))
 	}
 	p.pacing.Store(&pacing)
 }
@@ -81,5 +82,5 @@ func (p *Pacer) observe(use use) {
 // shortestRound spaces a small machine's rounds out. Each costs a sync and a packet to every
 // peer, however little is in it, and a thousand a second take a third of a core.
 func shortestRound(cores int) time.Duration {
-	return min(max(4*minRound/time.Duration(cores), minRound), maxRound)
+	return max(4*minRound/time.Duration(max(cores, 2)), minRound)
 }

@@ -22,6 +22,9 @@ func (g gather) micros() uint32 { return uint32(g.requests().Microseconds()) }
 
 func (g gather) replies() time.Duration { return g.total() / 6 }
 
+// polls is added to the time between a poller's passes, which are then fewer and larger.
+func (g gather) polls() time.Duration { return g.total() / 18 }
+
 func (g gather) total() time.Duration {
 	if g == nil {
 		return 0

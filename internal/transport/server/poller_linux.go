@@ -19,10 +19,10 @@ const (
 	// idleWait bounds the wait of a poller that is owed no reply. Only input wakes
 	// it, so this is how late it may notice a hang-up or the end of the server.
 	idleWait = 100 * time.Millisecond
-	// Each poller costs a wake-up an interval, so there are no more than can be
-	// kept busy: the stream is less than a third of a node's work.
-	coresPerPoller = 3
 )
+
+// pollersFor leaves them slack: streams are half a node's work, and come in bursts. Each poller costs a wake-up an interval.
+func pollersFor(processors int) int { return max(processors*3/4, 1) }
 
 // pollers shares out the streams.
 type pollers struct {
@@ -42,7 +42,7 @@ func (ps *pollers) start(s *Server) error {
 			ps.only.Store(ps.all[0])
 		}
 	}()
-	for range (runtime.GOMAXPROCS(0) + coresPerPoller - 1) / coresPerPoller {
+	for range pollersFor(runtime.GOMAXPROCS(0)) {
 		epoll, err := newEpoll()
 		if err != nil {
 			return err
@@ -131,7 +131,7 @@ func (p *poller) run() {
 		case more:
 			runtime.Gosched()
 		case owed > 0 || len(p.queue) > 0 || len(p.gathering) > 0:
-			p.alarm.Reset(pollInterval - time.Since(started))
+			p.alarm.Reset(pollInterval + p.server.gather.polls() - time.Since(started))
 			p.passing.Unlock()
 			<-p.alarm.C
 			p.passing.Lock()
