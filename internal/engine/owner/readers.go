@@ -91,6 +91,10 @@ func (o *Owner) wake(key call.KeyID) {
 		if known && now.Length == r.seen.Length && now.Incarnation == r.seen.Incarnation {
 			return false
 		}
+		if known && now.Length >= r.first && now.Incarnation == r.seen.Incarnation {
+			// Admission must allow for the largest page that each could get.
+			r.call.Narrow(now.Length - r.first + 1)
+		}
 		o.readers.woken = append(o.readers.woken, r.call)
 		return true
 	})

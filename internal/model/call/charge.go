@@ -1,6 +1,10 @@
 package call
 
-import "github.com/parcelwise/waybill/api"
+import (
+	"cmp"
+
+	"github.com/parcelwise/waybill/api"
+)
 
 const (
 	// BytesPerWork is how much of a request counts as one more call.
@@ -33,7 +37,15 @@ func (c Charge) Minus(other Charge) Charge { return Charge{c.Work - other.Work, 
 // Capacity returns how much work can wait in so many bytes.
 func Capacity(memory int64) int { return int(memory / memoryPerWork) }
 
-// Charge returns the call's charge, which never changes.
+// Narrow has a read of a history ask for at most so many events, which lowers its charge. Nothing may be counting that.
+func (c *Call) Narrow(events uint64) {
+	if limit := c.History().Limit; events < uint64(cmp.Or(limit, api.DefaultPageEvents)) {
+		c.request, c.charge = c.request.CloneVT(), Charge{}
+		c.History().Limit = uint32(events)
+	}
+}
+
+// Charge returns the call's charge, which only Narrow changes.
 func (c *Call) Charge() Charge {
 	if c.charge.Work == 0 {
 		c.charge = chargeOf(c.request)

@@ -223,7 +223,11 @@ func (v version) shows(request *api.HistoryRequest, rewound bool, response *api.
 		from = max(from, len(field.events)-int(request.Last)+1)
 	}
 	want := &api.HistoryPage{Events: field.events[min(from-1, len(field.events)):]}
-	if limit := int(cmp.Or(request.Limit, api.DefaultPageEvents)); len(want.Events) > limit {
+	limit := int(cmp.Or(request.Limit, api.DefaultPageEvents))
+	if request.Wait() > 0 && len(page.Events) > 0 {
+		limit = min(limit, len(page.Events)) // It may get only those that woke it, and is then told of the rest.
+	}
+	if len(want.Events) > limit {
 		want.Events, want.Next = want.Events[:limit], uint64(from+limit)
 	}
 	if request.Cursor != "" {
