@@ -1,6 +1,8 @@
 package core
 
 import (
+	"sync"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -18,6 +20,8 @@ type delivery struct {
 	response *api.Response
 }
 
+var spareDeliveries = sync.Pool{New: func() any { return new(delivery) }}
+
 // deliveries are a lane's. It leaves the first two for the core.
 type deliveries struct {
 	outgoing, answered []*delivery
@@ -26,7 +30,8 @@ type deliveries struct {
 }
 
 func (l *lane) queueDelivery(body *api.Delivery, from *owner.Owner) {
-	d := &delivery{from: from, target: l.core.laneOf(body.Target)}
+	d := spareDeliveries.Get().(*delivery)
+	d.from, d.target = from, l.core.laneOf(body.Target)
 	d.body.Delivery, d.request.Request = body, &d.body
 	d.call.Reset(&d.request, d)
 	l.deliveries.outgoing = append(l.deliveries.outgoing, d)
@@ -58,6 +63,8 @@ func (l *lane) returnDeliveries() {
 		if d.from.Delivered(d.body.Delivery, d.response) {
 			l.core.slots[d.body.Delivery.Source].touch()
 		}
+		d.from, d.response, d.body.Delivery = nil, nil, nil
+		spareDeliveries.Put(d)
 	}
 	l.deliveries.returned = emptied(l.deliveries.returned)
 }

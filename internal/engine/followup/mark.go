@@ -22,14 +22,15 @@ func (m Mark) Next(number, term uint64) Mark {
 	return Mark{Number: number, Term: term, Count: m.Count + 1, Digest: uint32(digest >> 32)}
 }
 
-// MarkOf undoes Message.
+// MarkOf undoes Fill.
 func MarkOf(m *api.DeliveryMark) Mark {
 	return Mark{Number: m.GetNumber(), Term: m.GetTerm(), Count: m.GetCount(), Digest: m.GetDigest()}
 }
 
-// Message returns the mark as nodes send it.
-func (m Mark) Message() *api.DeliveryMark {
-	return &api.DeliveryMark{Number: m.Number, Term: m.Term, Count: m.Count, Digest: m.Digest}
+// Fill makes a message the mark as nodes send it, and returns that.
+func (m Mark) Fill(message *api.DeliveryMark) *api.DeliveryMark {
+	message.Number, message.Term, message.Count, message.Digest = m.Number, m.Term, m.Count, m.Digest
+	return message
 }
 
 // Gap describes the follow-ups that are in a later mark, and not in m.

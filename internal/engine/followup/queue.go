@@ -35,6 +35,8 @@ type line struct {
 	failing bool
 	// unreconciled is set from Reconcile until the target agrees. Asked means that the last delivery was made since.
 	unreconciled, asked bool
+	// first is room for the one item that most lines ever have.
+	first [1]Item
 }
 
 // spent is a slot that holds an acknowledged follow-up. Slots are given up last first, so only
@@ -191,7 +193,7 @@ func (q *Queue) line(target uint32) *line {
 	l := q.lines[target]
 	if l == nil {
 		l = &line{target: target}
-		q.lines[target] = l
+		l.items, q.lines[target] = l.first[:0], l
 	}
 	return l
 }

@@ -53,12 +53,9 @@ func (o *Owner) listForeign(d *api.Delivery, foreign followup.Mark) {
 // listDoubtful moves the first of a target's follow-ups from the queue to the list, as far as there is room.
 func (o *Owner) listDoubtful(target uint32, encoded [][]byte) {
 	for ; len(encoded) > 0 && !o.listIsFull(); encoded = encoded[1:] {
-		var queued api.QueuedFollowUp
-		_ = queued.UnmarshalVT(encoded[0]) // This shard encoded it.
-		o.list(&api.RefusedFollowUp{
-			Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp, InDoubt: true,
-			Reason: "a forced recovery kept its write, and it may have applied before that or not",
-		})
+		doubtful := refusedOf(encoded[0], "a forced recovery kept its write, and it may have applied before that or not")
+		doubtful.InDoubt = true
+		o.list(doubtful)
 		o.logBlank(followup.SlotKey(o.followUps.queue.Withdraw(target)))
 	}
 }

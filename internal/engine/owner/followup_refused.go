@@ -10,14 +10,20 @@ import (
 )
 
 // refuseFollowUp lists a follow-up that cannot apply. If the list is full it stays with its source, and the task is answered.
-func (o *Owner) refuseFollowUp(t *task, queued *api.QueuedFollowUp, why error) (done bool) {
+func (o *Owner) refuseFollowUp(t *task, encoded []byte, why error) (done bool) {
 	if o.listIsFull() {
 		o.answer(t, o.fullList())
 		return false
 	}
-	o.list(&api.RefusedFollowUp{Reason: why.Error(), Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp})
+	o.list(refusedOf(encoded, why.Error()))
 	o.logFollowUpState()
 	return true
+}
+
+func refusedOf(encoded []byte, reason string) *api.RefusedFollowUp {
+	var queued api.QueuedFollowUp
+	_ = queued.UnmarshalVT(encoded) // This shard has encoded it, or checked it.
+	return &api.RefusedFollowUp{Reason: reason, Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp}
 }
 
 func (o *Owner) listIsFull() bool {

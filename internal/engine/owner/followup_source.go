@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -14,12 +16,12 @@ import (
 const sweepSlotsPeriod = 5 * time.Second
 
 // mayQueue reports whether a fresh write's follow-ups can be queued now. If not, the task waits or is answered.
-func (o *Owner) mayQueue(t *task, then []*api.FollowUp) bool {
+func (o *Owner) mayQueue(t *task, then [][]byte) bool {
 	if !o.awaitFollowUps(t) {
 		return false
 	}
 	for _, f := range then {
-		if target := api.ShardOf(f.Key, o.env.Shards); !o.followUps.queue.HasRoom(target) {
+		if target := o.targetOf(f); !o.followUps.queue.HasRoom(target) {
 			o.answer(t, api.Refusal(api.Cause_QUEUE_FULL, fmt.Sprintf("too many follow-ups are waiting for shard %d", target)))
 			return false
 		}
@@ -27,13 +29,16 @@ func (o *Owner) mayQueue(t *task, then []*api.FollowUp) bool {
 	return true
 }
 
+func (o *Owner) targetOf(followUp []byte) uint32 {
+	return api.ShardOf(codec.ViewString(api.FollowUpKey(followUp)), o.env.Shards)
+}
+
 // queueFollowUps puts those of a write that applies into the open entry.
-func (o *Owner) queueFollowUps(write *api.WriteRequest) {
+func (o *Owner) queueFollowUps(write *call.Brief, then [][]byte) {
 	queue, open := o.followUps.queue, o.open()
 	slots := queue.Slots()
-	for _, f := range write.Then {
-		target := api.ShardOf(f.Key, o.env.Shards)
-		data := api.AppendMessage(nil, &api.QueuedFollowUp{Client: write.Client, Seq: write.Seq, FollowUp: f})
+	for _, f := range then {
+		target, data := o.targetOf(f), api.EncodeQueued(write.Client(), write.Seq, f)
 		item := queue.Add(target, data, open.times.Time, o.applied.Term)
 		slot := followup.Slot{Number: item.Number, Term: item.Term, Target: target, Data: data}
 		o.logPrivate(followup.SlotKey(item.Slot), slot.Append(o.env.privateHead))
@@ -72,12 +77,20 @@ func (s *source) LoadReceipt(target uint32) {
 
 // Deliver first reads the follow-ups that are not in memory. Their slots cannot change until they are acknowledged.
 func (s *source) Deliver(target uint32, after followup.Mark, items []followup.Item) {
-	o, n := (*Owner)(s), len(items)
-	both := make([]uint64, 2*n)
-	d := &api.Delivery{Source: o.shard, Target: target, Term: o.applied.Term, After: after.Message(), Numbers: both[:n:n], Terms: both[n:], FollowUps: make([][]byte, n)}
+	// Most deliveries have one follow-up, and take one allocation.
+	space := &struct {
+		api.Delivery
+		after        api.DeliveryMark
+		number, term [1]uint64
+		followUp     [1][]byte
+	}{}
+	o, d := (*Owner)(s), &space.Delivery
+	d.Source, d.Target, d.Term, d.After = o.shard, target, o.applied.Term, after.Fill(&space.after)
+	d.Numbers, d.Terms, d.FollowUps = space.number[:0], space.term[:0], space.followUp[:0]
 	var missing []uint32
-	for i, item := range items {
-		if d.Numbers[i], d.Terms[i], d.FollowUps[i] = item.Number, item.Term, item.Data; item.Data == nil {
+	for _, item := range items {
+		d.Numbers, d.Terms, d.FollowUps = append(d.Numbers, item.Number), append(d.Terms, item.Term), append(d.FollowUps, item.Data)
+		if item.Data == nil {
 			missing = append(missing, item.Slot)
 		}
 	}

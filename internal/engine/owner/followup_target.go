@@ -33,10 +33,21 @@ func (o *Owner) takeDelivery(t *task, d *api.Delivery) {
 		}
 		if finished {
 			// Even a copy waits for a commit, as the mark may be in a pending entry.
-			done := &api.Delivered{Mark: mark.Message(), Time: o.open().times.Time}
-			o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
+			o.replyOnCommit(t, delivered(mark, o.open().times.Time))
 		}
 	})
+}
+
+func delivered(mark followup.Mark, time uint64) *api.Response {
+	space := &struct {
+		api.Response
+		body api.Response_Delivered
+		done api.Delivered
+		mark api.DeliveryMark
+	}{}
+	space.done.Mark, space.done.Time = mark.Fill(&space.mark), time
+	space.Response.Response, space.body.Delivered = &space.body, &space.done
+	return &space.Response
 }
 
 // advanceMark does those of a delivery that follow the mark. If it does not finish, the task waits or is answered.
@@ -83,8 +94,8 @@ func (o *Owner) awaitMark(t *task, source uint32) (known bool) {
 
 // takeFollowUp logs the effect of the first of these, or its refusal. If it cannot, the task waits or is answered.
 func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
-	queued := o.decodeFollowUp(encoded[0])
-	if queued == nil {
+	var queued api.Plain
+	if !o.decodeFollowUp(encoded[0], &queued) {
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the delivery has a follow-up that is not valid for this shard"))
 		return false
 	}
@@ -92,22 +103,20 @@ func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 		o.awaitRoom(t)
 		return false
 	}
-	key := queued.FollowUp.Key
-	head, ok := o.head(key)
+	head, ok := o.head(codec.ViewString(queued.Key))
 	if !ok {
 		o.loadHeads(head, t, encoded[1:])
 		return false
 	}
 	o.eraseIfExpired(head)
-	o.env.packedOps = operation.Pack(o.env.packedOps[:0], queued.FollowUp.Ops...)
 	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times().Time, o.applied.Lineage)
 	if err != nil {
-		return o.refuseFollowUp(t, queued, err)
+		return o.refuseFollowUp(t, encoded[0], err)
 	}
 	if len(effect.Patch) > 0 {
 		o.add(&entry.Write{
-			Client: codec.View(queued.Client), Seq: queued.Seq,
-			Key: codec.View(key), Head: o.change(head, effect), Events: effect.Events,
+			Client: queued.Client, Seq: queued.Seq,
+			Key: queued.Key, Head: o.change(head, effect), Events: effect.Events,
 		})
 	} else if len(head.latest) > 0 {
 		o.erase(head)
@@ -116,13 +125,21 @@ func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 	return true
 }
 
-// decodeFollowUp returns nil for one that no source could have sent here, as nothing that a node sends may stop another.
-func (o *Owner) decodeFollowUp(encoded []byte) *api.QueuedFollowUp {
-	queued := &api.QueuedFollowUp{}
-	if queued.UnmarshalVT(encoded) != nil || queued.Check() != nil || api.ShardOf(queued.FollowUp.Key, o.env.Shards) != o.shard {
-		return nil
+// decodeFollowUp gives queued the id and the key, and leaves the operations in Env.packedOps. It
+// returns false for one that no source could have sent here, as nothing that a node sends may stop another.
+func (o *Owner) decodeFollowUp(encoded []byte, queued *api.Plain) (good bool) {
+	if good = queued.BeginQueued(encoded); good {
+		o.env.packedOps, good = operation.PackPlain(o.env.packedOps[:0], queued)
 	}
-	return queued
+	if !good {
+		var whole api.QueuedFollowUp
+		if whole.UnmarshalVT(encoded) != nil || whole.Check() != nil {
+			return false
+		}
+		queued.Client, queued.Seq, queued.Key = codec.View(whole.Client), whole.Seq, codec.View(whole.FollowUp.Key)
+		o.env.packedOps = operation.Pack(o.env.packedOps[:0], whole.FollowUp.Ops...)
+	}
+	return api.ShardOf(codec.ViewString(queued.Key), o.env.Shards) == o.shard
 }
 
 // loadHeads makes t wait for one head, and has those of the later follow-ups read meanwhile.
@@ -132,8 +149,8 @@ func (o *Owner) loadHeads(h *head, t *task, later [][]byte) {
 		return
 	}
 	for _, encoded := range later {
-		if queued := o.decodeFollowUp(encoded); queued != nil {
-			o.prefetchHead(queued.FollowUp.Key)
+		if queued := new(api.Plain); o.decodeFollowUp(encoded, queued) {
+			o.prefetchHead(codec.ViewString(queued.Key))
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (r *rig) acknowledge(d *api.Delivery) {
 	for i, number := range d.Numbers {
 		mark = mark.Next(number, d.Terms[i])
 	}
-	done := &api.Delivered{Mark: mark.Message()}
+	done := &api.Delivered{Mark: mark.Fill(new(api.DeliveryMark))}
 	r.owner.Delivered(d, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
 }
 

@@ -78,6 +78,7 @@ type Env struct {
 	// privateKey and privateHead are scratch space too.
 	privateKey  followup.Key
 	privateHead []byte
+	then        [api.MaxFollowUps][]byte
 }
 
 // Stats count what owners have done.

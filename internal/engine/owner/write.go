@@ -164,9 +164,9 @@ func (o *Owner) query(query state.Query, done func(state.Found)) {
 // evaluate puts a fresh write's effect and its completion record into the open entry.
 func (o *Owner) evaluate(t *task) {
 	brief := t.call.Brief()
-	var withThen *api.WriteRequest
+	var then [][]byte
 	if brief.Kind == call.WriteThen {
-		if withThen = t.call.Request().GetWrite(); !o.mayQueue(t, withThen.Then) {
+		if then = t.call.FollowUps(o.env.then[:0]); !o.mayQueue(t, then) {
 			return
 		}
 	}
@@ -187,7 +187,7 @@ func (o *Owner) evaluate(t *task) {
 
 	o.answerOnCommit(t, decided.Answer)
 	var number uint64
-	if withThen == nil && emptied == nil || !applies {
+	if then == nil && emptied == nil || !applies {
 		number = o.add(&decided)
 	} else {
 		o.inOneEntry(func() {
@@ -195,8 +195,8 @@ func (o *Owner) evaluate(t *task) {
 			if emptied != nil {
 				o.erase(emptied)
 			}
-			if withThen != nil {
-				o.queueFollowUps(withThen)
+			if then != nil {
+				o.queueFollowUps(brief, then)
 			}
 		})
 	}

@@ -115,10 +115,12 @@ func (b *Brief) takeWrite(write *api.WriteRequest) {
 	b.opsEnd = uint32(len(b.text))
 	for _, followUp := range write.GetThen() {
 		b.Kind = WriteThen
-		b.text = operation.Pack(codec.AppendBytes(append(b.text, '>'), followUp.Key), followUp.Ops...)
+		b.text = operation.Pack(appendFollowUpKey(b.text, codec.View(followUp.Key)), followUp.Ops...)
 	}
 	b.Fingerprint = fingerprint(b.text[b.keyAt:])
 }
+
+func appendFollowUpKey(text, key []byte) []byte { return codec.AppendBytes(append(text, '>'), key) }
 
 func fingerprint(content []byte) uint64 { return max(xxhash.Sum64(content), AnyFingerprint+1) }
 

@@ -34,13 +34,21 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 	text = codec.AppendBytes(text, p.Key)
 	b.opsAt, b.opsEnd = uint32(len(text)), 0
 	if p.IsWrite {
-		for op := new(api.PlainOp); p.More(); text = operation.PackPlain(text, op) {
-			if !p.Next(op) {
-				return false
+		var plain bool
+		text, plain = operation.PackPlain(text, &p)
+		b.Kind, b.opsEnd = Write, uint32(len(text))
+		for plain {
+			var key []byte
+			if key, plain = p.NextFollowUp(); key == nil || !plain {
+				break
 			}
+			b.Kind = WriteThen
+			text, plain = operation.PackPlain(appendFollowUpKey(text, key), &p)
 		}
-		b.Kind, b.ClientID, b.Seq, b.After = Write, digest.Bytes(p.Client), p.Seq, p.After
-		b.opsEnd, b.Fingerprint = uint32(len(text)), fingerprint(text[b.keyAt:])
+		if !plain {
+			return false
+		}
+		b.ClientID, b.Seq, b.After, b.Fingerprint = digest.Bytes(p.Client), p.Seq, p.After, fingerprint(text[b.keyAt:])
 		s.charge = writeCharge(len(message), 1)
 	}
 	b.text = text
@@ -58,6 +66,17 @@ func (c *Call) Request() *api.Request {
 		}
 	}
 	return c.request
+}
+
+// FollowUps appends a write's to list, each encoded. They are good until the reply.
+func (c *Call) FollowUps(list [][]byte) [][]byte {
+	if c.encoded != nil {
+		return api.PlainFollowUps(list, c.encoded)
+	}
+	for _, followUp := range c.request.GetWrite().GetThen() {
+		list = append(list, api.AppendMessage(nil, followUp))
+	}
+	return list
 }
 
 // AppendRequest appends the encoded request to buf.

@@ -51,7 +51,14 @@ func edges() (messages [][]byte) {
 	return append(messages, read, encode(nil), encode(nil, &api.Op{}), encode(nil, boundedAdd, move, event), encode(nil, bounded(1, 0)),
 		encode(nil, slices.Repeat([]*api.Op{boundedAdd}, api.MaxOps)...), encode(nil, slices.Repeat([]*api.Op{add}, api.MaxOps+1)...),
 		encode(nil, add, &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{}}}), append(encode(nil, add), encode(nil, move)...),
-		encode(func(w *api.WriteRequest) { w.Then = []*api.FollowUp{{Key: "k", Ops: []*api.Op{add}}} }, add))
+		encode(then(1, "k", add), add), encode(then(1, "k", add)), encode(then(1, "", add), add), encode(then(1, "k"), add),
+		encode(then(1, "k", boundedAdd), add), encode(then(1, "k", move), add), encode(then(1, "k", api.NewAdd("", 1)), add),
+		encode(then(api.MaxFollowUps, "k", add, event), add), encode(then(api.MaxFollowUps+1, "k", add), add),
+		encode(then(1, "k", slices.Repeat([]*api.Op{add}, api.MaxOps)...), add))
+}
+
+func then(count int, key string, ops ...*api.Op) func(*api.WriteRequest) {
+	return func(w *api.WriteRequest) { w.Then = slices.Repeat([]*api.FollowUp{{Key: key, Ops: ops}}, count) }
 }
 
 // FuzzTakePlain holds a used Space to what the generated code, Check and Prepare make of the same bytes.
@@ -79,6 +86,15 @@ func FuzzTakePlain(f *testing.F) {
 			require.Equal(t, request.Tag, s.Tag())
 			require.Equal(t, message, s.AppendRequest(nil))
 			require.True(t, request.EqualVT(s.Request()))
+			if write := request.GetWrite(); write != nil {
+				require.Len(t, s.FollowUps(nil), len(write.Then))
+				for i, followUp := range s.FollowUps(nil) {
+					var queued api.QueuedFollowUp
+					require.NoError(t, queued.UnmarshalVT(api.EncodeQueued(s.Brief().Client(), write.Seq, followUp)))
+					require.True(t, queued.EqualVT(&api.QueuedFollowUp{Client: write.Client, Seq: write.Seq, FollowUp: write.Then[i]}))
+					require.Equal(t, write.Then[i].Key, string(api.FollowUpKey(followUp)))
+				}
+			}
 		}
 	})
 }
@@ -92,7 +108,7 @@ func visible(b *Brief) Brief {
 
 func TestOrdinaryRequestsAreTakenWithoutAllocating(t *testing.T) {
 	s := new(Space)
-	for _, message := range [][]byte{encode(nil, move, event), encode(nil, add), encode(nil, boundedAdd, event), read} {
+	for _, message := range [][]byte{encode(nil, move, event), encode(nil, add), encode(nil, boundedAdd, event), encode(then(1, "k", add, event), add), read} {
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			if !s.TakePlain(message, nil) {
 				t.Errorf("%x is not plain", message)

@@ -69,8 +69,17 @@ func Pack(buf []byte, ops ...*api.Op) []byte {
 	return buf
 }
 
-// PackPlain is Pack for an operation that is still in its request's bytes.
-func PackPlain(buf []byte, op *api.PlainOp) []byte {
+// PackPlain is Pack for operations that are still in their request's bytes. It reports whether they are all plain.
+func PackPlain(buf []byte, p *api.Plain) (_ []byte, plain bool) {
+	for op := new(api.PlainOp); p.More(); buf = packPlain(buf, op) {
+		if !p.Next(op) {
+			return buf, false
+		}
+	}
+	return buf, true
+}
+
+func packPlain(buf []byte, op *api.PlainOp) []byte {
 	switch op.Kind {
 	case api.PlainAdd:
 		buf = codec.AppendUint(begin(buf, Add, op.Field), op.Amount)

@@ -26,7 +26,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "delivery-acknowledged-before-commit", breaks: FollowUpsOnce, followUps: true,
 		file: "engine/owner/followup_target.go",
-		old:  "o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered", new: "o.reply(t, &api.Response{Response: &api.Response_Delivered",
+		old:  "o.replyOnCommit(t, delivered(", new: "o.reply(t, delivered(",
 	},
 	{
 		name: "follow-up-sent-before-commit", breaks: FollowUpsOnce, followUps: true,
@@ -86,7 +86,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "refused-follow-up-dropped", breaks: FollowUpsOnce, followUps: true,
 		file: "engine/owner/followup_target.go",
-		old:  "return o.refuseFollowUp(t, queued, err)", new: "return true",
+		old:  "return o.refuseFollowUp(t, encoded[0], err)", new: "return true",
 	},
 	{
 		name: "more-cleared-than-was-read", breaks: RefusedKept, followUps: true,
