@@ -23,7 +23,7 @@ func (g gather) micros() uint32 { return uint32(g.requests().Microseconds()) }
 func (g gather) replies() time.Duration { return g.total() / 6 }
 
 // polls is added to the time between a poller's passes, which are then fewer and larger.
-func (g gather) polls() time.Duration { return g.total() / 18 }
+func (g gather) polls() time.Duration { return min(g.total()/18, time.Millisecond) }
 
 func (g gather) total() time.Duration {
 	if g == nil {
