@@ -1062,7 +1062,7 @@ type Answer struct {
 	// Cluster time, in microseconds since 1970.
 	Now   uint64 `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
 	Cause Cause  `protobuf:"varint,5,opt,name=cause,proto3,enum=waybill.v1.Cause" json:"cause,omitempty"`
-	// With TRIMMED and REWOUND.
+	// With TRIMMED the first that is kept, with REWOUND the last that is sure to be what it was, and with REPLACED the last that there was, if that is known.
 	Position      uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -46,7 +46,8 @@ type RefusedError struct {
 	Outcome api.Outcome
 	Cause   api.Cause
 	Reason  string
-	// Position is the first that is kept, with TRIMMED, or the last that was restored, with REWOUND.
+	// Position is the first that is kept, with TRIMMED, or the last that is sure to be what it was, with REWOUND.
+	// With REPLACED it is where the history ended, or 0 if that is not known.
 	Position uint64
 }
 

@@ -107,7 +107,7 @@ groups:
         expr: sum(waybill_follow_ups_refused) > 0
         labels: {severity: ticket}
         annotations:
-          summary: Some follow-ups could not apply, though their writes did. `waybill refused list` shows them.
+          summary: Some follow-ups could not apply, or were lost in a forced recovery. `waybill refused list` shows them.
 
       - alert: WaybillFollowUpsLate
         expr: max(waybill_follow_ups_lag_milliseconds) > 60000

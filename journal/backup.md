@@ -69,7 +69,13 @@ compare its records with the sum of those that it says it has. The simulator pla
     go test ./internal/verify/sim -run TestDisasterSeeds -seeds 12000     # 4,000 seeds
     go test ./internal/verify/sim -run 'TestPlantedBugs/(restore-|fence-|lost-id|recovery-)' -planted
 
-Its disasters come with crashes, pauses, cuts and moves, but with no stepped clocks, further harm to disks or follow-ups, and on the model of the store.
+Its disasters come with crashes, pauses, cuts and moves, but with no stepped clocks or further harm to disks, and on the model of the store. [Other seeds](follow-ups.md#forced-recovery) add follow-ups and feeds.
+
+While the simulator waits for a recovery's step, lost packets and late work go on for 15 s, and progress is owed only from then. Does that hide a recovery that never ends? We let them go on
+for 600 s instead (`troubled` in `disaster.go`). All of 4,000 seeds passed. A hundred waits took over 30 s, and the longest 248 s, with a quarter of all packets and half of all snapshots lost.
+
+One seed in 20,000 with follow-ups did find a shard that was lost and not judged so. The tool took the members from the survivor with the longest log. Another survivor, with a log as
+long, had applied one more change of members, and by that change there was no majority. It now takes them from the one that has applied most.
 
 ## Figures
 

@@ -15,7 +15,8 @@ the library's stream add 15 to 60 MiB to a node. Only the chosen designs were bu
 
 A read that finds nothing stops being a task, so admission forgets it. When its history changes, the owner does not answer it. It gives it back to the
 router, as it does when it resigns. Answering on the spot would save a round trip, but 10,000 readers of a 512 KiB page would then read 5 GiB at once.
-Through admission they go at its pace. That has a price: the last of 10,000 readers of **one** history has its event after about half a second.
+Through admission they go at its pace. At first the last of 10,000 readers of **one** history had its event after half a second. Admission allows each read the largest
+page that it could get, so 85 went at a time, and each batch waited for its confirmation. A woken read now asks only for the events that woke it, and 780 go at a time.
 
 An empty answer needs no second confirmation. It was true when the read was confirmed, and that is within the call.
 
@@ -38,8 +39,14 @@ The choice also settles upgrades: only a request that the new format allows can 
 The oddity is that a token that may only read can cause a write, once for each history.
 
 A restore keeps the incarnation, so the cursor also has the shard's lineage: a hash of the cluster's id, plus the generation. The first append in a new
-lineage notes the length that it found, which is how the error can say where the old history ended. For a deleted history it cannot: that would need a
-tombstone for ever.
+lineage notes the length that it found, which is how the error can say where the old history ended. Of a deleted history, a private record keeps the length,
+in one of 4,093 places, so that nothing need ever remove it. Only histories that have had a reader pay for that.
+
+We had taken a forced recovery for a restore, and that was wrong in two ways. Both sent a reader past events that it had never seen, if it did as it was told.
+
+- A recovery keeps entries that may never have committed. A reader may have seen other events at their positions. So the recovery rewrites
+  the heads in those entries, to say that only what came before them is inherited (`record/tail.go`). A planted bug without that is caught by the fifth seed.
+- The length was the latest restore's, also for a cursor from before an earlier one. The head now names the lineage that it inherited from, and any other gets no position.
 
 ## Trimming
 

@@ -10,7 +10,7 @@ import (
 	"github.com/parcelwise/waybill/client"
 )
 
-const followUpForms = "'add KEY FIELD AMOUNT' or 'append KEY FIELD EVENT'"
+const followUpForms = "'add KEY FIELD AMOUNT', 'append KEY FIELD EVENT', 'set KEY FIELD STATE', 'trim KEY FIELD BEFORE' or 'delete KEY FIELD'"
 
 func (f *writeFlags) registerThen(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.then, "then", nil, "a follow-up, which applies exactly once if this write does: "+followUpForms)
@@ -18,20 +18,39 @@ func (f *writeFlags) registerThen(cmd *cobra.Command) {
 
 func parseFollowUps(texts []string) (then []client.FollowUp, _ error) {
 	for _, text := range texts {
+		// The last word is all that is left, as it is.
 		words := strings.SplitN(text, " ", 4)
-		if len(words) < 4 || words[0] != "add" && words[0] != "append" {
+		op, err := parseFollowUpOp(words)
+		if err != nil {
+			return nil, fmt.Errorf("the number in --then must be a whole one that fits 64 bits, and is %q", words[3])
+		}
+		if op == nil {
 			return nil, fmt.Errorf("--then must be %s, and is %q", followUpForms, text)
 		}
-		key, field, value := words[1], words[2], words[3]
-		op := client.Append(field, value)
-		if words[0] == "add" {
-			amount, err := strconv.ParseInt(value, 10, 64)
-			if err != nil {
-				return nil, fmt.Errorf("the AMOUNT in --then must be a whole number that fits 64 bits, and is %q", value)
-			}
-			op = client.Add(field, amount)
-		}
-		then = append(then, client.Then(key, op))
+		then = append(then, client.Then(words[1], op))
 	}
 	return then, nil
+}
+
+// parseFollowUpOp returns nil if the words have none of the forms.
+func parseFollowUpOp(words []string) (client.Op, error) {
+	if len(words) == 3 && words[0] == "delete" {
+		return client.Delete(words[2]), nil
+	}
+	if len(words) < 4 {
+		return nil, nil
+	}
+	switch field, value := words[2], words[3]; words[0] {
+	case "add":
+		amount, err := strconv.ParseInt(value, 10, 64)
+		return client.Add(field, amount), err
+	case "append":
+		return client.Append(field, value), nil
+	case "set":
+		return client.Set(field, value), nil
+	case "trim":
+		before, err := strconv.ParseUint(value, 10, 64)
+		return client.Trim(field, before), err
+	}
+	return nil, nil
 }

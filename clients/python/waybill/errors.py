@@ -15,7 +15,7 @@ class Unavailable(_WithCause):
 class Refused(_WithCause):
     """The cluster would not take a read. Sending it again will not help.
 
-    With the cause TRIMMED, position is the first that is kept. With REWOUND, it is the last that a restore left.
+    With the cause TRIMMED, position is the first that is kept. With REWOUND or REPLACED, the last that is known.
     """
 
     def __init__(self, cause: str, reason: str, position: int):

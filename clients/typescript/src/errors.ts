@@ -15,7 +15,7 @@ export class Unavailable extends WithCause {}
 
 /** The cluster would not take a read. Sending it again will not help. */
 export class Refused extends WithCause {
-  /** With the cause TRIMMED, position is the first that is kept. With REWOUND, it is the last that a restore left. */
+  /** With the cause TRIMMED, position is the first that is kept. With REWOUND or REPLACED, the last that is known. */
   constructor(
     cause: string,
     reason: string,

@@ -140,8 +140,8 @@ var plantedFollowUpBugs = []plantedBug{
 	},
 	{
 		name: "idle-pairs-not-reconciled", breaks: LossesListed, recovered: true,
-		file: "engine/followup/reconcile.go",
-		old:  "l.unreconciled, l.asked = true, false", new: "l.asked = false",
+		file: "engine/owner/followup_reconcile.go",
+		old:  "for _, target := range targets {\n\t\to.followUps.queue.Reconcile(target)\n\t}", new: "defer o.answerReconciled()",
 	},
 	{
 		name: "doubtful-follow-up-stays-queued", breaks: Liveness, recovered: true,

@@ -27,7 +27,7 @@ public class WaybillException extends IOException {
     public static final class Refused extends WaybillException {
         private static final long serialVersionUID = 1;
 
-        /** With TRIMMED, the first position that is kept. With REWOUND, the last that a restore left. */
+        /** With TRIMMED, the first position that is kept. With REWOUND or REPLACED, the last that is known. */
         public final long position;
 
         Refused(String code, String reason, long position) {
