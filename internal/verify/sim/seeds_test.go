@@ -29,8 +29,9 @@ var (
 const seedsToReachAll = 300
 
 func TestMain(m *testing.M) {
-	// A run keeps little and makes much garbage.
+	// A run keeps little and makes much garbage. A few keep much, and eleven times that would fill the machine.
 	debug.SetGCPercent(1000)
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), 8<<30))
 	os.Exit(m.Run())
 }
 
