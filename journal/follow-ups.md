@@ -22,32 +22,62 @@ An acknowledged follow-up is not removed. The next one takes its slot, and that 
 
 ## Less protocol than planned
 
-The first design numbered follow-ups for each pair of shards, named each one's predecessor, and added the shard's generation. Three things made that needless.
+The first design numbered follow-ups for each pair of shards, named each one's predecessor, and added the shard's generation. Three things made most of that needless.
 
 - **A delivery is always the start of the queue**, and a pair has one on its way at a time. Then even a past owner's delivery has no gap before it, and the
-  target holds nothing back. The price is that a follow-up may wait for one more round trip, and that a pair carries 64 KiB in each.
-- **A source has one series of numbers** for all targets, since nobody needs to see a gap. So it keeps nothing by pair.
+  target holds nothing back. The price is that a follow-up may wait for one more round trip.
+- **A source has one series of numbers** for all targets. So a write reads nothing about its target.
 - **A number is a shard time**, or one more than the last. A restored or recovered shard already waits until its time has passed a fence,
   so its numbers rise with no generation in them. The number also tells the target how far to advance its own time for a backup's sake, and the operator how late the queue is.
 
 A delivery is a call like a client's. So it is forwarded, parked during a failover, kept within its link's room and admitted by code that was there.
+Where a client would be told to try another node, because only the link to the owner is cut, a delivery goes through the node that said so (`route/relay.go`).
 
-What we gave up: after a forced recovery, nobody can list the follow-ups that went with the lost entries. That needs a count for each pair at both ends.
+## Forced recovery
+
+We went too far. The target's mark was the last number that it had done, and the source kept nothing by pair. A forced recovery loses the end of one log, and keeps
+whatever the survivor had not committed. That broke three things, of which we knew two.
+
+- A kept follow-up whose number was below the mark was skipped in silence.
+- Nobody could list what was lost, at either end.
+- A kept follow-up whose number was above the mark could apply **twice**: its write may have been sent again, and applied in the lost entries under a lower number.
+
+The model had left out uncommitted entries and retried writes, and said so. No seed had both follow-ups and a recovery. We had a sentence in the guide where we needed a test.
+
+| Option | |
+|---|---|
+| Hold all that the survivor had not applied, for the operator | A survivor that merely lagged would put good follow-ups in doubt. It lists nothing that was lost. |
+| Counts, summed over all targets by a tool | Costs nothing at run time. But it needs four million marks read at one moment, and cannot tell two recovered shards apart. |
+| Number each pair's follow-ups when they are queued | Exact, and puts a cold read before nearly every write with a follow-up. |
+| **The mark is a hash chain, and the source logs a receipt when it gives up a slot** | Exact. The receipt is a blind write, in an entry that is there anyway. |
+
+A delivery names the mark that it follows, and the target does only what follows its own. So no loss at either end can pass unnoticed. The mark has the last follow-up's term,
+and one owner made one log. So if the survivor only lagged, nothing is in doubt. A follow-up is in doubt only if the target has gone on in another term, which the source has lost.
+
+The model corrected us twice. Our first rules had the source list every gap. It found a late copy that applied what had been listed as missing, and a second recovery that lost the list
+but not the mark. Having **the shard that lost something** list it, in the entry that mends its mark, ended both, and a fence on copies that we had added for the first. The simulator then
+found a delivery of the dead generation arriving ten seconds after the recovery, so targets refuse those.
+
+Two limits remain. What a lost follow-up held is gone, so a gap is a count and a span of time. And the model does not cover a target that is recovered from a replica which has held
+an uncommitted delivery since before its source's own recovery.
 
 ## How we know
 
-**The model** has one source and one target, and visits every state: owners fail at any step, messages are lost and repeated, clocks leap, and once in a run
-there is a restore or a recovery with loss. Three writes make 14.7 million states, and none breaks a promise. With any one of seven rules
-taken out, it finds a broken one within nine steps. It does not cover a recovery that keeps entries which never committed.
+**The model** has one source and one target, and visits every state. Owners fail at any step, zombies go on, writes are sent again, messages are lost and repeated, and clocks leap.
+There is a restore, or up to two recoveries from replicas that fell behind at any step. Six mixes of those faults make 5.7 million states with three writes, and none breaks a promise. With any one of
+fourteen mistakes put in, it finds a broken one.
 
     go test ./internal/engine/followup -v -writes 3
 
-**The simulator** checks each entry of each shard, and passed 100,000 seeds. It catches [19 planted bugs](../internal/verify/sim/planted_followups_test.go), each within 100 seeds.
-A twentieth, which took a follow-up for its write's completion record, needs a retry to wait for the very entry that holds it. A unit test has that.
+**The simulator** checks each entry of each shard. It catches [over 30 planted bugs](../internal/verify/sim/planted_followups_test.go), each within 500 seeds.
+One more, which took a follow-up for its write's completion record, needs a retry to wait for the very entry that holds it. A unit test has that. It found these real faults:
 
-It found one real fault, at seed 212 of the first 400. Admission serves the oldest first, and we had ranked a delivery by the age of its follow-ups. That seemed fair, and
-a backlog then shut out all clients for 10 s. A delivery now takes its turn as a read does. The same run showed a new owner resending what was long done, a little at a time.
-An acknowledgement now carries the target's mark, and so clears all that at once.
+| What a seed showed | The cause | The fix |
+|---|---|---|
+| A backlog shut out all clients for 10 s | Admission serves the oldest first, and we had ranked a delivery by the age of its follow-ups. | It takes its turn as a read does. |
+| A backlog drained at one follow-up in 125 ms | A delivery had a fixed size, which that seed had shrunk. So a backlog took round trips in proportion to its length. | A delivery takes at least a 32nd of what waits. |
+| A new client could not write for 10 s | Not follow-ups: an operator's reads overloaded a shard. A read borrows its rank from the oldest call that waits, which was a read. So ranks fell ever further behind, and no write was old enough. | A borrowed rank moves on as the read waits. |
+| A shard never went back to its preferred owner | A follower held messages for a sync that had ended, and had no room for the one that told it to take over. | It lets them go first. |
 
 **Drills** of an hour in all, with 415 faults of 36 kinds, read back 541,000 follow-ups by their ids. None was lost, doubled or out of order.
 
@@ -70,9 +100,3 @@ The noise there is as large as the figure. It includes the polling, and the driv
 
 A load without follow-ups pays a few comparisons. At 50,000 a second it took 57, 57 and 56 µs a write before the change, and 50, 48 and 53 after. We take that for noise.
 
-## Two seeds that fail
-
-Of 9,600 fresh seeds with follow-ups, two did not mend in time. Neither gave a wrong answer, and we have not found their causes.
-
-    go test ./internal/verify/sim -run 'TestSeeds$' -v -seed 5000000007800800142    # a backlog drains at one follow-up in 125 ms
-    go test ./internal/verify/sim -run 'TestSeeds$' -v -seed 5000000007800800201    # a new client is refused as OVERLOADED
