@@ -23,6 +23,8 @@ type budget struct {
 	checkpoint int64
 	// The store's filters and the places of the retained log's entries are in the heap.
 	filters, places int64
+	// records is for the completion records of the last few seconds, in the heap.
+	records int64
 	// staging is for snapshots on their way to the disk.
 	staging int64
 	// heap is the limit on Go's heap, and usualHeap the size that garbage may fill it to.
@@ -36,6 +38,7 @@ func splitMemory(total int64) budget {
 		blocks:     total / 32,
 		checkpoint: min(total/32, 256<<20),
 		filters:    total / 16,
+		records:    min(total/128, 32<<20),
 		staging:    total / 16,
 		places:     total / 10,
 		usualHeap:  total * 2 / 5,

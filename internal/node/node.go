@@ -225,6 +225,7 @@ func (n *Node) open(budget budget) error {
 		Store:           stored,
 		Checkpoint:      checkpoint,
 		Cache:           func(lane int) owner.Cache { return heads[lane] },
+		RecordMemory:    int(budget.records),
 		WarmUp:          budget.warmUp(layout.Shards),
 		CheckpointSize:  budget.checkpoint,
 		RetainedLog:     n.config.RetainedLog,

@@ -67,8 +67,10 @@ type Config struct {
 	Store      state.Store
 	Checkpoint state.Checkpoint
 	// Cache returns each lane's own.
-	Cache  func(lane int) owner.Cache
-	WarmUp owner.WarmUp
+	Cache func(lane int) owner.Cache
+	// RecordMemory is how many bytes the lanes share for the latest completion records.
+	RecordMemory int
+	WarmUp       owner.WarmUp
 
 	// CheckpointSize is how much may be applied or logged between checkpoints.
 	// It bounds the store's buffers and the time that a restart takes.

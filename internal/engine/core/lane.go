@@ -71,14 +71,15 @@ func (c *Core) makeLanes() {
 		c.outboxes[i].Limits = c.config.Limits
 		l.shards = shard.Env{
 			Owners: owner.Env{
-				Now:    &c.now,
-				Policy: once.Policy{Window: c.layout.Window, KeepOutcomes: c.layout.KeepOutcomes},
-				Cache:  c.config.Cache(i),
-				WarmUp: c.config.WarmUp,
-				Limits: c.config.Limits,
-				Load:   l.queueLoad,
-				Lacks:  c.config.Store.Lacks,
-				Route:  c.route,
+				Now:     &c.now,
+				Policy:  once.Policy{Window: c.layout.Window, KeepOutcomes: c.layout.KeepOutcomes},
+				Cache:   c.config.Cache(i),
+				Records: once.NewRecords(c.config.RecordMemory / len(c.lanes)),
+				WarmUp:  c.config.WarmUp,
+				Limits:  c.config.Limits,
+				Load:    l.queueLoad,
+				Lacks:   c.config.Store.Lacks,
+				Route:   c.route,
 
 				Shards:     c.layout.Shards,
 				Deliver:    l.queueDelivery,

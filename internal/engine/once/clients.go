@@ -49,7 +49,8 @@ func (t *clientTable) get(client ClientKey) (Latest, bool) {
 	return s.Latest, !s.empty()
 }
 
-func (t *clientTable) put(client ClientKey, latest Latest) {
+// claim returns a client's place, which is zero if it is new. The caller must fill it in.
+func (t *clientTable) claim(client ClientKey) *Latest {
 	if 4*t.count >= 3*len(t.slots) {
 		t.resize(max(2*len(t.slots), minClientSlots))
 	}
@@ -57,7 +58,8 @@ func (t *clientTable) put(client ClientKey, latest Latest) {
 	if s.empty() {
 		t.count++
 	}
-	*s = clientSlot{client, latest}
+	s.client = client
+	return &s.Latest
 }
 
 func (t *clientTable) resize(size int) {

@@ -17,7 +17,7 @@ func TestClientTableAgreesWithAMap(t *testing.T) {
 	for range 2000 {
 		for range random.IntN(1 << random.IntN(9)) {
 			client, latest := key(random.Uint64N(200)), Latest{Seq: random.Uint64N(100), Entry: 1}
-			table.put(client, latest)
+			*table.claim(client) = latest
 			model[client] = latest
 		}
 		below, asked := random.Uint64N(110), 0

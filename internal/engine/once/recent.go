@@ -1,6 +1,9 @@
 package once
 
-import "github.com/parcelwise/waybill/internal/base/digest"
+import (
+	"github.com/parcelwise/waybill/internal/base/digest"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
 
 // Recent lets an owner judge a first attempt without reading the disk.
 //
@@ -19,6 +22,8 @@ type Latest struct {
 	Seq uint64
 	// Entry is the number of the owner's entry that holds the record, from 1.
 	Entry uint64
+	// Place is where Records has a copy.
+	Place Place
 }
 
 // ClientKey stands for a client's name.
@@ -41,8 +46,11 @@ func (r *Recent) Prefetch(client ClientKey) { r.clients.prefetch(client) }
 // Covers reports whether every client with a record from seq on is in memory.
 func (r *Recent) Covers(seq uint64) bool { return seq > r.floor }
 
-// Add notes a client's new latest record.
-func (r *Recent) Add(client ClientKey, latest Latest) { r.clients.put(client, latest) }
+// Add notes a client's new latest record, which is in the entry with this number, and gives copies a copy.
+func (r *Recent) Add(client ClientKey, seq, number uint64, record entry.Completion, copies *Records) {
+	latest := r.clients.claim(client)
+	latest.Seq, latest.Entry, latest.Place = seq, number, copies.Add(latest.Place, seq, record)
+}
 
 // Len returns the number of clients in memory.
 func (r *Recent) Len() int { return r.clients.count }

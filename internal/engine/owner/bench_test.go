@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/cache"
 )
@@ -42,7 +43,7 @@ func BenchmarkWrite(b *testing.B) {
 			r := newRig(b)
 			heads, err := cache.New(1, 256<<20)
 			require.NoError(b, err)
-			r.env.Cache = heads[0]
+			r.env.Cache, r.env.Records = heads[0], once.NewRecords(4<<20)
 			writes := &benchWrites{rig: r, seq: start}
 			writes.run(shape.keys, 1, append(shape.first, shape.ops...))
 			writes.spent, writes.done = 0, 0

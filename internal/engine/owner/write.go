@@ -80,7 +80,7 @@ func (o *Owner) judge(t *task) {
 // If neither can, it makes the task wait and returns false.
 //
 // A record or a supersession comes only from the store or an applied entry, and so from
-// committed state. Memory only ever shows that an id is new.
+// committed state. What memory knows of pending entries only ever shows that an id is new.
 func (o *Owner) recall(t *task, since uint64) (found state.Found, known bool) {
 	brief := t.call.Brief()
 	if t.found != nil && (t.found.Record != nil || t.found.Latest > brief.Seq) {
@@ -95,6 +95,9 @@ func (o *Owner) recall(t *task, since uint64) (found state.Found, known bool) {
 		pending := o.pending.numbered(latest.Entry)
 		pending.retries = append(pending.retries, t)
 	case inMemory:
+		if record := o.env.Records.Find(latest.Place, brief.Seq); record != nil {
+			return state.Found{Record: record}, true
+		}
 		o.find(t)
 	case o.recent.Covers(since):
 		return state.Found{}, true
@@ -200,7 +203,7 @@ func (o *Owner) evaluate(t *task) {
 			}
 		})
 	}
-	o.recent.Add(brief.ClientID, once.Latest{Seq: brief.Seq, Entry: number})
+	o.recent.Add(brief.ClientID, brief.Seq, number, decided.Completion, &o.env.Records)
 	o.env.Stats.Decided++
 	o.releaseHeld(brief.ClientID)
 }

@@ -91,6 +91,7 @@ func (m *machine) start() {
 		Store:          watchedStore{Store: stored, process: p},
 		Checkpoint:     checkpoint,
 		Cache:          func(int) owner.Cache { return &cache{world: w, heads: make(map[[2]uint64]cached)} },
+		RecordMemory:   8 << 10,
 		WarmUp:         owner.WarmUp{After: 1, Size: 1 << 20},
 		CheckpointSize: w.shape.checkpointSize,
 		RetainedLog:    w.shape.retainedLog,

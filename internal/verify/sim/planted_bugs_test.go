@@ -275,6 +275,11 @@ var plantedBugs = []plantedBug{
 		old:  "h.entry, c.before = open.number, open.keep(h.latest)", new: "if h.entry <= o.pending.applied {\nc.before = open.keep(h.latest)\n}\nh.entry = open.number",
 	},
 	{
+		name: "retry-answered-from-a-pending-record", breaks: SyncedOnMajority,
+		file: "engine/owner/write.go",
+		old:  "inMemory && latest.Entry > o.pending.applied:", new: "inMemory && latest.Entry > o.pending.applied && latest.Seq != brief.Seq:",
+	},
+	{
 		name: "lost-head-rebuilt-from-one-entry", breaks: RightResults,
 		file: "engine/owner/heads.go",
 		old:  "for e := first; e != nil; e = e.next {", new: "for e := first; e != nil; e = nil {",
