@@ -95,7 +95,7 @@ var limits = [Count]struct {
 	WholeHeadBytes:   {"whole_head_bytes", 256},
 	PatrolRecords:    {"patrol_records", 1024},
 	OvertakenKeys:    {"overtaken_keys", 4 << 10},
-	CreatedKeys:      {"created_keys", 64 << 10},
+	CreatedKeys:      {"created_keys", 1 << 20},
 	RoutedCalls:      {"routed_calls", 32 << 10},
 	MergedCopies:     {"merged_copies", 128},
 	SectionBytes:     {"section_bytes", 2 << 20},

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -19,7 +20,9 @@ type batchState struct {
 	// The owner numbers its entries from 1. Reads get their number from AskToConfirm.
 	number uint64
 	next   *batch
-	opened time.Duration
+	// These are the time at which an entry was opened, and the count of checkpoints then.
+	opened      time.Duration
+	checkpoints uint64
 	// closed is set when it is full, or its times are too old to decide any more writes by.
 	closed  bool
 	times   entry.Times
@@ -67,7 +70,7 @@ type batchRoom struct {
 	answers [4]answer
 	changes [4]change
 	kept    [320]byte
-	data    [1024]byte
+	data    [1008]byte
 }
 
 // newBatch takes the spare one that was used last, which is the most likely to be in the processor's cache.
@@ -88,11 +91,13 @@ func (b *batch) useRoom() {
 }
 
 // memory is about how much a batch holds.
-func (b *batch) memory() int { return 2*cap(b.data) + cap(b.kept) }
+func (b *batch) memory() int {
+	return int(unsafe.Sizeof(*b)) + cap(b.data) + cap(b.kept) + cap(b.changes)*int(unsafe.Sizeof(change{}))
+}
 
 // recycle keeps a batch's larger buffers only if it has needed them.
 func (env *Env) recycle(b *batch) {
-	const maxSpareSize = 1 << 20
+	const maxSpareSize = 2 << 20
 	clear(b.answers)
 	if len(b.data) <= len(b.room.data) && len(b.kept) <= len(b.room.kept) {
 		b.useRoom()

@@ -32,7 +32,7 @@ func (env *Env) CheckpointBegins() {
 	c.checkpoints, c.newer, c.older = c.checkpoints+1, c.older, c.newer
 }
 
-// noteCreated follows each applied write that found no record.
+// noteCreated follows each write that finds no record.
 func (env *Env) noteCreated(id call.KeyID) {
 	c := &env.created
 	if env.Limits.Reached(limit.CreatedKeys, len(c.newer)) {
@@ -45,11 +45,14 @@ func (env *Env) noteCreated(id call.KeyID) {
 	c.newer[id.Hash] = struct{}{}
 }
 
-// isNew reports whether applied state surely has no record under a key.
+// isNew reports whether there surely is no record under a key, applied or pending.
 func (o *Owner) isNew(h *head) bool {
 	c := &o.env.created
 	if c.checkpoints < max(c.wholeAt, o.inheritedUntil) {
 		return false
+	}
+	if oldest := o.pending.first; oldest != nil && oldest.checkpoints+2 <= c.checkpoints {
+		return false // What was noted as it was decided is gone.
 	}
 	_, newer := c.newer[h.id.Hash]
 	_, older := c.older[h.id.Hash]

@@ -43,3 +43,19 @@ func TestOnlyAKeyThatIsSurelyNewTakesNoLoad(t *testing.T) {
 	r.env.CheckpointBegins()
 	check("e", 1, 0, "a finished checkpoint has all that was not noted")
 }
+
+func TestAKeyIsNotNewHoweverLongItsFirstWriteIsPending(t *testing.T) {
+	for _, applied := range []bool{false, true} {
+		r := newRig(t)
+		r.env.Cache, r.env.Lacks = noCache{}, func(uint32, string) bool { return true }
+		r.env.CheckpointBegins()
+		r.env.CheckpointBegins()
+		r.write(start+1, 0)
+		r.env.CheckpointBegins()
+		if applied {
+			r.settle()
+		}
+		r.env.CheckpointBegins()
+		require.EqualValues(t, 2, r.settled(r.write(start+2, 0)).total())
+	}
+}

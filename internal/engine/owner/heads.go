@@ -66,6 +66,9 @@ func (o *Owner) findUncached(h *head) (ok bool) {
 	if _, loading := o.loading[h.id]; loading {
 		return false
 	}
+	if o.isNew(h) {
+		return true
+	}
 	for e := o.pending.first; e != nil; e = e.next {
 		if before, changes := e.headBefore(h.id); changes {
 			o.replay(h, e, before)
@@ -76,7 +79,7 @@ func (o *Owner) findUncached(h *head) (ok bool) {
 		h.latest = o.env.copyHead(loaded.latest)
 		return true
 	}
-	return o.isNew(h)
+	return false
 }
 
 // replay rebuilds a head from the pending entries, from the first that changes it.
@@ -130,7 +133,9 @@ func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 		h.entry, c.before = open.number, open.keep(h.latest)
 		o.charge(open, len(h.latest))
 	}
-	open.changes = append(open.changes, c)
+	if open.changes = append(open.changes, c); c.creates {
+		o.env.noteCreated(h.id)
+	}
 
 	if o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest)) {
 		h.latest, logged = effect.ApplyTo(h.latest), effect.Patch
@@ -144,16 +149,19 @@ func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 }
 
 // applyChanges tells all who watch for an entry's changes.
-func (o *Owner) applyChanges(changes []change) {
-	for i := range changes {
-		if c := &changes[i]; c.creates {
-			o.env.noteCreated(c.id)
+func (o *Owner) applyChanges(e *batch) {
+	if e.checkpoints != o.env.created.checkpoints {
+		// The notes must last until a checkpoint that begins from now on has finished.
+		for _, c := range e.changes {
+			if c.creates {
+				o.env.noteCreated(c.id)
+			}
 		}
 	}
 	if o.paging == nil && o.readers.keys == nil && o.warming.overtaken == nil {
 		return
 	}
-	for _, c := range changes {
+	for _, c := range e.changes {
 		if c.loss != intact && o.paging[c.id] != nil {
 			o.paging[c.id].changes[c.loss]++
 		}

@@ -91,7 +91,7 @@ func (o *Owner) open() *batch {
 		return open
 	}
 	open := o.env.newBatch()
-	open.opened, open.times = o.env.Now.Mono, o.times()
+	open.opened, open.checkpoints, open.times = o.env.Now.Mono, o.env.created.checkpoints, o.times()
 	open.data = entry.AppendTimes(open.data, open.times)
 	if open.number = p.applied + 1; !p.empty() {
 		open.number = p.last.number + 1
@@ -129,7 +129,7 @@ func (o *Owner) Applied() {
 	o.grow(-e.size)
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
-	o.applyChanges(e.changes)
+	o.applyChanges(e)
 	o.giveAnswers(e)
 	for _, r := range e.replies {
 		o.reply(r.task, r.response)

@@ -290,6 +290,11 @@ var plantedBugs = []plantedBug{
 		old:  "!newer && !older &&", new: "!newer && (older || !older) &&",
 	},
 	{
+		name: "key-created-across-a-checkpoint-taken-for-new", breaks: RightResults,
+		file: "engine/owner/heads.go",
+		old:  "e.checkpoints != o.env.created.checkpoints", new: "false",
+	},
+	{
 		name: "inherited-key-taken-for-new", breaks: RightResults,
 		file: "engine/owner/created.go",
 		old:  "max(c.wholeAt, o.inheritedUntil)", new: "c.wholeAt",
