@@ -22,8 +22,9 @@
 //     another term is for the library, and so is an entry that changes the members.
 //  2. The log only grows at its end. A follower takes an append only if that names
 //     its last entry, by index and term.
-//  3. Nothing is acknowledged or applied before this node has synced it. An entry
-//     is synced when the shared log is, past the entry's position.
+//  3. Nothing is acknowledged before this node has synced it. Nor is it applied, unless
+//     a leader's followers are a majority that holds it. An entry is synced when the
+//     shared log is, past the entry's position.
 //  4. A leader has applied an entry of its own term. So all later ones are of that
 //     term, and may be committed by counting (the Raft paper, section 5.4.2).
 //  5. A leader's members are all plain voters, so one majority is enough. It sends

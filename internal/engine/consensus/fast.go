@@ -69,13 +69,16 @@ func (r *Raft) hearOfCommit(commit uint64) {
 	r.applyFast()
 }
 
-// applyFast applies what is both committed and on this node's disk, and reports whether there was any.
+// applyFast applies what is committed, and reports whether there was any.
 func (r *Raft) applyFast() bool {
 	applied, ready := r.log.Applied(), min(r.commit, r.synced())
+	if r.Leads() {
+		ready = max(ready, r.lead.commitByFollowers)
+	}
 	if ready < r.commit {
 		r.awaitSync()
 	}
-	if ready == applied {
+	if ready <= applied {
 		return false
 	}
 	r.log.Hard.Commit = ready

@@ -20,7 +20,9 @@ type fastLeader struct {
 	count int
 	// needed is how many followers make a majority with the leader.
 	needed int
-	all    [maxFastFollowers]follower
+	// commitByFollowers is how far they are a majority without it. A slow sync of its own holds none of that up.
+	commitByFollowers uint64
+	all               [maxFastFollowers]follower
 
 	ticks int
 }
@@ -129,15 +131,20 @@ func (r *Raft) takeAnswer(m *wire.RaftMessage) bool {
 }
 
 // countCommit commits what enough followers hold to make a majority with the leader.
-// The leader's own copy may not be synced yet, so none of this may be acted on until it is.
+// The leader's own copy may not be synced yet, so what rests on that must wait until it is.
 func (r *Raft) countCommit() {
 	lead := &r.lead
 	if lead.needed == 0 {
 		r.commit = r.Last().Index
 	}
 	for i := range lead.count {
-		if index := lead.all[i].match; lead.holders(index) >= lead.needed {
+		index := lead.all[i].match
+		holders := lead.holders(index)
+		if holders >= lead.needed {
 			r.commit = max(r.commit, index)
+		}
+		if holders > lead.needed {
+			lead.commitByFollowers = max(lead.commitByFollowers, index)
 		}
 	}
 }

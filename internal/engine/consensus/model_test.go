@@ -160,11 +160,17 @@ func (o *model) compareEntries(entries []raftlog.Entry) {
 	}
 }
 
-// advanced demands that all is applied that the library has committed and the disk holds.
+// heldByFollowers reports whether the library has a majority's word for an entry without a leader's own.
+func (o *model) heldByFollowers(index uint64) bool {
+	holds := func(m membership.Member) bool { return m.ID != o.id && o.match(m.ID) >= index }
+	return o.raft.Leads() && o.group.HasMajority(holds)
+}
+
+// advanced demands that all is applied that the library has committed, if this disk holds it or a majority of others do.
 func (o *model) advanced() {
 	want := base.Index
 	for _, e := range o.entries() {
-		if e.Index <= o.commit() && o.durable.holds(e) {
+		if e.Index <= o.commit() && (o.durable.holds(e) || o.heldByFollowers(e.Index)) {
 			want = e.Index
 		}
 	}

@@ -17,7 +17,7 @@ import (
 type Host interface {
 	// Send passes on a message, and may change but not keep it.
 	Send(m *wire.RaftMessage)
-	// Apply takes entries that are committed, and synced on this node too.
+	// Apply takes entries that are committed. Unless the replica leads, they are synced on this node too.
 	// For a change of members it must call ApplyChange.
 	Apply(entries []raftlog.Entry)
 	// RoleChanged follows a change of Role or Leader, before any more entries are applied.
@@ -82,6 +82,9 @@ func (r *Raft) Term() uint64 { return r.log.Hard.Term }
 
 // Last returns the id of the last entry in the log.
 func (r *Raft) Last() raftlog.EntryID { return r.log.Last() }
+
+// Readable returns how far applied entries can be read back. A leader may apply one before its own disk has it.
+func (r *Raft) Readable() uint64 { return min(r.log.Applied(), r.synced()) }
 
 // Role returns what the replica is in its term.
 func (r *Raft) Role() raft.StateType { return r.role }

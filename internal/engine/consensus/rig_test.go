@@ -148,7 +148,8 @@ func (m *member) Apply(entries []raftlog.Entry) {
 	m.must(len(entries) > 0, "it applies nothing")
 	for _, e := range entries {
 		m.must(e.Index == base.Index+uint64(m.applied)+1, "it applies %v out of order", e.EntryID)
-		m.must(m.durable.holds(e), "it applies %v before its disk holds it", e.EntryID)
+		m.must(m.durable.holds(e) || m.raft.Leads() && m.checked() && m.model.heldByFollowers(e.Index),
+			"it applies %v before its disk holds it, or its followers are a majority that does", e.EntryID)
 		if m.applied == len(m.chosen) {
 			holds := func(voter membership.Member) bool { return m.member(voter.ID).durable.holds(e) }
 			m.must(m.group.HasMajority(holds), "it applies %v, which no majority has synced", e.EntryID)
@@ -321,14 +322,15 @@ func (m *member) campaign(voters ...*member) {
 
 // fetch reads all old entries back, for whoever lacks any.
 func (m *member) fetch() {
-	if !m.wantsFetch || !m.raft.Leads() {
+	if !m.wantsFetch || !m.raft.Leads() || m.raft.Readable() == base.Index {
 		return
 	}
 	m.wantsFetch = false
 	var everything limit.Table
 	everything.Set(limit.MessageBytes, 1<<30)
-	fetch := m.raft.log.Fetch(base.Index+1, &everything)
-	fetch.Read(&m.disk)
+	fetch := m.raft.log.Fetch(base.Index+1, m.raft.Readable(), &everything)
+	durable := m.disk[:m.durable.end]
+	fetch.Read(&durable)
 	err := fetch.Finish(0, func() {
 		for _, other := range m.group.Members {
 			if other.ID != m.id {

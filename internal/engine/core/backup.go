@@ -34,7 +34,7 @@ func (c *Core) RaiseBarrier(id uint32) (barrier shard.Barrier, raised bool) {
 func (c *Core) Extract(shard uint32, from uint64, maxSize int) *raftlog.Extract {
 	s := c.slots[shard]
 	if log := s.replica.Log(); log.Has(from, s.lane.shards.LogStart) {
-		return log.Extract(from, maxSize)
+		return log.Extract(from, s.replica.Readable(), maxSize)
 	}
 	return nil
 }

@@ -103,7 +103,7 @@ func (b *Batch) Flush(shared Appender) {
 	}
 	position := shared.Append(b.record())
 	for _, l := range b.unplaced {
-		// Nothing is applied before it is synced, so only the tail can be in the batch.
+		// Nothing is applied in the round that logs it, so only the tail can be in the batch.
 		for index := l.last.Index; index > l.Applied() && l.place(index).position&inBatch != 0; index-- {
 			l.place(index).position += position - inBatch
 		}

@@ -19,10 +19,10 @@ type Extract struct {
 	Failed bool
 }
 
-// Extract plans to read about maxSize bytes of entries, from one that the log has.
-func (l *Log) Extract(from uint64, maxSize int) *Extract {
+// Extract plans to read about maxSize bytes of entries, from one that the log has up to at most one that is applied and synced.
+func (l *Log) Extract(from, to uint64, maxSize int) *Extract {
 	e := &Extract{}
-	for index := from; index <= l.Applied() && e.Size < maxSize; index++ {
+	for index := from; index <= to && e.Size < maxSize; index++ {
 		at := *l.place(index)
 		e.places, e.Size = append(e.places, at), e.Size+int(at.size)
 	}

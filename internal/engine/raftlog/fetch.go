@@ -46,11 +46,11 @@ func (l *Log) Position(index uint64) (position uint64, kept bool) {
 	return l.place(index).position, true
 }
 
-// Fetch plans to read a message's worth of entries, from one that is applied
-// and that the log has. A log allows one fetch at a time, which must be finished.
-func (l *Log) Fetch(from uint64, limits *limit.Table) *Fetch {
+// Fetch plans to read a message's worth of entries, from one that the log has up to at most
+// another. Both must be applied and synced. A log allows one fetch at a time, which must be finished.
+func (l *Log) Fetch(from, to uint64, limits *limit.Table) *Fetch {
 	f := &Fetch{log: l, passable: limits.Of(limit.FetchEntries)}
-	for index := from; index <= l.Applied() && !limits.Reached(limit.MessageBytes, f.Size) && !limits.Reached(limit.FetchEntries, len(f.ids)); index++ {
+	for index := from; index <= to && !limits.Reached(limit.MessageBytes, f.Size) && !limits.Reached(limit.FetchEntries, len(f.ids)); index++ {
 		term, _ := l.Term(index)
 		at := *l.place(index)
 		f.ids = append(f.ids, EntryID{Index: index, Term: term})

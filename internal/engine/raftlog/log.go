@@ -78,7 +78,8 @@ func (l *Log) Synced(position uint64) uint64 {
 	if l.lastAt < position {
 		return index
 	}
-	for index > l.Applied() && l.place(index).position >= position {
+	// The first test only spares a look at the base.
+	for (index > l.lastTermFrom || index > l.base()) && l.place(index).position >= position {
 		index--
 	}
 	return index

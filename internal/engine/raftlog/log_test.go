@@ -128,7 +128,7 @@ func TestFetchJoinsUpWithWhatWasAppliedMeanwhile(t *testing.T) {
 	r.log.Release(6)
 	r.Empty(r.log.Entries(3, 8, math.MaxUint64))
 
-	f := r.log.Fetch(3, nil)
+	f := r.log.Fetch(3, r.log.Applied(), nil)
 	r.append(3, 8)
 	r.log.Release(7)
 	entries, err := r.finish(f, 3)
@@ -142,7 +142,7 @@ func TestFetchNoticesAFlippedBit(t *testing.T) {
 	r.append(2, 2)
 	r.log.Release(2)
 	r.shared[len(r.shared)-1] ^= 1
-	entries, err := r.finish(r.log.Fetch(2, nil), 2)
+	entries, err := r.finish(r.log.Fetch(2, r.log.Applied(), nil), 2)
 	r.ErrorIs(err, wal.ErrDamaged)
 	r.Empty(entries)
 }
@@ -190,7 +190,7 @@ func TestEntriesAreWhatWasAppendedInMemoryAndOnDisk(t *testing.T) {
 			}
 			r.Equal(fmt.Sprint(want[r.log.Applied()+1:]), show(r.log.Unapplied()))
 			if first, _ := r.log.FirstIndex(); first <= r.log.Applied() {
-				entries, err := r.finish(r.log.Fetch(first, &roomy), first)
+				entries, err := r.finish(r.log.Fetch(first, r.log.Applied(), &roomy), first)
 				r.NoError(err)
 				r.Equal(fmt.Sprint(want[first:]), entries)
 			}

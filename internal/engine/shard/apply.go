@@ -6,7 +6,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
-// Apply takes entries that are committed, and synced on this node too.
+// Apply takes entries that are committed.
 func (h host) Apply(entries []raftlog.Entry) {
 	for i := range entries {
 		h.apply(&entries[i])

@@ -45,14 +45,14 @@ func (r *repair) planFetch() (CatchUp, bool) {
 		if progress.State == tracker.StateReplicate && progress.MsgAppFlowPaused {
 			r.env.Owners.Limits.Hit(limit.InflightMessages)
 		}
-		lags := progress.Next <= r.state.Applied.Index && !progress.MsgAppFlowPaused
+		lags := progress.Next <= r.raft.Readable() && !progress.MsgAppFlowPaused
 		if r.raft.Leads() && lags && progress.Next > from && r.mayCatchUp(m) && log.Has(progress.Next, r.env.LogStart) {
 			c.to, from = m.ID, progress.Next
 		}
 	})
 	r.fetching = from != 0
 	if r.fetching {
-		c.Fetch = log.Fetch(from, r.env.Owners.Limits)
+		c.Fetch = log.Fetch(from, r.raft.Readable(), r.env.Owners.Limits)
 	}
 	return c, r.fetching
 }

@@ -52,6 +52,32 @@ func TestCalmShardStaysOnTheFastPath(t *testing.T) {
 	})
 }
 
+// Two followers are a majority, so a hiccup of the owner's disk need hold up no write. With only one it must.
+func TestOwnerCommitsAheadOfItsOwnDisk(t *testing.T) {
+	tell(t, 3, func(s script) {
+		const hiccup = 400 * time.Millisecond
+		owner, first, second := s.cast()
+		s.apply(owner)
+		s.runFor(3 * time.Second)
+		owner.stall(hiccup)
+		second.stall(hiccup)
+		if _, took := s.timed(owner); took < hiccup {
+			s.violate(SyncedOnMajority, "a write is answered with one disk at work")
+		}
+
+		s.runFor(3 * time.Second)
+		owner.stall(hiccup)
+		began := s.now
+		wr := s.apply(owner)
+		if s.now-began > hiccup/4 {
+			s.violate(Liveness, "a write waits %v for its owner's disk", s.now-began)
+		}
+		owner.restart(ending{}, time.Second)
+		s.runFor(3 * time.Second)
+		s.replays(first, wr)
+	})
+}
+
 // Each fall back adds an entry, and holds writes up for a round trip.
 // A follower on the fast path soon falls silent when its disk stalls. One that has
 // fallen back, here for an entry that it missed, goes on answering heartbeats.

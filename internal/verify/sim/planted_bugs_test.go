@@ -362,6 +362,21 @@ var plantedBugs = []plantedBug{
 		old:  "r.leader, m.Term, index)", new: "r.leader, m.Term, index+1)",
 	},
 	{
+		name: "one-follower-taken-for-a-majority", breaks: SyncedOnMajority,
+		file: "engine/consensus/fast_leader.go",
+		old:  "if holders > lead.needed {", new: "if holders >= lead.needed {",
+	},
+	{
+		name: "owner-always-waits-for-its-disk", breaks: Liveness, script: "TestOwnerCommitsAheadOfItsOwnDisk",
+		file: "engine/consensus/fast_leader.go",
+		old:  "if holders > lead.needed {", new: "if false {",
+	},
+	{
+		name: "entry-read-back-before-its-sync", breaks: NoPanic, tight: true,
+		file: "engine/consensus/raft.go",
+		old:  "min(r.log.Applied(), r.synced())", new: "r.log.Applied()",
+	},
+	{
 		name: "late-acknowledgement-of-what-is-not-synced", breaks: SyncedOnMajority,
 		file: "engine/core/sync.go",
 		old:  "Acknowledge(synced,", new: "Acknowledge(c.syncs.requested,",
