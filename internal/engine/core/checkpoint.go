@@ -84,10 +84,14 @@ func (c *Core) checkpoint() {
 func (l *lane) restate() (summaries []state.Summary) {
 	l.shards.Owners.CheckpointBegins()
 	raft := &l.shards.Raft
-	for _, s := range l.slots {
-		if s.replica != nil {
-			raft.Batch.Restate(s.replica.Log())
-			summaries = append(summaries, s.replica.Summary().Encode())
+	summaries = make([]state.Summary, 0, len(l.slots))
+	for slots := range slices.Chunk(l.slots, readAhead) {
+		prefetchRestates(slots)
+		for _, s := range slots {
+			if s.replica != nil {
+				raft.Batch.Restate(s.replica.Log())
+				summaries = append(summaries, s.replica.Summary().Encode())
+			}
 		}
 	}
 	raft.Flush(l.core.log)
@@ -119,9 +123,7 @@ func (c *Core) truncateLog() {
 		if !repairing {
 			from = first
 		}
-		if start = min(start, from); s.replica != nil {
-			s.replica.Log().Trim(from)
-		}
+		start, s.trimTo = min(start, from), from
 	}
 	for _, l := range c.lanes {
 		l.shards.LogStart = max(l.shards.LogStart, start)

@@ -72,6 +72,14 @@ func (s *slot) prefetchWhole() {
 	s.replica.PrefetchLeader()
 }
 
+func prefetchRestates(slots []*slot) {
+	for pass := range shard.RestatePasses {
+		for _, s := range slots {
+			s.replica.PrefetchRestate(pass)
+		}
+	}
+}
+
 // prefetchTicks is for every beatsPerTick-th slot. A tick visits all the parts of a replica.
 func prefetchTicks(slots []*slot) {
 	for i := 0; i < len(slots); i += beatsPerTick {

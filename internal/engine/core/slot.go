@@ -28,6 +28,8 @@ type slot struct {
 	loading int
 	// replacing is set while the store swaps the shard's data.
 	replacing bool
+	// trimTo, unless 0, is a position that the next tick trims the log to. Trimming all at once would hold up a round.
+	trimTo uint64
 	// ownerlessSince is when the replica was first seen to know of no owner, or 0.
 	ownerlessSince time.Duration
 }
@@ -101,6 +103,10 @@ func (s *slot) poll(changed bool) {
 
 func (s *slot) tick() {
 	if replica := s.flushedReplica(); replica != nil {
+		if s.trimTo != 0 {
+			replica.Log().Trim(s.trimTo)
+			s.trimTo = 0
+		}
 		replica.Tick()
 		s.touch()
 	}

@@ -7,7 +7,6 @@ package raftlog
 import (
 	"hash/crc32"
 	"slices"
-	"sort"
 	"unsafe"
 
 	"go.etcd.io/raft/v3"
@@ -154,11 +153,15 @@ func (l *Log) Release(index uint64) {
 
 // Trim forgets the applied entries that lie before a position in the shared log.
 func (l *Log) Trim(position uint64) {
-	count := sort.Search(int(l.Applied()-l.base()), func(i int) bool { return l.place(l.base()+1+uint64(i)).position >= position })
-	if count == 0 {
+	index := l.base()
+	for _, step := range [...]uint64{pageSize, 1} {
+		for index+step <= l.Applied() && l.place(index+step).position < position {
+			index += step
+		}
+	}
+	if index == l.base() {
 		return
 	}
-	index := l.base() + uint64(count)
 	term, _ := l.Term(index)
 	l.pages = slices.Delete(l.pages, 0, l.pageOf(index+1))
 	l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index <= index })

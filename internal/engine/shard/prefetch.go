@@ -57,6 +57,25 @@ func (r *Replica) PrefetchCommitted(commit uint64) {
 	}
 }
 
+// RestatePasses is how many pointers deep PrefetchRestate goes.
+const RestatePasses = 3
+
+// PrefetchRestate is for a checkpoint, which logs the unapplied entries again and encodes the summary.
+func (r *Replica) PrefetchRestate(pass int) {
+	switch {
+	case r == nil:
+	case pass == 0:
+		prefetch.Between(r, &r.raft)
+		r.raft.Prefetch()
+	case pass == 1:
+		prefetch.Slice(r.Log().Unapplied())
+		prefetch.Slice(r.state.Group.Members)
+		prefetch.Slice(r.state.Group.Placement.Nodes)
+	default:
+		r.PrefetchCommitted(r.raft.Last().Index)
+	}
+}
+
 // PrefetchOwner is for a message that may reach the owner.
 func (r *Replica) PrefetchOwner() {
 	r.leader.ownership.owner.Prefetch()
