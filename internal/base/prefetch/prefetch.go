@@ -45,6 +45,11 @@ func String(s string) {
 	lines(uintptr(unsafe.Pointer(unsafe.StringData(s))), min(uintptr(len(s)), maxSlice))
 }
 
+// After fetches so many of the bytes that will next be appended to buf.
+func After(buf []byte, size uintptr) {
+	lines(uintptr(unsafe.Pointer(unsafe.SliceData(buf)))+uintptr(len(buf)), size)
+}
+
 // Next fetches the place of the next element that is appended to s.
 func Next[T any](s []T) {
 	var element T

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 // A record of the shared log is a list of items, each of one of these kinds.
@@ -88,6 +89,7 @@ func (b *Batch) appendEntry(e *Entry) (stored []byte) {
 	b.reserve(maxHeader + len(e.Data))
 	buf := codec.AppendUint(codec.AppendUint(b.buf, e.Term), 1+len(e.Data))
 	b.buf = append(append(buf, byte(e.Type)), e.Data...)
+	prefetch.After(b.buf, writeAhead)
 	return slices.Clip(b.buf[len(buf):])
 }
 

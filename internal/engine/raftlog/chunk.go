@@ -10,7 +10,11 @@ const (
 	// A busy lane's chunks grow to about usualChunk. A larger record gets a larger one.
 	firstChunk, usualChunk = 256, 64 << 10
 	// maxKept bounds the bytes of the chunks that wait to be used again. The collector frees older ones.
-	maxKept = 1 << 20
+	maxKept = 4 << 20
+	// maxUnused bounds those of them that hold nothing, so that a burst leaves little behind.
+	maxUnused = 512 << 10
+	// writeAhead is how much is fetched for the next entry.
+	writeAhead = 512
 )
 
 type chunk struct {
@@ -60,18 +64,20 @@ func (c *chunks) retire() {
 		c.filled = append(c.filled, c.current)
 	}
 	c.current, c.buf, c.start = nil, nil, 0
-	kept := 0
+	kept, unused := 0, 0
 	for i, old := range slices.Backward(c.filled) {
-		if kept += len(old.memory); kept > maxKept {
-			c.filled = slices.Delete(c.filled, 0, i+1)
-			return
+		if old.held == 0 {
+			unused += len(old.memory)
+		}
+		if kept += len(old.memory); kept > maxKept || old.held == 0 && unused > maxUnused {
+			c.filled = slices.Delete(c.filled, i, i+1)
 		}
 	}
 }
 
 // closeRecord opens the next.
 func (c *chunks) closeRecord() {
-	if cap(c.buf) > maxKept {
+	if cap(c.buf) > 2*maxUnused {
 		c.retire()
 	} else if c.current.held == 0 {
 		c.buf = c.buf[:0]

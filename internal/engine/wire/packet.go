@@ -8,6 +8,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 )
@@ -25,6 +26,8 @@ func SectionOf(shard uint32) int { return int(shard % Sections) }
 const (
 	// maxKeptSize bounds the buffer that an outbox keeps for a peer between rounds.
 	maxKeptSize = 128 << 10
+	// writeAhead is how much is fetched for a section's next message.
+	writeAhead = 256
 	// headerRoom is enough for the version and a heartbeat.
 	headerRoom = 256
 )
@@ -80,6 +83,7 @@ func (o *Outbox) open(to cluster.NodeID, shard uint32) (u *unpacked, section int
 func (u *unpacked) set(section int, messages []byte) {
 	u.size += len(messages) - len(u.sections[section])
 	u.sections[section] = messages
+	prefetch.After(messages, writeAhead)
 }
 
 // Size returns the bytes that wait for a node.
