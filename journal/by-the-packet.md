@@ -29,7 +29,7 @@ For it, followers lagged by up to half a second, which failed a seed, and each c
 The rest stayed, chiefly as it is simpler. Going by position removed a counter that told one spell on the fast path from another, with a guard that no test could miss.
 A leader also now feeds a lagging follower itself, so a slow node no longer puts every shard on the library.
 
-**We did not build the last step:** logging a peer's packet as it came, with one acknowledgement for it all. All that is left of replication's messages is 5% of a node's CPU:
+**At first we did not build the last step** ([later we did](#the-last-step-built)): logging a peer's packet as it came, with one acknowledgement for it all. All that is left of replication's messages is 5% of a node's CPU:
 encoding, decoding, the check against the log, and counting. The owner must still count by shard, and the follower must still find each entry to apply it, so about half of that could go.
 It would take a second kind of record in the log, and acknowledgements that mean nothing without the sender's memory of its packets. Today each is a plain Raft message, which
 is what lets [the differential test](differential-test.md) compare it with the library's.
@@ -98,7 +98,23 @@ An entry used to wait up to 6 ms for more writes. Switched on and off within one
 A checkpoint restated every shard on one goroutine; the lanes now do their own. And a node whose calls all came straight to their owners counted as resting, and ran four beats' ticks
 in one round: every 100 ms, a round took three times as long.
 
+## The last step, built
+
+[A patch](runs/by-the-packet.patch) to cba4f4c has both halves, each with a switch. A follower copies a packet's sections into its log as they came, and its entries point into that copy.
+It acknowledges a lane's part of the packet with one message. The owner remembers what each packet held, and goes from that list straight to each shard's count of its followers.
+
+It is the design at its best, and good only for timing: it has no recovery from such a log, and no way to refuse one append of a packet. The patch's `BenchmarkByThePacket` changes the mode at random every 12 rounds
+of one cluster, with cold caches. These are the engine's µs a write, as the median round of three runs on an 8-core virtual machine:
+
+| Writes a round | Plain Raft messages | Commit by the packet | Log it as it came | Both |
+|--:|--:|--:|--:|--:|
+| 200 | 15.3, 14.5, 15.5 | 14.9, 13.7, 15.1 | 14.9, 13.9, 15.5 | 14.9, 14.2, 14.9 |
+| 1,000 | 10.7, 10.7, 10.3 | 10.4, 10.6, 10.4 | 10.3, 10.3, 10.0 | 9.9, 10.0, 10.3 |
+
+Both together save from nothing to 8% of the engine, and on the 32-core machine one run lost 2%. That is at most 0.4 µs of a real write's 27, for a second kind of record, a second kind of acknowledgement and a new format. **It lost.**
+A follower must still check each entry against its shard and find it again to apply it, and the owner must still visit the shard to answer. [What paid instead](replication-cost.md) was making those visits small.
+
 ## What limits it now
 
 The lanes are 30% of a node, and flat. The largest items left are each about 1% of the node: the lock of the store's one tape, a goroutine woken for each lane's reads, and the
-nine small allocations of an answer. A write also waits for its owner's own sync, even if both followers have it. We left that, as the owner's sync starts a round trip sooner.
+nine small allocations of an answer. A write also waits for its owner's own sync, even if both followers have it. We left that, as the owner's sync starts a round trip sooner, and [later found that wrong](own-disk.md).

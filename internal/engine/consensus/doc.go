@@ -39,9 +39,10 @@
 //
 // What a round writes for all its shards is one record of the shared log, and the work
 // that follows the sync is done for the record as a whole (env.go). A follower checks an
-// entry, copies it to the record, and notes the acknowledgement in a list. After the sync
-// the list goes out, with no look at any shard. Nor is a replica told of its own sync: it
-// compares positions when it learns of a commit, and only then waits if it must.
+// append, applies what that says is committed, copies the entries to the record, and notes the
+// acknowledgement in a list. After the sync the list goes out, with no look at any shard.
+// Nor is a replica told of its own sync: it compares positions when it learns of a
+// commit, and only then waits if it must.
 //
 // # Falling back
 //

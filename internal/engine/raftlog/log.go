@@ -1,6 +1,6 @@
 // Package raftlog keeps each replica's Raft log inside the node's one shared log.
 //
-// Entries stay in memory until they are applied. After that only their places
+// Entries stay in memory until they are applied (chunk.go). After that only their places
 // in the shared log are kept, to read them back for a follower that lags.
 package raftlog
 
