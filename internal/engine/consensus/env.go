@@ -24,8 +24,8 @@ type Env struct {
 	// owed waits for Batch, and unsynced for earlier records, oldest first.
 	owed     promises
 	unsynced []promises
-	// spare has a few delivered lists, kept for their memory.
-	spare [][]acknowledgement
+	// acknowledgements has those of unsynced, and then those of owed.
+	acknowledgements []acknowledgement
 	// waiting has the replicas that can go no further until more of their own log is synced.
 	waiting []*Raft
 
@@ -33,14 +33,12 @@ type Env struct {
 	outgoing wire.RaftMessage
 }
 
-// maxSpare is about how many rounds a sync lasts.
-const maxSpare = 8
-
 // promises are votes and acknowledgements, a replica's to itself included.
 // They count only once the shared log is synced to end.
 type promises struct {
-	end     uint64
-	fast    []acknowledgement
+	end uint64
+	// fast counts the acknowledgements of the fast path.
+	fast    int
 	library []responses
 }
 
@@ -73,21 +71,19 @@ func (env *Env) compose(kind pb.MessageType, from, to membership.ReplicaID, term
 
 // promise has an acknowledgement sent once all that the batch holds is synced.
 func (env *Env) promise(shard uint32, from, to membership.ReplicaID, term, index uint64) {
-	env.owed.fast = append(env.owed.fast, acknowledgement{})
-	a := &env.owed.fast[len(env.owed.fast)-1]
+	env.owed.fast++
+	env.acknowledgements = append(env.acknowledgements, acknowledgement{})
+	a := &env.acknowledgements[len(env.acknowledgements)-1]
 	a.shard, a.from, a.to, a.term, a.index = shard, from, to, term, index
 }
 
 // Flush adds what the replicas have written to the shared log.
 func (env *Env) Flush(shared SharedLog) {
 	env.Batch.Flush(shared)
-	if len(env.owed.fast)+len(env.owed.library) > 0 {
+	if env.owed.fast+len(env.owed.library) > 0 {
 		env.owed.end = shared.End()
 		env.unsynced = append(env.unsynced, env.owed)
 		env.owed = promises{}
-		if last := len(env.spare) - 1; last >= 0 {
-			env.owed.fast, env.spare = env.spare[last], env.spare[:last]
-		}
 	}
 }
 
@@ -100,22 +96,23 @@ func (env *Env) Due(synced uint64) (count int) {
 		if p.end > synced {
 			break
 		}
-		count += len(p.fast) + len(p.library)
+		count += p.fast + len(p.library)
 	}
 	return count
 }
 
 // Acknowledge is the part of Synced that looks at no replica, and so may be done at any time.
 func (env *Env) Acknowledge(synced uint64, send func(shard uint32, m *wire.RaftMessage)) {
+	due := 0
 	for i := 0; i < len(env.unsynced) && env.unsynced[i].end <= synced; i++ {
-		p := &env.unsynced[i]
-		for _, a := range p.fast {
-			m := env.compose(pb.MsgAppResp, a.from, a.to, a.term)
-			m.Index = a.index
-			send(a.shard, m)
-		}
-		p.fast = p.fast[:0]
+		due, env.unsynced[i].fast = due+env.unsynced[i].fast, 0
 	}
+	for _, a := range env.acknowledgements[:due] {
+		m := env.compose(pb.MsgAppResp, a.from, a.to, a.term)
+		m.Index = a.index
+		send(a.shard, m)
+	}
+	env.acknowledgements = slices.Delete(env.acknowledgements, 0, due)
 }
 
 // Synced delivers all that waited for the shared log to be synced this far. It gives
@@ -127,7 +124,6 @@ func (env *Env) Synced(synced uint64, send func(shard uint32, m *wire.RaftMessag
 	for len(env.unsynced) > 0 && env.unsynced[0].end <= synced {
 		p := env.unsynced[0]
 		env.unsynced = slices.Delete(env.unsynced, 0, 1)
-		env.spare = append(env.spare[:min(len(env.spare), maxSpare)], p.fast)
 		for _, owed := range p.library {
 			if owed.raft.deliverAll(owed.messages) {
 				advance(owed.raft.log.Shard)

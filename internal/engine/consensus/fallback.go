@@ -62,10 +62,9 @@ func (r *Raft) resumeAsLeader() {
 
 // stepOrHold gives a peer's message to the library, now or after the sync.
 func (r *Raft) stepOrHold(m *pb.Message) {
-	if r.FallBack(); r.synced() >= r.fallback.last {
-		// Or a message that follows our acknowledgement, as that of a transfer does, could find no room.
-		r.releaseHeld()
-	}
+	r.FallBack()
+	// Or a message that follows our acknowledgement, as that of a transfer does, could find no room.
+	r.releaseHeld()
 	switch {
 	case !r.fallback.holding:
 		r.stepLibrary(m)

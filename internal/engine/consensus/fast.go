@@ -66,15 +66,13 @@ func (r *Raft) follow(m *wire.RaftMessage) bool {
 
 func (r *Raft) hearOfCommit(commit uint64) {
 	r.commit = max(r.commit, commit)
-	r.applyFast()
+	r.applyFast(0)
 }
 
-// applyFast applies what is committed, and reports whether there was any.
-func (r *Raft) applyFast() bool {
-	applied, ready := r.log.Applied(), min(r.commit, r.synced())
-	if r.Leads() {
-		ready = max(ready, r.lead.commitByFollowers)
-	}
+// applyFast applies what is committed and on this node's disk, and all up to an index
+// that a majority holds without this node. It reports whether there was any.
+func (r *Raft) applyFast(heldByOthers uint64) bool {
+	applied, ready := r.log.Applied(), max(min(r.commit, r.synced()), heldByOthers)
 	if ready < r.commit {
 		r.awaitSync()
 	}

@@ -123,6 +123,46 @@ func TestAppendCommitsNoFurtherThanItReaches(t *testing.T) {
 	require.EqualValues(t, 2, first.lag())
 }
 
+func TestOldHeartbeatTakesBackNoCommit(t *testing.T) {
+	r, leader, first, second := calmRig(t)
+	old := r.sent[slices.IndexFunc(r.sent, func(m wire.RaftMessage) bool { return m.Type == pb.MsgHeartbeat && m.To == uint64(first.id) })]
+	sent := len(r.sent)
+	leader.write(2, 1, leader, second)
+	for _, m := range slices.Clone(r.sent[sent:]) {
+		if m.To == uint64(first.id) {
+			r.deliver(m)
+		}
+	}
+	r.deliver(old)
+	first.sync(len(first.unsynced))
+	require.EqualValues(t, 1, first.lag())
+}
+
+func TestLeaderOfFiveCommitsAheadOfItsDisk(t *testing.T) {
+	r := newRig(t, 5)
+	leader, followers := r.members[0], r.voters()[1:]
+	leader.campaign()
+	r.settle(r.voters()...)
+	r.pass(2*HeartbeatTicks, r.voters()...)
+	deliverAll := func() {
+		for ; len(r.flying) > 0; r.flying = r.flying[1:] {
+			r.deliver(r.flying[0])
+		}
+	}
+	require.NoError(t, leader.propose(1))
+	deliverAll()
+	for i, follower := range followers[:3] {
+		require.Len(t, leader.raft.log.Unapplied(), 1, "%d followers are no majority", i)
+		follower.sync(len(follower.unsynced))
+		deliverAll()
+	}
+	require.Empty(t, leader.raft.log.Unapplied())
+	require.Less(t, leader.raft.Readable(), leader.raft.log.Applied(), "the last follower must not be sent it from the disk yet")
+
+	leader.fallBack()
+	require.True(t, leader.raft.fallback.holding, "the library would take the entry to be on disk")
+}
+
 func TestLeaderIsAdvancedOnlyForACommit(t *testing.T) {
 	r, leader, _, _ := calmRig(t)
 	leader.write(1, 1, r.voters()...)

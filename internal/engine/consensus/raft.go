@@ -124,7 +124,7 @@ func (r *Raft) Tick(now time.Duration) {
 // Advance carries out one batch of work, and returns false if there was none.
 func (r *Raft) Advance() bool {
 	if r.OnFastPath() {
-		return r.commit > r.log.Applied() && r.applyFast()
+		return r.commit > r.log.Applied() && r.applyFast(r.lead.commitByFollowers)
 	}
 	r.releaseHeld()
 	if !r.library.HasReady() {
