@@ -2,7 +2,7 @@
 
 Logging a write on three replicas, acknowledging it and applying it took 6.9 µs in the lanes, and 2.5 more in the log and the links, where the hardware asks for about 1 and 1.4.
 We could change the protocol, to work [by the packet](by-the-packet.md#the-last-step-built), or keep plain Raft messages and make each visit touch less. We built both.
-The new protocol saved at most 0.4 µs, and is gone. Touching less took a whole write from WHOLE. With huge pages and fewer lanes besides, the lanes' part is now 3.5 µs.
+The new protocol saved at most 0.4 µs, and is gone. Touching less, with huge pages and fewer lanes besides, took the lanes' part to 3.5 µs.
 
 ## The count
 
