@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
@@ -32,8 +33,9 @@ type batchState struct {
 	data    []byte
 	changes []change
 	answers []answer
-	// kept has the bytes of those two.
-	kept []byte
+	// kept is where the next bytes of those two go. It is in the room, or else the last of borrowed.
+	kept     []byte
+	borrowed [][]byte
 	// retries are other copies of ids that this entry settles.
 	retries []*task
 	// reads arrived before the majority was asked, so its word confirms them.
@@ -46,7 +48,7 @@ type batchState struct {
 // answer is a final answer or a record, encoded. Its call is nil if that could not wait.
 type answer struct {
 	call    *call.Call
-	encoded span
+	encoded []byte
 }
 
 type reply struct {
@@ -54,23 +56,23 @@ type reply struct {
 	response *api.Response
 }
 
-// span is a part of what a batch has kept.
-type span struct{ from, to uint32 }
-
-func (s span) of(kept []byte) []byte { return kept[s.from:s.to] }
-
-func (b *batch) keep(bytes []byte) span {
-	from := len(b.kept)
+// keep returns a copy that lasts as long as the batch.
+func (b *batch) keep(bytes []byte) []byte {
+	const chunkSize = 4 << 10
+	if len(bytes) > cap(b.kept)-len(b.kept) {
+		b.kept = recycle.Get(max(len(bytes), chunkSize))[:0]
+		b.borrowed = append(b.borrowed, b.kept)
+	}
 	b.kept = append(b.kept, bytes...)
-	return span{uint32(from), uint32(len(b.kept))}
+	return b.kept[len(b.kept)-len(bytes):]
 }
 
 // batchRoom is where a batch of a few writes has all its parts, so that they can be prefetched together.
 type batchRoom struct {
 	answers [4]answer
-	changes [4]change
 	kept    [320]byte
-	data    [1008]byte
+	changes [4]change
+	data    [1104]byte
 }
 
 // newBatch takes the spare one that was used last, which is the most likely to be in the processor's cache.
@@ -92,17 +94,23 @@ func (b *batch) useRoom() {
 
 // memory is about how much a batch holds.
 func (b *batch) memory() int {
-	return int(unsafe.Sizeof(*b)) + cap(b.data) + cap(b.kept) + cap(b.changes)*int(unsafe.Sizeof(change{}))
+	return int(unsafe.Sizeof(*b)) + cap(b.data) + cap(b.changes)*int(unsafe.Sizeof(change{})) + cap(b.answers)*int(unsafe.Sizeof(answer{}))
 }
 
-// recycle keeps a batch's larger buffers only if it has needed them.
+// recycle keeps a batch's longer lists only if it has needed them.
 func (env *Env) recycle(b *batch) {
 	const maxSpareSize = 2 << 20
+	for _, chunk := range b.borrowed {
+		recycle.Put(chunk)
+	}
 	clear(b.answers)
-	if len(b.data) <= len(b.room.data) && len(b.kept) <= len(b.room.kept) {
+	if len(b.borrowed) > 0 {
+		clear(b.changes)
+		clear(b.borrowed)
+	} else if len(b.data) <= len(b.room.data) && len(b.answers) <= len(b.room.answers) {
 		b.useRoom()
 	}
-	b.batchState = batchState{data: b.data[:0], changes: b.changes[:0], answers: b.answers[:0], kept: b.kept[:0]}
+	b.batchState = batchState{data: b.data[:0], changes: b.changes[:0], answers: b.answers[:0], kept: b.room.kept[:0], borrowed: b.borrowed[:0]}
 	if env.spareSize+b.memory() <= maxSpareSize {
 		env.spareBatches, env.spareSize = append(env.spareBatches, b), env.spareSize+b.memory()
 	}
@@ -156,7 +164,7 @@ func (o *Owner) giveAnswers(b *batch) {
 	for _, a := range b.answers {
 		if a.call != nil {
 			o.tasks.charge = o.tasks.charge.Minus(a.call.Charge())
-			o.respondEncoded(a.call, a.encoded.of(b.kept))
+			o.respondEncoded(a.call, a.encoded)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func BenchmarkWrite(b *testing.B) {
 		{"hot-counter", 1, 256, nil, add},
 		{"64-operations", 64, 1, nil, many[:api.MaxOps]},
 		{"large-record", 1, 16, large, add},
-		{"large-records", 2048, 1, large, add},
+		{"large-records", 2048, 8, large, add},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			defer debug.SetGCPercent(debug.SetGCPercent(2000)) // The garbage is the benchmark's.

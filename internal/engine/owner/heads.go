@@ -38,7 +38,7 @@ type head struct {
 type change struct {
 	id call.KeyID
 	// before is set in an entry's first change to each head.
-	before    span
+	before    []byte
 	loss      loss
 	creates   bool
 	hasEvents bool
@@ -105,7 +105,7 @@ func (env *Env) copyHead(head []byte) []byte {
 func (e *batch) headBefore(id call.KeyID) (head []byte, changes bool) {
 	for i := range e.changes {
 		if c := &e.changes[i]; c.id == id {
-			return c.before.of(e.kept), true
+			return c.before, true
 		}
 	}
 	return nil, false

@@ -17,6 +17,7 @@ func (env *Env) Prefetch(calls int) {
 	for _, e := range env.spareBatches[max(len(env.spareBatches)-calls, 0):] {
 		if e != nil {
 			prefetch.Between(e, &e.room.kept[usualKept])
+			prefetch.Object(&e.room.changes[0])
 			prefetch.From(&e.room.data, usualData)
 		}
 	}
