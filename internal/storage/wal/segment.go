@@ -16,6 +16,9 @@ const (
 	searchChunk = 1 << 20
 
 	prefetchWindow = 256 << 10
+	// prefetchAgain is after how many reads a window is asked for again, in case it has left the cache.
+	// Asking costs twice what a read does, even if all is there.
+	prefetchAgain = 64
 )
 
 // segment is one open file of the log.
@@ -28,7 +31,8 @@ type segment struct {
 	// unwritten is where the file has no blocks yet. It is only a hint, and 0 if unknown.
 	unwritten int64
 
-	prefetched atomic.Int64 // the end of the window that was fetched last
+	// reads counts those of each window. In a larger segment, windows share their counts.
+	reads [DefaultSegmentSize / prefetchWindow]atomic.Uint32
 }
 
 // offset turns a position in the log into an offset in the segment's content.
@@ -52,9 +56,9 @@ func (s *segment) readFile(p []byte, offset int64) error {
 // writes leave nothing. One shard's entries lie too far apart for the kernel to
 // see that they are read in order, so each would cost a disk read of its own.
 func (s *segment) prefetch(offset int64) {
-	start := offset - offset%prefetchWindow
-	if end := start + prefetchWindow; s.prefetched.Swap(end) != end {
-		_ = s.file.Prefetch(start, prefetchWindow) // only a hint
+	window := offset / prefetchWindow
+	if s.reads[window%int64(len(s.reads))].Add(1)%prefetchAgain == 1 {
+		_ = s.file.Prefetch(window*prefetchWindow, prefetchWindow) // only a hint
 	}
 }
 
