@@ -397,7 +397,7 @@ var plantedBugs = []plantedBug{
 		old:  "r.hearOfCommit(m.Commit)", new: "",
 	},
 	{
-		name: "fallen-back-before-the-sync", breaks: SameEntries,
+		name: "fallen-back-before-the-sync", breaks: SyncedOnMajority,
 		file: "engine/consensus/fallback.go",
 		old:  "case !r.fallback.holding:", new: "case true:",
 	},
