@@ -97,13 +97,14 @@ func TestARecoveryListsTheFollowUpsThatItCost(t *testing.T) {
 	pay(1, 0, 2)
 	// A shard's next follow-up takes the slot of its last, which could otherwise be sent again.
 	pay(0, 0, 1)
+	history := "/v1/history?field=history&key=" + keyIn(0, 2, "driver/")
+	cursor := c.settle(n4, history+"&cursor=new", nil).Cursor
 	c.restart(n3)
 	survivor.Kill()
 	pay(0, 1, 3)
 	pay(1, 0, 5)
 	pay(1, 1, 1)
-	history := "/v1/history?field=history&key=" + keyIn(0, 2, "driver/")
-	cursor := c.settle(n4, history+"&cursor=new", nil).Cursor
+	cursor = c.settle(n4, history+"&cursor="+cursor, nil).Cursor
 
 	for _, lost := range []*devcluster.Node{n2, n3} {
 		lost.Kill()
@@ -117,7 +118,10 @@ func TestARecoveryListsTheFollowUpsThatItCost(t *testing.T) {
 	list := do("refused", "list")
 	require.Contains(t, list, "lost their writes in a forced recovery: 3 from shard 0 to shard 1, written after 20")
 	require.Contains(t, list, "lost them in a forced recovery: 5 from shard 1 to shard 0, written after 20")
-	require.Equal(t, "REPLACED", c.settle(n4, history+"&cursor="+cursor, nil).Cause)
+	// The reader has seen 8 events, and 3 are left. The survivor may not know that all of those committed.
+	rewound := c.settle(n4, history+"&cursor="+cursor, nil)
+	require.Equal(t, "REWOUND", rewound.Cause)
+	require.Contains(t, []string{"", "1", "2", "3"}, rewound.Position)
 
 	paid[0] -= 5
 	pay(0, 1, 1)
