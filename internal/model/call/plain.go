@@ -13,6 +13,8 @@ import (
 type Space struct {
 	Call
 	room [248]byte
+	// spill takes the place of room and of the brief's space for a longer request, such as one with a follow-up.
+	spill *[2][512]byte
 }
 
 // TakePlain makes the call for an encoded request, if that is plain and therefore good: see api.Plain.
@@ -23,10 +25,8 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 	if !p.Begin(message) {
 		return false
 	}
-	b, text := &s.brief, s.brief.space[:0]
-	if len(message) > 2*len(b.space) {
-		text = make([]byte, 0, len(message))
-	}
+	b := &s.brief
+	room, text := s.buffers(len(message))
 	b.Kind, b.ClientID, b.Seq, b.After, b.Fingerprint = Read, digest.Sum{}, 0, 0, 0
 	b.KeyID, s.charge = IDOf(codec.ViewString(p.Key)), readCharge
 	text = append(text, p.Client...)
@@ -53,8 +53,21 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 	}
 	b.text = text
 	s.Replier, s.Forwarded, s.Deadline = replier, false, 0
-	s.tag, s.request, s.encoded = p.Tag, nil, append(s.room[:0], message...)
+	s.tag, s.request, s.encoded = p.Tag, nil, append(room, message...)
 	return true
+}
+
+// buffers returns empty ones for a request of some size, and for its brief's text.
+func (s *Space) buffers(size int) (room, text []byte) {
+	switch {
+	case size <= len(s.room):
+		return s.room[:0], s.brief.space[:0]
+	case size > len(s.spill[0]):
+		return nil, make([]byte, 0, size)
+	case s.spill == nil:
+		s.spill = new([2][512]byte)
+	}
+	return s.spill[0][:0], s.spill[1][:0]
 }
 
 // Request returns the call's request. For a plain one, the first use costs as much as serving it: prefer the Brief.

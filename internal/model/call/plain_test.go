@@ -108,7 +108,7 @@ func visible(b *Brief) Brief {
 
 func TestOrdinaryRequestsAreTakenWithoutAllocating(t *testing.T) {
 	s := new(Space)
-	for _, message := range [][]byte{encode(nil, move, event), encode(nil, add), encode(nil, boundedAdd, event), encode(then(1, "k", add, event), add), read} {
+	for _, message := range [][]byte{encode(nil, move, event), encode(nil, add), encode(nil, boundedAdd, event), encode(then(1, "k", add, event), add, event), read} {
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			if !s.TakePlain(message, nil) {
 				t.Errorf("%x is not plain", message)
