@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -10,7 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/core"
-	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/transport/pace"
 )
 
 // loaders bounds the threads that read the store for calls. Idle workers
@@ -26,7 +25,7 @@ type host struct {
 
 	loads   chan func()
 	working sync.WaitGroup
-	helpers chan func()
+	crew    *crew
 
 	snapshots snapshotLimits
 }
@@ -35,22 +34,10 @@ func (h *host) init(n *Node) {
 	h.node, h.lanes = n, lanesFor(runtime.GOMAXPROCS(0))
 	h.syncWanted = make(chan struct{}, 1)
 	h.snapshots = newSnapshotLimits(n.config.Memory)
-	h.loads, h.helpers = make(chan func()), make(chan func(), h.lanes)
+	h.loads, h.crew = make(chan func()), newCrew(min(runtime.GOMAXPROCS(0), h.lanes)-1)
 	for range loaders {
 		go runAll(h.loads)
 	}
-	for range h.lanes - 1 {
-		go runAll(h.helpers)
-	}
-}
-
-// lanesFor gives a small machine as few lanes as it can use. A larger one gets more than it
-// has processors, so that a round's work is shared out evenly among those that happen to be free.
-func lanesFor(processors int) int {
-	if processors <= 2 {
-		return processors
-	}
-	return min(1<<bits.Len(uint(processors)), wire.Sections)
 }
 
 func runAll(work <-chan func()) {
@@ -63,7 +50,7 @@ func runAll(work <-chan func()) {
 func (h *host) close() {
 	h.working.Wait()
 	close(h.loads)
-	close(h.helpers)
+	h.crew.close()
 }
 
 func (h *host) Send(to cluster.NodeID, packet []byte) { h.node.links.Send(to, packet) }
@@ -124,24 +111,7 @@ func (h *host) do(work func() error, done func()) {
 	h.node.inbox.addDone(done)
 }
 
-// Parallel lets each goroutine take the next item as it becomes free. The
-// caller works too, and does not wait for a helper that never got to start.
-func (h *host) Parallel(n, width int, work func(i int)) {
-	var next atomic.Int32
-	var unfinished sync.WaitGroup
-	unfinished.Add(n)
-	takeItems := func() {
-		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-			work(i)
-			unfinished.Done()
-		}
-	}
-	for range min(n, width, runtime.GOMAXPROCS(0)) - 1 {
-		select {
-		case h.helpers <- takeItems:
-		default:
-		}
-	}
-	takeItems()
-	unfinished.Wait()
+// Parallel calls for help once a round would not end before the next is due.
+func (h *host) Parallel(n int, work func(i int)) {
+	h.crew.run(n, max(h.node.pacer.Pacing().Round, pace.MinRound), work)
 }

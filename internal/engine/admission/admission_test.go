@@ -87,7 +87,7 @@ func (r *rig) round(after time.Duration) (admitted int) {
 	r.Begin(Round{Took: r.took}, func(s *Shard) { granted = append(granted, s) })
 	r.took = 0
 	for _, s := range granted {
-		admitted += s.Granted()
+		admitted += len(s.granted)
 		r.take(int(s.ID), s.TakeGranted()...)
 	}
 	return admitted

@@ -92,9 +92,6 @@ func (s *Shard) pop() waiter {
 // Holds reports whether the shard has calls that its owner has not been given.
 func (s *Shard) Holds() bool { return len(s.waiting)+len(s.granted) > 0 }
 
-// Granted counts the calls that TakeGranted would return.
-func (s *Shard) Granted() int { return len(s.granted) }
-
 // TakeGranted returns the calls that the queue has admitted. The list is good until the next round.
 func (s *Shard) TakeGranted() []*call.Call {
 	granted := s.granted

@@ -205,7 +205,7 @@ func (n *benchNode) Go(work func() error, done func()) {
 
 func (n *benchNode) Load(read func() error, done func()) { n.Go(read, done) }
 
-func (n *benchNode) Parallel(count, _ int, work func(int)) {
+func (n *benchNode) Parallel(count int, work func(int)) {
 	for i := range count {
 		work(i)
 	}

@@ -71,7 +71,7 @@ func (c *Core) checkpoint() {
 	c.batch.Note(c.peers.AppendMarks(nil, true))
 	c.batch.Flush(c.log)
 	summaries := make([][]state.Summary, len(c.lanes))
-	c.host.Parallel(len(c.lanes), 1+len(c.slots)/workPerGoroutine, func(i int) { summaries[i] = c.lanes[i].restate() })
+	c.host.Parallel(len(c.lanes), func(i int) { summaries[i] = c.lanes[i].restate() })
 	checkpoint.Summaries = slices.Concat(summaries...)
 	finish := c.config.Store.BeginCheckpoint(checkpoint)
 

@@ -46,8 +46,8 @@ type Host interface {
 	// SendSnapshot streams a snapshot to a node's ReceiveSnapshot, and closes it.
 	// Clients wait for an urgent one, so it must not wait for others.
 	SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool, done func(installed bool))
-	// Parallel calls work(0) to work(n-1), on up to width goroutines, and waits for them.
-	Parallel(n, width int, work func(i int))
+	// Parallel calls work(0) to work(n-1), perhaps side by side, and waits for them.
+	Parallel(n int, work func(i int))
 }
 
 // Config is what a core is made of.

@@ -133,23 +133,6 @@ func (l *lane) hasWork() bool {
 		l.shards.Owners.CanResume()
 }
 
-// estimateWork returns the lane's work, in units of about one call.
-func (l *lane) estimateWork() int {
-	const bytesPerUnit = 128
-	work := len(l.calls) + len(l.loaded) + len(l.dirty)
-	for _, s := range l.granted {
-		work += s.queue.Granted()
-	}
-	for _, s := range l.sections {
-		work += len(s.data) / bytesPerUnit
-	}
-	work += l.shards.Raft.Due(l.core.syncs.synced) / 8
-	if l.core.round.changed {
-		work += len(l.slots)
-	}
-	return work
-}
-
 // run is a lane's part of a round. What frees resources comes before what takes them.
 func (l *lane) run() {
 	c := l.core

@@ -130,21 +130,16 @@ func (c *Core) NextRound() time.Duration {
 // sockets, small rounds would take the processors that reading needs, and hurry nobody.
 func (c *Core) Gathers() bool { return c.round.overloaded && c.round.unread }
 
-// Waking a goroutine costs about as much as a few calls, so each should get many.
-const workPerGoroutine = 48
-
 // runLanes works through the shards. Lanes share nothing that they change, so they run side by side.
 func (c *Core) runLanes() error {
 	r := &c.round
 	r.busy = r.busy[:0]
-	work := 0
 	for _, l := range c.lanes {
 		if r.beat || r.changed || l.hasWork() {
 			r.busy = append(r.busy, l)
-			work += l.estimateWork()
 		}
 	}
-	c.host.Parallel(len(r.busy), 1+work/workPerGoroutine, func(i int) { r.busy[i].run() })
+	c.host.Parallel(len(r.busy), func(i int) { r.busy[i].run() })
 
 	for _, l := range r.busy {
 		if err := l.collect(); err != nil {

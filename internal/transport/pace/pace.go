@@ -17,8 +17,8 @@ const (
 	// A hub server sends a node a request every 10 ms or so, and a shorter wait finds little company.
 	maxDelay    = 18 * time.Millisecond
 	easy, tight = 0.70, 0.85
-	// A busy node's rounds start at least minRound apart. Below idleCores, it does not wait at all.
-	minRound  = time.Millisecond
+	// MinRound is the least time between the starts of a busy node's rounds. Below idleCores, it does not wait at all.
+	MinRound  = time.Millisecond
 	idleCores = 0.2
 
 	period = 100 * time.Millisecond
@@ -82,5 +82,5 @@ func (p *Pacer) observe(use use) {
 // shortestRound spaces a small machine's rounds out. Each costs a sync and a packet to every
 // peer, however little is in it, and a thousand a second take a third of a core.
 func shortestRound(cores int) time.Duration {
-	return max(4*minRound/time.Duration(max(cores, 2)), minRound)
+	return max(4*MinRound/time.Duration(max(cores, 2)), MinRound)
 }

@@ -19,7 +19,7 @@ func (p *process) Send(to cluster.NodeID, packet []byte) {
 }
 
 // Parallel implements core.Host. Lanes share nothing, so any order must do.
-func (p *process) Parallel(n, _ int, work func(i int)) {
+func (p *process) Parallel(n int, work func(i int)) {
 	if n == 0 {
 		return
 	}

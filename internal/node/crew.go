@@ -1,0 +1,95 @@
+package node
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/wire"
+)
+
+// lanesFor gives a small machine as few lanes as it can use. A larger one gets more than it
+// has processors, so that a round's work is shared out evenly among those that happen to be free.
+func lanesFor(processors int) int {
+	if processors <= 2 {
+		return processors
+	}
+	return min(1<<bits.Len(uint(processors)), wire.Sections)
+}
+
+// crew helps the rounds' goroutine with its lanes, but only if they would take long.
+//
+// A helper must be woken, and then fetches from other processors' caches all that a lane uses
+// in every round. That costs about 100 µs. So work is judged by its time, as it goes along.
+type crew struct {
+	// jobs has room for one for each helper.
+	jobs chan func()
+	// last is how long the last run's items took, together.
+	last time.Duration
+}
+
+func newCrew(helpers int) *crew {
+	c := &crew{jobs: make(chan func(), helpers)}
+	for range helpers {
+		go runAll(c.jobs)
+	}
+	return c
+}
+
+func (c *crew) close() { close(c.jobs) }
+
+// run calls work(0) to work(n-1), with a helper for each share of time that they look set to take.
+// Each goroutine takes the next item as it becomes free. Nobody waits for a helper that never got to start.
+func (c *crew) run(n int, share time.Duration, work func(i int)) {
+	items := &items{count: n, work: work}
+	items.unfinished.Add(n)
+	called, expected := 0, c.last
+	for {
+		for ; called < min(int(expected/share), items.left()-1, cap(c.jobs)); called++ {
+			select {
+			case c.jobs <- items.doAll:
+			default:
+			}
+		}
+		if !items.doNext() {
+			break
+		}
+		expected = items.expected()
+	}
+	items.unfinished.Wait()
+	c.last = time.Duration(items.spent.Load())
+}
+
+// items is the work of one run.
+type items struct {
+	count       int
+	work        func(i int)
+	next, spent atomic.Int64
+	unfinished  sync.WaitGroup
+}
+
+func (it *items) left() int { return max(it.count-int(it.next.Load()), 0) }
+
+// expected returns how long the items that are left will take, by those so far. At least one must be done.
+func (it *items) expected() time.Duration {
+	left := it.left()
+	return time.Duration(it.spent.Load()) / time.Duration(it.count-left) * time.Duration(left)
+}
+
+func (it *items) doNext() bool {
+	i := int(it.next.Add(1)) - 1
+	if i >= it.count {
+		return false
+	}
+	began := time.Now()
+	it.work(i)
+	it.spent.Add(int64(time.Since(began)))
+	it.unfinished.Done()
+	return true
+}
+
+func (it *items) doAll() {
+	for it.doNext() {
+	}
+}
