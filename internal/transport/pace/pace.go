@@ -15,8 +15,8 @@ import (
 const (
 	// The delay goes from 0 to maxDelay as the processors' use goes from easy to tight.
 	// A hub server sends a node a request every 10 ms or so, and a shorter wait finds little company.
-	maxDelay    = 18 * time.Millisecond
-	easy, tight = 0.70, 0.85
+	maxDelay    = 27 * time.Millisecond
+	easy, tight = 0.70, 0.92
 	// MinRound is the least time between the starts of a busy node's rounds. Below idleCores, it does not wait at all.
 	MinRound  = time.Millisecond
 	idleCores = 0.2
