@@ -75,6 +75,7 @@ func (b *bench) run(ctx context.Context, config load.Config) (result *load.Resul
 		return load.Run(ctx, config)
 	}
 	own := b.cluster
+	own.DealCPUs()
 	if own.Dir, err = newBenchDir(own.Dir); err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 	memory := flags.String("memory", "", "own cluster: each node's memory budget, such as 2GiB")
 	flags.StringVar(&own.Dir, "dir", ".", "own cluster: where to make its directory, which is removed after a good run")
 	flags.IntVar(&own.Port, "port", 0, "own cluster: first port (default: free ones)")
-	flags.StringVar(&own.CPUs, "server-cpus", "", "own cluster: pin the nodes to these `CPUs`: 0-11 for all, or 0-3/4-7/8-11 for each")
+	flags.StringVar(&own.CPUs, "server-cpus", "", "own cluster: pin the nodes to these `CPUs`: 0-11, which are dealt out if they divide evenly, or 0-3/4-7/8-11 for each")
 
 	return func() error {
 		if len(b.load.Addrs) > 0 {

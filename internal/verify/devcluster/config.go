@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -122,22 +121,6 @@ func (c *Config) spec(index, port int) Spec {
 		c.Customize(index, &spec)
 	}
 	return spec
-}
-
-// threadsPerNode shares out the processors, with enough to spare for one node's
-// death. Nodes that each take all of them for their own keep preempting each
-// other in the middle of rounds, which quadruples p99 near full load.
-func (c *Config) threadsPerNode() int {
-	processors := runtime.NumCPU()
-	if c.CPUs != "" {
-		processors = 0
-		for span := range strings.SplitSeq(c.CPUs, ",") {
-			var first, last int
-			_, _ = fmt.Sscanf(span, "%d-%d", &first, &last) // A lone number leaves last at 0.
-			processors += max(last-first, 0) + 1
-		}
-	}
-	return max(2, processors/max(1, c.Nodes-1))
 }
 
 // argv returns a node's command. Membership is its --founders or its --join.
