@@ -148,7 +148,7 @@ func (b *batch) sort(chunks []chunk) {
 func (b *batch) roomFor(number int) *entry.Write {
 	number = min(number, b.decoded)
 	if number == len(b.writes) {
-		b.writes = append(b.writes, entry.Write{})
+		b.writes = append(b.writes, make([]entry.Write, 1+number)...)
 	}
 	return &b.writes[number]
 }

@@ -21,8 +21,8 @@ const (
 // These save the collector from a tape's worth of garbage at every checkpoint.
 var (
 	spareBlocks  = sync.Pool{New: func() any { return new([blockSize]byte) }}
-	spareUndealt sync.Pool
-	spareBuffers [tracks]sync.Pool
+	spareUndealt [tracks]atomic.Pointer[[2][]undealt]
+	spareBuffers [tracks]atomic.Pointer[[]*buffer]
 )
 
 // Apply implements state.Store.
@@ -97,11 +97,11 @@ func (t *tape) release() {
 			}
 		}
 		if k.size > 0 {
-			spareUndealt.Put(&[2][]undealt{k.undealt[:0], k.hand[:0]})
+			spareUndealt[i].Store(&[2][]undealt{k.undealt[:0], k.hand[:0]})
 			for _, b := range k.buffers {
 				b.empty()
 			}
-			spareBuffers[i].Put(new(k.buffers))
+			spareBuffers[i].Store(new(k.buffers))
 		}
 	}
 }
@@ -110,7 +110,7 @@ func (t *tape) add(shard uint32, writes []byte) {
 	k := &t.tracks[shard%tracks]
 	k.mu.Lock()
 	if len(writes) > len(k.free) {
-		t.size.Add(int64(k.addBlock(len(writes))))
+		t.size.Add(int64(k.addBlock(shard%tracks, len(writes))))
 	}
 	k.next.size = uint32(copy(k.free, writes))
 	k.undealt = append(k.undealt, undealt{shard / tracks, k.next})
@@ -124,9 +124,9 @@ func (t *tape) add(shard uint32, writes []byte) {
 }
 
 // addBlock returns by how much the track's memory has grown since its last call.
-func (k *track) addBlock(room int) (grown int) {
+func (k *track) addBlock(number uint32, room int) (grown int) {
 	if k.size == 0 {
-		if spare, ok := spareUndealt.Get().(*[2][]undealt); ok {
+		if spare := spareUndealt[number].Swap(nil); spare != nil {
 			k.undealt, k.hand = spare[0], spare[1]
 		}
 	}
@@ -154,7 +154,7 @@ func (t *tape) deal(number uint32) blocks {
 	k.mu.Unlock()
 
 	if len(hand) > 0 && k.buffers == nil {
-		if spare, ok := spareBuffers[number].Get().(*[]*buffer); ok {
+		if spare := spareBuffers[number].Swap(nil); spare != nil {
 			k.buffers = *spare
 		}
 	}
