@@ -18,7 +18,9 @@ import (
 
 const (
 	// enough is how much of a huge page must be in use already. The rest is the price in memory.
-	enough     = hugeSize / 2
+	enough = hugeSize / 2
+	// A process with less than smallHeap has little to gain, and starts sooner without.
+	smallHeap  = 64 << 20
 	scanPeriod = 250 * time.Millisecond
 	// rest lets those who waited for one copy get on before the next.
 	rest = time.Millisecond
@@ -38,6 +40,9 @@ func Collapse(ctx context.Context, heap *Heap) error {
 	}
 	defer c.close()
 	for sleep.For(ctx, scanPeriod) == nil {
+		if size, _, _ := readHeap(); size < smallHeap {
+			continue
+		}
 		due, err := c.due()
 		if err != nil {
 			return err

@@ -32,7 +32,7 @@ func ReserveHeap(size int64) *Heap {
 	if !givenOnRequest() {
 		return h
 	}
-	h.size, _, h.allocated = readHeap()
+	h.size, _, _ = readHeap()
 	pieces := make([]strings.Builder, min(size, maxHeapSize)/pieceSize)
 	for i := range pieces {
 		// Unlike make, a Builder never clears its memory, which would make it resident.

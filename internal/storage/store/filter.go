@@ -85,7 +85,7 @@ func (b *filterBuilder) finish(words int) filter {
 
 // setFilter follows the last pack.
 func (w *segmentWriter) setFilter(f filter) {
-	w.segment.filter.Store(&f)
+	w.segment.filter = f
 	w.segment.filterWords = len(f)
 	var piece []byte
 	for at := 0; at < len(f); at += filterPiece {
@@ -108,7 +108,7 @@ func loadFilter(iter *pebble.Iterator, s *segment, maxWords int) error {
 	if at == 0 || at != s.filterWords {
 		return cmp.Or(iter.Error(), damaged("the filter of %q has %d words of %d", s.key(), at, s.filterWords))
 	}
-	s.filter.Store(&f)
+	s.filter = f
 	return nil
 }
 
@@ -122,7 +122,7 @@ func (s *Store) fitFilters(heads []*segment) {
 		total, least := 0, math.Inf(1)
 		var cheapest *segment
 		for _, segment := range heads {
-			words := len(*segment.filter.Load())
+			words := len(segment.filter)
 			total += words
 			harm := (falseAlarms(segment.items, words/2) - falseAlarms(segment.items, words)) / float64(words)
 			if words > 1 && harm < least {
@@ -132,9 +132,7 @@ func (s *Store) fitFilters(heads []*segment) {
 		if 8*total <= s.filterMemory || cheapest == nil {
 			return
 		}
-		f := *cheapest.filter.Load()
-		f = f.foldedTo(len(f) / 2)
-		cheapest.filter.Store(&f)
+		cheapest.filter = cheapest.filter.foldedTo(len(cheapest.filter) / 2)
 	}
 }
 

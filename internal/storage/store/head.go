@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	fields "github.com/parcelwise/waybill/internal/model/record"
 )
 
@@ -134,9 +135,12 @@ func (s *Store) Lacks(shard uint32, key string) bool {
 // mayHave returns the segments whose filters admit a key, newest first.
 func (v *view) mayHave(slot slot, key []byte) (segments []*segment) {
 	hash := filterHash(slot, key)
-	for _, segment := range slices.Backward(v.heads) {
-		if segment.filter.Load().admits(hash) {
-			segments = append(segments, segment)
+	for _, f := range v.filters {
+		prefetch.Object(f.word(hash))
+	}
+	for i, f := range slices.Backward(v.filters) {
+		if f.admits(hash) {
+			segments = append(segments, v.heads[i])
 		}
 	}
 	return segments

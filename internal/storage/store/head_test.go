@@ -66,8 +66,8 @@ func TestFiltersKeepToTheirMemory(t *testing.T) {
 		tidyFully(t, s)
 		p.check(t, s)
 		used := 0
-		for _, segment := range s.view.heads {
-			used += 8 * len(*segment.filter.Load())
+		for _, f := range s.view.filters {
+			used += 8 * len(f)
 		}
 		require.LessOrEqual(t, int64(used), memory)
 		require.NoError(t, s.Close())

@@ -3,7 +3,6 @@ package store
 import (
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -27,7 +26,8 @@ type segment struct {
 	vacatedAt vacancies
 
 	// Heads have a filter. The one in memory may have been folded to fewer words than are on disk.
-	filter      atomic.Pointer[filter]
+	// That takes Store.writing, and readers use their view's.
+	filter      filter
 	filterWords int
 }
 

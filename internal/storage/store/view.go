@@ -23,7 +23,9 @@ type view struct {
 	shards map[uint32]tenancy
 	// The segments, in order of epoch.
 	heads, records, texts []*segment
-	epoch, replayFrom     uint64
+	// filters are those of heads, side by side, so that a test of them all waits for memory about twice.
+	filters           []filter
+	epoch, replayFrom uint64
 	// nextPack is above the number of every pack of texts. So the numbers rise
 	// with the epochs in each slot, and a pack can keep its number in another store.
 	nextPack uint64
@@ -76,6 +78,10 @@ func (s *Store) publish(v *view, dropBuffers func()) (err error) {
 		return err
 	}
 	s.fitFilters(v.heads)
+	v.filters = make([]filter, len(v.heads))
+	for i, segment := range v.heads {
+		v.filters[i] = segment.filter
+	}
 	s.mu.Lock()
 	old := s.view
 	s.view = v
