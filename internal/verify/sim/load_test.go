@@ -27,6 +27,9 @@ var (
 	sweep = flag.Uint64("sweep", 0, "how many seeds to run under load, from -first on")
 	full  = flag.Bool("benchmark", false, "give -seed the benchmark's three nodes at their full rate, which takes minutes and up to 30 GiB")
 	only  = flag.String("only", "", "sweep only the seeds whose scenarios match this")
+	// These keep a sweep that does not pass from getting worse. They excuse no broken promise.
+	missesWithRoom = flag.Int("misses-with-room", 0, "how many of the sweep's runs with room may miss a limit")
+	missesWithout  = flag.Int("misses-without", 0, "how many of the others may")
 )
 
 // outcome is what a scenario came to.
@@ -110,12 +113,18 @@ func TestSweep(t *testing.T) {
 		}
 	}
 	outcomes := playAll(scenarios)
+	missedByRoom := map[bool]int{}
 	for _, o := range outcomes {
-		if !o.passed() {
+		if o.failure != nil {
 			t.Error(o)
+		} else if !o.passed() {
+			t.Log(o)
+			missedByRoom[o.figures.Room]++
 		}
 	}
 	t.Log("\n", summarize(outcomes))
+	assert.LessOrEqual(t, missedByRoom[true], *missesWithRoom, "runs with room that missed a limit")
+	assert.LessOrEqual(t, missedByRoom[false], *missesWithout, "runs without room that missed a limit")
 }
 
 // TestAShareOfTheSweep takes each single fault at 45%, and some at 150%. Double faults are left to the
