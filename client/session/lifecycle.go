@@ -76,7 +76,7 @@ func (s *Session) Submit(now time.Duration, w *Call) error {
 		return ErrClosed
 	case w.Kind == Map:
 		s.start(w)
-	case s.calls.lists[queued].size >= s.config.MaxQueued:
+	case s.calls.lists[queued].size >= s.config.MaxQueued+s.window.withheld(s.now):
 		return ErrQueueFull
 	case w.awaitsEvent() && s.calls.waiting[queued]+s.calls.waiting[active] >= maxWaiting:
 		return ErrQueueFull

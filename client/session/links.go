@@ -67,6 +67,7 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 		// The cluster may be starting again, and on another time. New writes wait until a node
 		// has told it, which also spares the nodes a backlog that they could only refuse.
 		s.stamper.doubted = true
+		s.window.shut(s.now)
 		// The longer this took, the more clients still lack their first connection.
 		ls.ownersAt = s.now + min(2*(s.now-d.at), longBackoff)
 	}
@@ -91,6 +92,9 @@ func (s *Session) DialFailed(now time.Duration, d *Dial, err error) {
 	if s.links.endDial(d) {
 		s.trouble = err
 		s.links.failed(d.node, s.now)
+		if d.Patient {
+			s.window.shut(s.now)
+		}
 		s.unstall()
 	}
 	s.run()

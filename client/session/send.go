@@ -116,6 +116,9 @@ func (s *Session) pick(w *Call) *Link {
 		}
 		s.links.dialOwner(owner, s.now)
 	}
+	if p := w.earlier; p != nil && p.link != nil && p.link.node != w.avoid {
+		return p.link
+	}
 	link, again := s.links.forwarder(s.cluster.nodes, w.avoid, s.now)
 	s.wakeAt(again)
 	return link

@@ -28,6 +28,12 @@ func (w *window) size(now time.Duration) int {
 	return min(w.cutTo+int(float64(w.most)*float64(now-w.cutAt)/float64(regrowth)), w.most)
 }
 
+// withheld returns how many places the window has closed. Their calls may queue instead.
+func (w *window) withheld(now time.Duration) int { return w.most - w.size(now) }
+
+// shut is for an outage. When that ends, all clients would otherwise fill the nodes before those have owners to serve them.
+func (w *window) shut(now time.Duration) { w.cutTo, w.cutAt = leastWindow, now }
+
 // cut takes a notice. Each node sends one a second, and those of several count as one.
 func (w *window) cut(now time.Duration) {
 	if now-w.cutAt >= slowestProbe-cleanProbe {
