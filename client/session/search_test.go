@@ -76,6 +76,7 @@ func TestAfterALongOutageAHubServerWaitsForANodeAndThenLetsOthersConnect(t *test
 
 	const took = time.Second
 	s.Dialled(now+took, host.dial, host, 0)
+	require.Equal(t, leastWindow, s.window.size(now+took))
 	owner := choose(s.cluster.nodes, s.config.Rand, now, func(n *node) bool { return n.link == nil && n.failures == 0 })
 	s.links.dialOwner(owner, now+2*took)
 	require.Empty(t, s.links.pending)

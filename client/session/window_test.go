@@ -68,3 +68,17 @@ func TestAWriteDoesNotOvertakeItsPredecessorByAnotherNode(t *testing.T) {
 	}
 	require.Same(t, direct, second.link)
 }
+
+func TestCallsThatTheWindowKeepsOutMayQueue(t *testing.T) {
+	s, _ := hubInAnOutage(t)
+	s.window.shut(time.Second)
+	accepted := 0
+	for ; accepted < 1000; accepted++ {
+		w := new(Call)
+		w.Init(Write, "", 0, 0, fmt.Sprint("later", accepted), nil)
+		if s.Submit(time.Second, w) != nil {
+			break
+		}
+	}
+	require.Equal(t, s.config.MaxInFlight+s.config.MaxQueued-leastWindow, accepted)
+}
