@@ -38,6 +38,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | Load and failure | |
 |---|---|
 | [One design for load and failure](load.md) | Judging waits where no machine has a say |
+| [Less in flight](less-in-flight.md) | Five causes of long waits in an overload, and a bar that moves |
 | [Admission](admission.md) | One queue at the owner, in place of a gate at each port |
 | [Slow is not dead](slow-is-not-dead.md) | Measured time-outs, and a slow node that gives way |
 | [The longest waits](waits.md) | Five that missed their limits, and why |

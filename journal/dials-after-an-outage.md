@@ -40,3 +40,15 @@ And a real fleet would still have had a handshake from each hub server to each n
 - Most of these runs showed no room, so the drill did not judge their waits. The calm spell begins while the hub servers still dial their owners, which fills the load's cores.
 
 The tests missed this as the simulator's clients each have a processor, and no queue for turns.
+
+## A handshake for each client, and no more
+
+On 32 cores the scenario still took 26.9 s. A count of dials showed three more kinds of waste.
+
+- **A secure node that is starting shook hands, and then hung up**, as it can't check a token until it knows the revocations. Each client paid twice, and the first time with the processors that the start needed.
+  A client whose dials have failed now sends `Prefer: wait=3`, and the node keeps it until it serves. It is the client's choice, as one with other nodes to go to should not wait.
+- **A hub server's other dials went on** after its first connection, ahead of scanners that had none. It now calls them off, and dials no owner for twice as long as that one took.
+- **All hub servers sent 256 writes at once**, before the shards had owners. What could not be parked was refused, which made 1.45 attempts a write. [The window](less-in-flight.md) now begins at 8.
+
+With 6,000 clients, a recovery now begins with 6,000 handshakes. The first command on this page gave 20.0 and 20.4 s with the first two changes, and 20.7 s between those without them.
+A secure drill's calm spell now begins after 6 s in place of 2, so it no longer takes the first handshakes for a lack of room: its p99 went from 306 and 849 ms to 15.

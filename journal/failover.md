@@ -158,3 +158,16 @@ We have no capture of the audit's run, and 1,500 kills of an idle process never 
 The second attempt now starts after 20 ms. A dial whose first SYN is dropped takes 21 ms, where it took 251:
 
     go test ./internal/transport/peer -run '^$' -bench DroppedSYN -benchtime 20x
+
+## Where a crash's time goes
+
+A kill had cost 0.10 to 0.22 s, and later 0.20 to 0.33. We suspected admission, and logged every round of the survivors at 80,000 writes a second. Nothing ever waited there.
+From the news of the death, 666 shards had owners and no backlog in 45 ms. **The news itself took 180 ms.** Linux frees a dead process's memory before it closes its sockets:
+170 ms for a GiB in small pages, and 5 ms in huge ones, on our virtual machines. In between, huge pages had become a choice. [They are the default again](memory.md#huge-pages-by-default).
+A second process that shared the node's memory would let the sockets close first. We did not build that: it would double the memory that `ps` shows, and help only if it were spared.
+
+In the simulator, the slowest shards had two elections. The survivor with the longer log won, and at once passed the shard to the other, whose turn it was.
+It now serves first, and passes it on at a later tick. Only for the node that the placement prefers does it still stand back at once. That took two of the worst seeds from 0.38 and 0.32 s to 0.30 and under 0.25.
+
+With syncs of 1 s, a crash still costs 9.7 s. The candidate's vote, the other's vote, the new leader's first entry and the write are four syncs in a row, and each just misses the sync that is under way.
+Only the first two could overlap, and then a winner might lead a term twice.

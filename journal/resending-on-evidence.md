@@ -69,7 +69,7 @@ In the simulator's sweep, the longest wait of any write on a *bad* link, in the 
 ## What the simulator corrected
 
 **A new link was taken for clean.** Its first loss then cost 200 ms, and after a crash bad links waited up to 0.49 s. Now a link must prove itself by 100 answers.
-That doubled the pings in a failover, and made no wait on a clean link longer.
+That doubled the pings in a failover, and made no wait on a clean link longer. [It was taken back](less-in-flight.md): in an overload those pings cost a sixth of the capacity.
 
 **Dials that overlap made a storm.** A second dial after 0.25 s is meant for a paused node. When all clients reconnect, every handshake is that slow.
 In 20 runs with too little room, the handshakes were:
