@@ -51,9 +51,30 @@ func connect(listener net.Listener) (client, server int) {
 	return detach(must(net.Dial("tcp", listener.Addr().String()))), detach(must(listener.Accept()))
 }
 
+const batch, batches, requestSize, replySize = 100, 500, 200, 40
+
+// ask sends a batch of requests from random clients, says so, and reads their replies, again and again.
+func ask(cpu int, clients []int) <-chan struct{} {
+	sent := make(chan struct{})
+	go func() {
+		pin(cpu)
+		buffer := make([]byte, requestSize)
+		for range batches {
+			chosen := rand.Perm(len(clients))[:batch]
+			for _, i := range chosen {
+				must(unix.Write(clients[i], buffer))
+			}
+			sent <- struct{}{}
+			for _, i := range chosen {
+				must(unix.Read(clients[i], buffer))
+			}
+		}
+	}()
+	return sent
+}
+
 // measurePackets times a server that only echoes. On loopback, a sender also pays for its receiver's TCP.
 func measurePackets(other int) {
-	const batch, batches, requestSize, replySize = 100, 500, 200, 40
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	for _, connections := range []int{batch, 2600} {
 		epoll := must(unix.EpollCreate1(0))
@@ -64,21 +85,7 @@ func measurePackets(other int) {
 			check(unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, server, &event))
 			clients = append(clients, client)
 		}
-		sent := make(chan struct{})
-		go func() {
-			pin(other)
-			buffer := make([]byte, requestSize)
-			for range batches {
-				chosen := rand.Perm(connections)[:batch]
-				for _, i := range chosen {
-					must(unix.Write(clients[i], buffer))
-				}
-				sent <- struct{}{}
-				for _, i := range chosen {
-					must(unix.Read(clients[i], buffer))
-				}
-			}
-		}()
+		sent := ask(other, clients)
 		var spent time.Duration
 		events, buffer := make([]unix.EpollEvent, batch), make([]byte, requestSize)
 		for range batches {
@@ -96,6 +103,30 @@ func measurePackets(other int) {
 		}
 		report(fmt.Sprintf("a packet in and a packet out, among %d connections", connections), spent/(batch*batches))
 	}
+}
+
+// measureDatagrams is measurePackets for a protocol that Waybill does not have: all clients share one UDP socket.
+func measureDatagrams(other int) {
+	server := must(unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0))
+	check(unix.Bind(server, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	clients := make([]int, 2600)
+	for i := range clients {
+		clients[i] = must(unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0))
+		check(unix.Connect(clients[i], must(unix.Getsockname(server))))
+	}
+	var spent time.Duration
+	sent, buffer := ask(other, clients), make([]byte, requestSize)
+	for range batches {
+		<-sent
+		spent += cpuTime(func() {
+			for range batch {
+				_, from, err := unix.Recvfrom(server, buffer, 0)
+				check(err)
+				check(unix.Sendto(server, buffer[:replySize], 0, from))
+			}
+		})
+	}
+	report("  the same as datagrams, without any protocol", spent/(batch*batches))
 }
 
 // measureSyncs overwrites a file past the kernel's cache, as the log does.

@@ -31,6 +31,7 @@ func main() {
 	measureHandOffs(cpus[1:])
 	measureWaking(cpus[1])
 	measurePackets(cpus[1])
+	measureDatagrams(cpus[1])
 	measureSyncs(dir)
 }
 

@@ -106,14 +106,16 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// dropPeeked has the kernel discard what was peeked at, which takes no buffer.
+// nowhere is for reads that discard. Linux leaves it untouched, but an emulator may want memory.
+var nowhere [64 << 10]byte
+
 func (s *socket) dropPeeked() error {
 	for s.peeked > 0 {
-		n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.fd), 0, uintptr(s.peeked), unix.MSG_TRUNC|unix.MSG_DONTWAIT, 0, 0)
-		if errno != 0 || n == 0 {
+		n, _ := s.transfer(unix.SYS_RECVFROM, nowhere[:min(s.peeked, len(nowhere))], unix.MSG_TRUNC)
+		if n == 0 {
 			return net.ErrClosed // Only a reset takes bytes away.
 		}
-		s.peeked -= int(n)
+		s.peeked -= n
 	}
 	return nil
 }
