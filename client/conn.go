@@ -14,7 +14,7 @@ const (
 	// maxUnsent bounds the bytes that wait for the socket, give or take a lane's worth of frames.
 	maxUnsent = 4 << 20
 	// maxPooled keeps the buffer of a rare large write out of the pool.
-	maxPooled = 64 << 10
+	maxPooled = 256 << 10
 )
 
 var sendBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 const (
@@ -40,19 +41,29 @@ func (in *inbox) start(buffered *buffers, early []byte) {
 // Most reads bring only whole frames, so most streams never have a buffer of their own.
 func (in *inbox) borrow(buf *[freeInboxSize]byte) {
 	if len(in.pending) == 0 && in.counted.Load() == 0 {
-		in.buf, in.pending, in.borrowed = buf[:0], nil, true
+		in.moveTo(buf[:0])
+		in.borrowed = true
 	}
 }
 
 // giveBack ends borrow, and keeps a copy of what is still to be handled.
 func (in *inbox) giveBack() {
-	if in.borrowed {
-		in.buf = nil
-		if len(in.pending) > 0 {
-			in.buf = append(make([]byte, 0, freeInboxSize), in.pending...)
-		}
-		in.pending, in.borrowed = in.buf, false
+	switch {
+	case !in.borrowed:
+	case len(in.pending) > 0:
+		in.moveTo(recycle.Get(freeInboxSize))
+	default:
+		in.moveTo(nil)
 	}
+}
+
+// moveTo puts what is pending at the start of another buffer.
+func (in *inbox) moveTo(buf []byte) {
+	buf = append(buf[:0], in.pending...)
+	if !in.borrowed {
+		recycle.Put(in.buf)
+	}
+	in.buf, in.pending, in.borrowed = buf, buf, false
 }
 
 // ready reports whether there is a whole frame to handle, or a header that no frame may have.
@@ -77,14 +88,15 @@ func (in *inbox) room(bulk bool) ([]byte, error) {
 	case len(in.pending) == 0:
 		size = min(size, freeInboxSize)
 	}
-	if size != cap(in.buf) {
-		in.buf, in.borrowed = make([]byte, size), false
-		if !in.count(size) {
-			return nil, errNoMemory
-		}
+	switch {
+	case size == cap(in.buf):
+		in.buf = append(in.buf[:0], in.pending...)
+		in.pending = in.buf
+	case in.count(size):
+		in.moveTo(recycle.Get(size)[:0:size])
+	default:
+		return nil, errNoMemory
 	}
-	in.buf = append(in.buf[:0], in.pending...)
-	in.pending = in.buf
 	return in.buf[len(in.buf):size], nil
 }
 
@@ -98,7 +110,7 @@ func (in *inbox) filled(n int) {
 func (in *inbox) handled(size int) {
 	in.pending = in.pending[size:]
 	if len(in.pending) == 0 && cap(in.buf) > freeInboxSize {
-		in.buf, in.pending = nil, nil
+		in.moveTo(nil)
 		in.count(0)
 	}
 }

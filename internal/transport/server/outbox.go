@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 	maxChunkSize = 64 << 10
 
 	gatherField = 10 << 3 // begins a Response's GatherMicros
+	maxFraming  = api.FrameHeaderSize + 1 + binary.MaxVarintLen32
 )
 
 // outbox holds the encoded responses of a stream until its one writer takes them.
@@ -48,7 +50,7 @@ func (o *outbox) add(response []byte, gatherMicros uint32) (fits bool) {
 	if len(response) > smallResponseSize && (o.unsent.Load() > maxUnsent || o.buffered.Load() > o.buffered.limit) {
 		return false
 	}
-	o.extend(func(frames []byte) []byte {
+	o.extend(len(response)+maxFraming, func(frames []byte) []byte {
 		start := len(frames)
 		frames = append(api.BeginFrame(frames), response...)
 		if gatherMicros != 0 {
@@ -62,13 +64,20 @@ func (o *outbox) add(response []byte, gatherMicros uint32) (fits bool) {
 
 // addFrames queues small responses that are already encoded.
 func (o *outbox) addFrames(more []byte) {
-	o.extend(func(frames []byte) []byte { return append(frames, more...) })
+	o.extend(len(more), func(frames []byte) []byte { return append(frames, more...) })
 }
 
-func (o *outbox) extend(with func([]byte) []byte) {
+// extend has with append up to so many bytes.
+func (o *outbox) extend(bytes int, with func([]byte) []byte) {
 	o.mu.Lock()
 	before := len(o.frames)
 	if !o.closed {
+		if old := o.frames; before+bytes > cap(old) {
+			o.frames = append(recycle.Get(max(before+bytes, 2*cap(old)))[:0], old...)
+			if cap(old) > len(o.room) {
+				recycle.Put(old)
+			}
+		}
 		o.frames = with(o.frames)
 		o.count(len(o.frames) - before)
 	}
@@ -86,6 +95,7 @@ func (o *outbox) next() []byte {
 	if o.offset == len(o.taken) {
 		spare := o.taken[:0]
 		if cap(spare) > keptBufferSize {
+			recycle.Put(spare)
 			spare = nil
 		}
 		o.mu.Lock()

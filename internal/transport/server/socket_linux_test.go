@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/tls"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -55,7 +54,7 @@ func TestTheMemoryOfTLSIsFound(t *testing.T) {
 	r := startRig(t, transport{secure: true}, apply)
 	r.dial(ping(1)).receive()
 	r.eachStream(func(st *stream) {
-		memory := findTLSMemory(st.pass.conn.(*tls.Conn))
+		memory := st.carrier.(*link).tls
 		for _, span := range append(memory.read[:], memory.write[:]...) {
 			require.NotZero(t, span)
 		}
