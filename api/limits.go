@@ -45,6 +45,7 @@ const (
 )
 
 // Check returns an INVALID answer if r is malformed or passes a limit, and nil otherwise.
+// Plain applies the same rules to encoded writes, so a new one belongs there too.
 func (r *Request) Check() *Answer {
 	var c checker
 	switch body := r.Request.(type) {

@@ -129,6 +129,8 @@ under a third of the time (`go test ./api -bench Decode`). Anything unusual goes
 and a fuzz test holds the two equal. In a node the gain was only 0.3 µs at 150,000 a second, where writes
 lingered and the memory was cold again before its next use, and 1.4 µs in the runs below.
 
+It has since given way to [reading the bytes where they lie](port.md).
+
 The price is a rule: nobody may touch a call after answering it. The router did, in one place, found
 by reading. The simulator now wipes each answered call, so that a breach shows.
 
@@ -168,7 +170,7 @@ three runs each, in µs of the server's CPU a request.
 **Fewer bare ACKs.** Linux acknowledges inside a read that empties the socket, unless it expects
 a reply soon. Gathering halved that cost, to about 0.5 µs a write. For the rest we read with `MSG_PEEK`, so that the
 socket was never empty, and discarded after a send. That saved 8,000 to 13,000 of about 195,000 packets
-a second, took 20,000 more calls, and cost more than it saved in both of two runs.
+a second, took 20,000 more calls, and cost more than it saved in both of two runs. [A finer measurement](port.md#the-kernel) later showed a small gain, and it is in use.
 
 ## A bug found on the way
 

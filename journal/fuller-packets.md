@@ -61,5 +61,5 @@ Neither is kept, or was committed.
 
 ## What is left
 
-Each write still costs 1.4 segments or more, of which perhaps a third are bare acknowledgements. [Reading with `MSG_PEEK`](client-protocol.md) did not remove those at a profit.
+Each write still costs 1.4 segments or more, of which perhaps a third are bare acknowledgements. [Reading with `MSG_PEEK`](client-protocol.md) did not remove those at a profit, until [it was tried again](port.md#the-kernel).
 What thousands of connections cost is the gap between the rows `waybill` and `waybill-gateways` of `bench/compare`.

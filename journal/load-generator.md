@@ -71,3 +71,24 @@ The generator used 30 to 35 µs of CPU a write, a third of it in system calls: w
 2,700 connections from hub servers there is little to batch. That suggests 11 or 12
 cores for 350,000 writes a second, but the most that has been sustained is
 150,000, on 7 cores.
+
+## Making it cheaper
+
+Once a node cost less than its load, the generator set the figures. It filled 8 cores at 230,000 writes a second, and a collection every 9 s put 100 ms or more into the p99 of its second.
+
+| On 8 cores of a 32-core machine, one run each | µs a write | Garbage a write | A collection, at 310,000 a second |
+|---|--:|--:|--:|
+| Before (1a447ef), at 200,000 | 36 | over 2 KB | |
+| Cheaper look-ups (b1d9748), at 300,000, when clients gather | 26 | 2.1 KB | every 9 s |
+| Memory used again (f364895), at 310,000, when they do not | 25 | 0.6 KB | every 34 s |
+
+- A look-up in one of Go's maps follows up to four pointers, and with 6,000 clients in a process each is a miss. Five maps became tables of one array.
+- The clock that counts through sleep takes a system call. The library now reads Go's two clocks, and asks again each second, or when they drift apart, as they do in a sleep.
+- The heap is in huge pages. At first that made things worse: after the early collection the runtime gave the unused room back, and each page was then faulted in again under load. A ballast now holds it until then.
+- The library uses an asynchronous request's memory again, with its operations inside, and decodes an answer in one piece. That is for real hub servers too: a pipelined write
+  in `go test ./client -bench WriteAsync` took 3.6, 3.7 and 3.9 µs on an 8-core machine, and then 2.4, 2.8 and 3.1. That includes the port's gain.
+
+The load and its checks are the same. On 20 cores, 500,000 a second kept 11 to 13 of them busy, before the last step.
+
+The kernel is now 10 of the 25 µs, and the rest is misses spread over seventy functions. A collection still stalls the clients for 50 to 150 ms when the generator's cores are nearly full.
+We did not give the clients a poller of their own: it would spare the nodes their wake-ups, and so make the load easier.

@@ -16,10 +16,11 @@
 // The stream carries nearly all writes, and most files are about it:
 //
 //   - upgrade.go makes one of an HTTP connection, and watch.go ends one that is stuck.
-//   - turn.go, stream.go, streamcall.go: a frame becomes a call, and its reply a frame.
+//   - turn.go, stream.go, intake.go, streamcall.go: a frame becomes a call, and its reply a frame.
 //   - pong.go tells a client which of its requests the node still has.
 //   - inbox.go, outbox.go, gather.go: the bytes on either side, and how long they wait.
 //   - copies.go, cached.go: answering a client that sends one write again and again.
 //   - The files for Linux move many streams' bytes on one goroutine: start with
-//     poller_linux.go, which lend_linux.go shares with the rounds. Elsewhere, pump.go does that with two for each.
+//     poller_linux.go, which lend_linux.go shares with the rounds. tls_linux.go only prefetches.
+//     Elsewhere, pump.go does that with two for each.
 package server
