@@ -19,7 +19,7 @@ Merges of segments and snapshots already summed a record's heads from new to old
 That read is the price, so a head of under 256 bytes is still logged whole, and the standard load logs what it did. The owner has one way of working at any size: the evaluator yields a patch,
 which is applied in place. It no longer decodes the fields that a write does not name.
 
-What is left of the cost is on the owner: it copies the head out of the cache and back, and skims the names of its fields. A head with pending writes counts toward [the bound on pending bytes](limits.md).
+What is left of the cost is on the owner: it [copies the head once for each entry](owners-data.md), and skims the names of its fields. That copy counts toward [the bound on pending bytes](limits.md).
 
 **A wrong guess.** We first left patched records out of a new owner's warm-up, as too rare to matter. The store's model test objected, and it was right: a record of 300 bytes is not rare.
 

@@ -40,11 +40,6 @@ func Slice[T any](s []T) {
 	lines(uintptr(unsafe.Pointer(unsafe.SliceData(s))), min(uintptr(len(s))*unsafe.Sizeof(element), maxSlice))
 }
 
-// String fetches the first bytes of s.
-func String(s string) {
-	lines(uintptr(unsafe.Pointer(unsafe.StringData(s))), min(uintptr(len(s)), maxSlice))
-}
-
 // After fetches so many of the bytes that will next be appended to buf.
 func After(buf []byte, size uintptr) {
 	lines(uintptr(unsafe.Pointer(unsafe.SliceData(buf)))+uintptr(len(buf)), size)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
@@ -44,6 +45,9 @@ type change struct {
 	hasEvents bool
 }
 
+// prefetchedHead is about how much of a head comes with Cache.PrefetchEntry.
+const prefetchedHead = 96
+
 // cacheKey includes the ownership, so that heads which another owner may have changed since are never found.
 func (o *Owner) cacheKey(id call.KeyID) [2]uint64 { return [2]uint64{id.Secret, id.Hash + o.ownership} }
 
@@ -56,7 +60,14 @@ func (o *Owner) headOf(key []byte, id call.KeyID) (h *head, ok bool) {
 	h = &o.env.head
 	h.key, h.id = key, id
 	h.latest, h.entry, ok = o.env.Cache.Get(o.cacheKey(id))
-	return h, ok || o.findUncached(h)
+	if !ok {
+		return h, o.findUncached(h)
+	}
+	if len(h.latest) > prefetchedHead && h.entry <= o.pending.applied {
+		// A search for a field would wait for one line of a large head after another.
+		prefetch.From(&h.latest[0], uintptr(len(h.latest)))
+	}
+	return h, true
 }
 
 // findUncached fills in a head that the cache lacks, if it can. While a head is being
