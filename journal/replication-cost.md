@@ -2,7 +2,7 @@
 
 Logging a write on three replicas, acknowledging it and applying it took 6.9 µs in the lanes, and 2.5 more in the log and the links, where the hardware asks for about 1 and 1.4.
 We could change the protocol, to work [by the packet](by-the-packet.md#the-last-step-built), or keep plain Raft messages and make each visit touch less. We built both.
-The new protocol saved at most 0.4 µs, and is gone. Touching less, with huge pages and fewer lanes besides, took the lanes' part to 3.5 µs.
+The new protocol saved at most 0.4 µs, and is gone. Touching less, with huge pages and fewer lanes besides, took the lanes' part to 3.2 µs.
 
 ## The count
 
@@ -22,9 +22,20 @@ Syncs and packets between nodes are paid for by the round: 170 µs, or 1.4 a wri
 | µs a write, from profiles of three nodes on 12 cores | The lanes' part | The log | The links |
 |---|--:|--:|--:|
 | Before (1a447ef), 200,000 a second | 6.9 | 1.4 | 1.1 |
-| After, 300,000 a second | 3.5 | 1.2 | 1.0 |
+| After (5ff999a), 300,000 a second | 3.2 | 1.1 | 0.8 |
 
-So the lanes' part ends at three and a half times its floor, and the rest at one and a half. The lanes' part leaves out what the owner decides and what the store does.
+So the lanes' part ends at three times its floor, and the rest at one and a half. The lanes' part leaves out what the owner decides and what the store does.
+
+The second row also has huge pages, fewer lanes and a higher rate. This page's changes up to cba4f4c were therefore put on 1a447ef alone, and timed in turn on an 8-core virtual machine:
+
+    SERVER_CPUS=0-4 LOAD_CPUS=5-7 bench/trial 50000 15s --scanners 1300 --hubs 225
+
+| | µs a write | p50, ms | p99, ms | A node's MiB |
+|---|--:|--:|--:|--:|
+| Before | 74.6, 78.8, 79.7 | 24, 29, 33 | 116, 105, 106 | 530 to 666 |
+| After | 75.4, 74.4, 72.5 | 22, 22, 24 | 85, 86, 94 | 410 to 487 |
+
+That is about 5% of the CPU, though the first pair went the other way. The generator ran 14 to 20 ms late at p99 in all six.
 
 ## What was changed
 
@@ -62,4 +73,4 @@ Each showed in `perf annotate` as one harmless instruction with most of a functi
 ## What limits it now
 
 Nothing in the lanes' part is over 0.6 µs: prefetching, the copy into the log with its checksum, reading each entry for the shard's summary, and sending are the largest.
-The log's cost is the kernel's for each sync. About 0.4 µs of it is the allocation of blocks, which should end once a node has written `--retained-log` and uses its files again. We did not measure that.
+The log's cost is the kernel's for each sync. In a short run 0.3 µs of it is the allocation of blocks, which ends once a node uses its log's files again: with `--retained-log 64MiB` the log cost 0.84 µs and not 1.12.
