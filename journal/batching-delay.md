@@ -53,4 +53,4 @@ An entry used to wait up to 6 ms for more writes too. That went once [entries ha
 ## What is left
 
 The aim was a p50 of 15 ms and a p99 of 35. The p50 is 14 to 17, and the p99 36 to 45. The slow writes are spread over all machines, each of which has about one in a hundred over 35 ms.
-We did not find out whether that is the hosts or our own background work. The price of the new pacer is 13 points more of each machine while there is room; it gives them back as room runs out.
+It later proved to be [wake-ups and packets](small-machines.md). The price of the new pacer is 13 points more of each machine while there is room; it gives them back as room runs out.

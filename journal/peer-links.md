@@ -62,6 +62,17 @@ pause finds abandoned handshakes in its backlog, and each displaced the sender's
 newest connection, perhaps in mid-handshake, where a reset means death. Now a
 connection displaces another only once its own handshake is complete.
 
+## One link for both directions
+
+At first each direction had its own connection. TCP then acknowledged two packets in three with a packet of its own, as nothing else went that way.
+Now a node sends on the link that the other has dialed, and [a small machine handles a fifth fewer packets](small-machines.md).
+
+Two nodes often dial at once. The one with the higher id then says goodbye on its own link, waits for the hang-up, and goes on with the other's, so nothing is lost or overtaken.
+A dialer says in its handshake that it takes packets, and one that does not, such as an older program, is dialed as before.
+
+**A bug on the way.** Giving way first ended as an unused link does, which clears the suspicion that the other process has died. If it died in that moment, nobody was told.
+The new test of sharing met that once in three runs.
+
 ## Cost
 
 A packet passes through one goroutine on its way out, and none besides the reader

@@ -46,6 +46,28 @@ On real processes, three nodes of two cores each at 45,000 writes a second, thre
 Each shard moved once. With no fault, at 95,000 a second, none moved. The threshold was lowered a little after those runs.
 A write's cost did not change: 47.7 to 49.8 µs, against 49.2 to 50.5 before, in alternating runs of `bench/trial 200000 15s`.
 
+## Asking the kernel
+
+That left two cases. Half a processor at light load only just doubles the rounds. And the owner of the hottest key, once robbed, never gave way: from inside it looks merely busy.
+Both need a sign that measures the machine and not its load. We logged three on two-core machines, and gave some of them a spinning rival on each core:
+
+| Node | Its threads' time, running and runnable, over running | Stolen by the host | **Neither ours nor idle** |
+|---|--:|--:|--:|
+| Sound | 2.4 to 3.4 | 0 to 29% | 41 to 56% |
+| Sound, with half as much load again | 3.4, 3.9 | 5, 10% | 49, 58% |
+| With rivals | 5.0 to 6.5 | 16 to 19% | 82 to 87% |
+| Half withheld by its host | 4.0 to 4.7 | 43 to 52% | 71 to 74% |
+
+Steal misses rivals. Runnable time needs a file for each thread. The last is one read of `/proc/stat`, and covers both. It is never near zero here, as the network's tunnels count too, so it too is held against the peers'.
+A node is *robbed* if others take 30 points more of its processors than of most of its peers'. Then a quarter more delay is enough, whatever its load, and it stays without shards for as long as the rivals stay.
+A ratio would not do: of three nodes that fill one machine, the one with the fewest shards would pass for robbed.
+
+In the sweep, 0 of the 16 runs with room now miss anything, where 4 did. The simulator is simply told the share, so the measuring was checked only on real machines.
+[On 30 of them](small-machines.md#thirty-machines) the robbed hot owner gives way too.
+
+We had hoped to delete the count of work. It stays, because a slow clock or a crowded cache shows in no counter of the kernel's, and machines that were slow in that way were still found by it.
+One such machine took its shards back after 10 s and lost them 2 s later, as its disk was slow only under load. So now every relapse doubles the rest, whatever the cause.
+
 ## What failed on the way
 
 - **A suspended leader spoilt its successor's election.** A pre-vote made it start the library, which adds an entry, and a follower that got the entry ignored the vote. It now steps down instead, and sends no entries without a lease.
@@ -56,8 +78,7 @@ A write's cost did not change: 47.7 to 49.8 µs, against 49.2 to 50.5 before, in
 
 ## Left
 
-- **Half a processor at light load is often not noticed** (4 of 10 runs at 30%). The rounds are then just twice as long, which is the threshold.
-- **Nor is a robbed node that serves much more than its peers**, such as the owner of the hottest key. From inside, it looks like a node that is only busy. Both would need the kernel's word on who else uses the processors.
+- A hot owner on a machine that is slow, but not robbed, still looks only busy.
 - A failover is three syncs in a row, and each may wait for the one before. With syncs of a second, the longest wait was 9.9 s.
 - On a link that is too slow, shards take equal turns, so the oldest write is not always first. With a zone lost as well, most runs over 45% load wait 0.5 to 4 s longer than the sweep allows.
 - The choice of followers (`shard/room.go`) and the queue for a link (`core/backlog.go`) are still two files: one knows a shard's members, and the other all shards.
