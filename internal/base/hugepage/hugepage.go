@@ -6,9 +6,9 @@
 //
 // But whoever first touches a huge page waits for all of it, which can take seconds in a
 // virtual machine whose host is short of memory. So none of a node's memory is ever
-// marked for huge pages. It starts in small ones, and Collapse follows behind:
+// marked for huge pages. Instead, Collapse does this over and over:
 //
-//  1. It finds 2 MiB of small pages that are mostly in use (scan_linux.go).
+//  1. It finds 2 MiB of small pages that are mostly in use (scan_linux.go), or that Go's heap will soon reach (heap.go).
 //  2. It touches some spare huge pages, where it holds up nobody however long that takes (spare_linux.go).
 //  3. It frees them, and has the kernel copy the small pages into the next huge one that it has.
 //     That is nearly always one of those, so the copy, which others may wait for, takes under a millisecond.
