@@ -433,3 +433,12 @@ A node that starts reads its store at 256 MiB a second for 10 s. After a loss of
 
 Opening a socket and two handshakes had 5 s between them, so over a round trip of more than 2.5 s every dial failed. And the clients of one process, all dialling at once, made each other miss that limit for minutes.
 No answer was wrong. [Coming out of an outage](outages.md#thousands-of-clients-in-one-process) has both, mended in `be845d9`.
+
+## A start forgot a table that had just been found bad
+
+Whoever meets a bad block gives its table a second name, and the next start salvages the tables that have one. A start that finds no shard lost then deletes those names. It listed them again to do so.
+But Pebble reads every table's properties in the background from the moment that it opens. If it met a bad one between the salvage and that list, the store failed and the name was deleted, so the next start could fail in the same way.
+That cost restarts, and no data. A start now deletes only the names that it salvaged (`TestSuspectFoundDuringAStartIsKept`).
+
+We found it by reading, while looking for why `requireRightOrDamaged` had been allowed a third opening. That test is strict again. **But this race is probably not the one that it once met**: its store is so small that a start reads every table itself.
+We could not make the strict test fail, here or at the commit that loosened it, in tens of thousands of flipped bits with random delays in the file system.

@@ -2,7 +2,7 @@
 
 With 2,000 shards, nearly every write finds its shard's memory cold, and waiting for memory took a large share of the CPU. We replaced a library's cache with our own (584 ns against 989), and asked Linux for
 huge pages, which saved 13% of a warm node's CPU. That gain had a price: on a host that was short of memory, getting one huge page stopped a whole node for up to 2.4 s.
-This page also tells how a node was made to keep to its `--memory`.
+Now [a goroutine takes that wait](#huge-pages-by-default), and the gain is there by default. This page also tells how a node was made to keep to its `--memory`.
 
 ## Caches, pages and the budget
 
@@ -219,3 +219,13 @@ Each node of a run had its own setting, at 180,000 writes a second. These are hu
 | 2 | **Behind and ahead** | 806 | 1,183 | 1,019 | 1,028 | 1,043 | 1,017 | 886 |
 
 The first seconds cost more than with the flag, but on a thread that nobody waits for. Our first version rested as long as it had worked, and needed 15 s to catch up, as its work is mostly waiting for a processor.
+
+### The price
+
+- **Places that the kernel refuses**, as they span two mappings, were at first tried at every scan, which cost 0.1 to 0.4 µs a write for ever. They now wait until they have changed.
+- **Starts.** Twelve `waybill dev` clusters at once on 8 cores took a median of 2.0 s to be ready, against 1.5 without any of this. A process with under 64 MiB of heap now does nothing, and that is 1.8 against 1.4, of which we can account for 0.05.
+  The longest of their first reads was 76 ms, against 86. That host was not short of memory, and we had none that was: **the stalls above were not provoked again, with the old code or the new.**
+- **While the heap grows**, the goroutine took 7 to 20% of a node with two cores, for a few seconds. Small pages would have cost a part of that.
+- With `--memory 512MiB`, `bench/small-memory` peaked at 390 MiB a node, with 40,000 writes a second to cold heads.
+
+A killed node is also gone sooner. The kernel frees a process's memory before it closes its sockets, and that takes 170 ms a GiB in small pages and 5 in huge ones.

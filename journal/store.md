@@ -3,6 +3,7 @@
 Each write changes three things on each replica: the record's current values (its *head*), an event of its history, and the answer that is kept for retries. With one Pebble key for each,
 that cost 23.6 µs a replica, which for three is more than a whole write may cost. So the store gathers writes in memory, as the log has already made them durable, and at each checkpoint hands Pebble
 sorted tables with many things packed under one key. That costs 2.7 µs. Later the heads were packed too, which cut the bursts of background work from 2.5 cores to 1.5.
+Later still it was [brought to 1.3 µs](#towards-the-floor), in a running node.
 The price is a second merging layer on top of Pebble, which we must keep up ourselves.
 
 ## The first design
@@ -173,8 +174,8 @@ can take three times the room of the live ones, or four during a merge.
 
 ### Smoothing
 
-All background work now runs in stints of 300 µs with a rest of 1 ms, and each sign of being behind
-doubles the stint (`pacer.go`). That includes Pebble's compactions, through the files that they write.
+All background work then ran in stints of 300 µs with a rest of 1 ms, and each sign of being behind
+doubled the stint (`pacer.go`). That includes Pebble's compactions, through the files that they write.
 They are left with deadlines and the later events of long histories. With every history long
 (`-bench LongHistories`), CPU went from 4.5 to 4.1 µs a write, and cores from 2.6 to 1.8.
 
@@ -198,3 +199,78 @@ We did not measure this alone.
 - Touching a buffer's entries ahead of their use helped a checkpoint to gather them, and did
   nothing for a new key's search of the buffers, which is still over 1% of a node. A filter over the whole
   tape would end that, but a rare reader would wait tens of milliseconds for it to catch up. It was not built.
+
+## Towards the floor
+
+In a node at 200,000 writes a second the store took over 6 µs of each write, for its three replicas, and more with age. We worked out the least that it could take, and then took away
+what the profile showed above that, with no change to any format. **It now takes 3.8 µs in its second minute. That is three times the floor, and no function has a tenth of it.**
+
+### The floor
+
+For one replica of a standard write, which is an entry of 200 bytes, at [this machine's prices](roofline.md). The instructions are estimates.
+
+| | What must be done | ns |
+|---|---|--:|
+| Apply | copy four lines to memory that is not in the cache | 20 |
+| Checkpoint | fetch them again with the misses overlapped; decode, sort twice and pack, in about 500 instructions | 130 |
+| Write | checksum 200 bytes, and give them to the kernel's cache and the disk at 0.45 ns each | 110 |
+| Merge | read, compare and write 45 bytes of a record once or twice, and 45 of a head two or three times | 140 |
+| **For three replicas** | | **1,200** |
+
+### What we changed
+
+These are µs a write for three nodes, from `perf` during `bench/trial 200000`, one run a column. Runs differ by a tenth, and merges by more, as a window holds few of them.
+The rest of the node changed too, and the gain in reads is mostly that owners now know a new key without searching the tape.
+
+| | At 1a447ef, 10 s old | 86d0023, a minute old | a5b9f6f, a minute old |
+|---|--:|--:|--:|
+| Apply | 1.05 | 0.35 | 0.24 |
+| Checkpoints | 2.81 | 2.21 | 1.36 |
+| Writing tables | 0.64 | 0.61 | 0.64 |
+| Merges | 0.45, as few had begun | 1.82 | 1.36 |
+| Reads | 1.16 | 0.44 | 0.23 |
+| **In all** | **6.1** | **5.4** | **3.8** |
+
+- **A tape has 16 tracks.** Lanes shared one lock and one end, whose cache lines went from core to core at each entry. Entries were also dealt to their shards inside Apply, and now are only for a reader or the checkpoint.
+- **A write is decoded once**, and not three times. A hot shard's still are, after its first 2,048, as their decoded form would double its memory.
+- **The sort counts**, a byte at a time, from the first byte in which the names differ. Comparison sorts spent their time on branches that the processor guessed wrong.
+- **Merges play a tournament** for the same reason. An item's order is one number of 48 bytes, and a match is six subtractions and no branch.
+- **Only what lasts is compressed.** A merge of under 256 MiB will soon be merged again, so it is not, unless it makes the oldest heads. A table of texts that shrinks by under a sixteenth spares the next 31 the attempt.
+  The price is 6% more bytes written, by the benchmark below, and blocks of 16 KiB for those who read such texts.
+- **A retry looks back.** Most are for a write of the last second. Find built two indexes of the shard's tape for each, and now first reads its last 32 KiB.
+- **A view has its filters side by side**, and asks for all their words at once. A new key had waited for memory three times in each segment.
+- **Texts of over 1 MiB are not merged** until there are 1,024 segments. It only keeps the files few, and took a fifth of a node that was being refilled.
+- **Rests are fewer.** Work ran for 300 µs and rested for 1 ms, and each rest cost a wake and a cold cache. It is now 1 ms and 3.2, and being behind halves the rest.
+- **The tidier keeps each segment's share of garbage**, until a shard leaves. It had looked at 64 samples of every segment after every commit, which would have taken tens of milliseconds with a terabyte of texts. We computed that, and did not measure it.
+
+To time the stages alone:
+
+    go test ./internal/storage/store -run '^$' -bench Stages -benchtime 64x
+
+STAGES
+
+### Over minutes
+
+One run at 340,000 writes a second for 330 s, on an idle machine (about 5d5b6f2, `--window 40s`), left 45 GB on the disk. A write cost 30.7 µs, and every answer was right.
+
+| From second | 0 | 30 | 60 | 90 | 120 | 150 | 180 | 210 | 240 | 270 | 300 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cores | 10.4 | 10.4 | 10.1 | 10.4 | 10.3 | 10.9 | 10.5 | 10.5 | 10.3 | 10.6 | 9.8 |
+| The median second's p99, ms | 92 | 59 | 50 | 47 | 44 | 53 | 42 | 41 | 42 | 51 | 43 |
+| The worst second's | 1,004 | 399 | 101 | 70 | 124 | 150 | 99 | 95 | 194 | 159 | 87 |
+
+So the node's cost is level, but that rate did not pass: its p99 was 299 ms. The first minute was the worst, for the load generator too. We guess that the machine, which was new, had yet to touch its memory.
+In the last 25 s the store took 7.5 µs: merges 2.6, checkpoints 2.1, writing 1.8, reads 0.7 and Apply 0.3. Merges do grow with the data, as a head passes through one more for each eightfold growth.
+
+Ten minutes at 50,000 a second, on five cores of a noisy virtual machine (796bdc6), took from 0.7 to 1.2 cores a node by the minute, with no trend. A node's memory went from 1,014 to 1,165 MiB.
+
+### What failed, and what is left
+
+- **Prefetching did not hide the fetch of a shard's entries**, even a whole shard ahead: the time moved into the prefetch instruction. That waits for the translation of the address, and a virtual machine whose host uses small pages
+  gains little reach from huge ones. What helped was to write the shards track by track, so that 4 MiB are in use at a time and not 64: from 0.30 µs to 0.05.
+  We thought for a while that we had done so. But shards are written in the order of their slots, and a node's first checkpoint had handed those out by shard. A store that is older than this change keeps that order.
+- **Blocks of 32 KiB** for a checkpoint's tables halved Pebble's hand-overs between goroutines. The test of salvage then failed, rightly: a bad block cost 95 shards of 200. They stay at 16.
+- **Writing past the kernel's cache** costs 0.17 ns a byte against 0.45, or 0.17 µs a write less, and 0.3 by the profile. Merges and reads of recent histories would then go to the disk, so we did not.
+  On a virtual machine that has never touched its memory the cache costs more, 1.2 µs a write, until it is full. Allocating files ahead, and writes or syncs of up to 1 and 2 MiB, gained nothing. Writes of 64 KiB cost half as much again as those of 256.
+- **Pebble's writer copies each byte four times**, and hands each block to a goroutine. Writing its format ourselves would save about 0.4 µs a write, and tie us to its insides.
+- **We blamed the store's bursts for the tail, wrongly.** In 42 s at 200,000 a second no round took over 8 ms, and 10 syncs of 40,000 over 16. The spikes, every 9 s, were the load generator's own collections.
