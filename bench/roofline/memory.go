@@ -22,6 +22,8 @@ type line struct {
 }
 
 // sink keeps the compiler from dropping what is timed.
+//
+//lint:ignore U1000 it is only ever written
 var sink uint32
 
 func allocate(size, advice int) []byte {

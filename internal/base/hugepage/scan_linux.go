@@ -34,7 +34,10 @@ type scanRequest struct {
 }
 
 // A run is neighbouring pages of one kind.
-type run struct{ start, end, kind uint64 }
+type run struct {
+	start, end uint64
+	_          uint64 // the kind, which the scan has asked for
+}
 
 // pageMap asks the kernel what lies behind this process's addresses.
 type pageMap struct {
