@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"runtime"
@@ -11,23 +10,28 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// version is set by a release's build. Other builds have what the go tool made of Git's tags.
-var version string
+// version is that of the newest entry in CHANGELOG.md. A release's build may set another, such as a candidate's.
+var version = "1.0.0"
 
 // build says which program this is.
 type build struct {
 	Version  string `json:"version"`
+	Commit   string `json:"commit,omitempty"` // if built in a Git checkout
 	Go       string `json:"go"`
 	Platform string `json:"platform"`
 	Cgo      bool   `json:"cgo"`
 }
 
 func thisBuild() build {
-	b := build{Version: "(devel)", Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	b := build{Version: version, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		b.Version = cmp.Or(version, info.Main.Version)
 		for _, setting := range info.Settings {
-			b.Cgo = b.Cgo || setting == debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}
+			switch setting.Key {
+			case "CGO_ENABLED":
+				b.Cgo = setting.Value == "1"
+			case "vcs.revision":
+				b.Commit = setting.Value
+			}
 		}
 	}
 	return b
@@ -38,7 +42,11 @@ func (b build) String() string {
 	if b.Cgo {
 		linking = "cgo"
 	}
-	return fmt.Sprintf("%s (%s, %s, %s)", b.Version, b.Go, b.Platform, linking)
+	details := fmt.Sprintf("%s, %s, %s", b.Go, b.Platform, linking)
+	if b.Commit != "" {
+		details += fmt.Sprintf(", commit %.7s", b.Commit)
+	}
+	return fmt.Sprintf("%s (%s)", b.Version, details)
 }
 
 func (b build) metric() prometheus.Collector {
