@@ -3,6 +3,9 @@ package api
 // followUp returns the size of its events.
 func (c *checker) followUp(f *FollowUp) (size int) {
 	c.name("a follow-up's key", f.GetKey(), MaxKeySize)
+	if len(f.GetOps()) == 0 {
+		c.refuse(Cause_MALFORMED, "a follow-up's ops is empty: give at least one, such as add or append")
+	}
 	if size = c.ops(f.GetOps()); size > MaxFollowUpSize {
 		c.refuse(Cause_TOO_LARGE, "a follow-up's events come to %d bytes, and the limit is %d", size, MaxFollowUpSize)
 	}

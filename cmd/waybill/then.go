@@ -10,7 +10,8 @@ import (
 	"github.com/parcelwise/waybill/client"
 )
 
-const followUpForms = "'add KEY FIELD AMOUNT', 'append KEY FIELD EVENT', 'set KEY FIELD STATE', 'trim KEY FIELD BEFORE' or 'delete KEY FIELD'"
+const followUpForms = "'add KEY FIELD AMOUNT', 'append KEY FIELD EVENT', 'set KEY FIELD STATE', " +
+	"'trim KEY FIELD BEFORE', 'delete KEY FIELD' or 'expire KEY TTL'"
 
 func (f *writeFlags) registerThen(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.then, "then", nil, "a follow-up, which applies exactly once if this write does: "+followUpForms)
@@ -22,7 +23,7 @@ func parseFollowUps(texts []string) (then []client.FollowUp, _ error) {
 		words := strings.SplitN(text, " ", 4)
 		op, err := parseFollowUpOp(words)
 		if err != nil {
-			return nil, fmt.Errorf("the number in --then must be a whole one that fits 64 bits, and is %q", words[3])
+			return nil, fmt.Errorf("in --then %q: %w", text, err)
 		}
 		if op == nil {
 			return nil, fmt.Errorf("--then must be %s, and is %q", followUpForms, text)
@@ -37,20 +38,30 @@ func parseFollowUpOp(words []string) (client.Op, error) {
 	if len(words) == 3 && words[0] == "delete" {
 		return client.Delete(words[2]), nil
 	}
+	if len(words) == 3 && words[0] == "expire" {
+		return parseTTL(words[2])
+	}
 	if len(words) < 4 {
 		return nil, nil
 	}
 	switch field, value := words[2], words[3]; words[0] {
 	case "add":
 		amount, err := strconv.ParseInt(value, 10, 64)
-		return client.Add(field, amount), err
+		return client.Add(field, amount), explainNumber(value, err)
 	case "append":
 		return client.Append(field, value), nil
 	case "set":
 		return client.Set(field, value), nil
 	case "trim":
 		before, err := strconv.ParseUint(value, 10, 64)
-		return client.Trim(field, before), err
+		return client.Trim(field, before), explainNumber(value, err)
 	}
 	return nil, nil
+}
+
+func explainNumber(text string, err error) error {
+	if err != nil {
+		return fmt.Errorf("the number must be a whole one that fits 64 bits, and is %q", text)
+	}
+	return nil
 }

@@ -69,7 +69,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	counter("follow_ups_written", "Follow-ups that owners here logged with their writes.", stats.FollowUpsQueued)
 	counter("follow_ups_applied", "Follow-ups whose effects owners here logged.", stats.FollowUpsApplied)
 	gauge("follow_ups_queued", "Follow-ups that wait here for their targets.", uint64(stats.FollowUps.Queued))
-	gauge("follow_ups_lag_milliseconds", "How long the oldest of those has waited.", uint64(stats.FollowUps.Lag*1000))
+	gauge("follow_ups_lag_milliseconds", "How long the oldest follow-up that is queued here has waited.", uint64(stats.FollowUps.Lag*1000))
 	gauge("follow_ups_refused", "Follow-ups that could not apply to shards owned here, and that nobody has cleared.", uint64(stats.FollowUps.Refused))
 	counter("head_loads", "Heads that owners read from the store.", stats.HeadLoads)
 	counter("record_look_ups", "Searches of the store for completion records.", stats.Finds)
