@@ -14,20 +14,18 @@ import (
 
 	basics "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/overlay"
 )
 
 // buildOld builds this program as if it knew only the oldest format.
 func buildOld(t *testing.T) string {
-	path, err := filepath.Abs("../internal/base/cluster/format.go")
-	require.NoError(t, err)
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	dir := t.TempDir()
-	edited, overlay, program := filepath.Join(dir, "format.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "old")
-	source = regexp.MustCompile(`NewestFormat = \w+`).ReplaceAll(source, []byte("NewestFormat = OldestFormat"))
-	require.NoError(t, os.WriteFile(edited, source, 0o600))
-	require.NoError(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, path, edited), 0o600))
-	output, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../cmd/waybill").CombinedOutput()
+	const path = "../internal/base/cluster/format.go"
+	edits := overlay.New(t)
+	newest := regexp.MustCompile(`NewestFormat = \w+`).FindString(edits.Source(path))
+	edits.Replace(path, newest, "NewestFormat = OldestFormat")
+
+	program := filepath.Join(t.TempDir(), "old")
+	output, err := exec.Command("go", "build", edits.Flag(), "-o", program, "../cmd/waybill").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return program
 }

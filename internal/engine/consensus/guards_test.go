@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"go/ast"
@@ -9,11 +8,12 @@ import (
 	"go/token"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/overlay"
 )
 
 var guards = flag.Bool("guards", false, "remove each of the fast path's guards in turn, and see the tests fail")
@@ -24,8 +24,7 @@ type removal struct {
 	text       string
 }
 
-// Guards are found in the syntax, so a new one is covered without a list. Each is removed
-// with the compiler's -overlay, which reads an edited copy in place of one file.
+// Guards are found in the syntax, so a new one is covered without a list.
 func TestEachGuardIsMissed(t *testing.T) {
 	if !*guards {
 		t.Skip("this builds the package once for each guard: give -guards")
@@ -92,13 +91,8 @@ func removals(file *ast.File, source string) (all []removal) {
 
 // testWith returns the output of the package's ordinary tests, with other source for one file.
 func testWith(t *testing.T, name, source string) string {
-	path, err := filepath.Abs(name)
-	require.NoError(t, err)
-	edited, overlay := filepath.Join(t.TempDir(), name), filepath.Join(t.TempDir(), "overlay.json")
-	require.NoError(t, os.WriteFile(edited, []byte(source), 0o644))
-	data, err := json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(overlay, data, 0o644))
-	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-timeout=2m", ".").CombinedOutput()
+	edits := overlay.New(t)
+	edits.Set(name, source)
+	output, _ := exec.CommandContext(t.Context(), "go", "test", edits.Flag(), "-vet=off", "-failfast", "-timeout=2m", ".").CombinedOutput()
 	return string(output)
 }

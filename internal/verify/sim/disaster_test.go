@@ -21,57 +21,57 @@ func init() { plantedBugs = append(plantedBugs, plantedDisasterBugs...) }
 
 var plantedDisasterBugs = []plantedBug{
 	{
-		name: "restore-without-a-fence", breaks: TrueRefusals, disaster: true,
+		name: "restore-without-a-fence", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/once/table.go",
 		old:  "case a.Seq < t.Fence:", new: "case false:",
 	},
 	{
-		name: "fence-without-the-grace", breaks: TrueRefusals, disaster: true,
+		name: "fence-without-the-grace", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/once/table.go",
 		old:  "now + p.grace() + uint64(clockError.Microseconds())", new: "now",
 	},
 	{
-		name: "fence-before-the-record", breaks: TrueRefusals, disaster: true,
+		name: "fence-before-the-record", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/once/table.go",
 		old:  "case found.Record != nil:\n\t\treturn Recorded", new: "case found.Record != nil && a.Seq >= t.Fence:\n\t\treturn Recorded",
 	},
 	{
-		name: "fence-not-in-the-summary", breaks: SameEntries, disaster: true,
+		name: "fence-not-in-the-summary", breaks: SameEntries, seeds: DisasterSeeds,
 		file: "engine/shard/summary.go",
 		old:  "codec.AppendUint(buf, s.Times.Fence)", new: "codec.AppendUint(buf, 0)",
 	},
 	{
-		name: "restore-serves-early", breaks: TrueRefusals, disaster: true,
+		name: "restore-serves-early", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/owner/owner.go",
 		old:  "case !o.Serves():", new: "case o.tooFew:",
 	},
 	{
-		name: "lost-id-called-not-applied", breaks: TrueRefusals, disaster: true,
+		name: "lost-id-called-not-applied", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/once/table.go",
 		old:  "case a.Seq < t.Lost:", new: "case false:",
 	},
 	{
-		name: "lost-id-called-superseded", breaks: TrueRefusals, disaster: true,
+		name: "lost-id-called-superseded", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/once/table.go",
 		old:  "case seq < t.Lost:", new: "case seq < t.Lost && found.Latest <= seq:",
 	},
 	{
-		name: "recovery-fences-only-the-survivors-time", breaks: TrueRefusals, disaster: true,
+		name: "recovery-fences-only-the-survivors-time", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/core/generation.go",
 		old:  "FenceAt(max(c.now.Cluster, times.Time))", new: "FenceAt(times.Time)",
 	},
 	{
-		name: "recovery-drops-the-tail", breaks: NothingLost, disaster: true,
+		name: "recovery-drops-the-tail", breaks: NothingLost, seeds: DisasterSeeds,
 		file: "engine/shard/remains.go",
 		old:  "tail = append(tail, unsure.Rewrite(e.Data))", new: "_ = unsure.Rewrite(e.Data)",
 	},
 	{
-		name: "recovery-from-any-survivor", breaks: NothingLost, disaster: true,
+		name: "recovery-from-any-survivor", breaks: NothingLost, seeds: DisasterSeeds,
 		file: "engine/shard/remains.go",
 		old:  "(best < 0 || all[best].Last.Before(r.Last))", new: "best < 0",
 	},
 	{
-		name: "recovery-serves-from-one-disk", breaks: SyncedOnMajority, disaster: true,
+		name: "recovery-serves-from-one-disk", breaks: SyncedOnMajority, seeds: DisasterSeeds,
 		file: "engine/owner/fence.go",
 		old:  "!o.tooFew && ", new: "",
 	},

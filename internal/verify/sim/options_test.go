@@ -3,15 +3,15 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/overlay"
 )
 
 // The journal weighs options that were not chosen. Each is built as a planted
@@ -44,12 +44,12 @@ var options = []option{
 	{"leases", "fallback-after-ten-ticks", "base/timeout/timeout.go", []string{"Leader = 7", "Leader = 10"}},
 
 	{topic: "storms", name: "shipped"},
-	{"storms", "no-merging", "engine/route/park.go", []string{"write != nil && r.merge(", "false && r.merge("}},
+	{"storms", "no-merging", "engine/route/park.go", []string{"isWrite && r.merge(", "false && r.merge("}},
 	{"storms", "refuse-at-once", "engine/route/park.go", []string{
 		"func (r *Router) park(c *call.Call) {",
 		`func (r *Router) park(c *call.Call) { r.refuse(c, api.Cause_NO_OWNER, "no owner"); r.denied = false; return`,
-		"calls, r.parked.calls...)\n\t\tr.release()",
-		"calls, r.parked.calls...); r.release(); r.unpark(func(c *call.Call) bool { r.park(c); return true })",
+		"r.parked.calls...), 0\n\t\tr.release()",
+		"r.parked.calls...), 0; r.release(); r.unpark(func(c *call.Call) bool { r.park(c); return true })",
 	}},
 
 	{topic: "slow-disks", name: "shipped"},
@@ -70,31 +70,26 @@ func asOption(name string) option {
 	return option{"old-disks", name, bug.file, []string{bug.old, bug.new}}
 }
 
+// Without -options this only checks that each edit still applies.
 func TestOptions(t *testing.T) {
-	if !*weigh {
-		t.Skip("this only takes measurements: give -options")
-	}
 	for _, o := range options {
 		t.Run(o.topic+"/"+o.name, func(t *testing.T) {
-			args := []string{"test", "-v", "-vet=off", "-timeout=0", "-run=^TestMeasure$"}
-			if o.file != "" {
-				args = append(args, "-overlay", o.overlay(t))
+			edits := overlay.New(t)
+			for edit := range slices.Chunk(o.edits, 2) {
+				edits.Replace(internal+o.file, edit[0], edit[1])
 			}
-			args = append(args, ".", "-measure", o.topic, "-seeds", fmt.Sprint(*seedCount))
-			output, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			t.Logf("\n%s", strings.Join(regexp.MustCompile(`(?m)^\| .*`).FindAllString(string(output), -1), "\n"))
+			if *weigh {
+				takeMeasurement(t, o.topic, edits)
+			}
 		})
 	}
 }
 
-func (o option) overlay(t *testing.T) string {
-	path, err := filepath.Abs(filepath.Join("..", "..", o.file))
-	require.NoError(t, err)
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	for edit := range slices.Chunk(o.edits, 2) {
-		require.Equal(t, 1, strings.Count(string(source), edit[0]), "%s must hold this once: %s", o.file, edit[0])
-	}
-	return writeOverlay(t, map[string]string{path: strings.NewReplacer(o.edits...).Replace(string(source))})
+func takeMeasurement(t *testing.T, topic string, edits *overlay.Overlay) {
+	command := exec.CommandContext(t.Context(), "go", "test", edits.Flag(), "-v", "-vet=off", "-timeout=0",
+		"-run=^TestMeasure$", ".", "-measure", topic, "-seeds", fmt.Sprint(*seedCount))
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	rows := regexp.MustCompile(`(?m)^\| .*`).FindAllString(string(output), -1)
+	t.Logf("\n%s", strings.Join(rows, "\n"))
 }

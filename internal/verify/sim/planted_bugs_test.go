@@ -8,39 +8,25 @@ type plantedBug struct {
 	breaks         Property
 	// script names the test that must catch it. Without one, the seeds must.
 	script string
-	// expiring bugs are hunted with the seeds whose records expire.
-	expiring bool
-	// realStore bugs are hunted with the seeds that run package store.
-	realStore bool
-	// tight bugs are hunted with TightSeeds.
-	tight bool
-	// disaster bugs are hunted with DisasterSeeds.
-	disaster bool
-	// followUps bugs are hunted with FollowUpSeeds.
-	followUps bool
-	// recovered bugs are hunted with RecoveredFollowUpSeeds.
-	recovered bool
-	// upgrade bugs are hunted with UpgradeSeeds.
-	upgrade bool
-	// feeds bugs are hunted in FeedSeeds.
-	feeds bool
+	// seeds is the first of the family that hunts it, unless that is the ordinary one.
+	seeds uint64
 	// maskedByRestart also takes away the care that follows a restart, which is a second defence against this bug.
 	maskedByRestart bool
 }
 
 var plantedBugs = []plantedBug{
 	{
-		name: "expiry-shown-before-commit", breaks: StrongReads, expiring: true,
+		name: "expiry-shown-before-commit", breaks: StrongReads, seeds: ExpiringSeeds,
 		file: "engine/owner/read.go",
 		old:  "o.eraseIfExpired(head)", new: "o.reply(t, &api.Response{Response: &api.Response_NotFound{}})",
 	},
 	{
-		name: "expiry-by-the-owners-clock", breaks: OnTime, expiring: true,
+		name: "expiry-by-the-owners-clock", breaks: OnTime, seeds: ExpiringSeeds,
 		file: "engine/owner/expiry.go",
 		old:  "record.Expired(head, o.times().Time)", new: "record.Expired(head, o.env.Now.Cluster)",
 	},
 	{
-		name: "expiry-skipped-by-a-write", breaks: OnTime, expiring: true,
+		name: "expiry-skipped-by-a-write", breaks: OnTime, seeds: ExpiringSeeds,
 		file: "engine/owner/write.go",
 		old:  "o.eraseIfExpired(head)", new: "",
 	},
@@ -50,7 +36,7 @@ var plantedBugs = []plantedBug{
 		old:  "loss == replaced || loss == trimmed && missing != nil", new: "loss == trimmed && missing != nil",
 	},
 	{
-		name: "expiry-forgotten-by-a-new-owner", breaks: Liveness, expiring: true,
+		name: "expiry-forgotten-by-a-new-owner", breaks: Liveness, seeds: ExpiringSeeds,
 		file: "engine/shard/ownership.go",
 		old:  "Expiring: o.state.Expiring", new: "Expiring: false",
 	},
@@ -205,22 +191,22 @@ var plantedBugs = []plantedBug{
 		old:  "c.makeLanes()", new: "config.Identity.InDoubt = false; c.makeLanes()",
 	},
 	{
-		name: "damaged-tail-taken-for-torn", breaks: SameEntries, tight: true,
+		name: "damaged-tail-taken-for-torn", breaks: SameEntries, seeds: TightSeeds,
 		file: "storage/wal/recover.go",
 		old:  "err == nil && !sound", new: "err == nil && !sound && false",
 	},
 	{
-		name: "lost-last-file-unnoticed", breaks: SameEntries, tight: true,
+		name: "lost-last-file-unnoticed", breaks: SameEntries, seeds: TightSeeds,
 		file: "storage/wal/recover.go",
 		old:  "if len(empty) == 0 {", new: "if false {",
 	},
 	{
-		name: "doubt-not-saved", breaks: SameEntries, tight: true,
+		name: "doubt-not-saved", breaks: SameEntries, seeds: TightSeeds,
 		file: "engine/core/open.go",
 		old:  "config.Identity.InDoubt = true", new: "",
 	},
 	{
-		name: "restart-trusts-its-tail", breaks: SameEntries, tight: true,
+		name: "restart-trusts-its-tail", breaks: SameEntries, seeds: TightSeeds,
 		file: "engine/core/open.go",
 		old:  "s.replica.Restarted()", new: "",
 	},
@@ -230,7 +216,7 @@ var plantedBugs = []plantedBug{
 		old:  "last.Before(answer.last) || ", new: "",
 	},
 	{
-		name: "restart-votes-twice", breaks: OneOwner, tight: true,
+		name: "restart-votes-twice", breaks: OneOwner, seeds: TightSeeds,
 		file: "engine/shard/restart.go",
 		old:  "r.answers[from] = howFar{term: term, last: last}", new: "r.answers[from] = howFar{last: last}",
 	},
@@ -245,12 +231,12 @@ var plantedBugs = []plantedBug{
 		old:  "err == nil && !sound", new: "err == nil && (!sound || length > batchHeaderSize)",
 	},
 	{
-		name: "pending-bytes-unbounded", breaks: Bounded, tight: true,
+		name: "pending-bytes-unbounded", breaks: Bounded, seeds: TightSeeds,
 		file: "engine/owner/write.go",
 		old:  "if o.HasRoom() {", new: "if true {",
 	},
 	{
-		name: "room-kept-after-resigning", breaks: Liveness, tight: true,
+		name: "room-kept-after-resigning", breaks: Liveness, seeds: TightSeeds,
 		file: "engine/owner/room.go",
 		old:  "o.grow(-o.pending.size)", new: "",
 	},
@@ -260,12 +246,12 @@ var plantedBugs = []plantedBug{
 		old:  "return o.tasks.charge, served", new: "return o.tasks.charge.Plus(call.Charge{Work: o.holding}), served",
 	},
 	{
-		name: "patches-lost-between-segments", breaks: TrueStore, realStore: true,
+		name: "patches-lost-between-segments", breaks: TrueStore, seeds: RealStoreSeeds,
 		file: "storage/store/head.go",
 		old:  "h.value = fields.Under(h.value, older.value)", new: "if fields.IsPatch(h.value) { h.value = bytes.Clone(older.value) }",
 	},
 	{
-		name: "patches-outlive-an-erasure", breaks: TrueStore, realStore: true,
+		name: "patches-outlive-an-erasure", breaks: TrueStore, seeds: RealStoreSeeds,
 		file: "storage/store/index.go",
 		old:  "delete(ix.patches, string(w.Key))", new: "",
 	},
@@ -372,7 +358,7 @@ var plantedBugs = []plantedBug{
 		old:  "if holders > lead.needed {", new: "if false {",
 	},
 	{
-		name: "entry-read-back-before-its-sync", breaks: NoPanic, tight: true,
+		name: "entry-read-back-before-its-sync", breaks: NoPanic, seeds: TightSeeds,
 		file: "engine/consensus/raft.go",
 		old:  "min(r.log.Applied(), r.synced())", new: "r.log.Applied()",
 	},

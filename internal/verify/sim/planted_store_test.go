@@ -111,7 +111,7 @@ var plantedStoreBugs = []plantedBug{
 
 func init() {
 	for _, bug := range plantedStoreBugs {
-		bug.realStore = true
+		bug.seeds = RealStoreSeeds
 		plantedBugs = append(plantedBugs, bug)
 	}
 }
