@@ -26,7 +26,7 @@ func (s script) logsSetAside(m *machine) (count int) {
 // Seeds harm only a minority. Beyond that no shard can serve, and no node may say that it does. All that is left must stay.
 func TestLastCopiesAreKept(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(timings) {
+	for seed := range timings {
 		result := newWorld(calmShape(3), newDice(seed), nil).play(func(w *world) {
 			s := script{world: w, Assertions: require.New(t)}
 			s.rest()

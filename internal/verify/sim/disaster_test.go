@@ -3,18 +3,7 @@ package sim
 import "testing"
 
 func TestDisasterSeeds(t *testing.T) {
-	sum := &tally{reached: make(map[Mark]int)}
-	runSeeds(DisasterSeeds, *seedCount/3, func(seed uint64, result Result) bool {
-		if result.Failure != nil {
-			t.Errorf("-seed %d: %v", seed, result.Failure)
-		}
-		return sum.add(result)
-	})
-	for _, mark := range DisasterMarks {
-		if sum.runs >= seedsToReachAll/3 && sum.reached[mark] == 0 {
-			t.Errorf("no seed reached this: %s", mark)
-		}
-	}
+	checkSeeds(t, DisasterSeeds, *seedCount/3).checkReached(t, seedsToReachAll/3, DisasterMarks...)
 }
 
 func init() { plantedBugs = append(plantedBugs, plantedDisasterBugs...) }

@@ -7,14 +7,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-func TestExpiringSeeds(t *testing.T) {
-	runSeeds(ExpiringSeeds, defaultSeeds/3, func(seed uint64, result Result) bool {
-		if result.Failure != nil {
-			t.Errorf("-seed %d: %v", seed, result.Failure)
-		}
-		return result.Failure == nil
-	})
-}
+func TestExpiringSeeds(t *testing.T) { checkSeeds(t, ExpiringSeeds, defaultSeeds/3) }
 
 // The owner's wall clock jumps a day ahead, and the owner then restarts with it.
 func TestOneClockExpiresNothingEarly(t *testing.T) {

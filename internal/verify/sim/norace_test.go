@@ -2,10 +2,13 @@
 
 package sim
 
-const (
-	defaultSeeds = 300
+import "github.com/parcelwise/waybill/internal/verify/effort"
+
+var (
+	// defaultSeeds is how many seeds the larger families run.
+	defaultSeeds = effort.Of[uint64](30, seedsToReachAll)
 	// timings is how many times each script is played.
-	timings = 24
+	timings = effort.Of[uint64](6, 24)
 	// sweepShare bounds the scenarios under load.
-	sweepShare = 100
+	sweepShare = effort.Of(3, 100)
 )

@@ -86,7 +86,7 @@ func TestOptions(t *testing.T) {
 }
 
 func takeMeasurement(t *testing.T, topic string, edits *overlay.Overlay) {
-	command := exec.CommandContext(t.Context(), "go", "test", edits.Flag(), "-v", "-vet=off", "-timeout=0",
+	command := exec.CommandContext(t.Context(), "go", "test", edits.Flag(), "-tags=thorough", "-v", "-vet=off", "-timeout=0",
 		"-run=^TestMeasure$", ".", "-measure", topic, "-seeds", fmt.Sprint(*seedCount))
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

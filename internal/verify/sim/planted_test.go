@@ -43,7 +43,7 @@ func TestPlantedBugs(t *testing.T) {
 
 func catch(t *testing.T, bug plantedBug, edits *overlay.Overlay) {
 	test := cmp.Or(bug.script, "TestHunt")
-	command := exec.CommandContext(t.Context(), "go", "test", edits.Flag(), "-vet=off", "-timeout=0",
+	command := exec.CommandContext(t.Context(), "go", "test", edits.Flag(), "-tags=thorough", "-vet=off", "-timeout=0",
 		"-run", "^"+test+"$", ".", "-hunt", string(bug.breaks), "-first", fmt.Sprint(max(bug.seeds, 1)))
 	output, _ := command.CombinedOutput() // It should fail, but only its words show why.
 	caught := regexp.MustCompile(`(seed|timing) \d+: at \S+ broken: ` + regexp.QuoteMeta(string(bug.breaks)) + `.*`).Find(output)

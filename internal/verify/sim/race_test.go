@@ -2,8 +2,9 @@
 
 package sim
 
+// The race detector makes a run ten times slower, and has little to find on one goroutine.
 const (
-	defaultSeeds = 30
-	timings      = 2
-	sweepShare   = 1
+	defaultSeeds uint64 = 30
+	timings      uint64 = 2
+	sweepShare          = 1
 )

@@ -32,7 +32,7 @@ func tell(t *testing.T, nodes int, story func(script)) { tellOn(t, calmShape(nod
 
 func tellOn(t *testing.T, shape shape, story func(script)) {
 	t.Parallel()
-	for seed := range uint64(timings) {
+	for seed := range timings {
 		result := newWorld(shape, newDice(seed), nil).play(func(w *world) {
 			s := script{world: w, Assertions: require.New(t)}
 			s.runFor(2 * time.Second)

@@ -89,6 +89,27 @@ func runSeeds(first, count uint64, each func(seed uint64, result Result) bool) {
 	workers.Wait()
 }
 
+// checkSeeds fails the test for each seed that breaks a promise.
+func checkSeeds(t *testing.T, first, count uint64) *tally {
+	sum := &tally{reached: make(map[Mark]int)}
+	runSeeds(first, count, func(seed uint64, result Result) bool {
+		if result.Failure != nil {
+			t.Errorf("-seed %d: %v", seed, result.Failure)
+		}
+		return sum.add(result)
+	})
+	return sum
+}
+
+// checkReached fails the test for each mark that no seed has reached, if enough have run to reach them all.
+func (s *tally) checkReached(t *testing.T, enough int, marks ...Mark) {
+	for _, mark := range marks {
+		if s.runs >= enough && s.reached[mark] == 0 {
+			t.Errorf("no seed reached this: %s", mark)
+		}
+	}
+}
+
 func TestSeeds(t *testing.T) {
 	if *oneSeed != 0 {
 		if failure := Run(*oneSeed, os.Stdout).Failure; failure != nil {
@@ -101,44 +122,15 @@ func TestSeeds(t *testing.T) {
 		first = uint64(time.Now().UnixMicro())
 	}
 	t.Logf("seeds from %d", first)
-
-	sum := &tally{reached: make(map[Mark]int)}
-	runSeeds(first, *seedCount, func(seed uint64, result Result) bool {
-		if result.Failure != nil {
-			t.Errorf("-seed %d: %v", seed, result.Failure)
-		}
-		return sum.add(result)
-	})
+	sum := checkSeeds(t, first, *seedCount)
 	t.Log(sum)
-	for _, mark := range Marks {
-		if sum.runs >= seedsToReachAll && sum.reached[mark] == 0 {
-			t.Errorf("no seed reached this: %s", mark)
-		}
-	}
+	sum.checkReached(t, seedsToReachAll, Marks...)
 }
 
-func TestCrowdedSeeds(t *testing.T) {
-	runSeeds(CrowdedSeeds, defaultSeeds/10, func(seed uint64, result Result) bool {
-		if result.Failure != nil {
-			t.Errorf("-seed %d: %v", seed, result.Failure)
-		}
-		return true
-	})
-}
+func TestCrowdedSeeds(t *testing.T) { checkSeeds(t, CrowdedSeeds, defaultSeeds/10) }
 
 func TestTightSeeds(t *testing.T) {
-	sum := &tally{reached: make(map[Mark]int)}
-	runSeeds(TightSeeds, defaultSeeds, func(seed uint64, result Result) bool {
-		if result.Failure != nil {
-			t.Errorf("-seed %d: %v", seed, result.Failure)
-		}
-		return sum.add(result)
-	})
-	for _, mark := range TightMarks {
-		if sum.runs >= seedsToReachAll && sum.reached[mark] == 0 {
-			t.Errorf("no seed reached this: %s", mark)
-		}
-	}
+	checkSeeds(t, TightSeeds, defaultSeeds).checkReached(t, seedsToReachAll, TightMarks...)
 }
 
 func TestFollowUpSeeds(t *testing.T) { testFamily(t, FollowUpSeeds, FollowUpMarks) }
@@ -153,31 +145,14 @@ func TestFeedSeeds(t *testing.T) { testFamily(t, FeedSeeds, FeedMarks) }
 func TestResendsLeaveRoomInAPacket(t *testing.T) { require.Nil(t, Run(FeedSeeds+2237, nil).Failure) }
 
 func testFamily(t *testing.T, first uint64, marks []Mark) {
-	sum := &tally{reached: make(map[Mark]int)}
-	runSeeds(first, defaultSeeds, func(seed uint64, result Result) bool {
-		if result.Failure != nil {
-			t.Errorf("-seed %d: %v", seed, result.Failure)
-		}
-		return sum.add(result)
-	})
-	for _, mark := range marks {
-		if sum.runs >= seedsToReachAll && sum.reached[mark] == 0 {
-			t.Errorf("no seed reached this: %s", mark)
-		}
-	}
+	checkSeeds(t, first, defaultSeeds).checkReached(t, seedsToReachAll, marks...)
 	require.Equal(t, Run(first, nil).Digest, Run(first, nil).Digest)
 }
 
 func TestRestoredFollowUpSeeds(t *testing.T) {
-	sum := &tally{reached: make(map[Mark]int)}
-	runSeeds(RestoredFollowUpSeeds, *seedCount/5, func(seed uint64, result Result) bool {
-		if result.Failure != nil {
-			t.Errorf("-seed %d: %v", seed, result.Failure)
-		}
-		return sum.add(result)
-	})
+	sum := checkSeeds(t, RestoredFollowUpSeeds, *seedCount/5)
 	t.Logf("%d seeds, in which %d follow-ups were still queued at the cut", sum.runs, sum.reached[FollowUpRestored])
-	require.True(t, sum.runs < seedsToReachAll/5 || sum.reached[FollowUpRestored] > 0)
+	sum.checkReached(t, seedsToReachAll/5, FollowUpRestored)
 }
 
 func TestEveryLimitIsShrunkBySomeSeeds(t *testing.T) {
@@ -186,7 +161,7 @@ func TestEveryLimitIsShrunkBySomeSeeds(t *testing.T) {
 
 func TestSeedsReplayExactly(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(defaultSeeds / 15) {
+	for seed := range defaultSeeds / 15 {
 		var story strings.Builder
 		first, second := Run(seed, nil), Run(seed, &story)
 		require.Equal(t, first.Digest, second.Digest, "seed %d", seed)

@@ -1,29 +1,18 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 )
 
-// Each of these takes as long as ten or twenty others.
-const realStoreSeeds = defaultSeeds / 5
-
+// Each of these seeds takes as long as ten or twenty others.
 func TestRealStoreSeeds(t *testing.T) {
-	sum := &tally{reached: make(map[Mark]int)}
-	runSeeds(RealStoreSeeds, realStoreSeeds, func(seed uint64, result Result) bool {
-		if result.Failure != nil {
-			t.Errorf("-seed %d: %v", seed, result.Failure)
-		}
-		return sum.add(result)
-	})
-	for _, mark := range storeMarks {
-		// A script has the rarest.
-		if defaultSeeds >= seedsToReachAll && mark != ShardLost && sum.reached[mark] == 0 {
-			t.Errorf("no seed reached this: %s", mark)
-		}
-	}
+	// A script has the rarest mark.
+	marks := slices.DeleteFunc(slices.Clone(storeMarks), func(mark Mark) bool { return mark == ShardLost })
+	checkSeeds(t, RealStoreSeeds, defaultSeeds/5).checkReached(t, seedsToReachAll/5, marks...)
 }
 
 func TestRealStoreSeedsReplayExactly(t *testing.T) {

@@ -1,0 +1,6 @@
+//go:build thorough
+
+package effort
+
+// Thorough is set by the build tag of that name.
+const Thorough = true
