@@ -419,3 +419,13 @@ func TestAWaitThatOutlastsTheAftermathCounts(t *testing.T) {
 	s.send(16000, write("a", 16000, "k", add(1)), applied(1)).Received = ms(18500)
 	require.Equal(t, 2500*time.Millisecond, s.audit(t).Impacts[0].After.Longest)
 }
+
+func TestCalmLeavesOutOnlyAFaultAndItsAftermath(t *testing.T) {
+	s := &story{faults: []trace.Fault{{Kind: "kill", Start: ms(2000), End: ms(3000)}}}
+	for i, w := range []struct{ due, answered int }{{500, 510}, {1500, 4000}, {17000, 18000}, {19000, 19300}} {
+		s.send(w.due, write("a", w.due, "k", add(1)), applied(i+1)).Received = ms(w.answered)
+	}
+	calm := s.audit(t).Calm
+	require.EqualValues(t, 2, calm.Writes)
+	require.Equal(t, 300*time.Millisecond, calm.Longest)
+}

@@ -20,6 +20,8 @@ type Report struct {
 	Start   time.Time `json:"start"`
 	Waits   Waits     `json:"waits"`
 	Impacts []Impact  `json:"faults"`
+	// Calm is Waits without the faults, and the 15 s after each.
+	Calm Waits `json:"calm"`
 	// Normal is the p99 up to which latency was taken for normal.
 	Normal   time.Duration `json:"normal_ns"`
 	Timeline *Timeline     `json:"-"`
@@ -38,7 +40,7 @@ func newReport(t *tally, timeline *Timeline, faults []trace.Fault) *Report {
 		}
 		all.merge(timeline.ticks[index])
 	}
-	r.Waits = all.summary()
+	r.Waits, r.Calm = all.summary(), timeline.outside(faults)
 	return r
 }
 
@@ -105,6 +107,8 @@ func (r *Report) printImpacts(out io.Writer) {
 			Brief(i.After.Longest), Brief(i.NormalAfterEnd), f.Detail)
 	}
 	table.Flush()
+	fmt.Fprintf(out, "Outside the faults and the %s after each: %d writes, p50 %s, p99 %s, p99.9 %s, longest %s.\n",
+		aftermath, r.Calm.Writes, Brief(r.Calm.P50), Brief(r.Calm.P99), Brief(r.Calm.P999), Brief(r.Calm.Longest))
 }
 
 func (r *Report) printExamples(out io.Writer) {

@@ -11,6 +11,8 @@ const (
 	waitLimit micros = 10_000_000
 	// Latency is normal while p99 is within the standard load's limit, or twice what it is in calm.
 	normalFloor = 50 * time.Millisecond
+	// A fault answers for the waits that begin up to this long after it was undone.
+	aftermath = 15 * time.Second
 )
 
 // Waits describes clean-link writes, each measured from when it was due.
@@ -51,6 +53,23 @@ func (t *Timeline) Between(from, to time.Time) Waits {
 			earlier := *w
 			earlier.answered = 0
 			sum.merge(&earlier)
+		}
+	}
+	return sum.summary()
+}
+
+// outside describes the writes of those ticks that neither a fault nor its aftermath touched.
+func (t *Timeline) outside(faults []trace.Fault) Waits {
+	var sum waits
+	for index, w := range t.ticks {
+		if w.slowest == nil {
+			continue
+		}
+		touched := func(f trace.Fault) bool {
+			return index <= tickOf(f.End.Add(aftermath)) && w.slowest.Received.After(f.Start)
+		}
+		if !slices.ContainsFunc(faults, touched) {
+			sum.merge(w)
 		}
 	}
 	return sum.summary()
@@ -102,7 +121,6 @@ func (i *Impact) Longest() time.Duration { return max(i.During.Longest, i.After.
 
 // impacts takes faults in the order of their starts.
 func (t *Timeline) impacts(faults []trace.Fault) []Impact {
-	const aftermath = 15 * time.Second
 	normal := t.Normal(faults)
 	impacts := make([]Impact, len(faults))
 	for i, f := range faults {
