@@ -378,6 +378,16 @@ var plantedBugs = []plantedBug{
 		old:  "{ours: e.Clone()}", new: "{ours: e}",
 	},
 	{
+		name: "fast-follower-applies-before-its-log-matches", breaks: SameEntries,
+		file: "engine/consensus/fast.go",
+		old:  "last := r.Last()", new: "last := r.Last(); r.hearOfCommit(min(m.Commit, last.Index))",
+	},
+	{
+		name: "fast-follower-applies-what-it-was-only-sent", breaks: SameEntries,
+		file: "engine/consensus/fast.go",
+		old:  "r.hearOfCommit(min(m.Commit, index))", new: "r.hearOfCommit(last.Index)",
+	},
+	{
 		name: "fast-follower-never-applies-the-last", breaks: Liveness,
 		file: "engine/consensus/fast.go",
 		old:  "r.hearOfCommit(m.Commit)", new: "",
