@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"sync"
@@ -69,6 +70,10 @@ func (l *Links) deliver(k *link) error {
 	in := l.supersede(k)
 	in.delivering.Lock()
 	defer in.delivering.Unlock()
+	if k.ctx.Err() != nil {
+		// A newer link may have had its turn, so what this one has read is too late.
+		return context.Cause(k.ctx)
+	}
 
 	frames := frameReader{in: source}
 	for {

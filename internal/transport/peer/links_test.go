@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -373,4 +374,35 @@ func TestSlowReceiverKeepsItsLinkUnderATrickle(t *testing.T) {
 		require.Equal(t, number, binary.BigEndian.Uint64(await(t, b.packets)))
 	}
 	require.EqualValues(t, 1, a.Stats().Connects)
+}
+
+// A node that was paused may find a packet on an old link only after it has begun on a newer one.
+func TestAnOldLinkDeliversNothingAfterANewer(t *testing.T) {
+	var w network
+	a := w.start(t, 1)
+	open := func(dialed bool) (*link, net.Conn) {
+		near, far := net.Pipe()
+		return a.newLink(a.trust(), 2, &idleConn{Conn: near, in: near, limit: patience}, dialed), far
+	}
+	send := func(to net.Conn, text string) {
+		out := bufio.NewWriter(to)
+		writeFrame(out, []byte(text))
+		require.NoError(t, out.Flush())
+	}
+	older, toOlder := open(true)
+	newer, toNewer := open(false)
+	a.spawn(func() { a.receive(newer) })
+	send(toNewer, "second")
+	require.Equal(t, "second", string(await(t, a.packets)))
+
+	ended := make(chan struct{})
+	a.spawn(func() { a.receive(older); close(ended) })
+	send(toOlder, "first")
+	await(t, older.ctx.Done())
+	toNewer.Close()
+	select {
+	case packet := <-a.packets:
+		t.Errorf("%q came out of order", packet)
+	case <-ended:
+	}
 }
