@@ -88,7 +88,7 @@ func (c *Cache) Set(key Key, value []byte, version uint64) {
 	switch {
 	case s == nil:
 		*c.bucket(key).oldest() = c.add(key, value, version)
-	case c.isOld(*s) || len(value) > int(e.room):
+	case c.isOld(*s) || len(value) > min(int(e.room), maxValueSize):
 		*s = c.add(key, value, version)
 	default:
 		e.size, e.version = uint16(len(value)), version

@@ -80,3 +80,18 @@ func BenchmarkGetAndSet(b *testing.B) {
 	}
 	b.ReportMetric(100*float64(misses)/float64(b.N), "%missed")
 }
+
+// A value can grow where it is to a size that no new entry has room for.
+func TestTheLargestValueIsRightOrForgotten(t *testing.T) {
+	for size := maxValueSize - slack; size <= maxEntrySize; size++ {
+		c, key, value := newCache(make([]bucket, 1), make([]byte, minSize)), Key{0, 1}, bytes.Repeat([]byte{1}, size)
+		c.Set(Key{0, 3}, nil, 0)
+		c.Set(key, make([]byte, maxValueSize), 1)
+		c.Set(key, value, 2)
+		for n := range 20 {
+			c.Set(Key{0, 2}, make([]byte, maxEntrySize/2+alignment*2*n), 3)
+			got, _, ok := c.Get(key)
+			require.True(t, !ok || bytes.Equal(value, got), "a value of %d bytes", size)
+		}
+	}
+}

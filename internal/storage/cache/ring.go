@@ -12,6 +12,7 @@ const (
 	slack        = 4
 	alignment    = 8
 	maxEntrySize = 1<<16 - alignment
+	maxValueSize = maxEntrySize - headerSize - slack
 
 	tagBits    = 12
 	tagMask    = 1<<tagBits - 1
@@ -76,10 +77,10 @@ func (c *Cache) find(key Key) (*slot, *entry) {
 
 // add writes a new entry, and returns its slot. For one that is too large, that is a dead slot.
 func (c *Cache) add(key Key, value []byte, version uint64) slot {
-	size := uint64(headerSize+len(value)+slack+alignment-1) &^ (alignment - 1)
-	if size > maxEntrySize {
+	if len(value) > maxValueSize {
 		return 0
 	}
+	size := uint64(headerSize+len(value)+slack+alignment-1) &^ (alignment - 1)
 	lap := uint64(len(c.data))
 	if left := lap - c.end%lap; left < size {
 		c.end += left
