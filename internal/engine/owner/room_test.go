@@ -118,7 +118,8 @@ func TestHeldWritesLeaveAPlaceForTheirPredecessor(t *testing.T) {
 	r := newRig(t)
 	r.env.Limits.Set(limit.OwnerCalls, 8)
 	for i := range 20 {
-		r.settled(r.send(addOne(fmt.Sprint("scanner-", i), start, start-1)))
+		early := r.settled(r.send(addOne(fmt.Sprint("scanner-", i), start, start-1)))
+		require.Equal(t, i >= 4, early.response.GetAnswer().GetCause() == api.Cause_WAITING, "only half of the places may be held")
 	}
 	require.Equal(t, int64(1), r.settled(r.send(addOne("scanner-0", start-1, 0))).total())
 }
