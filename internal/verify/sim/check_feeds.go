@@ -170,7 +170,7 @@ func (w *world) checkFeedRead(a *attempt, response *api.Response) {
 	rewound := start.Incarnation != 0 && w.lineages[lineage{l.shard, start.Lineage}] != l
 	for i, v := range versions {
 		superseded := i+1 < len(versions) && versions[i+1].position <= a.floor
-		if superseded || v.expired(a.shardTime) || !v.shows(a.request.GetHistory(), rewound, response) {
+		if superseded || v.expired(a.shardTime) || !v.shows(a, rewound, response) {
 			continue
 		}
 		l.shown = max(l.shown, v.position)
@@ -199,8 +199,9 @@ func (w *world) reachByFeedRead(a *attempt, v version, response *api.Response) {
 	}
 }
 
-// shows reports whether a response fits the version. The request is nil for a read of the record.
-func (v version) shows(request *api.HistoryRequest, rewound bool, response *api.Response) bool {
+// shows reports whether the response to a read fits the version.
+func (v version) shows(a *attempt, rewound bool, response *api.Response) bool {
+	request := a.request.GetHistory() // It is nil for a read of the record.
 	if len(v.fields) == 0 && request.Wait() == 0 && request.GetCursor() == "" {
 		return response.GetNotFound() != nil
 	}
@@ -224,7 +225,7 @@ func (v version) shows(request *api.HistoryRequest, rewound bool, response *api.
 	}
 	want := &api.HistoryPage{Events: field.events[min(from-1, len(field.events)):]}
 	limit := int(cmp.Or(request.Limit, api.DefaultPageEvents))
-	if request.Wait() > 0 && len(page.Events) > 0 {
+	if request.Wait() > 0 && v.position > a.floor && len(page.Events) > 0 {
 		limit = min(limit, len(page.Events)) // It may get only those that woke it, and is then told of the rest.
 	}
 	if len(want.Events) > limit {

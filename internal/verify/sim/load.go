@@ -41,12 +41,17 @@ type Scenario struct {
 	surge   time.Duration
 	trigger trigger
 	crude   bool
+	// throttled means that slow processors show no rivals, as under a quota or a lowered clock.
+	throttled bool
 }
 
 func (s Scenario) String() string {
 	text := fmt.Sprintf("%s at %.0f%%, %d %s nodes, %v", s.trigger.name, 100*s.load, s.nodes, s.hardware.name, s.skew)
 	if s.crude {
 		text += ", crude clients"
+	}
+	if s.throttled && strings.Contains(s.trigger.name, "processor") {
+		text += ", throttled"
 	}
 	return text
 }

@@ -94,7 +94,9 @@ func (n *chargedNode) round() {
 	n.input = core.Input{}
 	h := &n.run.scenario.hardware
 	in.Took, in.Unread = n.took, n.port.behind
-	in.Taken = uint64(100 * (1 - n.health.speed)) // A slow machine is one with rivals.
+	if !n.run.scenario.throttled {
+		in.Taken = uint64(100 * (1 - n.health.speed))
+	}
 	w.time.highest = max(w.time.highest, n.clusterTime())
 	in.Mono, in.Wall = n.mono(), n.machine.wall()
 	n.packets = 0

@@ -29,6 +29,7 @@ func LoadScenario(seed uint64) Scenario {
 		nodes:    pick(d, 3, 3, 3, 6),
 		skew:     pick(d, asMeasured, skew{costCount, 0.5}, skew{costCount, 2}),
 	}
+	s.throttled = seed/uint64(len(triggers)*len(sweptLoads))%2 == 1
 	if d.chance(0.5) {
 		s.skew = skew{cost(d.IntN(int(costCount))), pick(d, 0.5, 2)}
 	}

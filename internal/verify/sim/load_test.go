@@ -115,7 +115,7 @@ func TestSweep(t *testing.T) {
 	outcomes := playAll(scenarios)
 	missedByRoom := map[bool]int{}
 	for _, o := range outcomes {
-		if o.failure != nil {
+		if o.failure != nil || o.figures.LongestKept > answerWithin {
 			t.Error(o)
 		} else if !o.passed() {
 			t.Log(o)
@@ -141,6 +141,10 @@ func TestAShareOfTheSweep(t *testing.T) {
 			s.nodes = 3
 		}
 		if s.load == 0.45 && !slices.Contains(double, s.trigger.name) || s.load == 1.5 && slices.Contains(inOverload, s.trigger.name) {
+			scenarios = append(scenarios, s)
+		}
+		if s.load == 0.45 && s.trigger.name == oneSlowCPU(0).name {
+			s.throttled = true
 			scenarios = append(scenarios, s)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -192,6 +193,14 @@ func (m *machine) replaceDisk() {
 type cache struct {
 	world *world
 	heads map[[2]uint64]cached
+	// lent is what Get last returned. The next call spoils it, as the real cache may.
+	lent []byte
+}
+
+func (c *cache) lend(head []byte) []byte {
+	clear(c.lent)
+	c.lent = slices.Clone(head)
+	return c.lent
 }
 
 type cached struct {
@@ -204,11 +213,12 @@ func (c *cache) Get(key [2]uint64) ([]byte, uint64, bool) {
 		delete(c.heads, key)
 	}
 	found, ok := c.heads[key]
-	return found.head, found.version, ok
+	return c.lend(found.head), found.version, ok
 }
 
 func (c *cache) Set(key [2]uint64, head []byte, version uint64) {
 	c.heads[key] = cached{append([]byte(nil), head...), version}
+	c.lend(nil)
 }
 
 func (c *cache) PrefetchIndex([2]uint64) {}
