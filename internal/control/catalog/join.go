@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -40,7 +41,7 @@ func (c *Catalog) persist(ctx context.Context, try func(context.Context) error) 
 		}
 		c.waiting.Store(&err)
 		if time.Since(began) > time.Second && time.Since(complained) > 10*time.Second {
-			c.log.Warn("waiting", "reason", err)
+			c.log.Log(ctx, levelOfWait(time.Since(began)), "waiting", "reason", err)
 			complained = time.Now()
 		}
 		select {
@@ -49,6 +50,14 @@ func (c *Catalog) persist(ctx context.Context, try func(context.Context) error) 
 		case <-ctx.Done():
 		}
 	}
+}
+
+// levelOfWait keeps an ordinary start free of warnings: nodes start some seconds apart, and `waybill init` comes later.
+func levelOfWait(waited time.Duration) slog.Level {
+	if waited < 10*time.Second {
+		return slog.LevelInfo
+	}
+	return slog.LevelWarn
 }
 
 // tryFindCluster gets a node that has no map its first one, with itself in it.
