@@ -142,6 +142,19 @@ func TestCopiesThatWaitGoInAsOne(t *testing.T) {
 	r.Equal(3, r.refused)
 }
 
+// An owner that is suspended gives its calls back, and they queue behind their own later copies.
+func TestCopiesKeepTheEarliestDeadline(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	request := write(epoch - 1)
+	r.offer(0, request.CloneVT())
+	returned, deadline := call.New(request.CloneVT(), r), r.now.Mono+timeout.Call/2
+	returned.Deadline = deadline
+	r.False(r.allowance.Offer(r.shards[0], returned))
+	r.Collect(r.allowance)
+	r.Equal(1, r.round(time.Millisecond))
+	r.Equal(deadline, r.order[0].Deadline)
+}
+
 func TestRoundsStayShortWhateverACallCosts(t *testing.T) {
 	r := newRig(t, 100, 1<<30)
 	for _, r.cost = range []time.Duration{10 * time.Microsecond, 200 * time.Microsecond, 20 * time.Microsecond} {

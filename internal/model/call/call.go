@@ -128,7 +128,9 @@ func (c *Call) Copies() int {
 }
 
 // Join has a copy get c's response. No owner may have begun on c, or the response could be older than the copy.
+// They keep the earlier deadline, as the copy may have been on this node for longer.
 func (c *Call) Join(other *Call) {
+	c.Deadline = min(c.Deadline, other.Deadline)
 	joined, ok := c.Replier.(*copies)
 	if !ok {
 		joined = &copies{first: c.Replier}
