@@ -69,9 +69,6 @@ type State struct {
 	Cleared, Refused uint64
 }
 
-// Listed returns the length of the list of refused follow-ups.
-func (s State) Listed() int { return int(s.Refused - s.Cleared) }
-
 // Append appends the state's head to buf.
 func (s State) Append(buf []byte) []byte {
 	buf = codec.AppendFixed(append(buf, record.OpaqueMark), s.Last)

@@ -17,6 +17,7 @@ type batch struct {
 	room batchRoom
 }
 
+// batchState is all that recycle resets.
 type batchState struct {
 	// The owner numbers its entries from 1. Reads get their number from AskToConfirm.
 	number uint64
@@ -94,10 +95,12 @@ func (b *batch) useRoom() {
 
 // memory is about how much a batch holds.
 func (b *batch) memory() int {
-	return int(unsafe.Sizeof(*b)) + cap(b.data) + cap(b.changes)*int(unsafe.Sizeof(change{})) + cap(b.answers)*int(unsafe.Sizeof(answer{}))
+	const changeSize, answerSize = int(unsafe.Sizeof(change{})), int(unsafe.Sizeof(answer{}))
+	return int(unsafe.Sizeof(*b)) + cap(b.data) + cap(b.changes)*changeSize + cap(b.answers)*answerSize
 }
 
-// recycle keeps a batch's longer lists only if it has needed them.
+// recycle takes back a batch that has left its queue. Nothing may use its bytes afterwards: not its
+// entry, its answers or the heads that it kept. It keeps its longer lists only if it has needed them.
 func (env *Env) recycle(b *batch) {
 	const maxSpareSize = 2 << 20
 	for _, chunk := range b.borrowed {
@@ -110,7 +113,10 @@ func (env *Env) recycle(b *batch) {
 	} else if len(b.data) <= len(b.room.data) && len(b.answers) <= len(b.room.answers) {
 		b.useRoom()
 	}
-	b.batchState = batchState{data: b.data[:0], changes: b.changes[:0], answers: b.answers[:0], kept: b.room.kept[:0], borrowed: b.borrowed[:0]}
+	b.batchState = batchState{
+		data: b.data[:0], changes: b.changes[:0], answers: b.answers[:0],
+		kept: b.room.kept[:0], borrowed: b.borrowed[:0],
+	}
 	if env.spareSize+b.memory() <= maxSpareSize {
 		env.spareBatches, env.spareSize = append(env.spareBatches, b), env.spareSize+b.memory()
 	}
@@ -138,14 +144,16 @@ func (q *batches) push(b *batch) {
 	} else {
 		q.last.next = b
 	}
-	if q.last = b; q.unsent == nil {
+	q.last = b
+	if q.unsent == nil {
 		q.unsent = b
 	}
 }
 
 func (q *batches) pop() *batch {
 	b := q.first
-	if q.first = b.next; q.empty() {
+	q.first = b.next
+	if q.empty() {
 		q.last = nil
 	}
 	if q.unsent == b {

@@ -1,64 +1,69 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// Package followup has the rules. An owner is a source (followup_source.go) and
-// a target (followup_target.go), and keeps a list of the refused (followup_refused.go).
-// That also has what a forced recovery has cost (followup_reconcile.go).
+// Package followup has the rules. An owner has three parts for them: a source (followup_source.go),
+// a target (followup_target.go), and a list of the refused (followup_refused.go).
+// The list also has what a forced recovery has cost (followup_reconcile.go).
 
 // slotsAtOnce bounds the slots that one job reads, and that one tick sweeps.
 const slotsAtOnce = 256
 
 // followUps is what an owner knows of its shard's private records, pending entries included.
 type followUps struct {
-	// queue is nil until the slots have been read. Meanwhile the tasks that need any of this wait.
-	queue   *followup.Queue
+	source  source
+	target  target
+	refused refusedList
+	// waiting has the tasks that need any of this, until it is known.
 	waiting []*task
-	sweepAt time.Duration
-
-	// marks has those that have been read or written, by source. If allMarks is set, there are no others.
-	marks    map[uint32]followup.Mark
-	allMarks bool
-
-	cleared, refused uint64
-
-	// reconciling has the tasks that wait for targets to agree. Nothing is sent again until the entry numbered listedBy is applied.
-	reconciling []*task
-	listedBy    uint64
 }
+
+func newFollowUps(o *Owner) *followUps {
+	f := &followUps{refused: refusedList{owner: o}}
+	f.source = source{owner: o, refused: &f.refused}
+	f.target = target{owner: o, refused: &f.refused}
+	return f
+}
+
+// known reports whether the private records have been read. F may be nil.
+func (f *followUps) known() bool { return f != nil && f.source.queue != nil }
 
 // FollowUps describes the shard's. It knows of none for a moment, while a new owner reads them.
 func (o *Owner) FollowUps() (counts cluster.FollowUps) {
 	f := o.followUps
-	if f == nil || f.queue == nil {
+	if !f.known() {
 		return counts
 	}
-	if oldest, now := f.queue.Oldest(), o.env.Now.Cluster; oldest != 0 && oldest < now {
+	if oldest, now := f.source.queue.Oldest(), o.env.Now.Cluster; oldest != 0 && oldest < now {
 		counts.Lag = (time.Duration(now-oldest) * time.Microsecond).Seconds()
 	}
-	counts.Queued, counts.Refused = f.queue.Len(), f.state().Listed()
+	counts.Queued, counts.Refused = f.source.queue.Len(), f.refused.len()
 	return counts
 }
 
 func (f *followUps) state() followup.State {
-	return followup.State{Last: f.queue.Last(), Slots: f.queue.Slots(), Cleared: f.cleared, Refused: f.refused}
+	queue := f.source.queue
+	return followup.State{Last: queue.Last(), Slots: queue.Slots(), Cleared: f.refused.cleared, Refused: f.refused.last}
 }
 
 // awaitFollowUps reports whether the private records are known. If not, t is decided again when they are.
 func (o *Owner) awaitFollowUps(t *task) (known bool) {
 	if o.followUps == nil {
 		// Had the shard any, the owner would have begun by reading them.
-		o.followUps = &followUps{allMarks: true}
+		o.followUps = newFollowUps(o)
+		o.followUps.target.allMarks = true
 		o.startFollowUps(followup.State{}, nil)
 	}
-	if f := o.followUps; f.queue == nil {
+	if f := o.followUps; !f.known() {
 		f.waiting = append(f.waiting, t)
 		return false
 	}
@@ -67,7 +72,7 @@ func (o *Owner) awaitFollowUps(t *task) (known bool) {
 
 // loadFollowUps reads the state and then the slots. Nothing changes them meanwhile.
 func (o *Owner) loadFollowUps() {
-	o.followUps = &followUps{}
+	o.followUps = newFollowUps(o)
 	var kept followup.State
 	o.load(func(store state.Reader) (err error) {
 		kept, err = readPrivate(store, o.shard, followup.StateKey(), followup.ReadState)
@@ -96,14 +101,35 @@ func (o *Owner) loadSlots(kept followup.State, found []followup.Found) {
 
 func (o *Owner) startFollowUps(kept followup.State, found []followup.Found) {
 	f := o.followUps
-	f.queue = followup.NewQueue(o.env.Limits, &o.env.queueMemory, (*source)(o), kept, found, f.allMarks)
-	f.marks, f.cleared, f.refused = map[uint32]followup.Mark{}, kept.Cleared, kept.Refused
-	f.sweepAt = o.env.Now.Mono + sweepSlotsPeriod
-	o.sendFollowUps()
+	f.target.marks = map[uint32]followup.Mark{}
+	f.refused.cleared, f.refused.last = kept.Cleared, kept.Refused
+	f.source.queue = followup.NewQueue(o.env.Limits, &o.env.queueMemory, &f.source, kept, found, f.target.allMarks)
+	f.source.sweepAt = o.env.Now.Mono + sweepSlotsPeriod
+	f.source.send()
 	for _, t := range f.waiting {
 		o.decide(t)
 	}
 	f.waiting = nil
+}
+
+// decidePrivate is decide for the requests that only nodes and operators make, which change private records.
+func (o *Owner) decidePrivate(t *task) {
+	delivery, refused := t.call.Request().GetDelivery(), t.call.Request().GetRefused()
+	targets := refused.GetReconcile()
+	switch {
+	case delivery != nil && o.env.Superseded(delivery.Source, delivery.Term):
+		// The recovered source may have listed its follow-ups by now, and an operator have made up for them.
+		o.answer(t, api.Refusal(api.Cause_RESTORING, "the delivery is from before its shard was recovered"))
+	case len(targets) > 0 && int(slices.Max(targets)) >= o.env.Shards:
+		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the cluster has no such shard"))
+	case !o.awaitFollowUps(t):
+	case delivery != nil:
+		o.followUps.target.take(t, delivery)
+	case len(targets) > 0:
+		o.followUps.source.reconcile(t, targets)
+	default:
+		o.followUps.refused.clear(t, refused.ClearThrough)
+	}
 }
 
 func readPrivate[T any](store state.Reader, shard uint32, key followup.Key, read func([]byte) (T, error)) (value T, _ error) {

@@ -9,16 +9,14 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// refuseFollowUp lists a follow-up that cannot apply. If the list is full it stays with its source, and the task is answered.
-func (o *Owner) refuseFollowUp(t *task, encoded []byte, why error) (done bool) {
-	if o.listIsFull() {
-		o.answer(t, o.fullList())
-		return false
-	}
-	o.list(refusedOf(encoded, why.Error()))
-	o.logFollowUpState()
-	return true
+// refusedList is a shard's list of the follow-ups that could not apply, or that a forced recovery has cost.
+type refusedList struct {
+	owner *Owner
+	// It has the positions above cleared, up to last.
+	cleared, last uint64
 }
+
+func (l *refusedList) len() int { return int(l.last - l.cleared) }
 
 func refusedOf(encoded []byte, reason string) *api.RefusedFollowUp {
 	var queued api.QueuedFollowUp
@@ -26,34 +24,35 @@ func refusedOf(encoded []byte, reason string) *api.RefusedFollowUp {
 	return &api.RefusedFollowUp{Reason: reason, Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp}
 }
 
-func (o *Owner) listIsFull() bool {
-	return o.env.Limits.Reached(limit.RefusedFollowUps, o.followUps.state().Listed())
+func (l *refusedList) isFull() bool {
+	return l.owner.env.Limits.Reached(limit.RefusedFollowUps, l.len())
 }
 
-func (o *Owner) fullList() *api.Answer {
-	return api.Refusal(api.Cause_QUEUE_FULL, fmt.Sprintf("shard %d's list of refused follow-ups is full: see `waybill refused`", o.shard))
+func (l *refusedList) fullAnswer() *api.Answer {
+	reason := fmt.Sprintf("shard %d's list of refused follow-ups is full: see `waybill refused`", l.owner.shard)
+	return api.Refusal(api.Cause_QUEUE_FULL, reason)
 }
 
-// list adds to the list. The caller must log the state in the same entry.
-func (o *Owner) list(refused *api.RefusedFollowUp) {
-	o.followUps.refused++
-	refused.Position, refused.Time = o.followUps.refused, o.times().Time
+// add lists one more. The caller must log the state in the same entry.
+func (l *refusedList) add(refused *api.RefusedFollowUp) {
+	o := l.owner
+	l.last++
+	refused.Position, refused.Time = l.last, o.times().Time
 	o.logPrivate(followup.RefusedKey(refused.Position), followup.AppendRefused(o.env.privateHead, refused))
 }
 
-// clearRefused drops the list up to a position. To do so twice is harmless, as positions are not used again.
-func (o *Owner) clearRefused(t *task, through uint64) {
+// clear drops the list up to a position. To do so twice is harmless, as positions are not used again.
+func (l *refusedList) clear(t *task, through uint64) {
+	o := l.owner
 	switch {
-	case !o.awaitFollowUps(t):
-		return
 	case !o.HasRoom():
 		o.awaitRoom(t)
 		return
-	case o.followUps.cleared < min(through, o.followUps.refused):
+	case l.cleared < min(through, l.last):
 		o.inOneEntry(func() {
-			for f := o.followUps; f.cleared < min(through, f.refused); {
-				f.cleared++
-				o.logBlank(followup.RefusedKey(f.cleared))
+			for l.cleared < min(through, l.last) {
+				l.cleared++
+				o.logBlank(followup.RefusedKey(l.cleared))
 			}
 			o.logFollowUpState()
 		})

@@ -15,30 +15,41 @@ import (
 // sweepSlotsPeriod is about how long an acknowledged follow-up stays in a slot that is not used again.
 const sweepSlotsPeriod = 5 * time.Second
 
-// mayQueue reports whether a fresh write's follow-ups can be queued now. If not, the task waits or is answered.
-func (o *Owner) mayQueue(t *task, then [][]byte) bool {
-	if !o.awaitFollowUps(t) {
-		return false
-	}
+// source is the part of an owner that queues follow-ups and delivers them. It is its queue's host.
+type source struct {
+	owner   *Owner
+	refused *refusedList
+	// queue is nil until the slots have been read.
+	queue   *followup.Queue
+	sweepAt time.Duration
+	// reconciling has the tasks that wait for targets to agree.
+	reconciling []*task
+	// Nothing is sent again until the entry with this number is applied.
+	listedBy uint64
+}
+
+// mayQueue reports whether a fresh write's follow-ups can be queued now. If not, the task is answered.
+func (s *source) mayQueue(t *task, then [][]byte) bool {
 	for _, f := range then {
-		if target := o.targetOf(f); !o.followUps.queue.HasRoom(target) {
-			o.answer(t, api.Refusal(api.Cause_QUEUE_FULL, fmt.Sprintf("too many follow-ups are waiting for shard %d", target)))
+		if target := s.targetOf(f); !s.queue.HasRoom(target) {
+			s.owner.answer(t, api.Refusal(api.Cause_QUEUE_FULL, fmt.Sprintf("too many follow-ups are waiting for shard %d", target)))
 			return false
 		}
 	}
 	return true
 }
 
-func (o *Owner) targetOf(followUp []byte) uint32 {
-	return api.ShardOf(codec.ViewString(api.FollowUpKey(followUp)), o.env.Shards)
+func (s *source) targetOf(followUp []byte) uint32 {
+	return api.ShardOf(codec.ViewString(api.FollowUpKey(followUp)), s.owner.env.Shards)
 }
 
-// queueFollowUps puts those of a write that applies into the open entry.
-func (o *Owner) queueFollowUps(write *call.Brief, then [][]byte) {
-	queue, open := o.followUps.queue, o.open()
+// add puts the follow-ups of a write that applies into the open entry.
+func (s *source) add(write *call.Brief, then [][]byte) {
+	o := s.owner
+	queue, open := s.queue, o.open()
 	slots := queue.Slots()
 	for _, f := range then {
-		target, data := o.targetOf(f), api.EncodeQueued(write.Client(), write.Seq, f)
+		target, data := s.targetOf(f), api.EncodeQueued(write.Client(), write.Seq, f)
 		item := queue.Add(target, data, open.times.Time, o.applied.Term)
 		slot := followup.Slot{Number: item.Number, Term: item.Term, Target: target, Data: data}
 		o.logPrivate(followup.SlotKey(item.Slot), slot.Append(o.env.privateHead))
@@ -50,28 +61,25 @@ func (o *Owner) queueFollowUps(write *call.Brief, then [][]byte) {
 	}
 }
 
-func (o *Owner) sendFollowUps() {
-	if o.Serves() {
-		o.followUps.queue.Send()
+func (s *source) send() {
+	if s.owner.Serves() {
+		s.queue.Send()
 	}
 }
 
-// source is an owner as the host of its queue.
-type source Owner
-
 func (s *source) LogReceipt(target uint32, receipt followup.Receipt) {
-	(*Owner)(s).logPrivate(followup.ReceiptKey(target), receipt.Append(s.env.privateHead))
+	s.owner.logPrivate(followup.ReceiptKey(target), receipt.Append(s.owner.env.privateHead))
 }
 
 func (s *source) LoadReceipt(target uint32) {
-	o := (*Owner)(s)
+	o := s.owner
 	var receipt followup.Receipt
 	o.load(func(store state.Reader) (err error) {
 		receipt, err = readPrivate(store, o.shard, followup.ReceiptKey(target), followup.ReadReceipt)
 		return err
 	}, func() {
-		o.followUps.queue.Resume(target, receipt)
-		o.sendFollowUps()
+		s.queue.Resume(target, receipt)
+		s.send()
 	})
 }
 
@@ -84,7 +92,7 @@ func (s *source) Deliver(target uint32, after followup.Mark, items []followup.It
 		number, term [1]uint64
 		followUp     [1][]byte
 	}{}
-	o, d := (*Owner)(s), &space.Delivery
+	o, d := s.owner, &space.Delivery
 	d.Source, d.Target, d.Term, d.After = o.shard, target, o.applied.Term, after.Fill(&space.after)
 	d.Numbers, d.Terms, d.FollowUps = space.number[:0], space.term[:0], space.followUp[:0]
 	var missing []uint32
@@ -118,47 +126,49 @@ func fillDelivery(store state.Reader, d *api.Delivery, slots []uint32) error {
 
 // Delivered takes the response to one of the owner's deliveries. It reports whether it may have logged or answered anything.
 func (o *Owner) Delivered(d *api.Delivery, response *api.Response) (acted bool) {
-	if o.resigned {
-		return false
-	}
-	f, done := o.followUps, response.GetDelivered()
-	mark, reconciling := followup.MarkOf(done.GetMark()), len(f.reconciling) > 0
+	return !o.resigned && o.followUps.source.delivered(d, response)
+}
+
+func (s *source) delivered(d *api.Delivery, response *api.Response) (acted bool) {
+	o := s.owner
+	done := response.GetDelivered()
+	mark, reconciling := followup.MarkOf(done.GetMark()), len(s.reconciling) > 0
 	o.notBefore = max(o.notBefore, done.GetTime())
 	switch {
 	case done == nil:
-		f.queue.Failed(d.Target)
-		o.stopReconciling(d.Target, response.GetAnswer())
+		s.queue.Failed(d.Target)
+		s.stopReconciling(d.Target, response.GetAnswer())
 	case mark.Term > o.applied.Term:
 		// Another owner has taken over. What this one logged on that could not commit, but a recovery could revive it.
-		f.queue.Failed(d.Target)
-	case f.queue.Acknowledged(d.Target, mark):
-		o.sendFollowUps()
-		o.answerReconciled()
+		s.queue.Failed(d.Target)
+	case s.queue.Acknowledged(d.Target, mark):
+		s.send()
+		s.answerReconciled()
 	default:
-		o.listForeign(d, mark)
+		s.listForeign(d, mark)
 		return true
 	}
 	return reconciling
 }
 
-// tendQueue sends again what has failed, and now and then blanks the spent slots.
-func (o *Owner) tendQueue() {
-	f := o.followUps
-	if o.pending.applied >= f.listedBy {
-		f.queue.Retry()
+// tick sends again what has failed, and now and then blanks the spent slots.
+func (s *source) tick() {
+	o := s.owner
+	if o.pending.applied >= s.listedBy {
+		s.queue.Retry()
 	}
-	f.reconciling = slices.DeleteFunc(f.reconciling, (*task).answered)
-	o.sendFollowUps()
-	if f.queue.Spent() == 0 || o.env.Now.Mono < f.sweepAt || o.env.Congested || !o.HasRoom() {
+	s.reconciling = slices.DeleteFunc(s.reconciling, (*task).answered)
+	s.send()
+	if s.queue.Spent() == 0 || o.env.Now.Mono < s.sweepAt || o.env.Congested || !o.HasRoom() {
 		return
 	}
 	o.inOneEntry(func() {
-		for _, slot := range f.queue.Sweep(slotsAtOnce) {
+		for _, slot := range s.queue.Sweep(slotsAtOnce) {
 			o.logBlank(followup.SlotKey(slot))
 		}
 		o.logFollowUpState()
 	})
-	if f.queue.Spent() == 0 {
-		f.sweepAt = o.env.Now.Mono + sweepSlotsPeriod
+	if s.queue.Spent() == 0 {
+		s.sweepAt = o.env.Now.Mono + sweepSlotsPeriod
 	}
 }

@@ -9,14 +9,19 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// takeDelivery goes as far as it can now. Whatever the task then waits for, it comes back here and starts from the mark.
-func (o *Owner) takeDelivery(t *task, d *api.Delivery) {
-	if o.env.Superseded(d.Source, d.Term) {
-		// The recovered source may have listed its follow-ups by now, and an operator have made up for them.
-		o.answer(t, api.Refusal(api.Cause_RESTORING, "the delivery is from before its shard was recovered"))
-		return
-	}
-	if !o.awaitFollowUps(t) || !o.awaitMark(t, d.Source) {
+// target is the part of an owner that applies the follow-ups which are delivered to it.
+type target struct {
+	owner   *Owner
+	refused *refusedList
+	// marks has those that have been read or written, by source. If allMarks is set, there are no others.
+	marks    map[uint32]followup.Mark
+	allMarks bool
+}
+
+// take goes as far as it can now. Whatever the task then waits for, it comes back here and starts from the mark.
+func (tg *target) take(t *task, d *api.Delivery) {
+	o := tg.owner
+	if !tg.awaitMark(t, d.Source) {
 		return
 	}
 	after := followup.MarkOf(d.After)
@@ -25,10 +30,10 @@ func (o *Owner) takeDelivery(t *task, d *api.Delivery) {
 		o.notBefore = max(o.notBefore, d.Numbers[n-1])
 	}
 	o.inOneEntry(func() {
-		before := o.followUps.marks[d.Source]
-		mark, finished := o.advanceMark(t, d, before)
+		before := tg.marks[d.Source]
+		mark, finished := tg.advanceMark(t, d, before)
 		if mark != before {
-			o.followUps.marks[d.Source] = mark
+			tg.marks[d.Source] = mark
 			o.logPrivate(followup.MarkKey(d.Source), mark.Append(o.env.privateHead))
 		}
 		if finished {
@@ -51,10 +56,10 @@ func delivered(mark followup.Mark, time uint64) *api.Response {
 }
 
 // advanceMark does those of a delivery that follow the mark. If it does not finish, the task waits or is answered.
-func (o *Owner) advanceMark(t *task, d *api.Delivery, mark followup.Mark) (_ followup.Mark, finished bool) {
+func (tg *target) advanceMark(t *task, d *api.Delivery, mark followup.Mark) (_ followup.Mark, finished bool) {
 	theirs := followup.MarkOf(d.After)
 	if theirs.Number > mark.Number {
-		if !o.listMissing(t, mark.Gap(theirs, d)) {
+		if !tg.listMissing(t, mark.Gap(theirs, d)) {
 			return mark, false
 		}
 		mark = theirs
@@ -64,7 +69,7 @@ func (o *Owner) advanceMark(t *task, d *api.Delivery, mark followup.Mark) (_ fol
 		if theirs = theirs.Next(number, d.Terms[i]); !isNext {
 			continue
 		}
-		if !o.takeFollowUp(t, d.FollowUps[i:]) {
+		if !tg.takeFollowUp(t, d.FollowUps[i:]) {
 			return mark, false
 		}
 		mark = theirs
@@ -73,9 +78,9 @@ func (o *Owner) advanceMark(t *task, d *api.Delivery, mark followup.Mark) (_ fol
 }
 
 // awaitMark reports whether a source's mark is known. If not, t is decided again when it is.
-func (o *Owner) awaitMark(t *task, source uint32) (known bool) {
-	f := o.followUps
-	if _, known := f.marks[source]; known || f.allMarks {
+func (tg *target) awaitMark(t *task, source uint32) (known bool) {
+	o := tg.owner
+	if _, known := tg.marks[source]; known || tg.allMarks {
 		return true
 	}
 	var mark followup.Mark
@@ -84,8 +89,8 @@ func (o *Owner) awaitMark(t *task, source uint32) (known bool) {
 		return err
 	}, func() {
 		// Another delivery may have read it, and gone on.
-		if _, known := f.marks[source]; !known {
-			f.marks[source] = mark
+		if _, known := tg.marks[source]; !known {
+			tg.marks[source] = mark
 		}
 		o.decide(t)
 	})
@@ -93,9 +98,10 @@ func (o *Owner) awaitMark(t *task, source uint32) (known bool) {
 }
 
 // takeFollowUp logs the effect of the first of these, or its refusal. If it cannot, the task waits or is answered.
-func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
+func (tg *target) takeFollowUp(t *task, encoded [][]byte) (done bool) {
+	o := tg.owner
 	var queued api.Plain
-	if !o.decodeFollowUp(encoded[0], &queued) {
+	if !tg.decode(encoded[0], &queued) {
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the delivery has a follow-up that is not valid for this shard"))
 		return false
 	}
@@ -105,13 +111,13 @@ func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 	}
 	head, ok := o.head(codec.ViewString(queued.Key))
 	if !ok {
-		o.loadHeads(head, t, encoded[1:])
+		tg.loadHeads(head, t, encoded[1:])
 		return false
 	}
 	o.eraseIfExpired(head)
 	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times().Time, o.applied.Lineage)
 	if err != nil {
-		return o.refuseFollowUp(t, encoded[0], err)
+		return tg.refuse(t, encoded[0], err)
 	}
 	if len(effect.Patch) > 0 {
 		o.add(&entry.Write{
@@ -125,9 +131,10 @@ func (o *Owner) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 	return true
 }
 
-// decodeFollowUp gives queued the id and the key, and leaves the operations in Env.packedOps. It
+// decode gives queued the id and the key, and leaves the operations in Env.packedOps. It
 // returns false for one that no source could have sent here, as nothing that a node sends may stop another.
-func (o *Owner) decodeFollowUp(encoded []byte, queued *api.Plain) (good bool) {
+func (tg *target) decode(encoded []byte, queued *api.Plain) (good bool) {
+	o := tg.owner
 	if good = queued.BeginQueued(encoded); good {
 		o.env.packedOps, good = operation.PackPlain(o.env.packedOps[:0], queued)
 	}
@@ -143,14 +150,27 @@ func (o *Owner) decodeFollowUp(encoded []byte, queued *api.Plain) (good bool) {
 }
 
 // loadHeads makes t wait for one head, and has those of the later follow-ups read meanwhile.
-func (o *Owner) loadHeads(h *head, t *task, later [][]byte) {
+func (tg *target) loadHeads(h *head, t *task, later [][]byte) {
+	o := tg.owner
 	_, begun := o.loading[h.id]
-	if o.loadHead(h, t); begun {
+	o.loadHead(h, t)
+	if begun {
 		return
 	}
 	for _, encoded := range later {
-		if queued := new(api.Plain); o.decodeFollowUp(encoded, queued) {
+		if queued := new(api.Plain); tg.decode(encoded, queued) {
 			o.prefetchHead(codec.ViewString(queued.Key))
 		}
 	}
+}
+
+// refuse lists a follow-up that cannot apply. If the list is full it stays with its source, and the task is answered.
+func (tg *target) refuse(t *task, encoded []byte, why error) (done bool) {
+	if tg.refused.isFull() {
+		tg.owner.answer(t, tg.refused.fullAnswer())
+		return false
+	}
+	tg.refused.add(refusedOf(encoded, why.Error()))
+	tg.owner.logFollowUpState()
+	return true
 }

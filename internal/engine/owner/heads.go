@@ -144,7 +144,8 @@ func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 		h.entry, c.before = open.number, open.keep(h.latest)
 		o.charge(open, len(h.latest))
 	}
-	if open.changes = append(open.changes, c); c.creates {
+	open.changes = append(open.changes, c)
+	if c.creates {
 		o.env.noteCreated(h.id)
 	}
 

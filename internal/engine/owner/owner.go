@@ -4,21 +4,21 @@
 // a final answer only from what has committed. It lives for one ownership: it
 // starts when everything in the log is applied, and all that it knows is thrown
 // away when it resigns. It does no I/O and reads no clock.
+//
+// Start with Submit. A write is judged by its id (write.go), against what its client has
+// recorded (recall.go). If it is new it is evaluated (evaluate.go) on its record's head (heads.go),
+// and waits in a pending entry until that commits (pending.go). Reads are in read.go, and
+// those of histories in history.go and readers.go. Follow-ups start at followup.go.
 package owner
 
 import (
 	"slices"
-	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
-	"github.com/parcelwise/waybill/internal/engine/clock"
-	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
-	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -26,71 +26,6 @@ const (
 	// maxHeldTime bounds what all shards hold for a full link, as the writes of calls that time out stay.
 	maxHeldTime = 2 * timeout.Call
 )
-
-// Env is what the owners on one goroutine share.
-type Env struct {
-	Now     *clock.Now
-	Policy  once.Policy
-	Cache   Cache
-	Records once.Records
-	WarmUp  WarmUp
-	Limits  *limit.Table
-	// Load runs read on another goroutine, and later done on this one.
-	Load func(shard uint32, read func(state.Reader) error, done func())
-	// Lacks is state.Store's.
-	Lacks func(shard uint32, key string) bool
-	// Route describes an owned shard.
-	Route func(shard uint32) *api.Route
-	// Shards is how many the cluster has.
-	Shards int
-	// Superseded reports whether a shard has had a forced recovery or a restore since a term.
-	Superseded func(shard uint32, term uint64) bool
-	// Deliver takes a delivery to its target, and later calls from.Delivered on this goroutine.
-	Deliver func(d *api.Delivery, from *Owner)
-	// Congested means that the disk is far behind, so work that can wait should.
-	Congested bool
-	// Overloaded means that calls are queueing for admission.
-	Overloaded bool
-	// Closed means that the cluster is being restored.
-	Closed bool
-	Stats  Stats
-
-	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
-	pendingSize  int
-	waiting      []*Owner
-	created      created
-	waitingReads int
-
-	ownerships uint64
-	warmUps    int
-	nextWarmUp time.Duration
-	evaluator  record.Evaluator
-	// These are scratch space. Loaded is set while the tasks that have waited for it are resumed.
-	head, loaded  head
-	headSpace     [384]byte
-	packedOps     []byte
-	encodedRecord []byte
-	spareTask     *task
-	// spareSize is the memory of spareBatches.
-	spareBatches []*batch
-	spareSize    int
-
-	queueMemory followup.Memory
-	// privateKey and privateHead are scratch space too.
-	privateKey  followup.Key
-	privateHead []byte
-	then        [api.MaxFollowUps][]byte
-}
-
-// Stats count what owners have done.
-type Stats struct {
-	Decided    uint64
-	Duplicates uint64
-	HeadLoads  uint64
-	Finds      uint64
-
-	FollowUpsQueued, FollowUpsApplied uint64
-}
 
 // Applied is the applied state that an owner starts from.
 type Applied struct {
@@ -178,7 +113,7 @@ func (o *Owner) Submit(c *call.Call) {
 	case !o.Serves():
 		o.answer(t, api.Refusal(api.Cause_RESTORING, "the shard is being restored or recovered, and does not serve yet"))
 	case kind == call.Read:
-		o.readAhead(t)
+		o.readOnArrival(t)
 	case logs(c):
 		o.decide(t)
 	default:
@@ -187,6 +122,7 @@ func (o *Owner) Submit(c *call.Call) {
 	if !t.answered() {
 		o.tasks.enlist(t)
 	} else if kind == call.Write || kind == call.Read {
+		// A task of these kinds that ends at once is in no list, so the next call may have it.
 		o.env.spareTask = t
 	}
 }
@@ -237,8 +173,8 @@ func (o *Owner) Tick() {
 	if o.applied.Expiring {
 		o.patrolDeadlines()
 	}
-	if o.followUps != nil && o.followUps.queue != nil {
-		o.tendQueue()
+	if o.followUps.known() {
+		o.followUps.source.tick()
 	}
 }
 
@@ -283,8 +219,8 @@ func (o *Owner) Suspend() []*call.Call {
 func (o *Owner) Resign() []*call.Call {
 	o.resigned = true
 	o.leaveRoom()
-	if o.followUps != nil && o.followUps.queue != nil {
-		o.followUps.queue.Close()
+	if o.followUps.known() {
+		o.followUps.source.queue.Close()
 	}
 	calls := o.takeBatched(anyCall)
 	for _, t := range o.tasks.unanswered() {
@@ -302,28 +238,4 @@ func (o *Owner) load(read func(state.Reader) error, done func()) {
 			done()
 		}
 	})
-}
-
-func (o *Owner) answer(t *task, answer *api.Answer) {
-	o.reply(t, answer.Response())
-}
-
-func (o *Owner) reply(t *task, response *api.Response) {
-	if c := o.tasks.finish(t); c != nil {
-		o.respond(c, response)
-	}
-}
-
-func (o *Owner) respond(c *call.Call, response *api.Response) {
-	if response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
-		o.tasks.served += c.Charge().Work
-	}
-	response.Now = o.env.Now.Cluster
-	c.Reply(response)
-}
-
-// respondEncoded is respond for a record, or for a final answer as a completion record holds it.
-func (o *Owner) respondEncoded(c *call.Call, body []byte) {
-	o.tasks.served += c.Charge().Work
-	c.ReplyEncoded(api.Encoded{Body: body, IsRecord: c.Brief().Kind == call.Read, Now: o.env.Now.Cluster})
 }

@@ -93,7 +93,8 @@ func (o *Owner) open() *batch {
 	open := o.env.newBatch()
 	open.opened, open.checkpoints, open.times = o.env.Now.Mono, o.env.created.checkpoints, o.times()
 	open.data = entry.AppendTimes(open.data, open.times)
-	if open.number = p.applied + 1; !p.empty() {
+	open.number = p.applied + 1
+	if !p.empty() {
 		open.number = p.last.number + 1
 	}
 	p.push(open)
@@ -135,8 +136,8 @@ func (o *Owner) Applied() {
 		o.reply(r.task, r.response)
 	}
 	if e.queued != 0 {
-		o.followUps.queue.Commit(e.queued)
-		o.sendFollowUps()
+		o.followUps.source.queue.Commit(e.queued)
+		o.followUps.source.send()
 	}
 	o.decideRetries(e)
 	for _, t := range e.reads {

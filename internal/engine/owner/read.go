@@ -15,9 +15,9 @@ import (
 // acknowledged write: earlier owners' were applied before this one began, and
 // this owner acknowledges only what it has applied.
 
-// readAhead reads a record as the call arrives, while its head is prefetched. The confirmation
+// readOnArrival reads a record as the call arrives, while its head is prefetched. The confirmation
 // then proves that this was the owner already, so the record was up to date at that moment.
-func (o *Owner) readAhead(t *task) {
+func (o *Owner) readOnArrival(t *task) {
 	brief := t.call.Brief()
 	var applied []byte
 	if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {

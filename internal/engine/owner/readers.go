@@ -30,7 +30,7 @@ type readers struct {
 	// waiting is in order of arrival, and keys counts them.
 	waiting []reader
 	keys    map[call.KeyID]int
-	// None's time is up before soonest.
+	// No read's time is up before soonest.
 	soonest time.Duration
 	woken   []*call.Call
 }
@@ -67,7 +67,8 @@ func (o *Owner) release(take func(*reader) bool) {
 			delete(rs.keys, r.key)
 		}
 	}
-	if rs.waiting = slices.Delete(rs.waiting, len(kept), len(rs.waiting)); len(kept) == 0 {
+	rs.waiting = slices.Delete(rs.waiting, len(kept), len(rs.waiting))
+	if len(kept) == 0 {
 		rs.waiting, rs.keys = nil, nil
 	}
 }

@@ -27,7 +27,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "expiry-skipped-by-a-write", breaks: OnTime, seeds: ExpiringSeeds,
-		file: "engine/owner/write.go",
+		file: "engine/owner/evaluate.go",
 		old:  "o.eraseIfExpired(head)", new: "",
 	},
 	{
@@ -62,12 +62,12 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "old-read-of-the-store-trusted", breaks: AtMostOnce, script: "TestSearchOfTheStoreOutlivesTheClientsMemory",
-		file: "engine/owner/write.go",
+		file: "engine/owner/recall.go",
 		old:  "t.found != nil && t.foundSweeps == o.recent.Sweeps()", new: "t.found != nil",
 	},
 	{
 		name: "answer-before-commit", breaks: SyncedOnMajority,
-		file: "engine/owner/write.go",
+		file: "engine/owner/evaluate.go",
 		old:  "o.answerOnCommit(t, decided.Answer)", new: "brief = new(*brief)\n\to.respondEncoded(o.tasks.finish(t), decided.Answer)",
 	},
 	{
@@ -83,7 +83,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "read-without-majority", breaks: StrongReads,
 		file: "engine/owner/owner.go",
-		old:  "o.readAhead(t)", new: "o.read(t)",
+		old:  "o.readOnArrival(t)", new: "o.read(t)",
 	},
 	{
 		name: "read-of-pending-state", breaks: StrongReads,
@@ -262,7 +262,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "retry-answered-from-a-pending-record", breaks: SyncedOnMajority,
-		file: "engine/owner/write.go",
+		file: "engine/owner/recall.go",
 		old:  "inMemory && latest.Entry > o.pending.applied:", new: "inMemory && latest.Entry > o.pending.applied && latest.Seq != brief.Seq:",
 	},
 	{

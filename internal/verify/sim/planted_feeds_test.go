@@ -50,7 +50,7 @@ var plantedFeedBugs = []plantedBug{
 	},
 	{
 		name: "emptied-record-not-erased", breaks: RightResults, seeds: FeedSeeds,
-		file: "engine/owner/write.go",
+		file: "engine/owner/evaluate.go",
 		old:  "o.erase(emptied)", new: "",
 	},
 	{

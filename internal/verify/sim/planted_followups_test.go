@@ -16,12 +16,12 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "mark-not-read", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_target.go",
-		old:  "known || f.allMarks", new: "known || f.marks != nil",
+		old:  "known || tg.allMarks", new: "known || tg.marks != nil",
 	},
 	{
 		name: "mark-read-late-goes-back", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_target.go",
-		old:  "known := f.marks[source]; !known {", new: "known := f.marks[source]; !known || true {",
+		old:  "known := tg.marks[source]; !known {", new: "known := tg.marks[source]; !known || true {",
 	},
 	{
 		name: "delivery-acknowledged-before-commit", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
@@ -35,7 +35,7 @@ var plantedFollowUpBugs = []plantedBug{
 	},
 	{
 		name: "follow-up-of-a-failed-write", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
-		file: "engine/owner/write.go",
+		file: "engine/owner/evaluate.go",
 		old:  " || !applies", new: " || !applies && false",
 	},
 	{
@@ -71,7 +71,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "failed-delivery-not-retried", breaks: Liveness, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_source.go",
-		old:  "f.queue.Retry()", new: "",
+		old:  "s.queue.Retry()", new: "",
 	},
 	{
 		name: "follow-up-ahead-of-its-write", breaks: WholeCuts, seeds: FollowUpSeeds,
@@ -86,12 +86,12 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "refused-follow-up-dropped", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_target.go",
-		old:  "return o.refuseFollowUp(t, encoded[0], err)", new: "return true",
+		old:  "return tg.refuse(t, encoded[0], err)", new: "return true",
 	},
 	{
 		name: "more-cleared-than-was-read", breaks: RefusedKept, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_refused.go",
-		old:  "f.cleared < min(through, f.refused); {", new: "f.cleared < f.refused; {",
+		old:  "for l.cleared < min(through, l.last) {", new: "for l.cleared < l.last {",
 	},
 	{
 		name: "follow-ups-left-out-of-the-fingerprint", breaks: AnswersAgree, seeds: FollowUpSeeds,
@@ -131,22 +131,22 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "missing-follow-ups-not-listed", breaks: LossesListed, seeds: RecoveredFollowUpSeeds,
 		file: "engine/owner/followup_target.go",
-		old:  "if !o.listMissing(t, mark.Gap(theirs, d)) {", new: "if false {",
+		old:  "if !tg.listMissing(t, mark.Gap(theirs, d)) {", new: "if false {",
 	},
 	{
 		name: "orphans-not-listed", breaks: LossesListed, seeds: RecoveredFollowUpSeeds,
 		file: "engine/owner/followup_reconcile.go",
-		old:  "o.list(&api.RefusedFollowUp{Gap: gap, Reason: \"these", new: "_ = (&api.RefusedFollowUp{Gap: gap, Reason: \"these",
+		old:  "s.refused.add(&api.RefusedFollowUp{Gap: gap, Reason: \"these", new: "_ = (&api.RefusedFollowUp{Gap: gap, Reason: \"these",
 	},
 	{
 		name: "idle-pairs-not-reconciled", breaks: LossesListed, seeds: RecoveredFollowUpSeeds,
 		file: "engine/owner/followup_reconcile.go",
-		old:  "for _, target := range targets {\n\t\to.followUps.queue.Reconcile(target)\n\t}", new: "defer o.answerReconciled()",
+		old:  "for _, target := range targets {\n\t\ts.queue.Reconcile(target)\n\t}", new: "defer s.answerReconciled()",
 	},
 	{
 		name: "doubtful-follow-up-stays-queued", breaks: Liveness, seeds: RecoveredFollowUpSeeds,
 		file: "engine/owner/followup_reconcile.go",
-		old:  "o.logBlank(followup.SlotKey(o.followUps.queue.Withdraw(target)))", new: "o.followUps.queue.Withdraw(target)",
+		old:  "s.owner.logBlank(followup.SlotKey(s.queue.Withdraw(target)))", new: "s.queue.Withdraw(target)",
 	},
 	{
 		name: "follow-up-before-the-upgrade", breaks: OldFormat, seeds: UpgradeSeeds,

@@ -1,0 +1,79 @@
+package owner
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/clock"
+	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/record"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// Env is what the owners on one goroutine share.
+type Env struct {
+	Now     *clock.Now
+	Policy  once.Policy
+	Cache   Cache
+	Records once.Records
+	WarmUp  WarmUp
+	Limits  *limit.Table
+	// Load runs read on another goroutine, and later done on this one.
+	Load func(shard uint32, read func(state.Reader) error, done func())
+	// Lacks is state.Store's.
+	Lacks func(shard uint32, key string) bool
+	// Route describes an owned shard.
+	Route func(shard uint32) *api.Route
+	// Shards is how many the cluster has.
+	Shards int
+	// Superseded reports whether a shard has had a forced recovery or a restore since a term.
+	Superseded func(shard uint32, term uint64) bool
+	// Deliver takes a delivery to its target, and later calls from.Delivered on this goroutine.
+	Deliver func(d *api.Delivery, from *Owner)
+	// Congested means that the disk is far behind, so work that can wait should.
+	Congested bool
+	// Overloaded means that calls are queueing for admission.
+	Overloaded bool
+	// Closed means that the cluster is being restored.
+	Closed bool
+	Stats  Stats
+
+	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
+	pendingSize  int
+	waiting      []*Owner
+	created      created
+	waitingReads int
+
+	ownerships uint64
+	warmUps    int
+	nextWarmUp time.Duration
+	evaluator  record.Evaluator
+	// These are scratch space, so each is good only until the next owner on this goroutine uses it.
+	// Loaded is set while the tasks that have waited for it are resumed.
+	head, loaded  head
+	headSpace     [384]byte
+	packedOps     []byte
+	encodedRecord []byte
+	spareTask     *task
+	// spareSize is the memory of spareBatches.
+	spareBatches []*batch
+	spareSize    int
+
+	queueMemory followup.Memory
+	// privateKey and privateHead are scratch space too.
+	privateKey  followup.Key
+	privateHead []byte
+	then        [api.MaxFollowUps][]byte
+}
+
+// Stats count what owners have done.
+type Stats struct {
+	Decided    uint64
+	Duplicates uint64
+	HeadLoads  uint64
+	Finds      uint64
+
+	FollowUpsQueued, FollowUpsApplied uint64
+}

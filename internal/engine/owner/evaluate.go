@@ -1,0 +1,70 @@
+package owner
+
+import (
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// evaluate puts a fresh write's effect and its completion record into the open entry.
+func (o *Owner) evaluate(t *task) {
+	brief := t.call.Brief()
+	var then [][]byte
+	if brief.Kind == call.WriteThen {
+		then = t.call.FollowUps(o.env.then[:0])
+		if !o.awaitFollowUps(t) || !o.followUps.source.mayQueue(t, then) {
+			return
+		}
+	}
+
+	decided := entry.Write{Client: brief.Client(), Seq: brief.Seq}
+	decided.Fingerprint = brief.Fingerprint
+	var applies bool
+	var emptied *head
+	if brief.Kind == call.Cancel {
+		decided.Answer = api.AppendMessage(nil, once.Cancelled())
+	} else if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
+		o.eraseIfExpired(head)
+		applies, emptied = o.takeEffect(brief.Ops(), head, &decided)
+	} else {
+		o.loadHead(head, t)
+		return
+	}
+
+	o.answerOnCommit(t, decided.Answer)
+	var number uint64
+	if then == nil && emptied == nil || !applies {
+		number = o.add(&decided)
+	} else {
+		o.inOneEntry(func() {
+			number = o.add(&decided)
+			if emptied != nil {
+				o.erase(emptied)
+			}
+			if then != nil {
+				o.followUps.source.add(brief, then)
+			}
+		})
+	}
+	o.recent.Add(brief.ClientID, brief.Seq, number, decided.Completion, &o.env.Records)
+	o.env.Stats.Decided++
+	o.releaseHeld(brief.ClientID)
+}
+
+// takeEffect evaluates a write on a head, and gives decided its answer, and its effect unless a condition
+// fails. A write that leaves no field has no effect of its own. It returns the head, if that must be erased.
+func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies bool, emptied *head) {
+	effect, err := o.env.evaluator.Evaluate(h.latest, ops, o.open().times.Time, o.applied.Lineage)
+	if err != nil {
+		decided.Answer = api.AppendMessage(nil, api.Refusal(api.Cause_CONDITION_FAILED, err.Error()))
+		return false, nil
+	}
+	decided.Answer = effect.Answer
+	if len(effect.Patch) > 0 {
+		decided.Key, decided.Head, decided.Events = h.key, o.change(h, effect), effect.Events
+	} else if len(h.latest) > 0 {
+		emptied = h
+	}
+	return true, emptied
+}
