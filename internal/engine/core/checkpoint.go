@@ -11,6 +11,9 @@ import (
 // A node that starts reads the log of up to two intervals, and applies one again.
 const checkpointInterval = 10 * time.Second
 
+// replayedCheckpoints is how many checkpoints' worth of log a start usually reads, at most.
+const replayedCheckpoints = 2
+
 // storeJobs runs checkpoints and replacements, one at a time. So a checkpoint
 // never meets a replica that is half replaced.
 type storeJobs struct {
@@ -66,7 +69,7 @@ func (c *Core) entriesApplied() (sum uint64) {
 // that has been stuck for days pins no old part of the log.
 func (c *Core) checkpoint() {
 	jobs := &c.storeJobs
-	jobs.replayFrom, jobs.restatedAt = jobs.restatedAt, c.log.End()
+	jobs.replayFrom, jobs.restatedAt = c.nextReplayFrom(), c.log.End()
 	checkpoint := state.Checkpoint{ReplayFrom: jobs.replayFrom}
 	c.batch.Note(c.peers.AppendMarks(nil, true))
 	c.batch.Flush(c.log)
@@ -79,6 +82,17 @@ func (c *Core) checkpoint() {
 	jobs.milestones = append(jobs.milestones, milestone{jobs.restatedAt, jobs.entriesApplied})
 	jobs.restatedSize = c.log.End() - jobs.restatedAt
 	c.afterSync(func() { c.host.Go(finish, c.truncateLog) })
+}
+
+// nextReplayFrom returns where recovery is to start, once a checkpoint that begins now has ended.
+// A node's first checkpoint knows of no earlier one than that which it recovered from. If it
+// always kept that, a node that crashes before its second would have more to replay each time.
+func (c *Core) nextReplayFrom() uint64 {
+	jobs, end := &c.storeJobs, c.log.End()
+	if first := len(jobs.milestones) == 0; first && end-jobs.restatedAt > replayedCheckpoints*uint64(c.config.CheckpointSize) {
+		return end
+	}
+	return jobs.restatedAt
 }
 
 func (l *lane) restate() (summaries []state.Summary) {

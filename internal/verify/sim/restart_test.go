@@ -69,3 +69,23 @@ func TestLongestLogCannotWin(t *testing.T) {
 		owner.stop(killed)
 	})
 }
+
+// The node never runs for long enough to make two checkpoints.
+func TestCrashLoopDoesNotLengthenTheReplay(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, victim, _ := s.cast()
+		for range 60 {
+			victim.stop(killed)
+			for range 5 {
+				s.apply(owner)
+			}
+			victim.start()
+			s.runFor(time.Second)
+		}
+		end := victim.process.core.Log().End()
+		victim.stop(killed)
+		_, checkpoint := victim.disk.store.Crash()
+		s.Less(end-checkpoint.ReplayFrom, 4*uint64(s.shape.checkpointSize))
+		victim.start()
+	})
+}
