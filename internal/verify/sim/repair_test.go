@@ -111,3 +111,47 @@ func TestBadBlockCostsOnlyItsShards(t *testing.T) {
 	})
 	require.Nil(t, result.Failure)
 }
+
+// Every place for a snapshot is taken by a move that crawls. Then some other shards lose
+// one replica, while their third has missed the log. Their writes must not wait for the moves.
+func TestShardsWithoutAMajorityComeFirst(t *testing.T) {
+	t.Parallel()
+	const moving, harmed = 400, 20
+	shape := manyShards(harmed + moving)
+	shape.nodes, shape.founders = 6, 6
+	shape.segmentSize, shape.checkpointSize, shape.retainedLog = 4096, 4096, 0
+	result := newWorld(shape, newDice(1), nil).play(func(w *world) {
+		s := script{world: w, Assertions: require.New(t)}
+		sender, newcomer, laggard, lost := s.machine(1), s.machine(4), s.machine(5), s.machine(6)
+		for shard := range uint32(harmed) {
+			s.place(shard, 1, 5, 6)
+		}
+		for shard := range uint32(moving) {
+			s.place(harmed+shard, 1, 2, 3)
+		}
+		s.runFor(15 * time.Second)
+		s.rest()
+		laggard.stop(killed)
+		for range 4 {
+			s.apply(sender)
+			s.runFor(11 * time.Second)
+		}
+
+		newcomer.workDelay = 20 * time.Second
+		before := sender.process.core.Stats().SnapshotsSent
+		for shard := range uint32(moving) {
+			s.place(harmed+shard, 1, 2, 4)
+		}
+		s.until("the moves have queued", func() bool { return sender.process.core.Stats().SnapshotsWaiting > moving/2 })
+		lost.stop(killed)
+		laggard.start()
+		s.apply(sender)
+		s.until("the laggard's snapshot is counted", func() bool { return sender.process.core.Stats().SnapshotsSent > before })
+		s.LessOrEqual(sender.process.core.Stats().SnapshotsSent-before, uint64(harmed), "a move has ended first")
+		s.Nil(newcomer.process.core.Replica(harmed))
+		newcomer.workDelay = 0
+		lost.start()
+		s.settle()
+	})
+	require.Nil(t, result.Failure)
+}
