@@ -74,7 +74,7 @@ func (b budget) prepareHeap() *hugepage.Heap {
 }
 
 func (n *Node) useHugePages(heap *hugepage.Heap) {
-	if err := hugepage.Collapse(n.failed, heap); err != nil {
+	if err := hugepage.Collapse(n.failed, heap, n.Overloaded); err != nil {
 		n.config.Logger.Info("memory stays in small pages, which costs some CPU", "error", err)
 	}
 }

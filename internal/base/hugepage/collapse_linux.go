@@ -24,13 +24,16 @@ const (
 	scanPeriod = 250 * time.Millisecond
 	// rest lets those who waited for one copy get on before the next.
 	rest = time.Millisecond
+	// In an overloaded process the rest is this many times the work, which would otherwise take most of a
+	// processor just when a backlog makes the heap grow. To stop altogether would prolong a lasting overload.
+	overloadedRest = 20
 	// The kernel joins some freed pages to their neighbours, and then hands out others first. So more are freed than are needed.
 	sparePages, collapsedAtOnce = 8, 2
 )
 
 // Collapse works until ctx ends. It returns at once where the system gives
 // huge pages always or never, and with an error where it lacks the means.
-func Collapse(ctx context.Context, heap *Heap) error {
+func Collapse(ctx context.Context, heap *Heap, overloaded func() bool) error {
 	if !givenOnRequest() {
 		return nil
 	}
@@ -47,7 +50,7 @@ func Collapse(ctx context.Context, heap *Heap) error {
 		if err != nil {
 			return err
 		}
-		c.sweep(ctx, append(due, heap.ahead()...))
+		c.sweep(ctx, append(due, heap.ahead()...), overloaded)
 	}
 	return nil
 }
@@ -98,13 +101,21 @@ func (c *collapser) due() ([]uintptr, error) {
 	return places, err
 }
 
-func (c *collapser) sweep(ctx context.Context, places []uintptr) {
+func (c *collapser) sweep(ctx context.Context, places []uintptr, overloaded func() bool) {
 	for some := range slices.Chunk(places, collapsedAtOnce) {
-		if !c.collapse(some) || sleep.For(ctx, rest) != nil {
+		began := time.Now()
+		if !c.collapse(some) || sleep.For(ctx, restAfter(time.Since(began), overloaded())) != nil {
 			c.tried = nil
 			return
 		}
 	}
+}
+
+func restAfter(work time.Duration, overloaded bool) time.Duration {
+	if !overloaded {
+		return rest
+	}
+	return min(max(overloadedRest*work, rest), scanPeriod)
 }
 
 // collapse reports whether the kernel had huge pages to give.

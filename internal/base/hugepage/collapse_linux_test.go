@@ -29,10 +29,12 @@ func mustCollapser(t *testing.T) *collapser {
 	return c
 }
 
+func calm() bool { return false }
+
 func sweep(t *testing.T, c *collapser) {
 	due, err := c.due()
 	require.NoError(t, err)
-	c.sweep(t.Context(), due)
+	c.sweep(t.Context(), due, calm)
 }
 
 // places returns fresh memory for so many huge pages.
@@ -99,7 +101,7 @@ func TestAGrowingHeapFindsHugePages(t *testing.T) {
 	require.Empty(t, heap.ahead())
 
 	first := make([]byte, 4*hugeSize)
-	c.sweep(t.Context(), heap.ahead())
+	c.sweep(t.Context(), heap.ahead(), calm)
 	second := make([]byte, 12*hugeSize)
 	require.True(t, c.pages.isHuge(addressOf(second[len(second)/2:])&^(hugeSize-1)))
 	runtime.KeepAlive(first)

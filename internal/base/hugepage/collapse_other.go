@@ -8,7 +8,7 @@ import (
 )
 
 // Collapse is not supported on this system.
-func Collapse(context.Context, *Heap) error { return errors.ErrUnsupported }
+func Collapse(context.Context, *Heap, func() bool) error { return errors.ErrUnsupported }
 
 // For does nothing on this system.
 func For([]byte) {}

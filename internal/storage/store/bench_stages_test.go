@@ -25,7 +25,7 @@ func BenchmarkStages(b *testing.B) {
 	require.NoError(b, err)
 	s.stop = func() {}
 	defer s.Close()
-	go func() { _ = hugepage.Collapse(b.Context(), &hugepage.Heap{}) }()
+	go func() { _ = hugepage.Collapse(b.Context(), &hugepage.Heap{}, func() bool { return false }) }()
 
 	used := map[string]float64{}
 	measure := func(stage string, work func()) {
