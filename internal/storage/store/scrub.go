@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -63,6 +65,8 @@ func (s *Store) scrub(ctx context.Context, throttle *throttle) error {
 	// A node that restarts often must not always check the same tables.
 	tables := slices.Concat(levels...)
 	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
+	// Heads go first. After a loss of power every write waits for one, and this brings them into the kernel's cache in bulk.
+	slices.SortStableFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(scrubRank(a), scrubRank(b)) })
 	var unchecked uint64
 	for _, table := range tables {
 		unchecked += table.Size
@@ -86,6 +90,13 @@ func (s *Store) scrub(ctx context.Context, throttle *throttle) error {
 	}
 	s.scrubbing.unchecked.Store(0)
 	return nil
+}
+
+func scrubRank(table pebble.SSTableInfo) int {
+	if table.Smallest.UserKey[0] == kindHeads {
+		return 0
+	}
+	return 1
 }
 
 // scrubTable checks the checksum of every block, and closes the file.
