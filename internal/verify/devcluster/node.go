@@ -74,10 +74,17 @@ func (n *Node) Kill() {
 
 // Stop asks the node to stop, and returns once it has. It reports an unclean stop.
 func (n *Node) Stop() error {
-	p := n.latest()
-	if p == nil || p.hasExited() {
+	if !n.Running() {
 		return nil
 	}
+	return n.stop()
+}
+
+// StopRemoved is Stop for a node that has been removed from its cluster, and so may have ended by itself. It must have ended well.
+func (n *Node) StopRemoved() error { return n.stop() }
+
+func (n *Node) stop() error {
+	p := n.latest()
 	p.dismissed.Store(true)
 	// These fail only if the process has just ended, which the wait below sees.
 	_ = p.cmd.Process.Signal(syscall.SIGTERM)

@@ -69,7 +69,7 @@ func (s *strike) drain() error {
 	}
 	s.note("drained in %.1fs", time.Since(s.fault.Start).Seconds())
 	s.retire(n)
-	return errors.Join(s.admin(staying, "node", "remove", n.Name), n.Stop())
+	return errors.Join(s.admin(staying, "node", "remove", n.Name), n.StopRemoved())
 }
 
 // destroy loses a node for good, and has its replicas rebuilt from the rest.
