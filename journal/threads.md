@@ -47,7 +47,7 @@ Go wakes a thread to look for work whenever a goroutine becomes ready and a proc
 would give each node a machine. `dev` and `drill` still share them, since their nodes are there to be killed.
 
 Four threads made a round only a third shorter. So a round now runs alone, and times its lanes as it goes. It calls for a helper for each interval between rounds that the rest looks set to take,
-or that the last round took (`node/crew.go`). That replaced an estimate from counts of calls and bytes, which knew nothing of what an election costs. A second run, of that code, found a smaller gain: 20.6 to 20.2 µs.
+or that the last round took (`node/workers.go`). That replaced an estimate from counts of calls and bytes, which knew nothing of what an election costs. A second run, of that code, found a smaller gain: 20.6 to 20.2 µs.
 Half the gain of the last row came from a thread that overslept, and so made fewer rounds. We left it.
 
 **Fewer lanes.** A node had 16, whatever its size. Each has its own buffers, and too little work in a round for its misses to overlap. A packet still has 16 sections, but a lane now takes several.

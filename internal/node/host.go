@@ -25,7 +25,7 @@ type host struct {
 
 	loads   chan func()
 	working sync.WaitGroup
-	crew    *crew
+	workers *workers
 
 	snapshots snapshotLimits
 }
@@ -34,7 +34,7 @@ func (h *host) init(n *Node) {
 	h.node, h.lanes = n, lanesFor(runtime.GOMAXPROCS(0))
 	h.syncWanted = make(chan struct{}, 1)
 	h.snapshots = newSnapshotLimits(n.config.Memory)
-	h.loads, h.crew = make(chan func()), newCrew(min(runtime.GOMAXPROCS(0), h.lanes)-1)
+	h.loads, h.workers = make(chan func()), newWorkers(min(runtime.GOMAXPROCS(0), h.lanes)-1)
 	for range loaders {
 		go runAll(h.loads)
 	}
@@ -50,7 +50,7 @@ func runAll(work <-chan func()) {
 func (h *host) close() {
 	h.working.Wait()
 	close(h.loads)
-	h.crew.close()
+	h.workers.close()
 }
 
 func (h *host) Send(to cluster.NodeID, packet []byte) { h.node.links.Send(to, packet) }
@@ -113,5 +113,5 @@ func (h *host) do(work func() error, done func()) {
 
 // Parallel calls for help once a round would not end before the next is due.
 func (h *host) Parallel(n int, work func(i int)) {
-	h.crew.run(n, max(h.node.pacer.Pacing().Round, pace.MinRound), work)
+	h.workers.run(n, max(h.node.pacer.Pacing().Round, pace.MinRound), work)
 }

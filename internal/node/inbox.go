@@ -67,6 +67,7 @@ func (b *inbox) addPacket(from cluster.NodeID, data []byte) {
 }
 
 // swap takes the gathered input, in exchange for the last round's, whose memory it reuses.
+// That includes the packets' bytes, so the core must have kept none of them.
 func (b *inbox) swap(in *core.Input) {
 	for _, packet := range in.Packets {
 		recycle.Put(packet.Data)

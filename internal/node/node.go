@@ -1,5 +1,8 @@
 // Package node runs a core on a real machine. It owns the goroutines, the
 // directory and the links to other nodes, and makes no decisions about shards.
+//
+// Start with Run, and then rounds.go. All other goroutines put their input for the core into the
+// inbox (inbox.go), and the core asks the host (host.go) for whatever has to wait.
 package node
 
 import (
@@ -26,6 +29,7 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/cache"
 	"github.com/parcelwise/waybill/internal/storage/directory"
 	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/store"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 	"github.com/parcelwise/waybill/internal/transport/pace"
@@ -176,21 +180,13 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	n.fail(errStopped)
 	return closeWithin(closeTime, func() {
 		loops.Wait()
-		n.transfers.Lock()
-		n.inbox.close()
-		n.host.close()
-		_ = server.Close()
-		for _, closer := range []func() error{n.links.Close, n.catalog.Close, n.core.Close, n.store.Close} {
-			if err := closer(); err != nil {
-				n.config.Logger.Warn("trouble while stopping", "error", err)
-			}
-		}
+		n.closeAll(server)
 	})
 }
 
 // open recovers the store and the log.
 func (n *Node) open(budget budget) error {
-	layout, logger := n.catalog.Map(), n.config.Logger
+	layout := n.catalog.Map()
 	self, _ := layout.NodeNamed(n.config.Catalog.Name)
 	if err := n.requireFormat(layout); err != nil {
 		return err
@@ -199,20 +195,10 @@ func (n *Node) open(budget budget) error {
 	if err != nil {
 		return err
 	}
-
-	stored, checkpoint, err := store.Open(store.Config{
-		Dir:          n.directory.Store(),
-		CacheSize:    budget.blocks,
-		FilterMemory: budget.filters,
-		StageMemory:  budget.staging,
-		Logger:       logger,
-		Pace:         n.background.Spend,
-		OnFailure:    n.fail,
-	})
+	checkpoint, err := n.openStore(budget)
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)
 	}
-	n.store = stored
 	n.core, err = core.Open(core.Config{
 		Self:            self.ID,
 		Map:             layout,
@@ -222,7 +208,7 @@ func (n *Node) open(budget budget) error {
 		Nonce:           identity.Random(),
 		SaveIdentity:    n.directory.SaveIdentity,
 		Log:             wal.Config{FS: vfs.Default, Dir: n.directory.Log()},
-		Store:           stored,
+		Store:           n.store,
 		Checkpoint:      checkpoint,
 		Cache:           func(lane int) owner.Cache { return heads[lane] },
 		RecordMemory:    int(budget.records),
@@ -231,67 +217,24 @@ func (n *Node) open(budget budget) error {
 		RetainedLog:     n.config.RetainedLog,
 		RetainedEntries: uint64(budget.places / raftlog.PlaceMemory),
 		Limits:          &n.limits,
-		Logger:          logger,
+		Logger:          n.config.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("recover from the log: %w", err)
 	}
-	n.links = peer.New(peer.Config{
-		Cluster: layout.ID,
-		Self:    self.ID,
-		At:      self.PeerAddr,
-		Address: n.peerAddress,
-		LocalIP: listenIP(n.config.Catalog.Listen),
-		TLS:     n.peerTLS(),
-		Vouch:   n.vouch,
-		Handler: peerHandler{n},
-		Logger:  logger,
+	n.links = n.newLinks(layout, self)
+	return nil
+}
+
+func (n *Node) openStore(budget budget) (checkpoint state.Checkpoint, err error) {
+	n.store, checkpoint, err = store.Open(store.Config{
+		Dir:          n.directory.Store(),
+		CacheSize:    budget.blocks,
+		FilterMemory: budget.filters,
+		StageMemory:  budget.staging,
+		Logger:       n.config.Logger,
+		Pace:         n.background.Spend,
+		OnFailure:    n.fail,
 	})
-	return nil
-}
-
-func (n *Node) peerAddress(id cluster.NodeID) (string, bool) {
-	node, ok := n.catalog.Map().Node(id)
-	return node.PeerAddr, ok
-}
-
-// listenIP returns the one address that a node listens on, or nil if it listens on all.
-func listenIP(address string) net.IP {
-	host, _, _ := net.SplitHostPort(address)
-	if ip := net.ParseIP(host); ip != nil && !ip.IsUnspecified() {
-		return ip
-	}
-	return nil
-}
-
-const (
-	// transferTime bounds the wait for other nodes to take the shards.
-	transferTime = 2 * time.Second
-	closeTime    = 10 * time.Second
-)
-
-// transferShards passes on every shard that another node can take.
-func (n *Node) transferShards() {
-	ctx, cancel := context.WithTimeout(context.Background(), transferTime)
-	defer cancel()
-	for done := false; !done && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		done, _ = ask(ctx, n, func(c *core.Core) bool {
-			c.Leave()
-			return c.Left()
-		})
-	}
-}
-
-func closeWithin(limit time.Duration, closeAll func()) error {
-	closed := make(chan struct{})
-	go func() {
-		closeAll()
-		close(closed)
-	}()
-	select {
-	case <-closed:
-		return nil
-	case <-time.After(limit):
-		return fmt.Errorf("files were still busy after %v; nothing acknowledged is lost", limit)
-	}
+	return checkpoint, err
 }

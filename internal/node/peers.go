@@ -9,7 +9,36 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
+
+func (n *Node) newLinks(layout *cluster.Map, self cluster.Node) *peer.Links {
+	return peer.New(peer.Config{
+		Cluster: layout.ID,
+		Self:    self.ID,
+		At:      self.PeerAddr,
+		Address: n.peerAddress,
+		LocalIP: listenIP(n.config.Catalog.Listen),
+		TLS:     n.peerTLS(),
+		Vouch:   n.vouch,
+		Handler: peerHandler{n},
+		Logger:  n.config.Logger,
+	})
+}
+
+func (n *Node) peerAddress(id cluster.NodeID) (string, bool) {
+	node, ok := n.catalog.Map().Node(id)
+	return node.PeerAddr, ok
+}
+
+// listenIP returns the one address that a node listens on, or nil if it listens on all.
+func listenIP(address string) net.IP {
+	host, _, _ := net.SplitHostPort(address)
+	if ip := net.ParseIP(host); ip != nil && !ip.IsUnspecified() {
+		return ip
+	}
+	return nil
+}
 
 // peerHandler takes what the links bring from other nodes.
 type peerHandler struct{ node *Node }

@@ -39,6 +39,7 @@ func (n *Node) runRounds() {
 			return
 		}
 		began, pacing := n.mono(), n.pacer.Pacing()
+		// On a small, busy machine the rounds also read and write the clients' sockets, which saves wake-ups.
 		busy := pacing.Round > 0
 		if busy {
 			n.front.Receive()
@@ -57,6 +58,7 @@ func (n *Node) runRounds() {
 		if busy && n.front.Send() {
 			n.inbox.signal()
 		}
+		// Input gathers until the pace allows another round. If none comes, the core's timers bring one.
 		earliest := began + pacing.Round
 		if n.core.Gathers() {
 			earliest = max(earliest, n.core.NextRound())
@@ -68,7 +70,8 @@ func (n *Node) runRounds() {
 
 func (n *Node) publishStatus() {
 	pressure := n.core.Pressure()
-	was, is := *n.status.Load(), status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow()}
+	was := *n.status.Load()
+	is := status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow()}
 	if is.ready == nil && !n.store.Checked() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking
@@ -84,6 +87,10 @@ func (n *Node) publishStatus() {
 		close(n.trusted)
 		n.trusted = nil
 	}
+	n.logChanges(was, is)
+}
+
+func (n *Node) logChanges(was, is status) {
 	if is.slow && !was.slow {
 		n.config.Logger.Warn("this node is much slower than its peers, and gives them its shards", "pace", n.core.Stats().Pace)
 	} else if was.slow && !is.slow {

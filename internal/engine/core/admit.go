@@ -66,7 +66,7 @@ func (l *lane) submitGranted() {
 		}
 		s.touch()
 	}
-	for calls := range slices.Chunk(l.admitted, readAhead) {
+	for calls := range slices.Chunk(l.admitted, prefetchBatch) {
 		l.prefetchCalls(calls)
 		for _, a := range calls {
 			a.slot.replica.Submit(a.call)

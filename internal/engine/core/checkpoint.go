@@ -99,7 +99,7 @@ func (l *lane) restate() (summaries []state.Summary) {
 	l.shards.Owners.CheckpointBegins()
 	raft := &l.shards.Raft
 	summaries = make([]state.Summary, 0, len(l.slots))
-	for slots := range slices.Chunk(l.slots, readAhead) {
+	for slots := range slices.Chunk(l.slots, prefetchBatch) {
 		prefetchRestates(slots)
 		for _, s := range slots {
 			if s.replica != nil {

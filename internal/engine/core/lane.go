@@ -6,20 +6,15 @@ import (
 
 	"github.com/parcelwise/waybill/internal/engine/admission"
 
-	"github.com/parcelwise/waybill/internal/engine/consensus"
-	"github.com/parcelwise/waybill/internal/engine/once"
-	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/shard"
-	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
-	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // lane is a share of the node's shards that one goroutine works on at a time.
 type lane struct {
 	core *Core
-	// slots points into table, where a shard's slot is found with no look at memory.
+	// slots points into table. There a shard's slot is found by arithmetic, with no pointer to wait for.
 	slots     []*slot
 	table     []slot
 	shards    shard.Env
@@ -55,72 +50,7 @@ type arrival struct {
 	call *call.Call
 }
 
-// load is an owner's read of the store.
-type load struct {
-	slot *slot
-	read func(state.Reader) error
-	done func()
-}
-
-func (c *Core) makeLanes() {
-	c.queue = admission.New(&c.now, c.config.Limits)
-	c.lanes, c.outboxes = make([]*lane, c.config.Lanes), make([]wire.Outbox, c.config.Lanes)
-	for i := range c.lanes {
-		l := &lane{core: c, allowance: c.queue.NewAllowance()}
-		l.table = make([]slot, (c.layout.Shards+len(c.lanes)-1-i)/len(c.lanes))
-		c.outboxes[i].Limits = c.config.Limits
-		l.shards = shard.Env{
-			Owners: owner.Env{
-				Now:     &c.now,
-				Policy:  once.Policy{Window: c.layout.Window, KeepOutcomes: c.layout.KeepOutcomes},
-				Cache:   c.config.Cache(i),
-				Records: once.NewRecords(c.config.RecordMemory / len(c.lanes)),
-				WarmUp:  c.config.WarmUp,
-				Limits:  c.config.Limits,
-				Load:    l.queueLoad,
-				Lacks:   c.config.Store.Lacks,
-				Route:   c.route,
-
-				Shards:     c.layout.Shards,
-				Deliver:    l.queueDelivery,
-				Superseded: c.superseded,
-			},
-			Raft:    consensus.Env{Limits: c.config.Limits},
-			Peers:   c.peers,
-			Map:     c.layout,
-			Store:   c.config.Store,
-			Doubted: c.config.Identity.InDoubt,
-			Nonce:   c.config.Nonce,
-			Outbox:  &c.outboxes[i],
-
-			HasSpareRoom: l.hasRoom,
-			MayReplicate: l.mayUse,
-		}
-		l.routes = route.Env{
-			Self:    c.config.Self,
-			Now:     &c.now,
-			Peers:   c.peers,
-			Map:     c.layout,
-			Outbox:  &c.outboxes[i],
-			FirstID: c.config.Nonce,
-			Limits:  c.config.Limits,
-
-			MayForward: l.mayUse,
-			HasRoom:    l.hasRoom,
-		}
-		c.lanes[i] = l
-	}
-	for id := range uint32(c.layout.Shards) {
-		l := c.laneOf(id)
-		s := l.slot(id)
-		s.lane, s.shard, s.router = l, id, route.New(&l.routes, id)
-		s.queue.ID = id
-		c.queue.Add(&s.queue)
-		l.slots = append(l.slots, s)
-		c.slots = append(c.slots, s)
-	}
-}
-
+// slot returns that of one of the lane's own shards. The number of lanes is a power of two.
 func (l *lane) slot(shard uint32) *slot {
 	return &l.table[shard>>bits.TrailingZeros(uint(len(l.core.lanes)))]
 }
@@ -129,19 +59,14 @@ func (l *lane) slot(shard uint32) *slot {
 func (c *Core) laneOf(shard uint32) *lane { return c.lanes[int(shard)&(len(c.lanes)-1)] }
 
 func (l *lane) hasWork() bool {
-	return len(l.sections)+len(l.calls)+len(l.granted)+len(l.loaded)+len(l.dirty)+l.deliveries.len() > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 ||
-		l.shards.Owners.CanResume()
+	queued := len(l.sections) + len(l.calls) + len(l.granted) + len(l.loaded) + len(l.dirty) + l.deliveries.len()
+	return queued > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 || l.shards.Owners.CanResume()
 }
 
 // run is a lane's part of a round. What frees resources comes before what takes them.
 func (l *lane) run() {
 	c := l.core
-	l.shards.Map, l.routes.Map = c.layout, c.layout
-	l.shards.Owners.Closed = c.layout.Restoring()
-	l.shards.Caution = c.standing.caution
-	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
-	l.shards.Owners.Overloaded, l.routes.ParkingFull = c.round.overloaded, c.round.parkingFull
-
+	l.takeConditions()
 	if c.round.beat || c.round.changed {
 		l.poll()
 	}
@@ -151,11 +76,7 @@ func (l *lane) run() {
 	l.receive()
 	l.submit(l.visitors)
 	l.shards.Owners.ResumeWaiting(func(shard uint32) { l.slot(shard).touch() })
-	for _, load := range l.loaded {
-		load.slot.loading--
-		load.done()
-		load.slot.touch()
-	}
+	l.finishLoads()
 	cold := len(l.dirty)
 	l.submit(l.calls)
 	l.sections, l.loaded = emptied(l.sections), emptied(l.loaded)
@@ -164,8 +85,18 @@ func (l *lane) run() {
 	l.flush(cold)
 }
 
+// takeConditions copies what the node as a whole has settled for this round to where the shards read it.
+func (l *lane) takeConditions() {
+	c := l.core
+	l.shards.Map, l.routes.Map = c.layout, c.layout
+	l.shards.Owners.Closed = c.layout.Restoring()
+	l.shards.Caution = c.standing.caution
+	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
+	l.shards.Owners.Overloaded, l.routes.ParkingFull = c.round.overloaded, c.round.parkingFull
+}
+
 func (l *lane) submit(arrivals []arrival) {
-	for calls := range slices.Chunk(arrivals, readAhead) {
+	for calls := range slices.Chunk(arrivals, prefetchBatch) {
 		l.prefetchCalls(calls)
 		for _, a := range calls {
 			a.slot.router.Submit(a.call)
@@ -175,13 +106,13 @@ func (l *lane) submit(arrivals []arrival) {
 }
 
 // flush has the touched slots act, and adds what they logged to the shared log.
-// The first so many are cold, and calls have just fetched the others.
+// The first cold of them need prefetching. The rest have just had calls, and are in the processor's cache.
 func (l *lane) flush(cold int) {
 	c := l.core
 	// Flushing one slot may touch it again.
 	for i := 0; i < len(l.dirty); i++ {
-		if i%readAhead == 0 && i < cold {
-			prefetchFlushes(l.dirty[i:min(i+readAhead, cold)])
+		if i%prefetchBatch == 0 && i < cold {
+			prefetchFlushes(l.dirty[i:min(i+prefetchBatch, cold)])
 		}
 		l.dirty[i].flush()
 	}
@@ -210,30 +141,6 @@ func (l *lane) poll() {
 			l.slots[i].tick()
 		}
 	}
-}
-
-func (l *lane) queueLoad(shard uint32, read func(state.Reader) error, done func()) {
-	s := l.core.slots[shard]
-	s.loading++
-	l.loads = append(l.loads, load{slot: s, read: read, done: done})
-}
-
-// startLoads joins a few reads into each job. One each would cost more than most
-// reads do, and one for all would have them wait for the disk in turn.
-func (l *lane) startLoads() {
-	const loadsPerJob = 8
-	for loads := range slices.Chunk(l.loads, loadsPerJob) {
-		readAll := func() error {
-			for _, load := range loads {
-				if err := load.read(l.core.config.Store); err != nil {
-					return err
-				}
-			}
-			return nil
-		}
-		l.core.host.Load(readAll, func() { l.loaded = append(l.loaded, loads...) })
-	}
-	l.loads = nil
 }
 
 // collect hands what a run left behind to the core. It runs between lanes' runs.

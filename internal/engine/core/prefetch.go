@@ -15,8 +15,8 @@ import (
 // goes over all that stage's shards a few times, and each pass asks for what the last pass's
 // memory points at. The waits then overlap. None of this changes what the lane does.
 
-// readAhead is how many messages, calls or slots are prefetched together. More would push each other out of the cache.
-const readAhead = 32
+// prefetchBatch is how many messages, calls or slots are prefetched together. More would push each other out of the cache.
+const prefetchBatch = 32
 
 // prefetchSection keeps ahead of a reader, which skips from one message's start to the next
 // and would wait at each. It takes and returns what has not been asked for.

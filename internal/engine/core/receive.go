@@ -67,12 +67,12 @@ type received struct {
 }
 
 // spareReceived is a pool so that a goroutine uses the same memory for all its lanes.
-var spareReceived = sync.Pool{New: func() any { return new([readAhead]received) }}
+var spareReceived = sync.Pool{New: func() any { return new([prefetchBatch]received) }}
 
 // receive gives the sections' messages to their slots.
 func (l *lane) receive() {
 	c, count := l.core, 0
-	buffer := spareReceived.Get().(*[readAhead]received)
+	buffer := spareReceived.Get().(*[prefetchBatch]received)
 	defer spareReceived.Put(buffer)
 	for _, s := range l.sections {
 		prefetch.Slice(s.data)
@@ -89,16 +89,18 @@ func (l *lane) receive() {
 			}
 			m.slot, m.from, m.trusted = l.slot(m.Shard), s.from, s.trusted
 			prefetch.From(m.slot, unsafe.Offsetof(m.slot.waitsSince))
-			if count++; count == readAhead {
-				deliver(buffer[:count])
+			count++
+			if count == prefetchBatch {
+				dispatch(buffer[:count])
 				count = 0
 			}
 		}
 	}
-	deliver(buffer[:count])
+	dispatch(buffer[:count])
 }
 
-func deliver(messages []received) {
+// dispatch gives each message to its slot. A replica is heard only from its own node, and only once that is trusted.
+func dispatch(messages []received) {
 	prefetchMessages(messages)
 	for i := range messages {
 		m := &messages[i]

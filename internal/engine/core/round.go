@@ -76,7 +76,7 @@ func (c *Core) Round(in *Input) error {
 	}
 	c.updateStanding(in, late)
 	c.admit(in)
-	for calls := range slices.Chunk(in.Calls, readAhead) {
+	for calls := range slices.Chunk(in.Calls, prefetchBatch) {
 		prefetchKeys(calls)
 		for _, call := range calls {
 			c.arrive(call)

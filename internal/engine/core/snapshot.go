@@ -102,7 +102,8 @@ func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 	s.repairs = append(s.repairs, r)
 	c.host.SendSnapshot(w.To.Node(), summary.Encode(), r, w.urgent(), func(installed bool) {
 		*sending--
-		if r.installed = installed; installed {
+		r.installed = installed
+		if installed {
 			s.sent++
 			w.Done(r.index)
 		} else {

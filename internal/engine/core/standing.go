@@ -70,7 +70,8 @@ func (c *Core) updateStanding(in *Input, late time.Duration) {
 	c.updateCaution(waited)
 
 	unsynced := c.log.End() - c.syncs.synced
-	s.congested = c.config.Limits.Reached(limit.UnsyncedBytes, int(unsynced)) || c.config.Store.Buffered() > maxCheckpointsBehind*c.config.CheckpointSize
+	s.congested = c.config.Limits.Reached(limit.UnsyncedBytes, int(unsynced)) ||
+		c.config.Store.Buffered() > maxCheckpointsBehind*c.config.CheckpointSize
 
 	c.syncs.stalled = c.syncs.silence(c.now.Mono) > c.peers.StallTime()
 	own := liveness.Condition{

@@ -10,9 +10,6 @@ import (
 // overhead is what a follow-up counts for besides its bytes, so that bounds on bytes bound counts too.
 const overhead = 192
 
-// backlogShare is the least part of a line that a delivery takes. So a backlog goes in a number of round trips that hardly grows with it.
-const backlogShare = 32
-
 // Item is a queued follow-up.
 type Item struct {
 	Number, Term uint64
@@ -37,13 +34,6 @@ type line struct {
 	unreconciled, asked bool
 	// first is room for the one item that most lines ever have.
 	first [1]Item
-}
-
-// spent is a slot that holds an acknowledged follow-up. Slots are given up last first, so only
-// the last that an answer has freed needs its target's receipt logged with it.
-type spent struct {
-	slot, target uint32
-	needsReceipt bool
 }
 
 // Memory counts the bytes of follow-ups that some queues hold.
@@ -157,27 +147,6 @@ func (q *Queue) Add(target uint32, data []byte, time, term uint64) Item {
 	return item
 }
 
-func (q *Queue) takeSlot() (slot uint32) {
-	switch {
-	case len(q.spent) > 0:
-		slot = q.takeSpent()
-	case len(q.blank) > 0:
-		slot, q.blank = pop(q.blank)
-	default:
-		slot = q.slots
-		q.slots++
-	}
-	return slot
-}
-
-func (q *Queue) takeSpent() uint32 {
-	var last spent
-	if last, q.spent = pop(q.spent); last.needsReceipt {
-		q.host.LogReceipt(last.target, q.Receipt(last.target))
-	}
-	return last.slot
-}
-
 // Receipt returns what may be logged of a target whose mark is known.
 func (q *Queue) Receipt(target uint32) Receipt {
 	receipt := Receipt{Mark: q.marks[target], Through: q.last}
@@ -186,8 +155,6 @@ func (q *Queue) Receipt(target uint32) Receipt {
 	}
 	return receipt
 }
-
-func pop[T any](list []T) (last T, rest []T) { return list[len(list)-1], list[:len(list)-1] }
 
 func (q *Queue) line(target uint32) *line {
 	l := q.lines[target]
@@ -223,114 +190,6 @@ func (q *Queue) shift(l *line) (slot uint32) {
 	l.items = l.items[1:]
 	return item.Slot
 }
-
-func (q *Queue) sendable(l *line, i int) bool {
-	return i < len(l.items) && l.items[i].Number <= q.committed
-}
-
-func (q *Queue) wake(l *line) {
-	if !l.busy && (l.unreconciled || q.sendable(l, 0)) {
-		l.busy, q.ready = true, append(q.ready, l)
-	}
-}
-
-// idle ends what a line was busy with.
-func (q *Queue) idle(l *line) {
-	if l.busy, l.failing = false, false; len(l.items) == 0 && !l.unreconciled {
-		delete(q.lines, l.target)
-	} else {
-		q.wake(l)
-	}
-}
-
-// Send makes a delivery for each target that has something waiting, and none on its way.
-func (q *Queue) Send() {
-	for _, l := range q.ready {
-		if after, known := q.marks[l.target]; known || q.allMarks {
-			l.asked = l.unreconciled
-			q.host.Deliver(l.target, after, l.items[:q.deliverySize(l)])
-		} else {
-			q.host.LoadReceipt(l.target)
-		}
-	}
-	clear(q.ready)
-	q.ready = q.ready[:0]
-}
-
-func (q *Queue) deliverySize(l *line) (n int) {
-	for weight := 0; q.sendable(l, n); n++ {
-		// One is enough to find out whether a target is back.
-		if n > 0 && (l.failing || weight >= l.weight/backlogShare && q.limits.Reached(limit.DeliveryBytes, weight)) {
-			break
-		}
-		weight += l.items[n].weight()
-	}
-	return n
-}
-
-// Resume takes the receipt that an earlier owner has logged.
-func (q *Queue) Resume(target uint32, receipt Receipt) {
-	l := q.lines[target]
-	for len(l.items) > 0 && l.items[0].Number <= receipt.Through {
-		q.spent = append(q.spent, spent{slot: q.shift(l)})
-	}
-	q.marks[target] = receipt.Mark
-	q.idle(l)
-}
-
-// Acknowledged ends a delivery with the target's mark, which may be beyond what was sent.
-// It returns false, and does nothing, if the mark is foreign (reconcile.go).
-func (q *Queue) Acknowledged(target uint32, mark Mark) bool {
-	l, ours, n := q.lines[target], q.marks[target], 0
-	for ; ours.Number < mark.Number && q.sendable(l, n); n++ {
-		ours = ours.Next(l.items[n].Number, l.items[n].Term)
-	}
-	if ours != mark {
-		return false
-	}
-	for i := range n {
-		q.spent = append(q.spent, spent{slot: q.shift(l), target: target, needsReceipt: i == n-1})
-	}
-	if n > 0 {
-		q.marks[target] = mark
-	}
-	l.unreconciled = l.unreconciled && !l.asked
-	q.idle(l)
-	return true
-}
-
-// Failed ends a delivery that came to nothing. The target may be away for long, so it is left no memory.
-func (q *Queue) Failed(target uint32) {
-	l := q.lines[target]
-	if !l.failing {
-		q.forgetAll(l)
-	}
-	l.failing, q.resting = true, append(q.resting, l)
-}
-
-// Retry lets the deliveries that failed be sent again.
-func (q *Queue) Retry() { q.ready, q.resting = append(q.ready, q.resting...), nil }
-
-// Sweep returns up to most spent slots. The caller must log them as blank, and the state, in the same entry.
-func (q *Queue) Sweep(most int) []uint32 {
-	swept := make([]uint32, min(most, len(q.spent)))
-	for i := range swept {
-		swept[i] = q.takeSpent()
-	}
-	q.release(swept)
-	return swept
-}
-
-func (q *Queue) release(slots []uint32) {
-	q.blank = append(q.blank, slots...)
-	slices.SortFunc(q.blank, func(a, b uint32) int { return cmp.Compare(b, a) })
-	for len(q.blank) > 0 && q.blank[0] == q.slots-1 {
-		q.blank, q.slots = q.blank[1:], q.slots-1
-	}
-}
-
-// Spent counts the slots that Sweep has yet to return.
-func (q *Queue) Spent() int { return len(q.spent) }
 
 // Close gives back the queue's memory.
 func (q *Queue) Close() {

@@ -52,7 +52,8 @@ func (t *Table) measure(round Pace) {
 			Taken: round.Taken,
 		}
 		t.review()
-		t.outlier.judge(t.now, min(elapsed, timeout.Contact/timeout.Multiple), Pace{Round: m.Round, Sync: m.Sync, Work: m.smoothed.Work, Taken: round.Taken}, t.self.condition, t.others)
+		own := Pace{Round: m.Round, Sync: m.Sync, Work: m.smoothed.Work, Taken: round.Taken}
+		t.outlier.judge(t.now, min(elapsed, timeout.Contact/timeout.Multiple), own, t.self.condition, t.others)
 		m.since, m.Pace = t.now, Pace{}
 	}
 	// Disks that stop together must learn of each other before any gives up.

@@ -89,7 +89,7 @@ func (b *Batch) appendEntry(e *Entry) (stored []byte) {
 	b.reserve(maxHeader + len(e.Data))
 	buf := codec.AppendUint(codec.AppendUint(b.buf, e.Term), 1+len(e.Data))
 	b.buf = append(append(buf, byte(e.Type)), e.Data...)
-	prefetch.After(b.buf, writeAhead)
+	prefetch.After(b.buf, prefetchSize)
 	return slices.Clip(b.buf[len(buf):])
 }
 

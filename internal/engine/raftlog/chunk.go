@@ -5,6 +5,9 @@ import "slices"
 // An entry must be copied into a record anyway, so that is where it stays until it is applied.
 // Records follow each other in chunks of memory, and a chunk is used again once no log has an
 // entry in it. So an entry costs no allocation, and keeps no packet alive.
+//
+// The price is that an entry's Data is good only until its log releases or replaces it.
+// Whatever keeps one longer, as the Raft library and a fetch do, must clone it.
 
 const (
 	// A busy lane's chunks grow to about usualChunk. A larger record gets a larger one.
@@ -13,8 +16,8 @@ const (
 	maxKept = 4 << 20
 	// maxUnused bounds those of them that hold nothing, so that a burst leaves little behind.
 	maxUnused = 512 << 10
-	// writeAhead is how much is fetched for the next entry.
-	writeAhead = 512
+	// prefetchSize is how much is fetched for the next entry.
+	prefetchSize = 512
 )
 
 type chunk struct {

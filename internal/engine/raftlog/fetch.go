@@ -50,7 +50,10 @@ func (l *Log) Position(index uint64) (position uint64, kept bool) {
 // another. Both must be applied and synced. A log allows one fetch at a time, which must be finished.
 func (l *Log) Fetch(from, to uint64, limits *limit.Table) *Fetch {
 	f := &Fetch{log: l, passable: limits.Of(limit.FetchEntries)}
-	for index := from; index <= to && !limits.Reached(limit.MessageBytes, f.Size) && !limits.Reached(limit.FetchEntries, len(f.ids)); index++ {
+	full := func() bool {
+		return limits.Reached(limit.MessageBytes, f.Size) || limits.Reached(limit.FetchEntries, len(f.ids))
+	}
+	for index := from; index <= to && !full(); index++ {
 		term, _ := l.Term(index)
 		at := *l.place(index)
 		f.ids = append(f.ids, EntryID{Index: index, Term: term})

@@ -26,7 +26,10 @@ type Remains struct {
 // Remains describes the replica.
 func (r *Replica) Remains() Remains {
 	s := &r.state
-	remains := Remains{Shard: s.Shard, Replica: s.Replica, Group: s.Group, Applied: s.Applied.Index, Last: r.raft.Last(), Time: s.Times.Time, Damaged: r.Lost()}
+	remains := Remains{
+		Shard: s.Shard, Replica: s.Replica, Group: s.Group, Applied: s.Applied.Index,
+		Last: r.raft.Last(), Time: s.Times.Time, Damaged: r.Lost(),
+	}
 	for _, e := range r.Log().Unapplied() {
 		if hasWrites(e) {
 			remains.Time = entry.Read(e.Data).Times.Time

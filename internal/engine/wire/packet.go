@@ -26,8 +26,8 @@ func SectionOf(shard uint32) int { return int(shard % Sections) }
 const (
 	// maxKeptSize bounds the buffer that an outbox keeps for a peer between rounds.
 	maxKeptSize = 128 << 10
-	// writeAhead is how much is fetched for a section's next message.
-	writeAhead = 256
+	// prefetchSize is how much is fetched for a section's next message.
+	prefetchSize = 256
 	// headerRoom is enough for the version and a heartbeat.
 	headerRoom = 256
 )
@@ -83,7 +83,7 @@ func (o *Outbox) open(to cluster.NodeID, shard uint32) (u *unpacked, section int
 func (u *unpacked) set(section int, messages []byte) {
 	u.size += len(messages) - len(u.sections[section])
 	u.sections[section] = messages
-	prefetch.After(messages, writeAhead)
+	prefetch.After(messages, prefetchSize)
 }
 
 // Size returns the bytes that wait for a node.

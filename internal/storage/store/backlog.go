@@ -68,15 +68,15 @@ func (b blocks) from(at place) []byte {
 
 func (b blocks) writes(e extent) []byte { return b[e.block][e.offset:][:e.size] }
 
-// readAhead is how many entries are fetched ahead of their use. A shard's lie all over its track.
-const readAhead = 8
+// prefetchDistance is how many entries are fetched ahead of their use. A shard's lie all over its track.
+const prefetchDistance = 8
 
 // each yields entries whose writes are on their way to the processor's cache.
 func (b blocks) each(entries []extent) iter.Seq[extent] {
 	return func(yield func(extent) bool) {
 		fetched := 0
 		for i, e := range entries {
-			for ; fetched < min(i+readAhead, len(entries)); fetched++ {
+			for ; fetched < min(i+prefetchDistance, len(entries)); fetched++ {
 				prefetch.Slice(b.writes(entries[fetched]))
 			}
 			if !yield(e) {

@@ -121,8 +121,8 @@ func (b *batch) sort(chunks []chunk) {
 	b.places = b.places[:0]
 	before := b.worked
 	for i, chunk := range chunks {
-		if i+readAhead < len(chunks) {
-			prefetch.Slice(chunks[i+readAhead])
+		if i+prefetchDistance < len(chunks) {
+			prefetch.Slice(chunks[i+prefetchDistance])
 		}
 		r := entry.ReadWrites(chunk)
 		for r.Len() > 0 {

@@ -66,7 +66,7 @@ func (s *Store) findLately(shard uint32, query state.Query) (found state.Found, 
 			if left -= int(e.size); left < 0 {
 				return found, false
 			}
-			prefetch.Slice(b.blocks.writes(b.entries[max(i-readAhead/2, 0)]))
+			prefetch.Slice(b.blocks.writes(b.entries[max(i-prefetchDistance/2, 0)]))
 			for range walk(0, b.blocks.writes(e), &w) {
 				if string(w.Client) != query.Client || !w.Completes() {
 					continue

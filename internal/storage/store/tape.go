@@ -14,8 +14,8 @@ const (
 	blockSize = 64 << 10
 	// extentSize is the memory of an extent, undealt and then in a buffer.
 	extentSize = 16 + 12
-	// writeAhead is how much of a block is fetched for the next entry.
-	writeAhead = 384
+	// prefetchSize is how much of a block is fetched for the next entry.
+	prefetchSize = 384
 )
 
 // These save the collector from a tape's worth of garbage at every checkpoint.
@@ -118,7 +118,7 @@ func (t *tape) add(shard uint32, writes []byte) {
 	k.next.offset += k.next.size
 	k.uncounted++
 	// Unlock waits for the copy's memory, so the next had better be there.
-	prefetch.Slice(k.free[:min(len(k.free), writeAhead)])
+	prefetch.Slice(k.free[:min(len(k.free), prefetchSize)])
 	prefetch.Next(k.undealt)
 	k.mu.Unlock()
 }

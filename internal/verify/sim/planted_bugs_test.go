@@ -505,7 +505,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "witness-taken-at-its-word", breaks: SameEntries, script: "TestForgetfulWitness",
-		file: "engine/core/lane.go",
+		file: "engine/core/setup.go",
 		old:  "Doubted: c.config.Identity.InDoubt", new: "Doubted: false",
 	},
 	{

@@ -30,7 +30,7 @@ var plantedFollowUpBugs = []plantedBug{
 	},
 	{
 		name: "follow-up-sent-before-commit", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
-		file: "engine/followup/queue.go",
+		file: "engine/followup/delivery.go",
 		old:  "i < len(l.items) && l.items[i].Number <= q.committed", new: "i < len(l.items) && l.items[0].Number <= q.committed",
 	},
 	{
@@ -100,17 +100,17 @@ var plantedFollowUpBugs = []plantedBug{
 	},
 	{
 		name: "receipt-not-logged", breaks: LossesListed, seeds: FollowUpSeeds,
-		file: "engine/followup/queue.go",
+		file: "engine/followup/delivery.go",
 		old:  "needsReceipt: i == n-1", new: "needsReceipt: i == n",
 	},
 	{
 		name: "spent-slots-sent-again", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
-		file: "engine/followup/queue.go",
+		file: "engine/followup/delivery.go",
 		old:  "l.items[0].Number <= receipt.Through {", new: "l.items[0].Number == receipt.Through {",
 	},
 	{
 		name: "marks-compared-by-number", breaks: FollowUpsOnce, seeds: RecoveredFollowUpSeeds,
-		file: "engine/followup/queue.go",
+		file: "engine/followup/delivery.go",
 		old:  "if ours != mark {", new: "if ours != mark && n == 0 {",
 	},
 	{

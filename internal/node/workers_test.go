@@ -8,7 +8,7 @@ import (
 )
 
 func TestShortWorkIsDoneAloneAndInOrder(t *testing.T) {
-	c := newCrew(3)
+	c := newWorkers(3)
 	defer c.close()
 	var order []int
 	c.run(4, time.Hour, func(i int) { order = append(order, i) })
@@ -18,7 +18,7 @@ func TestShortWorkIsDoneAloneAndInOrder(t *testing.T) {
 
 // Two items that wait for each other end only if a helper comes.
 func TestLongWorkGetsHelpAtOnceAndInTheNextRun(t *testing.T) {
-	c := newCrew(1)
+	c := newWorkers(1)
 	defer c.close()
 	const share = time.Millisecond
 	meeting := make(chan struct{})
@@ -39,7 +39,7 @@ func TestLongWorkGetsHelpAtOnceAndInTheNextRun(t *testing.T) {
 }
 
 func TestEachItemIsDoneOnce(t *testing.T) {
-	c := newCrew(3)
+	c := newWorkers(3)
 	defer c.close()
 	var times [8]int
 	for range 1000 {

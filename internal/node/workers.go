@@ -18,37 +18,37 @@ func lanesFor(processors int) int {
 	return min(1<<bits.Len(uint(processors)), wire.Sections)
 }
 
-// crew helps the rounds' goroutine with its lanes, but only if they would take long.
+// workers is a pool of goroutines that help the rounds' own with its lanes, but only if they would take long.
 //
 // A helper must be woken, and then fetches from other processors' caches all that a lane uses
 // in every round. That costs about 100 µs. So work is judged by its time, as it goes along.
-type crew struct {
+type workers struct {
 	// jobs has room for one for each helper.
 	jobs chan func()
 	// last is how long the last run's items took, together.
 	last time.Duration
 }
 
-func newCrew(helpers int) *crew {
-	c := &crew{jobs: make(chan func(), helpers)}
+func newWorkers(helpers int) *workers {
+	w := &workers{jobs: make(chan func(), helpers)}
 	for range helpers {
-		go runAll(c.jobs)
+		go runAll(w.jobs)
 	}
-	return c
+	return w
 }
 
-func (c *crew) close() { close(c.jobs) }
+func (w *workers) close() { close(w.jobs) }
 
 // run calls work(0) to work(n-1), with a helper for each share of time that they look set to take.
 // Each goroutine takes the next item as it becomes free. Nobody waits for a helper that never got to start.
-func (c *crew) run(n int, share time.Duration, work func(i int)) {
+func (w *workers) run(n int, share time.Duration, work func(i int)) {
 	items := &items{count: n, work: work}
 	items.unfinished.Add(n)
-	called, expected := 0, c.last
+	called, expected := 0, w.last
 	for {
-		for ; called < min(int(expected/share), items.left()-1, cap(c.jobs)); called++ {
+		for ; called < min(int(expected/share), items.left()-1, cap(w.jobs)); called++ {
 			select {
-			case c.jobs <- items.doAll:
+			case w.jobs <- items.doAll:
 			default:
 			}
 		}
@@ -58,7 +58,7 @@ func (c *crew) run(n int, share time.Duration, work func(i int)) {
 		expected = items.expected()
 	}
 	items.unfinished.Wait()
-	c.last = time.Duration(items.spent.Load())
+	w.last = time.Duration(items.spent.Load())
 }
 
 // items is the work of one run.
