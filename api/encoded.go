@@ -2,15 +2,6 @@ package api
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-// These are the schema's numbers for the fields of a Response.
-const (
-	responseTag protowire.Number = iota + 1
-	responseNow
-	responseHint
-	responseAnswer
-	responseRecord
-)
-
 // Encoded is a Response, less its tag, whose body is encoded already. A node makes and
 // keeps final answers in that form, and so can pass them on without allocating.
 type Encoded struct {
@@ -26,7 +17,7 @@ type Encoded struct {
 // Applied reports whether the body is an answer that says APPLIED.
 func (e *Encoded) Applied() bool {
 	f := fields{data: e.Body, end: len(e.Body)}
-	return !e.IsRecord && f.number(1) == uint64(Outcome_APPLIED)
+	return !e.IsRecord && f.number(answerOutcome) == uint64(Outcome_APPLIED)
 }
 
 // Append appends the Response to buf.
@@ -34,8 +25,10 @@ func (e *Encoded) Append(buf []byte, tag uint64) []byte {
 	buf = appendNumber(appendNumber(buf, responseTag, tag), responseNow, e.Now)
 	if e.Term != 0 {
 		var room [24]byte
-		hint := appendNumber(appendNumber(room[:0], 1, uint64(e.Shard)), 2, uint64(e.Node))
-		buf = appendBytes(buf, responseHint, appendNumber(hint, 3, e.Term))
+		hint := appendNumber(room[:0], hintShard, uint64(e.Shard))
+		hint = appendNumber(hint, hintNode, uint64(e.Node))
+		hint = appendNumber(hint, hintTerm, e.Term)
+		buf = appendBytes(buf, responseHint, hint)
 	}
 	if e.IsRecord {
 		return appendBytes(buf, responseRecord, e.Body)
@@ -55,7 +48,7 @@ func CutApplied(message []byte) (e Encoded, ok bool) {
 	f.number(responseTag)
 	e.Now = f.number(responseNow)
 	if f.enter(responseHint) {
-		e.Shard, e.Node, e.Term = uint32(f.number(1)), uint32(f.number(2)), f.number(3)
+		e.Shard, e.Node, e.Term = uint32(f.number(hintShard)), uint32(f.number(hintNode)), f.number(hintTerm)
 		if f.at != f.end {
 			return e, false
 		}
@@ -64,13 +57,13 @@ func CutApplied(message []byte) (e Encoded, ok bool) {
 	if !f.enter(responseAnswer) || f.end != len(message) {
 		return e, false
 	}
-	e.Body, ok = message[f.at:], f.number(1) == uint64(Outcome_APPLIED)
-	for ok && f.enter(3) {
+	e.Body, ok = message[f.at:], f.number(answerOutcome) == uint64(Outcome_APPLIED)
+	for ok && f.enter(answerResults) {
 		// The usual results are a total, a position or a state.
-		_, total := f.varint(1, protowire.VarintType)
-		_, position := f.varint(2, protowire.VarintType)
+		_, total := f.varint(resultTotal, protowire.VarintType)
+		_, position := f.varint(resultPosition, protowire.VarintType)
 		end := f.end
-		ok = total == end || position == end || f.enter(3) && f.end == end
+		ok = total == end || position == end || f.enter(resultState) && f.end == end
 		f.at, f.end = end, len(message)
 	}
 	return e, ok && f.at == len(message)

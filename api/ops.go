@@ -56,6 +56,7 @@ func (l *OpList) push(op *Op) {
 	l.ops = append(l.ops, op)
 }
 
+// take returns own the first time, and fresh memory after that.
 func take[T any](own *T, taken *bool) *T {
 	if *taken {
 		return new(T)

@@ -16,6 +16,7 @@ const maxPlainSize = MaxEventSize
 //   - it would pass Screen and Check.
 //
 // All else is for DecodeRequest, and so is saying what is wrong with it.
+// The byte slices that a Plain gives out are parts of the message, and good for as long as that is.
 type Plain struct {
 	Tag     uint64
 	IsWrite bool
@@ -53,17 +54,19 @@ type PlainOp struct {
 
 // Begin reads all of message but a write's operations, and reports whether it is plain so far.
 func (p *Plain) Begin(message []byte) bool {
-	p.rest, p.opsField, p.ops, p.followUps = fields{data: message, end: len(message)}, writeOpsField, 0, 0
+	p.rest, p.opsField, p.ops, p.followUps = fields{data: message, end: len(message)}, writeOps, 0, 0
 	r := &p.rest
-	p.Tag = r.number(1)
-	if p.IsWrite = r.enter(2); !p.IsWrite && !r.enter(5) || r.end != len(message) || r.end > maxPlainSize {
+	p.Tag = r.number(requestTag)
+	p.IsWrite = r.enter(requestWrite)
+	known := p.IsWrite || r.enter(requestRecord)
+	if !known || r.end != len(message) || r.end > maxPlainSize {
 		return false
 	}
 	if !p.IsWrite {
-		p.Key = r.bytes(1)
+		p.Key = r.bytes(keyRequestKey)
 		return isName(p.Key, MaxKeySize) && r.at == r.end
 	}
-	p.Client, p.Seq, p.After, p.Key = r.bytes(1), r.number(2), r.number(3), r.bytes(4)
+	p.Client, p.Seq, p.After, p.Key = r.bytes(writeClient), r.number(writeSeq), r.number(writeAfter), r.bytes(writeKey)
 	timely := p.Seq >= minSeq && p.Seq <= maxSeq && p.After < p.Seq && (p.After == 0 || p.After >= minSeq)
 	return timely && isName(p.Client, MaxClientSize) && isName(p.Key, MaxKeySize) && p.More()
 }
@@ -71,32 +74,36 @@ func (p *Plain) Begin(message []byte) bool {
 // More reports whether there is an operation for Next.
 func (p *Plain) More() bool {
 	r := &p.rest
-	return r.at < r.end && (r.data[r.at]>>3 != thenField || p.opsField != writeOpsField)
+	return r.at < r.end && (r.data[r.at]>>3 != writeThen || p.opsField != writeOps)
 }
 
 // Next reads an operation, and reports whether the write is still plain.
 func (p *Plain) Next(op *PlainOp) bool {
 	r := &p.rest
 	outer := r.end
-	if p.ops++; p.ops > MaxOps || !r.enter(p.opsField) {
+	p.ops++
+	if p.ops > MaxOps || !r.enter(p.opsField) {
 		return false
 	}
 	end, good := r.end, false
+	mayHaveCondition := p.opsField == writeOps
 	switch {
-	case r.enter(1):
-		op.Kind, op.Field, op.Amount = PlainAdd, r.bytes(1), int64(r.number(2))
+	case r.enter(opAdd):
+		op.Kind, op.Field, op.Amount = PlainAdd, r.bytes(opField), int64(r.number(addAmount))
+		// A bound of 0 differs from none, and only the reader's progress tells them apart.
 		before := r.at
-		op.Min = int64(r.number(3))
+		op.Min = int64(r.number(addMin))
 		between := r.at
-		op.Max = int64(r.number(4))
+		op.Max = int64(r.number(addMax))
 		op.HasMin, op.HasMax = between > before, r.at > between
-		good = !op.HasMin && !op.HasMax || p.opsField == writeOpsField && (!op.HasMin || !op.HasMax || op.Min <= op.Max)
-	case r.enter(2):
-		op.Kind, op.Field, op.Event = PlainAppend, r.bytes(1), r.bytes(2)
+		bounded, crossed := op.HasMin || op.HasMax, op.HasMin && op.HasMax && op.Min > op.Max
+		good = !bounded || mayHaveCondition && !crossed
+	case r.enter(opAppend):
+		op.Kind, op.Field, op.Event = PlainAppend, r.bytes(opField), r.bytes(appendEvent)
 		good = utf8.Valid(op.Event)
-	case r.enter(3):
-		op.Kind, op.Field, op.From, op.To = PlainMove, r.bytes(1), r.bytes(2), r.bytes(3)
-		good = p.opsField == writeOpsField && isText(op.From, MaxStateSize) && isText(op.To, MaxStateSize)
+	case r.enter(opMove):
+		op.Kind, op.Field, op.From, op.To = PlainMove, r.bytes(opField), r.bytes(moveFrom), r.bytes(moveTo)
+		good = mayHaveCondition && isText(op.From, MaxStateSize) && isText(op.To, MaxStateSize)
 	}
 	r.end = outer
 	return good && r.at == end && isName(op.Field, MaxFieldSize)

@@ -33,14 +33,14 @@ func (r *Response) Decode(message []byte) error {
 
 func (r *Response) plainAnswer(message []byte) bool {
 	f := fields{data: message, end: len(message)}
-	// A node adds GatherMicros last.
-	*r = Response{Tag: f.number(1), Now: f.number(2)}
-	if !f.enter(4) || f.number(1) != uint64(Outcome_APPLIED) {
+	*r = Response{Tag: f.number(responseTag), Now: f.number(responseNow)}
+	if !f.enter(responseAnswer) || f.number(answerOutcome) != uint64(Outcome_APPLIED) {
 		return false
 	}
 	s, end, count := new(answerSpace), f.end, 0
-	for ; count < maxPlainResults && f.enter(3); count++ {
-		if s.list[count] = s.results[count].decode(&f); s.list[count] == nil {
+	for ; count < maxPlainResults && f.enter(answerResults); count++ {
+		s.list[count] = s.results[count].decode(&f)
+		if s.list[count] == nil {
 			return false
 		}
 		f.end = end
@@ -48,12 +48,13 @@ func (r *Response) plainAnswer(message []byte) bool {
 	if count > 0 {
 		s.body.Results = s.list[:count:count]
 	}
-	s.body.Outcome, s.body.Now, s.body.Position = Outcome_APPLIED, f.number(4), f.number(6)
+	s.body.Outcome, s.body.Now, s.body.Position = Outcome_APPLIED, f.number(answerNow), f.number(answerPosition)
 	if f.at != end {
 		return false
 	}
 	f.end = len(message)
-	r.GatherMicros = uint32(f.number(10))
+	// A node adds this last.
+	r.GatherMicros = uint32(f.number(responseGather))
 	r.Response, s.kind.Answer = &s.kind, &s.body
 	return f.at == f.end
 }
@@ -61,11 +62,11 @@ func (r *Response) plainAnswer(message []byte) bool {
 // decode returns nil unless all of f is one result of a common kind.
 func (s *resultSpace) decode(f *fields) *Result {
 	end := f.end
-	if total, next := f.varint(1, protowire.VarintType); next == end {
+	if total, next := f.varint(resultTotal, protowire.VarintType); next == end {
 		s.result.Result, s.total.Total = &s.total, int64(total)
-	} else if position, next := f.varint(2, protowire.VarintType); next == end {
+	} else if position, next := f.varint(resultPosition, protowire.VarintType); next == end {
 		s.result.Result, s.position.Position = &s.position, position
-	} else if f.enter(3) && f.end == end {
+	} else if f.enter(resultState) && f.end == end {
 		s.result.Result, s.state.State = &s.state, string(f.data[f.at:end])
 	} else {
 		return nil

@@ -66,7 +66,7 @@ func tagOf(encoded []byte) (tag uint64) {
 		if size < 0 {
 			break
 		}
-		if number == 1 && kind == protowire.VarintType {
+		if number == requestTag && kind == protowire.VarintType {
 			tag, _ = protowire.ConsumeVarint(encoded[keySize:])
 		}
 		encoded = encoded[keySize+size:]

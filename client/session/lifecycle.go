@@ -115,7 +115,7 @@ func (s *Session) start(w *Call) {
 		s.lanes.join(w, s.stamper.identity)
 	}
 	// A retry takes over from the abandoned call. The lane knows better than the saved write what is ahead of it.
-	if p := w.earlier; w.Kind == Retry && p != nil && p.state == abandoned && p.Write.Client == w.Write.Client && p.Write.Seq == w.Write.Seq {
+	if p := w.earlier; w.Kind == Retry && p != nil && p.state == abandoned && p.sameID(w) {
 		w.minAfter = p.minAfter
 		s.forget(p, false)
 	}
@@ -125,6 +125,10 @@ func (s *Session) start(w *Call) {
 	if w.state != unlisted {
 		s.sendFrom(w)
 	}
+}
+
+func (w *Call) sameID(other *Call) bool {
+	return w.Write.Client == other.Write.Client && w.Write.Seq == other.Write.Seq
 }
 
 // end tells whoever waits for w.

@@ -101,7 +101,8 @@ func (r *Reader) Uints(numbers []uint64) {
 	for i := range numbers {
 		numbers[i], at = varint(buf, at)
 	}
-	if r.at = at; at < 0 {
+	r.at = at
+	if at < 0 {
 		r.Fail()
 	}
 }

@@ -52,6 +52,7 @@ func openPageMap() (*pageMap, error) {
 
 // scan visits, in order, the runs of pages that are of all the kinds in with, and of none in without.
 func (m *pageMap) scan(start, end uintptr, with, without uint64, visit func(run)) error {
+	// The kernel writes to m.runs by an address that Go does not know of. That is safe, as m is on the heap, where nothing moves.
 	r := scanRequest{
 		start: uint64(start), end: uint64(end),
 		runs: uint64(uintptr(unsafe.Pointer(&m.runs))), maxRuns: uint64(len(m.runs)), maxPages: pagesAtOnce,

@@ -34,6 +34,7 @@ func (s spare) close() { _ = unix.Munmap(s.all) }
 // touch writes a byte, while Go takes it to be in a system call. Otherwise a
 // collection would stop all other goroutines and wait for this one. A true
 // system call will not do: its faults lock all of the process's mappings.
+// Between the two calls nothing may grow the stack or call the runtime, hence the directives.
 //
 //go:nosplit
 //go:norace

@@ -82,7 +82,8 @@ func (t *clientTable) deleteIf(unwanted func(Latest) bool) {
 			continue
 		}
 		lifted := *s
-		if *s = (clientSlot{}); unwanted(lifted.Latest) {
+		*s = clientSlot{}
+		if unwanted(lifted.Latest) {
 			t.count--
 		} else {
 			*t.find(lifted.client) = lifted

@@ -91,7 +91,8 @@ func (r *Replica) heardLeader(term, leaderCommit uint64) {
 		return
 	}
 	// On the fast path only a tick can make the silence long enough to matter.
-	if r.heard = r.raft.OnFastPath(); !r.heard {
+	r.heard = r.raft.OnFastPath()
+	if !r.heard {
 		r.election.heardLeader()
 	}
 	if r.goal == 0 {

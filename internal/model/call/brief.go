@@ -33,7 +33,8 @@ const (
 )
 
 // A Brief is what routing and serving a write or a read take, in a few adjacent lines of memory. The
-// request is a score of objects, in the cache of the processor that decoded it. So that one makes the brief.
+// decoded request is some twenty objects, which only the processor that read it has in its cache. So the
+// port makes the brief, and the engine seldom looks at anything else.
 type Brief struct {
 	Kind Kind
 	// The parts of text are the client's name, the key, the operations, and the follow-ups.
@@ -146,6 +147,7 @@ func (c *Call) PrefetchShard() {
 
 // PrefetchReply asks for what a reply touches. A Replier that holds its call has its own fields just before that.
 func (c *Call) PrefetchReply() {
+	// For any other call those bytes are a stranger's, which does no harm: a prefetch reads and changes nothing.
 	const before = 128
 	if c != nil {
 		prefetch.Around(c, before, unsafe.Offsetof(c.brief)+1)

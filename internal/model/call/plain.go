@@ -9,7 +9,8 @@ import (
 	"github.com/parcelwise/waybill/internal/model/operation"
 )
 
-// Space is a call with room for its request's bytes. Its maker uses it again and again.
+// Space is a call with room for its request's bytes. Its maker uses it again once it is answered.
+// Its slices point into itself, so it must not be copied.
 type Space struct {
 	Call
 	room [248]byte

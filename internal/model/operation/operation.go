@@ -71,10 +71,12 @@ func Pack(buf []byte, ops ...*api.Op) []byte {
 
 // PackPlain is Pack for operations that are still in their request's bytes. It reports whether they are all plain.
 func PackPlain(buf []byte, p *api.Plain) (_ []byte, plain bool) {
-	for op := new(api.PlainOp); p.More(); buf = packPlain(buf, op) {
-		if !p.Next(op) {
+	var op api.PlainOp
+	for p.More() {
+		if !p.Next(&op) {
 			return buf, false
 		}
+		buf = packPlain(buf, &op)
 	}
 	return buf, true
 }
@@ -83,10 +85,12 @@ func packPlain(buf []byte, op *api.PlainOp) []byte {
 	switch op.Kind {
 	case api.PlainAdd:
 		buf = codec.AppendUint(begin(buf, Add, op.Field), op.Amount)
-		if buf = codec.AppendBool(buf, op.HasMin); op.HasMin {
+		buf = codec.AppendBool(buf, op.HasMin)
+		if op.HasMin {
 			buf = codec.AppendUint(buf, op.Min)
 		}
-		if buf = codec.AppendBool(buf, op.HasMax); op.HasMax {
+		buf = codec.AppendBool(buf, op.HasMax)
+		if op.HasMax {
 			buf = codec.AppendUint(buf, op.Max)
 		}
 	case api.PlainAppend:
@@ -112,7 +116,8 @@ func appendBound(buf []byte, bound *int64) []byte {
 
 // Read unpacks the next operation into op, whose bytes then share the reader's.
 func (op *Op) Read(r *codec.Reader) {
-	if op.Kind = Kind(r.Uint()); op.Kind == Expire {
+	op.Kind = Kind(r.Uint())
+	if op.Kind == Expire {
 		op.TTLSeconds = r.Uint()
 		return
 	}

@@ -61,7 +61,7 @@ func (f *field) read(r *codec.Reader) {
 // skimField returns the first field's name and size. It is several times faster than readField, as
 // it relies on a name's length taking one byte. It takes bytes that make no sense for one nameless field.
 func skimField(fields []byte) (name []byte, size int) {
-	const _ = uint8(0x7f - api.MaxFieldSize)
+	const _ = uint8(0x7f - api.MaxFieldSize) // This fails to compile if a name could be longer.
 	if len(fields) < 2 || 2+int(fields[1]) > len(fields) {
 		return nil, len(fields)
 	}

@@ -26,6 +26,7 @@ type entry struct {
 	size, room uint16
 }
 
+// value relies on add, which never lets an entry cross the end of the ring. An entry holds no pointer, so it may lie outside Go's heap.
 func (e *entry) value() []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(e), headerSize)), e.room)[:e.size]
 }

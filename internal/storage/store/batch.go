@@ -87,16 +87,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		if w.Erases() {
 			erased, b.events, b.drops = true, b.events[:0], nil
 		}
-		for i := range w.Events {
-			if e := &w.Events[i]; e.Position == 0 {
-				b.drop(e.Field, e.DropsBefore())
-			} else {
-				// A literal would be copied, in loads that must wait for its stores.
-				b.events = append(b.events, event{})
-				added := &b.events[len(b.events)-1]
-				added.field, added.position, added.client, added.seq, added.text = e.Field, e.Position, w.Client, w.Seq, e.Text
-			}
-		}
+		b.gatherEvents(w)
 		if last {
 			var before past
 			if marked || erased {
@@ -112,6 +103,20 @@ func (b *batch) add(slot slot, chunks []chunk) {
 	b.endPack()
 	b.expiry.deadlines.flush(b.lists)
 	b.mayPause()
+}
+
+// gatherEvents adds a write's events and drops to those of its key.
+func (b *batch) gatherEvents(w *entry.Write) {
+	for i := range w.Events {
+		if e := &w.Events[i]; e.Position == 0 {
+			b.drop(e.Field, e.DropsBefore())
+		} else {
+			// A literal would be copied, in loads that must wait for its stores.
+			b.events = append(b.events, event{})
+			added := &b.events[len(b.events)-1]
+			added.field, added.position, added.client, added.seq, added.text = e.Field, e.Position, w.Client, w.Seq, e.Text
+		}
+	}
 }
 
 // sort numbers a slot's writes, and finds the two orders in which they are needed.
@@ -167,14 +172,16 @@ func (b *batch) read(chunks []chunk, number int) *entry.Write {
 // count notes that add has read some bytes. An ordinary slot has no pause in its midst, where its writes would go cold.
 func (b *batch) count(bytes int) {
 	const betweenPauses = 512 << 10
-	if b.worked += bytes; b.worked-b.pausedAt >= betweenPauses {
+	b.worked += bytes
+	if b.worked-b.pausedAt >= betweenPauses {
 		b.mayPause()
 	}
 }
 
 func (b *batch) mayPause() {
 	const passes = 3 // Add reads each write so many times.
-	if b.pausedAt = b.worked; b.pause != nil {
+	b.pausedAt = b.worked
+	if b.pause != nil {
 		b.pause(b.worked / passes)
 	}
 }
@@ -229,7 +236,8 @@ func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
 			b.value = s.appendTo(b.value)
 		}
 	}
-	if h := (head{b.slot, key, value, b.value, before.erased || before.kept != nil}); h.whole || !h.empty() {
+	h := head{slot: b.slot, key: key, value: value, stretches: b.value, whole: before.erased || before.kept != nil}
+	if h.whole || !h.empty() {
 		b.heads.add(&h)
 	}
 	// A range spares the keys that are ingested with it. Both must come in order, as a table may end between any two.

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,7 +28,8 @@ func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error
 	r := &rewrite{survey: v, store: s, ctx: ctx, keeps: v.live.keeper(), pace: pacer{time.Now()}}
 	r.out = s.newSegmentWriter(first.kind, first.first, last.last)
 	// The oldest heads are those that most reads go to.
-	if first.kind != kindTexts && totalSize(inputs) < uint64(s.sizes.lasting) && !slices.Contains(v.heads[:min(1, len(v.heads))], first) {
+	hasOldestHeads := len(v.heads) > 0 && v.heads[0] == first
+	if first.kind != kindTexts && totalSize(inputs) < uint64(s.sizes.lasting) && !hasOldestHeads {
 		r.out.forMerging()
 	}
 	switch first.kind {

@@ -16,6 +16,7 @@ const (
 )
 
 // inbox holds the bytes that were read from a stream and not yet handled.
+// They move, and their buffer goes to other streams, so whoever handles a frame must copy what it keeps.
 type inbox struct {
 	buffered *buffers     // the node's count
 	counted  atomic.Int64 // this inbox's part of it

@@ -49,7 +49,8 @@ func (in *intake) submit(backend Backend, c *call.Call) {
 		backend.Submit(c)
 		return
 	}
-	if in.batch = append(in.batch, c); len(in.batch) == submitBatch {
+	in.batch = append(in.batch, c)
+	if len(in.batch) == submitBatch {
 		in.flush(backend)
 	}
 }

@@ -19,7 +19,7 @@ const (
 	smallReads = 3
 )
 
-// link is a stream in the care of a poller. Only the poller's goroutine calls its methods.
+// link is a stream in the care of a poller. Its methods are for whoever makes the poller's pass, but for wake and hangUp.
 type link struct {
 	poller *poller
 	conn   net.Conn // the socket, or TLS on top of it

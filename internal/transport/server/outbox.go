@@ -67,18 +67,19 @@ func (o *outbox) addFrames(more []byte) {
 	o.extend(len(more), func(frames []byte) []byte { return append(frames, more...) })
 }
 
-// extend has with append up to so many bytes.
-func (o *outbox) extend(bytes int, with func([]byte) []byte) {
+// extend makes room for so many more bytes, calls add to append them, and wakes the writer.
+func (o *outbox) extend(bytes int, add func([]byte) []byte) {
 	o.mu.Lock()
 	before := len(o.frames)
 	if !o.closed {
 		if old := o.frames; before+bytes > cap(old) {
 			o.frames = append(recycle.Get(max(before+bytes, 2*cap(old)))[:0], old...)
+			// The room is a part of the stream, and must never reach the pool.
 			if cap(old) > len(o.room) {
 				recycle.Put(old)
 			}
 		}
-		o.frames = with(o.frames)
+		o.frames = add(o.frames)
 		o.count(len(o.frames) - before)
 	}
 	asleep := !o.awake

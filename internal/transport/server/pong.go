@@ -48,7 +48,8 @@ func (o *openCalls) remove(at int32) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.slots[at], o.free = slot{nextFree: o.free}, at+1
-	if o.open--; o.open == 0 {
+	o.open--
+	if o.open == 0 {
 		o.slots, o.free = nil, 0
 	}
 }

@@ -96,7 +96,8 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.unacked {
 		s.peeked = n
 	}
-	if s.unacked = n < min(len(p), maxPeeked); !s.unacked {
+	s.unacked = n < min(len(p), maxPeeked)
+	if !s.unacked {
 		err = cmp.Or(err, s.dropPeeked())
 	}
 	s.readable = n == len(p) || s.ending

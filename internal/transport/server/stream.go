@@ -57,7 +57,7 @@ func (st *stream) start(server *Server, pass *pass, early []byte, by carrier) {
 	st.out.buffered, st.out.writer, st.out.frames = &server.buffered, by, st.out.room[:0]
 }
 
-// hotStream is the part of a stream that an ordinary request or response touches.
+// hotStream is about how many bytes of a stream an ordinary request or response touches. It serves only to prefetch them.
 const hotStream = unsafe.Offsetof(stream{}.out) + unsafe.Offsetof(outbox{}.room) + 128
 
 func (st *stream) prefetch() { prefetch.From(st, hotStream) }

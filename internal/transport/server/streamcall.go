@@ -31,7 +31,7 @@ type streamCall struct {
 	call call.Space
 }
 
-// answeredCall is the part of a call that finish touches.
+// answeredCall is about how many bytes of a call finish touches. It serves only to prefetch them.
 const answeredCall = unsafe.Offsetof(streamCall{}.call) + 128
 
 // Reply runs in the node's round. It encodes the response while that is in
@@ -125,7 +125,8 @@ func (rs *replies) add(c *streamCall) bool {
 	return !rs.closed
 }
 
-// finish gives the calls back to their intake. It fetches memory for several at once, as all of it is cold.
+// finish gives the calls back to their intake. All their memory is cold, so it is a pipeline:
+// a call is prefetched, then its stream, then that stream's account, and only then is it finished.
 func (rs *replies) finish(to *intake) {
 	rs.mu.Lock()
 	calls := rs.calls
