@@ -259,7 +259,7 @@ func TestFailingDisk(t *testing.T) {
 	t.Parallel()
 	for _, lasting := range []bool{false, true} {
 		for failAt := int64(1); runOnFailingDisk(t, failAt, lasting); {
-			failAt += thinning
+			failAt += int64(thinning)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/verify/audit"
 	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // TestShortDrill runs the real program, since a drill starts itself again in
@@ -25,6 +26,7 @@ func TestShortDrill(t *testing.T) {
 		requireClean(t, program, "--duration", "24s", "--faults", "kill,pause,cut,kill-all,power-loss-all")
 	})
 	t.Run("secure", func(t *testing.T) {
+		effort.SkipUnlessThorough(t)
 		requireClean(t, program, "--duration", "16s", "--faults", "kill,kill-all", "--secure")
 	})
 }
