@@ -27,9 +27,10 @@ type Config struct {
 	// random one and learns the others from it. "https://" turns TLS on.
 	Addrs []string
 
-	// Direct is for hub servers: the client holds the shard map and connects to
-	// each owner. Otherwise it keeps one connection, as a scanner should, and
-	// that node forwards.
+	// Direct has the client hold the shard map and connect to each owner, which saves nearly every request a hop
+	// between nodes. It is off because that takes a connection to every node, which 60,000 scanners cannot each
+	// have: without it the client keeps one, and that node forwards. Turn it on for a hub server, or any other of
+	// a few busy clients on good links. See journal/switches.md.
 	Direct bool
 
 	// MaxInFlight bounds the requests that are sent and unanswered. The default is 256.
@@ -40,7 +41,8 @@ type Config struct {
 	// refused with ErrQueueFull. The default is 4096.
 	MaxQueued int
 
-	// TLS, if set, secures every connection.
+	// TLS, if set, secures every connection. An "https://" address sets it with the system's roots, so it is
+	// needed only for a cluster's own authority. For its cost, see journal/security.md.
 	TLS *tls.Config
 
 	// Token, if set, is presented to every node as a bearer token. To write, Name
@@ -55,7 +57,9 @@ type Config struct {
 	// in ErrUnknown. Any client with a good token of the same name can Retry it.
 	RenewToken func(ctx context.Context) (string, error)
 
-	// ReportExpired makes Retry return ErrExpired once the window has closed, and not look the outcome up.
+	// ReportExpired makes Retry return ErrExpired once the window has closed, and not look the outcome up. It is
+	// off because most programs want the outcome. Turn it on in a tool that shows or tests the window itself. See
+	// journal/library-under-hard-use.md.
 	ReportExpired bool
 
 	// Dialer, if set, opens connections in place of a TCP dial.

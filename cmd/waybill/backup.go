@@ -28,7 +28,11 @@ func newBackupCommand() *cobra.Command {
 	config := backup.Config{Client: adminClient(cmd), Say: sayTo(cmd)}
 	flags := cmd.Flags()
 	to := flags.String("to", "", "a directory, or s3://BUCKET/PREFIX")
+	// A limit keeps a copy out of the clients' way: p99 was 27 to 35 ms with one, and 98 to 167 ms without. A
+	// single backup has none, so that it ends soon. Set it if clients are busy meanwhile: journal/backup.md.
 	nodeRate := flags.String("node-rate", "", "the most `bytes` a second that a full copy takes from each node, or 0 for no limit (default 20MB with --follow, else 0)")
+	// Following leaves only the last --interval unsaved. It is off because it never ends, and so needs a service
+	// of its own. Turn it on for any cluster in use: journal/backup.md.
 	flags.BoolVar(&config.Follow, "follow", false, "go on until stopped")
 	flags.DurationVar(&config.Interval, "interval", 2*time.Second, "the time between cuts")
 	flags.DurationVar(&config.Keep, "keep", 7*24*time.Hour, "how far back --follow keeps the cluster restorable")

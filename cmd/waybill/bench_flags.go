@@ -25,13 +25,19 @@ func (b *bench) addFlags(flags *pflag.FlagSet) func() error {
 	flags.Float64Var(&c.Rate, "rate", c.Rate, "standard writes a second")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "how long to measure")
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "load before that, which is left out of the figures")
+	// A search finds the rate that the README reports. It is off because it takes many runs. Use it to compare
+	// machines or builds: journal/comparing-with-peers.md.
 	flags.BoolVar(&b.search, "search", false, "find the best rate, starting from --rate")
 	flags.DurationVar(&b.limit, "p99", 50*time.Millisecond, "the p99 that a rate must meet in a search")
 	flags.BoolVar(&b.json, "json", false, "print the result as one line of JSON")
 	flags.Uint64Var(&c.Seed, "seed", 0, "seed of the arrivals and the keys (default: a fresh one)")
 	flags.DurationVar(&c.Drain, "drain", c.Drain, "how long to wait for the last answers")
 	flags.DurationVar(&c.CheckTime, "check-time", c.CheckTime, "how long to read parcels back, in random order; 0 reads them all")
+	// A trace lets "waybill audit" check every promise. It is off because it costs the load 0.6 µs a record, and
+	// disk. Turn it on for any run with faults: journal/auditor.md.
 	flags.StringVar(&c.TraceDir, "trace", "", "record every attempt and answer in this `directory`, for an audit")
+	// Pinning, here and with --server-cpus, keeps the load from taking the nodes' processors. It is off because
+	// the right sets depend on the machine. Use it for any figure that you report: journal/load-generator.md.
 	flags.StringVar(&b.loadCPUs, "load-cpus", "", "pin the load to these `CPUs`, such as 12-27")
 
 	steps := []func() error{b.addClusterFlags(flags), b.addShapeFlags(flags), b.addPartFlags(flags)}
@@ -54,6 +60,8 @@ func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 	_ = flags.SetAnnotation("addr", onlyTyped, nil) // The flag exists.
 	var access access
 	access.register(flags)
+	// This measures a cluster as it should be deployed, at about 9% more CPU. It is off so that figures compare
+	// with those of other stores, which run without TLS. Use it for sizing: journal/switches.md.
 	flags.BoolVar(&own.Secure, "secure", false, "own cluster: use TLS on every connection, and tokens")
 	flags.IntVar(&own.Nodes, "nodes", 3, "own cluster: number of nodes")
 	flags.IntVar(&own.Shards, "shards", 2000, "own cluster: number of shards")
@@ -88,6 +96,10 @@ func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 	}
 }
 
+// addShapeFlags adds the variations on the standard load. They gain no speed. Those that are off by default add a
+// burden that the standard load lacks, and would make its figures incomparable. Turn one on to measure that
+// burden. The journal has an entry for each: admission.md for --crude and --hot-crude, hot-shard.md for --hot-rate
+// and --hot-direct, follow-ups.md for --follow-ups, runs/faults.md for --churn, and fleet.md for --reconnect-at.
 func (b *bench) addShapeFlags(flags *pflag.FlagSet) func() error {
 	s := &b.load.Shape
 	flags.IntVar(&s.Scanners, "scanners", s.Scanners, "clients with one connection each")

@@ -58,6 +58,8 @@ func newDrillCommand() *cobra.Command {
 	flags.StringVar(&config.Scenario, "scenario", "", "play a script, and hold its figures to their targets")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "writes a second")
 	flags.IntVar(&config.Clients, "clients", config.Clients, "scanners and hub servers (the standard load has 6000)")
+	// This and --secure check more promises. They are off because they cost CPU, which a drill on one machine is
+	// short of. Turn them on after a change to either: journal/follow-ups.md, journal/security.md.
 	flags.BoolVar(&config.FollowUps, "follow-ups", false, followUpsHelp)
 	flags.IntVar(&config.StormClients, "storm-clients", config.StormClients, "clients on the hot shard (5000 in the scenarios)")
 	flags.Float64Var(&config.StormRate, "storm-rate", config.StormRate, "their writes a second (10000 in the scenarios)")

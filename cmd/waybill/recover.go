@@ -20,6 +20,8 @@ func newShardRecoverCommand() *cobra.Command {
 		Args: exactArgs(0),
 	}
 	client := adminClient(cmd)
+	// This brings back a shard that has lost its majority. It is off because acknowledged writes may be lost for
+	// good. Give it only when the missing disks will never return: journal/backup.md.
 	accept := cmd.Flags().Bool("accept-loss", false, "do it, and give up what the survivors lack")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		out := cmd.OutOrStdout()

@@ -73,8 +73,14 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&s.retainedLog, "retained-log", "1GiB", "log kept for nodes that have been away; beyond it they need snapshots")
 	flags.DurationVar(&s.node.Balancer.ReplaceAfter, "replace-after", balancer.DefaultReplaceAfter, "how long a node may be silent before its replicas are rebuilt elsewhere")
 	flags.IntVar(&s.node.Balancer.MovesPerNode, "moves-per-node", balancer.DefaultMovesPerNode, "how many shards the balancer has one node send and receive at a time")
+	// TLS and tokens keep strangers out, for about 9% more CPU (journal/runs/one-machine.md). They are off only
+	// because they need keys. Turn them on for any address but loopback: journal/security.md.
 	flags.StringVar(&s.certs, "certs", "", "this node's `directory` from \"waybill certs\", which turns on TLS and tokens")
+	// This spares the keys and that CPU. It is off because anyone who reaches the port could then read and write
+	// everything. It is for trials on a network of your own: journal/security.md.
 	flags.BoolVar(&s.insecure, "insecure", false, "allow addresses other than loopback without TLS")
+	// Other names are refused because a web page could point one at the node, and write through its reader's
+	// browser. List those of a proxy or a load balancer: journal/port-bugs.md.
 	flags.StringSliceVar(&s.hostNames, "host-names", nil, "without TLS, other DNS `names` than --advertise under which HTTP/JSON is served")
 	s.log.register(cmd)
 	return cmd

@@ -35,6 +35,9 @@ func newTokenIssueCommand() *cobra.Command {
 	roleName := flags.String("role", "", "read, write or admin; each allows what the one before does")
 	lifetime := flags.Duration("for", 30*24*time.Hour, "how long the token lasts")
 	clients := flags.Int("clients", 1, "how many clients share the token, as behind a gateway; it multiplies a client's limits")
+	// A revocation also covers tokens dated up to five minutes ahead, so only this gives a name a new token at
+	// once. It is off so that no token escapes a revocation by accident. Give it when
+	// you replace a stolen token: journal/port-bugs.md.
 	replace := flags.Bool("replace", false, "date the token five minutes ahead, so that it escapes a revocation made in the last five")
 	dir := flags.String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")
 	completeWords(cmd, "role", "read", "write", "admin")

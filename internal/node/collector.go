@@ -23,6 +23,8 @@ func (b budget) heapGoal(live int) int {
 
 // limitGarbage steers Go's collector until ctx ends, unless the operator has set GOGC.
 func (b budget) limitGarbage(ctx context.Context) {
+	// GOGC is unset by default, since with a fixed ratio a node's memory climbs for minutes. A high one gave no
+	// better p99. Set it only to compare with Go's own way: journal/storms.md and journal/speed.md.
 	if os.Getenv("GOGC") != "" {
 		return
 	}

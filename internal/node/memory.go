@@ -67,6 +67,8 @@ func (b budget) prepareHeap() *hugepage.Heap {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(100 * garbagePerLive)
 	}
+	// GOMEMLIMIT gains no speed, and is unset by default because the limit follows from --memory. Set it only to
+	// give the heap another share of that budget: journal/memory.md.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.heap)
 	}

@@ -15,4 +15,6 @@ __attribute__((constructor)) static void share_one_arena(void) { mallopt(M_ARENA
 import "C"
 
 // blocksInHeap is false because Pebble takes its cache from malloc.
+// The released program is built without cgo, so that it is one static file. No gain from cgo could be measured.
+// Build with it for the race detector: journal/console.md.
 const blocksInHeap = false

@@ -13,6 +13,8 @@ import (
 )
 
 // The thread never sleeps deeply while it has a trace of the scheduler to print. This asks for one line every 24 days.
+// An operator's own schedtrace is left alone, so GODEBUG=schedtrace=0 turns this off. That gains only a quiet
+// standard error, for a fifth more CPU: journal/small-machines.md.
 const setting = "schedtrace=2147483647"
 
 // A larger machine gains nothing, and a quiet monitor is slow to notice a processor that is stuck in a system call.

@@ -16,6 +16,8 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/overlay"
 )
 
+// This shows that the tests miss no guard. It is off because it builds and tests the package for each of them.
+// Turn it on after a change to the fast path: journal/differential-test.md.
 var guards = flag.Bool("guards", false, "remove each of the fast path's guards in turn, and see the tests fail")
 
 // removal is one guard taken out: the source from start to end is replaced by text.

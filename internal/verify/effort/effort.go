@@ -3,7 +3,7 @@
 // The build tag "thorough" is off by default, so that "go test ./..." ends in a few minutes on
 // two cores. With it, the random tests run up to ten times the seeds, the simulator checks that every rare
 // branch was reached, and the slowest tests of real processes run too. CI always sets it. Set it
-// yourself before you hand in a change to the engine or the store. See journal/test-time.md.
+// yourself before you hand in a change to the engine or the store. See journal/switches.md.
 package effort
 
 import "testing"

@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+// These judge, in simulated time, the waits that audits found too long. They are off because they are slow, and
+// some still miss. Turn them on after a change to admission or failover: journal/load.md.
 var findings = flag.Bool("findings", false, "run the scenarios of the audit's findings that match -only")
 
 // A finding is a failure that real drills have shown, by its number in the audits. It is held to the sweep's limits.

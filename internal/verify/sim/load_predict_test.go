@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// This gives figures to set beside real runs. It is off because it checks nothing. Turn it on after a change to
+// the simulator's costs: journal/load.md.
 var predict = flag.Bool("predict", false, "print what the simulator expects of real runs")
 
 // smallNode is one of three nodes on three cores.

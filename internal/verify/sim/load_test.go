@@ -24,6 +24,8 @@ import (
 )
 
 var (
+	// The sweep judges waits under every load and fault, and -benchmark does so at full size. They are off because
+	// they take core-hours. Turn them on after a change to admission, failover or a time-out: journal/load.md.
 	sweep = flag.Uint64("sweep", 0, "how many seeds to run under load, from -first on")
 	full  = flag.Bool("benchmark", false, "give -seed the benchmark's three nodes at their full rate, which takes minutes and up to 30 GiB")
 	only  = flag.String("only", "", "sweep only the seeds whose scenarios match this")

@@ -18,6 +18,8 @@ import (
 // bug is, and then put through the measurements of measure_test.go.
 
 var (
+	// This repeats the journal's measurements. It is off because it checks nothing. Turn it on to weigh an option
+	// again: journal/failover.md, storms.md, slow-disks.md and old-disks.md.
 	weigh   = flag.Bool("options", false, "build the simulator with each of the journal's options, and measure it")
 	measure = flag.String("measure", "", "take this measurement")
 )

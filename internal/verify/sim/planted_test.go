@@ -15,6 +15,8 @@ import (
 )
 
 var (
+	// This shows that each check can fail. It is off because it builds the simulator once for each bug. Turn it on
+	// after a change to a check, or to the code that a bug is planted in: journal/simulator.md.
 	plant = flag.Bool("planted", false, "build the simulator with each planted bug, and see it caught")
 	hunt  = flag.String("hunt", "", "run seeds until one breaks this property")
 )

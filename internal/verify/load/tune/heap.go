@@ -33,6 +33,8 @@ const (
 // stalls the clients for tens of milliseconds, and the cluster gets the blame.
 // So the heap gets room for many seconds of garbage at the given writes a
 // second, up to an eighth of the machine's memory.
+// With GOGC=400 instead, the generator alone had a p99 of 15 ms. So set that only to save memory:
+// journal/load-generator.md.
 func Heap(rate float64) (undo func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
