@@ -61,7 +61,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, UpgradeMarks) {
+	for _, mark := range slices.Concat(Marks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, UpgradeMarks, []Mark{FollowUpRestored}) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -124,7 +124,20 @@ func TestSeeds(t *testing.T) {
 	t.Logf("seeds from %d", first)
 	sum := checkSeeds(t, first, *seedCount)
 	t.Log(sum)
-	sum.checkReached(t, seedsToReachAll, Marks...)
+	sum.checkReached(t, seedsToReachAll, marksFrom(first)...)
+}
+
+// marksFrom returns what a family of seeds must reach. Those with a disaster have only mildFaults besides.
+func marksFrom(first uint64) []Mark {
+	switch {
+	case first >= RecoveredFollowUpSeeds:
+		return RecoveredMarks
+	case first >= RestoredFollowUpSeeds:
+		return []Mark{FollowUpRestored}
+	case first >= DisasterSeeds:
+		return DisasterMarks
+	}
+	return Marks
 }
 
 func TestCrowdedSeeds(t *testing.T) { checkSeeds(t, CrowdedSeeds, defaultSeeds/10) }
