@@ -20,18 +20,18 @@ func lanesFor(processors int) int {
 
 // workers is a pool of goroutines that help the rounds' own with its lanes, but only if they would take long.
 //
-// A helper must be woken, and then fetches from other processors' caches all that a lane uses
+// A worker must be woken, and then fetches from other processors' caches all that a lane uses
 // in every round. That costs about 100 µs. So work is judged by its time, as it goes along.
 type workers struct {
-	// jobs has room for one for each helper.
+	// jobs has room for one for each worker.
 	jobs chan func()
 	// last is how long the last run's items took, together.
 	last time.Duration
 }
 
-func newWorkers(helpers int) *workers {
-	w := &workers{jobs: make(chan func(), helpers)}
-	for range helpers {
+func newWorkers(count int) *workers {
+	w := &workers{jobs: make(chan func(), count)}
+	for range count {
 		go runAll(w.jobs)
 	}
 	return w
@@ -39,8 +39,8 @@ func newWorkers(helpers int) *workers {
 
 func (w *workers) close() { close(w.jobs) }
 
-// run calls work(0) to work(n-1), with a helper for each share of time that they look set to take.
-// Each goroutine takes the next item as it becomes free. Nobody waits for a helper that never got to start.
+// run calls work(0) to work(n-1), with a worker for each share of time that the items look set to take.
+// Each goroutine takes the next item as it becomes free. Nobody waits for a worker that never got to start.
 func (w *workers) run(n int, share time.Duration, work func(i int)) {
 	items := &items{count: n, work: work}
 	items.unfinished.Add(n)

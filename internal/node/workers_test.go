@@ -16,7 +16,7 @@ func TestShortWorkIsDoneAloneAndInOrder(t *testing.T) {
 	c.run(0, time.Hour, func(int) { t.Error("there is no item") })
 }
 
-// Two items that wait for each other end only if a helper comes.
+// Two items that wait for each other end only if a worker comes.
 func TestLongWorkGetsHelpAtOnceAndInTheNextRun(t *testing.T) {
 	c := newWorkers(1)
 	defer c.close()
