@@ -79,6 +79,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The auditor](auditor.md) | Judging a run from outside |
 | [Faults in drills](drill-faults.md) | Making them with no hook in the program |
 | [The load generator](load-generator.md) | Checking every answer without keeping it |
+| [Switches, and the size of the tests](switches.md) | What is off by default, and why |
 | [Comparing with peers](comparing-with-peers.md) | Each at its best |
 
 ## Diaries of runs

@@ -79,7 +79,7 @@ func Help() string {
 	for _, k := range kinds {
 		fmt.Fprintf(&text, "  %-16s %s\n", k.name, k.about)
 	}
-	text.WriteString("\nFaults that are made only when named (all but the first need six nodes):\n")
+	text.WriteString("\nFaults that are made only when named (all but the first two need six nodes):\n")
 	for _, k := range namedKinds {
 		fmt.Fprintf(&text, "  %-16s %s\n", k.name, k.about)
 	}

@@ -1,0 +1,53 @@
+# Switches that are off by default, and the size of the tests
+
+Every switch doubles what must be tested, so a gain in speed is either always on or not built. Huge pages were the last to have a flag, and [lost it](memory.md#huge-pages-by-default).
+The switches that are left trade one good thing for another, and only their user can choose. The code says the same beside each.
+
+## In the program and the library
+
+| Switch | What it gains | Why it is off | Entry |
+|---|---|---|---|
+| `client.Config.Direct` | A request goes straight to its owner | It takes a connection to every node | [below](#going-straight-to-the-owner) |
+| `client.Config.ReportExpired` | A retry shows that the window has closed | Most programs want the outcome | [The library](library-under-hard-use.md) |
+| `serve --certs`, `client.Config.TLS` | Strangers are kept out, for 9% more CPU | It needs keys | [Security](security.md) |
+| `serve --insecure` | No keys, and that 9% | Anyone could write | [Security](security.md) |
+| `serve --host-names` | HTTP under a proxy's name | A web page could use such a name | [Bugs at the port](port-bugs.md#tokens-and-origins) |
+| `backup --follow` | Only seconds are lost with a cluster | It never ends | [Backups](backup.md) |
+| `backup --node-rate` | p99 stays at 27 to 35 ms, and not 98 to 167 | A single backup should end soon | [Backups](backup.md#figures) |
+| `shard recover --accept-loss` | A shard without a majority serves again | Writes may be lost | [Backups](backup.md) |
+| `token issue --replace` | A new token right after a revocation | None should escape one by accident | [Bugs at the port](port-bugs.md#tokens-and-origins) |
+| `GOGC`, `GOMEMLIMIT` | Nothing that we could measure | The node keeps to `--memory` by itself | [Storms](storms.md#memory-that-would-not-level-off) |
+| `GODEBUG=schedtrace=0` | One line less on standard error | A small node then takes a fifth more CPU | [Small machines](small-machines.md#the-runtimes-monitor) |
+| Building with cgo | The race detector | The release is one static file, at no cost that we could measure | [The console](console.md#without-cgo) |
+
+The flags of `waybill bench` and `waybill drill` choose what is measured, and make nothing faster. `--secure` is off there because [the stores that we compare with](comparing-with-peers.md) run without TLS.
+
+### Going straight to the owner
+
+Without `Direct`, a request is forwarded unless it happens to reach its owner's node. That is two in three on three nodes, and nearly all in a large cluster.
+
+## The size of the tests
+
+`go test ./...` had grown to 10 minutes on two cores. The simulator's package took 399 s of that, which is not far from the 10 minutes at which Go gives up on one.
+Each new family of seeds had brought 300 more.
+
+| Option | Verdict |
+|---|---|
+| `go test -short` | The first command that a newcomer types would still be the slow one. |
+| A flag of the tests | A package that lacks the flag fails on it, so it cannot go with `./...`. |
+| An environment variable | Go's cache of results misses one that is read before the tests start, and would pass off a quick run as a thorough one. |
+| **A build tag, `thorough`** | It works with `./...`, and the cache knows of it. CI sets it, and so checks all that it did before. |
+
+| | Ordinarily | With `-tags thorough` |
+|---|--:|--:|
+| Seeds of each of the simulator's larger families | 30 | 300 |
+| Every rare branch must have been reached | no | yes |
+| Timings of each script | 6 | 24 |
+| Scenarios under load | 3 | all that are fixed |
+| Cases in the store's random and exhaustive tests | a quarter | all |
+| Short drills | plain | plain, and with TLS |
+
+The price is that a change can pass on a laptop and fail in CI. A seed that fails there is run alone with `-seed`, which needs no tag.
+
+The tests that need a flag of their own take minutes to hours: `-planted`, `-options`, `-sweep`, `-findings` and `-predict` in [the simulator](../docs/contributors/simulator.md), and `-guards` for [the fast path](differential-test.md).
+We found that two of the edits behind `-options` no longer applied, as nothing ran them. The ordinary run now checks that each does.
