@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,6 +69,23 @@ func TestStrangersDirectoryIsLeftAlone(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, string(output), "not a Waybill node's directory")
 	require.DirExists(t, filepath.Join(dir, "data", "customers"))
+}
+
+func TestAnotherNodesDirectoryIsRefused(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	w, original := c.collect(c.Node("n1"), parcel)
+	first, second := c.Node("n1"), c.Node("n2")
+	first.Kill()
+	second.Kill()
+	argv := slices.Clone(first.Argv)
+	argv[slices.Index(argv, first.Dir)] = second.Dir
+	output, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "holds the data of node n2, and not of n1")
+
+	c.restart(first, second)
+	c.requireOriginal(second, w, original)
+	require.Empty(t, setAsideIn(second))
 }
 
 // A copy exits beside the running cluster. Alone, it is that cluster at new addresses.

@@ -7,6 +7,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -92,6 +93,9 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, failureIfDisk(err)
 	}
+	if err := dir.CheckName(config.Catalog.Name); err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
 	n := &Node{config: config, directory: dir, trusted: make(chan struct{}), started: time.Now()}
 	n.failed, n.fail = context.WithCancelCause(context.Background())
 	n.timings = newTimings()
@@ -153,6 +157,9 @@ func (n *Node) Run(ctx context.Context, peers net.Listener, front Front, drain f
 	heap := budget.prepareHeap()
 	if err := n.open(budget); err != nil {
 		return n.judge(err)
+	}
+	if err := n.directory.Name(n.config.Catalog.Name); err != nil {
+		return failureIfDisk(err)
 	}
 	n.links.Register(mux)
 	n.running.Store(true)

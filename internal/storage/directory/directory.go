@@ -4,6 +4,7 @@
 //	revocations              the revoked tokens, of which an old copy does no harm
 //	data/identity            all else in data belongs to it
 //	data/cluster-ID          empty: names the cluster that the data is of
+//	data/node-NAME           empty: names the node that it is of
 //	data/log, data/store, data/catalog
 //	set-aside-N-of-ID/       an earlier data that could not be trusted
 //
@@ -40,6 +41,7 @@ const (
 const (
 	identityName  = "identity"
 	clusterPrefix = "cluster-"
+	nodePrefix    = "node-"
 	logName       = "log"
 	storeName     = "store"
 	catalogName   = "catalog"
@@ -68,6 +70,8 @@ type Directory struct {
 	Identity *identity.Identity
 	// Cluster is the id of the cluster that the data is of, or empty before Bind.
 	Cluster string
+	// node is the name of the node that the data is of, or empty before Name.
+	node string
 }
 
 // Open claims a directory, and makes it if need be. Data without a sound
@@ -123,7 +127,7 @@ func (d *Directory) openData() error {
 	d.Identity, err = d.loadIdentity()
 	switch {
 	case err == nil:
-		d.Cluster = after(clusterPrefix, names)
+		d.Cluster, d.node = after(clusterPrefix, names), after(nodePrefix, names)
 		// An earlier run may have ended before it could sync the names that this one relies on.
 		return d.sync(dataName)
 	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, identity.ErrStale):
@@ -165,6 +169,26 @@ func (d *Directory) Bind(clusterID string) error {
 		return err
 	}
 	d.Cluster = clusterID
+	return d.sync(dataName)
+}
+
+// CheckName refuses data that is another node's, as after a mix-up of volumes.
+func (d *Directory) CheckName(node string) error {
+	if d.node != "" && d.node != node {
+		return fmt.Errorf("%s holds the data of node %s, and not of %s", d.config.Root, d.node, node)
+	}
+	return nil
+}
+
+// Name records which node the data is of. The caller has checked the name, and recovered the data as that node.
+func (d *Directory) Name(node string) error {
+	if d.node != "" {
+		return nil
+	}
+	if err := d.write(d.path(dataName, nodePrefix+node), nil); err != nil {
+		return err
+	}
+	d.node = node
 	return d.sync(dataName)
 }
 
