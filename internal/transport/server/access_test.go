@@ -152,6 +152,31 @@ func TestMoreConnectionsGainAClientNothing(t *testing.T) {
 	})
 }
 
+func TestOneNameCannotFillTheBuffers(t *testing.T) {
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
+		r := start(apply)
+		large := func(name string) *api.Request {
+			request := bigWrite(1, api.MaxEventSize)
+			request.GetWrite().Client = writeAs(name, 1, "k").GetWrite().Client
+			return request
+		}
+
+		hoarder := r.as(i, "hoarder").dial()
+		hoarder.send(large("hoarder"))
+		require.Equal(t, api.Outcome_APPLIED, hoarder.receiveAnswer().GetAnswer().GetOutcome())
+		var held *buffers
+		r.eachStream(func(st *stream) { held = st.out.buffered })
+		held.take(held.limit)
+		defer held.take(-held.limit)
+		hoarder.send(large("hoarder"))
+		require.Equal(t, api.Cause_OVERLOADED, hoarder.receive().GetAnswer().GetCause())
+
+		honest := r.as(i, "honest").dial()
+		honest.send(large("honest"))
+		require.Equal(t, api.Outcome_APPLIED, honest.receiveAnswer().GetAnswer().GetOutcome())
+	})
+}
+
 func TestChoresAreRationed(t *testing.T) {
 	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
 		began, p := time.Now(), start(apply).as(i, "a").dial()

@@ -38,11 +38,14 @@ type account struct {
 	open        atomic.Int64
 	chores      *rate.Limiter
 	connections atomic.Int64
+	buffered    *buffers
 }
 
 type accounts struct {
 	mu     sync.Mutex
 	byName map[string]*account
+	// buffered is the node's count.
+	buffered *buffers
 }
 
 // join counts one more connection, or returns nil if the name has all that it may.
@@ -51,7 +54,7 @@ func (as *accounts) join(grant *token.Grant) *account {
 	defer as.mu.Unlock()
 	a, chores := as.byName[grant.Name], grant.Clients*choresPerClient
 	if a == nil {
-		a = &account{chores: rate.NewLimiter(rate.Limit(chores), chores)}
+		a = &account{chores: rate.NewLimiter(rate.Limit(chores), chores), buffered: as.buffered.part()}
 		as.byName[grant.Name] = a
 	}
 	if int(a.connections.Load()) >= grant.Clients*connectionsPerClient {

@@ -36,10 +36,10 @@ func bodyLimit(k kind) int64 {
 }
 
 // read returns the checked request in r and its size, or the refusal.
-func (s *Server) read(w http.ResponseWriter, r *http.Request, e endpoint) (*api.Request, int, *api.Answer) {
+func (s *Server) read(w http.ResponseWriter, r *http.Request, p *pass, e endpoint) (*api.Request, int, *api.Answer) {
 	input := []byte(r.URL.RawQuery)
 	if e.method == http.MethodPost {
-		body := &countedBody{server: s, body: http.MaxBytesReader(w, r.Body, bodyLimit(e.kind))}
+		body := &countedBody{buffered: s.buffersOf(p), body: http.MaxBytesReader(w, r.Body, bodyLimit(e.kind))}
 		defer body.release()
 		var err error
 		if input, err = io.ReadAll(body); err != nil {
@@ -79,21 +79,21 @@ var errNoMemory = errors.New("this node has no room for another large request")
 
 // countedBody counts a body against the node's buffers as it arrives, not as it is announced.
 type countedBody struct {
-	server *Server
-	body   io.Reader
-	size   int64
+	buffered *buffers
+	body     io.Reader
+	size     int64
 }
 
 func (b *countedBody) Read(p []byte) (int, error) {
 	n, err := b.body.Read(p)
 	b.size += int64(n)
-	if b.server.buffered.Add(int64(n)) > b.server.buffered.limit && b.size > smallBodySize {
+	if !b.buffered.take(int64(n)) && b.size > smallBodySize {
 		return n, errNoMemory
 	}
 	return n, err
 }
 
-func (b *countedBody) release() { b.server.buffered.Add(-b.size) }
+func (b *countedBody) release() { b.buffered.take(-b.size) }
 
 func decodeWrite(body []byte) (*api.Request, error) {
 	write := &api.WriteRequest{}

@@ -74,7 +74,7 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 	if d.tokens != nil {
 		p = passOf(r)
 	}
-	return d.lead(r.Context(), p, e.kind, func() (*api.Request, int, *api.Answer) { return d.read(w, r, e) })
+	return d.lead(r.Context(), p, e.kind, func() (*api.Request, int, *api.Answer) { return d.read(w, r, p, e) })
 }
 
 // lead takes a request to the backend, and waits for the

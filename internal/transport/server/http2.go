@@ -106,10 +106,10 @@ func (p *pass) end() {
 
 // room is the memory that one call holds, counted for its connection and for the node.
 type room struct {
-	server *Server
-	shared *shared
-	body   io.ReadCloser
-	size   int64
+	buffered *buffers
+	shared   *shared
+	body     io.ReadCloser
+	size     int64
 	// err is why the request could not be read to its end.
 	err error
 }
@@ -117,12 +117,12 @@ type room struct {
 // take counts size bytes until release, and reports whether the call may go on.
 func (m *room) take(size int) bool {
 	m.size += int64(size)
-	inNode, inConnection := m.server.buffered.Add(int64(size)), m.shared.held.Add(int64(size))
-	return m.size <= smallBodySize || inNode <= m.server.buffered.limit && inConnection <= maxHeldPerConnection
+	fits, inConnection := m.buffered.take(int64(size)), m.shared.held.Add(int64(size))
+	return m.size <= smallBodySize || fits && inConnection <= maxHeldPerConnection
 }
 
 func (m *room) release() {
-	m.server.buffered.Add(-m.size)
+	m.buffered.take(-m.size)
 	m.shared.held.Add(-m.size)
 	m.size = 0
 }

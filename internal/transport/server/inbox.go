@@ -18,7 +18,7 @@ const (
 // inbox holds the bytes that were read from a stream and not yet handled.
 // They move, and their buffer goes to other streams, so whoever handles a frame must copy what it keeps.
 type inbox struct {
-	buffered *buffers     // the node's count
+	buffered *buffers
 	counted  atomic.Int64 // this inbox's part of it
 	buf      []byte
 	// pending is the end of buf that is still to be handled.
@@ -84,7 +84,7 @@ func (in *inbox) room(bulk bool) ([]byte, error) {
 	switch {
 	case len(in.pending) > size/2, in.wasFilled && size < freeInboxSize:
 		size *= 2
-	case bulk && in.wasFilled && len(in.pending) > 0 && in.buffered.Load() < in.buffered.limit/2:
+	case bulk && in.wasFilled && len(in.pending) > 0 && in.buffered.ample():
 		size = max(size, bulkInboxSize)
 	case len(in.pending) == 0:
 		size = min(size, freeInboxSize)
@@ -121,8 +121,8 @@ func (in *inbox) count(size int) bool {
 	if size <= freeInboxSize {
 		size = 0
 	}
-	total := in.buffered.Add(int64(size) - in.counted.Swap(int64(size)))
-	return size == 0 || total <= in.buffered.limit
+	fits := in.buffered.take(int64(size) - in.counted.Swap(int64(size)))
+	return size == 0 || fits
 }
 
 func (in *inbox) close() {

@@ -13,7 +13,7 @@ const (
 	// With more than backedUpSize bytes unsent, a stream is not read. So only
 	// the requests that are already open can add to them.
 	backedUpSize = 256 << 10
-	// With more than maxUnsent, or with the node at its limit, an outbox takes only small responses.
+	// With more than maxUnsent, or with the buffers full, an outbox takes only small responses.
 	maxUnsent         = 4 << 20
 	smallResponseSize = 256
 	// keptBufferSize bounds each of the two buffers that an idle outbox keeps.
@@ -28,7 +28,7 @@ const (
 // outbox holds the encoded responses of a stream until its one writer takes them.
 type outbox struct {
 	writer   carrier
-	buffered *buffers     // the node's count
+	buffered *buffers
 	unsent   atomic.Int64 // frames, and whatever the writer has taken and not yet sent
 	sent     atomic.Int64 // bytes, ever
 
@@ -47,7 +47,7 @@ type outbox struct {
 
 // add queues an encoded response with its GatherMicros, unless it is large and there is no room. It never waits for I/O.
 func (o *outbox) add(response []byte, gatherMicros uint32) (fits bool) {
-	if len(response) > smallResponseSize && (o.unsent.Load() > maxUnsent || o.buffered.Load() > o.buffered.limit) {
+	if len(response) > smallResponseSize && (o.unsent.Load() > maxUnsent || o.buffered.full()) {
 		return false
 	}
 	o.extend(len(response)+maxFraming, func(frames []byte) []byte {
@@ -132,7 +132,7 @@ func (o *outbox) count(bytes int) {
 	}
 	unsent := o.unsent.Add(int64(bytes))
 	if change := part(unsent) - part(unsent-int64(bytes)); change != 0 {
-		o.buffered.Add(change)
+		o.buffered.take(change)
 	}
 }
 

@@ -63,13 +63,6 @@ type Config struct {
 	CallMemory int64
 }
 
-// buffers counts the bytes held for all clients together, in large
-// requests that are still arriving and in answers that are not yet sent.
-type buffers struct {
-	atomic.Int64
-	limit int64
-}
-
 // Server serves clients on any number of listeners.
 type Server struct {
 	backend    Backend
@@ -128,7 +121,7 @@ func New(config Config) *Server {
 	}
 	memory := cmp.Or(config.CallMemory, int64(new(limit.Table).Of(limit.CallMemory)))
 	s.calls.capacity, s.buffered.limit = int64(call.Capacity(memory)), memory/2
-	s.calls.room = config.Room
+	s.calls.room, s.accounts.buffered = config.Room, &s.buffered
 	s.vacancies.Store(memory / 2 / originalMemory)
 	s.pumps, s.door = s.calls.newQuota(), &door{Server: s, quota: s.calls.newQuota()}
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

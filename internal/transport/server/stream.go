@@ -52,9 +52,9 @@ func newStream(server *Server, pass *pass, early []byte, by carrier) *stream {
 
 func (st *stream) start(server *Server, pass *pass, early []byte, by carrier) {
 	st.server, st.pass, st.quota, st.carrier = server, *pass, server.pumps, by
-	st.in.start(&server.buffered, early)
+	st.in.start(server.buffersOf(pass), early)
 	st.copies.vacancies = &server.vacancies
-	st.out.buffered, st.out.writer, st.out.frames = &server.buffered, by, st.out.room[:0]
+	st.out.buffered, st.out.writer, st.out.frames = server.buffersOf(pass), by, st.out.room[:0]
 }
 
 // hotStream is about how many bytes of a stream an ordinary request or response touches. It serves only to prefetch them.
