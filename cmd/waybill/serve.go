@@ -209,6 +209,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	}()
 
 	return n.Run(ctx, peers, front, func() {
+		front.SeeOff()
 		ctx, cancel := context.WithTimeout(context.Background(), timeout.Call/4)
 		defer cancel()
 		_ = front.Shutdown(ctx) // Clients retry whatever is cut off.

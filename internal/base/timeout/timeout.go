@@ -36,6 +36,8 @@ const (
 	FirstNotice, NextNotice = 250 * time.Millisecond, time.Second
 	// LastWords is how long a stream that must end stays open, so that its client can read why.
 	LastWords = 500 * time.Millisecond
+	// Farewell is the most time over which a stopping node ends its streams. Another node can shake hands with thousands in it.
+	Farewell = 2 * time.Second
 )
 
 // Between nodes.

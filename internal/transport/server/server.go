@@ -167,6 +167,23 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
+// SeeOff is for a node that is about to stop, and still serves. It ends the streams that are owed nothing, one by one.
+// All at once, their clients would queue for handshakes at the other nodes, and most of all in a rolling restart.
+func (s *Server) SeeOff() {
+	var streams []*stream
+	s.eachStream(func(st *stream) { streams = append(streams, st) })
+	next := time.Now()
+	for _, st := range streams {
+		s.mu.Lock()
+		if _, open := s.streams[st]; open && !st.owesAnswers() {
+			st.carrier.hangUp()
+		}
+		s.mu.Unlock()
+		next = next.Add(min(time.Millisecond, timeout.Farewell/time.Duration(len(streams))))
+		time.Sleep(time.Until(next))
+	}
+}
+
 // Shutdown refuses new requests, gives those in flight until ctx ends to be
 // answered, and closes every connection. It never takes much over timeout.Call.
 func (s *Server) Shutdown(ctx context.Context) error {

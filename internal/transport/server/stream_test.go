@@ -218,6 +218,29 @@ func TestShutdownAnswersWhatIsOpen(t *testing.T) {
 	})
 }
 
+func TestSeeingOffSparesWhatIsOpen(t *testing.T) {
+	eachTransport(t, func(t *testing.T, via transport) {
+		calls := make(chan *call.Call, 2)
+		r := startRig(t, via, func(c *call.Call) { calls <- c })
+		idle, busy := r.dial(), r.dial(write(1, "k"))
+		open := <-calls
+		r.await("both are streams", func() bool {
+			streams := 0
+			r.eachStream(func(*stream) { streams++ })
+			return streams == 2
+		})
+
+		r.SeeOff()
+		_, err := idle.read()
+		require.Error(t, err)
+		busy.send(write(2, "k"))
+		for _, c := range []*call.Call{open, <-calls} {
+			apply(c)
+			require.Equal(t, api.Outcome_APPLIED, busy.receiveAnswer().GetAnswer().GetOutcome())
+		}
+	})
+}
+
 func TestClientsThatLeaveAreForgotten(t *testing.T) {
 	eachTransport(t, func(t *testing.T, via transport) {
 		const clients = 50

@@ -12,7 +12,7 @@ import (
 // some still miss. Turn them on after a change to admission or failover: journal/load.md.
 var findings = flag.Bool("findings", false, "run the scenarios of the audit's findings that match -only")
 
-// A finding is a failure that real drills have shown, by its number in the audits. It is held to the sweep's limits.
+// A finding is a failure that real drills have shown, by its number in the audits if it has one. It is held to the sweep's limits.
 type finding struct {
 	number string
 	Scenario
@@ -71,6 +71,7 @@ func auditFindings() []finding {
 		{"21", on(thinNode, 3, 0.1, 0, slowMajority(3, 2*second, "", nil))},
 		{"21", on(thinNode, 3, 0.1, 0, slowMajority(3, second, " and a crash", (*loadRun).kill))},
 		{"21", on(thinNode, 3, 0.1, 0, slowMajority(2, second, " and a pause", (*loadRun).freeze))},
+		{"drill", on(eighthNode, 3, 0.3, 0, rollingRestart)},
 		{"23", on(ninthNode, 9, 0.2, 0, outage(15*second))},
 	}
 }
@@ -140,3 +141,21 @@ func TestFindings(t *testing.T) {
 		}
 	}
 }
+
+// rollingRestart stops each node as soon as the last is ready. Its promise is that of the drill `failover`.
+var rollingRestart = trigger{name: "rolling restart", promise: 2 * afterCrash, play: func(r *loadRun) {
+	r.limit(r.capacity(1).writes, afterCrash)
+	for _, m := range r.machines {
+		p, left := m.process, false
+		for !left {
+			p.between(func() { p.core.Leave(); left = p.core.Left() })
+			r.runFor(10 * time.Millisecond)
+		}
+		r.nodes[m.id].port.seeOff()
+		m.restart(killed, 300*time.Millisecond)
+		r.runFor(time.Second)
+		r.await(90*time.Second, func() error { return m.process.core.Ready() })
+	}
+	r.runFor(4 * time.Second)
+	r.mended(0)
+}}

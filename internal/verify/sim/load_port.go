@@ -108,6 +108,18 @@ func (p *port) accept(c *conn, then func()) {
 	n.cpu.run(handshakeThread, c.caller.handshake, then)
 }
 
+// seeOff is for a planned stop. It ends the connections one by one.
+func (p *port) seeOff() {
+	r := p.node.run
+	open := slices.DeleteFunc(slices.Clone(r.conns), func(c *conn) bool { return c.node != p.node || c.closed || c.severed })
+	for _, c := range open {
+		if len(c.open)+len(c.unread) == 0 {
+			c.sever()
+		}
+		r.runFor(min(timeout.Farewell/time.Duration(len(open)), time.Duration(r.scenario.hardware.weight)*time.Millisecond))
+	}
+}
+
 // close is for a process that has ended. Its machine resets the connections, if it can.
 func (p *port) close() {
 	for _, c := range p.node.run.conns {
