@@ -442,3 +442,21 @@ That cost restarts, and no data. A start now deletes only the names that it salv
 
 We found it by reading, while looking for why `requireRightOrDamaged` had been allowed a third opening. That test is strict again. **But this race is probably not the one that it once met**: its store is so small that a start reads every table itself.
 We could not make the strict test fail, here or at the commit that loosened it, in tens of thousands of flipped bits with random delays in the file system.
+
+## A backup could not catch up with an owner that commits ahead of its disk
+
+A backup reads entries back from an owner's log, and needs one pass in which each shard gives all that it has. Once [owners committed ahead of their own disks](own-disk.md), a busy shard nearly always had
+applied entries that could not be read yet. The node still counted those as more to come. So the first cut waited for luck, and `--follow` made pass after pass with no pause, each with objects of its own. No backup was wrong.
+
+An independent review found it by reading. With syncs of 20 ms, and of 42 ms on one node, a backup of 60 shards at 15,000 writes a second took 6.7 s and 164 objects. It took 0.8 s and 63 once that node had given up its shards.
+A barrier now counts as passed only when the entry behind it can be read (`TestABarrierIsPassedOnlyWithWhatABackupCanRead`), and only such entries count as more. With the slow node still an owner, the same backup takes 1.4 s and 64 objects.
+
+## What else that review found
+
+It read all the changes for speed, and ran drills and a stress of the port with every reused buffer overwritten on its release, with and without the race detector. Those runs found nothing. Reading found two small faults:
+
+- A link that a newer one had superseded could still deliver the packets that it had read, after the newer had ended. The engine takes packets in any order, but package `peer` promises to keep it.
+- The cache could answer with another entry for a value that had grown in place to within four bytes of its limit. No head is half that large.
+
+It also found that the sweep of load had grown kinder. Since nodes measure their rivals, the simulator had told every slow node exactly what was taken from it. A machine under a quota is told nothing.
+Of 12 runs with room beside one slow processor, 4 missed a limit if the node was told, and 8 if not. Half of the sweep's slow processors are now throttled.

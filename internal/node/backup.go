@@ -168,7 +168,8 @@ func planRun(c *core.Core, at feed.Cursor, passed bool, room int) (*raftlog.Extr
 		return nil, feed.Progress{Gone: true}
 	}
 	last := at.Next + uint64(extract.Len()) - 1
-	more := last < log.Applied()
+	// A busy owner nearly always has entries that are applied and not yet on its own disk. Those are for the next pass.
+	more := last < replica.Readable()
 	return extract, feed.Progress{Count: extract.Len(), Last: log.Checksum(last), More: more, Current: passed && !more}
 }
 

@@ -78,6 +78,22 @@ func TestOwnerCommitsAheadOfItsOwnDisk(t *testing.T) {
 	})
 }
 
+// A backup reads from the disk, and raises a new barrier for each pass. So it would never catch up with one that passed too soon.
+func TestABarrierIsPassedOnlyWithWhatABackupCanRead(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		s.apply(owner)
+		s.runFor(3 * time.Second)
+		owner.stall(400 * time.Millisecond)
+		core := owner.process.core
+		from := core.Replica(0).Log().Last().Index + 1
+		barrier, _ := core.RaiseBarrier(0)
+		owner.process.wake()
+		s.until("the barrier is passed", func() bool { return core.Replica(0).Passed(barrier) })
+		s.Positive(core.Extract(0, from, 1<<20).Len())
+	})
+}
+
 // Each fall back adds an entry, and holds writes up for a round trip.
 // A follower on the fast path soon falls silent when its disk stalls. One that has
 // fallen back, here for an entry that it missed, goes on answering heartbeats.

@@ -70,7 +70,7 @@ type Progress struct {
 	Time  uint64 `json:"time,omitempty"`
 	// Last is the last one's checksum.
 	Last uint32 `json:"last,omitempty"`
-	// More means that they are not all that the replica has.
+	// More means that they are not all that the replica could give now.
 	More bool `json:"more,omitempty"`
 	// Current means that they include every write that was acknowledged before the request was sent.
 	Current bool `json:"current,omitempty"`
