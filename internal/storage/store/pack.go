@@ -1,12 +1,9 @@
 package store
 
 import (
-	"unsafe"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
-	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 // packCursor walks the packs of a segment, for a cursor that decodes their items.
@@ -37,10 +34,7 @@ func (c *packCursor) enterPack() bool {
 	if !c.iter.Valid() || packSlot(c.iter.Key()) >= filterSlot {
 		return false
 	}
-	pack := c.iter.Value()
-	// A merge reads too many packs at once for the processor to foresee.
-	prefetch.From(unsafe.SliceData(pack), uintptr(min(len(pack), defaultSizes.pack)))
-	c.packSlot, c.pack = packSlot(c.iter.Key()), codec.NewReader(pack)
+	c.packSlot, c.pack = packSlot(c.iter.Key()), codec.NewReader(c.iter.Value())
 	return true
 }
 
