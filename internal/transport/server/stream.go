@@ -11,6 +11,8 @@ import (
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
+const tooManyAnswers = "too many answers are waiting to be sent"
+
 // carrier moves a stream's bytes. Its methods are called from any goroutine, and do not block.
 type carrier interface {
 	// wake says that the outbox is no longer empty.
@@ -113,7 +115,11 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 		return false
 	}
 	server, brief := st.server, c.call.Brief()
-	if refusal := server.calls.refusal(c.call.Waits(), st.mine()); refusal != nil {
+	refusal := server.calls.refusal(c.call.Waits(), st.mine())
+	if refusal == nil && c.call.History() != nil && st.out.buffered.full() {
+		refusal = overloaded(tooManyAnswers) // Its page would be read only to be thrown away.
+	}
+	if refusal != nil {
 		st.refuse(kindOfCall(&c.call.Call), c.call.Tag(), refusal)
 		return false
 	}
@@ -183,7 +189,7 @@ func (st *stream) sendEncoded(response []byte) {
 	gather := st.server.gather.micros()
 	if !st.out.add(response, gather) {
 		// UNKNOWN is true of any request, and far smaller than the answer.
-		instead, large := overloaded("too many answers are waiting to be sent").Response(), decodeOwn(response)
+		instead, large := overloaded(tooManyAnswers).Response(), decodeOwn(response)
 		instead.Tag, instead.Now = large.Tag, large.Now
 		st.out.add(api.AppendMessage(nil, instead), gather)
 	}
