@@ -460,3 +460,21 @@ It read all the changes for speed, and ran drills and a stress of the port with 
 
 It also found that the sweep of load had grown kinder. Since nodes measure their rivals, the simulator had told every slow node exactly what was taken from it. A machine under a quota is told nothing.
 Of 12 runs with room beside one slow processor, 4 missed a limit if the node was told, and 8 if not. Half of the sweep's slow processors are now throttled.
+
+## A call took on its copy's later deadline
+
+Copies of a write that wait for admission go in as one. An owner that lost its lease for a moment gave its calls back, and those then queued behind their own later copies, whose deadline they took.
+A node could so keep a call for up to 7 s, where 4 are promised, though the port would have answered `UNKNOWN` after 4.5. No answer was wrong.
+Two of 100,000 fresh seeds showed it. Copies now keep the earliest deadline (`TestCopiesKeepTheEarliestDeadline`).
+
+## Forwarded calls kept their own loss going
+
+Any loss on a link has every overdue forwarded call sent again, and that could happen every 0.15 s. The owner answers each copy. A burst of those replies overflowed its packet, which is a loss too, and so it went on after the faults had ended.
+It needs packets that hold only a few replies, so only seeds with shrunken limits showed it, about one in 10,000. We had taken the first such seed for a follower that was merely slow.
+
+Each resend now doubles the wait for the next, so a call is sent 5 times at most, and not 26 (`TestLossAfterLossSendsFewCopies`). With the three limits that matter all shrunk, 3 of 2,000 seeds never mended before, and none after.
+
+## One token could fill the port's buffers
+
+An independent audit asked for large pages and never read them. The buffers for unsent answers and large requests had one limit for the node, so everybody's large writes were refused, and those behind them waited the 10 s until the streams were closed.
+Each token's name may now have half (`TestOneNameCannotFillTheBuffers`). The same attack then cost others 3 to 6 s, as its pages were still read and thrown away. They are now refused unread, and it costs 1.1 to 2.7 s on a busy machine.

@@ -122,5 +122,5 @@ Runs of 200,000 adds gave ratios of 1.8 and 2.2. They seem to include the afterm
 Seven planted bugs are new or moved here. They rebuild a lost head from one entry, keep no head for reads, let a warm-up overwrite a pending head, answer a retry from a pending record, and take a key for new in three wrong ways.
 
 Moving the old ones showed that one had long been caught for the wrong reason. It let held writes fill an owner's places, which had ceased to matter when admission stopped counting them. The one seed in 6,854 that "caught" it failed without it too:
-a follower catches up too slowly under the tightest limits (seed 4000000000000006854, at 1a447ef). A hunt only compares the name of the broken promise, and "the cluster mends" is a broad one.
+[forwarded calls kept their own loss going](bugs.md#forwarded-calls-kept-their-own-loss-going) (seed 4000000000000006854, at 1a447ef). A hunt only compares the name of the broken promise, and "the cluster mends" is a broad one.
 That bug, and one that took 12,000 seeds, now have scripts.

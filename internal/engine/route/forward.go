@@ -19,6 +19,8 @@ type flight struct {
 	call   *call.Call
 	to     cluster.NodeID
 	kind   wire.Kind
+	// Each resend doubles the wait for the next. The replies to many copies could overflow a packet, which is one more loss.
+	resends uint8
 	// due is when an answer could first be expected.
 	sent, due time.Duration
 }
@@ -145,7 +147,8 @@ func (r *Router) pollFlights() (overdue bool) {
 			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
 		case r.now()-f.due >= timeout.Overdue:
 			overdue = true
-			if r.env.Peers.LostSince(f.to, f.sent) && r.hasRoomToResend(f) {
+			if r.now()-f.due >= timeout.Overdue<<f.resends && r.env.Peers.LostSince(f.to, f.sent) && r.hasRoomToResend(f) {
+				f.resends++
 				r.sendFlight(f)
 			}
 		}

@@ -233,3 +233,17 @@ func TestFullLinkGetsNoCallsCopiesOrOvertaking(t *testing.T) {
 	r.wait(25 * time.Millisecond)
 	r.Equal([]uint64{1, 2, 3}, r.forwarded(2))
 }
+
+func TestLossAfterLossSendsFewCopies(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 1)
+	r.submit(write(1, 1))
+	copies := 0
+	for number := uint64(2); number < 2*uint64(timeout.Call/timeout.Heartbeat); number += 2 {
+		r.wait(timeout.Heartbeat)
+		_, err := r.env.Peers.Receive(2, &liveness.Heartbeat{Number: number}, r.env.Now.Mono)
+		r.NoError(err)
+		copies += len(r.forwarded(2))
+	}
+	r.Equal(5, copies)
+}
