@@ -12,6 +12,7 @@ type Link struct {
 	conn     Conn
 	node     *node
 	openedAt time.Duration
+	provenTo time.Duration // set by each final answer
 	closed   bool
 	out      callList // the attempts that it owes an answer, in the order of their sending
 	probe    probe

@@ -81,7 +81,7 @@ func (s *Session) noteService(w *Call, link *Link) {
 	s.trouble = nil
 	// A node needs no peer and no disk for a map, so that says little if other calls are open.
 	if w.Kind != Map || s.calls.inFlight() == 0 {
-		s.links.served(link)
+		s.links.served(link, s.now)
 		s.pace.silences = 0
 		s.budget.earn(w.Attempts > 1)
 	}

@@ -13,6 +13,9 @@ const (
 	troubleMemory = 30 * time.Second
 	// failoverTime is a little more than a cluster takes to replace an owner that has gone silent.
 	failoverTime = 1400 * time.Millisecond
+	// proofLasts is how long a final answer vouches for its connection. It is less than it takes to find one
+	// silent, so by then none that the same fault has struck is still vouched for.
+	proofLasts = 500 * time.Millisecond
 )
 
 // search is the way to a node that will forward, when the client has no connection or must leave its only one.
@@ -31,9 +34,14 @@ func (ls *links) forwarder(nodes []*node, avoid *node, now time.Duration) (link 
 	if ls.home != nil && ls.home.node != avoid {
 		return ls.home, never
 	}
-	if n := choose(nodes, ls.rand, now, func(n *node) bool { return n.link != nil && n != avoid }); n != nil {
-		ls.home = n.link
-		return ls.home, never
+	// A hub server has many connections that it seldom uses, and does not know which of those are dead.
+	open := func(n *node) bool { return n.link != nil && n != avoid }
+	proven := func(n *node) bool { return open(n) && now < n.link.provenTo && n.troubledTo <= now }
+	for _, fits := range []func(*node) bool{proven, open} {
+		if n := choose(nodes, ls.rand, now, fits); n != nil {
+			ls.home = n.link
+			return ls.home, never
+		}
 	}
 	if len(ls.open) == 0 {
 		return nil, ls.dialAnother(nodes, now)
@@ -124,7 +132,8 @@ func (ls *links) failed(n *node, now time.Duration) {
 	n.troubledTo, ls.home = max(n.troubledTo, now+troubleMemory), nil
 }
 
-func (ls *links) served(link *Link) {
+func (ls *links) served(link *Link, now time.Duration) {
+	link.provenTo = now + proofLasts
 	link.node.failures, link.node.troubledTo, link.probe.silences, ls.search.dials = 0, 0, 0, 0
 }
 

@@ -83,3 +83,26 @@ func TestAfterALongOutageAHubServerWaitsForANodeAndThenLetsOthersConnect(t *test
 	s.links.dialOwner(owner, now+3*took)
 	require.Len(t, s.links.pending, 1)
 }
+
+// A node that turns calls away, as a slow one does, makes its zone look worse than one that has gone silent.
+func TestAHubServerForwardsThroughANodeThatHasJustAnswered(t *testing.T) {
+	const cut, found = time.Second, 1800 * time.Millisecond
+	host := &void{}
+	ls := links{host: host, rand: rand.New(rand.NewPCG(1, 2))}
+	var nodes []*node
+	for i := range 30 {
+		n := &node{zone: fmt.Sprint(i % 3)}
+		n.link = &Link{conn: host, node: n}
+		nodes, ls.open = append(nodes, n), append(ls.open, n.link)
+		ls.served(n.link, cut)
+	}
+	for _, slow := range nodes[1:3] {
+		ls.leave(nodes, slow.link, true, cut)
+	}
+	ls.served(nodes[4].link, found-100*time.Millisecond)
+	ls.close(nodes[0].link)
+	ls.failed(nodes[0], found)
+
+	link, _ := ls.forwarder(nodes, nil, found)
+	require.Same(t, nodes[4].link, link)
+}
