@@ -12,6 +12,8 @@ type Report struct {
 	Ready bool `json:"ready"`
 	// Reason says why it is not ready.
 	Reason string `json:"reason,omitempty"`
+	// Slow is true while it leaves its shards to its peers.
+	Slow bool `json:"slow,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.
 	Suspended bool `json:"suspended,omitempty"`
 	// Now is its cluster time, and Revision that of the map that it acts on.

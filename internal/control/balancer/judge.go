@@ -71,7 +71,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		j.nodes, j.calmSince = nodes, now
 	}
 	view := placement.View{
-		Nodes: nodes, Replicas: state.Replicas, MovesPerNode: j.cfg.MovesPerNode,
+		Nodes: nodes, Replicas: state.Replicas, MovesPerNode: j.cfg.MovesPerNode, Slow: slowNodes(seen),
 		RepairOnly: now.Sub(j.calmSince) < calmFor,
 	}
 	d := decision{unfinished: view.RepairOnly}
@@ -91,6 +91,16 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 	unseated, learning := without(voters, state.Seats...), without(state.Seats, voters...)
 	d.unfinished = d.unfinished || len(unseated) > 0 || slices.ContainsFunc(learning, seen.Answered)
 	return d
+}
+
+func slowNodes(seen *survey.Survey) map[cluster.NodeID]bool {
+	slow := map[cluster.NodeID]bool{}
+	for id, report := range seen.Reports {
+		if report.Slow {
+			slow[id] = true
+		}
+	}
+	return slow
 }
 
 // statuses says which nodes are up, which may come back, and which are to go.
@@ -152,15 +162,19 @@ type average struct {
 	at   time.Time
 }
 
-// averageLoads starts from zero, so that a burst or a new balancer's first look doesn't move anything by
-// itself. A report counts for all the time since the shard's last, or a node that misses surveys would look idle.
+// averageLoads starts from a shard's first report. From zero, a new balancer would even out counts, and so
+// fill the node that its predecessor had cleared for a hot shard.
+// A report counts for all the time since the shard's last, or a node that misses surveys would look idle.
 func (j *judge) averageLoads(now time.Time, seen *survey.Survey) {
 	if j.loads == nil {
-		j.loads = slices.Repeat([]average{{at: now}}, len(seen.Shards))
+		j.loads = make([]average, len(seen.Shards))
 	}
 	for i, shard := range seen.Shards {
 		if a := &j.loads[i]; shard.Owner != 0 {
-			weight := 1 - math.Exp(-now.Sub(a.at).Seconds()/loadMemory.Seconds())
+			weight := 1.0
+			if !a.at.IsZero() {
+				weight -= math.Exp(-now.Sub(a.at).Seconds() / loadMemory.Seconds())
+			}
 			a.load, a.at = a.load+weight*(shard.Load-a.load), now
 		}
 	}

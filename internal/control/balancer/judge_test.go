@@ -23,6 +23,9 @@ type world struct {
 	dead  []cluster.NodeID
 	// slow lists nodes whose catalog members never catch up.
 	slow []cluster.NodeID
+	// loads has the shards' requests a second, and lagging the nodes that leave their shards to the next replica.
+	loads   map[int]float64
+	lagging []cluster.NodeID
 }
 
 func newWorld(nodes int) *world {
@@ -45,13 +48,13 @@ func (w *world) survey() *survey.Survey {
 	seen := &survey.Survey{Map: &w.Map, Reports: map[cluster.NodeID]cluster.Report{}, Shards: make([]survey.Shard, w.Shards)}
 	for _, n := range w.Nodes {
 		if !slices.Contains(w.dead, n.ID) {
-			seen.Reports[n.ID] = cluster.Report{Node: n.ID}
+			seen.Reports[n.ID] = cluster.Report{Node: n.ID, Slow: slices.Contains(w.lagging, n.ID)}
 		}
 	}
 	for i, p := range w.Placements {
 		if live := without(p.Nodes, w.dead...); len(live) >= 2 {
-			seen.Shards[i].Owner = live[0]
-			seen.Shards[i].OwnedShard = cluster.OwnedShard{Voters: p.Nodes, Settled: true, Revision: p.Revision}
+			seen.Shards[i].Owner = append(without(live, w.lagging...), live...)[0]
+			seen.Shards[i].OwnedShard = cluster.OwnedShard{Voters: p.Nodes, Settled: true, Revision: p.Revision, Load: w.loads[i]}
 		}
 	}
 	return seen
@@ -149,4 +152,49 @@ func TestNodeThatMissedSurveysDoesNotLookIdle(t *testing.T) {
 		w.now = w.now.Add(time.Second)
 		require.Empty(t, w.judge.decide(w.now, w.State, seen, w.Seats).changes, "second %d", second)
 	}
+}
+
+// hotWorld has made room for shard 0, which alone is more than a node's share. It returns that shard's owner.
+func hotWorld(t *testing.T) (*world, cluster.NodeID) {
+	w := newWorld(12)
+	w.loads = map[int]float64{}
+	for shard := range w.Placements {
+		w.loads[shard] = 600
+	}
+	w.loads[0] = 6000
+	w.run(5 * time.Minute)
+	hot := w.Placements[0].Nodes[0]
+	require.Equal(t, 1, w.owns(hot))
+	return w, hot
+}
+
+func (w *world) owns(id cluster.NodeID) (count int) {
+	for _, shard := range w.survey().Shards {
+		if shard.Owner == id {
+			count++
+		}
+	}
+	return count
+}
+
+func TestANewBalancerKeepsTheRoomForAHotShard(t *testing.T) {
+	w, _ := hotWorld(t)
+	w.judge = newJudge(w.judge.cfg)
+	require.Zero(t, w.run(10*time.Second))
+}
+
+func TestAHotShardsOwnerDoesNotKeepASlowPeersShards(t *testing.T) {
+	w, hot := hotWorld(t)
+	inherited := slices.IndexFunc(w.Placements, func(p cluster.Placement) bool { return p.Nodes[1] == hot })
+	slow := w.Placements[inherited].Nodes[0]
+	w.lagging = []cluster.NodeID{slow}
+	require.Greater(t, w.owns(hot), 1)
+	w.run(time.Minute)
+	require.Equal(t, 1, w.owns(hot))
+	require.Zero(t, w.run(time.Minute))
+
+	w.lagging = nil
+	w.run(time.Minute)
+	require.NotZero(t, w.owns(slow))
+	require.Zero(t, w.run(time.Minute))
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -25,37 +26,40 @@ const (
 // have. A shard goes only across a gap of twice its weight, so the gap never
 // reverses and nothing invites it back. The gap must also pass the tolerance, or noise alone could reverse it.
 func (l *layout) evenOwners() {
-	var up []*holder
+	able := 0
 	for _, h := range l.nodes {
-		if h.Status == Up {
-			up = append(up, h)
+		if h.Status == Up && !l.Slow[h.ID] {
+			able++
 		}
 	}
-	if len(up) == 0 {
+	if able == 0 {
 		return
 	}
-	base := idleLoad * float64(len(up)) / float64(len(l.Shards))
+	base := idleLoad * float64(able) / float64(len(l.Shards))
 	weights := map[cluster.NodeID]float64{}
 	heaviestFirst := make([]int, len(l.Shards))
 	var load float64
 	for i, s := range l.Shards {
-		weights[s.Nodes[0]] += base + s.Load
+		weights[l.bearer(&s)] += base + s.Load
 		load += s.Load
 		heaviestFirst[i] = i
 	}
 	slices.SortStableFunc(heaviestFirst, func(a, b int) int { return cmp.Compare(l.Shards[b].Load, l.Shards[a].Load) })
-	meanLoad := load / float64(len(up))
+	meanLoad := load / float64(able)
 	mean := idleLoad + meanLoad
 	tolerance := slack*idleLoad + max(loadSlack*meanLoad, min(2*l.Shards[heaviestFirst[0]].Load, smallLoad))
 
+	for id := range l.Slow {
+		weights[id] = math.Inf(1)
+	}
 	transfers := map[cluster.NodeID]int{}
 	for _, i := range heaviestFirst {
 		s := &l.Shards[i]
-		from := s.Nodes[0]
+		from := l.bearer(s)
 		to := slices.MinFunc(s.Nodes, func(a, b cluster.NodeID) int { return cmp.Compare(weights[a], weights[b]) })
 		weight, gap := base+s.Load, weights[from]-weights[to]
 		switch {
-		case !s.free() || l.node(to).Status != Up:
+		case !s.free() || l.node(to).Status != Up || l.Slow[from]:
 		case weights[from] <= mean+tolerance && weights[to] >= mean-tolerance:
 		case gap < 2*weight-1e-6 || gap < tolerance:
 		case max(transfers[from], transfers[to]) >= transfersPerNode:
@@ -67,6 +71,15 @@ func (l *layout) evenOwners() {
 			l.place(i, withFirst(s.Nodes, slices.Index(s.Nodes, to)))
 		}
 	}
+}
+
+// bearer returns the node that a shard's load falls on. The heirs of a slow node are chosen
+// without regard to load, and one that has a hot shard or several slow peers has no room for more.
+func (l *layout) bearer(s *Shard) cluster.NodeID {
+	if l.Slow[s.Nodes[0]] && s.Owner != 0 {
+		return s.Owner
+	}
+	return s.Nodes[0]
 }
 
 // withFirst returns a copy of nodes, turned so that it begins at index first.

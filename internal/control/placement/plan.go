@@ -46,6 +46,8 @@ type View struct {
 	Nodes    []Node
 	Shards   []Shard
 	Replicas int
+	// Slow has the nodes that leave their shards to their peers for now.
+	Slow map[cluster.NodeID]bool
 	// MovesPerNode bounds the copies that a node sends and receives at a time.
 	MovesPerNode int
 	// RepairOnly leaves uneven counts and loads as they are.
