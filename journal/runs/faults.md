@@ -2,6 +2,37 @@
 
 A diary of drills and long runs on one large machine. With room to spare, a crash cost 0.2 s and a silent fault under 1.5 s, and memory stayed level.
 
+## Before 1.0
+
+Each drill had an idle virtual machine of 32 EPYC cores, and showed room in its calm spell. None gave a wrong answer. Every run is here, in order.
+*Waited* is how long all the cores together waited for their host.
+
+    s="waybill drill --shards 2000 --clients 6000 --scenario"
+    full="--rate 100000 --window 1m --node-cpus 10-21 --load-cpus 22-31"
+    few="--rate 27500 --node-cpus 10-12 --load-cpus 13-31"
+    $s failover --seed 50320 $full
+    $s storm --seed 30123 $full
+    $s zombie --seed 50324 $full
+    $s zone --seed 50322 $full --nodes 6
+    $s migration --seed 50321 $full --nodes 6
+    $s disks --seed 88002 $full
+    $s overload --seed 30161 $few
+    $s crude --seed 50362 $few
+    waybill drill --secure --scenario outage --seed 50328 --nodes 9 --shards 2000 --rate 14000 --clients 4500 \
+        --window 1m --node-cpus 10-18 --load-cpus 22-23
+
+| Scenario | Commit | Verdict | Figures | Waited |
+|---|---|---|---|--:|
+| `failover` | 56d8b23 | **failed** | A rolling restart cost 0.522 s, against 0.5. A kill cost 0.14 s, a stop 0.15, and the seven silent faults 0.10 to 1.30. | 8 s |
+| `storm` | 56d8b23 | passed | 1.03 attempts a stranded write. Other shards' p99 was 23 ms, and the longest wait 0.15 s. | 1 s |
+| `crude` | 56d8b23 | **failed** | Two nodes' memory grew by 13 and 15% in the last quarter, against 10%, to 898 and 723 MiB. Goodput was 100%, and p99 38 ms. | 1 s |
+| `outage` | 56d8b23 | passed | 2.3, 7.7 and 6.0 s once the nodes were back | 1 s |
+| `zombie` | c3c5cb9 | passed | Of 432 writes and 144 reads, none was answered from old state. | 30 s |
+| `zone` | c3c5cb9 | passed | 0.54 s for a killed zone, 0.97 for a silent one, and 1.10 for one cut off | 1 s |
+| `migration` | c3c5cb9 | passed | 0.11 s | 3 s |
+| `overload` | c3c5cb9 | passed | 89,700 writes a second got through, and no owner changed. Waits reached 48 s, and memory 1,060 MiB. | 10 s |
+| `crude` | 1da99e8 | **failed** | One node's memory grew by 14%, to 812 MiB. Goodput was 100%, and p99 262 ms. | 1 s |
+
 ## At 153573a and d9b8542
 
 The first runs of the new admission, liveness and client: one of each at 153573a, on a machine of 32 EPYC cores with nothing else on it. None gave a wrong answer.
