@@ -42,9 +42,10 @@ Each new family of seeds had brought 300 more.
 |---|--:|--:|
 | Seeds of each of the simulator's larger families | 30 | 300 |
 | Every rare branch must have been reached | no | yes |
-| Timings of each script | 6 | 24 |
+| Timings of each script | 3 | 24 |
 | Scenarios under load | 3 | all that are fixed |
 | Cases in the store's random and exhaustive tests | a quarter | all |
+| Five slow tests of upgrades, backups and repair, with real processes | no | yes |
 | Short drills | plain | plain, and with TLS |
 
 The price is that a change can pass on a laptop and fail in CI. A seed that fails there is run alone with `-seed`, which needs no tag.

@@ -23,6 +23,7 @@ import (
 
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 const accessKey, secretKey = "operator", "a secret"
@@ -97,6 +98,7 @@ func awaitCut(t *testing.T, env []string, archive string, after time.Time) {
 const clocksDiffer = 500 * time.Millisecond
 
 func TestFollowingToS3OutlastsTheWholeCluster(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	const shards, archive = 16, "s3://backups/parcels"
 	old := start(t, devcluster.Config{Nodes: 6, Shards: shards, Window: shortWindow})
 	env := startS3(t)

@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Window: shortWindow})
 	survivor, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	recover := func(flags ...string) *verb {

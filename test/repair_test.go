@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // A stock is a cluster with a large event, which does not compress, in each of many records.
@@ -120,6 +121,7 @@ func TestBadBlockCostsOnlyItsShards(t *testing.T) {
 }
 
 func TestSpaceComesBackAfterShardsMoveAway(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	s := newStock(t)
 	founders := s.Nodes()
 	size := func() (sum int64) {

@@ -18,6 +18,7 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func filesIn(t *testing.T, dir string) (paths []string) {
@@ -106,6 +107,7 @@ func TestAFullDestinationSpoilsNoEarlierBackup(t *testing.T) {
 }
 
 func TestKilledBackupsAndRestoresRunAgain(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	const shards = 64
 	old := start(t, devcluster.Config{Shards: shards, Window: shortWindow})
 	fresh := old.another(devcluster.Config{Nodes: 4, Shards: shards})

@@ -14,6 +14,7 @@ import (
 
 	basics "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 	"github.com/parcelwise/waybill/internal/verify/overlay"
 )
 
@@ -31,6 +32,7 @@ func buildOld(t *testing.T) string {
 }
 
 func TestUpgradeHasAWayBackUntilItIsFinalized(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	if basics.NewestFormat == basics.OldestFormat {
 		t.Skip("there is only one format")
 	}

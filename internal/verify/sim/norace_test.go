@@ -8,7 +8,7 @@ var (
 	// defaultSeeds is how many seeds the larger families run.
 	defaultSeeds = effort.Of[uint64](30, seedsToReachAll)
 	// timings is how many times each script is played.
-	timings = effort.Of[uint64](6, 24)
+	timings = effort.Of[uint64](3, 24)
 	// sweepShare bounds the scenarios under load.
 	sweepShare = effort.Of(3, 100)
 )
