@@ -34,7 +34,7 @@ func requireRepair(c cluster, victim *devcluster.Node, spoil func()) {
 func TestEmptyDiskCatchesUp(t *testing.T) {
 	c := start(t, devcluster.Config{})
 	victim := c.Nodes()[0]
-	requireRepair(c, victim, func() { require.NoError(t, os.RemoveAll(victim.Dir)) })
+	requireRepair(c, victim, func() { require.NoError(t, victim.Wipe()) })
 }
 
 func TestOldCopyOfADiskIsNoticed(t *testing.T) {
@@ -46,7 +46,7 @@ func TestOldCopyOfADiskIsNoticed(t *testing.T) {
 	c.restart(victim)
 
 	requireRepair(c, victim, func() {
-		require.NoError(t, os.RemoveAll(victim.Dir))
+		require.NoError(t, victim.Wipe())
 		require.NoError(t, os.Rename(backup, victim.Dir))
 	})
 	log, err := os.ReadFile(victim.Log)

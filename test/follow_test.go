@@ -195,7 +195,7 @@ func TestFollowingDoesNotSpliceTwoHistories(t *testing.T) {
 	follow()
 
 	node.Kill()
-	require.NoError(t, os.RemoveAll(node.Dir))
+	require.NoError(t, node.Wipe())
 	require.NoError(t, os.CopyFS(node.Dir, os.DirFS(yesterday)))
 	old.restart(node)
 	old.fill(300)

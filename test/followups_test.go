@@ -3,7 +3,6 @@ package test
 import (
 	"fmt"
 	"maps"
-	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -108,7 +107,7 @@ func TestARecoveryListsTheFollowUpsThatItCost(t *testing.T) {
 
 	for _, lost := range []*devcluster.Node{n2, n3} {
 		lost.Kill()
-		require.NoError(t, os.RemoveAll(lost.Dir))
+		require.NoError(t, lost.Wipe())
 	}
 	for _, node := range []*devcluster.Node{survivor, n2, n3} {
 		require.NoError(t, node.Restart())

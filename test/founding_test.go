@@ -123,7 +123,7 @@ func TestOnlyAnAdminFoundsASecuredCluster(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1, Secure: true})
 	node := c.Node("n1")
 	node.Kill()
-	require.NoError(t, os.RemoveAll(node.Dir))
+	require.NoError(t, node.Wipe())
 	require.NoError(t, os.Remove(node.Log)) // The first process may have logged the same words.
 	require.NoError(t, node.Restart())
 	c.awaitLogged(node, "run `waybill init`")

@@ -50,7 +50,7 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 
 	oldDisk := filepath.Join(t.TempDir(), "n2")
 	require.NoError(t, os.Rename(n2.Dir, oldDisk))
-	require.NoError(t, os.RemoveAll(n3.Dir))
+	require.NoError(t, n3.Wipe())
 	require.NoError(t, n2.Restart())
 	require.NoError(t, n3.Restart())
 	require.Eventually(t, func() bool { return len(c.whereabouts().Addrs) == 3 }, patience, 50*time.Millisecond)
@@ -86,7 +86,7 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 
 	// The old disk has the lost writes, and a longer log.
 	n2.Kill()
-	require.NoError(t, os.RemoveAll(n2.Dir))
+	require.NoError(t, n2.Wipe())
 	require.NoError(t, os.Rename(oldDisk, n2.Dir))
 	require.NoError(t, n2.Restart())
 	check()

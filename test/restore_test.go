@@ -145,7 +145,7 @@ func TestKilledBackupsAndRestoresRunAgain(t *testing.T) {
 	}
 	// A node also loses its disk, with whatever it was sent.
 	fresh.Node("n4").Kill()
-	require.NoError(t, os.RemoveAll(fresh.Node("n4").Dir))
+	require.NoError(t, fresh.Node("n4").Wipe())
 	require.NoError(t, fresh.Node("n4").Restart())
 	require.NoError(t, fresh.Node("n2").Restart())
 	interrupt(func(w admin.Whereabouts) bool { return w.Restore.Fence != 0 })

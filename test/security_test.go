@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -268,7 +267,7 @@ func TestRevocationOutlastsFaults(t *testing.T) {
 	c.requireRefused(401, "revoked", c.ask(n2, stolen, "/v1/time", nil))
 
 	// One that has lost its disk gets it back.
-	require.NoError(t, os.RemoveAll(n1.Dir))
+	require.NoError(t, n1.Wipe())
 	require.NoError(t, n1.Restart())
 	require.Eventually(t, func() bool { return c.ask(n1, stolen, "/v1/time", nil).Status == 401 }, patience, 10*time.Millisecond)
 }

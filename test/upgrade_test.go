@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -83,7 +82,7 @@ func TestUpgradeHasAWayBackUntilItIsFinalized(t *testing.T) {
 		return string(output)
 	}
 	require.Contains(t, runOld(), "Nothing was changed")
-	require.NoError(t, os.RemoveAll(n3.Dir))
+	require.NoError(t, n3.Wipe())
 	require.Contains(t, runOld(), "Run a newer one")
 	restart(binary, n3)
 	require.Contains(t, waybill(collect...), "total 16000")

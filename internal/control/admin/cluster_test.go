@@ -1,7 +1,6 @@
 package admin_test
 
 import (
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -103,7 +102,7 @@ func TestDeadBalancerIsReplaced(t *testing.T) {
 	node := r.Node(victim)
 	require.NoError(t, node.Restart())
 	require.Eventually(t, func() bool { return !node.Running() }, patience, 50*time.Millisecond)
-	require.NoError(t, os.RemoveAll(node.Dir))
+	require.NoError(t, node.Wipe())
 	require.NoError(t, node.Restart())
 	r.await("n4", func(t *assert.CollectT, _ admin.Status, nodes map[string]admin.Node) {
 		require.EqualValues(t, 5, nodes[victim].ID)
@@ -117,7 +116,7 @@ func TestEachCatalogMemberIsWipedInTurn(t *testing.T) {
 	r.awaitWhole("n1", "n2", "n3")
 	for _, node := range r.Nodes() {
 		node.Kill()
-		require.NoError(t, os.RemoveAll(node.Dir))
+		require.NoError(t, node.Wipe())
 		require.NoError(t, node.Restart())
 		require.NoError(t, node.WaitReady(r.ctx))
 	}

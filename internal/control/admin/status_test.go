@@ -3,7 +3,6 @@ package admin_test
 import (
 	"context"
 	"net/http"
-	"os"
 	"testing"
 	"time"
 
@@ -30,7 +29,7 @@ func TestReportsFollowAClusterDownhill(t *testing.T) {
 	// All three nodes answer, but two have lost their disks.
 	r.Node("n2").Kill()
 	for _, name := range []string{"n2", "n3"} {
-		require.NoError(t, os.RemoveAll(r.Node(name).Dir))
+		require.NoError(t, r.Node(name).Wipe())
 		require.NoError(t, r.Node(name).Restart())
 	}
 	r.awaitStatus("n1", 3, "(?s)3 up, 0 ready.*8: 0 owned.*UNAVAILABLE: 8 of 8 shards can't be read or written")

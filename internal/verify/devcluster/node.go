@@ -72,6 +72,16 @@ func (n *Node) Kill() {
 	}
 }
 
+// Wipe removes the directory of a node that has ended. The process of its catalog member outlives
+// a kill by a moment, and may make a file meanwhile. So a failure is tried again.
+func (n *Node) Wipe() error {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if err := os.RemoveAll(n.Dir); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // Stop asks the node to stop, and returns once it has. It reports an unclean stop.
 func (n *Node) Stop() error {
 	if !n.Running() {
