@@ -27,8 +27,9 @@
 //     shared log is, past the entry's position.
 //  4. A leader has applied an entry of its own term. So all later ones are of that
 //     term, and may be committed by counting (the Raft paper, section 5.4.2).
-//  5. A leader's members are all plain voters, so one majority is enough. It sends
-//     each its log in order, and none twice. It leaves out only those that are not live.
+//  5. A leader's voters are all plain ones, so one majority is enough. It sends each
+//     its log in order, and none twice. It leaves out only those that are not live.
+//     Any learner waits for a snapshot, is sent no entries, and counts for nothing.
 //  6. A follower is told only of commits that it is known to hold, or is sent with them.
 //
 // If a follower refuses an append, or leaves anything unanswered for a tick, the

@@ -15,7 +15,7 @@ import (
 const maxFastFollowers = 4
 
 // fastLeader is a leader's view of the followers that it sends entries
-// to. That is all of them, but for those that are not live.
+// to. That is all of them, but for those that are not live, and learners that wait for a snapshot.
 type fastLeader struct {
 	count int
 	// needed is how many followers make a majority with the leader.
@@ -61,10 +61,13 @@ func (r *Raft) planFastLeader(now time.Duration) bool {
 	if appliedTerm != r.Term() || r.library.BasicStatus().LeadTransferee != 0 || len(members) > 1+maxFastFollowers {
 		return false
 	}
-	ordinary, live := true, 0
+	ordinary, live, voters := true, 0, len(members)
 	r.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
 		m, _ := r.group.Member(id)
 		switch {
+		case m.Role == membership.Learner && progress.State != tracker.StateReplicate && r.host.AwaitsSnapshot(id):
+			// While a node is refilled, every shard has one of these until its turn comes.
+			voters--
 		case m.Role != membership.Voter:
 			ordinary = false
 		case id == r.self():
@@ -79,7 +82,7 @@ func (r *Raft) planFastLeader(now time.Duration) bool {
 			ordinary = false
 		}
 	})
-	lead.needed = len(members) / 2
+	lead.needed = voters / 2
 	// One without a lease keeps the library, which alone can make it step down.
 	return ordinary && live >= lead.needed && r.host.Live(r.self())
 }

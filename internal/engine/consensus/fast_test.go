@@ -278,6 +278,32 @@ func TestFollowerThatIsAwayIsLeftOut(t *testing.T) {
 	require.False(t, leader.raft.OnFastPath(), "the library has yet to find where the follower's log ends")
 }
 
+func TestLearnerThatAwaitsASnapshotIsLeftOut(t *testing.T) {
+	r, leader, first, lost := calmRig(t)
+	learner := r.members[3]
+	lost.away = true
+	leader.toggleLearner()
+	r.pass(4*HeartbeatTicks, leader, first)
+	require.False(t, leader.raft.OnFastPath(), "only the library can find out what it has")
+
+	learner.full = true
+	r.pass(2*HeartbeatTicks, leader, first)
+	fallbacks := leader.env.Fallbacks
+	leader.write(3, 1, leader, first)
+	r.pass(4*HeartbeatTicks, leader, first)
+	require.True(t, leader.raft.OnFastPath())
+	require.Equal(t, fallbacks, leader.env.Fallbacks)
+	require.Empty(t, leader.raft.log.Unapplied(), "two voters of three are a majority")
+
+	learner.full = false
+	leader.raft.SnapshotInstalled(learner.id, base.Index)
+	r.pass(4*HeartbeatTicks, leader, first, learner)
+	require.Zero(t, learner.lag())
+	learner.full = true
+	r.pass(2, leader, first, learner)
+	require.False(t, leader.raft.OnFastPath(), "it takes entries by now")
+}
+
 func TestLeaderWithoutALeaseKeepsTheLibrary(t *testing.T) {
 	for _, away := range [][]int{{0}, {1, 2}} {
 		r, leader, _, _ := calmRig(t)

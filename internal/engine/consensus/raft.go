@@ -29,6 +29,8 @@ type Host interface {
 
 	// Live reports whether a member is in contact and has a working disk.
 	Live(id membership.ReplicaID) bool
+	// AwaitsSnapshot reports whether a member is to be sent a snapshot. If that is installed, the host calls SnapshotInstalled.
+	AwaitsSnapshot(id membership.ReplicaID) bool
 	// HasRoom reports whether a follower may be sent more entries now. If not, the
 	// fast path asks again at the next proposal or answer, or at SendMore.
 	HasRoom(id membership.ReplicaID) bool

@@ -124,6 +124,9 @@ func (m *member) RoleChanged(raft.StateType)           {}
 func (m *member) MayVote(*pb.Message) bool             { return true }
 func (m *member) NeedsOldEntries()                     { m.wantsFetch = true }
 
+// Any member that can't be sent entries may be waiting for a snapshot.
+func (m *member) AwaitsSnapshot(id membership.ReplicaID) bool { return !m.Live(id) || !m.HasRoom(id) }
+
 // excuseTime is how long a slow member is waited for.
 const excuseTime = 10 * tick
 

@@ -115,7 +115,7 @@ func (r *Raft) EachProgress(visit func(membership.ReplicaID, tracker.Progress)) 
 		return
 	}
 	for _, m := range r.group.Members {
-		progress := tracker.Progress{State: tracker.StateProbe, Next: r.Last().Index + 1}
+		progress := tracker.Progress{State: tracker.StateProbe, Next: r.Last().Index + 1, IsLearner: !m.Votes()}
 		if m.ID == r.self() {
 			progress.State, progress.Match = tracker.StateReplicate, r.synced()
 		} else if f := r.lead.find(m.ID); f != nil {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -57,6 +58,10 @@ func (h host) NeedsOldEntries() {
 func (h host) Live(id membership.ReplicaID) bool {
 	m, _ := h.state.Group.Member(id)
 	return h.roster.isLive(m)
+}
+
+func (h host) AwaitsSnapshot(id membership.ReplicaID) bool {
+	return slices.Contains(h.leader.repair.sending, id)
 }
 
 func (h host) HasRoom(id membership.ReplicaID) bool {

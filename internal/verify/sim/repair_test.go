@@ -155,3 +155,24 @@ func TestShardsWithoutAMajorityComeFirst(t *testing.T) {
 	})
 	require.Nil(t, result.Failure)
 }
+
+// A refill gives every shard a learner, long before most of them can be sent a snapshot.
+func TestShardThatWaitsToSendASnapshotStaysOnTheFastPath(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, emptied, _ := s.cast()
+		s.wipe(emptied)
+		emptied.start()
+		s.until("a snapshot is on its way", func() bool { return owner.process.core.Stats().SnapshotsWaiting > 0 })
+		emptied.workDelay = 8 * time.Second
+		s.runFor(3 * time.Second)
+		before := owner.process.core.Stats()
+		for range 10 {
+			s.apply(owner)
+			s.runFor(200 * time.Millisecond)
+		}
+		s.Equal(before.Fallbacks, owner.process.core.Stats().Fallbacks)
+		emptied.workDelay = 0
+		s.until("the snapshot is in", func() bool { return owner.process.core.Stats().SnapshotsSent > before.SnapshotsSent })
+		s.Greater(owner.process.core.Stats().Fallbacks, before.Fallbacks, "the owner was never on the fast path")
+	})
+}
