@@ -103,7 +103,8 @@ func (r *rig) heal() {
 	}
 	r.pass(2*QuorumTicks, r.members...)
 	leads := func(m *member) bool { return m.raft.Leads() }
-	for _, m := range r.voters() {
+	// A campaign from an old term only teaches its candidate the present one, so each may need two.
+	for _, m := range slices.Repeat(r.voters(), 2) {
 		if !slices.ContainsFunc(r.members, leads) {
 			m.campaign(r.members...)
 			r.settle(r.members...)

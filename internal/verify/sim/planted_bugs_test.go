@@ -323,6 +323,16 @@ var plantedBugs = []plantedBug{
 		old:  "if lead.needed == 0 {", new: "if true {",
 	},
 	{
+		name: "fast-leader-with-a-learner-needs-no-follower", breaks: SameEntries,
+		file: "engine/consensus/fast_leader.go",
+		old:  "voters--", new: "voters = 1",
+	},
+	{
+		name: "fast-leader-forgets-a-failed-snapshot", breaks: Liveness,
+		file: "engine/consensus/steer.go",
+		old:  ", IsLearner: !m.Votes()}", new: "}",
+	},
+	{
 		name: "fast-commit-before-own-sync", breaks: SameEntries,
 		file: "engine/consensus/fast.go",
 		old:  "min(r.commit, r.synced())", new: "r.commit",
