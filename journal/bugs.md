@@ -472,7 +472,9 @@ Two of 100,000 fresh seeds showed it. Copies now keep the earliest deadline (`Te
 Any loss on a link has every overdue forwarded call sent again, and that could happen every 0.15 s. The owner answers each copy. A burst of those replies overflowed its packet, which is a loss too, and so it went on after the faults had ended.
 It needs packets that hold only a few replies, so only seeds with shrunken limits showed it, about one in 10,000. We had taken the first such seed for a follower that was merely slow.
 
-Each resend now doubles the wait for the next, so a call is sent 5 times at most, and not 26 (`TestLossAfterLossSendsFewCopies`). With the three limits that matter all shrunk, 3 of 2,000 seeds never mended before, and none after.
+With the three limits that matter all shrunk, 3 of 2,000 seeds never mended. Each resend now doubles the wait for the next, so a call is sent 5 times at most, and not 26 (`TestLossAfterLossSendsFewCopies`). That left 3 of 10,000.
+The bursts were refusals of calls that had waited too long. The owner now leaves those out of a packet that is half full, as the other node's own deadline says the same (`TestABurstOfRefusalsOverflowsNoPacket`). That left none of 12,000.
+The second change is enough for the seeds. We kept the first for large answers, which can overflow a packet of the real size.
 
 ## One token could fill the port's buffers
 

@@ -160,5 +160,9 @@ func (r *Router) pollFlights() (overdue bool) {
 // hasRoomToResend counts the request's own size. Resends come first in a round, and if one
 // filled its section, the loss of what follows would have it sent again, and so on for ever.
 func (r *Router) hasRoomToResend(f *flight) bool {
-	return r.env.HasRoom(f.to) && 2*(r.env.Outbox.Size(f.to)+f.call.RequestSize()) <= r.env.Limits.Of(limit.SectionBytes)
+	return r.env.HasRoom(f.to) && r.fitsHalfSection(f.to, f.call.RequestSize())
+}
+
+func (r *Router) fitsHalfSection(to cluster.NodeID, size int) bool {
+	return 2*(r.env.Outbox.Size(to)+size) <= r.env.Limits.Of(limit.SectionBytes)
 }

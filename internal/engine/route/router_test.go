@@ -6,10 +6,12 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // Node 2 has forwarded a call here, and node 3 turns out to be the owner.
@@ -246,4 +248,22 @@ func TestLossAfterLossSendsFewCopies(t *testing.T) {
 		copies += len(r.forwarded(2))
 	}
 	r.Equal(5, copies)
+}
+
+func TestABurstOfRefusalsOverflowsNoPacket(t *testing.T) {
+	r := newRig(t)
+	r.env.Limits = new(limit.Table)
+	r.env.Limits.Set(limit.SectionBytes, 1000)
+	r.outboxes[0].Limits = r.env.Limits
+	forwarded := func(id uint64) *call.Call { return r.Forwarded(2, id, api.AppendMessage(nil, write(id, 1))) }
+	const last = 100
+	for id := uint64(1); id < last; id++ {
+		forwarded(id).Refuse(api.Cause_OVERLOADED, "the request has waited too long for the owner")
+	}
+	forwarded(last).Reply((&api.Answer{Outcome: api.Outcome_APPLIED}).Response())
+
+	r.Empty(r.outboxes[0].Dropped)
+	back := r.sent(2, wire.Reply)
+	r.EqualValues(1, back[0].ID)
+	r.EqualValues(last, back[len(back)-1].ID)
 }

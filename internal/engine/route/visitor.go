@@ -46,13 +46,17 @@ func (r *Router) Forwarded(from cluster.NodeID, id uint64, encoded []byte) *call
 
 func (v *visitor) Reply(response *api.Response) {
 	r := v.router
+	if v.canGoWithout(response) {
+		v.leave()
+		return
+	}
 	if v.isTooLarge(response.SizeVT()) {
 		now := response.Now
 		response = linkFull()
 		response.Tag, response.Now = v.call.Tag(), now
 	}
 	response.Hint = r.apiHint()
-	v.leave(api.AppendMessage(r.env.scratch[:0], response))
+	v.send(api.AppendMessage(r.env.scratch[:0], response))
 }
 
 func (v *visitor) ReplyEncoded(e api.Encoded) {
@@ -64,7 +68,7 @@ func (v *visitor) ReplyEncoded(e api.Encoded) {
 	}
 	r := v.router
 	r.addHint(&e)
-	v.leave(e.Append(r.env.scratch[:0], v.call.Tag()))
+	v.send(e.Append(r.env.scratch[:0], v.call.Tag()))
 }
 
 // isTooLarge is for the answers to reads. No window holds replies back, and a burst of large ones would crowd out the entries.
@@ -72,12 +76,23 @@ func (v *visitor) isTooLarge(size int) bool {
 	return size > maxFreeReply && !v.call.Brief().IsWrite() && !v.router.env.HasRoom(v.from)
 }
 
+// canGoWithout picks the refusals that the other node's own deadline will stand in for. Calls that wait too long are
+// refused in bursts. If those overflowed the packet, the loss would have every forwarded call sent again, and so on.
+func (v *visitor) canGoWithout(response *api.Response) bool {
+	cause := response.GetAnswer().GetCause()
+	return (cause == api.Cause_OVERLOADED || cause == api.Cause_TIMED_OUT) && !v.router.fitsHalfSection(v.from, response.SizeVT())
+}
+
 func linkFull() *api.Response {
 	return api.Refusal(api.Cause_OVERLOADED, "the owner's link to this node is full").Response()
 }
 
-func (v *visitor) leave(response []byte) {
+func (v *visitor) send(response []byte) {
 	v.router.sendBody(v.from, wire.Reply, v.id, response)
+	v.leave()
+}
+
+func (v *visitor) leave() {
 	v.router = nil
 	v.call.Release()
 	spareVisitors.Put(v)
