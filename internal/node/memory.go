@@ -65,7 +65,7 @@ func (n *Node) CallMemory() int64 { return n.config.Memory / 10 }
 func (b budget) prepareHeap() *hugepage.Heap {
 	heap := hugepage.ReserveHeap(b.usualHeap)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(100 * garbagePerLive)
+		debug.SetGCPercent(startPercent)
 	}
 	// GOMEMLIMIT gains no speed, and is unset by default because the limit follows from --memory. Set it only to
 	// give the heap another share of that budget: journal/memory.md.
