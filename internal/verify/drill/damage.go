@@ -25,7 +25,7 @@ func (s *strike) emptyDisk() error {
 	return wipe(n)
 }
 
-func wipe(n *node) error { return errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Dir, 0o755)) }
+func wipe(n *node) error { return errors.Join(n.Wipe(), os.Mkdir(n.Dir, 0o755)) }
 
 func (s *strike) oldDisk() error {
 	n := s.victim()
@@ -49,7 +49,7 @@ func (s *strike) backUp(n *node) error {
 }
 
 func (s *strike) restore(n *node) error {
-	return errors.Join(os.RemoveAll(n.Dir), copyDir(s.backupOf(n), n.Dir), os.RemoveAll(s.backupOf(n)))
+	return errors.Join(n.Wipe(), copyDir(s.backupOf(n), n.Dir), os.RemoveAll(s.backupOf(n)))
 }
 
 func (s *strike) amnesiaEmpty() error { return s.amnesia(func(*node) error { return nil }, wipe) }
