@@ -2,7 +2,7 @@
 
 Two shapes of load were ten times slower than the rest. Each write logged its record's whole head, so `add 1` to a record of 25 KB cost 200 to 370 µs of CPU where a small one cost 20 to 35.
 And one client's writes to uncached keys of one shard read their heads one at a time. A write to a large record now logs a *patch* of the fields that it changed, and the store adds
-patches up only when it must. The large record costs 1.0 to 1.5 times the small one. A write that waits for its predecessor now has its head read meanwhile, which took that load from 1,900 to 41,000 writes a second.
+patches up only when it must. The large record costs 1.0 to 1.5 times the small one, and up to 1.9 on a crowded machine. A write that waits for its predecessor now has its head read meanwhile, which took that load from 1,900 to 41,000 writes a second.
 
 ## Logging what changed
 
@@ -46,7 +46,10 @@ Three nodes and one client with 256 writes in flight, on one 8-core virtual mach
 |---|--:|--:|
 | Uncached keys of one shard | 1,869, 1,738, 1,880 | 41,211, 40,681, 32,805 |
 
-The rates after are those of cached keys: 256 writes for each round trip. The store's files were in the kernel's cache, so a slow disk was not measured.
+On an idle machine at c3c5cb9, one run gave 22 and 27 µs for one record, 34 and 49 for 2,000, and 35,486 writes a second to uncached keys. So a large record costs 1.2 to 1.4 times a small one.
+On a crowded machine, with 300,000 adds, the 2,000 cost 1.6 to 1.9 times as much: copying 25 KB of cold memory suffers most from rivals.
+
+In the tables, the rates after are those of cached keys: 256 writes for each round trip. The store's files were in the kernel's cache, so a slow disk was not measured.
 
 An outside review's bursts of 80,000 adds to large records, with the followers paused most of the time, had applied 1,300 to 6,900 in their 12 s. Now all apply.
 

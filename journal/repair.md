@@ -4,6 +4,8 @@ A node with an empty disk was refilled at 40 to 50 MB a second, because each sha
 could need one snapshot after another, and one bad block cost a node all its data. Now a snapshot carries the store's packs in the order in which the receiver will keep them,
 which halved its cost, and hundreds share each commit. The log waits for a snapshot of any size. After a bad block the node starts again, and has only that block's shards copied.
 
+On an idle machine, at 100,000 writes a second on 12 cores, **an emptied node refilled at 272 MB/s with a p99 of 47 ms** (one run at c3c5cb9, with `FILL=60 DURING=12`; 197 MB/s at 1a447ef).
+
     go test ./internal/storage/store -run '^$' -bench Refill -benchtime 10000000x     # two stores, no network
     bench/refill ./waybill                                                            # three nodes under load
 
@@ -48,15 +50,43 @@ The same drill at 30,000 a second, with the nodes on five cores of a virtual mac
 **So we were wrong to drop the rule for overload altogether.** We had thought that the budget for background work made it needless. But that counts only the reading of a snapshot, and not
 its receiver or its three changes of members. Clients who are served first catch up, and then the repair has the machine too. One at a time was too few, and no limit too many.
 
-**That drill still fails.** The last row's run went to its end, and so did one more with later changes to the client. In both, every node was ready within 29 s and no write was lost, but writes waited too long:
-up to 12.5 s beyond an outage in the first, and 13.9 s in the second. A loss of power on all nodes, which needs no snapshot, took 12.4 and 12.5 s, so repair is not the only cause. We did not find the others.
-One guess is that the first scrub reads the same cold disk as the replay of the log.
+**That drill still failed.** The last row's run went to its end, and so did one more with later changes to the client. In both, every node was ready within 29 s and no write was lost, but writes waited too long:
+up to 12.5 s beyond an outage in the first, and 13.9 s in the second. A loss of power on all nodes, which needs no snapshot, took 12.4 and 12.5 s, so repair was not the only cause. [Below](#after-an-outage) is what we found later.
 
     waybill drill --scenario disks --seed 88002 --rate 30000 --shards 2000 --clients 2000 --node-cpus 0-4 --load-cpus 5-7
 
 `bench/refill` with 650 MB, at 30,000 a second on six cores, gave 79 and 138 MB/s, in turn with 101 and 56 for the old code. That was before the change to syncs, and the machine was too noisy to tell the two apart.
 
 Writing texts on a goroutine of their own gave 201 MB/s for 195, so we left it out.
+
+## After an outage
+
+We sampled each node's metrics every second of that drill. A survivor's rounds took 1.3 ms while the emptied node was down, and 5 to 10 ms once it was back, at the same rate of writes.
+We first blamed the snapshots for taking the processors. A profile showed etcd's library instead. An owner adds the new replica as a learner at once, and a shard with a learner could not use
+[the fast path](steady-replicas.md). So all 2,000 shards paid three times as much for each entry until their turn came. An overloaded node sends few snapshots, which made that last longest just when there was a backlog.
+
+| Option | |
+|---|---|
+| Add the learner only when a place for its snapshot is free | Each place would idle through a change of members, and the queue would have to hold shards that have no member to send to yet. Not built. |
+| **Leave a learner out while it waits for its snapshot** | The fast path already left out voters that are not live. It costs each shard one more fall back. |
+
+To measure it alone, we made the receiver wait 9 s before it took any snapshot, and ran `bench/refill` with `RATE=20000` and `PROFILE`. The two builds ran side by side on a busy machine, three times.
+
+| The two survivors' µs of CPU a write, while snapshots wait | Before | After |
+|---|--:|--:|
+| In the lanes | 32, 34, 40 | 9, 11, 12 |
+| In all | 70, 79, 87 | 44, 52, 59 |
+
+A refill that takes 2 to 4 s gains nothing that we could measure. Two planted bugs are new: the leader needs no follower while it has such a learner, and it forgets a learner whose snapshot failed.
+
+Three smaller things showed in the same runs.
+
+- **A crash loop made each start longer.** Recovery reads from the checkpoint before the last, and a node's first checkpoint knew of none but that. So the log to replay grew until the node lived
+  through two. A first checkpoint now moves recovery up to itself if the log is longer than two checkpoints' worth. After 60 short lives in the simulator, 13 checkpoints' worth were left to replay before, and under 4 now.
+  We had thought that no checkpoint completed. They did, and changed nothing. An ordinary replay costs about 5 ms of CPU a megabyte, so we left its code alone.
+- **Moving memory into huge pages** took 7 to 20% of a survivor with two processors, since a backlog makes the heap grow. An overloaded node now rests twenty times as long as it works at that.
+  We did not measure the gain alone.
+- **The first scrub reads heads first,** and the other tables in random order as before. After a loss of power that brings the heads into the kernel's cache in bulk. We did not measure this alone either.
 
 ## A store that stopped for good
 
@@ -72,12 +102,17 @@ The tests missed it because their few shards all wrote in every commit, and the 
 Wishes for snapshots are sorted at each beat by how many more replicas their shard could lose. So a repair overtakes a queue of moves, and a shard with no majority overtakes both.
 Those have places of their own at the sender, and no budget. The receiver still takes all in the order in which they come.
 
+    go test ./internal/verify/sim -run 'RepairsOvertakeMoves|WithoutAMajorityComeFirst'
+
+In the second, 400 moves hold every ordinary place, and a shard without a majority takes a write before any of them ends. It fails if no wish counts as urgent.
+
 ## One snapshot is enough
 
 The log after a snapshot was kept up to four times `--retained-log`, and only until the snapshot was installed. A shard that took longer to send got another, for ever.
 Keeping the log without limit could fill a disk. It is now kept while it is under four times *the bytes sent so far*, and until the member has caught up.
 A snapshot that moves at a quarter of the log's rate is then always enough, a stalled one lets go, and there is no timer. Only that shard's entries keep their places in memory.
 With a shard of 2 GB, 10 MB/s of writes and 16 MiB of retained log, the node was ready after 9 s and one snapshot. Before, it got snapshots until the load ended.
+At 6f09626, on a busy machine, it was 13 s and one snapshot.
 
 ## A bad block
 
@@ -89,6 +124,7 @@ With a shard of 2 GB, 10 MB/s of writes and 16 MiB of retained log, the node was
 
 The store copies what it can read of the table, from both ends, and marks the shards between as lost. Such a replica keeps its seat and its log, and falls silent. Once the owner's state has passed
 the end of that log, an ordinary snapshot replaces both. Raft's code did not change. In a store of 200 small shards, the test demands that a flipped bit or an unreadable sector costs under 50.
+With real processes and 17 MB of events, one flipped bit cost 1 shard of 200: `go test ./test -run BadBlock -v`.
 
 We first gave lost replicas a rule of their own for taking a snapshot. A planted bug showed that removing it broke nothing, so it went.
 
@@ -99,6 +135,7 @@ A lost replica does not vote, so a shard with two of three lost waits for an ope
 
 A segment was rewritten once half of it was garbage. Growing from three nodes to four moves a quarter of the shards, so their space never came back. The rule was made for expired records,
 where waiting makes more garbage. Shards that have left make no more, so for them a tenth is now enough, when there is nothing else to do.
+`go test ./test -run SpaceComesBack -v` grows a cluster from three nodes to six, and waits until the first three have under 60% of their bytes.
 
 ## The store's share of a write
 
