@@ -45,7 +45,7 @@ func TestARightStorePasses(t *testing.T) {
 	config.Scanners, config.Hubs, config.BadLinks, config.Crude, config.Churn = 40, 10, 0.1, 0.2, 20
 	config.Hot = load.Hot{Writers: 10, Rate: 200, Counters: 3}
 	config.Enough = func(seconds int, counts load.Counts, retried load.Retried) bool {
-		caughtUp := counts.Applied >= int64(700*seconds) // Stopping drops the arrivals that are late.
+		caughtUp := counts.Applied >= int64(680*(seconds+1)) // The warm-up counts too. Stopping drops the arrivals that are late.
 		return seconds >= 2 && caughtUp && counts.Churned > 0 && retried.Original > 0
 	}
 	result := run(t, config)
