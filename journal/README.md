@@ -21,6 +21,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | A node | |
 |---|---|
 | [Speed](speed.md) | Each bottleneck in turn |
+| [What each change gains by itself](gains.md) | One table, with the changes that gain nothing |
 | [The roofline](roofline.md) | What the machine charges, and the least that a write can cost |
 | [Laying work on processors](threads.md) | Pinned lanes and one loop lost. Fewer threads, more pollers and the pacer |
 | [Replicating by the packet](by-the-packet.md) | It saved little. Overlapping the waits for memory saved more |

@@ -2,8 +2,8 @@
 
 Billing must learn of each delivery once. That needs a read that waits, a place in a history that cannot be mistaken for another, and a way to drop
 what has been read. None of it may cost the ordinary write anything. We made a waiting read an ordinary short call that is asked again, and gave a
-history its identity only when a reader first asks for it. An event then reaches its consumer in 22 ms at the median, and 10,000 readers who wait over
-the library's stream add 15 to 60 MiB to a node. Only the chosen designs were built: the others fell to the arguments below.
+history its identity only when a reader first asks for it. At half the best rate an event then reaches its consumer within 60 to 85 ms at p99, and 10,000 readers who wait over
+the library's stream add at most 60 MiB to a node. Only the chosen designs were built: the others fell to the arguments below.
 
 ## Waiting
 
@@ -55,7 +55,17 @@ the store drops whole stretches, and leaves the same litter as an erasure, for t
 
 ## Figures
 
-Three nodes on 4 cores of an 8-core virtual machine, with 2,000 shards, under the standard load with follow-ups at 12,500 writes a second. At 25,000 the
+On an idle virtual machine (1da99e8), with the nodes on 12 cores and the standard load with follow-ups at 200,000 writes a second, one run each:
+
+    taskset -c 12-31 go run ./bench/feeds -server-cpus 0-11 -rate 200000 -duration 12s [-idle 10000 [-idle-keys 10000 | -http]]
+
+| Other readers, all at one node | To the consumer: p50, ms | p99 | The longest | The highest peak, MiB of 2,048 | All woken after, ms |
+|---|--:|--:|--:|--:|--:|
+| none | 39 | 60 | 83 | 1,050 | |
+| 10,000 in the library, on a key each | 37 | 85 | 118 | 1,049 | 450, with their 10,000 writes |
+| 10,000 HTTP connections, on one key | 36 | 64 | 119 | 1,243 | 151 |
+
+The first version was measured with three nodes on 4 cores of an 8-core virtual machine, with 2,000 shards, under the standard load with follow-ups at 12,500 writes a second. At 25,000 the
 writes' own p99 was over 50 ms there. Sixteen feeds get 20 events a second each, timed from when the write was due until the consumer has the event.
 
     go run ./bench/feeds -server-cpus 0-3 -rate 12500 -duration 15s [-idle 10000 [-idle-keys 10000 | -http]]

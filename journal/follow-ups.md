@@ -3,7 +3,7 @@
 Collecting $40 must change a parcel and a driver, on different shards, exactly once. We could add transactions, let clients write twice, or have
 the write carry the second change and the shards deliver it. We chose the last, and keep its queue in ordinary records that no client can name.
 The store learnt one thing, that a write may lack a completion record. Snapshots, moves and backups learnt nothing.
-Where every write has a follow-up, one adds 23 to 36 µs of CPU to a write of 43 to 65.
+At half the best rate a follow-up costs about 19 µs of CPU, where a write costs 38, and it lands within 49 to 88 ms at p99.
 
 The rules are in [`followup/doc.go`](../internal/engine/followup/doc.go), and the promises in [the guide](../docs/clients/follow-ups.md).
 
@@ -79,24 +79,41 @@ One more, which took a follow-up for its write's completion record, needs a retr
 | A new client could not write for 10 s | Not follow-ups: an operator's reads overloaded a shard. A read borrows its rank from the oldest call that waits, which was a read. So ranks fell ever further behind, and no write was old enough. | A borrowed rank moves on as the read waits. |
 | A shard never went back to its preferred owner | A follower held messages for a sync that had ended, and had no room for the one that told it to take over. | It lets them go first. |
 
+After the work on speed had rewritten much of the owner, we ran 100,000 fresh seeds (56d8b23). None broke a promise. In them 3.5 million follow-ups applied,
+and 204,000 were done only after their writes' ids had expired, as when a target is away for longer than the window.
+
+    go test ./internal/verify/sim -run 'TestSeeds$' -timeout 0 -first 5000000010604000000 -seeds 50000
+
+| Seeds | The first begins with | Besides the usual faults |
+|--:|---|---|
+| 50,000 | 50 | Shrunken limits or the real store, in some |
+| 5,000 | 80 | Feeds, with follow-ups in some |
+| 15,000 | 81 | An upgrade from the last format |
+| 10,000 | 91 | A backup amid milder faults, and a restore |
+| 20,000 | 92 | A forced recovery, or in one of eight a restore. They listed 12,116 lost follow-ups, and 1,573 in doubt |
+
 **Drills** of an hour in all, with 415 faults of 36 kinds, read back 541,000 follow-ups by their ids. None was lost, doubled or out of order.
 
     waybill drill --follow-ups --duration 15m --rate 1000 --seed 201    # and 202 to 204
 
 ## What it costs
 
-Three nodes shared five cores of a virtual machine, with 2,000 shards. Their best rate was about 70,000 a second. These are alternating runs, and the machine was noisy.
+These are three runs each on an idle virtual machine (1da99e8), with the nodes on 12 cores. 200,000 writes a second is about half their best rate.
 
-    waybill bench --rate 35000 --duration 12s --scanners 1000 --hubs 200 --server-cpus 0-4 --load-cpus 5-7 --follow-ups
+    bench/trial 200000 15s --follow-ups
+    bench/trial 200000 8s --mix 0,0,100 --follow-ups
 
-| Load | µs a write, without | With | Follow-ups landed, p99 in ms |
-|---|--:|--:|--:|
-| standard, 35,000 a second | 59, 66, 69 | 76, 74, 67 | 64, 71, 30 |
-| standard, 50,000 | 55, 51, 44 | 62, 62, 53 | 50, 82, 33 |
-| only cash (`--mix 0,0,100`), 40,000 | 43, 65, 65 | 79, 91, 88 | 46, 95, 97 |
+| Load | µs a write, without | With | The writes' p99 in ms, without | With | Follow-ups landed, p99 |
+|---|--:|--:|--:|--:|--:|
+| standard | 38.8, 36.3, 38.5 | 41.7, 38.9, 41.6 | 26, 19, 23 | 38, 25, 33 | 88, 49, 76 |
+| only cash | 36.7, 35.8, 36.7 | 63.6, 55.8, 58.1 | 21, 19, 21 | overloaded | overloaded |
 
-"Landed" runs from when the write was due until a polling reader has its event. In the standard load 15% of writes have a follow-up, so one costs 54 µs on average, and a write 57.
-The noise there is as large as the figure. It includes the polling, and the drivers' first reads from the store.
+"Landed" runs from when the write was due until a polling reader has its event. In the standard load 15% of writes have a follow-up, so one costs 19, 17 and 21 µs.
+It needs no client's packet and no completion record, but it is logged on two shards, with a mark and a receipt.
+
+With a follow-up on every write the nodes were full, and carried 172,000, 199,000 and 187,000 a second. That is about half their best rate.
+A write gets cheaper as its packets fill, and a follow-up hardly does, so **for capacity, count each as one more write**.
+
+The first version, on five cores of a noisy machine, added 23 to 36 µs to a write of 43 to 65.
 
 A load without follow-ups pays a few comparisons. At 50,000 a second it took 57, 57 and 56 µs a write before the change, and 50, 48 and 53 after. We take that for noise.
-

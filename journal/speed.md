@@ -3,6 +3,7 @@
 The first working version cost about 240 µs of CPU a write, and passed 37,500 writes a second on 12 cores. This page follows the bottleneck from there, in order: the store, a goroutine for each connection,
 Raft's cost for each entry, and memory. Each step names what was tried and links to its own page. It ends at 35 to 50 µs and about 220,000 a second, with clients' packets as the largest cost.
 A *round* is one pass of a node over all its shards, and an entry *lingers* when it is held back so that more writes can join it.
+[One table](gains.md) says what each change gains by itself.
 
 The number is acknowledged writes a second on 12 cores, with p99 at or under 50 ms. The
 final figures, with their commands, are in [the runs on one machine](runs/one-machine.md).

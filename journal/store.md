@@ -236,7 +236,7 @@ The rest of the node changed too, and the gain in reads is mostly that owners no
 - **The sort counts**, a byte at a time, from the first byte in which the names differ. Comparison sorts spent their time on branches that the processor guessed wrong.
 - **Merges play a tournament** for the same reason. An item's order is one number of 48 bytes, and a match is six subtractions and no branch.
 - **Only what lasts is compressed.** A merge of under 256 MiB will soon be merged again, so it is not, unless it makes the oldest heads. A table of texts that shrinks by under a sixteenth spares the next 31 the attempt.
-  The price is 6% more bytes written, by the benchmark below, and blocks of 16 KiB for those who read such texts.
+  The price is 5% more bytes written, by the benchmark below, and blocks of 16 KiB for those who read such texts.
 - **A retry looks back.** Most are for a write of the last second. Find built two indexes of the shard's tape for each, and now first reads its last 32 KiB.
 - **A view has its filters side by side**, and asks for all their words at once. A new key had waited for memory three times in each segment.
 - **Texts of over 1 MiB are not merged** until there are 1,024 segments. It only keeps the files few, and took a fifth of a node that was being refilled.
@@ -245,9 +245,12 @@ The rest of the node changed too, and the gain in reads is mostly that owners no
 
 To time the stages alone:
 
-    go test ./internal/storage/store -run '^$' -bench Stages -benchtime 64x
+    go test ./internal/storage/store -run '^$' -bench Stages -benchtime 28x
 
-On a busy machine, three runs took 71 to 76 ns a write to apply, 1,010 to 1,130 for checkpoints and 700 to 840 for merges, on one replica. Each wrote 230 bytes a write.
+| ns a write on one replica, the median of three pairs [side by side](gains.md#how-they-were-measured) | Apply | Checkpoints | Merges | In all | Bytes written |
+|---|--:|--:|--:|--:|--:|
+| Before (af04138) | 219 | 1,798 | 731 | 2,748 | 189 |
+| After (3d7962a) | 83 | 994 | 600 | 1,679 | 198 |
 
 ### Over minutes
 
@@ -269,6 +272,7 @@ Ten minutes at 50,000 a second, on five cores of a noisy virtual machine (796bdc
 - **Prefetching did not hide the fetch of a shard's entries**, even a whole shard ahead: the time moved into the prefetch instruction. That waits for the translation of the address, and a virtual machine whose host uses small pages
   gains little reach from huge ones. What helped was to write the shards track by track, so that 4 MiB are in use at a time and not 64: from 0.30 µs to 0.05.
   We thought for a while that we had done so. But shards are written in the order of their slots, and a node's first checkpoint had handed those out by shard. A store that is older than this change keeps that order.
+- **Fetching each pack ahead in a merge** (bc58b11) changed nothing in seven pairs of runs, and is gone.
 - **Blocks of 32 KiB** for a checkpoint's tables halved Pebble's hand-overs between goroutines. The test of salvage then failed, rightly: a bad block cost 95 shards of 200. They stay at 16.
 - **Writing past the kernel's cache** costs 0.17 ns a byte against 0.45, or 0.17 µs a write less, and 0.3 by the profile. Merges and reads of recent histories would then go to the disk, so we did not.
   On a virtual machine that has never touched its memory the cache costs more, 1.2 µs a write, until it is full. Allocating files ahead, and writes or syncs of up to 1 and 2 MiB, gained nothing. Writes of 64 KiB cost half as much again as those of 256.
