@@ -25,6 +25,16 @@ The flags of `waybill bench` and `waybill drill` choose what is measured, and ma
 ### Going straight to the owner
 
 Without `Direct`, a request is forwarded unless it happens to reach its owner's node. That is two in three on three nodes, and nearly all in a large cluster.
+On three nodes the gain is small, since a forwarded request shares a packet that would go anyway. These are three pairs of runs, side by side on a machine that was far too busy for their waits to mean anything:
+
+    GOMAXPROCS=2 waybill bench --rate 10000 --duration 10s --bad-links 0 --shards 200 --scanners 0 --hubs 300    # and the other way round
+
+| µs of the nodes' CPU a write | | | |
+|---|--:|--:|--:|
+| With `Direct` | 84 | 87 | 93 |
+| Without | 86 | 94 | 98 |
+
+In a large cluster most pairs of nodes share no shard, so a forward there needs packets of its own. We have not measured `Direct` alone at that size.
 
 ## The size of the tests
 
