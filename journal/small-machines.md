@@ -94,3 +94,17 @@ A machine with one poller lends it to the rounds (`server/lend_linux.go`). The p
 
 ## Thirty machines
 
+
+The aim was a p50 of 15 ms and a p99 of 35 at 2,100 writes a second a machine, and a p99 under 50 ms within 30 s when three machines lose half their CPU. **Both were met.**
+These runs were at `70f0625`, with 63,000 writes a second from 15,000 scanners and 900 hub servers. [`bench/fleet/rob`](../bench/fleet/rob) took half of both cores on one machine in each zone, and one of the three owned the hottest counter.
+
+| Run | p50, ms | p99 | Robbed: the worst second's p99 | Under 50 ms again after |
+|---|--:|--:|--:|--:|
+| Calm, 60 s | 10.1 | 18.7 | | |
+| Robbed for 80 s of 120; each figure is the median second's | 9.4 | 17 | 26 ms | never over it |
+| Robbed for the last 55 s of 120, on a new cluster | 12.4 | 30.4 | 85 ms | 5 s |
+
+The first two rows are those of one load machine in three, as we lost the other two's files. In the third the hosts withheld up to 38% of some machines, and five nodes that we had not robbed gave way as well.
+The robbed hot owner gave its shards away after 2.5 and 1.9 s. At twice the rate, 126,000 a second, these machines were overloaded, and so were the three that made the load.
+
+On 120 machines the same rate for each costs more, and the tail is longer: see [the fleet](fleet.md#a-quota-of-processors).
