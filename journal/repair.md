@@ -83,7 +83,7 @@ Three smaller things showed in the same runs.
 
 - **A crash loop made each start longer.** Recovery reads from the checkpoint before the last, and a node's first checkpoint knew of none but that. So the log to replay grew until the node lived
   through two. A first checkpoint now moves recovery up to itself if the log is longer than two checkpoints' worth. After 60 short lives in the simulator, 13 checkpoints' worth were left to replay before, and under 4 now.
-  We had thought that no checkpoint completed. They did, and changed nothing. An ordinary replay costs about 5 ms of CPU a megabyte, so we left its code alone.
+  We had thought that no checkpoint completed. They did, and changed nothing. An ordinary replay took a quarter of a second of CPU in a profile, so we left its code alone.
 - **Moving memory into huge pages** took 7 to 20% of a survivor with two processors, since a backlog makes the heap grow. An overloaded node now rests twenty times as long as it works at that.
   We did not measure the gain alone.
 - **The first scrub reads heads first,** and the other tables in random order as before. After a loss of power that brings the heads into the kernel's cache in bulk. We did not measure this alone either.
