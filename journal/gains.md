@@ -46,6 +46,7 @@ Each benchmark sees one part of a write. `Rounds` is the engine of three nodes, 
 | 023dcef | Logs are trimmed at their ticks | Not measured alone. With the row above, the longest rounds are within noise | `Rounds` |
 | 86d586f | An owner commits ahead of its own disk | p99.9 from 58 ms to 25 beside a busy disk. Otherwise nothing | [Three runs each](own-disk.md); `Rounds` |
 | e257a59 | Reading the log back asks for a window less often | 49% (44 to 56) of reading one shard's entries after another's | A benchmark of 800,000 such reads, not kept |
+| b7a6ade | A learner that waits for its snapshot is left out of the fast path | 35% of the survivors' CPU, while a refill's snapshots queue | [Three runs each](repair.md#after-an-outage) |
 | | **The owner** | | |
 | 5f65751 | Patches for large records | An add to 25 KB from about 280 µs to 26 to 58 | [Three runs each](patches.md#figures) |
 | 5f65751 | A pipeline's heads are read together | 1,900 to 41,000 writes a second to uncached keys | [Three runs each](patches.md#figures) |
@@ -70,6 +71,7 @@ Each benchmark sees one part of a write. `Rounds` is the engine of three nodes, 
 | 5d5b6f2 | A track keeps its spare lists | 4% of the store's garbage. CPU is within noise | `Stages` |
 | a5b9f6f | A view has its filters side by side | 14% of learning that a key is new (−1 to 22) | `StandardLoad` |
 | bc58b11 | A merge fetches each pack ahead | **Nothing**, at 0.0% of merges (−6.5 to 5.2). **Taken out** | `Stages` |
+| 6f09626 | The first scrub reads heads first | Nearly half the time of the first reads from a cold disk | [Five runs each](repair.md#after-an-outage) |
 | | **The port** | | |
 | | Paced pollers in place of goroutines | 20.0 µs a request to 13.5 | [Its benchmark](client-protocol.md) |
 | f485509 | Clients gather for 15 ms in place of 4.5 | 2 to 12% of a write, at the limit | [Switched within a run](fuller-packets.md) |
@@ -84,6 +86,7 @@ Each benchmark sees one part of a write. `Rounds` is the engine of three nodes, 
 | 60f7c91 | A stream in bulk uses its buffers again | Within noise, at 2.9% (1.4 to 6.0) with 256 in flight. Not measured alone with more | `WriteAsync` |
 | | **Processors and memory** | | |
 | b2a5513, 86d0023 | Huge pages, and then by default | 13% of a node | [By node, within a run](memory.md#huge-pages-by-default) |
+| 659d6b8 | An overloaded node moves memory into huge pages slowly | Not measured alone. It was 7 to 20% of a survivor with two processors | [A profile](repair.md#after-an-outage) |
 | 16f34ef | Only as many lanes as can run side by side | 15% of the engine (14 to 16) with 50 shards, and nothing with 2,000 | `Rounds`; [by node](threads.md#fewer-threads) |
 | 3e671e9 | Each node of a benchmark has its own CPUs | 23.2 µs a write to 20.9. This is the benchmark's gain, and not the program's | [Switched within a run](threads.md#fewer-threads) |
 | d408147 | A round is mostly done alone | 20.6 µs to 20.2, and 20.9 to 19.8 in another run | [Switched within a run](threads.md#fewer-threads) |

@@ -86,7 +86,8 @@ Three smaller things showed in the same runs.
   We had thought that no checkpoint completed. They did, and changed nothing. An ordinary replay took a quarter of a second of CPU in a profile, so we left its code alone.
 - **Moving memory into huge pages** took 7 to 20% of a survivor with two processors, since a backlog makes the heap grow. An overloaded node now rests twenty times as long as it works at that.
   We did not measure the gain alone.
-- **The first scrub reads heads first,** and the other tables in random order as before. After a loss of power that brings the heads into the kernel's cache in bulk. We did not measure this alone either.
+- **The first scrub reads heads first,** and the other tables in random order as before. After a loss of power that brings the heads into the kernel's cache in bulk.
+  In a store of 1.6 GB with none of it cached, 48,000 reads of random heads took 0.8 to 1.2 s, against 1.5 to 2.2, in five runs each, in turn. That test was not kept.
 
 ## A store that stopped for good
 
