@@ -18,6 +18,15 @@ var smallNode = hardware{
 	memory: 2 << 30, shardsEach: 667, hubsEach: 300, scannersEach: 1700,
 }
 
+// asToday halves what a write costs. coreCosts add up to 45 µs, and a saturated node now takes about 23.
+// The sweep keeps the dearer costs, as its limits are times, and those are harder to keep on slower machines.
+func (h hardware) asToday() hardware {
+	for what := costRequest; what <= costKiB; what++ {
+		h.own[what] = coreCosts[what] / 2
+	}
+	return h
+}
+
 func TestPredictions(t *testing.T) {
 	if !*predict {
 		t.Skip("this only takes measurements: give -predict")
@@ -25,15 +34,16 @@ func TestPredictions(t *testing.T) {
 	collectOften()
 	t.Run("outage", func(t *testing.T) {
 		t.Parallel()
-		const rate, length = 14_000, 15 * time.Second
-		s := Scenario{seed: 1, hardware: smallNode, nodes: 3, skew: asMeasured, trigger: outageBy((*loadRun).kill, length)}
-		s.load = rate / probeKey{hardware: smallNode, nodes: 3, skew: asMeasured}.measure().writes
+		const rate, length, nodes = 14_000, 15 * time.Second, 9
+		h := ninthNode.asToday()
+		s := Scenario{seed: 1, hardware: h, nodes: nodes, skew: asMeasured, trigger: outageBy((*loadRun).kill, length)}
+		s.load = rate / float64(h.weight) / probeKey{hardware: h, nodes: nodes, skew: asMeasured}.measure().writes
 		figures, result := s.Play(nil)
 		require.Nil(t, result.Failure)
-		t.Logf("3 small nodes at %d writes a second, killed for %v: the longest wait is %.1f s, and none lasts more than %.1f s from their start",
-			rate, length, figures.LongestWait.Seconds(), figures.AfterFault.Seconds())
+		t.Logf("%d nodes of one core at %d writes a second, killed for %v: the longest wait is %.1f s, and none lasts more than %.1f s from their start",
+			nodes, rate, length, figures.LongestWait.Seconds(), figures.AfterFault.Seconds())
 	})
-	for _, h := range []hardware{fleetNode, smallNode, eighthNode} {
+	for _, h := range []hardware{fleetNode, smallNode.asToday().thinned("small", 4), benchmarkNode.asToday().thinned("benchmark", 8)} {
 		t.Run("rate/"+h.name, func(t *testing.T) {
 			t.Parallel()
 			capacity := probeKey{hardware: h, nodes: 3, skew: asMeasured}.measure().writes
