@@ -70,3 +70,20 @@ The queue is in order only within each client, as a node sees when a write was s
 and for every client, scanners too, to hold each write until it is that old. That is a feedback loop whose news reaches a scanner once a second. We did not build it.
 
 Scanners never go back to a node that has returned, until their connections break. That would cost each a handshake, in the middle of an overload.
+
+## Long laps of the port
+
+With the window in place, one of the audit's scenarios collapsed: 900 hub servers at 300% on three slow nodes (`-run TestFindings -findings -only crowded`). Nobody had run it since.
+Each stream had a full turn, so a lap of the port took over 7 s. Clients took that for a node that talks and answers nothing, left, and sent everything again elsewhere.
+
+| | Least goodput | Attempts | Longest wait | Longest in a socket |
+|---|--:|--:|--:|--:|
+| Before | 7% | 2.19 | 67 s | 23 s |
+| The window stays shut while a call is 3 s old | 17% | 1.45 | 52 s | 18 s |
+| **A turn halves for each second that its stream has waited** | 55% | 1.03 | 44 s | 37 s |
+| Both | 55% | 1.02 | 35 s | 26 s |
+
+The ideal queue waits 20 s. We kept the shorter turns, which end the collapse. None keeps the 10 s, as these clients have 30 s of work in flight before they hear of any trouble.
+On the 89 thin seeds at 100% and more, 29 miss with shorter turns and 27 without.
+
+We also tried a client that sends nothing more on a link whose node is behind, once a call there is 1 s old. Of the 200 thin seeds, 44 missed with that and 44 without.

@@ -36,6 +36,7 @@ type stream struct {
 	behind  atomic.Bool  // its last turn left input
 	failed  atomic.Bool  // it takes no more input
 	crude   bool         // its last turn met copies, on an overloaded node
+	notices atomic.Int32 // that it waits, since its last turn
 	turns   atomic.Int64
 	excess  int // copies beyond fairCopies, since it was last read to its end
 	chores  int // not yet paid for

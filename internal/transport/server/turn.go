@@ -31,7 +31,16 @@ type turn struct {
 func (st *stream) beginTurn(now time.Time) turn {
 	overloaded := st.server.overloaded()
 	st.crude = false
-	return turn{stream: st, now: now, left: st.turnSize(), overloaded: overloaded, cached: cachedReplies{stream: st, lastOnly: overloaded}}
+	return turn{stream: st, now: now, left: st.shorten(st.turnSize()), overloaded: overloaded, cached: cachedReplies{stream: st, lastOnly: overloaded}}
+}
+
+// shorten halves a turn for each second that the stream has waited for it. With hundreds of full streams on a slow
+// node, each would otherwise hear no answer for so long that its client left, and sent all again on another connection.
+func (st *stream) shorten(frames int) int {
+	if st.notices.Load() == 0 {
+		return frames
+	}
+	return max(frames>>(st.notices.Swap(0)-1), 1)
 }
 
 // awaitsAnswers reports whether the stream is to be left unread until its open calls are answered.

@@ -53,5 +53,6 @@ func (st *stream) watch(now time.Time) {
 		notice := st.server.stamp(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response())
 		notice.RetryAfterMicros = uint32(timeout.NextNotice.Microseconds())
 		st.send(notice)
+		st.notices.Add(1)
 	}
 }

@@ -49,6 +49,8 @@ type conn struct {
 	// unread is the node's socket. Unless it is read, the client is told so at noticeAt.
 	unread   []frame
 	noticeAt time.Duration
+	// notices counts those since its last turn.
+	notices int
 	// open has the tags that the node has read and not answered.
 	open []uint64
 	// copies has an item for each open write, with the copies that have come since.
@@ -91,6 +93,7 @@ func (p *port) watch() {
 	for _, c := range p.readable {
 		if n.cpu.speed > 0 && n.world.now >= c.noticeAt && len(c.unread) > 0 {
 			c.noticeAt = n.world.now + timeout.NextNotice
+			c.notices++
 			notice := api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response()
 			notice.RetryAfterMicros = uint32(timeout.NextNotice.Microseconds())
 			p.unsent = append(p.unsent, reply{c, notice})
@@ -229,7 +232,9 @@ func (p *port) cost(frames, conns int) time.Duration {
 // turn returns how many of a connection's requests it has read, and how many copies among them.
 func (p *port) turn(c *conn) (requests, copies int) {
 	weight := p.node.run.scenario.hardware.weight
-	for ; len(c.unread) > 0 && requests < turnFrames/weight && copies < readFrames/weight; c.unread = c.unread[1:] {
+	size := max(turnFrames/weight>>max(c.notices-1, 0), 1)
+	c.notices = 0
+	for ; len(c.unread) > 0 && requests < size && copies < readFrames/weight; c.unread = c.unread[1:] {
 		f := c.unread[0]
 		switch others, open := c.copies[f.write]; {
 		case open && f.after == f.write.request.After:
