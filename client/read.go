@@ -95,7 +95,7 @@ func (c *conn) deliver(buf []byte, r *api.Response) (rest []byte, need int, err 
 		}
 		if need > len(rest) {
 			if len(rest) == len(buf) {
-				d.session.Heard(d.lockAt(now), c.link)
+				d.session.Heard(d.lockAt(now), c.link, len(rest))
 				c.pardon()
 				d.unlock()
 			}

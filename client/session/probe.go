@@ -26,14 +26,17 @@ const (
 	// stuckTime is how long a node may talk and answer nothing. It answers what it has read sooner,
 	// and this leaves another node time to do so within the promised 10 s.
 	stuckTime = 7 * time.Second
+	// slowestByte is how much longer a frame may take for each byte that has come: the worst radio link is faster, and pongs are far slower.
+	slowestByte = time.Millisecond
 
 	// A ping's tag is this bit and the time of its sending, so no ping need be remembered.
 	pingTag = 1 << 63
 )
 
 var (
-	errSilent = errors.New("it went silent")
-	errStuck  = errors.New("it talks, and answers nothing")
+	errSilent  = errors.New("it went silent")
+	errStuck   = errors.New("it talks, and answers nothing")
+	errTrickle = errors.New("a frame from it does not end")
 )
 
 // pace is what the client has learnt of its way to the cluster.
@@ -76,6 +79,7 @@ type probe struct {
 	askedAt    time.Duration
 	answeredAt time.Duration
 	pingedAt   time.Duration
+	frameBegan time.Duration // when part of an unfinished frame was first heard, or never
 	pings      uint8         // since anything was heard, and one more once the connection is condemned
 	quietUntil time.Duration // set by the node
 	// silences is the client's, from when the connection opened. When a zone is cut off, dozens of

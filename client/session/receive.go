@@ -14,6 +14,7 @@ func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 		return
 	}
 	link.probe.heard()
+	link.probe.frameBegan = never
 	link.flow.asked = min(micros(r.GatherMicros), maxGather)
 	if limit, stale := s.cluster.takeHint(r.Hint); stale {
 		s.refreshWithin(limit)
@@ -27,11 +28,21 @@ func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 	s.run()
 }
 
-// Heard is for part of a large frame, which is a sign of life too.
-func (s *Session) Heard(now time.Duration, link *Link) {
+// Heard is told how many bytes of an unfinished frame have come. They are a sign of life, unless they only trickle:
+// a frame whose length was damaged takes in all later responses, and its checksum would not be reached for hours.
+func (s *Session) Heard(now time.Duration, link *Link, bytes int) {
 	s.begin(now)
-	link.probe.heard()
+	if s.closed {
+		return
+	}
+	p := &link.probe
+	p.heard()
+	p.frameBegan = min(p.frameBegan, s.now)
+	if s.now-p.frameBegan > stuckTime+time.Duration(bytes)*slowestByte {
+		s.linkFailed(link, errTrickle)
+	}
 	s.wakeAt(link.probeAt(&s.pace))
+	s.run()
 }
 
 func micros(count uint32) time.Duration { return time.Duration(count) * time.Microsecond }
