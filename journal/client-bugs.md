@@ -86,3 +86,13 @@ identities of one program against one shard, and the fake cluster's time only ro
 
 A random test of 60 restarts then found a hole in the fix, in 1 run of 150: a retry whose caller gave up while it was still *queued*
 had no place in the order yet, and was overtaken. It now keeps its turn (`TestOrderHoldsThroughRestarts`).
+
+## One damaged length stalled every call
+
+**Cause.** An independent audit flipped one bit in the length of a response, on a stream without TLS. The frame then seemed half a megabyte long, and its checksum
+could not be tested until that much had come. Each pong counted as part of it, and so as a sign of life. The client pinged once a second, and would have waited for hours.
+
+**Fix.** A frame must end within 7 s, plus 1 ms for each byte that has come. A fixed time would never let a large page through a slow link. A checksum for the header alone would
+find the damage at once, but changes the protocol, and a broken proxy could still make a frame trickle.
+
+**Why the tests missed it.** They lost, copied and delayed whole frames, and damaged only what the checksum covers. `client/read_test.go` now has the damaged length, and a page at 10 kbit/s.
