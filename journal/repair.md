@@ -5,6 +5,7 @@ could need one snapshot after another, and one bad block cost a node all its dat
 which halved its cost, and hundreds share each commit. The log waits for a snapshot of any size. After a bad block the node starts again, and has only that block's shards copied.
 
 On an idle machine, at 100,000 writes a second on 12 cores, **an emptied node refilled at 272 MB/s with a p99 of 47 ms** (one run at c3c5cb9, with `FILL=60 DURING=12`; 197 MB/s at 1a447ef).
+At that rate [the drill of disks passes](#the-drill-at-full-size).
 
     go test ./internal/storage/store -run '^$' -bench Refill -benchtime 10000000x     # two stores, no network
     bench/refill ./waybill                                                            # three nodes under load
@@ -88,6 +89,25 @@ Three smaller things showed in the same runs.
   We did not measure the gain alone.
 - **The first scrub reads heads first,** and the other tables in random order as before. After a loss of power that brings the heads into the kernel's cache in bulk.
   In a store of 1.6 GB with none of it cached, 48,000 reads of random heads took 0.8 to 1.2 s, against 1.5 to 2.2, in five runs each, in turn. That test was not kept.
+
+## The drill at full size
+
+    waybill drill --shards 2000 --clients 6000 --rate 100000 --window 1m --node-cpus 10-21 --load-cpus 22-31 --scenario disks --seed 88002
+
+It passed in one run on an idle machine, at 62771f1, with its limits unchanged. None of 25,930,400 writes was lost, and the calm spell's p99 was 34 ms.
+
+| Seconds | Until the node was ready (limit: 90) | The longest wait | That, once the fault was undone (limit: 10) |
+|---|--:|--:|--:|
+| An empty disk, and an old one | 5.8, 9.9 | 0.15, 0.61 | |
+| Those and an old image, each with an outage | 12.0, 15.2, 17.6 | 11.0, 13.8, 13.5 | 5.2, 7.6, 7.3 |
+| Cut files, and flipped bits | 15.2, 5.4 | 0.18, 0.24 | |
+| A full disk, a failed sync, and a loss of power | 5.2, 3.4, 5.1 | 0.24, 0.22, 0.22 | |
+| A loss of power, and failed syncs, on all nodes | 8.0, 8.7 | 7.7, 7.9 | 5.9, 6.3 |
+
+At 1a447ef the repairs had taken up to 69 s, and the calm spell's p99 of 258 ms had left the waits unjudged. Much else became cheaper in between, so the changes above are only a part of that gain.
+
+**The margin is in the waits after an outage, and it needs room.** On a machine that was several times overloaded, and before the change to learners, the same drill at 30,000 a second had waits of 16 s beyond an outage.
+At 15,000, with the machine busier still, the survivors stayed overloaded and sent 16 snapshots a second each, so the fourth repair took over 90 s. Both runs were inconclusive, and neither lost a write.
 
 ## A store that stopped for good
 
