@@ -96,6 +96,13 @@ and 204,000 were done only after their writes' ids had expired, as when a target
 
     waybill drill --follow-ups --duration 15m --rate 1000 --seed 201    # and 202 to 204
 
+We made two more sets of four after the work on speed, both with seeds 601 to 604. Neither had a wrong answer, but the first failed.
+
+| | Minutes | Faults | Follow-ups read back | |
+|---|--:|--:|--:|---|
+| 56d8b23 | 55 | 299 | 500,000 | **All four broke the promise of a bounded wait**, with waits of 22 to 49 s. Other work had put up to 400 runnable threads on the machine's 32 cores, and three drills had their worst wait in that minute. One stopped early, as the drill took a removed node's own exit for a death. |
+| 26eb7e9 | 60 | 421 | 542,000 | All passed, on the same machine with less other work. |
+
 ## What it costs
 
 These are three runs each on an idle virtual machine (1da99e8), with the nodes on 12 cores. 200,000 writes a second is about half their best rate.
@@ -116,4 +123,5 @@ A write gets cheaper as its packets fill, and a follow-up hardly does, so **for 
 
 The first version, on five cores of a noisy machine, added 23 to 36 µs to a write of 43 to 65.
 
-A load without follow-ups pays a few comparisons. At 50,000 a second it took 57, 57 and 56 µs a write before the change, and 50, 48 and 53 after. We take that for noise.
+A load without follow-ups pays a few comparisons, and no allocation. [Side by side with their parents](gains.md#how-they-were-measured), in five pairs of runs each, the commit that brought follow-ups (8945bdd)
+changed the engine's CPU a write by −0.4% (−2.3 to +0.3), and that for feeds (de09412) by +0.5% (+0.1 to +1.1). Whole clusters at 50,000 a second took 57, 57 and 56 µs a write before the first, and 50, 48 and 53 after. We take all that for noise.
