@@ -100,6 +100,8 @@ func TestSweep(t *testing.T) {
 		t.Skip("give -sweep or -seed")
 	}
 	collectOften()
+	// The limit for other seeds is less than these runs keep, and the collector would never rest.
+	debug.SetMemoryLimit(int64(max(runtime.GOMAXPROCS(0), 2)) << 32)
 	if *oneSeed != 0 {
 		s := LoadScenario(*oneSeed)
 		if *full {
