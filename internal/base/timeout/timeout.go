@@ -92,8 +92,8 @@ const (
 	// Lag is how long a node must be much slower than its peers before it gives its shards
 	// away. A compaction or a collection is over sooner, and the shards are gone within 5 s.
 	Lag = 1500 * time.Millisecond
-	// Rest is how long a node that was short of processors then goes without. It doubles with each
-	// relapse, up to LongestRest. That costs little, as the node takes its shards back if its peers get as slow.
+	// Rest is how long a node that was short of processors then goes without, if its peers have no such trouble.
+	// It doubles with each prompt relapse, up to LongestRest. The node takes its shards back if its peers get as slow.
 	Rest, LongestRest = 2 * time.Minute, 32 * time.Minute
 )
 

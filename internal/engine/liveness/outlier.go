@@ -48,8 +48,10 @@ type outlier struct {
 	until, delay time.Duration
 	// rest is the least that it last stayed slow. It doubles if the node is found so again before relapseBy.
 	rest, relapseBy time.Duration
-	// bar is what the peers took with our shards, when we last had to take those back. It counts until relapseBy.
-	bar time.Duration
+	// bar is what the peers took with our shards, when we last had to take those back. It counts until barUntil.
+	bar, barUntil time.Duration
+	// Before aloneAt, some peer is slow too, or lately was.
+	aloneAt time.Duration
 }
 
 func (o *outlier) slow() bool { return o.until != 0 }
@@ -59,9 +61,16 @@ func lags(own, peers time.Duration) bool { return own > max(lagFactor*peers, pee
 // judge takes the node's pace over a span of time that has just ended.
 func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, peers others) {
 	if o.slow() {
-		o.relapseBy = now + max(o.rest, timeout.Rest)
-	} else if now >= o.relapseBy {
-		o.rest, o.bar = 0, 0
+		o.relapseBy, o.barUntil = now+timeout.Memory, now+max(o.rest, timeout.Rest)
+	}
+	if now >= o.relapseBy {
+		o.rest = 0
+	}
+	if now >= o.barUntil {
+		o.bar = 0
+	}
+	if peers.someSlow {
+		o.aloneAt = now + timeout.Rest
 	}
 	usual, idle := max(peers.delay(), o.bar), peers.Work < leastWork
 	robbed := own.Taken >= peers.Taken+robbedMargin
@@ -94,9 +103,12 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 
 // begin sets how long the verdict stands. A follower syncs as an owner does, so a slow disk goes on
 // showing, and so do rivals. Processors that are merely slow show only under an owner's load, and only a try can tell.
+//
+// Where others lag too, the try comes soon. On crowded hosts every node lags now and then, and long rests
+// would add up: each makes the heirs busier, and so likelier to be next.
 func (o *outlier) begin(now, delay time.Duration, lasting bool) {
 	least := timeout.Rest
-	if lasting {
+	if lasting || now < o.aloneAt {
 		least = timeout.Memory
 	}
 	o.rest = min(max(2*o.rest, least), timeout.LongestRest)

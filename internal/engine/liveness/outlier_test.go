@@ -24,14 +24,15 @@ var (
 
 type judged struct {
 	outlier
-	now time.Duration
+	now      time.Duration
+	someSlow bool
 }
 
 // run returns whether the node is slow at the end.
 func (j *judged) run(d time.Duration, own, peers Pace) bool {
 	for range d / timeout.Heartbeat {
 		j.now += timeout.Heartbeat
-		j.judge(j.now, timeout.Heartbeat, own, Condition{Fit: true, Ready: true}, others{able: true, Pace: peers})
+		j.judge(j.now, timeout.Heartbeat, own, Condition{Fit: true, Ready: true}, others{able: true, someSlow: j.someSlow, Pace: peers})
 	}
 	return j.slow()
 }
@@ -113,4 +114,19 @@ func TestShardsComeBackForGoodIfThePeersDoWorseWithThem(t *testing.T) {
 	require.True(t, j.run(timeout.Lag, slowCPU, sound))
 	require.False(t, j.run(2*timeout.Lag, following, swamped))
 	require.False(t, j.run(time.Minute, slowCPU, sound))
+}
+
+func TestRestsDoNotAddUpWhereEveryNodeLagsNowAndThen(t *testing.T) {
+	j := judged{someSlow: true}
+	for range 10 {
+		require.True(t, j.run(timeout.Lag, slowCPU, sound))
+		require.False(t, j.run(timeout.Memory+2*time.Second, following, sound))
+		require.False(t, j.run(time.Minute, sound, sound))
+	}
+	// One that is slow for good is still tried ever more seldom.
+	for rest := timeout.Memory; rest <= timeout.LongestRest; rest *= 2 {
+		require.True(t, j.run(timeout.Lag, slowCPU, sound))
+		require.True(t, j.run(rest-time.Second, following, sound))
+		require.False(t, j.run(2*time.Second, following, sound))
+	}
 }

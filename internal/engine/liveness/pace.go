@@ -35,6 +35,8 @@ type meter struct {
 type others struct {
 	// able is set if over half of them are live. Over half then keep to the pace.
 	able bool
+	// someSlow is set if a live one has given its shards away.
+	someSlow bool
 	Pace
 }
 
@@ -66,6 +68,7 @@ func smooth[T time.Duration | uint64](mean, next T) T { return (mean*(smoothing-
 // review works out what a majority takes, with this node and without it.
 func (t *Table) review() {
 	var watched int
+	var someSlow bool
 	var slowest time.Duration
 	var spare []time.Duration
 	var live []Pace
@@ -74,7 +77,7 @@ func (t *Table) review() {
 			watched, slowest = watched+1, max(slowest, p.trip)
 		}
 		if p.watched && p.live {
-			live = append(live, p.pace)
+			live, someSlow = append(live, p.pace), someSlow || p.condition.Slow
 			if p.condition.Ready {
 				spare = append(spare, p.trip)
 			}
@@ -89,7 +92,7 @@ func (t *Table) review() {
 	}
 	t.trip, t.contact = slowest, timeout.Scaled(timeout.Contact, slowest)
 
-	t.others = others{able: 2*len(live) > watched}
+	t.others = others{able: 2*len(live) > watched, someSlow: someSlow}
 	if t.others.able {
 		slices.SortFunc(live, func(a, b Pace) int { return cmp.Compare(a.Work, b.Work) })
 		work := live[watched/2].Work
