@@ -34,6 +34,8 @@ const (
 	sampleLife = 2 * time.Second
 	// hearsay is how far, in µs, the wall clocks heard may be off before all the others are wanted too.
 	hearsay = tolerance / 5
+	// linksPerTurn is about how many links a cluster opens at a time, to find the time.
+	linksPerTurn = 2048
 )
 
 // Now is one moment on a node's two clocks.
@@ -71,7 +73,9 @@ type Clock struct {
 	samples map[cluster.NodeID]sample
 	// began is when the clock was first adjusted, and minorityAt when it last had no majority of readings.
 	began, minorityAt time.Duration
-	unsure            bool
+	// unsure is set while the peers' readings are not enough, and sureAt is when the time was last known and they were.
+	unsure bool
+	sureAt time.Duration
 }
 
 // New returns a clock that does not know the time yet. Logged is the latest
@@ -124,10 +128,24 @@ func (c *Clock) Wants(peer cluster.NodeID) bool {
 	return c.unsure && !heard
 }
 
+// Askable returns the nodes that self may ask now, if it Wants their readings.
+//
+// One node that hears a majority can tell the time to all the rest. If a thousand started together and each
+// asked all, their handshakes would keep any from hearing enough. So they take turns, and until then ask one at a time.
+func (c *Clock) Askable(mono time.Duration, self cluster.NodeID, nodes []cluster.Node) []cluster.Node {
+	turn := int((mono - c.sureAt) / timeout.Contact)
+	// Ids are mixed, as neighbours often share a machine or a zone.
+	rank := int(uint64(uint32(self)*0x9e3779b1) * uint64(len(nodes)) >> 32)
+	if turn >= rank*len(nodes)/linksPerTurn {
+		return nodes
+	}
+	return nodes[(rank+turn)%len(nodes):][:1]
+}
+
 // Adjust sets or steers the clock. Nodes are all of the cluster's, this one included.
 func (c *Clock) Adjust(mono time.Duration, wall uint64, nodes []cluster.Node) {
 	if c.began < 0 {
-		c.began, c.minorityAt = mono, mono
+		c.began, c.minorityAt, c.sureAt = mono, mono, mono
 	}
 	walls, times := c.offsets(mono, wall, nodes)
 	low, high := medianBounds(walls, len(nodes))
@@ -149,6 +167,10 @@ func (c *Clock) Adjust(mono time.Duration, wall uint64, nodes []cluster.Node) {
 	case len(walls) >= len(nodes) || c.hasWaited(mono, high-low):
 		// A time that is too early keeps things for longer. One that is too late erases them for good.
 		c.known, c.offset = true, low
+		// But readings age on their way, and the most when all nodes start. A clock that they bear out is the better source.
+		if own := int64(wall) - mono.Microseconds(); own > low && own-low <= tolerance {
+			c.offset = own
+		}
 	}
 	c.offset = max(c.offset, int64(c.logged)-mono.Microseconds())
 	c.walls = min(max(c.offset, low), high)
@@ -157,6 +179,9 @@ func (c *Clock) Adjust(mono time.Duration, wall uint64, nodes []cluster.Node) {
 		c.unsure = abs(lowerMedian(walls)-c.offset) > hearsay
 	} else {
 		c.unsure = len(c.samples) > 0 || mono-c.began >= timeout.Contact
+	}
+	if c.known && !c.unsure {
+		c.sureAt = mono
 	}
 }
 

@@ -155,3 +155,32 @@ func TestWallsFollowsMostClocksAtOnce(t *testing.T) {
 		require.Equal(t, test.want, c.Walls(0), "with %d here, and peers at %v", test.own, test.peers)
 	}
 }
+
+func TestOnlyAFewOfManyStartingNodesAskAllTheOthers(t *testing.T) {
+	askers := func(size int, after time.Duration) (count int) {
+		all := nodes(size)
+		for _, self := range all {
+			c := clock.New(0)
+			c.Adjust(0, noon, all)
+			asked := len(c.Askable(after, self.ID, all))
+			require.Contains(t, []int{1, size}, asked)
+			if asked == size {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, 45, askers(45, 0))
+	require.InDelta(t, 17, askers(120, 0), 2)
+	require.Equal(t, 120, askers(120, 7*time.Second))
+	require.InDelta(t, 4, askers(1000, time.Second), 2)
+}
+
+// A time that began early would have every node ask all the others, until it was steered right.
+func TestLateReadingsDoNotStartTheTimeEarly(t *testing.T) {
+	c := clock.New(0)
+	c.Observe(2, clock.Reading{Wall: noon - 250_000}, 0)
+	c.Observe(3, clock.Reading{Wall: noon - 200_000}, 0)
+	c.Adjust(0, noon, nodes(3))
+	require.Equal(t, noon, c.At(0).Cluster)
+}

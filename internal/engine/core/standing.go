@@ -90,7 +90,7 @@ func (c *Core) updateStanding(in *Input, late time.Duration) {
 func (c *Core) adjustClock(wall uint64) {
 	c.clock.Adjust(c.now.Mono, wall, c.layout.Nodes)
 	c.now = c.clock.At(c.now.Mono)
-	for _, node := range c.layout.Nodes {
+	for _, node := range c.clock.Askable(c.now.Mono, c.config.Self, c.layout.Nodes) {
 		if node.ID != c.config.Self && c.clock.Wants(node.ID) {
 			c.peers.Suspect(node.ID)
 		}
