@@ -103,11 +103,18 @@ func (r *rig) heal() {
 	}
 	r.pass(2*QuorumTicks, r.members...)
 	leads := func(m *member) bool { return m.raft.Leads() }
-	// A campaign from an old term only teaches its candidate the present one, so each may need two.
-	for _, m := range slices.Repeat(r.voters(), 2) {
+	campaign := func(m *member) {
 		if !slices.ContainsFunc(r.members, leads) {
 			m.campaign(r.members...)
 			r.settle(r.members...)
+		}
+	}
+	for _, m := range r.voters() {
+		term := m.raft.Term()
+		campaign(m)
+		// A campaign from an old term only teaches its candidate the present one. No other failure earns a second.
+		if m.raft.Term() > term {
+			campaign(m)
 		}
 	}
 	r.pass(4*HeartbeatTicks, r.members...)
