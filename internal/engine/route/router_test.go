@@ -267,3 +267,19 @@ func TestABurstOfRefusalsOverflowsNoPacket(t *testing.T) {
 	r.EqualValues(1, back[0].ID)
 	r.EqualValues(last, back[len(back)-1].ID)
 }
+
+func TestASearchInALargeClusterDialsFewStrangers(t *testing.T) {
+	r := newRig(t)
+	for id := range cluster.NodeID(1000) {
+		r.env.Map.Nodes = append(r.env.Map.Nodes, cluster.Node{ID: id + 1})
+	}
+	r.submit(write(1, 1))
+	r.wait(3 * time.Second)
+	strangers := 0
+	for _, node := range r.env.Map.Nodes[3:] {
+		if len(r.sent(node.ID, wire.WhoOwns)) > 0 {
+			strangers++
+		}
+	}
+	r.InDelta(5, strangers, 1)
+}

@@ -11,6 +11,10 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
+// linkedNodes is about how many others a busy node has links to anyway. In a larger cluster, to ask a stranger costs
+// a handshake. Those make more calls overdue, and so more searches, so the strangers' turns last longer there.
+const linkedNodes = 128
+
 // search is the one search for a shard's owner, however many calls wait for it.
 type search struct {
 	asked time.Duration
@@ -68,7 +72,8 @@ func (r *Router) whomToAsk() []cluster.NodeID {
 	add(r.hint.Node)
 	if all := r.env.Map.Nodes; len(all) > 0 {
 		// All shards ask the same one, and so share a packet.
-		add(all[(int(r.now()/timeout.Search)+int(r.env.Self))%len(all)].ID)
+		turn := timeout.Search * time.Duration(1+len(all)/linkedNodes)
+		add(all[(int(r.now()/turn)+int(r.env.Self))%len(all)].ID)
 	}
 	return nodes
 }
