@@ -58,6 +58,9 @@ Each new family of seeds had brought 300 more.
 | Five slow tests of upgrades, backups and repair, with real processes | no | yes |
 | Short drills | plain | plain, and with TLS |
 
+`taskset -c 4,5 go test -count=1 ./...` now takes 386 s, on two cores that other work also used. About 100 s of its 560 s of CPU go to linking and starting the tests.
+The slowest packages are `test`, with 148 s, and the simulator, with 105.
+
 The price is that a change can pass on a laptop and fail in CI. A seed that fails there is run alone with `-seed`, which needs no tag.
 
 The tests that need a flag of their own take minutes to hours: `-planted`, `-options`, `-sweep`, `-findings` and `-predict` in [the simulator](../docs/contributors/simulator.md), and `-guards` for [the fast path](differential-test.md).
