@@ -92,7 +92,8 @@ had no place in the order yet, and was overtaken. It now keeps its turn (`TestOr
 **Cause.** An independent audit flipped one bit in the length of a response, on a stream without TLS. The frame then seemed half a megabyte long, and its checksum
 could not be tested until that much had come. Each pong counted as part of it, and so as a sign of life. The client pinged once a second, and would have waited for hours.
 
-**Fix.** A frame must end within 7 s, plus 1 ms for each byte that has come. A fixed time would never let a large page through a slow link. A checksum for the header alone would
+**Fix.** An unfinished frame must grow by 4 KiB in every 7 s. A fixed time would never let a large page through a slow link. Our first fix allowed 1 ms for each byte so far,
+and the audit pointed out that swallowed pages would then buy 17 minutes. A checksum for the header alone would
 find the damage at once, but changes the protocol, and a broken proxy could still make a frame trickle.
 
 **Why the tests missed it.** They lost, copied and delayed whole frames, and damaged only what the checksum covers. `client/read_test.go` now has the damaged length, and a page at 10 kbit/s.

@@ -82,7 +82,7 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 		s.pace.roundTrip = roundTrip // Later there are better measures: a handshake is slow whenever either end is busy.
 	}
 	link := &Link{conn: conn, node: d.node, openedAt: s.now, out: callList{hook: byLink}}
-	link.probe = probe{askedAt: never, frameBegan: never, silences: s.pace.silences}
+	link.probe = probe{askedAt: never, frameGrewAt: never, silences: s.pace.silences}
 	ls.open, ls.opened, d.node.link = append(ls.open, link), true, link
 	return link
 }

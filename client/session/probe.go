@@ -26,8 +26,8 @@ const (
 	// stuckTime is how long a node may talk and answer nothing. It answers what it has read sooner,
 	// and this leaves another node time to do so within the promised 10 s.
 	stuckTime = 7 * time.Second
-	// slowestByte is how much longer a frame may take for each byte that has come: the worst radio link is faster, and pongs are far slower.
-	slowestByte = time.Millisecond
+	// leastGrowth is how many bytes of an unfinished frame must come in each stuckTime. The worst radio link brings more, and pongs far fewer.
+	leastGrowth = 4 << 10
 
 	// A ping's tag is this bit and the time of its sending, so no ping need be remembered.
 	pingTag = 1 << 63
@@ -79,9 +79,11 @@ type probe struct {
 	askedAt    time.Duration
 	answeredAt time.Duration
 	pingedAt   time.Duration
-	frameBegan time.Duration // when part of an unfinished frame was first heard, or never
 	pings      uint8         // since anything was heard, and one more once the connection is condemned
 	quietUntil time.Duration // set by the node
+	// frameGrewAt is when an unfinished frame began or last grew by leastGrowth, or never. It then had frameBytes.
+	frameGrewAt time.Duration
+	frameBytes  int
 	// silences is the client's, from when the connection opened. When a zone is cut off, dozens of
 	// a hub server's connections go silent together, and the last must be given up as quickly as the first.
 	silences uint8

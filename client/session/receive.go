@@ -14,7 +14,7 @@ func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 		return
 	}
 	link.probe.heard()
-	link.probe.frameBegan = never
+	link.probe.frameGrewAt = never
 	link.flow.asked = min(micros(r.GatherMicros), maxGather)
 	if limit, stale := s.cluster.takeHint(r.Hint); stale {
 		s.refreshWithin(limit)
@@ -37,8 +37,10 @@ func (s *Session) Heard(now time.Duration, link *Link, bytes int) {
 	}
 	p := &link.probe
 	p.heard()
-	p.frameBegan = min(p.frameBegan, s.now)
-	if s.now-p.frameBegan > stuckTime+time.Duration(bytes)*slowestByte {
+	if p.frameGrewAt == never || bytes >= p.frameBytes+leastGrowth {
+		p.frameGrewAt, p.frameBytes = s.now, bytes
+	}
+	if s.now-p.frameGrewAt > stuckTime {
 		s.linkFailed(link, errTrickle)
 	}
 	s.wakeAt(link.probeAt(&s.pace))
