@@ -78,7 +78,9 @@ func (h *handler) status(r *http.Request) (any, error) {
 	health := h.catalog.Health(r.Context())
 	state, seen := h.look()
 	if !seen.Held() && sleep.For(r.Context(), timeout.SecondLook) == nil {
+		first := seen
 		state, seen = h.look()
+		seen = seen.FilledFrom(first)
 	}
 	return sumUp(state, seen, health), nil
 }

@@ -73,6 +73,19 @@ func (s *Survey) Add(report cluster.Report) {
 	}
 }
 
+// FilledFrom returns a copy in which shards that no node claims are as a slightly earlier survey saw them.
+// While many shards change hands, every survey catches some between owners, but not the same ones.
+func (s *Survey) FilledFrom(earlier *Survey) *Survey {
+	filled := *s
+	filled.Shards = slices.Clone(s.Shards)
+	for i, shard := range earlier.Shards {
+		if filled.Shards[i].Owner == 0 && s.Answered(shard.Owner) {
+			filled.Shards[i] = shard
+		}
+	}
+	return &filled
+}
+
 // Answered reports whether a node answered.
 func (s *Survey) Answered(id cluster.NodeID) bool {
 	_, ok := s.Reports[id]
