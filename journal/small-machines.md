@@ -107,4 +107,4 @@ These runs were at `70f0625`, with 63,000 writes a second from 15,000 scanners a
 The first two rows are those of one load machine in three, as we lost the other two's files. In the third the hosts withheld up to 38% of some machines, and five nodes that we had not robbed gave way as well.
 The robbed hot owner gave its shards away after 2.5 and 1.9 s. At twice the rate, 126,000 a second, these machines were overloaded, and so were the three that made the load.
 
-On 120 machines the same rate for each costs more, and the tail is longer: see [the fleet](fleet.md#a-quota-of-processors).
+On 120 machines the same rate for each costs more, and the tail is longer: see [the fleet](fleet.md).
