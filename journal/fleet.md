@@ -2,6 +2,7 @@
 
 On 120 small machines, Waybill met troubles that one large machine had never shown. Two thirds of the CPU went to the kernel and the network, some machine was always stalling, and clients misjudged many silent links at once.
 Each section is one such trouble, with its options and its mend. The worst was a lost zone with no capacity to spare, where writes waited 43 s. No answer was wrong.
+The sections from [A quota of processors](#a-quota-of-processors) on are of the last runs before 1.0.
 
 The figures are from two-core virtual machines whose traffic goes through tunnels on their own cores.
 [The fleet's page](runs/fleet.md) has the results and the commands.
@@ -130,7 +131,7 @@ gives all its calls back, regains the lease when the link has drained, and sends
 | **A window that shrinks when an echo is late, only on shards that have lost a replica** | Built: `owner/window.go`. It costs a healthy cluster one test of a flag. |
 
 The rate falls from 3,500 once writes are 4 s late, probably because clients then try the other node, which forwards them over the same link.
-An overloaded cluster still makes writes wait for as long as the overload lasts. **The fleet has not been run with this fix**, so we don't know that it was the only cause there.
+An overloaded cluster still makes writes wait for as long as the overload lasts. Later fleets rode out a lost zone, but with much else changed, so we don't know that this was the only cause there.
 
 **It is not enough.** [An independent audit](runs/audits.md#findings) then slowed the link between two zones while the third was cut off, with 2,000 shards, and the leases
 flapped as before. Each shard may always have about 1 KiB on its way, and 2,000 of those are more than a second of that link. [One window for each pair of nodes](full-links.md) has taken its place.
@@ -138,14 +139,87 @@ flapped as before. Each shard may always have about 1 KiB on its way, and 2,000 
 To make the simulator meet the window, we shrank it to 32 bytes, and got wrong answers at once: an entry was full before its first write, which then
 fell into two. That can't happen at the real size, or at 64 bytes, where 3,000 seeds passed.
 
+## A quota of processors
+
+Before 1.0 we ran the whole load again, now with a continuous backup and a follow-up on each cash write. [Thirty machines](small-machines.md#thirty-machines) had a p99 of 19 to 30 ms at the same rate each.
+The 120 began at about 55 ms, and were at 120 after a quarter of an hour. One load machine's trace, set against what each node owned and what its host withheld in the same 5 s, showed where the slow writes were.
+These are the shares of hub servers' writes that took over 50 ms, at `276d2b6`:
+
+| The owner's writes a second | Under 5% withheld | 5 to 10% | 10 to 15% | 15 to 20% | Over 30% |
+|---|--:|--:|--:|--:|--:|
+| 1,400 to 2,100 | 0.5% | 1.8% | 1.3% | 5% | 27% |
+| 2,100 to 2,800 | 0.4% | 1.6% | 3.7% | 5% | 35% |
+| 2,800 to 3,500 | 0.5% | 2.0% | 5.2% | 10% | 41% |
+| Over 4,200 | 1.0% | 3.3% | 10% | 33% | |
+
+So **a p99 of 50 ms needs machines that lose under about 5% of their time**, and the median one lost 7. Load makes that worse. Scanners' writes pass two machines, and 15% of those were slow.
+The hosts' own meter, which counts their work for a machine's packets and syncs too, showed a median of 86% and stopped at exactly 100. We take it that much of the withheld time is a quota, and the rest is neighbours.
+
+**A wrong guess.** If so, fewer rounds should help, as each costs a sync and six packets. A build that was never committed changed its pace every 5 s on all nodes, under one load without the backup. Each wait is the median of 12 seconds on 29 load machines.
+
+| Rounds | p50, ms | p99 | Machines busy | Withheld |
+|---|--:|--:|--:|--:|
+| **2 to 3 ms apart, as they are** | 14.3 | 49 | 64% | 7.3% |
+| The same, with no wait for company | 13.8 | 50 | 63% | 6.5% |
+| 3 to 4.5 ms | 17.1 | 52 | 61% | 7.4% |
+| 4 to 6 ms | 20.1 | 54 | 58% | 7.1% |
+| 2 to 6 ms, stretched sooner | 19.9 | 58 | 58% | 6.1% |
+| 5 ms, with no wait for company | 22.8 | 53 | 56% | 5.7% |
+
+What is saved in the tail is spent on waiting, so the pace stayed. Three other things were our own doing.
+
+### Giving way was a ratchet
+
+A node that [lags gives its shards away](slow-is-not-dead.md) for two minutes, and for twice as long if it lagged again within as long after its return. That was made for one bad machine. Here every node lagged for 1.5 s about once in five minutes.
+So the longer a rest, the likelier a "relapse", and each node that rested made its heirs busier and likelier to be next. The resting nodes went from 10 to 36 of the 120 in 16 minutes, and stayed there.
+
+| Option | Verdict |
+|---|---|
+| Short rests for all | Not built. One machine that is slow for good would get its shards back every few seconds at first. |
+| Give way only if no peer has | Not built. The second of two bad neighbours would keep its shards. |
+| **A rest of 10 s if a peer has lately been slow too; only a relapse within 10 s doubles it** | Built. A node that is slow alone behaves as before. |
+
+### The balancer did not know who owned what
+
+It weighed each shard on its preferred owner. The heirs of resting nodes had up to twice the mean load, and the hottest counter's owner, which it had cleared of all else, inherited like any other.
+It now counts a slow node's shards where they are served, and moves them on from there.
+
+It also began its averages at zero. So when the rolling restart brought a new balancer, that saw an idle cluster, evened out the counts, and gave the hottest counter's owner 16 more shards.
+Nothing is evened out while a node is down, so they stayed, and single seconds had a p99 of 900 ms. A new balancer now starts from the loads that it is told.
+
+These three changes were measured only together: [the second run](runs/fleet.md) has the result.
+
+## A hub server tried a dead zone, node by node
+
+With a zone cut off, nearly all writes were answered within 2.5 s. But about ten hub servers of the 900 took up to 5.2 s, with five to nine attempts for each write.
+A hub server that has lost an owner sends its calls through any open connection, in the zone whose trouble is longest ago. It uses each connection twice a second, so many into the dead zone were still open.
+And a slow node that says "try another" marks its zone for twice as long as a silence does. With such nodes in both live zones, the dead one would look best, at 0.8 s a try. We inferred that from the traces and the code, and a test repeats it.
+
+It now prefers a connection that has given a final answer in the last half second, which is less than it takes to find one silent. The next cut on the same machines cost 2.2 s.
+
+## A thousand nodes all asked each other the time
+
+A starting node sets its clock only once it has heard a majority of all nodes. So each of 1,080 dialled all the others: over half a million TLS handshakes, on a fifth of a core each. None was ready after a minute.
+That rule was younger than our last run of 480 nodes, which had shown 21 sockets a node.
+
+One node that hears a majority can tell the rest, so the nodes of a large cluster now take turns to ask. That was not enough. The first to know took the time from the oldest of its readings, 0.1 to 0.2 s early,
+and every node then doubted it and asked all the others again. A node now starts from its own clock if the readings bear that out to within half a second. The 1,080 were then ready in 12.5 s.
+
+Under 30,000 writes a second they collapsed all the same, in handshakes. Nearly every forward there needs a new link, a late forward starts a search, and a search asked one more stranger every 75 ms. That is now slower in a large cluster.
+But links between any two nodes remain the design's limit at this size: [the runs](runs/fleet.md#a-thousand-nodes) show how far it goes.
+
+## The machines that make the load count too
+
+We began with 12 load machines of eight cores, which had cores to spare. Two of them fell 20 s behind in the first minute, and others added up to 30 ms to the median: each had to move about 70,000 packets a second through its tunnel.
+We stopped that run, and used 32 machines, most of four cores. What their hosts withhold is still in every wait that we report.
+
 ## Seen, and left
 
 - **Checkpoints come in step.** Nodes that start together checkpoint together, every 20 s, and p99 rises from about 33 to 45 ms
   in that second. So does the first merge of 16 segments, to about 55 ms for 20 s. Spreading them would move the slow writes
   and not remove them.
-- **Ownership comes back all at once.** A node that returns gets its shards within a second or two, with 900 hub servers'
-  handshakes. With a hot shard among them, writes waited 1.6 to 3.0 s, in two runs of three longer than for the failure itself. This misses the aim of 2 s.
-  Handing shards back one at a time is the next thing to try.
-- **The slowest machine sets the rate.** Equal work took 46 to 76% of a machine. The balancer evens out requests, and does not
-  know that machines differ.
-- **The balancer holds two sockets for each node**, about 980 at 480 nodes. Nothing else grew with the cluster.
+- **A node that returns meets 900 hub servers' handshakes**, with cold caches. A whole zone's return costs about as much as its loss.
+- **The slowest machines set the rate.** The balancer evens out requests, and knows only that a node is slow or is not.
+- **One counter has 2% of all writes.** Its owner alone can decide p99, and no hub server sends it enough to share a packet.
+- **A step of most wall clocks** still has every node ask all the others for the time, in turn, until the cluster has steered to it. That was not tried on a thousand nodes.
+- **The balancer holds two sockets for each node**, about 980 at 480 nodes.

@@ -66,7 +66,7 @@ In the sweep, 0 of the 16 runs with room now miss anything, where 4 did. The sim
 [On 30 of them](small-machines.md#thirty-machines) the robbed hot owner gives way too.
 
 We had hoped to delete the count of work. It stays, because a slow clock or a crowded cache shows in no counter of the kernel's, and machines that were slow in that way were still found by it.
-One such machine took its shards back after 10 s and lost them 2 s later, as its disk was slow only under load. So now every relapse doubles the rest, whatever the cause.
+One such machine took its shards back after 10 s and lost them 2 s later, as its disk was slow only under load. So every relapse doubled the rest, whatever the cause. On 120 machines [that became a ratchet](fleet.md#giving-way-was-a-ratchet), and now only a prompt one does.
 
 ## What failed on the way
 

@@ -161,7 +161,7 @@ At `a9c831f` the median node had 716 MiB after 12 minutes of uneven load, and th
 A standard write left about 140 bytes on each of its 3 replicas: at `a9c831f`, `du` found 42.0 GB in the 120 nodes' `data/store` after 102 million writes.
 It was 135 at `433b5c4`, by the slope of the last 12 minutes in [usage.csv](fleet/two-windows/usage.csv).
 
-## Many nodes on one machine
+## A thousand nodes
 
 `bench/fleet/many-nodes ./waybill DIR 120`, on a busy machine of 32 cores. 480 was the most tried: 1,000 would idle on over 20 cores.
 
