@@ -97,3 +97,12 @@ and the audit pointed out that swallowed pages would then buy 17 minutes. A chec
 find the damage at once, but changes the protocol, and a broken proxy could still make a frame trickle.
 
 **Why the tests missed it.** They lost, copied and delayed whole frames, and damaged only what the checksum covers. `client/read_test.go` now has the damaged length, and a page at 10 kbit/s.
+
+## A crash and one flipped bit shut an outbox
+
+**Cause.** The same audit killed a scanner between the two writes of a `Put`, and then flipped a bit in the zeros that end the first file. That file was the longer and not whole,
+so `Open` refused both, although the copy had every record that counted. Nothing was lost, but the device was stuck until a person came.
+
+**Fix.** A whole copy is enough if the first file is ahead by just one record, as such a crash leaves it.
+
+**Why the tests missed it.** They tried every damage after a clean stop, and every crash without damage. One now does both.

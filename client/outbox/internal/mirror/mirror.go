@@ -9,7 +9,7 @@
 //
 // So a crash tears one file at most, and the other is then whole and has every
 // record that counts. Damage to one file looks the same, and is mended in the
-// same way. If no file is both whole and the longest, the log is refused.
+// same way. The log is refused unless a whole file has every record that counts.
 package mirror
 
 import (
@@ -64,8 +64,10 @@ func (l *Log) recover() ([][]byte, error) {
 	if other := found[1]; other.number > best.number || other.number == best.number && other.whole {
 		best = other
 	}
+	// After a crash between an append's two writes, the first file is ahead by a record that does not count.
+	secondSuffices := found[1].whole && found[0].number == found[1].number+1
 	switch {
-	case best.whole:
+	case best.whole, secondSuffices:
 	case unreadable != nil:
 		return nil, unreadable
 	case len(found[0].data) == 0 && len(found[1].data) == 0:

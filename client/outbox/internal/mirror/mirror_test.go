@@ -94,6 +94,7 @@ func TestDamageToBothFilesIsRefused(t *testing.T) {
 	for name, d := range map[string]disk{
 		"both cut in a record":           {good[0][:last-5], good[1][:last-6]},
 		"the whole one is the older":     {written(t, "put")[0], flipped(good[1], last)},
+		"the whole one is two behind":    {flipped(good[0], last), written(t)[1]},
 		"a stranger's file, and no copy": {[]byte("a stranger's file"), nil},
 	} {
 		_, err := reopen(t, d)
@@ -115,6 +116,19 @@ func TestALossOfPowerTakesAtMostTheRecordBeingWritten(t *testing.T) {
 			records, err = reopen(t, disk{after[0], torn})
 			require.NoError(t, err)
 			require.Equal(t, "put id", records)
+		}
+	}
+}
+
+func TestDamageToOneFileIsMendedAfterACrashBetweenTheTwoWrites(t *testing.T) {
+	crashed := disk{written(t, "put", "id")[0], written(t, "put")[1]}
+	for side, data := range crashed {
+		for at := range data {
+			d := crashed
+			d[side] = flipped(data, at)
+			records, err := reopen(t, d)
+			require.NoError(t, err)
+			require.Contains(t, []string{"put", "put id"}, records)
 		}
 	}
 }
