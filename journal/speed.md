@@ -1,7 +1,7 @@
 # Speed: each bottleneck in turn
 
 The first working version cost about 240 µs of CPU a write, and passed 37,500 writes a second on 12 cores. This page follows the bottleneck from there, in order: the store, a goroutine for each connection,
-Raft's cost for each entry, and memory. Each step names what was tried and links to its own page. It ends at 35 to 50 µs and about 220,000 a second, with clients' packets as the largest cost.
+Raft's cost for each entry, and memory. Each step names what was tried and links to its own page. It ends at 23 µs and about 387,000 a second.
 A *round* is one pass of a node over all its shards, and an entry *lingers* when it is held back so that more writes can join it.
 [One table](gains.md) says what each change gains by itself.
 
@@ -129,6 +129,24 @@ On the Xeon, 250,000 a second then held for 75 s at a p99 of 40 ms, in one run. 
 in a trace of 14 s, no round of two nodes stalled for 9 ms, although each collected four times. So we did not go on to reuse packets or to split the store's buffer,
 as collection took under 1% of a node's CPU in one profile and waiting for locks 2% in another. On the slower EPYC, 250,000 still fails.
 
+## 9. From the roofline: from 45 µs to 23
+
+After step 8 the profile was flat, and the best rate was about 220,000 a second, level with batched PostgreSQL. One node's profile was 39% clients' sockets, 37% lanes and 24% the rest.
+We wrote here that the next step would be fewer connections for hub servers. That was wrong: it was [built, and lost](fuller-packets.md).
+What helped was to work out [the least that a write can cost](roofline.md). The kernel's part was at its floor, and our own code was ten times above its own, nearly all in waits for memory.
+
+| Part | What changed | Its own page measured |
+|---|---|---|
+| [The owner](owners-data.md) | flat calls, and one visit to a record's head | 9.0 µs to 2.7 |
+| [The port](port.md) | fetching ahead, and one pass over a request's bytes | 6.4 µs to 2.6 |
+| [Replication](replication-cost.md) | each visit to a shard touches less | 6.9 µs to 3.2 |
+| [The store](store.md#towards-the-floor) | what its profile showed above its floor | over 6 µs to 3.8 |
+| [Threads](threads.md) | CPUs of its own for each node, and a short round on one goroutine | 12 to 15% less |
+| [Memory](memory.md#huge-pages-by-default) | huge pages without their stalls | 40.7 µs to 36.5 |
+
+These overlap, and do not add up. [Another page](gains.md) has each commit by itself. Together they took the best rate to 387,000 a second, 1.7 times that of batched PostgreSQL.
+At 200,000 a second, in alternating runs, a write went from 52 µs to 38 and p99 from 59 ms to 23.
+
 ## What did not pay
 
 - **Huge pages**, at the first try: 55.3 µs against 56.2, on an EPYC. We concluded too much from that: see step 7.
@@ -144,18 +162,9 @@ as collection took under 1% of a node's CPU in one profile and waiting for locks
 
 ## What limits it now
 
-One node's profile at 140,000 a second on the EPYC (just before huge pages), as shares of its 2.9 cores:
+At the best rate a write costs 23 µs, where [the floor](roofline.md#the-sum) is about 9. The limit is the wait and not the processors: at 444,000 a second the nodes still apply every write,
+with a p99 of 53 to 92 ms. About half of the 50 ms is spent on purpose, to fill clients' packets. Fed by eight gateways, whose packets are full anyway, a write costs 15 µs.
 
-| | |
-|---|--:|
-| Clients' sockets: the kernel's work for each packet, and parsing and encoding | 39% |
-| The lanes: deciding, replicating and applying | 37% |
-| Checkpoints, merges, the log, links to peers and collection | 24% |
-
-A connection carries a write only every 15 ms or so, so most requests and replies still pay for a packet
-of their own, and on loopback the sender also pays for the receiver's TCP. That alone is about
-14 µs a write there. Batched PostgreSQL is fed over 24 connections and pays none of it. To be 2.5 times as fast
-we would need 28 µs a write in all, and half of it would be gone before a write is looked at.
-
-The lanes have no hot spot left: their top lines are first touches of a shard's memory.
-We blamed the long rounds on collections, and were wrong (step 8). The next step would be fewer, fuller connections for hub servers.
+At 200,000 a second the aim was 30 µs at a p99 of 20 ms, and **we missed it, with 36 to 39 µs**. A node with room does not wait for company, so most requests have a packet of their own,
+and it makes about 800 rounds a second. The same writes through gateways cost 20 µs. [A longer delay](runs/one-machine.md#at-200000-a-second) brings the cost to 29 µs, but p99 to 33 ms.
+We left the pacer as it is, since it spends only processors that would stand idle.

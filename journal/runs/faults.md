@@ -32,6 +32,12 @@ Each drill had an idle virtual machine of 32 EPYC cores, and showed room in its 
 | `migration` | c3c5cb9 | passed | 0.11 s | 3 s |
 | `overload` | c3c5cb9 | passed | 89,700 writes a second got through, and no owner changed. Waits reached 48 s, and memory 1,060 MiB. | 10 s |
 | `crude` | 1da99e8 | **failed** | One node's memory grew by 14%, to 812 MiB. Goodput was 100%, and p99 262 ms. | 1 s |
+| `crude` | 62771f1 | passed | Memory grew by 4% at most, to 591 MiB. Goodput was 100%, and p99 38 ms. | 1 s |
+| `failover` | 62771f1 | passed | A kill cost 0.18 s, a stop 0.15, a rolling restart 0.26, and the silent faults 0.12 to 1.32. | 60 s |
+| `disks` | 62771f1 | passed | The twelve repairs took 3 to 18 s, and none of 25.9 million writes was lost. Where a majority was down, a write waited up to 7.6 s more. | 21 s |
+
+No drill was repeated without a fix. In the rolling restart, all scanners ended up on the last node, and reconnected at once while it handed over its shards. A stopping node now lets its clients go one by one (b54ec78).
+In `crude`, a write now left so little garbage that the heap was still growing towards its goal after a minute. Collecting at least every 10 s (6f4763f) was not enough, as the goal itself still followed the live heap; 1923bba mended that.
 
 ## At 153573a and d9b8542
 

@@ -1,12 +1,80 @@
 # Runs on one machine
 
 A diary of the measurements of speed on one large machine, the newest first. The *baseline* is the first working version, commit e4eaa77.
-A write went from about 240 µs of CPU there to about 50, and the best rate from about 40,000 a second to about 200,000. Batched PostgreSQL stayed a little ahead, or level.
+A write went from about 240 µs of CPU there to 23 at the best rate, and that rate from about 40,000 a second to about 387,000. Batched PostgreSQL was level or a little ahead until the last round of work.
+
+## Before 1.0
+
+After the work that [the roofline](../roofline.md) guided. Each group of runs had an idle virtual machine of 32 EPYC cores, with the nodes on 12. No run gave a wrong answer, and all are here.
+*Waited* is how many seconds all the cores together waited for their host. `bench` now gives each node four of the 12 cores, where older versions share them. That is [part of the gain](../threads.md#fewer-threads) over those.
+
+| Goal | Measured | |
+|---|---|---|
+| 1.25 times batched PostgreSQL | 1.68 times, by the medians of three runs | met |
+| 500,000 writes a second, as a far goal | 387,000; fed by gateways, 497,000 | **missed** |
+| At 200,000 a second, at most 30 µs a write | 36 to 39 | **missed** |
+| At 200,000 a second, p99 at most 20 ms | 19 to 26 | **missed** |
+
+### Against the peers
+
+    bench/compare --json --systems waybill,postgres,waybill-gateways,nats \
+        --start waybill=370000,waybill-gateways=520000,postgres=220000,nats=70000
+
+At 3fec2b7, with the default durations. Every search was finished. NATS had one run only, and etcd none.
+
+| Best rate at p99 ≤ 50 ms, and its µs a write | [Run 1](one-machine/trials-3fec2b7-1.txt) | [Run 2](one-machine/trials-3fec2b7-2.txt) | [Run 3](one-machine/trials-3fec2b7-3.txt) |
+|---|--:|--:|--:|
+| Waybill | 281,790 (30) | 387,085 (23) | 386,979 (23) |
+| PostgreSQL, fed batches | 175,404 (53) | 230,511 (42) | 264,148 (37) |
+| Waybill, fed by gateways | 414,217 (18) | 595,737 (14) | 497,307 (15) |
+| NATS JetStream | | | 80,136 (84) |
+| Waybill over PostgreSQL | 1.61 | 1.68 | 1.47 |
+| Waited | 674 | 18 | 9 |
+
+### At 200,000 a second
+
+    WAYBILL=../baseline/bin/waybill bench/trial 44800 15s
+    WAYBILL=../15bf6d6/bin/waybill bench/trial 200000 15s
+    bench/trial 200000 15s
+    bench/trial 200000 15s --follow-ups
+
+These ran in turn, three times, and each cell has the three in order. The baseline ran at about its best rate, as it cannot take 200,000.
+
+| | p50, ms | p99 | p99.9 | Max | CPU, µs a write | The largest node, MiB |
+|---|---|---|---|---|---|---|
+| The baseline, at 44,800 | 21.0, 13.1, 14.1 | 84.0, 49.9, 51.2 | 127, 89, 93 | 175, 121, 161 | 240, 229, 234 | 469, 467, 462 |
+| 15bf6d6 | 38.9, 22.1, 27.0 | 93.6, 45.8, 58.7 | 129, 64, 77 | 219, 103, 122 | 52.4, 51.4, 53.3 | 1,050, 1,052, 1,046 |
+| **1da99e8** | 12.0, 8.6, 11.0 | 26.4, 18.6, 23.3 | 36, 30, 41 | 51, 47, 62 | 38.8, 36.3, 38.5 | 713, 703, 728 |
+| with follow-ups | 18.3, 12.6, 17.5 | 38.1, 25.3, 33.3 | 62, 36, 53 | 96, 52, 82 | 41.7, 38.9, 41.6 | 947, 924, 949 |
+| Waited | 56, 5, 27 | | | | | |
+
+The follow-ups landed within 88, 49 and 76 ms at p99. Before that, `bench/trial 200000 10s` at 56d8b23 gave 37.6 and 37.2 µs, at a p99 of 23.4 and 25.2. With 380,000 it gave 23.7 µs and 46.9 ms.
+
+**Can the pacer buy the 30 µs?** At this rate the nodes are about 62% busy, so it adds no batching delay. We fixed the delay and the time between rounds by hand, in a build of c3c5cb9, for one run of 8 s each (82 s waited).
+
+| Delay, ms | 0 | 0 | 0 | 4 | 8 | 8 | 14 | 27 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Between rounds, ms | 1 | 2 | 3 | 1.5 | 1 | 2 | 2 | 1.5 |
+| CPU, µs a write | 37.9 | 34.8 | 33.5 | 33.9 | 34.6 | 31.3 | 28.7 | 27.3 |
+| p99, ms | 25.3 | 25.7 | 30.5 | 19.0 | 25.6 | 27.1 | 32.5 | 39.5 |
+
+It can, for a p99 of about 30 ms. No setting met both goals. The fourth looked like a gain for nothing, so it ran after each group of the table above: 39.4, 33.9 and 37.6 µs, at a p99 of 24.1, 18.8 and 23.4.
+That is within the noise of the pacer as it is, which we kept.
+
+### Repair, and other shapes of load
+
+One run each, at c3c5cb9.
+
+| | |
+|---|---|
+| `FILL=60 DURING=12 bench/refill bin/waybill` | 1,049 MB in 3.9 s, or 272 MB/s. At 100,000 writes a second p99 was 47 ms, and 62 in the worst second. |
+| `go test ./test -run '^$' -bench Add -benchtime 500000x` | One record: 22 µs if small, and 27 if large. 2,000 records: 34 and 49 µs. |
+| `go test ./test -run '^$' -bench Uncached -benchtime 30000x` | 35,000 writes a second |
 
 ## At d9b8542
 
 After the new admission, liveness and client, patches and prefetching. **A write costs what it did, and the tail near the limit is worse.** These alternated with 15bf6d6 on an idle machine of 32 EPYC cores,
-whose host made them wait 2 to 18 s a run. 15bf6d6 always asked for huge pages, and now that is a setting. Each cell has three runs, in order.
+whose host made them wait 2 to 18 s a run. 15bf6d6 always asked for huge pages, and at d9b8542 that was a flag, [since removed](../memory.md#huge-pages-by-default). Each cell has three runs, in order.
 
 | `bench/trial` | p99, ms | CPU, µs a write |
 |---|---|---|
