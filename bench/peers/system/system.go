@@ -29,15 +29,15 @@ type System struct {
 // All returns the systems at their best known settings, which journal/comparing-with-peers.md explains.
 func All() []*System {
 	return []*System{
-		{Name: "waybill", Rate: 120_000, Run: runWaybill, Settings: Settings{}},
+		{Name: "waybill", Rate: 320_000, Run: runWaybill, Settings: Settings{}},
 		// As the peers are fed: by a few connections on good links, with many writes in flight on each.
-		{Name: "waybill-gateways", Rate: 240_000, Run: runWaybill,
+		{Name: "waybill-gateways", Rate: 440_000, Run: runWaybill,
 			Settings: Settings{"--scanners": "0", "--hubs": "8", "--hub-in-flight": "4096", "--bad-links": "0"}},
-		{Name: "nats", Rate: 55_000, Run: peer(startNATS),
+		{Name: "nats", Rate: 70_000, Run: peer(startNATS),
 			Settings: Settings{"streams": "4", "conns": "1", "window": "256", "subjects": "stream", "gogc": "400"}},
 		{Name: "etcd", Rate: 42_000, Run: peer(startEtcd),
 			Settings: Settings{"conns": "4", "window": "8", "batch": "128", "gogc": "400", "--backend-batch-limit": "1000"}},
-		{Name: "postgres", Rate: 170_000, Run: peer(startPostgres), Install: installPostgres,
+		{Name: "postgres", Rate: 220_000, Run: peer(startPostgres), Install: installPostgres,
 			Settings: Settings{"conns": "24", "batch": "500", "mode": "set", "--wal_init_zero": "off", "--commit_delay": "1000"}},
 	}
 }
