@@ -31,7 +31,7 @@ What had to change was the code that decides: admission and the client's session
   when they recovered. And it served a backlog that lay behind a client's own bad link. No limit was changed.
 - **Checking each answer against the disks searched the whole log**, and took three quarters of a run. An index of aligned blocks does it without knowing the log's format.
 
-A write costs the simulator about 100 µs and 6 KB. So most seeds run on *thin* machines, with a quarter of the writes at four times the cost. Even so, 2,000 seeds take over three core-hours, where we had hoped for minutes on a few cores.
+A write costs the simulator about 100 µs and 6 KB. So most seeds run on *thin* machines, with a quarter of the writes at four times the cost. Even so, 2,000 seeds take seven core-hours, where we had hoped for minutes on a few cores.
 
 ## Does it predict?
 
@@ -50,6 +50,17 @@ The medians are within a third, and the slowest outage is not. Two of those thre
 The model was not that close at the first try, and we changed the model after looking. It began 50% too high for the best rate, and then too low for saturation, until requests on one connection shared a system call.
 The simulator has no garbage collector and no compactions, which make the real p99. The costs of a fall-back and of a start are guesses. The fleet's cost of a packet and the cost of a crude client's copy are set to match real runs, so they predict nothing.
 
+**Before 1.0 a write had come to cost half as much.** We halved the simulator's costs of a write for the predictions, and fitted nothing else. We left the sweep's alone, as cheaper costs would have made its limits easier.
+
+| `-run TestPredictions -predict` | Simulated | Real |
+|---|--:|--:|
+| The best rate on 12 cores | 384,000 | 282,000 on a crowded host, 387,000 and 387,000 |
+| Writes a second on three cores, saturated | 98,000 | 89,700 under crude clients; [123,000 to 135,000](less-in-flight.md#the-numbers) on another machine |
+| The longest wait beyond an outage of 15 s, on nine nodes with TLS | 2.2 s | 7.7 s |
+
+The rates are within a third, apart from the crowded host's. **The outage is not.** In that drill 4,500 clients share two cores for their handshakes and their backlog, and simulated clients pay for nothing.
+That is the likely cause, since [those cores were full](dials-after-an-outage.md) in earlier runs, but we did not repeat the drill with more.
+
 ## What it found
 
 - Notices from a busy node counted as life, so clients kept adding pings behind unread pings. One node had 3,500 unread, and served nothing.
@@ -58,8 +69,11 @@ The simulator has no garbage collector and no compactions, which make the real p
 
 ## What is still missed
 
-Of 2,025 seeds at fc3b26f, none broke a promise of safety or failed to recover. 36 of the 751 with room missed a limit, and 438 of the 1,274 without.
-[The simulator's page](../docs/contributors/simulator.md#what-is-missed) says by how much. Load alone never missed. Seven in ten of the misses have two faults at once, or a fault at 300%.
+Of 2,025 seeds at c312e23, none broke a promise of safety or failed to recover. 50 of the 775 with room missed a limit, and 435 of the 1,250 without.
+[The simulator's page](../docs/contributors/simulator.md#what-is-missed) says by how much. Load alone missed once in 119 runs. Two thirds of the misses have two faults at once, or a fault at 300%.
+
+At fc3b26f the counts were 36 of 751 and 438 of 1,274. Since then, waits beyond the ideal fell from 381 to 304, requests kept for over 10 s from 10 to 5, and dips in goodput rose from 168 to 270.
+The two are not quite the same test. Its loads are shares of capacity, and the same machines now carry [a fifth more](less-in-flight.md). Two scenarios with crude clients also got worse, with dips to 60 and 52% where 75% had been the worst. We have not found out why.
 
 The old design is 06f6c93 with [a patch](runs/sweep-before.patch), which has the same costs, and models of its gate and its client, which read the clock. Both ran `-sweep 357 -only thin`.
 The old run had it a little easier: its starting nodes shook no hands, and double faults with room had no time promised.
@@ -73,9 +87,20 @@ We tried three other designs in the simulator, on the scenarios that miss most:
 | The port reads the connection whose request came first, and not each in turn | 23 of 35 | 26 |
 | A client does not count a ping's time in the queue when it judges a silence | 34 of 78 | 34 |
 
-None was worth its code. What should work is for clients to keep less in flight when a node says that it is behind, so that the backlog stays in their own queues, which are in order. That would also keep every request within 10 s. It is not built.
+None was worth its code. We then had clients keep [less in flight](less-in-flight.md) when a node says that it is behind, which cured one cause of five. That page has more designs that did not help enough.
 
 ## Is it smaller?
 
-No. There is one meaning of "overloaded" where there were six, and the time-outs between nodes are in one file with their reasons. But we aimed at a third of the 258 named constants on these paths, and there are 234, with 26 more in the table of limits.
-Those that are times went from 128 to 94. The packages grew from 17,200 lines to over 21,000, though much of that is other work, such as follow-ups, backups and the new fast path.
+No. There is one meaning of "overloaded" where there were six, and the time-outs between nodes are in one file with their reasons. The gate, the rules for strain and slow disks, and the old client's retries are gone: seven files of 679 lines.
+But we aimed at a third of the constants and modes, and have as many constants as before.
+
+| The packages on a write's way | Lines | Constants | Times among them | Flags |
+|---|--:|--:|--:|--:|
+| At 15bf6d6 | 16,900 | 293 | 112 | 110 |
+| At c312e23 | 25,062 | 297 | 102 | 165 |
+
+    go run ./bench/size client client/session internal/engine/{core,shard,consensus,liveness,admission,route,owner} \
+        internal/model/call internal/node internal/transport/{server,peer,pace,handshake} internal/base/{timeout,limit}
+
+At 15bf6d6 those were `client` and `internal/{core,shard,lease,route,owner,call,node,server,peer,pace,lobby}`. The table of limits has 28 more numbers, which this does not count.
+Much of the growth is other work, such as follow-ups, feeds, backups and the new fast path. We did not separate the two.
