@@ -304,6 +304,27 @@ func TestLearnerThatAwaitsASnapshotIsLeftOut(t *testing.T) {
 	require.False(t, leader.raft.OnFastPath(), "it takes entries by now")
 }
 
+// A restored shard begins with one voter. The rig fails a replica that applies what no majority has synced.
+func TestLoneVoterCommitsNothingUnsyncedWhenASnapshotIsInstalled(t *testing.T) {
+	r := newRig(t, 1)
+	leader, learner := r.members[0], r.members[1]
+	leader.campaign()
+	r.settle(leader)
+	learner.full = true
+	leader.toggleLearner()
+	r.pass(4*HeartbeatTicks, leader)
+
+	require.NoError(t, leader.propose(1))
+	leader.raft.SnapshotInstalled(learner.id, base.Index)
+	leader.advance()
+	require.NotEmpty(t, leader.raft.log.Unapplied())
+
+	learner.full = false
+	r.pass(4*HeartbeatTicks, leader, learner)
+	require.Empty(t, leader.raft.log.Unapplied())
+	require.Zero(t, learner.lag())
+}
+
 func TestLeaderWithoutALeaseKeepsTheLibrary(t *testing.T) {
 	for _, away := range [][]int{{0}, {1, 2}} {
 		r, leader, _, _ := calmRig(t)
