@@ -480,3 +480,12 @@ The second change is enough for the seeds. We kept the first for large answers, 
 
 An independent audit asked for large pages and never read them. The buffers for unsent answers and large requests had one limit for the node, so everybody's large writes were refused, and those behind them waited the 10 s until the streams were closed.
 Each token's name may now have half (`TestOneNameCannotFillTheBuffers`). The same attack then cost others 3 to 6 s, as its pages were still read and thrown away. They are now refused unread, and it costs 1.1 to 2.7 s on a busy machine.
+
+## A lone voter committed what its disk did not hold
+
+[Leaving a learner out](repair.md#after-an-outage) while it waits for its snapshot let a shard with one voter and some learners take the fast path. Such a shard exists for a moment in a restore or a forced recovery, and in a move with one replica.
+When a snapshot was installed, the owner fell back and told the library at once. A library that has just started takes its whole log to be on disk, which is why peers' messages wait for a sync. This one did not wait.
+With other voters it can commit nothing new. A lone voter is its own majority, so it applied an entry that it had not synced, and a power cut could have lost an acknowledged write.
+
+The change had passed the fixed seeds, 5,000 histories of the differential test and a review. An hour later, 2 of 3,500 fresh seeds that restore a cluster showed it (9100000010606001451 and 9100000010606003327).
+Such a shard now stays with the library, as it did before (`TestLoneVoterCommitsNothingUnsyncedWhenASnapshotIsInstalled`).
