@@ -92,6 +92,9 @@ and 204,000 were done only after their writes' ids had expired, as when a target
 | 10,000 | 91 | A backup amid milder faults, and a restore |
 | 20,000 | 92 | A forced recovery, or in one of eight a restore. They listed 12,116 lost follow-ups, and 1,573 in doubt |
 
+Another 38,250 seeds of those five families, just before the release (e67ac26), had **two failures**. They were no fault of follow-ups, but [a bug in Raft's fast path](bugs.md#a-lone-voter-committed-what-its-disk-did-not-hold)
+that was an hour old. With that mended, 20,000 seeds with a restore or a recovery passed, those two among them.
+
 **Drills** of an hour in all, with 415 faults of 36 kinds, read back 541,000 follow-ups by their ids. None was lost, doubled or out of order.
 
     waybill drill --follow-ups --duration 15m --rate 1000 --seed 201    # and 202 to 204
