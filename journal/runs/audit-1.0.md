@@ -1,19 +1,19 @@
 # The independent audit of 1.0
 
-The auditor wrote none of Waybill. The promises come from the brief, the contract, the README, `docs/` and `api/`, and not from this journal.
+The auditor wrote none of Waybill. The promises come from Parcelwise's requirements, the README, `docs/` and `api/`, and not from this journal.
 This plan was committed before the first run, and nothing is added to it afterwards. The same pass is repeated on the final code.
 
 ## The promises
 
 | | Promise | Source |
 |--:|---|---|
-| 1 | An acknowledged write was synced on a majority, and survives the loss of any minority, or of all power. | brief |
-| 2 | An id applies at most once, by whichever protocols and nodes its copies come. | brief, protocols |
-| 3 | Every retry, cancel and look-up gets the original result. `NOT_APPLIED` is final, and has a true cause. | brief, contract |
-| 4 | An id lasts for the window, is `EXPIRED` from 1.2 windows on, and can still be looked up. | contract |
-| 5 | An id that is reused with other content is `INVALID`, and does nothing. | contract |
-| 6 | A client's writes to a shard apply in issue order. | brief |
-| 7 | Reads are strong, a write's operations apply all or not at all, and each result is the right one. | brief, contract |
+| 1 | An acknowledged write was synced on a majority, and survives the loss of any minority, or of all power. | requirements |
+| 2 | An id applies at most once, by whichever protocols and nodes its copies come. | requirements, protocols |
+| 3 | Every retry, cancel and look-up gets the original result. `NOT_APPLIED` is final, and has a true cause. | requirements, retries |
+| 4 | An id lasts for the window, is `EXPIRED` from 1.2 windows on, and can still be looked up. | retries |
+| 5 | An id that is reused with other content is `INVALID`, and does nothing. | retries |
+| 6 | A client's writes to a shard apply in issue order. | requirements |
+| 7 | Reads are strong, a write's operations apply all or not at all, and each result is the right one. | requirements, retries |
 | 8 | Each follow-up of an applied write applies once, in order, and no other does. One that cannot apply is listed. | follow-ups |
 | 9 | A feed's consumer gets each event once and in order, and is never moved in silence. | feeds |
 | 10 | A record lives until its deadline, is gone after it, and no retry brings it back. | retention |
@@ -22,10 +22,10 @@ This plan was committed before the first run, and nothing is added to it afterwa
 | 13 | A forced recovery keeps what the survivor has, and says `LOST` of the rest. | backup |
 | 14 | An upgrade can be rolled, rolled back and finalized under load. After that the old program refuses. | operations |
 | 15 | A node with an empty, old or damaged disk repairs itself. No fault or load crashes a node or stalls the cluster for good. | operations, load |
-| 16 | Answers have the documented form, and the limits are exact. | contract, retries |
+| 16 | Answers have the documented form, and the limits are exact. | retries |
 | 17 | A token does only what its role and name allow, and a hostile one does not stop others. | secure cluster |
 | 18 | An operator's mistake is refused, and loses nothing. | operations, backup |
-| 19 | With room, a write waits at most 0.5 s after a crash, 2 s after a silent fault and 10 s after an outage. | load, brief |
+| 19 | With room, a write waits at most 0.5 s after a crash, 2 s after a silent fault and 10 s after an outage. | load, requirements |
 
 ## The recorder and the checker
 
@@ -77,3 +77,62 @@ A wait runs from when the write was due, and counts on clean links only.
 | 6 | 116 | `waybill drill --scenario zombie --rate 20000 --shards 2000 --clients 6000` | its own |
 
 Not audited: S3, Kubernetes and the packages, the libraries for Java, TypeScript and Python, the console, and the figures of speed.
+
+## The passes
+
+All above this heading is the plan. [The audit's page](../../docs/audit.md) has the last pass in detail. A pass takes about 14 minutes.
+The counts leave out the two drills, which passed each time, with about 670,000 writes.
+
+| Pass | Commit | Writes | Faults | Result |
+|--:|---|--:|--:|---|
+| 1 | `6f09626` | 1,389,109 | 81 | Findings 1 and 2. Two of the reviews' reproductions failed, as told below. The part `six` was run twice, as the auditor's mistake ended it the first time. |
+| 2 | `9b8372f` | 1,297,864 | 81 | Clean. Finding 3 had come from the waits, and was mended here. |
+| 3 | `c312e23` | 1,401,507 | 81 | Finding 4, three times. It left the record that is doctored without an outbox, so only 25 of the 29 checks were tried on it. |
+| 4 | `4d83913` | 1,356,260 | 81 | Clean. |
+| 5 | `f3518ab` | 1,290,395 | 81 | Clean. It was built before that commit was rebased, from the same code. In one drill, Porcupine ran out of time on 3 keys, which have only the ledger's check. |
+
+Pass 5 was needed because the simulator, and not the audit, found [a bug that could lose a write](../bugs.md#a-lone-voter-committed-what-its-disk-did-not-hold).
+It needs a loss of power at one moment of a restore or a recovery. The plan cuts no power during either, so passes 2 to 4 ran with that bug and could not have seen it.
+
+The longest waits on the idle machine, in seconds:
+
+| Run | Limit | At `5fccea7` | At `4d83913` |
+|---|--:|---|---|
+| 1: kills and stops | 0.5 | **hung** | 0.05 to 0.07 |
+| 2: pause, cut, frozen disk, power, one-way cut, cut pair | 2 | **hung** | 1.07, 0.75, 0.05, 0.82, 1.07, 0.86 |
+| 3: outages | 10 | 1.26, 0.89, 1.62 | 1.18, 1.00, 1.74 |
+| 4: zone killed, zone cut, moves | 0.5, 2, 10 | 0.18, 1.31, 0.02 | 0.06, 0.78, 0.02 |
+| 5: storm | its own | passed, 0.15 | passed, 0.15 |
+| 6: zombie | its own | passed | passed |
+
+The two runs that hung left no output. Run 1 then hung on the crowded machine too, from finding 3, and none has since that was mended.
+The waits were not measured again on `f3518ab`, whose program differs only for shards with a single voter.
+
+## The findings
+
+| | What happened | Kind | Mended in |
+|--:|---|---|---|
+| 1 | A node that was given another node's directory opened its files, failed, and started itself again each second, for ever. Nothing was lost. | a mistake that was not refused | `1da99e8` |
+| 2 | One read-only token held up every write for 10 s, in four tries of four. It asked for large pages on 16 streams a node, and never read them. Without tokens, that or 150 dribbling requests cost 16 to 23 s. | a stall at will | `0f2c8c8`, for one token |
+| 3 | One flipped bit in a response's length made the Go library wait for a frame that never ended. Each pong counted as a sign of life. 140 writes were still open after 180 s, on a healthy cluster. | [a lasting stall](../client-bugs.md#one-damaged-length-stalled-every-call) | `9b8372f`, `e67ac26` |
+| 4 | A scanner was killed between the two writes of a `Put`, and one bit then flipped in the first file. The outbox refused to open, although the copy was whole. | [a lasting stall](../client-bugs.md#a-crash-and-one-flipped-bit-shut-an-outbox), and an untrue page | `4d83913` |
+
+## Limits that the pages state, and what was left
+
+- **Two hostile tokens, or one client without tokens, can still hold up others.** The part `heavy` has no tokens, and its writes waited 16.0, 3.8, 11.7, 8.4 and 4.8 s behind slow readers in the five passes.
+  The page on security says so, and is honest. The figure for one token after the fix, 1.1 to 2.7 s, is its author's.
+- **A disk that silently undoes synced writes can lose them.** The README says so, and that is honest: no store can tell. The audit's old disks were copies, which a node can tell.
+- **A slow link** to one node of five cost 9.0, 10.5, 9.2, 9.9 and 9.8 s, of the 12 s that it lasted. The plan judges no wait on the crowded machine, and has no such fault on the idle one.
+  But the figure is too steady to be noise. The page on load asks for round trips of 0.1 s, and does not say that one slow link may cost more than a cut. The cause was not looked for.
+- A node that is given the directory of its namesake in another cluster waits, and does not exit. Both clusters kept their data.
+
+## The auditor's own mistakes
+
+Somebody else checked each of the first three corrections, and found it as strict.
+
+- The fault that rebuilds the catalog asked that of a working one, which rightly refuses. Two members now lose their files first.
+- The export was read with its progress messages in one pipe, which spoilt two lines in a trial of the waits. It is now read alone, and every line must parse.
+- The reviews' `last-copy` reported deleted data once. It searches the files for a 32-byte event, which a sector's checksum sometimes splits. In 150 undamaged clusters some node lacked
+  the whole text 14 times, and every node had one end of it. It now searches for either half.
+- The reviews' `empty-ops-flood` judges a rate, and failed once on the crowded machine: 284 writes a second where it wants 308. It passed there in the other four passes, and twice on the idle machine.
+- The programs were tried out before the first pass, and one or two parts were run alone to find causes. Those runs showed nothing but what is told here.
