@@ -104,3 +104,13 @@ But we aimed at a third of the constants and modes, and have as many constants a
 
 At 15bf6d6 those were `client` and `internal/{core,shard,lease,route,owner,call,node,server,peer,pace,lobby}`. The table of limits has 28 more numbers, which this does not count.
 Much of the growth is other work, such as follow-ups, feeds, backups and the new fast path. We did not separate the two.
+
+## The seeds before 1.0
+
+| Commit | Fresh seeds | Failed | Planted bugs caught |
+|---|--:|--:|--:|
+| 56d8b23 | 100,000 | 3, from [two causes](bugs.md#a-call-took-on-its-copys-later-deadline). No answer was wrong. | 199 of 199 |
+| f3518ab | 109,000 | 0 | 203 of 203 |
+
+Each 100,000 had 28,000 plain seeds, 18,000 with tight limits, 12,000 each with expiry and slow links, 10,000 each with feeds and disasters, 6,000 on the real store and 4,000 with upgrades.
+The other 9,000 had follow-ups, restores and forced recoveries.
