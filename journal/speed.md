@@ -165,6 +165,8 @@ At 200,000 a second, in alternating runs, a write went from 52 µs to 38 and p99
 At the best rate a write costs 23 µs, where [the floor](roofline.md#the-sum) is about 9. The limit is the wait and not the processors: at 444,000 a second the nodes still apply every write,
 with a p99 of 53 to 92 ms. Part of that wait is [bought on purpose](threads.md#the-pacer), to fill packets. Fed by eight gateways, whose packets are full anyway, a write costs 15 µs.
 
+Those are trials of 15 s. [Ten minutes at 320,000](runs/one-machine.md#ten-minutes) had a p99 of 105 ms, and we have not found out why. That is where to look next.
+
 At 200,000 a second the aim was 30 µs at a p99 of 20 ms, and **we missed it, with 36 to 39 µs**. A node with room does not wait for company, so most requests have a packet of their own,
 and it makes about 800 rounds a second. The same writes through gateways cost 20 µs. [A longer delay](runs/one-machine.md#at-200000-a-second) brings the cost to 29 µs, but p99 to 33 ms.
 We left the pacer as it is, since it spends only processors that would stand idle.

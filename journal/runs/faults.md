@@ -1,6 +1,6 @@
 # Faults and long runs on one machine
 
-A diary of drills and long runs on one large machine. With room to spare, a crash cost 0.2 s and a silent fault under 1.5 s, and memory stayed level.
+A diary of drills and long runs on one large machine. With room to spare, a crash cost 0.2 s and a silent fault under 1.5 s. Coming out of an outage is still close to its limit of 10 s, and sometimes past it.
 
 ## Before 1.0
 
@@ -35,8 +35,15 @@ Each drill had an idle virtual machine of 32 EPYC cores, and showed room in its 
 | `crude` | 62771f1 | passed | Memory grew by 4% at most, to 591 MiB. Goodput was 100%, and p99 38 ms. | 1 s |
 | `failover` | 62771f1 | passed | A kill cost 0.18 s, a stop 0.15, a rolling restart 0.26, and the silent faults 0.12 to 1.32. | 60 s |
 | `disks` | 62771f1 | passed | The twelve repairs took 3 to 18 s, and none of 25.9 million writes was lost. Where a majority was down, a write waited up to 7.6 s more. | 21 s |
+| `failover` | f3518ab | passed | A kill cost 0.14 s, a stop 0.11, a rolling restart 0.43, and the silent faults 0.11 to 1.33. | 11 s |
+| `outage` | f3518ab | **failed** | 3.0, 7.6 and 7.8 s once the nodes were back. **86 writes broke `bounded-wait`.** | 1 s |
+| `failover` | f3518ab | passed | A kill cost 0.12 s, a stop 0.13, a rolling restart 0.30, and the silent faults 0.08 to 1.22. | 2 s |
+| `outage` | f3518ab | passed | 2.7, 7.0 and 7.2 s | 0 s |
 
-No drill was repeated without a fix. In the rolling restart, all scanners ended up on the last node, and reconnected at once while it handed over its shards. A stopping node now lets its clients go one by one (b54ec78).
+**The failure of `outage` is not mended.** It was the second of three planned runs, and the third does not cancel it. The last fault comes about 8 s after the blackout ends, and coming out of the blackout takes 7 to 8 s.
+The longest wait across the last fault was 13.8 s, so that write was due between the two, and waited through both recoveries. That is read from the report; we did not look at the trace.
+
+The other failures were mended before their drills ran again. In the rolling restart, all scanners ended up on the last node, and reconnected at once while it handed over its shards. A stopping node now lets its clients go one by one (b54ec78).
 In `crude`, a write now left so little garbage that the heap was still growing towards its goal after a minute. Collecting at least every 10 s (6f4763f) was not enough, as the goal itself still followed the live heap; 1923bba mended that.
 
 ## At 153573a and d9b8542

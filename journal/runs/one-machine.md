@@ -14,6 +14,7 @@ After the work that [the roofline](../roofline.md) guided. Each group of runs ha
 | 500,000 writes a second, as a far goal | 387,000; fed by gateways, 497,000 | **missed** |
 | At 200,000 a second, at most 30 µs a write | 36 to 39 | **missed** |
 | At 200,000 a second, p99 at most 20 ms | 19 to 26 | **missed** |
+| The best rate holds for ten minutes | at 320,000, p99 was 105 ms | **missed** |
 
 ### Against the peers
 
@@ -49,6 +50,8 @@ These ran in turn, three times, and each cell has the three in order. The baseli
 | Waited | 56, 5, 27 | | | | | |
 
 The follow-ups landed within 88, 49 and 76 ms at p99. Before that, `bench/trial 200000 10s` at 56d8b23 gave 37.6 and 37.2 µs, at a p99 of 23.4 and 25.2. With 380,000 it gave 23.7 µs and 46.9 ms.
+The final code, f3518ab, cost 38.6, 38.3 and 37.8 µs in three runs of 15 s, at a p99 of 24.2, 22.7 and 21.4 ms.
+Near the new best rate, one run of `bench/trial 370000 8s` with 15bf6d6 kept up, at 31.2 µs a write, but its p99 was 331 ms. The new code had 41 ms in the comparison's two quiet runs, on another machine.
 
 **Can the pacer buy the 30 µs?** At this rate the nodes are about 62% busy, so it adds no batching delay. We fixed the delay and the time between rounds by hand, in a build of c3c5cb9, for one run of 8 s each (82 s waited).
 
@@ -60,6 +63,21 @@ The follow-ups landed within 88, 49 and 76 ms at p99. Before that, `bench/trial 
 
 It can, for a p99 of about 30 ms. No setting met both goals. The fourth looked like a gain for nothing, so it ran after each group of the table above: 39.4, 33.9 and 37.6 µs, at a p99 of 24.1, 18.8 and 23.4.
 That is within the noise of the pacer as it is, which we kept.
+
+### Ten minutes
+
+    waybill bench --rate 320000 --duration 10m --window 1m --check-time 1s --drain 10s --server-cpus 0-11 --load-cpus 12-31
+
+One run, at f3518ab (20 s waited). The disk could not hold the best rate: this one wrote 75 GB, and left it 97% full. The nodes kept up, with 319,964 writes a second,
+but **p99 was 105 ms**. p50 was 25 ms, p99.9 326 and the longest wait 0.87 s. All 42,850 retries inside the window got their original results, and all 13,298 past it had expired.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Seconds whose p99 was over 50 ms | 23 | 47 | 15 | 14 | 19 | 14 | 16 | 9 | 24 | 37 |
+| The worst second's p99, ms | 166 | 183 | 83 | 96 | 110 | 78 | 74 | 66 | 98 | 486 |
+
+A write cost 29.7 µs, where short trials near this rate cost about 27, and the largest node reached 1,820 MiB of its 2,048, where they end under 1,000. We took no profile, so we do not know what makes the tail.
+Nor did we try a lower rate, so **the best rate that holds for ten minutes is not known**.
 
 ### Repair, and other shapes of load
 
