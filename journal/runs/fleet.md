@@ -87,6 +87,10 @@ The audit was told that no two differed by over 100 ms. But an id holds the clus
 The report shows two reversed pairs. Both have the later write on the machine that was furthest ahead, and they are reversed by 101 and 103 ms. Every other promise was kept. The traces were gone before we read the report, so the other cases can't be examined.
 We then tried 1,002 nodes on one machine of 32 cores, for its single clock. They swamped it and never all became ready. Its audit found no wrong answer, and waits of up to 97 s, but with only 4,647 writes applied that settles nothing.
 
+**So we repeated the run with one clock, and [its audit was clean](fleet/thousand-nodes/one-clock-audit.txt).** It had the same load and seed, at `f3518ab`, on 1,008 nodes: 21 on each of 48 four-core machines.
+All the load came from one machine, so the audit allowed nothing for clocks, and was 100 ms stricter. All 413,299 writes were applied. The loss of a machine, with 21 nodes, cost 1.17 s, and the longest wait was 1.72 s.
+[The p99 was 177 ms](fleet/thousand-nodes/one-clock-bench.txt), with the generator itself 26 ms late, and 404 ms with the warm-up. That supports our reading of the seven, though it is another run.
+
 ## Earlier fleets
 
 No audit of these found a wrong answer. They had no backup and no follow-ups.
