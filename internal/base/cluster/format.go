@@ -13,8 +13,11 @@ const (
 	FeedFormat = FollowUpFormat
 	// RivalsFormat adds to heartbeats how much of their sender's processors goes to others.
 	RivalsFormat = FollowUpFormat
+	// AuditedFormat is the first that 1.0.0 cannot read. It adds:
+	//   - to what replicas ask and say after a restart, who their group's members are.
+	AuditedFormat Format = 4
 	// NewestFormat is the last that this program reads and writes.
-	NewestFormat = FollowUpFormat
+	NewestFormat = AuditedFormat
 )
 
 // Formats is where a cluster, or one node, stands in an upgrade.

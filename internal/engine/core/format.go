@@ -6,6 +6,9 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
+// newestRequestFormat is the highest that formatFor returns. Once it is in use, no call need be decoded to check it.
+const newestRequestFormat = cluster.FeedFormat
+
 // formatFor returns the format that a request needs, or 0 if any will do. The node that a client
 // chose must check this, as an older owner would drop what it does not know and apply the rest.
 func formatFor(request *api.Request) (needed cluster.Format) {
@@ -34,7 +37,7 @@ func formatForOps(ops []*api.Op) (needed cluster.Format) {
 // refusesFormat answers a call that needs a format which is not in use.
 func (c *Core) refusesFormat(next *call.Call) (refused bool) {
 	formats := c.layout.Formats
-	if formats.InUse >= cluster.NewestFormat {
+	if formats.InUse >= newestRequestFormat {
 		return false
 	}
 	switch needed := formatFor(next.Request()); {
