@@ -1,0 +1,21 @@
+# copy-map-takes-over
+
+**State.** Open.
+
+**Found by** an independent test of maps, after 1.0.0.
+
+**How it showed.** A cold copy of three nodes is tried out at other addresses while the originals are stopped, so "it runs as a cluster
+of its own". That moves its catalog, which lifts its map's revision by 2^20 under the same cluster id.
+The real cluster then goes on, and n4 and n5 join. Later n1's disk dies, and n1 is started by its usual command on its
+directory from that copy ("an old copy: run its usual command").
+Every real node takes the copy's old map for the newest. n4 and n5 are not in it: they stop as "removed", and at their
+next start tell the operator to empty their directories. Shards lose their majority, and the catalog stays down.
+
+**Cause**, by the lines of 1.0.0. internal/control/catalog/catalog.go:212. `adopt` takes any map with the same cluster id and a higher revision, from
+any node, also one that is displaced and has not been vouched for (spread.go:29 serves it, spread.go:97 pulls it). An automatic
+move of the catalog adds 2^20 to the revision and keeps the id (rebuild.go:71). Nothing checks that the new map descends from
+the one it replaces, or that the present catalog still works. node/rounds.go:117 then takes "not listed" for "removed".
+
+**Fix.** None has been tried yet.
+
+**Test.** `test/known/copy-map-takes-over`, which is expected to fail.

@@ -1,0 +1,15 @@
+# java-changes-broken-text
+
+**State.** Open.
+
+**Found by** an independent test of the libraries, after 1.0.0.
+
+**How it showed.** A Java program cuts a text to length with substring, in the middle of an emoji. Python and TypeScript get INVALID for such text. Java
+turns the half into "?" on the way out, and reports APPLIED: the event that is stored is not the one that was given, and
+two keys that differ there are one record, whose amounts are added together.
+
+**Cause**, by the lines of 1.0.0. clients/java/src/main/java/com/parcelwise/waybill/Transport.java:63 (getBytes replaces in silence); Write.java:20 does not check.
+
+**Fix.** None has been tried yet.
+
+**Test.** `test/known/java-changes-broken-text`, which is expected to fail.

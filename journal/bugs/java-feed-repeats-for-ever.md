@@ -1,0 +1,16 @@
+# java-feed-repeats-for-ever
+
+**State.** Open.
+
+**Found by** an independent test of the libraries, after 1.0.0.
+
+**How it showed.** A Java consumer starts a feed with the cursor "", as docs/clients/feeds.md says ("" the first time) and as Go, Python
+and TypeScript allow. It saves each page's cursor with its effects. Java sends "cursor=", which a node takes for no
+cursor, so the page has none, Page.cursor is "" again, and the same events are given for ever. There is no fault.
+
+**Cause**, by the lines of 1.0.0. clients/java/src/main/java/com/parcelwise/waybill/Client.java:90 maps only null to "new". "cursor=" is no cursor to a node, so the page has none, and Page.java:36 (optString) turns that into "" again.
+The conformance suite hides it: its driver does the mapping itself (clients/conformance/drivers/Driver.java:51).
+
+**Fix.** None has been tried yet.
+
+**Test.** `test/known/java-feed-repeats-for-ever`, which is expected to fail.

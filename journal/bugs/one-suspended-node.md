@@ -1,0 +1,18 @@
+# one-suspended-node
+
+**State.** Open.
+
+**Found by** an independent test of clocks, after 1.0.0.
+
+**How it showed.** One node of three is down. A second is suspended for 30 s, during which its monotonic clock stands still; its wall
+clock is right again when it wakes. The third, whose clocks were right all along, then drops its time for the sleeper's.
+Cluster time steps back by 30 s under a running cluster, and a write that was stamped meanwhile is refused with
+CLOCK_AHEAD for nearly as long as the sleep lasted, though every node is back and every wall clock is right.
+CONTROL=1 pauses the node with its monotonic clock running.
+
+**Cause**, by the lines of 1.0.0. internal/engine/clock/clock.go:157. The lower median of two is the sleeper's, and it is taken though both wall clocks heard, a majority, agree with n1.
+Only `logged` bounds it (:175), and nothing was logged without a majority.
+
+**Fix.** None has been tried yet.
+
+**Test.** `test/known/one-suspended-node`, which is expected to fail.

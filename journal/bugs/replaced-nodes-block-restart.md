@@ -1,0 +1,18 @@
+# replaced-nodes-block-restart
+
+**State.** Open.
+
+**Found by** an independent test of maps, after 1.0.0.
+
+**How it showed.** Three machines die one by one, and each is replaced by a new node. operations.md says to do "nothing" for a node that
+is gone for good, so they stay listed, holding nothing. Then the three live nodes are stopped and started, as in a
+loss of power. Every replica and the whole catalog are up, but cluster time wants over half of all *listed* nodes.
+So nothing is ever served again, and the way out, `node remove`, needs the catalog, which waits for the time.
+
+**Cause**, by the lines of 1.0.0. internal/engine/clock/clock.go:165 wants over half of `layout.Nodes` (core/standing.go:96), which counts replaced and
+drained nodes. Without the time the disk is never trusted (standing.go:122), so no catalog member runs (catalog/seat.go:97),
+and admin/look.go:60 calls no node empty while a shard lacks an owner.
+
+**Fix.** None has been tried yet.
+
+**Test.** `test/known/replaced-nodes-block-restart`, which is expected to fail.

@@ -1,0 +1,16 @@
+# typescript-retry-keeps-callers-id
+
+**State.** Open.
+
+**Found by** an independent test of the libraries, after 1.0.0.
+
+**How it showed.** The TypeScript library copies a write's operations at the call, but keeps the caller's id object, and reads it later, in its turn.
+A program settles two saved writes after a restart: $40 to parcel A, which had applied, and $5 to parcel B, which had never arrived. It fills one
+id object for each row, calls retry, and then awaits both. So A's operations go out under B's id and key: B gets $40 in place of $5,
+that is reported as APPLIED, and B's own write is refused as ID_REUSED. There is no fault.
+
+**Cause**, by the lines of 1.0.0. clients/typescript/src/client.ts:68-70 copies ops and key at the call but keeps `id`; :136 reads its client, seq and key in the turn, always after the call has returned, and that key overrides the copied one.
+
+**Fix.** None has been tried yet.
+
+**Test.** `test/known/typescript-retry-keeps-callers-id`, which is expected to fail.

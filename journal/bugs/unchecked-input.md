@@ -1,0 +1,19 @@
+# unchecked-input
+
+**State.** Open.
+
+**Found by** an independent test of the protocols, after 1.0.0.
+
+**How it showed.** Five kinds of bad input that are taken for something else, where each should be refused:
+ttl       ttl_seconds 2^32+2 over gRPC is cut to 2, APPLIED, and the record is erased 2 s later. As JSON it is INVALID.
+number    "amount":4000e is not JSON, and is APPLIED as 4000.
+nan       TypeScript's expire(NaN) is sent as null, is APPLIED, and clears the time to live.
+callback  Go's WriteAsync takes a nil callback and sends the write. The library's goroutine then panics, which ends the program.
+window    `serve --window 0s` founds a "healthy" cluster in which a write stamped by any clock expires, and `--window -1m` one
+in which no id ever does. The setting can never be changed.
+
+**Cause**, by the lines of 1.0.0. Each decoder or flag takes such input for the nearest value that it can hold, and nothing checks it afterwards.
+
+**Fix.** None has been tried yet.
+
+**Test.** `test/known/unchecked-input`, which is expected to fail.
