@@ -50,6 +50,9 @@ The fence is in the log and the summary, and so in every later snapshot and back
 | A second run picks a newer cut, and mixes two | The catalog has the cut. Another one gives every shard a new generation |
 | The newest backup is of the empty replacement, or of a test | With several clusters in one place, the operator must name one |
 | All disks were put back to yesterday, and the log goes on with other entries at the same indexes | A cursor has the checksum of the entry before it. Without that check, a test restores $40 where the cluster has $80 |
+| The series then has two runs for one index | An image names where its own log begins, and each run must fit the shard time that the last one reached ([the bug](bugs/sound-backup-mixes-two-histories.md)) |
+| The destination loses what later cuts rest on | Each cut is confirmed, and the rest is read back now and then ([the bug](bugs/follow-says-saved-onto-nothing.md)) |
+| A run is interrupted, and the cluster opens with a cut that was not meant | The wait for the fence comes before the opening |
 | Another cluster has taken over the addresses | Every request names the cluster |
 | A cut spans a recovery | Entries are kept by generation, and a new one starts at the present time |
 | A later write of the same client makes a lost id look superseded, so `NOT_APPLIED` | Our first design had this. But its follow-ups may have applied, so `LOST` comes first in the table |

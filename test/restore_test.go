@@ -1,7 +1,9 @@
 package test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -17,6 +19,8 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -54,7 +58,9 @@ func TestBadBackupsAndTargetsChangeNothing(t *testing.T) {
 	cut := cutIn(t, begin(t, nil, "backup", "--to", archive, old.addr()).succeeds())
 	want := old.export()
 
-	for _, path := range filesIn(t, archive) {
+	// A receipt is empty, and no cut needs it.
+	isReceipt := func(path string) bool { return filepath.Base(filepath.Dir(path)) == "saved" }
+	for _, path := range slices.DeleteFunc(filesIn(t, archive), isReceipt) {
 		sound, err := os.ReadFile(path)
 		require.NoError(t, err)
 		flipped := slices.Clone(sound)
@@ -122,11 +128,6 @@ func TestKilledBackupsAndRestoresRunAgain(t *testing.T) {
 	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
 
 	restore := func() *verb { return begin(t, nil, "restore", "--from", archive, fresh.addr()) }
-	interrupt := func(when func(admin.Whereabouts) bool) {
-		running := restore()
-		require.Eventually(t, func() bool { return when(fresh.whereabouts()) }, patience, time.Millisecond)
-		running.kill()
-	}
 	// With a node frozen it cannot get far, and the cluster must stay closed.
 	first := restore()
 	require.Eventually(t, func() bool {
@@ -148,11 +149,59 @@ func TestKilledBackupsAndRestoresRunAgain(t *testing.T) {
 	require.NoError(t, fresh.Node("n4").Wipe())
 	require.NoError(t, fresh.Node("n4").Restart())
 	require.NoError(t, fresh.Node("n2").Restart())
-	interrupt(func(w admin.Whereabouts) bool { return w.Restore.Fence != 0 })
-	restore().succeeds()
+	second := restore()
+	second.says("all shards are whole")
+	second.kill()
+	if fresh.whereabouts().Restore.Fence == 0 {
+		restore().succeeds()
+	}
+	restore().fails("already restored")
 	require.Equal(t, old.export(), fresh.export())
 	require.NoError(t, fresh.WaitReady(t.Context()))
 	begin(t, nil, "backup", "verify", "--from", archive).succeeds()
+}
+
+func TestAnInterruptedRestoreLeavesTheClusterClosed(t *testing.T) {
+	// This window's fence is 8 s away.
+	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 105 * time.Second})
+	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
+	archive := t.TempDir()
+	old.fill(5)
+	early := cutIn(t, begin(t, nil, "backup", "--to", archive, old.addr()).succeeds())
+	old.fill(10)
+	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	from, err := bucket.Open(archive)
+	require.NoError(t, err)
+	_, err = backup.Restore(ctx, backup.RestoreConfig{
+		Client: &admin.Client{Addr: fresh.Addresses()[0]}, From: from, At: uint64(early.UnixMicro()),
+		Say: func(text string) {
+			if strings.Contains(text, "they serve in") {
+				interrupt()
+			}
+		},
+	})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Zero(t, fresh.whereabouts().Restore.Fence)
+
+	begin(t, nil, "restore", "--from", archive, fresh.addr()).succeeds()
+	require.Equal(t, old.export(), fresh.export())
+}
+
+func TestAnExportedRecordIsAsItIsRead(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
+	node := c.Node("n1")
+	ops := []op{add(4000), event("loaded"), move("", "loaded"), {"expire": {"ttlSeconds": 3600}}}
+	require.Equal(t, "APPLIED", c.write(node, write{Client: "scanner", Seq: c.now(node), Key: "parcel", Ops: ops}).Outcome)
+	var read, exported map[string]any
+	require.Eventually(t, func() bool { return getJSON(node.URL()+"/v1/record?key=parcel", &read) }, patience, 10*time.Millisecond)
+	line, err := exec.Command(binary, "export", c.addr()).Output()
+	require.NoError(t, errors.Join(err, json.Unmarshal(line, &exported)))
+	delete(read, "now")
+	read["key"] = "parcel"
+	require.Equal(t, read, exported)
 }
 
 func TestOnlyAdminsCopyData(t *testing.T) {

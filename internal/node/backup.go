@@ -53,11 +53,19 @@ func (t *transfer) sendImage() error {
 	if err != nil {
 		return err
 	}
-	return t.withSnapshot(id, source(id), func(summary shard.Summary, snapshot state.Snapshot) error {
+	var last uint32
+	pick := func(c *core.Core) *shard.Replica {
+		replica := c.Source(id)
+		if replica != nil {
+			last = replica.Log().Checksum(replica.Summary().Applied.Index)
+		}
+		return replica
+	}
+	return t.withSnapshot(id, pick, func(summary shard.Summary, snapshot state.Snapshot) error {
 		out := t.stream()
 		err := out.JSON(feed.ImageHead{
 			Format: t.node.dataFormat(), Generation: summary.Replica.Generation(), Index: summary.Applied.Index,
-			Time: summary.Times.Time, Summary: summary.Encode().Data,
+			Time: summary.Times.Time, Last: last, Summary: summary.Encode().Data,
 		})
 		if err != nil {
 			return err
@@ -158,7 +166,8 @@ func (t *transfer) sendLog() error {
 func planRun(c *core.Core, at feed.Cursor, passed bool, room int) (*raftlog.Extract, feed.Progress) {
 	replica := c.Source(at.Shard)
 	if replica == nil || replica.Summary().Replica.Generation() != at.Generation {
-		return nil, feed.Progress{Gone: c.Map().Generation(at.Shard) > at.Generation}
+		// An earlier generation commits again if all disks were put back to before a recovery.
+		return nil, feed.Progress{Gone: passed || c.Map().Generation(at.Shard) > at.Generation}
 	}
 	log := replica.Log()
 	before := log.Checksum(at.Next - 1)
@@ -170,7 +179,7 @@ func planRun(c *core.Core, at feed.Cursor, passed bool, room int) (*raftlog.Extr
 	last := at.Next + uint64(extract.Len()) - 1
 	// A busy owner nearly always has entries that are applied and not yet on its own disk. Those are for the next pass.
 	more := last < replica.Readable()
-	return extract, feed.Progress{Count: extract.Len(), Last: log.Checksum(last), More: more, Current: passed && !more}
+	return extract, feed.Progress{More: more, Current: passed && !more}
 }
 
 // extractSize bounds the entries in one answer. Each byte is held three times for a moment.
@@ -188,15 +197,18 @@ func encodeRuns(cursors []feed.Cursor, extracts []*raftlog.Extract, progress []f
 			continue
 		}
 		run.Cursor, run.Entries = cursors[i], run.Entries[:0]
-		for _, data := range extract.Data {
+		for number, data := range extract.Data {
 			e := feed.Entry{Data: data}
 			if len(data) > 0 {
 				e.Time = entry.Read(data).Times.Time
-				progress[i].Time = e.Time
+				progress[i].Count, progress[i].Time, progress[i].Last = number+1, e.Time, extract.Checksum(number)
 			}
 			run.Entries = append(run.Entries, e)
 		}
-		runs = run.Append(runs)
+		// A run ends with an entry that has a time. A new leader's empty one is the same in any history, so no cursor follows it.
+		if run.Entries = run.Entries[:progress[i].Count]; len(run.Entries) > 0 {
+			runs = run.Append(runs)
+		}
 	}
 	return runs
 }

@@ -20,7 +20,7 @@ type exported struct {
 	Counters  map[string]string `json:"counters,omitempty"`
 	States    map[string]string `json:"states,omitempty"`
 	Histories map[string]string `json:"histories,omitempty"`
-	ExpiresAt uint64            `json:"expires_at,omitempty,string"`
+	ExpiresAt uint64            `json:"expiresAt,omitempty,string"`
 }
 
 // sendRecords is a strong read of a whole shard.

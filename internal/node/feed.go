@@ -70,6 +70,8 @@ func (t *transfer) finish(err error) {
 	// A stream that has begun fails by lacking its end.
 	if !t.begun {
 		admin.Respond(t.response, struct{}{}, err)
+	} else if err != nil && t.ctx().Err() == nil {
+		t.node.config.Logger.Warn("a copy of data failed", "request", t.request.URL.Path, "shard", t.query("shard"), "because", err)
 	}
 	_ = t.control.Flush()
 	_ = t.control.SetWriteDeadline(time.Time{})

@@ -1,6 +1,6 @@
 # backup-stops-behind-a-cut-off-node
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -8,9 +8,10 @@
 that copy data keep asking n1 where the shards are, because it answers: `backup` and `export` fail after two minutes, and a
 `backup --follow` that is restarted saves no cut for as long as the fault lasts, although --addr names every node.
 
-**Cause**, by the lines of 1.0.0. internal/control/backup/remote.go:81 (`look`) and :104 (`callAny`) stay with the first node that answers `whereabouts`. That answer is this one node's own survey
-(internal/control/admin/backup.go:37), so nodes that *it* cannot reach have no address and their shards no owner. `stream` (remote.go:161) then fails without a call, so `avoid` never runs and no other node is asked.
+**Cause.** The verbs took the first node's word for where the shards are, and that is only what this node reaches. They also stayed with a node that answered 503, so `backup` ended at once if its first address was of a node that was starting.
 
-**Fix.** None has been tried yet.
+**Fix.** If a view lacks both a shard and a node, three other nodes are asked and the views are merged (`backup/view.go`). A view also has the addresses of the nodes that are silent. After a 503, every verb goes on to its next address.
 
-**Test.** `test/known/backup-stops-behind-a-cut-off-node`, which is expected to fail.
+**Cost.** While a shard has no owner and a node is frozen, a look at the cluster may take 3 s more.
+
+**Test.** `TestTheViewIsNotThatOfANodeWhichIsCutOff` in `control/backup`.

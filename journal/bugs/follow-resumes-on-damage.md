@@ -1,6 +1,6 @@
 # follow-resumes-on-damage
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -8,8 +8,11 @@
 The operator restarts the tool. For a missing object it starts again with new images, but of a damaged one it checks only the name.
 It goes on saying "saved" and renewing waybill_backup_age_seconds, and no new cut can be restored until the next daily copy.
 
-**Cause**, by the lines of 1.0.0. internal/control/backup/archive/plan.go:176 `LogSize` checks only that names exist, not even their sizes; follow.go:27 trusts it. Kin of follow-says-saved-onto-nothing.
+**Cause.** A restart checked only that the objects' names were there.
 
-**Fix.** None has been tried yet.
+**Fix.** It reads back all that the last cut needs, as a restore would. Meanwhile it follows the log and writes cuts, but calls none saved. Damage [starts the series again](follow-says-saved-onto-nothing.md).
+`verify` still fails for the damaged object, and now says if the latest cut restores all the same.
 
-**Test.** `test/known/follow-resumes-on-damage`, which is expected to fail.
+**Cost.** After a restart, the first "saved" and the metric wait for one reading of the backup.
+
+**Test.** `TestFollowingDoesNotResumeOnDamage` in `test`.

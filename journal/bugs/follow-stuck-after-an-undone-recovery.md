@@ -1,6 +1,6 @@
 # follow-stuck-after-an-undone-recovery
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -8,8 +8,10 @@
 are stopped, and started on their disks from before the recovery. The cluster is healthy. But `backup --follow` holds cursors of
 the recovery's generation, which no node calls gone. It saves no cut ever again, however often it is restarted.
 
-**Cause**, by the lines of 1.0.0. internal/node/backup.go:161 (`planRun`) says `Gone` only if the map's generation is *above* the cursor's. If it is below, every node answers "nothing yet" for ever, and follow.go:39 (`resume`) loads the same cursors again.
+**Cause.** A node called a cursor's log gone only if the map had a later generation than the cursor. The catalog had also forgotten the undone generation, and would have given its number to the next recovery, so that cursors took one history for the other.
 
-**Fix.** None has been tried yet.
+**Fix.** An owner that commits in any other generation than the cursor's says that the log is gone. A recovery's generation is above the minutes since 2026, so that one which was forgotten is not issued again (`admin/recover.go`).
 
-**Test.** `test/known/follow-stuck-after-an-undone-recovery`, which is expected to fail.
+**Cost.** The terms of a recovered shard take three bytes more.
+
+**Test.** `TestFollowingGoesOnAfterARecoveryIsUndone` in `test`.

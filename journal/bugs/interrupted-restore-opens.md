@@ -1,6 +1,6 @@
 # interrupted-restore-opens
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -8,9 +8,11 @@
 which is most of a small restore's time. The cluster should stay closed until a run has finished. It opens by itself, and takes writes.
 The operator then runs `restore` for the latest cut. That prints "restored" and exits 0, and has restored nothing.
 
-**Cause**, by the lines of 1.0.0. internal/control/backup/restore.go:61 makes the step `open`, which cannot be undone, before the wait. A later run with no --at then silently takes the begun cut (restore.go:93, "too late for a newer one"),
-internal/control/admin/restore.go:77 (`fits`) lets it in while `Reported` is unset, and load.go:35 returns "done" at once.
+**Cause.** The step that opens the cluster, and cannot be undone, came before the minute's wait for the fence. A later run then took over the cut that was begun, whatever it had been asked for, and found nothing to do.
 
-**Fix.** None has been tried yet.
+**Fix.** The verb asks for a fence, waits it out with the cluster closed, and only then opens it. A cluster that is open refuses every restore, also of the same cut, so the step `report` is gone.
+A run that is interrupted in the moment after it has opened the cluster has done its work, and the next says so as it refuses.
 
-**Test.** `test/known/interrupted-restore-opens`, which is expected to fail.
+**Cost.** A run that takes over from an interrupted one waits for a whole fence again. Nodes of 1.0.0 still open before the wait.
+
+**Test.** `TestAnInterruptedRestoreLeavesTheClusterClosed` and `TestKilledBackupsAndRestoresRunAgain` in `test`.

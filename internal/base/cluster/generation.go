@@ -19,8 +19,6 @@ type Restore struct {
 	Last  uint64 `json:"last,omitempty"`
 	// Fence is set once, when every shard is whole. The restore cannot be undone after that.
 	Fence uint64 `json:"fence,omitempty"`
-	// Reported is set once the operator has been told that the cluster serves.
-	Reported bool `json:"reported,omitempty"`
 }
 
 // Restoring reports whether the cluster is closed to clients for a restore.

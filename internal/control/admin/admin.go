@@ -68,8 +68,9 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route("POST", "backup/saved", h.saved)
 	route("POST", "restore/check", h.restoreStep(h.checkRestore))
 	route("POST", "restore/issue", h.restoreStep(h.issue))
+	route("POST", "restore/fence", h.restoreStep(h.proposeFence))
 	route("POST", "restore/open", h.restoreStep(h.open))
-	route("POST", "restore/report", h.restoreStep(h.report))
+	route("POST", "restore/report", h.restoreStep(h.open)) // The verb of 1.0.0 ends with this.
 	return mux
 }
 

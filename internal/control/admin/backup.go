@@ -20,6 +20,8 @@ type Whereabouts struct {
 	Names  map[cluster.NodeID]string `json:"names"`
 	Addrs  map[cluster.NodeID]string `json:"addrs"`
 	Shards []ShardWhereabouts        `json:"shards"`
+	// Silent has the others' addresses. The node that was asked may be the one that is cut off.
+	Silent []string `json:"silent,omitempty"`
 }
 
 // ShardWhereabouts has only Generation and Placement if that generation has no owner.
@@ -43,6 +45,8 @@ func (h *handler) whereabouts(*http.Request) (any, error) {
 	for _, n := range state.Nodes {
 		if w.Names[n.ID] = n.Name; seen.Answered(n.ID) {
 			w.Addrs[n.ID] = n.ClientAddr
+		} else {
+			w.Silent = append(w.Silent, n.ClientAddr)
 		}
 	}
 	for i, owned := range seen.Shards {

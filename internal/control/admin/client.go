@@ -16,7 +16,7 @@ import (
 // Client calls the API.
 type Client struct {
 	// Addr is a node's URL, such as http://127.0.0.1:7400, or several with commas
-	// between. The scheme may be left out. Each call goes to the first that answers.
+	// between. The scheme may be left out. Each call goes to the first that can serve it.
 	Addr string
 	// HTTP defaults to http.DefaultClient.
 	HTTP *http.Client
@@ -57,13 +57,18 @@ func (c *Client) SuspendCatalog(ctx context.Context, d time.Duration) error {
 	return c.call(ctx, "POST", "catalog/suspend?for="+url.QueryEscape(d.String()), nil, new(struct{}))
 }
 
-func (c *Client) call(ctx context.Context, method, path string, request, answer any) (err error) {
+func (c *Client) call(ctx context.Context, method, path string, request, answer any) (failure error) {
 	for addr := range strings.SplitSeq(c.Addr, ",") {
-		if err = c.callNode(ctx, addr, method, path, request, answer); err == nil || statusOf(err) != 0 {
-			break
+		err := c.callNode(ctx, addr, method, path, request, answer)
+		if status := statusOf(err); err == nil || status != 0 && status != http.StatusServiceUnavailable {
+			return err
+		}
+		// A node's reason says more than another's silence.
+		if statusOf(failure) == 0 {
+			failure = err
 		}
 	}
-	return err
+	return failure
 }
 
 func (c *Client) callNode(ctx context.Context, addr, method, path string, request, answer any) error {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/control/catalog"
 )
@@ -18,6 +19,7 @@ func (h *handler) recover(r *http.Request) (any, error) {
 	if err := decode(r, &req); err != nil {
 		return nil, err
 	}
+	_, seen := h.look()
 	var issued Issued
 	_, err := h.catalog.Edit(r.Context(), func(s *catalog.State) error {
 		if req.Cluster != s.ID || s.Restoring() {
@@ -30,8 +32,19 @@ func (h *handler) recover(r *http.Request) (any, error) {
 			}
 			shards = append(shards, shard)
 		}
-		issued.Generation = s.NewGeneration(shards, 0)
+		issued.Generation = s.NewGeneration(shards, generationAt(seen.Now()))
 		return nil
 	})
 	return issued, err
+}
+
+// generationAt returns the minutes since 2026, for a recovery's generation to be above. If all disks are put back
+// to before a recovery, the catalog forgets its generation, but cursors and backups still name it.
+// Half of the 16 million generations are never reached in this way, whatever the clocks say.
+func generationAt(now uint64) uint64 {
+	minutes := time.UnixMicro(int64(now)).Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) / time.Minute
+	if minutes < 0 || minutes >= 1<<23 {
+		return 0
+	}
+	return uint64(minutes)
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -10,12 +11,12 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/once"
 )
 
-// A restore is these edits of the catalog. Each may be made again.
+// A restore is these steps. Each may be taken again.
 //
 //	close    no shard serves any more; undone if some node then turns out to hold data
 //	issue    shards get a new generation, which one node then founds from the backup
-//	open     all are whole, and get their fence; only this one cannot be undone
-//	report   the operator has been told
+//	fence    all are whole; this only names a fence, for the verb to wait out
+//	open     the shards get that fence, and serve; only this one cannot be undone
 
 // Origin is what is restored.
 type Origin struct {
@@ -37,11 +38,18 @@ type RestoreRequest struct {
 	Origin Origin `json:"origin"`
 	// Shards are those to issue a generation for. The first time, all get one.
 	Shards []uint32 `json:"shards,omitempty"`
+	// Fence is the one to open with. The verb of 1.0.0 gives none, and waits afterwards.
+	Fence uint64 `json:"fence,omitempty"`
 }
 
 // Issued answers the step "issue".
 type Issued struct {
 	Generation uint64 `json:"generation"`
+}
+
+// Proposed answers the step "fence".
+type Proposed struct {
+	Fence uint64 `json:"fence"`
 }
 
 func (h *handler) restoreStep(step func(*http.Request, *RestoreRequest) (any, error)) func(*http.Request) (any, error) {
@@ -67,18 +75,24 @@ func (h *handler) checkRestore(r *http.Request, req *RestoreRequest) (any, error
 }
 
 func (o *Origin) fits(s *catalog.State) error {
-	switch r := s.Restore; {
+	switch {
 	case o.Format > s.Formats.InUse:
 		return refuse(http.StatusConflict, "the backup has format %d, and this cluster only %d: restore it into a cluster of a later version", o.Format, s.Formats.InUse)
 	case o.Format < cluster.OldestFormat:
 		return refuse(http.StatusConflict, "the backup has format %d, which this version no longer reads: restore it with an earlier one, and upgrade", o.Format)
 	case o.Settings.Shards != s.Shards:
 		return refuse(http.StatusConflict, "the backup has %d shards, and this cluster %d: found one with --shards %[1]d", o.Settings.Shards, s.Shards)
-	case r != nil && r.Fence != 0 && (r.Reported || !o.Began(r)):
-		return refuse(http.StatusConflict, "this cluster is not empty: it was already restored from cluster %s, as of %s",
-			r.Source, time.UnixMicro(int64(r.Cut)).UTC().Format(time.RFC3339Nano))
 	}
-	return nil
+	return CheckNotRestored(s.Restore)
+}
+
+// CheckNotRestored refuses a cluster that a restore has opened, whatever its cut. Clients may have written since.
+func CheckNotRestored(r *cluster.Restore) error {
+	if r == nil || r.Fence == 0 {
+		return nil
+	}
+	return refuse(http.StatusConflict, "this cluster is not empty: it was already restored from cluster %s, as of %s, and is open",
+		r.Source, time.UnixMicro(int64(r.Cut)).UTC().Format(time.RFC3339Nano))
 }
 
 // checkBlank demands that every node holds nothing, and has come to rest under the map that closed the cluster, if any.
@@ -171,6 +185,26 @@ func allShards(count int) []uint32 {
 	return shards
 }
 
+func (h *handler) proposeFence(_ *http.Request, req *RestoreRequest) (any, error) {
+	fence, err := req.Origin.fence(h.look())
+	return Proposed{Fence: fence}, err
+}
+
+// fence returns the one for a restore that ends now, if it may.
+func (o *Origin) fence(s *catalog.State, seen *survey.Survey) (uint64, error) {
+	if !o.Began(s.Restore) || s.Restore.First == 0 {
+		// Only an edit is sure to see the latest map.
+		return 0, refuse(http.StatusServiceUnavailable, "another restore has taken over, or this node lags")
+	}
+	for i, shard := range seen.Shards {
+		if shard.Generation != s.Generation(uint32(i)) || !seen.Settled(i) || seen.Holders(i) < len(shard.Voters) {
+			return 0, refuse(http.StatusServiceUnavailable, "shard %d does not have all its replicas", i)
+		}
+	}
+	// It is the old cluster's owners whose decisions must be fenced, so their window counts.
+	return once.Policy{Window: o.Settings.Window}.FenceAt(max(seen.Now(), o.Cut)), nil
+}
+
 func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
 	o := &req.Origin
 	_, seen := h.look()
@@ -182,25 +216,11 @@ func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
 		if restore.Fence != 0 {
 			return nil
 		}
-		for i, shard := range seen.Shards {
-			if shard.Generation != s.Generation(uint32(i)) || !seen.Settled(i) || seen.Holders(i) < len(shard.Voters) {
-				return refuse(http.StatusServiceUnavailable, "shard %d does not have all its replicas", i)
-			}
+		fence, err := o.fence(s, seen)
+		if err != nil {
+			return err
 		}
-		// It is the old cluster's owners whose decisions must be fenced, so their window counts.
-		restore.Fence = once.Policy{Window: o.Settings.Window}.FenceAt(max(seen.Now(), o.Cut))
-		s.Restore = &restore
-		return nil
-	})
-}
-
-func (h *handler) report(r *http.Request, req *RestoreRequest) (any, error) {
-	return h.edit(r, func(s *catalog.State) error {
-		if !req.Origin.Began(s.Restore) || s.Restoring() {
-			return refuse(http.StatusConflict, "that restore has not ended")
-		}
-		restore := *s.Restore
-		restore.Reported = true
+		restore.Fence = cmp.Or(req.Fence, fence)
 		s.Restore = &restore
 		return nil
 	})

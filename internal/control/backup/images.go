@@ -75,7 +75,7 @@ func (t *taker) imagesLeft() (count int) {
 
 func (t *taker) tryImage(ctx context.Context, shard uint32, part *bytes.Buffer) error {
 	t.mu.Lock()
-	before, image := t.shards[shard], &archive.Image{Shard: shard, Stamp: t.stamp}
+	before, image := t.shards[shard], &archive.Image{Shard: shard, Stamp: t.stamp, Skip: len(t.next.Log)}
 	t.mu.Unlock()
 	req := request{node: t.cluster.view().Shards[shard].Owner, method: "GET", path: feed.ImagePath, query: shardQuery(shard), patience: timeout.Stuck}
 	err := t.cluster.stream(ctx, req, func(response io.Reader) error {
@@ -136,10 +136,12 @@ func (t *taker) beginImage(image *archive.Image, before shardState) error {
 		return errNoLog
 	case !s.following:
 		s.following, s.reached = true, image.Time
-		s.cursor = feed.Cursor{Shard: image.Shard, Generation: image.Generation, Next: image.Index + 1}
+		s.cursor = feed.Cursor{Shard: image.Shard, Generation: image.Generation, Next: image.Index + 1, Follows: image.Last}
 	case image.Generation != before.cursor.Generation || image.Index+1 < before.cursor.Next:
 		// Its next entries would lie in objects from before its stamp.
 		return errNoLog
+	default:
+		s.renewal = &image.ImageHead
 	}
 	return nil
 }

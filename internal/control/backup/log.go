@@ -26,6 +26,8 @@ type pass struct {
 	mu sync.Mutex
 	// got has, for each shard, the answer that brought entries or else the owner's.
 	got map[uint32]feed.Progress
+	// strayed has the shards whose log has gone past their renewed image by another way.
+	strayed []uint32
 	// runs is not yet in objects.
 	runs    []byte
 	objects []string
@@ -109,7 +111,13 @@ func (p *pass) ask(ctx context.Context, node cluster.NodeID, cursors []feed.Curs
 		return err
 	}
 
+	strays, err := p.strays(runs)
+	if err != nil {
+		return err
+	}
+
 	p.mu.Lock()
+	p.strayed = append(p.strayed, strays...)
 	for i, c := range cursors {
 		if _, asked := p.got[c.Shard]; !asked || head.Progress[i].Count > 0 {
 			p.got[c.Shard] = head.Progress[i]
@@ -124,6 +132,22 @@ func (p *pass) ask(ctx context.Context, node cluster.NodeID, cursors []feed.Curs
 	p.mu.Unlock()
 	p.save(ctx, full)
 	return nil
+}
+
+// strays returns the shards whose runs show that a renewed image is of a history that has since been undone.
+func (t *taker) strays(runs []byte) (shards []uint32, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	err = feed.EachRun(runs, func(run *feed.Run) error {
+		if int(run.Shard) >= len(t.shards) {
+			return fmt.Errorf("there is no shard %d", run.Shard)
+		}
+		if image := t.shards[run.Shard].renewal; image != nil && run.Contradicts(image.Index, image.Time) {
+			shards = append(shards, run.Shard)
+		}
+		return nil
+	})
+	return shards, err
 }
 
 func (p *pass) save(ctx context.Context, runs []byte) {
@@ -149,8 +173,8 @@ func (p *pass) advance(cursors []feed.Cursor) (more bool, late []uint32) {
 	t.meter.add(p.size)
 	for _, c := range cursors {
 		s, got := &t.shards[c.Shard], p.got[c.Shard]
-		if got.Gone {
-			*s = shardState{breaks: s.breaks + 1, wanted: true, imaging: s.imaging}
+		if got.Gone || slices.Contains(p.strayed, c.Shard) {
+			s.breakOff()
 			continue
 		}
 		if got.Count > 0 {

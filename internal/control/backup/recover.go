@@ -193,6 +193,9 @@ func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), le
 				_, err := io.Copy(io.Discard, feed.NewReader(in))
 				return err
 			})
+			if errors.Is(err, io.ErrUnexpectedEOF) {
+				err = errors.New("the node broke off, and its log says why; it needs room for a copy of the shard")
+			}
 			if err != nil {
 				return fmt.Errorf("reviving shard %d on %s: %w", loss.Shard, loss.Survivor, err)
 			}
@@ -205,12 +208,15 @@ func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), le
 
 // mendCatalog is for when the lost disks held the catalog's majority too. Every node has answered, so no edit is hidden.
 func (r *remote) mendCatalog(ctx context.Context, say func(string)) error {
-	status, err := r.client.Status(ctx)
+	// The first of the operator's addresses may be of a node that is cut off from a catalog which is up.
+	client := r.client
+	client.Addr = strings.Join(r.addresses(), ",")
+	status, err := client.Status(ctx)
 	if err != nil || status.Catalog.Up {
 		return err
 	}
 	say("the catalog has no majority either; rebuilding it")
-	if err := r.client.RebuildCatalog(ctx); err != nil {
+	if err := client.RebuildCatalog(ctx); err != nil {
 		return fmt.Errorf("rebuilding the catalog: %v", err) // It may have come back by itself, which the next try finds.
 	}
 	return nil

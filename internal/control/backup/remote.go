@@ -62,58 +62,36 @@ func connect(ctx context.Context, client *admin.Client) (*remote, error) {
 
 func (r *remote) close() { r.client.HTTP.CloseIdleConnections() }
 
-func (r *remote) view() *admin.Whereabouts {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.seen
-}
-
-// look renews the view. Those who ask at the same time share one answer.
-func (r *remote) look(ctx context.Context) error {
-	wanted := time.Now()
-	r.looking.Lock()
-	defer r.looking.Unlock()
-	if r.lookedAt.After(wanted) {
-		return nil
-	}
-	began := time.Now()
-	var seen admin.Whereabouts
-	if err := r.callAny(ctx, "GET", "whereabouts", timeout.Extract, nil, &seen); err != nil {
-		return err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.seen != nil && r.seen.Cluster != seen.Cluster {
-		return final{fmt.Errorf("the nodes' addresses now lead to cluster %s, and no longer to %s", seen.Cluster, r.seen.Cluster)}
-	}
-	for _, addr := range seen.Addrs {
-		if !slices.Contains(r.addrs, r.scheme+addr) {
-			r.addrs = append(r.addrs, r.scheme+addr)
-		}
-	}
-	r.seen, r.lookedAt = &seen, began
-	return nil
-}
-
 // call makes an edit of the catalog, which must be safe to make twice.
 func (r *remote) call(ctx context.Context, path string, request, answer any) error {
-	return r.callAny(ctx, "POST", path, timeout.Stuck, request, answer)
+	_, err := r.callAny(ctx, "POST", path, timeout.Stuck, request, answer)
+	return err
 }
 
-// callAny goes from node to node until one answers.
-func (r *remote) callAny(ctx context.Context, method, path string, patience time.Duration, request, answer any) (err error) {
-	r.mu.Lock()
-	addrs := slices.Clone(r.addrs)
-	r.mu.Unlock()
-	for _, addr := range addrs {
-		if err = r.callNode(ctx, addr, method, path, patience, request, answer); err != nil {
-			r.avoid(addr)
+// callAny goes from node to node until one answers, or refuses for good. It returns that one's address.
+func (r *remote) callAny(ctx context.Context, method, path string, patience time.Duration, request, answer any) (_ string, failure error) {
+	for _, addr := range r.addresses() {
+		err := r.callNode(ctx, addr, method, path, patience, request, answer)
+		if err == nil {
+			return addr, nil
 		}
-		if err == nil || errors.As(err, new(*admin.Error)) {
-			break
+		r.avoid(addr)
+		refused := errors.As(err, new(*admin.Error))
+		if refused && isFinal(err) {
+			return addr, err
+		}
+		// A node's reason says more than another's silence.
+		if refused || !errors.As(failure, new(*admin.Error)) {
+			failure = err
 		}
 	}
-	return err
+	return "", failure
+}
+
+func (r *remote) addresses() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.addrs)
 }
 
 func (r *remote) avoid(addr string) {

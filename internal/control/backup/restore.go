@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -32,8 +33,10 @@ type restorer struct {
 	cluster *remote
 	plan    *archive.Plan
 	origin  admin.Origin
-	spool   *spool
-	meter   *meter
+	// fence is 0 until all shards are whole.
+	fence uint64
+	spool *spool
+	meter *meter
 	// stage returns the present line of progress.
 	stage atomic.Pointer[func() string]
 }
@@ -58,13 +61,17 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 		return Summary{}, err
 	}
 	summary := Summary{Series: r.plan.Series, Cut: r.plan.Time, Volume: r.meter.String()}
-	if err := r.step(ctx, "open", nil, new(admin.Edited)); err != nil {
-		return summary, err
-	}
+	// Opening cannot be undone, so the long wait comes before it.
 	if err := r.awaitFence(ctx); err != nil {
 		return summary, err
 	}
-	return summary, r.step(ctx, "report", nil, new(admin.Edited))
+	if err := r.step(ctx, "open", nil, new(admin.Edited)); err != nil {
+		return summary, err
+	}
+	if err := r.awaitService(ctx); err != nil {
+		return summary, fmt.Errorf("the cluster is restored and open, but: %w", err)
+	}
+	return summary, nil
 }
 
 func (r *restorer) show(line func() string) { r.stage.Store(&line) }
@@ -73,7 +80,7 @@ func (r *restorer) show(line func() string) { r.stage.Store(&line) }
 func (r *restorer) step(ctx context.Context, name string, shards []uint32, answer any) error {
 	shownAt := time.Now()
 	return r.cluster.persist(ctx, func() error {
-		err := r.cluster.call(ctx, "restore/"+name, admin.RestoreRequest{Origin: r.origin, Shards: shards}, answer)
+		err := r.cluster.call(ctx, "restore/"+name, admin.RestoreRequest{Origin: r.origin, Shards: shards, Fence: r.fence}, answer)
 		if err != nil && !isFinal(err) && time.Since(shownAt) > progressEvery {
 			shownAt = time.Now()
 			r.Say("trying again: " + err.Error())
@@ -88,11 +95,10 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	at := r.At
-	if begun := r.cluster.view().Restore; at == 0 && begun != nil && begun.Fence != 0 && begun.Source == series[0].Cluster {
-		at = begun.Cut // It is too late for a newer one.
+	if err := admin.CheckNotRestored(r.cluster.view().Restore); err != nil {
+		return err
 	}
-	if r.plan, err = archive.Choose(ctx, series, at); err != nil {
+	if r.plan, err = archive.Choose(ctx, series, r.At); err != nil {
 		return err
 	}
 	m := r.plan.Manifest
@@ -162,15 +168,34 @@ var errNoBackup = errors.New("there is no complete backup there: its manifest is
 // clientsLag is how much longer than the shards a verb waits for a fence, since a client's idea of cluster time errs behind.
 const clientsLag = time.Second
 
+// awaitFence asks for a fence, and returns once it has passed.
 func (r *restorer) awaitFence(ctx context.Context) error {
+	var proposed admin.Proposed
+	err := r.step(ctx, "fence", nil, &proposed)
+	if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.Status == http.StatusNotFound {
+		return nil // A node of 1.0.0 has no such step, and sets a fence as it opens.
+	} else if err != nil {
+		return err
+	}
+	r.fence = proposed.Fence
+	return r.cluster.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) { return r.showWait(r.fence, view) <= 0, nil })
+}
+
+func (r *restorer) showWait(fence uint64, view *admin.Whereabouts) time.Duration {
+	wait := time.Duration(int64(fence)-int64(view.Now))*time.Microsecond + clientsLag
+	r.show(func() string {
+		return fmt.Sprintf("all shards are whole; they serve in %v, once the old cluster's ids are fenced", max(wait, 0).Round(time.Second))
+	})
+	return wait
+}
+
+// awaitService goes by the catalog's fence, which is later than ours if another run or a node of 1.0.0 has set it.
+func (r *restorer) awaitService(ctx context.Context) error {
 	return r.cluster.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
 		if view.Restore == nil || view.Restore.Fence == 0 {
 			return false, errors.New("the node that was asked does not have the latest map yet")
 		}
-		wait := time.Duration(int64(view.Restore.Fence)-int64(view.Now))*time.Microsecond + clientsLag
-		r.show(func() string {
-			return fmt.Sprintf("all shards are whole; they serve in %v, once the old cluster's ids are fenced", max(wait, 0).Round(time.Second))
-		})
+		wait := r.showWait(view.Restore.Fence, view)
 		closed := func(s admin.ShardWhereabouts) bool { return s.Owner == 0 || s.Fence > view.Now }
 		if shard := slices.IndexFunc(view.Shards, closed); wait <= 0 && shard >= 0 {
 			return false, fmt.Errorf("shard %d has no owner that serves", shard)

@@ -59,17 +59,28 @@ type taker struct {
 	shards   []shardState
 	// stamp is the last cut, or before the first the time of the start.
 	stamp uint64
-	// next is the manifest that is being gathered.
+	// next is the manifest that is being gathered, and last its parent if it has one.
 	next archive.Manifest
+	last archive.Cut
 	// floor is no earlier than any write that was acknowledged before the start, once all shards are current.
 	floor uint64
 	// logSize is the bytes of log since all images were last asked for, at imagesAt.
 	logSize  int64
 	imagesAt uint64
-	// keptFrom is that of the last manifest, and cuts counts those of this run.
-	keptFrom uint64
+	// dropping is the stamp before which objects may be deleted, and cuts counts those of this run.
+	dropping uint64
 	cuts     int
 	trouble  error
+	// resumed means that an earlier run has saved here, and refused that the destination failed the last write.
+	resumed, refused bool
+
+	// unchecked is set until what an earlier run saved has been read back. Cuts rest on it, but none is called saved.
+	unchecked bool
+	// saved is the last cut that was.
+	saved uint64
+	// spoilt is why no more cuts may rest on the series, and starts counts the times that it has started again.
+	spoilt error
+	starts int
 }
 
 // shardState is how far the backup has got with one shard.
@@ -87,6 +98,13 @@ type shardState struct {
 	image, newer *archive.Image
 	// wanted asks for an image, and imaging is set while one is on its way.
 	wanted, imaging bool
+	// renewal is the last image that was begun while the log was followed. The log must pass through it.
+	renewal *feed.ImageHead
+}
+
+// breakOff has the shard begin again from an image. Any that is on its way is of no use.
+func (s *shardState) breakOff() {
+	*s = shardState{breaks: s.breaks + 1, wanted: true, imaging: s.imaging}
 }
 
 // Take returns when a whole cut is saved, or with Follow when ctx ends.
@@ -110,6 +128,8 @@ func Take(ctx context.Context, config Config) error {
 	}
 	if t.Follow {
 		group.Go(func() error { return t.keepPruning(work) })
+		group.Go(func() error { return t.keepChecking(work, listing) })
+		group.Go(func() error { return t.keepChecking(work, reading) })
 	}
 	group.Go(func() error { return t.keepTelling(work) })
 	group.Go(func() error {
@@ -117,8 +137,8 @@ func Take(ctx context.Context, config Config) error {
 		return t.makeCuts(work)
 	})
 	err = group.Wait()
-	if t.cuts > 0 && (!t.Follow || ctx.Err() != nil) {
-		t.tell(context.WithoutCancel(ctx), t.stamp)
+	if t.saved != 0 && (!t.Follow || ctx.Err() != nil) {
+		t.tell(context.WithoutCancel(ctx), t.saved)
 		return nil
 	}
 	if !t.Follow {
@@ -157,6 +177,7 @@ func (t *taker) makeCuts(ctx context.Context) error {
 	var failingSince time.Time
 	for failures := 0; ; {
 		began := time.Now()
+		t.startAgainIfSpoilt()
 		// A node that is only slow must get the time that it needs in the end.
 		more, err := t.followLogs(ctx, min(timeout.Extract<<(failures/3), timeout.Stuck))
 		cut, failure := t.cut(ctx)
@@ -177,7 +198,7 @@ func (t *taker) makeCuts(ctx context.Context) error {
 			pause = 0
 		case err != nil || !cut && t.imagesLeft() == 0:
 			pause = retryPause
-		case t.cuts == 0:
+		case t.saved == 0:
 			pause = min(pause, 2*retryPause)
 		}
 		if err := sleep.For(ctx, pause); err != nil {
@@ -204,7 +225,9 @@ func (t *taker) note(err error) (fatal bool) {
 	if err != nil {
 		t.trouble = err
 	}
-	return isFinal(err) || errors.Is(err, errDestination) && t.cuts == 0
+	refused := errors.Is(err, errDestination)
+	t.refused = t.refused || refused
+	return isFinal(err) || refused && t.cuts == 0 && !t.resumed
 }
 
 // cut writes a manifest, if there is a new time that every shard's log has passed and has an image for.
@@ -213,7 +236,12 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	if !complete {
 		return false, nil
 	}
-	name, err := t.series.Commit(ctx, m, needs)
+	last, err := t.series.Commit(ctx, m, needs)
+	if errors.Is(err, archive.ErrBroken) {
+		t.mu.Lock()
+		t.spoilt = err
+		t.mu.Unlock()
+	}
 	if err != nil {
 		return false, destination(err)
 	}
@@ -221,11 +249,15 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	for _, image := range m.Images {
 		t.shards[image.Shard].image, t.shards[image.Shard].newer = image, nil
 	}
-	t.stamp, t.keptFrom, t.next.Parent, t.next.Log = m.Cut, m.KeptFrom, name, nil
+	t.stamp, t.dropping, t.last, t.next.Log, t.refused = m.Cut, max(t.dropping, m.KeptFrom), last, nil, false
 	t.cuts++
 	t.renewImagesIfDue()
+	sound := !t.unchecked && t.spoilt == nil
+	if sound {
+		t.saved = m.Cut
+	}
 	t.mu.Unlock()
-	if t.Saved != nil {
+	if sound && t.Saved != nil {
 		t.Saved(Summary{Series: t.series, Cut: m.Cut, Volume: t.meter.String()})
 	}
 	return true, nil
@@ -235,7 +267,7 @@ func (t *taker) draft() (m archive.Manifest, needs uint64, complete bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	m = t.next
-	m.Cut, needs = math.MaxUint64, math.MaxUint64
+	m.Parent, m.Cut, needs = t.last.Name, math.MaxUint64, math.MaxUint64
 	for _, s := range t.shards {
 		if !s.following || !s.current || s.reached == 0 {
 			return m, 0, false
@@ -263,6 +295,8 @@ func (t *taker) progress() string {
 	var line string
 	if left > 0 {
 		line = fmt.Sprintf("images of %d of %d shards; %v", len(t.shards)-left, len(t.shards), t.meter)
+	} else if t.unchecked {
+		line = "reading back what earlier runs saved, before any cut is called saved"
 	}
 	if t.trouble != nil {
 		line, t.trouble = fmt.Sprintf("trying again: %v", t.trouble), nil

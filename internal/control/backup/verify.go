@@ -21,8 +21,16 @@ func Verify(ctx context.Context, from bucket.Bucket, out io.Writer, say func(str
 		read := newMeter()
 		stop := showProgress(say, func() string { return fmt.Sprintf("%v: read %v", series, read) })
 		holds, err := series.Verify(ctx, read.add)
+		var latest uint64
+		if errors.Is(err, archive.ErrBroken) && series.Name == archive.Following {
+			if cut, err := series.CheckLatest(ctx, read.add); err == nil {
+				latest = cut
+			}
+		}
 		stop()
 		switch {
+		case latest != 0:
+			failures = errors.Join(failures, fmt.Errorf("%w. That spoils only earlier times: the latest cut, %s, restores", err, archive.Describe(latest)))
 		case err != nil:
 			failures = errors.Join(failures, err)
 		case holds.Cuts == 0:

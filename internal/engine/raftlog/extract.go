@@ -37,6 +37,9 @@ func (l *Log) Checksum(index uint64) uint32 {
 	return l.place(index).checksum
 }
 
+// Checksum returns that of one of the entries, which count from 0.
+func (e *Extract) Checksum(number int) uint32 { return e.places[number].checksum }
+
 // Len returns the number of entries.
 func (e *Extract) Len() int { return len(e.places) }
 

@@ -2,6 +2,7 @@
 //
 //	CLUSTER/SERIES/data/STAMP-HASH        a part of a shard's image, or runs of many shards' entries
 //	CLUSTER/SERIES/cuts/CUT-NEEDS-HASH    a manifest: a complete cut, and what it adds to its parent
+//	CLUSTER/SERIES/saved/CUT-NEEDS-HASH   an empty receipt for the last manifest, by which its loss shows
 //
 // A series stands alone. A single backup makes one with one cut, and --follow adds to the one
 // named "follow". Every object is compressed with zstd, is named after its SHA-256, and never
@@ -39,7 +40,7 @@ const version = 1
 // Following names the series that --follow adds to.
 const Following = "follow"
 
-const dataFolder, cutsFolder = "data", "cuts"
+const dataFolder, cutsFolder, savedFolder = "data", "cuts", "saved"
 
 // Manifest records a complete cut: with its ancestors it has, for each shard,
 // an image from no later than Cut, and the log from there to beyond Cut.
@@ -65,8 +66,10 @@ type Manifest struct {
 type Image struct {
 	Shard uint32 `json:"shard"`
 	feed.ImageHead
-	// Stamp is that of its parts. The entries that follow it are in objects with no earlier one.
+	// Stamp is that of its parts. The entries that follow it are in objects with no earlier one, and
+	// not in the first Skip of those in the log. Runs before that may be of a history that was undone.
 	Stamp uint64   `json:"stamp"`
+	Skip  int      `json:"skip,omitempty"`
 	Parts []string `json:"parts"`
 	// Size is before compression.
 	Size int64 `json:"size"`
@@ -146,6 +149,13 @@ func broken(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrBroken, fmt.Sprintf(format, args...))
 }
 
+func brokenIfMissing(name string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return broken("%s is missing", name)
+	}
+	return err
+}
+
 func (s Series) get(ctx context.Context, folder, name string) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -153,10 +163,8 @@ func (s Series) get(ctx context.Context, folder, name string) ([]byte, error) {
 	full := path.Join(s.String(), folder, name)
 	stored, err := s.Bucket.Get(ctx, full)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, broken("%s is missing", full)
 	case err != nil:
-		return nil, err
+		return nil, brokenIfMissing(full, err)
 	case !strings.HasSuffix(name, "-"+hash(stored)):
 		return nil, broken("%s is damaged or cut short: its %d bytes fail their checksum", full, len(stored))
 	}
@@ -171,16 +179,6 @@ func (s Series) Put(ctx context.Context, stamp uint64, data []byte) (name string
 // Get returns what Put stored.
 func (s Series) Get(ctx context.Context, name string) ([]byte, error) {
 	return s.get(ctx, dataFolder, name)
-}
-
-// Commit completes a cut, whose oldest image has the stamp needs.
-func (s Series) Commit(ctx context.Context, m Manifest, needs uint64) (name string, err error) {
-	m.Version = version
-	data, err := json.Marshal(m)
-	if err != nil {
-		return "", err
-	}
-	return s.put(ctx, cutsFolder, Timestamp(m.Cut)+"-"+Timestamp(needs), data)
 }
 
 func (s Series) manifest(ctx context.Context, name string) (*Manifest, error) {
@@ -199,16 +197,21 @@ func (s Series) manifest(ctx context.Context, name string) (*Manifest, error) {
 	return &m, nil
 }
 
-// Cuts returns the series' cuts, oldest first.
+// Cuts returns the series' cuts, oldest first. They include one whose manifest was saved, and is gone.
 func (s Series) Cuts(ctx context.Context) (cuts []Cut, err error) {
-	items, err := s.Bucket.List(ctx, path.Join(s.String(), cutsFolder))
-	for _, item := range items {
-		if c, ok := parseCut(item.Name); ok {
-			cuts = append(cuts, c)
+	for _, folder := range []string{savedFolder, cutsFolder} {
+		items, err := s.Bucket.List(ctx, path.Join(s.String(), folder))
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range items {
+			if c, ok := parseCut(item.Name); ok {
+				cuts = append(cuts, c)
+			}
 		}
 	}
 	slices.SortFunc(cuts, func(a, b Cut) int { return cmp.Compare(a.Name, b.Name) })
-	return cuts, err
+	return slices.Compact(cuts), nil
 }
 
 // AllSeries returns the series in a bucket, in order of name.

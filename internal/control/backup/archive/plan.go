@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/parcelwise/waybill/internal/control/backup/feed"
 )
 
 // Plan is the objects that make up a cluster as of one shard time.
@@ -72,6 +70,16 @@ func (s Series) Plan(ctx context.Context, cuts []Cut, time uint64) (*Plan, error
 	return p, nil
 }
 
+// PlanOf returns the plan for a cut that was committed, and is kept.
+func (s Series) PlanOf(ctx context.Context, cut Cut) (*Plan, error) {
+	cuts, err := s.Cuts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	earlier := slices.DeleteFunc(cuts, func(c Cut) bool { return c.Time >= cut.Time })
+	return s.Plan(ctx, append(earlier, cut), cut.Time)
+}
+
 // chain reads manifests from child to parent. A day has tens of thousands, so it reads the likely next ones ahead.
 type chain struct {
 	series Series
@@ -130,48 +138,6 @@ func (s Series) Check(ctx context.Context, names []string, read func(size int)) 
 	})
 }
 
-// Replay gives take, in each shard's order, the entries between its image and the plan's time.
-// It fails unless every shard's log is unbroken from its image to beyond that time.
-func (p *Plan) Replay(ctx context.Context, read func(size int), take func(shard uint32, data []byte) error) error {
-	next, beyond := make([]uint64, len(p.Images)), make([]bool, len(p.Images))
-	for shard, image := range p.Images {
-		next[shard] = image.Index + 1
-	}
-	replay := func(run *feed.Run) error {
-		shard := run.Shard
-		if int(shard) >= len(next) || run.Generation != p.Images[shard].Generation || run.Next > next[shard] {
-			return nil
-		}
-		for ; !beyond[shard] && next[shard]-run.Next < uint64(len(run.Entries)); next[shard]++ {
-			e := run.Entries[next[shard]-run.Next]
-			if beyond[shard] = e.Time > p.Time; !beyond[shard] && len(e.Data) > 0 {
-				if err := take(shard, e.Data); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	}
-	for names := range slices.Chunk(p.Log, readers) {
-		objects := make([][]byte, len(names))
-		err := each(ctx, len(names), func(ctx context.Context, i int) (err error) {
-			objects[i], err = p.Series.Get(ctx, names[i])
-			return err
-		})
-		for i := 0; err == nil && i < len(objects); i++ {
-			read(len(objects[i]))
-			err = feed.EachRun(objects[i], replay)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if shard := slices.Index(beyond, false); shard >= 0 {
-		return broken("in %v, the log of shard %d breaks off at entry %d, before %s", p.Series, shard, next[shard], Describe(p.Time))
-	}
-	return nil
-}
-
 // LogSize returns the stored size of the plan's log, and an error if any of its objects is not there.
 func (p *Plan) LogSize(ctx context.Context) (size int64, err error) {
 	items, err := p.Series.Bucket.List(ctx, path.Join(p.Series.String(), dataFolder))
@@ -214,15 +180,32 @@ func Choose(ctx context.Context, all []Series, time uint64) (*Plan, error) {
 	if time == 0 {
 		time = latestBefore
 	}
+	var damage error
 	for i, s := range all {
 		if len(cuts[i]) > 0 && cuts[i][len(cuts[i])-1].Time >= time {
-			if p, err := s.Plan(ctx, cuts[i], time); !errors.Is(err, errNotHeld) {
+			if p, err := s.Plan(ctx, cuts[i], time); errors.Is(err, ErrBroken) {
+				damage = err // Another series may hold the time too.
+			} else if !errors.Is(err, errNotHeld) {
 				return p, err
 			}
 		}
+	}
+	if damage != nil {
+		return nil, fmt.Errorf("%w%s", damage, hint(slices.Concat(cuts...), time))
 	}
 	if latestBefore == 0 {
 		return nil, fmt.Errorf("no backup holds %s. The earliest cut is %s", Describe(time), Describe(earliest))
 	}
 	return nil, fmt.Errorf("no backup holds %s. The last cut before it is %s: give that as --at, unless it is older than --keep", Describe(time), Describe(latestBefore))
+}
+
+// hint names the last cut before a time, if there is one.
+func hint(cuts []Cut, time uint64) (text string) {
+	var last uint64
+	for _, c := range cuts {
+		if c.Time < time && c.Time > last {
+			last, text = c.Time, ". The cut before is "+Describe(c.Time)+": try that as --at"
+		}
+	}
+	return text
 }

@@ -58,6 +58,11 @@ func (d directory) Get(_ context.Context, name string) ([]byte, error) {
 	return os.ReadFile(d.path(name))
 }
 
+func (d directory) Stat(_ context.Context, name string) error {
+	_, err := os.Stat(d.path(name))
+	return err
+}
+
 func (d directory) List(_ context.Context, folder string) (items []Item, err error) {
 	entries, err := os.ReadDir(d.path(folder))
 	// A volume's lost+found is not ours to read.

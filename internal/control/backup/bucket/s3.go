@@ -97,6 +97,13 @@ func (s *s3) Get(ctx context.Context, name string) (data []byte, err error) {
 	return nil, s.explain(name, err)
 }
 
+func (s *s3) Stat(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	defer cancel()
+	_, err := s.client.StatObject(ctx, s.bucket, s.key(name), minio.StatObjectOptions{})
+	return s.explain(name, err)
+}
+
 func (s *s3) List(ctx context.Context, folder string) (items []Item, err error) {
 	prefix := strings.TrimPrefix(s.key(folder)+"/", "/")
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {

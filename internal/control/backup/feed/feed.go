@@ -41,6 +41,8 @@ type ImageHead struct {
 	// Index is that of the last entry in it, and Time its shard time.
 	Index uint64 `json:"index"`
 	Time  uint64 `json:"time"`
+	// Last is that entry's checksum, or 0.
+	Last uint32 `json:"last,omitempty"`
 	// Summary belongs to the engine.
 	Summary []byte `json:"summary"`
 }
@@ -86,6 +88,29 @@ type Run struct {
 type Entry struct {
 	Time uint64
 	Data []byte
+}
+
+// End returns the index after the run's last entry.
+func (r *Run) End() uint64 { return r.Next + uint64(len(r.Entries)) }
+
+// Contradicts reports whether the run shows that the shard had another time than this, as of the entry at an index.
+func (r *Run) Contradicts(index, time uint64) bool {
+	for ; r.Next <= index && index < r.End(); index-- {
+		if e := r.Entries[index-r.Next]; len(e.Data) > 0 {
+			return e.Time != time
+		}
+	}
+	return false
+}
+
+// GoesBack reports whether some entry from an index on was logged before a shard time.
+func (r *Run) GoesBack(index, time uint64) bool {
+	for index = max(index, r.Next); index < r.End(); index++ {
+		if e := r.Entries[index-r.Next]; len(e.Data) > 0 && e.Time < time {
+			return true
+		}
+	}
+	return false
 }
 
 // Append appends the run's encoding. Runs may be joined end to end.

@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/admin"
+)
+
+func (r *remote) view() *admin.Whereabouts {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.seen
+}
+
+// look renews the view. Those who ask at the same time share one answer.
+func (r *remote) look(ctx context.Context) error {
+	wanted := time.Now()
+	r.looking.Lock()
+	defer r.looking.Unlock()
+	if r.lookedAt.After(wanted) {
+		return nil
+	}
+	began, seen := time.Now(), new(admin.Whereabouts)
+	asked, err := r.callAny(ctx, "GET", "whereabouts", timeout.Extract, nil, seen)
+	if err != nil {
+		return err
+	}
+	if before := r.view(); before != nil && before.Cluster != seen.Cluster {
+		return final{fmt.Errorf("the nodes' addresses now lead to cluster %s, and no longer to %s", seen.Cluster, before.Cluster)}
+	}
+	r.learn(slices.Concat(slices.Collect(maps.Values(seen.Addrs)), seen.Silent))
+	if isPartial(seen) {
+		seen = r.askOthers(ctx, asked, seen)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.seen, r.lookedAt = seen, began
+	return nil
+}
+
+func (r *remote) learn(addrs []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, addr := range addrs {
+		if !slices.Contains(r.addrs, r.scheme+addr) {
+			r.addrs = append(r.addrs, r.scheme+addr)
+		}
+	}
+}
+
+// isPartial reports whether a view lacks a shard that a node which it also lacks might serve.
+func isPartial(view *admin.Whereabouts) bool {
+	return len(view.Addrs) < len(view.Names) && slices.ContainsFunc(view.Shards, func(s admin.ShardWhereabouts) bool { return !s.Serves })
+}
+
+// askOthers fills in the view of one node, which has only the peers that this reaches. We may well reach more.
+func (r *remote) askOthers(ctx context.Context, asked string, seen *admin.Whereabouts) *admin.Whereabouts {
+	const atOnce = 3
+	others := slices.DeleteFunc(r.addresses(), func(addr string) bool { return addr == asked })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:min(len(others), atOnce)]
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	views := make(chan *admin.Whereabouts, len(others))
+	for _, addr := range others {
+		go func() {
+			var view admin.Whereabouts
+			if err := r.callNode(ctx, addr, "GET", "whereabouts", timeout.Extract, nil, &view); err != nil {
+				view = admin.Whereabouts{}
+			}
+			views <- &view
+		}()
+	}
+	for range others {
+		if view := <-views; view.Cluster == seen.Cluster {
+			if len(view.Addrs) > len(seen.Addrs) {
+				r.avoid(asked)
+			}
+			if seen = merge(seen, view); !isPartial(seen) {
+				break
+			}
+		}
+	}
+	return seen
+}
+
+// merge returns the view with the later map, or else with more nodes, and fills its gaps from the other.
+func merge(a, b *admin.Whereabouts) *admin.Whereabouts {
+	if b.Revision > a.Revision || b.Revision == a.Revision && len(b.Addrs) > len(a.Addrs) {
+		a, b = b, a
+	}
+	for node, addr := range b.Addrs {
+		if _, known := a.Names[node]; known && a.Addrs[node] == "" {
+			a.Addrs[node] = addr
+		}
+	}
+	for i, s := range b.Shards {
+		if to := &a.Shards[i]; s.Generation == to.Generation && !to.Serves && (s.Serves || to.Owner == 0) {
+			s.Placement, s.Whole = to.Placement, s.Whole && a.Revision == b.Revision
+			*to = s
+		}
+	}
+	return a
+}

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+)
+
+// A cut of --follow rests on objects that were written up to a day before. Each cut confirms its own and its
+// parent (archive.Series.Commit), and these checks go over the rest. Whatever is found missing or damaged, the series starts again.
+
+// A check runs again after least, or after rest times as long as it took, so that its share of the destination stays small.
+type check struct {
+	least, rest time.Duration
+	// reads is false if it only looks for the objects' names.
+	reads bool
+}
+
+var (
+	listing = check{least: 10 * time.Second, rest: 20}
+	reading = check{least: time.Minute, rest: 200, reads: true}
+)
+
+func (t *taker) keepChecking(ctx context.Context, c check) error {
+	for {
+		began := time.Now()
+		err := t.check(ctx, c.reads)
+		pause := max(c.least, c.rest*time.Since(began))
+		if err != nil {
+			t.note(fmt.Errorf("checking the backup: %w", err))
+			pause = listing.least
+		}
+		if err := sleep.For(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+// check returns an error only if it could not find out.
+func (t *taker) check(ctx context.Context, reads bool) error {
+	t.mu.Lock()
+	last, starts := t.last, t.starts
+	t.mu.Unlock()
+	if last.Name == "" {
+		return nil
+	}
+	plan, err := t.series.PlanOf(ctx, last)
+	if err == nil && reads {
+		err = plan.Check(ctx, func(int) {})
+	} else if err == nil {
+		_, err = plan.LogSize(ctx)
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.starts != starts:
+	case err == nil:
+		t.unchecked = t.unchecked && !reads
+	case t.dropping > last.Needs:
+		return errors.New("the cut was dropped while it was read")
+	case errors.Is(err, archive.ErrBroken):
+		t.spoilt = err
+	default:
+		return err
+	}
+	return nil
+}
+
+// startAgainIfSpoilt gives up all that the series holds as a base for new cuts. It must run between passes.
+func (t *taker) startAgainIfSpoilt() {
+	t.mu.Lock()
+	cause := t.spoilt
+	if cause != nil {
+		t.starts++
+		t.spoilt, t.unchecked, t.last, t.next.Log = nil, false, archive.Cut{}, nil
+		t.logSize, t.imagesAt = 0, t.stamp
+		for i := range t.shards {
+			t.shards[i].breakOff()
+		}
+	}
+	t.mu.Unlock()
+	if cause != nil {
+		t.Say(fmt.Sprintf("starting again with new images, because %v", cause))
+	}
+}
