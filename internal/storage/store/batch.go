@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -36,8 +39,9 @@ type batch struct {
 
 	// Scratch space.
 	byKey, byClient sorter
+	byField         sorter
 	events          []event
-	drops           drops
+	drops           []drop
 	stretches       []stretch
 	key, value      []byte
 	latest          fold
@@ -45,15 +49,19 @@ type batch struct {
 
 // newBatch is called in a new epoch. The batch must be ended.
 func (s *Store) newBatch() (*batch, error) {
-	v, iter, err := s.pinned()
+	v, heads, err := s.pinned()
 	if err != nil {
 		return nil, err
+	}
+	lists, err := heads.Clone(pebble.CloneOptions{})
+	if err != nil {
+		return nil, errors.Join(err, heads.Close())
 	}
 	b := &batch{
 		epoch:      s.epoch,
 		decoded:    s.sizes.decoded,
 		packNumber: v.nextPack,
-		expiry:     expiry{view: v, disk: iter, garbage: s.newTableWriter(kindHole)},
+		expiry:     expiry{view: v, oldHeads: heads, oldLists: lists, garbage: s.newTableWriter(kindHole)},
 		lists:      s.newTableWriter(kindList),
 		heads:      headWriter{segmentWriter: s.newSegmentWriter(kindHeads, s.epoch, s.epoch)},
 		texts:      s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
@@ -85,7 +93,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		b.latest.add(w.Head)
 		marked = marked || fields.Marked(w.Head)
 		if w.Erases() {
-			erased, b.events, b.drops = true, b.events[:0], nil
+			erased, b.events, b.drops = true, b.events[:0], b.drops[:0]
 		}
 		b.gatherEvents(w)
 		if last {
@@ -93,11 +101,13 @@ func (b *batch) add(slot slot, chunks []chunk) {
 			if marked || erased {
 				before = b.notePast(w.Key, w.Head, erased)
 			}
-			if b.drops != nil && !erased {
-				before = b.noteDrops(w.Key)
+			if len(b.drops) > 0 {
+				if drops := b.applyDrops(); !erased {
+					before = b.noteDrops(w.Key, drops)
+				}
 			}
 			b.addHead(w.Key, b.latest.take(), b.packEvents(), before)
-			marked, erased, b.drops = false, false, nil
+			marked, erased = false, false
 		}
 	})
 	b.endPack()
@@ -109,7 +119,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 func (b *batch) gatherEvents(w *entry.Write) {
 	for i := range w.Events {
 		if e := &w.Events[i]; e.Position == 0 {
-			b.drop(e.Field, e.DropsBefore())
+			b.gatherDrop(e.Field, e.DropsBefore())
 		} else {
 			// A literal would be copied, in loads that must wait for its stores.
 			b.events = append(b.events, event{})
@@ -188,24 +198,33 @@ func (b *batch) mayPause() {
 
 // packEvents packs the events gathered for one key, and returns where they went.
 func (b *batch) packEvents() []stretch {
-	if len(b.events) > 1 {
-		slices.SortStableFunc(b.events, func(a, b event) int { return compareNames(a.field, b.field) })
-	}
 	b.stretches = b.stretches[:0]
-	for i := range b.events {
-		e := &b.events[i]
-		if len(b.pack) >= b.texts.sizes.pack {
-			b.endPack()
+	if slices.IsSortedFunc(b.events, func(a, b event) int { return compareNames(a.field, b.field) }) {
+		for i := range b.events {
+			b.packEvent(&b.events[i])
 		}
-		if n := len(b.stretches); n > 0 && b.extends(&b.stretches[n-1], e) {
-			b.stretches[n-1].count++
-		} else {
-			b.stretches = append(b.stretches, stretch{e.field, e.position, 1, b.epoch, b.packNumber, uint64(len(b.pack))})
+	} else {
+		// A stable sort in place would move each of a hot record's events hundreds of times.
+		b.byField.reset()
+		for i := range b.events {
+			b.byField.add(b.events[i].field, i)
 		}
-		b.pack = e.appendTo(b.pack)
+		b.byField.each(func(i int, _ bool) { b.packEvent(&b.events[i]) })
 	}
 	b.events = b.events[:0]
 	return b.stretches
+}
+
+func (b *batch) packEvent(e *event) {
+	if len(b.pack) >= b.texts.sizes.pack {
+		b.endPack()
+	}
+	if n := len(b.stretches); n > 0 && b.extends(&b.stretches[n-1], e) {
+		b.stretches[n-1].count++
+	} else {
+		b.stretches = append(b.stretches, stretch{e.field, e.position, 1, b.epoch, b.packNumber, uint64(len(b.pack))})
+	}
+	b.pack = e.appendTo(b.pack)
 }
 
 func (b *batch) extends(s *stretch, e *event) bool {
@@ -240,19 +259,21 @@ func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
 	if h.whole || !h.empty() {
 		b.heads.add(&h)
 	}
-	// A range spares the keys that are ingested with it. Both must come in order, as a table may end between any two.
+	// A table takes keys in order, and each only once. A history that has begun anew may use an old one again.
 	gone := before.gone
 	for i := range stretches {
 		if s := &stretches[i]; s.first > earlyEvents {
 			b.key, b.value = stretchKey(b.key[:0], b.slot, key, s.field, s.last()), s.appendTo(b.value[:0])
-			for ; len(gone) > 0 && bytes.Compare(gone[0].start, b.key) <= 0; gone = gone[1:] {
-				b.lists.deleteRange(gone[0].start, gone[0].end)
+			for ; len(gone) > 0 && bytes.Compare(gone[0], b.key) <= 0; gone = gone[1:] {
+				if !bytes.Equal(gone[0], b.key) {
+					b.lists.delete(gone[0])
+				}
 			}
 			b.lists.set(b.key, b.value)
 		}
 	}
-	for _, r := range gone {
-		b.lists.deleteRange(r.start, r.end)
+	for _, key := range gone {
+		b.lists.delete(key)
 	}
 }
 
@@ -265,7 +286,7 @@ func (b *batch) end(next *view) []*tableWriter {
 	b.records.flush()
 	next.records = append(next.records, b.records.end()...)
 	next.texts = append(next.texts, b.texts.end()...)
-	b.expiry.garbage.fail(b.expiry.disk.Close())
+	b.expiry.garbage.fail(errors.Join(b.expiry.oldHeads.Close(), b.expiry.oldLists.Close()))
 	b.expiry.litter.flush(b.expiry.garbage)
 	return []*tableWriter{b.expiry.garbage, b.lists, b.heads.tableWriter, b.records.tableWriter, b.texts.tableWriter}
 }

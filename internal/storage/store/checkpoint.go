@@ -91,14 +91,12 @@ func (s *Store) Replace(replacements []state.Replacement) error {
 
 func (s *Store) replace(replacements []state.Replacement, next *view) error {
 	summaries := map[uint32]state.Summary{}
-	var litter edits
-	purging := false
+	var purged []slot
 	for _, replacement := range replacements {
 		shard := replacement.Summary.Shard
 		summaries[shard] = replacement.Summary
 		if old, ok := s.view.shards[shard]; ok && replacement.Purge {
-			s.litterSlot(&litter, old.slot)
-			purging = true
+			purged = append(purged, old.slot)
 		}
 		if replacement.Data == nil {
 			next.shards[shard] = tenancy{slot: s.slots.allocate()}
@@ -110,10 +108,7 @@ func (s *Store) replace(replacements []state.Replacement, next *view) error {
 		}
 		next.shards[shard] = tenancy{slot: data.slot}
 	}
-	if purging {
-		litter.add(erasedHeadsKey(s.epoch), []byte{})
-	}
-	garbage := s.newTableWriter(kindHole)
+	garbage, litter := s.newTableWriter(kindHole), s.litterSlots(purged)
 	litter.flush(garbage)
 	paths, err := closeTables(garbage, s.writeNotes(next, summaries))
 	if err != nil {
@@ -128,7 +123,10 @@ func (s *Store) replace(replacements []state.Replacement, next *view) error {
 		return err
 	}
 	s.slots.vacated.Store(true)
-	return s.mark.advance(s.epoch)
+	if err := s.mark.advance(s.epoch); err != nil {
+		return err
+	}
+	return s.forgetSalvaged(next)
 }
 
 // writeNotes writes what load needs to rebuild next, once next has taken in the summaries.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
@@ -54,6 +55,15 @@ func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 	return table, nil
 }
 
+// Open implements vfs.FS.
+func (d disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readOnlyFile{file}, nil
+}
+
 // OpenDir implements vfs.FS.
 func (d disk) OpenDir(name string) (vfs.File, error) {
 	dir, err := d.FS.OpenDir(name)
@@ -65,6 +75,22 @@ func (d disk) OpenDir(name string) (vfs.File, error) {
 
 // Unwrap implements vfs.FS.
 func (d disk) Unwrap() vfs.FS { return d.FS }
+
+// readOnlyFile reports a bad sector as Pebble does a failed checksum, so that whoever meets one treats both alike.
+type readOnlyFile struct{ vfs.File }
+
+func (f readOnlyFile) Read(p []byte) (int, error) { return asCorruption(f.File.Read(p)) }
+
+func (f readOnlyFile) ReadAt(p []byte, offset int64) (int, error) {
+	return asCorruption(f.File.ReadAt(p, offset))
+}
+
+func asCorruption(n int, err error) (int, error) {
+	if durable.BadSector(err) {
+		err = fmt.Errorf("%w: %v", pebble.ErrCorruption, err)
+	}
+	return n, err
+}
 
 // directory halts the store if a sync fails, where Pebble would panic.
 type directory struct {

@@ -92,6 +92,13 @@
 //  9. The first error ends the store (failure.go). No write follows a failed one,
 //     and no code works around damage while the store is open.
 //
+// # Costs
+//
+// The node takes no writes while a checkpoint is far behind, and all replicas do the
+// same work. So a checkpoint's cost must grow in line with what it saves and removes,
+// whatever the operations. Lists lose their keys one by one, and whoever reads lists or
+// litter sets bounds, so as to pass no one else's tombstones. work_test.go counts.
+//
 // # Tidying
 //
 // One goroutine does the chores, smallest first (tidy.go, chores.go, rewrite.go).
@@ -114,8 +121,9 @@
 // # Damage
 //
 // Followers are never read and texts seldom rewritten, so damage could lie unseen
-// until the other replicas were gone too. The scrub reads every table at each
-// start, and daily (scrub.go). A bad block in a segment costs the shards that were
+// until the other replicas were gone too. The scrub reads every table from the disk
+// at each start, and daily (scrub.go). A block is bad if it fails its checksum, or if
+// the disk cannot return it (disk.go). One in a segment costs the shards that were
 // in it (salvage.go). Any other damage costs the whole store.
 //
 // # Locks

@@ -36,7 +36,8 @@ func (s *Store) Due(shard uint32, after state.Deadline, now uint64, limit int) (
 // live, or loses events, does a batch read what came before.
 type expiry struct {
 	view *view
-	disk *pebble.Iterator
+	// These last for the whole batch. Keys come in order, so each stays in its tables and blocks from one record to the next.
+	oldHeads, oldLists *pebble.Iterator
 	// deadlines are the present slot's. Litter is what purge.go will clear up.
 	deadlines, litter edits
 	garbage           *tableWriter
@@ -50,31 +51,26 @@ type past struct {
 	erased bool
 	// kept is set if only some of its early events go. It is the sum of its old heads, less those.
 	kept *head
-	// gone has the ranges of its lists that go, in order.
-	gone []keyRange
+	// gone has the keys of its lists that go, in order. Each is deleted by itself: Pebble keeps all
+	// of a table's deleted ranges in one block, however large, and every read of the table reads it.
+	gone [][]byte
 }
 
-type keyRange struct{ start, end []byte }
-
 // lookBack gives visit the sum of a record's heads on the disk. An error fails the batch.
-func (b *batch) lookBack(key []byte, visit func(*pebble.Iterator, *head) error) {
+func (b *batch) lookBack(key []byte, visit func(*head) error) {
 	x := &b.expiry
-	iter, err := x.disk.Clone(pebble.CloneOptions{})
+	old, err := x.view.gatherHead(x.oldHeads, b.slot, key)
 	if err == nil {
-		var old head
-		if old, err = x.view.gatherHead(iter, b.slot, key); err == nil {
-			err = visit(iter, &old)
-		}
-		finish(iter, &err)
+		err = visit(&old)
 	}
-	x.garbage.fail(err)
+	x.garbage.fail(classify(err))
 }
 
 // notePast moves a record's deadline to that of its new head. If the record was
 // erased on the way there, it notes where the old events are.
 func (b *batch) notePast(key, latest []byte, erased bool) (before past) {
 	x := &b.expiry
-	b.lookBack(key, func(iter *pebble.Iterator, old *head) error {
+	b.lookBack(key, func(old *head) error {
 		if was, is := fields.ExpiresAt(old.value), fields.ExpiresAt(latest); was != is {
 			if was != 0 {
 				x.deadlines.add(deadlineKey(b.slot, was, key), nil)
@@ -92,19 +88,18 @@ func (b *batch) notePast(key, latest []byte, erased bool) (before past) {
 		}
 		b.litterLists()
 		start, end := stretchBounds(b.slot, key)
-		return cmp.Or(b.noteHoles(old.stretches), b.removeLate(iter, keyRange{start, end}, &before))
+		return cmp.Or(b.noteHoles(old.stretches), b.removeLate(start, end, &before))
 	})
 	return before
 }
 
-// removeLate notes the holes that a range of lists will leave, if it has any.
-func (b *batch) removeLate(iter *pebble.Iterator, r keyRange, before *past) (err error) {
-	iter.SetBounds(r.start, r.end)
-	if iter.First() {
-		before.gone = append(before.gone, r)
+// removeLate notes the keys in a range of lists, and the holes that they will leave.
+func (b *batch) removeLate(start, end []byte, before *past) (err error) {
+	iter := b.expiry.oldLists
+	iter.SetBounds(start, end)
+	for iter.First(); iter.Valid() && err == nil; iter.Next() {
+		before.gone = append(before.gone, slices.Clone(iter.Key()))
 		b.litterLists()
-	}
-	for ; iter.Valid() && err == nil; iter.Next() {
 		err = b.noteHoles(iter.Value())
 	}
 	return cmp.Or(err, iter.Error())

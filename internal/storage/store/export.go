@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,15 +22,15 @@ type snapshot struct {
 	reading
 	// buffered is a copy of the writes that follow the view. Holding on to them
 	// where they are would hold all other shards' too.
-	buffered  []byte
-	frameSize int
-	err       error
+	buffered []byte
+	sizes    *sizes
+	err      error
 }
 
 // Export implements state.Store.
 func (s *Store) Export(shard uint32) state.Snapshot {
 	r, err := s.read(shard)
-	pinned := &snapshot{reading: r, frameSize: s.sizes.frame, err: err}
+	pinned := &snapshot{reading: r, sizes: s.sizes, err: err}
 	for _, b := range slices.Backward(r.backlogs) {
 		pinned.buffered = b.gather(pinned.buffered)
 	}
@@ -42,7 +43,7 @@ func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 	if s.err != nil {
 		return 0, s.err
 	}
-	out := newFrameWriter(w, s.frameSize)
+	out := newFrameWriter(w, s.sizes.frame)
 	for _, write := range []func(*frameWriter) error{s.writeTexts, s.writeHeads, s.writeRecords, s.writeLists, s.writeBuffered} {
 		if err := write(out); err != nil {
 			return out.written, classify(err)
@@ -52,36 +53,72 @@ func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 	return out.written, err
 }
 
-// writeTexts hops from epoch to epoch. It blanks the events that await the purge, as the receiver will not know of them.
+// writeTexts hops from epoch to epoch. An old store has millions, and a shard that is quiet or came late has
+// packs in few. So after some hops in vain it asks the stretches, which costs a pass over the shard's heads and lists.
 func (s *snapshot) writeTexts(out *frameWriter) (err error) {
 	holes, err := s.iter.Clone(pebble.CloneOptions{})
 	if err != nil {
 		return err
 	}
 	defer finish(holes, &err)
-	holes.SetBounds([]byte{kindHole}, []byte{kindHole + 1})
 
-	for epoch := uint64(0); out.err == nil && s.iter.SeekGE(packPrefix(nil, kindTexts, epoch, s.slot)); epoch++ {
-		if next := packEpoch(s.iter.Key()); next > epoch {
-			epoch = next - 1
+	epoch := uint64(0)
+	for vain := 0; vain < s.sizes.vainHops; {
+		if !s.iter.SeekGE(packPrefix(nil, kindTexts, epoch, s.slot)) {
+			return s.iter.Error()
+		}
+		if key := s.iter.Key(); packEpoch(key) > epoch || packSlot(key) != s.slot {
+			epoch, vain = max(packEpoch(key), epoch+1), vain+1
 			continue
 		}
-		holes.SeekGE(packPrefix(nil, kindHole, epoch, s.slot))
-		for prefix := packPrefix(nil, kindTexts, epoch, s.slot); out.err == nil && s.iter.Valid() && bytes.HasPrefix(s.iter.Key(), prefix); s.iter.Next() {
-			pack, err := blankHoles(holes, s.iter.Key(), s.iter.Value())
-			if err != nil {
-				return err
-			}
-			if pack != nil {
-				out.begin(partTexts)
-				out.frame = codec.AppendBytes(codec.AppendUint(out.frame, textsNumber(s.iter.Key())), pack)
-			}
-		}
-		if err := s.iter.Error(); err != nil {
+		if err := s.writeEpoch(out, holes, epoch); err != nil {
 			return err
+		}
+		epoch++
+	}
+	rest, err := s.epochsFrom(epoch)
+	for i := 0; i < len(rest) && err == nil; i++ {
+		s.iter.SeekGE(packPrefix(nil, kindTexts, rest[i], s.slot))
+		err = s.writeEpoch(out, holes, rest[i])
+	}
+	return err
+}
+
+// writeEpoch starts at the epoch's first pack. It blanks the events that await the purge, as the receiver will not know of them.
+func (s *snapshot) writeEpoch(out *frameWriter, holes *pebble.Iterator, epoch uint64) error {
+	// Without bounds, each epoch's seek would pass the tombstones of all the later holes that were purged.
+	holes.SetBounds(packPrefix(nil, kindHole, epoch, s.slot), packPrefix(nil, kindHole, epoch, s.slot+1))
+	holes.First()
+	for prefix := packPrefix(nil, kindTexts, epoch, s.slot); out.err == nil && s.iter.Valid() && bytes.HasPrefix(s.iter.Key(), prefix); s.iter.Next() {
+		pack, err := blankHoles(holes, s.iter.Key(), s.iter.Value())
+		if err != nil {
+			return err
+		}
+		if pack != nil {
+			out.begin(partTexts)
+			out.frame = codec.AppendBytes(codec.AppendUint(out.frame, textsNumber(s.iter.Key())), pack)
 		}
 	}
 	return cmp.Or(out.err, s.iter.Error())
+}
+
+// epochsFrom returns in order the epochs, from one on, that the shard's stretches point to.
+func (s *snapshot) epochsFrom(first uint64) ([]uint64, error) {
+	epochs := map[uint64]bool{}
+	note := func(stretches []byte) error {
+		list, err := parseStretches(stretches)
+		for _, s := range list {
+			if s.epoch >= first {
+				epochs[s.epoch] = true
+			}
+		}
+		return err
+	}
+	err := eachHead(s.iter, s.view.heads, s.slot, s.slot, func(h *head) error { return note(h.stretches) })
+	if err == nil {
+		err = s.eachListed(func(_, stretches []byte) error { return note(stretches) })
+	}
+	return slices.Sorted(maps.Keys(epochs)), err
 }
 
 func (s *snapshot) writeHeads(out *frameWriter) error {
@@ -106,14 +143,25 @@ func (s *snapshot) writeRecords(out *frameWriter) error {
 }
 
 func (s *snapshot) writeLists(out *frameWriter) error {
-	for key := range span(s.iter, listPrefix(nil, s.slot), listPrefix(nil, s.slot+1)) {
+	return s.eachListed(func(key, value []byte) error {
 		out.begin(partLists)
-		out.frame = codec.AppendBytes(codec.AppendBytes(out.frame, key[listPrefixSize:]), s.iter.Value())
-		if out.err != nil {
-			return out.err
-		}
+		out.frame = codec.AppendBytes(codec.AppendBytes(out.frame, key[listPrefixSize:]), value)
+		return out.err
+	})
+}
+
+// eachListed keeps within bounds, or its last step would pass the next slots' tombstones.
+func (s *snapshot) eachListed(visit func(key, value []byte) error) (err error) {
+	lists, err := s.iter.Clone(pebble.CloneOptions{})
+	if err != nil {
+		return err
 	}
-	return s.iter.Error()
+	defer finish(lists, &err)
+	lists.SetBounds(listPrefix(nil, s.slot), listPrefix(nil, s.slot+1))
+	for lists.First(); lists.Valid() && err == nil; lists.Next() {
+		err = visit(lists.Key(), lists.Value())
+	}
+	return err
 }
 
 func (s *snapshot) writeBuffered(out *frameWriter) error {

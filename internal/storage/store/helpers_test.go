@@ -32,7 +32,7 @@ const (
 var tinySizes = sizes{
 	pack: 100, listTable: 1 << 10, packTable: 2 << 10, decoded: 3, lately: 1 << 10, stagePiece: 1,
 	minSegment: 1 << 20, maxTextSegment: 1 << 30, maxRecordSegment: 1 << 30,
-	frame: 64 << 10, glance: 32 << 10, fanIn: fanIn, minGrowth: minGrowth,
+	frame: 64 << 10, glance: 32 << 10, vainHops: 3, fanIn: fanIn, minGrowth: minGrowth,
 }
 
 // Some names are prefixes of others, and some differ only in length.

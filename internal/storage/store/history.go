@@ -1,9 +1,9 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -164,9 +164,9 @@ func (r *reading) fillFromDisk(p *page) (err error) {
 			return err
 		}
 	}
-	start := stretchKey(nil, r.slot, p.key, p.field, p.next)
-	history := start[:len(start)-8]
-	for r.iter.SeekGE(start); r.iter.Valid() && bytes.HasPrefix(r.iter.Key(), history); r.iter.Next() {
+	// Without bounds, a step past the history's end would pass the tombstones of all the records that follow it.
+	r.iter.SetBounds(stretchKey(nil, r.slot, p.key, p.field, p.next), stretchKey(nil, r.slot, p.key, p.field, math.MaxUint64))
+	for r.iter.First(); r.iter.Valid(); r.iter.Next() {
 		if err := p.fill(texts, r.iter.Value()); err != nil || p.full() {
 			return err
 		}

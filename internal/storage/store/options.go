@@ -44,6 +44,8 @@ type sizes struct {
 	minSegment int
 	// Texts are merged only to keep the files few, and records also to keep Find short.
 	maxTextSegment, maxRecordSegment int
+	// vainHops is how often a snapshot may look for texts in an epoch that has none of its shard.
+	vainHops int
 	// These are counts: see chores.go.
 	fanIn, minGrowth, manyTexts int
 }
@@ -61,6 +63,7 @@ var defaultSizes = sizes{
 	minSegment:       64 << 10,
 	maxTextSegment:   256 << 20,
 	maxRecordSegment: 8 << 30,
+	vainHops:         4 << 10,
 	fanIn:            fanIn,
 	minGrowth:        minGrowth,
 	manyTexts:        manyTexts,

@@ -34,7 +34,7 @@ type purging struct {
 
 // purge takes the next step, if there is litter and the rest is over.
 func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
-	began, p, iter := time.Now(), &s.purging, v.iter
+	began, p := time.Now(), &s.purging
 	if began.Before(p.restUntil) {
 		return false, nil
 	}
@@ -42,7 +42,14 @@ func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
 		// A compaction drops a slot's lists only once they are deleted.
 		return true, nil
 	}
-	if !iter.SeekGE(p.from) || iter.Key()[0] > kindHole {
+	iter, err := v.iter.Clone(pebble.CloneOptions{})
+	if err != nil {
+		return false, err
+	}
+	defer finish(iter, &err)
+	// The lists come next, and may be full of tombstones.
+	iter.SetBounds(nil, []byte{kindHole + 1})
+	if !iter.SeekGE(p.from) {
 		more, p.from = p.from != nil, nil
 		return more, nil
 	}
@@ -81,19 +88,27 @@ func (s *Store) purgeTexts(ctx context.Context, v *survey, epoch uint64) (next [
 	return packPrefix(nil, kindHole, epoch+1, 0), err
 }
 
-// litterSlot has every table purged that a slot may be in. A hole of no events is enough for that.
-func (s *Store) litterSlot(litter *edits, slot slot) {
-	litter.add(erasedKey(slot, s.epoch), []byte{})
-	for _, segment := range s.view.texts {
-		litter.add(holeKey(slot, stretch{epoch: segment.first}), codec.AppendUint(nil, 0))
+// litterSlots has every table purged that some slots may be in. For a segment of texts, one hole of no events is enough.
+func (s *Store) litterSlots(slots []slot) (litter edits) {
+	if len(slots) == 0 {
+		return nil
 	}
+	litter.add(erasedHeadsKey(s.epoch), []byte{})
+	for _, slot := range slots {
+		litter.add(erasedKey(slot, s.epoch), []byte{})
+	}
+	for _, segment := range s.view.texts {
+		litter.add(holeKey(slots[0], stretch{epoch: segment.first}), codec.AppendUint(nil, 0))
+	}
+	return litter
 }
 
 // deleteLitter deletes the very keys that iter sees, since checkpoints may have added others among them.
 func (s *Store) deleteLitter(iter *pebble.Iterator, start, end []byte) error {
 	w := s.newTableWriter(kindHole)
-	for key := range span(iter, start, end) {
-		w.delete(key)
+	iter.SetBounds(start, end)
+	for iter.First(); iter.Valid(); iter.Next() {
+		w.delete(iter.Key())
 	}
 	w.fail(iter.Error())
 	paths, err := closeTables(w)

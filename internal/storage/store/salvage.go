@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -29,9 +28,6 @@ const suspectPrefix = "damaged-"
 // inSegment reports whether the table that starts at a key is part of a segment.
 // Damage elsewhere, in the lists or the notes, costs the whole store.
 func inSegment(smallest []byte) bool { return len(smallest) > 0 && smallest[0] >= kindHeads }
-
-// unreadable reports whether a read met a block that fails its checksum, or that the disk cannot return.
-func unreadable(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) }
 
 // suspect has the next Open salvage a table, and returns the error for the store to fail with.
 func (s *Store) suspect(path string, cause error) error {
@@ -120,14 +116,14 @@ func (s *Store) copyReadable(name string, w *tableWriter, all gap) (missing *gap
 		w.set(kv.K.UserKey, kv.InPlaceValue())
 		missing.from = append(missing.from[:0], kv.K.UserKey...)
 	}
-	if err := iter.Error(); !unreadable(err) {
+	if err := iter.Error(); !pebble.IsCorruptionError(err) {
 		return nil, err
 	}
 	var resume []byte
 	for kv := iter.Last(); kv != nil && bytes.Compare(kv.K.UserKey, missing.from) > 0; kv = iter.Prev() {
 		resume = append(resume[:0], kv.K.UserKey...)
 	}
-	if err := iter.Error(); err != nil && !unreadable(err) {
+	if err := iter.Error(); err != nil && !pebble.IsCorruptionError(err) {
 		return nil, err
 	}
 	if resume == nil {
@@ -166,16 +162,17 @@ func (s *Store) markLost(missing gap) (err error) {
 	return s.db.Ingest(context.Background(), paths)
 }
 
-// forgetSuspects deletes the tables that were replaced, unless they may be the best copy of something.
-// Pebble looks at its tables in the background, and may have found a new suspect since the salvage.
-func (s *Store) forgetSuspects(v *view, salvaged []string) (err error) {
+// forgetSalvaged deletes the tables that Open replaced, unless they may be the best copy of something.
+// Other suspects stay: Pebble looks at its tables in the background, and may have found one since.
+func (s *Store) forgetSalvaged(v *view) (err error) {
 	for _, t := range v.shards {
 		if t.lost {
 			return nil
 		}
 	}
-	for _, name := range salvaged {
+	for _, name := range s.salvaged {
 		err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.dir, name)))
 	}
+	s.salvaged = nil
 	return err
 }

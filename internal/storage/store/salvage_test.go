@@ -82,6 +82,8 @@ func requireFewLost(t *testing.T, w *writer, disk vfs.FS, model *state.Memory) {
 	for _, summary := range lost {
 		require.NoError(t, s.Replace([]state.Replacement{{Summary: summary}}))
 	}
+	suspects, _ = s.suspects()
+	require.Empty(t, suspects, "a node may not start again for months")
 	require.NoError(t, s.Close())
 	s, checkpoint := mustOpen(t, quietConfig(disk))
 	defer s.Close()
@@ -90,16 +92,17 @@ func requireFewLost(t *testing.T, w *writer, disk vfs.FS, model *state.Memory) {
 	require.Empty(t, suspects)
 }
 
+func readAll(s *Store) (err error) {
+	for shard := uint32(0); shard < manyShards && err == nil; shard++ {
+		_, err = export(s, shard)
+	}
+	return err
+}
+
 func TestBadBlockCostsOnlyItsShards(t *testing.T) {
 	t.Parallel()
 	w := newWriter(8)
 	original, model := crowdedDisk(t, w)
-	readAll := func(s *Store) (err error) {
-		for shard := uint32(0); shard < manyShards && err == nil; shard++ {
-			_, err = export(s, shard)
-		}
-		return err
-	}
 	for _, kind := range segmentKinds {
 		for _, meet := range []func(*Store) error{(*Store).Scrub, readAll} {
 			disk := original.CrashClone(vfs.CrashCloneCfg{})
@@ -127,17 +130,39 @@ func TestUnreadableSectorCostsOnlyItsShards(t *testing.T) {
 	name := tableOf(t, s, kindTexts)
 	require.NoError(t, s.Close())
 	size := int64(len(readFile(t, disk, name)))
-	failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, name) && size/3 < op.Offset && op.Offset < size/3+size/20 {
-			return syscall.EIO
-		}
-		return nil
-	}))
+	for _, meet := range []func(*Store) error{(*Store).Scrub, readAll} {
+		failing := errorfs.Wrap(disk.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, name) && size/3 < op.Offset && op.Offset < size/3+size/20 {
+				return syscall.EIO
+			}
+			return nil
+		}))
 
-	s, _ = mustOpen(t, quietConfig(failing))
-	require.ErrorIs(t, s.Scrub(), state.ErrBadBlock)
-	require.NoError(t, s.Close())
-	requireFewLost(t, w, failing, model)
+		s, _ = mustOpen(t, quietConfig(failing))
+		require.ErrorIs(t, meet(s), state.ErrBadBlock)
+		require.NoError(t, s.Close())
+		requireFewLost(t, w, failing, model)
+	}
+}
+
+// No file may leave a store that fails in the same way at every start, and never says that it is damaged.
+func TestUnreadableFileIsHarmlessOrDamage(t *testing.T) {
+	t.Parallel()
+	w := newWriter(12)
+	original, model := filledDisk(t, w, 2)
+	for _, name := range files(t, original) {
+		size := int64(len(readFile(t, original, name)))
+		for _, bad := range [][2]int64{{0, 1}, {size / 2, size}} {
+			disk := errorfs.Wrap(original.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				hit := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt && bad[0] <= op.Offset && op.Offset < bad[1]
+				if hit && strings.HasSuffix(op.Path, name) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			requireRightOrDamaged(t, w, disk, model, fmt.Sprint(name, bad))
+		}
+	}
 }
 
 func TestSpaceComesBackWhenAQuarterOfTheShardsLeave(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 )
 
@@ -82,7 +82,7 @@ func (s *Store) scrub(ctx context.Context, throttle *throttle) error {
 		if err != nil {
 			return err
 		}
-		if err := s.scrubTable(ctx, throttledFile{file, throttle}); unreadable(err) && inSegment(table.Smallest.UserKey) {
+		if err := s.scrubTable(ctx, throttledFile{file, throttle}); pebble.IsCorruptionError(err) && inSegment(table.Smallest.UserKey) {
 			return s.suspect(path, err)
 		} else if err != nil {
 			return err
@@ -100,7 +100,11 @@ func scrubRank(table pebble.SSTableInfo) int {
 }
 
 // scrubTable checks the checksum of every block, and closes the file.
-func (s *Store) scrubTable(ctx context.Context, file sstable.ReadableFile) error {
+func (s *Store) scrubTable(ctx context.Context, file vfs.File) error {
+	// The kernel may have had the table since it was written, and its copy says nothing of the disk's.
+	if err := durable.DropCache(file); err != nil {
+		return errors.Join(err, file.Close())
+	}
 	reader, err := s.newTableReader(ctx, file)
 	if err != nil {
 		return err

@@ -30,6 +30,7 @@ func (sim *Simulation) sizes() *sizes {
 		minSegment:       4 * sim.Pack,
 		maxTextSegment:   64 * sim.Pack,
 		maxRecordSegment: 256 * sim.Pack,
+		vainHops:         sim.FanIn,
 		fanIn:            sim.FanIn,
 		minGrowth:        max(sim.FanIn/2, 2),
 	}

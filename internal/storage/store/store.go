@@ -65,6 +65,8 @@ type Store struct {
 	mark     *mark
 	// spareHashes is room for the next epoch's filter to be made from.
 	spareHashes []uint64
+	// salvaged are the suspects that Open has dealt with, and that are still on the disk.
+	salvaged []string
 
 	// writing is held by whoever changes the database, and so the view. It is taken before mu.
 	writing sync.Mutex
@@ -162,9 +164,9 @@ func (s *Store) recover() (state.Checkpoint, error) {
 	if err := errors.Join(s.fs.RemoveAll(scratch), s.fs.MkdirAll(scratch, 0o755)); err != nil {
 		return state.Checkpoint{}, err
 	}
-	suspects, err := s.suspects()
-	if err == nil {
-		err = s.salvage(suspects)
+	var err error
+	if s.salvaged, err = s.suspects(); err == nil {
+		err = s.salvage(s.salvaged)
 	}
 	if err != nil {
 		return state.Checkpoint{}, err
@@ -176,7 +178,7 @@ func (s *Store) recover() (state.Checkpoint, error) {
 	if s.epoch < s.mark.epoch {
 		return c, damaged("the database had reached epoch %d, and is back at %d", s.mark.epoch, s.epoch)
 	}
-	if err := s.forgetSuspects(v, suspects); err != nil {
+	if err := s.forgetSalvaged(v); err != nil {
 		return c, err
 	}
 	return c, s.publish(v, nil)

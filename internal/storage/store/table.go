@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,9 +20,6 @@ type tableWriter struct {
 	options sstable.WriterOptions
 	// A table ends once it has taken limit bytes.
 	taken, limit int
-
-	// reach is where the last deleted range ends. Tables must not overlap, so none ends before it.
-	reach []byte
 
 	// plainTables, if set, counts down the tables that skip compression because an earlier one hardly shrank.
 	plainTables *atomic.Int32
@@ -56,7 +52,7 @@ func (w *tableWriter) forMerging() {
 
 // ready reports whether there is a table to take a key and its value.
 func (w *tableWriter) ready(key, value []byte) bool {
-	if w.taken >= w.limit && bytes.Compare(key, w.reach) >= 0 {
+	if w.taken >= w.limit {
 		w.endTable()
 	}
 	if w.table == nil && w.err == nil {
@@ -128,9 +124,10 @@ func (w *tableWriter) delete(key []byte) {
 	}
 }
 
+// deleteRange is for whole slots, which are few: see past.gone. No later key may be in the range.
 func (w *tableWriter) deleteRange(start, end []byte) {
 	if w.ready(start, end) {
-		w.err, w.reach = w.table.DeleteRange(start, end), end
+		w.err = w.table.DeleteRange(start, end)
 	}
 }
 

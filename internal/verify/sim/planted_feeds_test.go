@@ -76,12 +76,12 @@ var plantedFeedBugs = []plantedBug{
 	{
 		name: "store-drops-a-stretch-too-many", breaks: TrueStore, seeds: FeedSeeds,
 		file: "storage/store/drop.go",
-		old:  "s.last() < b.drops[string(s.field)]", new: "s.first < b.drops[string(s.field)]",
+		old:  "s.last() < drops[string(s.field)]", new: "s.first < drops[string(s.field)]",
 	},
 	{
 		name: "store-keeps-a-deleted-history", breaks: TrueStore, seeds: FeedSeeds,
 		file: "storage/store/drop.go",
-		old:  "max(b.drops[string(field)], before)", new: "before",
+		old:  "d.before > sum[string(d.field)]", new: "sum[string(d.field)] == 0",
 	},
 	{
 		name: "end-of-a-history-not-noted", breaks: TrueCursors, seeds: FeedSeeds,
