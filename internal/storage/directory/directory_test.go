@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -188,4 +189,21 @@ func TestLossOfPowerAtEveryStep(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, !bound || d.Cluster == "A" || slices.Contains(aside, "set-aside-1-of-A"), "after %d steps", steps)
 	}
+}
+
+func TestUnreadableIdentitySetsTheDataAside(t *testing.T) {
+	config := at(t.TempDir())
+	first := open(t, config)
+	require.NoError(t, first.Bind("A"))
+	config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead && filepath.Base(op.Path) == identityName {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	second := open(t, config)
+	require.NotEqual(t, first.Identity.Disk, second.Identity.Disk)
+	aside, err := second.SetAside()
+	require.NoError(t, err)
+	require.Len(t, aside, 1)
 }

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
@@ -42,6 +43,9 @@ func (d *Directory) loadIdentity() (*identity.Identity, error) {
 		return nil, err
 	}
 	data, err := io.ReadAll(file)
+	if durable.BadSector(err) {
+		err = fmt.Errorf("%w: %w", identity.ErrStale, err)
+	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}

@@ -40,6 +40,7 @@
 // A sector is written whole or not at all, and a write that was synced stays.
 // Until the sync, the sectors of a write may reach the disk in any order. All else
 // is damage: flipped bits, files cut short or missing, writes in the wrong place.
+// A sector that the disk cannot return counts as garbled (unreadable.go).
 //
 // # Invariants
 //

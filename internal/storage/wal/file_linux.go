@@ -5,11 +5,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// dropCache makes later reads of a synced file come from the disk.
-func dropCache(file vfs.File) error {
-	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-}
-
 // bypassCache switches a file to direct I/O. A file system without it refuses,
 // and the same writes then go through the page cache.
 func bypassCache(file vfs.File) {

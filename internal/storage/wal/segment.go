@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
 const (
@@ -30,6 +33,8 @@ type segment struct {
 	size   int64  // of the file, durably
 	// unwritten is where the file has no blocks yet. It is only a hint, and 0 if unknown.
 	unwritten int64
+	// badPages has the offsets of the pages that the disk has failed to return: see unreadable.go.
+	badPages sync.Map
 
 	// reads counts those of each window. In a larger segment, windows share their counts.
 	reads [DefaultSegmentSize / prefetchWindow]atomic.Uint32
@@ -44,9 +49,12 @@ func (s *segment) readFile(p []byte, offset int64) error {
 	n, err := s.file.ReadAt(p, offset)
 	switch {
 	case n == len(p):
+		s.garble(p, offset)
 		return nil
 	case errors.Is(err, io.EOF):
 		return damaged("segment %d is cut short at offset %d", s.number, offset+int64(n))
+	case durable.BadSector(err):
+		return s.readAround(p, offset)
 	default:
 		return fmt.Errorf("wal: read segment %d: %w", s.number, err)
 	}
@@ -69,10 +77,8 @@ func (s *segment) load() error {
 	if err := s.file.SyncData(); err != nil {
 		return err
 	}
-	if onDisk(s.file) {
-		if err := dropCache(s.file); err != nil {
-			return err
-		}
+	if err := durable.DropCache(s.file); err != nil {
+		return err
 	}
 	info, err := s.file.Stat()
 	if err != nil {
@@ -91,6 +97,7 @@ func (s *segment) load() error {
 // in one sector, so a crash leaves the old one or the new.
 func (s *segment) reset(fileSize int64) error {
 	s.salt = nextSalt(s.salt)
+	s.badPages.Clear()
 	sector := make([]byte, SectorSize)
 	fillSectors(sector, 0, encodeSegmentHeader(s.number, s.salt), nil)
 	if _, err := s.file.WriteAt(sector, 0); err != nil {

@@ -1,0 +1,79 @@
+package wal
+
+import (
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// badDisk fails so many reads that touch one page of one file.
+type badDisk struct {
+	vfs.FS
+	name     string
+	page     int64
+	failures int
+}
+
+type badFile struct {
+	vfs.File
+	disk *badDisk
+}
+
+func (d *badDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	if err != nil || name != d.name {
+		return file, err
+	}
+	return badFile{file, d}, nil
+}
+
+func (f badFile) ReadAt(p []byte, offset int64) (int, error) {
+	if d := f.disk; d.failures > 0 && offset < (d.page+1)*pageSize && d.page*pageSize < offset+int64(len(p)) {
+		d.failures--
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func TestUnreadablePageMeansWhatAGarbledOneDoes(t *testing.T) {
+	const batches, forGood = 4, 1 << 30
+	for name, c := range map[string]struct {
+		page, failures, kept int
+		doubted              bool
+	}{
+		"in the header":        {page: 0, failures: forGood},
+		"before a later batch": {page: 4, failures: forGood},
+		"in the last batch":    {page: 10, failures: forGood, kept: batches - 1, doubted: true},
+		"there, only at first": {page: 10, failures: 2, kept: batches - 1, doubted: true},
+		"there, only once":     {page: 10, failures: 1, kept: batches},
+		"beyond the end":       {page: 14, failures: forGood, kept: batches},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := Config{FS: vfs.NewMem(), Dir: "log", SegmentSize: 16 * pageSize}
+			l, _ := mustOpen(t, config, 0)
+			var records []written
+			for range batches {
+				records = append(records, appendRandom(l, rand.New(rand.NewPCG(1, 1)), 3*pageSize))
+				mustSync(t, l)
+			}
+			disk := &badDisk{config.FS, l.dir.name(l.syncing.writer.segment.number, segmentSuffix), int64(c.page), c.failures}
+			require.NoError(t, l.Close())
+
+			doubted := false
+			config.FS, config.Doubt = disk, func(error) error { doubted = true; return nil }
+			l, replayed, err := reopen(config, 0)
+			require.Less(t, disk.failures, c.failures, "the page was never read")
+			if c.kept == 0 {
+				require.ErrorIs(t, err, ErrDamaged)
+				return
+			}
+			require.NoError(t, err)
+			require.NoError(t, l.Close())
+			require.Equal(t, records[:c.kept], replayed)
+			require.Equal(t, c.doubted, doubted)
+		})
+	}
+}
