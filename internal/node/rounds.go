@@ -47,6 +47,7 @@ func (n *Node) runRounds() {
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
 		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
+		in.ReadWait = n.disk.reads.wait(in.Mono)
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)
 			return

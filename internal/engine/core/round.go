@@ -18,6 +18,8 @@ type Input struct {
 	Took time.Duration
 	// Taken is the percentage of the processors that has lately gone to others than this process.
 	Taken uint64
+	// ReadWait is how long a single read of the disk has been under way.
+	ReadWait time.Duration
 	// Unread means that the host has left requests in its sockets, for want of time or of memory.
 	Unread bool
 

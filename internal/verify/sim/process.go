@@ -104,7 +104,7 @@ func (p *process) round() {
 	}
 	// The round may log this time, and then give it up for its peers'.
 	w.time.highest = max(w.time.highest, p.clusterTime())
-	in.Mono, in.Wall = p.mono(), p.machine.wall()
+	in.Mono, in.Wall, in.ReadWait = p.mono(), p.machine.wall(), p.machine.readWait
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
 		return

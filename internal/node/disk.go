@@ -1,0 +1,101 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// disk is the file system as the node's directory, log and store use it. It watches their reads, which
+// may hang while syncs go on. Only single reads tell: a job of many may be long on a sound disk.
+type disk struct {
+	vfs.FS
+	reads *reads
+}
+
+func newDisk(files vfs.FS) disk { return disk{files, &reads{}} }
+
+// Open implements vfs.FS. It may have to read the directory.
+func (d disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	defer d.reads.begin().Add(-1)
+	return d.watch(d.FS.Open(name, options...))
+}
+
+// OpenReadWrite implements vfs.FS.
+func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return d.watch(d.FS.OpenReadWrite(name, category, options...))
+}
+
+// Create implements vfs.FS.
+func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.watch(d.FS.Create(name, category))
+}
+
+// Unwrap implements vfs.FS.
+func (d disk) Unwrap() vfs.FS { return d.FS }
+
+func (d disk) watch(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return watchedFile{file, d.reads}, nil
+}
+
+// watchedFile asks twice for what the disk cannot return, since a bad sector may cost the node all its data.
+type watchedFile struct {
+	vfs.File
+	reads *reads
+}
+
+func (f watchedFile) Read(p []byte) (int, error) {
+	defer f.reads.begin().Add(-1)
+	if n, err := f.File.Read(p); n > 0 || !durable.BadSector(err) {
+		return n, err
+	}
+	return f.File.Read(p)
+}
+
+func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	defer f.reads.begin().Add(-1)
+	if n, err := f.File.ReadAt(p, offset); !durable.BadSector(err) {
+		return n, err
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+// Prefetch may wait for the disk too.
+func (f watchedFile) Prefetch(offset, length int64) error {
+	defer f.reads.begin().Add(-1)
+	return f.File.Prefetch(offset, length)
+}
+
+// reads counts those under way in two groups, so that none needs a lock or a clock.
+// New ones join one group, while wait sees how long the other takes to end.
+type reads struct {
+	groups [2]atomic.Int32
+	joined atomic.Uint32
+	// waited is for how long the other group had taken no reads, at askedAt.
+	waited, askedAt time.Duration
+}
+
+// begin returns the count that the read must lower when it ends.
+func (r *reads) begin() *atomic.Int32 {
+	group := &r.groups[r.joined.Load()%2]
+	group.Add(1)
+	return group
+}
+
+// wait returns how long some read has been under way, at least. It has one caller, who calls it often.
+func (r *reads) wait(now time.Duration) time.Duration {
+	// A pause of the whole process is not the disk's fault.
+	r.waited, r.askedAt = r.waited+min(now-r.askedAt, timeout.Contact/timeout.Multiple), now
+	if r.groups[(r.joined.Load()+1)%2].Load() == 0 {
+		r.joined.Add(1)
+		r.waited = 0
+	}
+	return r.waited
+}
