@@ -149,6 +149,8 @@ With real processes and 17 MB of events, one flipped bit cost 1 shard of 200: `g
 
 We first gave lost replicas a rule of their own for taking a snapshot. A planted bug showed that removing it broke nothing, so it went.
 
+A sector that the disk cannot return counts as one that fails its checksum, [wherever it is](bugs/unreadable-block-never-mended.md).
+
 What still costs the whole node: a table that is short or missing, a bad index or footer, a segment's filter or description, the notes, and the lists of long histories, which Pebble compacts.
 A lost replica does not vote, so a shard with two of three lost waits for an operator, as it did before.
 

@@ -1,6 +1,6 @@
 # many-trimmed-histories
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the store, after 1.0.0.
 
@@ -8,13 +8,16 @@
 Each trim leaves a range tombstone in one table of the checkpoint. Once that table's block of tombstones is too large for
 the block cache, the next checkpoint reads and checks the whole block again for every record that it trims. It then outlasts
 the store's buffers, and all three nodes refuse every write for minutes. There is no fault.
-With CONTROL=1 the same writes have no trim. (With MEMORY=2GiB, the default of a node, it takes RECORDS=200000 RATE=12000.)
 
-**Cause**, by the lines of 1.0.0. each trim that passes a late stretch leaves a range tombstone (store/batch.go:249, 255), all in one table, and so in one Pebble block of several MB.
-`lookBack` (store/expiry.go:59-70) clones a fresh iterator for every record, and `removeLate` (expiry.go:101-103) seeks the lists with it. When those blocks do not fit a shard
-of the block cache (`--memory`/32, node/memory.go:38), every such seek reads and checks them all again. The checkpoint takes minutes, the tape passes 3 x CheckpointSize
-(core/standing.go:73-74), and admission takes nothing. The late checkpoint's table has still more tombstones.
+**Cause.** Each trim, deletion or erasure of a history of over 32 events left a range tombstone. Pebble keeps all of a table's range tombstones in one block,
+which every iterator on that table reads. The next checkpoint opened an iterator for each record, and the block did not fit the cache.
 
-**Fix.** None has been tried yet.
+**Fix.** The checkpoint already visited each stretch that goes, to note its hole. Now it deletes those keys one by one, and they lie in ordinary blocks.
+It keeps two iterators for all its records, so a table that 1.0.0 left with many ranges is opened once (`store/expiry.go`).
 
-**Test.** `test/known/many-trimmed-histories`, which is expected to fail.
+Single tombstones have a trap of their own: a seek passes all that lie in its way. So a trim starts where the last one ended, and reads of a history,
+snapshots and the purge set bounds. [Two more steps](store-steps-that-multiply.md) were found on the way.
+
+**Cost.** A tombstone for each stretch where there was one for each history, until the purge compacts them. 1.0.0 reads them as it does those of deadlines.
+
+**Test.** `TestRemovingLongHistoriesReadsEachBlockAFewTimes` and `TestReadsPassNoOtherRecordsTombstones` in `internal/storage/store` count the bytes that are read.

@@ -1,6 +1,6 @@
 # scrub-reads-the-cache
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of readiness, after 1.0.0.
 
@@ -8,12 +8,12 @@
 So on a machine that has not been rebooted it never asks the disk. Here a bit flips on the disk of n2 and later on that of n3.
 Each node is restarted, searches its store, and says that it is ready and has 0 bytes unchecked. Then all lose power.
 Both bad blocks now show at once, and the shard has lost its majority: it waits for `shard recover --accept-loss`.
-With CONTROL=1 the tables leave the cache before each search, which then finds the block, and the node mends it.
-Needs root, losetup, mkfs.ext4 and filefrag.
 
-**Cause**, by the lines of 1.0.0. store/scrub.go:78 opens each table for ordinary buffered reads, and never drops it from the cache or bypasses that. The log does drop it (wal/segment.go:73).
-The search even refills the cache each day, so damage can pile up for as long as the machines are not rebooted, which is just what it is there to prevent (store/doc.go, "Damage").
+**Cause.** The scrub read each table through the kernel's cache, and so kept it there.
 
-**Fix.** None has been tried yet.
+**Fix.** It drops the table from that cache first, as the log's recovery does with its files. Reading it then brings it back, which a node needs after a loss of power, and which direct reads would not do.
 
-**Test.** `test/known/scrub-reads-the-cache`, which is expected to fail.
+**Cost.** One table at a time is cold, for up to 16 s in the daily search. A restarted process now reads its store from the disk, so it may use more of its 10 s before it is ready.
+Only on Linux is the cache dropped.
+
+**Test.** `TestScrubAsksTheDisk` in `internal/storage/store` counts what the kernel fetches. It is skipped on a file system without a disk.

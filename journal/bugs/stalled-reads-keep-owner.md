@@ -1,18 +1,21 @@
 # stalled-reads-keep-owner
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the store, after 1.0.0.
 
 **How it showed.** One node's disk answers no reads, while its writes and syncs still end (as behind a controller with a write cache).
 Only syncs count for "a stalled disk", so the node keeps its shards and says that it is ready. Every write to a record
 whose head is not in memory gets UNKNOWN for as long as that lasts, though two sound replicas could serve it.
-With CONTROL=1 the disk answers nothing at all, and the others take over in about a second.
-Needs root, /dev/fuse, losetup and mkfs.ext4.
 
-**Cause**, by the lines of 1.0.0. a node's fitness looks only at the log's syncs (core/standing.go:76-78). Nothing times the loads of the store (node/host.go:96-108).
-Each hung read keeps one of 32 loaders for good (host.go:17), so a few of them block every read of the store on the node, for all its shards.
+**Cause.** A node judged its disk by the log's syncs alone. Nothing timed reads, and a node that admitted no writes because a checkpoint was far behind still called itself ready.
 
-**Fix.** None has been tried yet.
+**Fix.** The node times single reads of its disk (`node/disk.go`). Timing the owners' jobs would not do: a page of history may take a thousand reads on a sound disk, and a client could then cause failovers.
+A node with a read that has hung for as long as a sync may, or that has been congested for as long, is not ready and calls itself slow (`core/stuck.go`). Its shards are then transferred.
 
-**Test.** `test/known/stalled-reads-keep-owner`, which is expected to fail.
+It does not call itself unfit, as a node with stalled syncs does. Its log may be needed for a majority, and if all nodes are stuck, leases would lapse everywhere and stop what needs no disk.
+
+**Cost.** Two atomic additions for each read of the disk. One read that takes over 1 s costs each of the node's shards two transfers, 10 s apart.
+If all nodes are congested for over 1 s, all say that they are not ready.
+
+**Test.** The stories in `internal/verify/sim/stuck_test.go`, and `TestOneHungReadShowsAmongManyThatEnd` in `internal/node`.
