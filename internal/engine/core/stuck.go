@@ -19,6 +19,9 @@ var (
 type stuck struct {
 	// reason is nil unless the node is stuck at present.
 	reason error
+	// nearly is set from half way there, and the node then takes no shards over. Disks
+	// that stop together must learn of each other before any gives up.
+	nearly bool
 	// clearAt is when it was last not congested.
 	clearAt time.Duration
 	// slowUntil keeps the shards away for a while longer, as a disk that is stuck once often is so again.
@@ -29,6 +32,7 @@ func (s *stuck) update(now, readWait, patience time.Duration, congested bool) {
 	if !congested || s.clearAt == 0 {
 		s.clearAt = now
 	}
+	s.nearly = max(readWait, now-s.clearAt) > patience/2
 	switch {
 	case readWait > patience:
 		s.reason = errNoReads
