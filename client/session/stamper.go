@@ -62,6 +62,14 @@ func (s *stamper) sample(clusterTime uint64, askedAt, heardAt time.Duration) {
 	}
 }
 
+// follow keeps later seqs above the time of a write's answer, also if the next sample is from a node that
+// is a little behind. That is how a cut of a backup knows the order of this client's writes to different shards.
+func (s *stamper) follow(answeredAt uint64, now time.Duration) {
+	if answeredAt <= s.estimate(now+time.Second) {
+		s.last = max(s.last, answeredAt)
+	}
+}
+
 // grace is how far from cluster time an owner lets a seq be.
 func (s *stamper) grace() time.Duration { return s.window / 15 }
 

@@ -119,6 +119,9 @@ const (
 
 // A backup.
 const (
+	// Early is the longest that an owner holds a write for its seq to come, so that cuts keep a client's order.
+	// Nodes' times differ by less. A seq that is further ahead was not made from an answer, and does not wait.
+	Early = 500 * time.Millisecond
 	// Barrier is how long a node waits for its shards to log the time. One that is later holds up only the cut, and not the others' log.
 	Barrier = time.Second
 	// Extract is how long a node may be silent about its log, at first. With a failover it fits into the 10 s that a backup may be behind.

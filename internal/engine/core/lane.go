@@ -60,6 +60,9 @@ func (c *Core) laneOf(shard uint32) *lane { return c.lanes[int(shard)&(len(c.lan
 
 func (l *lane) hasWork() bool {
 	queued := len(l.sections) + len(l.calls) + len(l.granted) + len(l.loaded) + len(l.dirty) + l.deliveries.len()
+	if due, waits := l.shards.Owners.EarlyUntil(); waits && due <= l.core.now.Mono {
+		return true
+	}
 	return queued > 0 || l.shards.Raft.Due(l.core.syncs.synced) > 0 || l.shards.Owners.CanResume()
 }
 
@@ -71,6 +74,7 @@ func (l *lane) run() {
 		l.poll()
 	}
 	l.shards.Raft.Synced(c.syncs.synced, l.shards.SendRaft, func(shard uint32) { l.slot(shard).touch() })
+	l.shards.Owners.ReleaseEarly(func(shard uint32) { l.slot(shard).touch() })
 	l.returnDeliveries()
 	l.submitGranted()
 	l.receive()

@@ -120,12 +120,16 @@ func (c *Core) NextRound() time.Duration {
 	if c.queue.Due() {
 		return c.now.Mono
 	}
+	next := c.round.beats.next
 	for _, l := range c.lanes {
 		if l.hasWork() {
 			return c.now.Mono
 		}
+		if due, waits := l.shards.Owners.EarlyUntil(); waits {
+			next = min(next, due)
+		}
 	}
-	return c.round.beats.next
+	return next
 }
 
 // Gathers reports whether input should wait for NextRound. While an overload queues in the

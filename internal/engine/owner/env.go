@@ -14,12 +14,14 @@ import (
 
 // Env is what the owners on one goroutine share.
 type Env struct {
-	Now     *clock.Now
-	Policy  once.Policy
-	Cache   Cache
-	Records once.Records
-	WarmUp  WarmUp
-	Limits  *limit.Table
+	Now    *clock.Now
+	Policy once.Policy
+	// MaxEarly is how far ahead of cluster time a seq may be, for its write to wait until then.
+	MaxEarly time.Duration
+	Cache    Cache
+	Records  once.Records
+	WarmUp   WarmUp
+	Limits   *limit.Table
 	// Load runs read on another goroutine, and later done on this one.
 	Load func(shard uint32, read func(state.Reader) error, done func())
 	// Lacks is state.Store's.
@@ -41,8 +43,10 @@ type Env struct {
 	Stats  Stats
 
 	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
-	pendingSize  int
-	waiting      []*Owner
+	pendingSize int
+	waiting     []*Owner
+	// early is in order of seq.
+	early        []earlyWrite
 	created      created
 	waitingReads int
 

@@ -14,14 +14,14 @@ const (
 	holdTime = time.Second
 )
 
-// hold keeps a write until its client's latest record changes, or for holdTime.
-func (o *Owner) hold(t *task) {
+// hold keeps a write until its client's latest record changes, or for holdTime. If too many are held, it answers with why.
+func (o *Owner) hold(t *task, why once.Verdict) (isHeld bool) {
 	client := t.call.Brief().ClientID
 	held := o.held[client]
 	// Held writes leave half of the owner's places free, or they could keep out the very writes that they wait for.
 	if o.env.Limits.Reached(limit.HeldWrites, len(held)) || o.env.Limits.Reached(limit.OwnerCalls, 2*o.holding+1) {
-		o.answer(t, once.Waiting.Answer())
-		return
+		o.answer(t, why.Answer())
+		return false
 	}
 	if b := t.call.Brief(); b.IsWrite() {
 		// The predecessor may be waiting for its own head. A pipeline would otherwise read them one at a time.
@@ -35,6 +35,7 @@ func (o *Owner) hold(t *task) {
 		return cmp.Compare(other.call.Brief().Seq, seq)
 	})
 	o.held[client] = slices.Insert(held, i, t)
+	return true
 }
 
 // unhold takes t out of the held writes, if it is among them.
@@ -61,7 +62,9 @@ func (o *Owner) releaseHeld(client once.ClientKey) {
 	for o.holding > 0 {
 		held := o.held[client]
 		latest, _ := o.recent.Latest(client)
-		i := slices.IndexFunc(held, func(t *task) bool { return t.call.Brief().After <= latest.Seq })
+		i := slices.IndexFunc(held, func(t *task) bool {
+			return t.call.Brief().After <= latest.Seq && !o.isEarly(t.call.Brief().Seq)
+		})
 		if i < 0 {
 			return
 		}

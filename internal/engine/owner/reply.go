@@ -19,14 +19,14 @@ func (o *Owner) respond(c *call.Call, response *api.Response) {
 	if response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
 		o.tasks.served += c.Charge().Work
 	}
-	response.Now = o.env.Now.Cluster
+	response.Now = o.answerTime()
 	c.Reply(response)
 }
 
 // respondEncoded is respond for a record, or for a final answer as a completion record holds it.
 func (o *Owner) respondEncoded(c *call.Call, body []byte) {
 	o.tasks.served += c.Charge().Work
-	c.ReplyEncoded(api.Encoded{Body: body, IsRecord: c.Brief().Kind == call.Read, Now: o.env.Now.Cluster})
+	c.ReplyEncoded(api.Encoded{Body: body, IsRecord: c.Brief().Kind == call.Read, Now: o.answerTime()})
 }
 
 // answerOnCommit gives an encoded answer when the open entry has been applied.

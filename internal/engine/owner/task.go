@@ -20,7 +20,7 @@ type task struct {
 	found       *state.Found
 	foundSweeps uint64
 
-	// heldUntil is set while a write waits for its predecessor.
+	// heldUntil is set while a write waits for its predecessor, or for the time to reach its seq.
 	heldUntil time.Duration
 }
 

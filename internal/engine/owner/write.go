@@ -21,8 +21,9 @@ func (o *Owner) decide(t *task) {
 
 // judge is decide for a write or a cancel.
 func (o *Owner) judge(t *task) {
-	brief, times := t.call.Brief(), o.times()
-	attempt := attemptOf(brief)
+	brief := t.call.Brief()
+	o.closeEntryBefore(brief.Seq)
+	attempt, times := attemptOf(brief), o.times()
 	since := attempt.Since(times)
 
 	var found state.Found
@@ -52,12 +53,19 @@ func (o *Owner) judge(t *task) {
 	case once.Lost, once.Superseded, once.Fenced, once.ClockAhead:
 		o.answer(t, verdict.Answer())
 	case once.Waiting:
-		o.hold(t)
+		if o.isEarly(attempt.Seq) {
+			o.holdEarly(t) // Its predecessor's record would not release it.
+		} else {
+			o.hold(t, verdict)
+		}
 	case once.Fresh:
 		o.reach.note(since, o.env.Now.Cluster)
-		if o.HasRoom() {
+		switch {
+		case o.isEarly(attempt.Seq):
+			o.holdEarly(t)
+		case o.HasRoom():
 			o.evaluate(t)
-		} else {
+		default:
 			o.awaitRoom(t)
 		}
 	}

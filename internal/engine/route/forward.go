@@ -88,7 +88,7 @@ func (r *Router) Replied(from cluster.NodeID, id uint64, encoded []byte) {
 	var learnt bool
 	if e, ok := api.CutApplied(encoded); ok {
 		learnt = r.learn(Hint{Node: cluster.NodeID(e.Node), Term: e.Term})
-		e.Now = r.env.Now.Cluster
+		e.Now = max(e.Now, r.env.Now.Cluster)
 		r.addHint(&e)
 		r.flights.land(&r.flights.list[i]).ReplyEncoded(e)
 	} else {

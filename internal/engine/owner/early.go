@@ -1,0 +1,78 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/once"
+)
+
+// A backup cuts all shards at one time, and nodes' times differ a little. So that no cut has a write without
+// one that its client had seen acknowledged, the client's order is carried from shard to shard by its ids:
+//
+//  1. An answer's `now` is no earlier than the time that its write was logged with.
+//  2. The client's next seq is no earlier than that.
+//  3. No write is logged with a time before its seq.
+//
+// For the third, a write waits for this node's time. Were it logged ahead, any client could move cluster time.
+
+// An earlyWrite is held until cluster time reaches its seq. It may have been answered or released meanwhile.
+type earlyWrite struct {
+	seq   uint64
+	owner *Owner
+	task  *task
+}
+
+// answerTime is the `now` of an answer. The log's time may be a little ahead, from another node.
+func (o *Owner) answerTime() uint64 {
+	if logged := o.applied.Times.Time; o.isEarly(logged) {
+		return logged
+	}
+	return o.env.Now.Cluster
+}
+
+func (o *Owner) isEarly(seq uint64) bool {
+	now := o.env.Now.Cluster
+	return seq > now && seq-now <= uint64(o.env.MaxEarly.Microseconds())
+}
+
+// closeEntryBefore keeps a write from joining an entry that has been open since before its seq.
+func (o *Owner) closeEntryBefore(seq uint64) {
+	if open := o.pending.open(); open != nil && open.times.Time < seq && seq <= o.env.Now.Cluster {
+		open.closed = true
+	}
+}
+
+func (o *Owner) holdEarly(t *task) {
+	if !o.hold(t, once.ClockAhead) {
+		return
+	}
+	seq := t.call.Brief().Seq
+	i, _ := slices.BinarySearchFunc(o.env.early, seq+1, func(e earlyWrite, seq uint64) int { return cmp.Compare(e.seq, seq) })
+	o.env.early = slices.Insert(o.env.early, i, earlyWrite{seq, o, t})
+}
+
+// EarlyUntil returns when ReleaseEarly next has work, if ever.
+func (env *Env) EarlyUntil() (mono time.Duration, waits bool) {
+	if len(env.early) == 0 {
+		return 0, false
+	}
+	now := env.Now
+	seq := max(env.early[0].seq, now.Cluster)
+	return now.Mono + time.Duration(seq-now.Cluster)*time.Microsecond, true
+}
+
+// ReleaseEarly decides the writes whose time has come, and names the shards that must be flushed.
+// Called before new calls are submitted, it keeps those from overtaking.
+func (env *Env) ReleaseEarly(released func(shard uint32)) {
+	for len(env.early) > 0 && env.early[0].seq <= env.Now.Cluster {
+		e := env.early[0]
+		env.early[0], env.early = earlyWrite{}, env.early[1:]
+		if o := e.owner; !o.resigned && e.task.heldUntil != 0 {
+			o.unhold(e.task)
+			o.decide(e.task)
+			released(o.shard)
+		}
+	}
+}

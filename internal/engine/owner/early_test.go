@@ -1,0 +1,78 @@
+package owner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// newEarlyRig has a first write behind it, so that later ones need no load.
+func newEarlyRig(t *testing.T) *rig {
+	r := newRig(t)
+	r.env.MaxEarly = timeout.Early
+	r.settled(r.write(start, 0)).total()
+	return r
+}
+
+// loggedAt returns the time that each pending write is logged with, by its seq.
+func (r *rig) loggedAt() map[uint64]uint64 {
+	r.env.ReleaseEarly(func(uint32) {})
+	r.propose()
+	times := map[uint64]uint64{}
+	for _, data := range r.log {
+		reader := entry.Read(data)
+		for w := (entry.Write{}); reader.Next(&w); {
+			times[w.Seq] = reader.Times.Time
+		}
+	}
+	return times
+}
+
+func TestNoWriteIsLoggedBeforeItsSeq(t *testing.T) {
+	r := newEarlyRig(t)
+	// The third names the second, which comes last.
+	first, third := r.write(start+1000, 0), r.write(start+3000, start+2000)
+	second := r.write(start+2000, 0)
+	require.Empty(t, r.loggedAt())
+	due, waits := r.env.EarlyUntil()
+	require.True(t, waits)
+	require.Equal(t, r.now.Mono+time.Millisecond, due)
+
+	r.wait(2 * time.Millisecond)
+	require.Equal(t, map[uint64]uint64{start + 1000: start + 2000, start + 2000: start + 2000}, r.loggedAt())
+	r.wait(time.Millisecond)
+	require.Equal(t, uint64(start+3000), r.loggedAt()[start+3000])
+	r.settle()
+	require.Equal(t, []int64{2, 3, 4}, []int64{first.total(), second.total(), third.total()})
+	_, waits = r.env.EarlyUntil()
+	require.False(t, waits)
+}
+
+func TestAWriteJoinsNoEntryFromBeforeItsSeq(t *testing.T) {
+	r := newEarlyRig(t)
+	r.room = 0
+	r.wait(time.Millisecond)
+	r.write(start+1000, 0)
+	require.Empty(t, r.loggedAt())
+	r.wait(100 * time.Millisecond)
+	r.write(start+101_000, 0)
+	r.room = anyNumber
+	require.Equal(t, map[uint64]uint64{start + 1000: start + 1000, start + 101_000: start + 101_000}, r.loggedAt())
+}
+
+func TestASeqFarAheadNeitherWaitsNorMovesTheTime(t *testing.T) {
+	r := newEarlyRig(t)
+	r.write(start+30e6, 0)
+	require.Equal(t, map[uint64]uint64{start + 30e6: start}, r.loggedAt())
+}
+
+func TestAnAnswerIsNoEarlierThanItsWrite(t *testing.T) {
+	r := newEarlyRig(t)
+	// This node's time is behind that of the owner which logged it.
+	r.now.Cluster -= 1000
+	require.Equal(t, uint64(start), r.settled(r.write(start, 0)).response.Now)
+}
