@@ -134,3 +134,26 @@ func TestAReaderIsNeverSilentlyMoved(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrLostPlace)
 	refused(read(c, "&cursor="+end.Cursor), "REPLACED", "4")
 }
+
+func TestACursorKeepsItsPositionInASecondRestore(t *testing.T) {
+	restored := func(c cluster) cluster {
+		archive, fresh := t.TempDir(), c.another(devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow})
+		begin(t, nil, "backup", "--to", archive, c.addr()).succeeds()
+		begin(t, nil, "restore", "--from", archive, fresh.addr()).succeeds()
+		return fresh
+	}
+	read := func(c cluster, cursor string) reply {
+		return c.settle(c.Node("n1"), "/v1/history?key=feed&field=history&cursor="+cursor, nil)
+	}
+	first := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow})
+	first.publish(event("1"), event("2"), event("3"))
+	read(first, "new")
+	// The history has no event in the second cluster.
+	second := restored(first)
+	cursor := read(second, "new").Cursor
+	third := restored(second)
+	third.restart(third.Node("n1"))
+	third.publish(event("4"))
+	answer := read(third, cursor)
+	require.Equal(t, []string{"REWOUND", "3"}, []string{answer.Cause, answer.Position})
+}

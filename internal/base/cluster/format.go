@@ -15,6 +15,7 @@ const (
 	RivalsFormat = FollowUpFormat
 	// AuditedFormat is the first that 1.0.0 cannot read. It adds:
 	//   - to what replicas ask and say after a restart, who their group's members are.
+	//   - to a shard's summary, the lineage that it was restored or recovered from.
 	AuditedFormat Format = 4
 	// NewestFormat is the last that this program reads and writes.
 	NewestFormat = AuditedFormat

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -9,8 +10,11 @@ import (
 )
 
 // refound starts a generation of a shard on this node, from staged data and its summary. The catalog
-// must have issued the generation, which may be offered only once, and to one node.
-func (c *Core) refound(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
+// must have issued the generation, which may be offered only once, and to one node. Source is the id of the data's cluster.
+func (c *Core) refound(source string, summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
+	if c.layout.Formats.InUse >= cluster.AuditedFormat {
+		summary.Parent = shard.Lineage(source, summary.Replica.Generation())
+	}
 	summary = summary.Refounded(generation, c.config.Self, c.config.Identity.Disk, c.now.Cluster)
 	c.receiveState(replacement{summary: summary, data: data, reply: reply, founds: true})
 }
@@ -18,7 +22,7 @@ func (c *Core) refound(summary shard.Summary, generation uint64, data state.Stag
 // Restore is refound for data from a backup. The shard stays closed until the catalog has its fence.
 func (c *Core) Restore(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
 	summary.Times.Fence = entry.Closed
-	c.refound(summary, generation, data, reply)
+	c.refound(c.layout.Restore.Source, summary, generation, data, reply)
 }
 
 // Remains describes all the node's replicas. It returns false while one may be left out, or may be on a disk that is about to be given up.
@@ -51,7 +55,7 @@ func (c *Core) Recover(summary shard.Summary, generation uint64, data state.Stag
 	}
 	times.Lost = max(times.Lost, once.Policy{Window: c.layout.Window}.FenceAt(max(c.now.Cluster, times.Time)))
 	times.Fence = max(times.Fence, times.Lost)
-	c.refound(summary, generation, data, reply)
+	c.refound(c.layout.ID, summary, generation, data, reply)
 }
 
 func (c *Core) superseded(shard uint32, term uint64) bool {

@@ -49,9 +49,9 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
 func (o *Owner) checkStart(start api.Cursor, history record.History) (refusal *api.Answer) {
 	switch {
 	case start.Incarnation != 0 && start.Lineage != o.applied.Lineage:
-		// Of any lineage but the last, nothing is known.
+		// A history knows only the lineage of its last event, which may be earlier than the shard's last. Of any other, nothing is known.
 		sure := uint64(0)
-		if start.Lineage == history.Parent {
+		if start.Lineage == history.Parent || start.Lineage == o.applied.Parent {
 			sure = history.Inherited
 		}
 		refusal = api.Refusal(api.Cause_REWOUND, fmt.Sprintf("the shard was restored or recovered, and events after position %d may be other ones than before", sure))

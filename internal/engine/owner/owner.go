@@ -36,8 +36,8 @@ type Applied struct {
 	Expiring bool
 	// Private is set once the shard has a private record.
 	Private bool
-	// Lineage differs between a shard and any that was restored or recovered from it.
-	Lineage uint64
+	// Lineage differs between a shard and any that was restored or recovered from it. Parent is the one before, or 0.
+	Lineage, Parent uint64
 	// Term is the owner's, and FirstTerm at or below all of its generation's.
 	Term, FirstTerm uint64
 }

@@ -27,10 +27,12 @@ func (r roster) superseded() bool {
 	return r.state.Replica.Generation() < r.env.Map.Generation(r.state.Shard)
 }
 
-// lineage is another after each restore or recovery. Clusters that were restored from one backup may be in the same generation.
-func (r roster) lineage(generation uint64) uint64 {
-	return xxhash.Sum64String(r.env.Map.ID) + generation
+// Lineage is another after each restore or recovery. Clusters that were restored from one backup may be in the same generation.
+func Lineage(clusterID string, generation uint64) uint64 {
+	return xxhash.Sum64String(clusterID) + generation
 }
+
+func (r roster) lineage(generation uint64) uint64 { return Lineage(r.env.Map.ID, generation) }
 
 // Superseded reports whether the shard has a later generation. The replica then only keeps its data.
 func (r *Replica) Superseded() bool { return r.roster.superseded() }

@@ -26,7 +26,9 @@ type Summary struct {
 	Expiring bool
 	// Private is set once the shard has a private record, which only follow-ups give it.
 	Private bool
-	Group   membership.Group
+	// Parent is the lineage that this generation was founded from, or 0 if that is not known.
+	Parent uint64
+	Group  membership.Group
 }
 
 // Founding returns the state that a founding member of a shard starts from.
@@ -68,9 +70,12 @@ func (s *Summary) Encode() state.Summary {
 	buf = s.Group.Append(buf)
 	buf = codec.AppendBool(buf, s.Expiring)
 	buf = codec.AppendUint(codec.AppendUint(buf, s.Times.Fence), s.Times.Lost)
-	if s.Private {
-		// Left out otherwise, so that a version without follow-ups finds what it would have written.
-		buf = codec.AppendBool(buf, true)
+	// These are left out if they can be, so that a version without them finds what it would have written.
+	if s.Private || s.Parent != 0 {
+		buf = codec.AppendBool(buf, s.Private)
+	}
+	if s.Parent != 0 {
+		buf = codec.AppendUint(buf, s.Parent)
 	}
 	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}
 }
@@ -91,5 +96,8 @@ func DecodeSummary(data []byte) (Summary, error) {
 	}
 	s.Expiring, s.Times.Fence, s.Times.Lost = r.Bool(), r.Uint(), r.Uint()
 	s.Private = r.More() && r.Bool()
+	if r.More() {
+		s.Parent = r.Uint()
+	}
 	return s, r.Err()
 }

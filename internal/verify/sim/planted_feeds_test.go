@@ -96,7 +96,7 @@ var plantedFeedBugs = []plantedBug{
 	{
 		name: "cursor-outlives-a-recovery", breaks: TrueCursors, seeds: RecoveredFollowUpSeeds,
 		file: "engine/shard/generation.go",
-		old:  "(r.env.Map.ID) + generation", new: "(r.env.Map.ID)",
+		old:  "(clusterID) + generation", new: "(clusterID)",
 	},
 	{
 		name: "rewound-cursor-served", breaks: StrongReads, seeds: RecoveredFollowUpSeeds,

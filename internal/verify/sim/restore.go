@@ -73,7 +73,7 @@ func (w *world) restore(copies []copied, cut uint64, old []*ledger) {
 		shards = append(shards, l.shard)
 	}
 	generation := w.newGeneration(shards, func(layout *cluster.Map, generation uint64) {
-		layout.Restore = &cluster.Restore{Cut: cut, First: generation, Last: generation}
+		layout.Restore = &cluster.Restore{Source: layout.ID, Cut: cut, First: generation, Last: generation}
 	})
 	for _, shard := range shards {
 		w.refound(w.machine(w.layout().Placements[shard].Nodes[0]), copies[shard], old[shard], generation, false)
