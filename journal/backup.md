@@ -28,6 +28,7 @@ sorts all that are wanted by position and reads 256 KB at a time.
 
 A cut is all entries with a shard time up to *T*, and is complete when every shard's saved log has a later one. Each request for the log makes the owner log the time, so idle shards keep up.
 A follow-up's target never logs it at an earlier time than its source did, so such a cut has each one either queued or done.
+Nor is a write logged before its seq, which is how a cut keeps [a client's order](bugs/cut-is-of-no-moment.md).
 
 "Now" will not do for *T*. An owner whose clock is ahead may already have acknowledged a write with a later time. So the first cut waits for a **barrier** on each shard:
 an entry that was proposed after the request came, and has committed. *T* is at least the latest time among those.

@@ -64,8 +64,12 @@ func (d *delivery) obtainAnswer() error {
 	}
 }
 
-// takeID gives the entry an id only once that is on disk.
+// takeID gives the entry an id only when its shard serves, and once that id is on disk.
 func (d *delivery) takeID() (err error) {
+	// A forced recovery gives up every id from before its end. A write that has none yet can wait for that.
+	if _, err := d.client.Route(d.life, d.entry.Write.ID.Key); err != nil {
+		return err
+	}
 	numbered := d.entry
 	if numbered.Write.ID, err = d.client.NewID(d.life, d.entry.Write.ID.Key); err != nil {
 		return err

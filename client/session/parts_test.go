@@ -34,6 +34,16 @@ func TestSlowResponseDoesNotSetTheTimeBack(t *testing.T) {
 	require.EqualValues(t, epoch+1_960_000, s.next(3*time.Second))
 }
 
+func TestSeqIsAboveTheTimeOfEveryAnswer(t *testing.T) {
+	s := stamper{window: 15 * time.Minute}
+	s.sample(epoch, time.Second, time.Second)
+	// The answer to an earlier request is no sample, and comes from a node that is a little ahead.
+	s.follow(epoch+5000, time.Second)
+	require.EqualValues(t, epoch+5001, s.next(time.Second))
+	s.follow(epoch+3600e6, time.Second)
+	require.EqualValues(t, epoch+5002, s.next(time.Second), "a node that is far off is not followed")
+}
+
 func TestASampleAgesFromItsRequest(t *testing.T) {
 	s := stamper{window: 15 * time.Minute}
 	require.False(t, s.fresh(0))

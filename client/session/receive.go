@@ -67,9 +67,7 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 		if latest && !w.awaitsEvent() {
 			s.pace.measure(askedAt, s.now)
 		}
-		if w.Write.Seq != 0 {
-			s.stamper.follow(r.Now, s.now)
-		}
+		s.stamper.follow(r.Now, s.now)
 		s.noteService(w, link)
 		s.resolve(w, r)
 	case latest && w.link != nil:

@@ -1,6 +1,6 @@
 # cut-is-of-no-moment
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -9,10 +9,16 @@ write with its own idea of cluster time, so the second can be logged before the 
 restores the second write without the first, which is a state that the cluster was never in.
 The only fault is that n3 stalls for half a second now and then, which is too short for a failover. PAUSE=0 leaves that out.
 
-**Cause**, by the lines of 1.0.0. a cut is "all entries with a shard time up to T" (internal/control/backup/take.go:244, archive/plan.go:147), and each owner stamps entries with its own cluster time, read when its round
-or its open entry began (internal/engine/owner/pending.go:73, internal/node/rounds.go:48). Only follow-ups carry time from shard to shard (`notBefore`); a client's own order does not.
-Here B's stamp is even earlier than B's own `seq`, which the client took after A's acknowledgement. So logging no write before its seq (within the grace), with libraries that make seq from the last `now`, would close most of it.
+**Cause.** A cut is all entries with a shard time up to *T*, and each owner stamped its entries with its own node's time, as of when the entry was begun. Nothing carried a client's order from one shard to the next.
 
-**Fix.** None has been tried yet.
+**Fix.** The id carries it (`owner/early.go`). An answer's `now` is no earlier than its write's time in the log, also through a node that forwards it. The libraries make no seq before a `now` that they have been told.
+And no write is logged before its seq: it waits until the owner's time has got there, and joins no older entry. [The page on backups](../../docs/operators/backup.md#what-a-cut-holds) says what now holds, and between whom.
 
-**Test.** `test/known/cut-is-of-no-moment`, which is expected to fail.
+Three other ways were turned down. Logging such a write ahead, with no wait, would let any client push cluster time on. Holding every answer until all nodes' times have passed it costs each write the clocks' whole error.
+And holding all answers while each cut is marked would stall all clients every two seconds, and do nothing for `--at`.
+
+A client whose seqs come from a clock of its own that is slow, or over half a second fast, tells the second owner nothing. Its order holds only to within the difference of the nodes' times.
+
+**Cost.** A write whose seq is up to half a second ahead of its owner's time waits until then. With the libraries that is at most the difference between two nodes. A client on a clock of its own waits for as long as that is fast.
+
+**Test.** `owner/early_test.go`, and `TestSeqIsAboveTheTimeOfEveryAnswer` in `client/session`.

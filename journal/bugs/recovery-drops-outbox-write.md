@@ -1,6 +1,6 @@
 # recovery-drops-outbox-write
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -10,8 +10,12 @@ id is LOST, even one that was made after the recovery, while the shard waited fo
 the shard in the outage gives up one write as unknown, although no owner can ever have seen it.
 Here the write is queued when `shard recover --accept-loss` has already given the shard its new replicas.
 
-**Cause**, by the lines of 1.0.0. client/outbox/deliver.go:70 takes an id once any node tells the time (client/newid.go:15), whether or not the shard serves. internal/engine/core/generation.go:52 sets `Lost` a grace and a second into the future, and once/table.go:105 calls every id below it LOST. The shard is closed until then (owner/fence.go:9), but ids are still made and kept.
+**Cause.** The outbox made an id as soon as any node told the time. A forced recovery must call every id lost up to its fence, since a client with a fast clock may have had one of those decided on the lost disks.
+The survivor can't tell that id from one that an exact clock made later, so only the client can avoid it.
 
-**Fix.** None has been tried yet.
+**Fix.** The outbox asks the shard's owner for its route, and makes an id only once that has answered. A write that is queued in the outage thus has no id until the shard serves again.
+One that was in flight at the loss still ends as `ErrExpired`, as does a plain `Write` that is issued in the outage: nobody knows what became of those.
 
-**Test.** `test/known/recovery-drops-outbox-write`, which is expected to fail.
+**Cost.** One more round trip for each write of the outbox.
+
+**Test.** `TestAWriteGetsNoIDWhileItsShardDoesNotServe` in `client/outbox`.

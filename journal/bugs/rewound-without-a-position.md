@@ -1,6 +1,6 @@
 # rewound-without-a-position
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -8,8 +8,10 @@
 After one more restore that cursor gets REWOUND with no position, which tells the consumer to start from the first event.
 The documents allow that only for a cursor from before two restores.
 
-**Cause**, by the lines of 1.0.0. a history's lineage is updated only by an append (internal/model/record/history.go:43, `inherit`), while a cursor names the shard's present lineage (internal/engine/owner/history.go:111). So owner/history.go:54 finds `Parent` one lineage too old.
+**Cause.** A history notes its lineage only when it gets an event. One that had none in the cursor's lineage could not tell that this came between.
 
-**Fix.** None has been tried yet.
+**Fix.** A shard's summary has the lineage that it was founded from. What a history has inherited, it had in that one too.
 
-**Test.** `test/known/rewound-without-a-position`, which is expected to fail.
+**Cost.** Up to 11 bytes in the summary of a shard that was restored or recovered. It needs format 4, so it holds for restores and recoveries after `upgrade finalize`.
+
+**Test.** `TestACursorKeepsItsPositionInASecondRestore` in `test`.
