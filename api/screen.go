@@ -27,6 +27,12 @@ func Screen(encoded []byte, schema protoreflect.MessageDescriptor) error {
 	return screen(encoded, schema, &left)
 }
 
+// ScreenWhole is Screen with no bound on the parts, for what another node has sent: a delivery may have more.
+func ScreenWhole(encoded []byte, schema protoreflect.MessageDescriptor) error {
+	left := len(encoded)
+	return screen(encoded, schema, &left)
+}
+
 func screen(encoded []byte, schema protoreflect.MessageDescriptor, left *int) error {
 	for len(encoded) > 0 {
 		if *left--; *left < 0 {

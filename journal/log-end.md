@@ -45,6 +45,8 @@ One case is left, and no log that syncs once can close it: a disk that gives bac
 
 ## A blank sector, with the holder in reach
 
+This was the rule of 1.0.0. [A stricter one](old-disks.md#the-rule) has replaced it, and closes what remained.
+
 A second review zeroed one sector of that last write, and started all three nodes together. The write was lost, although a node that had it was up. We had taken
 "a peer can be reached" to mean "a witness can be reached". But a peer logs the marks that it sees only later, so one that is killed at the same moment has the entry and not the mark.
 Raft then lets any two of the three elect a leader.
@@ -64,13 +66,13 @@ Our first version compared only logs. In 3 of 4,000 seeds the zeroed sector held
 
 **What remains.** If the holder is out of reach, the other two still go on without the write. When the holder returns it may prove the bad disk stale, which leaves
 two replicas that have applied different entries, and the shard stalls. Both histories may hold acknowledged writes, so no program should pick one.
-[The operator does](../docs/operators/operations.md#a-disk-that-undid-its-last-writes): in the review's case, emptying the node that had lagged and recovering the shard brought back all 40 writes,
-and emptying the holder kept the loss. `waybill status` does not yet name this state. The rule also guards only elections: a restarted replica still follows an old leader that never stopped.
+The operator had to: in the review's case, emptying the node that had lagged and recovering the shard brought back all 40 writes,
+and emptying the holder kept the loss. `waybill status` did not name this state. The rule also guarded only elections: a restarted replica still followed an old leader that never stopped.
 
 The simulator had missed this because it rolled a disk back only when it could deliver a witness's mark. Now the tight seeds end by zeroing a sector of a bare majority's last write, and starting all nodes together.
 
     go test ./internal/verify/sim -run 'BlankTail|LongestLog'
-    go test ./internal/verify/sim -run PlantedBugs/restart- -planted -v
+    go test ./internal/verify/sim -run PlantedBugs/reboot- -planted -v
 
 ## Why the tests missed the flipped bit
 

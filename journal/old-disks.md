@@ -3,6 +3,8 @@
 Raft is safe only if a replica remembers what it promised, yet operators replace disks and restore old copies. We weighed treating every restart as suspect, which stops shards whenever one machine is dead and another restarts.
 We chose four cheaper checks, with which a node and its peers notice a disk that has gone back in time. With all four, none of 5,000 simulated runs gave a wrong answer. Without any one, at least 8 did.
 
+That was 1.0.0, and it was not enough. Independent tests then lost writes to one old disk with `cp` and `mv`. Now [a restart is trusted only if it is proven](#the-rule), and we pay for that in availability.
+
 ## The problem
 
 Raft is safe only if a replica remembers its votes and what it acknowledged. Operators replace disks and restore
@@ -16,7 +18,7 @@ Each layer catches what the one before cannot.
 1. **A replica is bound to one disk's random id.** An empty disk has a new one, so its node comes back as a new learner.
 2. **Marks.** Every packet says how far its sender's log is synced, and in which boot. Peers remember that, and show it to
    the node after a restart. A node that falls short sets its data aside and becomes an empty disk.
-3. **Doubt.** The witness may be down. But a copied file has another inode and time of birth, so a node can tell
+3. **Doubt.** The witness may be down. But most copied files have another inode and time of birth, so a node can often tell
    that it *may* be old. Its replicas then stay silent until all their peers have answered.
 4. **How far.** A witness that crashed has forgotten its last marks. So a replica in doubt also asks how far its peers
    have got, and helps no older log to win.
@@ -44,7 +46,7 @@ case, so the counts compare the options and are no forecast.
 "Other" is 125 seeds that gave up a healthy disk, and 44 in which the checker found no majority behind an answer.
 That option has fewer seeds because in seed 2108 its nodes flood each other, and we gave up waiting for the end.
 
-## What caution costs
+## What caution cost in 1.0.0
 
 The time from a follower's restart until it is ready, in simulated ms, as median / longest of 100:
 
@@ -82,10 +84,42 @@ with the old and the new program in turn, on a busy machine:
 That was done by hand. `go test ./internal/storage/store -run Checked` holds the rule. What the hurry costs writes on a large,
 loaded node was not measured. A block that goes bad while a node runs can still lie unseen until the next daily search.
 
-## The case that is left
+## The rule
 
-A roll-back below the file system leaves no trace. If no reachable node witnessed it, and the only other holder of a write is
-down, the write is lost. Treating every restart as a copy would close that, and the starting design offered it as
-`--strict-restart`. It was not built. The last rows show its price: with one machine dead, any restart of another
-stops their shards, though two good replicas are up. That is a far more common day than a silent roll-back at the worst moment.
-The simulator always lets one witness be reached, so its zeros say nothing of this case.
+A roll-back below the file system leaves no trace, nor does `rsync` over the directory. If no reachable node witnessed it, and the only other holder of a write was
+down, 1.0.0 lost the write. We knew, and had left it for its price: with one machine dead, any restart of another would stop their shards. The simulator always let one witness be reached, so its zeros said nothing of this.
+
+Most of that price can be saved. A process restarts far more often than a machine, and the machine's memory is not rolled back with its disk. So a node keeps its latest mark there.
+[ARCHITECTURE.md](../ARCHITECTURE.md#disks-that-lie) has the rules. They are safe because whatever a replica voted for or acknowledged, the candidate or leader that counts it is another voter, and that one is asked.
+
+| Tempting | Why not |
+|---|---|
+| Three answers of four will do | The fourth may be the leader, which still counts the forgotten acknowledgement. |
+| Ask the replica's own members | They are as old as its disk. |
+| A disk that falls short of its own mark is set aside | Putting back all nodes, or a cluster of one, would set everything aside. |
+| A time-out ends the wait | It would turn any long absence into a silent loss. |
+| An empty disk never excuses its voter | A loss of power that kills one disk would need an operator. So it does, unless something tells against our own. |
+| A mark in memory is proof enough | The directory may be copied to another machine, run there, and be started again on the first. So peers log a new boot before they answer it, and keep the marks of earlier disks. |
+| The mark goes in any folder | One on a disk may be old after a loss of power, and so prove an old disk. |
+| A peer's mark always condemns | The peer may be a copy that has run with other copies. |
+
+## What it costs
+
+- **Availability.** While one node is down or its disk stalled, a reboot of another stops the shards that they share, until it returns, runs on an empty disk, or
+  [an operator does without it](../docs/operators/operations.md#after-a-reboot). With all peers up, a reboot costs a round of questions and one sync of each peer's, and deposes no owner. A restart of the process costs nothing new.
+- **Processor.** Each sync of the log costs three stores to mapped memory, and no system call: `go test ./internal/storage/rundir -bench Keep` gives 33 ns on a busy machine. All the writes of a round share that.
+  The whole was not measured with `waybill bench`.
+- **Format.** The fuller answers need format 4. Until then a replica waits for the same peers, and for all of its placement, but goes by its own members and by their disks' ids.
+
+## The cases that are left
+
+- Two bad disks of three that held the same write: both put back, or one lost and the other put back with no sign.
+- A shard with one voter, and a virtual machine that is put back with its memory.
+- A directory that returns to a machine which still has its mark, after more than four other disks, or among peers that were all away while it ran elsewhere.
+- A rehearsed copy that keeps its inodes, if its original has not run since it was made. It passes every mark, and can still condemn sound nodes.
+- An excused voter may hide a move, if a member was away throughout it, another's disk is gone since, and a second move has only just been ordered.
+
+No real machine was rebooted for this, and neither systemd nor Kubernetes was run: the tests delete the folder.
+
+    go test ./internal/verify/sim -run 'Reboot|GoesBack|OldMachine'
+    go test ./internal/verify/sim -run PlantedBugs/reboot- -planted -v -timeout 0

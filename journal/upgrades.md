@@ -19,6 +19,7 @@ So the map has two numbers. `Required` rises first, and each node then leaves a 
 A node that went back in the gap exits when it sees the map, and finalizing waits for it, with nothing new written yet.
 
 **What is left:** the old program, started on an *empty* disk or an old copy, has no such file. It exits when it gets the present map, but could run for a moment on an older one.
+From format 4 on it does so alone: every packet names the format in use, and [it reads none](bugs/older-owner-drops-a-field.md).
 
 ## Where a feature is refused
 

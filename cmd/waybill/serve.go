@@ -60,6 +60,7 @@ func newServeCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&who.Name, "name", "", "this node's name")
 	flags.StringVar(&s.node.Dir, "dir", "", "this node's directory")
+	flags.StringVar(&s.node.RunDir, "run-dir", "", "a `folder` in memory that outlasts the process, by which a restart is told from a reboot (default: one in /dev/shm)")
 	flags.StringVar(&who.Listen, "listen", "127.0.0.1:7400", "the address to listen on for clients")
 	flags.StringVar(&who.Advertise, "advertise", "", "the address by which others reach --listen (default --listen)")
 	flags.StringVar(&who.Zone, "zone", "", "what fails together with this node; a shard's replicas go to different zones")

@@ -23,6 +23,7 @@ systemd-analyze verify waybill.service
 sed -i -E 's/10\.0\.0\./127.0.76./g; s/,n2=.*//; /CERTS/d; $a WAYBILL_REPLICAS=1' /etc/waybill/waybill.env
 unit() { sed -n "s/^$1=//p" /usr/lib/systemd/system/waybill.service; }
 install -d -o $(unit User) -m $(unit StateDirectoryMode) /var/lib/$(unit StateDirectory)
+install -d -o $(unit User) -m $(unit RuntimeDirectoryMode) /run/$(unit RuntimeDirectory)
 env -i $(unit Environment) $(grep '^[A-Z]' $(unit EnvironmentFile)) \
   $(command -v setpriv) --reuid $(unit User) --regid $(unit User) --clear-groups $(unit ExecStart) &
 trap 'kill $! 2>/dev/null || true' EXIT
@@ -31,6 +32,7 @@ curl -s --retry 60 --retry-delay 1 --retry-connrefused $WAYBILL_ADDR/livez
 waybill init
 waybill add parcel/1Z9 cod_cents 4000
 kill $!; wait $!
+ls /run/$(unit RuntimeDirectory)/mark-*
 
 dpkg --purge waybill
 test ! -e /usr/bin/waybill

@@ -29,13 +29,14 @@ const (
 
 // inContainer runs a program with nothing but the image's files, read-only, and a pod's volumes.
 const inContainer = `
-root=$1 pod=$2 user=$3; shift 3
+root=$1 pod=$2 user=$3 runDir=$4; shift 4
 mount --bind -o ro "$root" "$root"
 mount -t proc proc "$root/proc"
 mount --bind /dev "$root/dev"
 mount --bind "$pod/data" "$root/var/lib/waybill"
 mount --bind -o ro "$pod/certs" "$root/etc/waybill"
-exec env -i PATH=/usr/bin $(command -v chroot) --userspec "$user" "$root" "$@"
+mount -t tmpfs run "$root/run/waybill"
+exec env -i PATH=/usr/bin "$runDir" $(command -v chroot) --userspec "$user" "$root" "$@"
 `
 
 // pod stands in for Kubernetes. It has an address on loopback in place of a network of its own.
@@ -59,7 +60,8 @@ func TestChartsPodsRunFromTheImage(t *testing.T) {
 	}
 	root, config := unpackImage(t, hosts)
 	container := func(p pod, args ...string) *exec.Cmd {
-		return inPrivate(t, inContainer, append([]string{root, p.dir, config.User}, args...)...)
+		runDir := p.spec.Containers[0].Env[1]
+		return inPrivate(t, inContainer, append([]string{root, p.dir, config.User, runDir.Name + "=" + runDir.Value}, args...)...)
 	}
 
 	keys := t.TempDir()
@@ -99,7 +101,7 @@ func unpackImage(t *testing.T, hosts string) (string, v1.Config) {
 	untar := exec.Command("tar", "-x", "-C", root)
 	untar.Stdin = mutate.Extract(image)
 	run(t, untar)
-	for _, dir := range []string{"proc", "dev", "etc/waybill"} {
+	for _, dir := range []string{"proc", "dev", "etc/waybill", "run/waybill"} {
 		require.NoError(t, os.MkdirAll(filepath.Join(root, dir), 0o755))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(root, "etc", "hosts"), []byte(hosts), 0o644))
@@ -109,7 +111,7 @@ func unpackImage(t *testing.T, hosts string) (string, v1.Config) {
 // makeVolumes lays out this pod's part of the Secret, as the chart maps it.
 func (p pod) makeVolumes(t *testing.T, keys string) {
 	secret := map[string]string{"ca.pem": "ca.pem", "token.pub": "token.pub", p.name + ".pem": "node.pem"}
-	for _, item := range p.spec.Volumes[0].Secret.Items {
+	for _, item := range p.spec.Volumes[1].Secret.Items {
 		if file, ours := secret[item.Key]; ours {
 			run(t, exec.Command("install", "-D", "-m", "440", "-g", fmt.Sprint(*p.spec.SecurityContext.FSGroup),
 				filepath.Join(keys, "nodes", p.name, file), filepath.Join(p.dir, "certs", item.Path)))

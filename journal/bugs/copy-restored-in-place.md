@@ -1,6 +1,6 @@
 # copy-restored-in-place
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of disks, after 1.0.0.
 
@@ -13,6 +13,8 @@ retry applies a second time. The same copy, put back into an emptied directory (
 `data/identity`. That file is written only at a start, so it is the same in the copy: rsync skips it, and cp rewrites it in place.
 The log and the store go back in time, `InDoubt` stays false, and the node votes after 1 s as after a plain restart.
 
-**Fix.** None has been tried yet.
+**Fix.** That of [rolled-back-volume](rolled-back-volume.md). The inode is now only evidence against a disk, and never for one. So it no longer matters either that a file system may keep no times of birth.
 
-**Test.** `test/known/copy-restored-in-place`, which is expected to fail.
+**Cost.** See [the design](../old-disks.md#what-it-costs).
+
+**Test.** `TestVolumeIsRolledBackWhileTheOtherHolderIsDown` in `test`, which keeps the identity's inode.

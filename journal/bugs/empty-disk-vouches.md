@@ -1,6 +1,6 @@
 # empty-disk-vouches
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of disks, after 1.0.0.
 
@@ -14,6 +14,8 @@ CONTROL=1 leaves n1 its disk.
 internal/engine/shard/doubt.go:40 `told` counts answers by NODE. It never compares `Peers.Disk(from)` with the member's `Disk`.
 So a disk that never held the replica gives the word of the one that did, the doubt ends, and the old copy elects with the laggard.
 
-**Fix.** None has been tried yet.
+**Fix.** An answer counts for a replica, and not for its node. A lost voter is excused only if the rest are a majority, in which a suspect replica does not count itself (`shard/inquiry.go`).
 
-**Test.** `test/known/empty-disk-vouches`, which is expected to fail.
+**Cost.** With one disk lost and another suspect, the shard waits for `waybill node do-without`.
+
+**Test.** `TestEmptyDiskDoesNotSpeakForTheLostOne` in `internal/verify/sim`, and the planted bug `reboot-excuses-a-second-bad-disk`.

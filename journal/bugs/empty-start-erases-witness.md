@@ -1,6 +1,6 @@
 # empty-start-erases-witness
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of disks, after 1.0.0.
 
@@ -13,6 +13,8 @@ one of the new disk id. So the old disk votes unchecked, n1 and n3 elect an owne
 disk id, although the old disk is still a voter in every shard. identity.go:113 passes any mark of another disk id. So the
 old disk comes back with nothing to check itself against. The mark is logged (witness.go:14), so the loss of proof is durable.
 
-**Fix.** None has been tried yet.
+**Fix.** That of [rolled-back-volume](rolled-back-volume.md), which needs no witness. Peers also keep the marks of a node's last four earlier disks (`liveness/witness.go`).
 
-**Test.** `test/known/empty-start-erases-witness`, which is expected to fail.
+**Cost.** About 25 bytes in each checkpoint for each such mark.
+
+**Test.** `TestOldMachineAfterARunOnAnEmptyDisk` in `internal/verify/sim`, and the planted bug `empty-start-erases-marks`.

@@ -1,6 +1,6 @@
 # moved-shard-comes-back
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of disks, after 1.0.0.
 
@@ -18,6 +18,9 @@ the same as "you missed nothing", although a tombstone proves that the members h
 3. membership/plan.go:150: the revived group hands out serial numbers again, and core/replace.go:93-104 lets a true voter be overwritten by
 any snapshot for a higher (or the same) replica id, with no look at the term or the index that it holds. That makes the loss total.
 
-**Fix.** None has been tried yet.
+**Fix.** An answer names its replica and that one's members, and the newest group is the one that must answer. A tombstone or a newer placement excuses nobody (`shard/inquiry.go`).
+Peers keep the marks of earlier disks. A snapshot for a new replica does not replace one that has applied more (`core/replace.go`).
 
-**Test.** `test/known/moved-shard-comes-back`, which is expected to fail.
+**Cost.** The fuller answer needs format 4. See [the design](../old-disks.md#what-it-costs).
+
+**Test.** `TestDiskGoesBackToOtherMembers` and `TestDiskGoesBackToAShardThatHasLeft` in `internal/verify/sim`, and the planted bugs `reboot-asks-its-old-members` and `reboot-excuses-a-tombstone`.

@@ -1,6 +1,6 @@
 # rehearsed-copy
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of disks, after 1.0.0.
 
@@ -14,6 +14,9 @@ stale, and set their sound data aside. So does n1. One old disk thus takes all d
 the sender has been cleared against our mark of it (table.go:138). One uncleared witness outweighs a majority of sound
 ones. The copy's marks are of runs that only the other *copies* made, under the same disk ids (identity.go:116).
 
-**Fix.** None has been tried yet.
+**Fix.** One peer's mark condemns a disk only if that peer is not suspect, and has passed our mark of it or we are suspect ourselves. Two peers' marks always do (`liveness/witness.go`).
+A disk that has made up for its doubt keeps its runs, so a copy does not pass its original's marks.
 
-**Test.** `test/known/rehearsed-copy`, which is expected to fail.
+**Cost.** One byte in a suspect node's packets, from format 4 on. A stale disk may be found one round trip later.
+
+**Test.** `TestRehearsedCopyCondemnsNobody` in `internal/verify/sim`, the planted bug `any-witness-believed`, and `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`.

@@ -1,6 +1,6 @@
 # set-aside-disk-vouches
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of disks, after 1.0.0.
 
@@ -12,6 +12,8 @@ silence, and n1 then deletes the data that it had set aside, which was the last 
 **Cause**, by the lines of 1.0.0. internal/engine/shard/doubt.go:40 and internal/engine/core/receive.go:166: n1's NEW disk answers `HowFar` with 0, and n2 counts that as the word
 of the member on n1's old disk. internal/node/setaside.go `mayDrop` then sees a whole cluster.
 
-**Fix.** None has been tried yet.
+**Fix.** That of [empty-disk-vouches](empty-disk-vouches.md). The shard then has no owner, so the data that was set aside stays.
 
-**Test.** `test/known/set-aside-disk-vouches`, which is expected to fail.
+**Cost.** As there.
+
+**Test.** As there.

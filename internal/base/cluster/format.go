@@ -14,8 +14,9 @@ const (
 	// RivalsFormat adds to heartbeats how much of their sender's processors goes to others.
 	RivalsFormat = FollowUpFormat
 	// AuditedFormat is the first that 1.0.0 cannot read. It adds:
-	//   - to what replicas ask and say after a restart, who their group's members are.
-	//   - to a shard's summary, the lineage that it was restored or recovered from.
+	//   - to a shard's summary, the lineage that it was restored or recovered from;
+	//   - to every packet its format, and whether something tells against its sender's disk;
+	//   - to the answer to a replica in doubt, which replica gives it, and who its group's members are.
 	AuditedFormat Format = 4
 	// NewestFormat is the last that this program reads and writes.
 	NewestFormat = AuditedFormat

@@ -12,6 +12,8 @@ type Report struct {
 	Ready bool `json:"ready"`
 	// Reason says why it is not ready.
 	Reason string `json:"reason,omitempty"`
+	// Waits are those of its replicas that are in doubt.
+	Waits []Wait `json:"waits,omitempty"`
 	// Slow is true while it leaves its shards to its peers.
 	Slow bool `json:"slow,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.

@@ -60,6 +60,7 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route("POST", "shards/recover", h.recover)
 	route("POST", "nodes/drain", h.setDraining(true))
 	route("POST", "nodes/undrain", h.setDraining(false))
+	route("POST", "nodes/do-without", h.doWithout)
 	route("DELETE", "nodes/{name}", h.remove)
 	route("POST", "upgrade/finalize", h.finalize)
 	route("POST", "catalog/suspend", h.suspend)

@@ -113,7 +113,11 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 			status.ShardsDegraded++
 		}
 	}
-	switch status.Problems = status.problems(); {
+	status.Problems = status.problems()
+	if waits := allWaits(seen); len(waits) > 0 {
+		status.Problems = append(status.Problems, state.DescribeWaits(waits))
+	}
+	switch {
 	case status.ShardsOwned < status.Shards || status.Restoring:
 		status.Health = Unavailable
 	case len(status.Problems) > 0:

@@ -82,10 +82,6 @@ func (r *Raft) planFastLeader(now time.Duration) bool {
 			ordinary = false
 		}
 	})
-	if lead.count == 0 && len(members) > 1 {
-		// SnapshotInstalled falls back and waits for no sync. A lone voter's library would then commit its own unsynced entries.
-		return false
-	}
 	lead.needed = voters / 2
 	// One without a lease keeps the library, which alone can make it step down.
 	return ordinary && live >= lead.needed && r.host.Live(r.self())

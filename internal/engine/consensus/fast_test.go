@@ -314,6 +314,7 @@ func TestLoneVoterCommitsNothingUnsyncedWhenASnapshotIsInstalled(t *testing.T) {
 	leader.toggleLearner()
 	r.pass(4*HeartbeatTicks, leader)
 
+	require.True(t, leader.raft.OnFastPath())
 	require.NoError(t, leader.propose(1))
 	leader.raft.SnapshotInstalled(learner.id, base.Index)
 	leader.advance()

@@ -103,7 +103,10 @@ func (r *Raft) SendMore(to membership.ReplicaID) {
 
 // SnapshotInstalled tells a leader that a member's disk now holds the state up to index.
 func (r *Raft) SnapshotInstalled(at membership.ReplicaID, index uint64) {
-	r.stepFrom(at, pb.MsgAppResp, index)
+	// It waits as the member's own acknowledgement would, since any of those has the library count our whole log as synced.
+	m := r.messageFrom(at, pb.MsgAppResp)
+	m.Index, r.probing = &index, true
+	r.stepOrHold(m)
 }
 
 // EachProgress shows a leader how far each member has got, on either path.

@@ -10,7 +10,7 @@ import (
 const newestRequestFormat = cluster.FeedFormat
 
 // formatFor returns the format that a request needs, or 0 if any will do. The node that a client
-// chose must check this, as an older owner would drop what it does not know and apply the rest.
+// chose must check this, as an older owner may drop what it does not know and apply the rest.
 func formatFor(request *api.Request) (needed cluster.Format) {
 	if h := request.GetHistory(); h.GetLast() != 0 || h.GetWaitMillis() != 0 || h.GetCursor() != "" {
 		return cluster.FeedFormat

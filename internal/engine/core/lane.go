@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/admission"
 
 	"github.com/parcelwise/waybill/internal/engine/route"
@@ -43,6 +44,8 @@ type lane struct {
 	wishes   []wish
 	loads    []load
 	removals []shard.Summary
+	// unrecorded are the nodes that will be answered once the log has their boots.
+	unrecorded []cluster.NodeID
 }
 
 type arrival struct {
@@ -158,6 +161,12 @@ func (l *lane) collect() error {
 	for _, tombstone := range l.removals {
 		c.queueReplacement(replacement{summary: tombstone})
 	}
+	for _, node := range l.unrecorded {
+		if done := c.peers.BeginRecord(node); done != nil {
+			c.afterSync(done)
+		}
+	}
+	l.unrecorded = nil
 	for _, node := range l.routes.Suspects {
 		c.peers.Suspect(node)
 	}

@@ -14,8 +14,9 @@ type replacement struct {
 	// data and reply are nil for a tombstone.
 	data  state.Staged
 	reply func(installed bool)
-	// log is the replica's own, if it is being replaced by a later state of itself.
-	log *raftlog.Log
+	// log and doubt are the replica's own, if it is being replaced by a later state of itself.
+	log   *raftlog.Log
+	doubt shard.Doubt
 	// purge is set if the state that is replaced may hold records that expire.
 	purge bool
 	// founds is set for the first replica of a generation.
@@ -91,7 +92,7 @@ func (c *Core) accept(r *replacement) bool {
 			return false
 		}
 	case ours && exists:
-		r.log = s.replica.Log()
+		r.log, r.doubt = s.replica.Log(), s.replica.Doubt()
 		if r.log.Contains(r.summary.Applied) || r.log.Hard.Commit >= r.summary.Applied.Index {
 			// The log may hold acknowledged entries beyond the snapshot, so it must stay.
 			c.decline(*r, true)
@@ -99,6 +100,10 @@ func (c *Core) accept(r *replacement) bool {
 		}
 	case !ours || id <= s.lastReplica || member.Votes():
 		// A replica starts only once, and as a learner. Otherwise it could forget a vote.
+		c.decline(*r, false)
+		return false
+	case s.replica != nil && s.lastReplica.Generation() == id.Generation() && r.summary.Applied.Index < s.replica.Summary().Applied.Index:
+		// A replica that was rightly removed has applied less than its successor starts with. This is of another history.
 		c.decline(*r, false)
 		return false
 	}
@@ -131,6 +136,9 @@ func (c *Core) replaced(r replacement) {
 	}
 	log.Restart(r.summary.Applied)
 	c.slots[r.summary.Shard].start(r.summary, log)
+	if r.log != nil {
+		c.slots[r.summary.Shard].replica.Resume(r.doubt)
+	}
 	c.retireIfSuperseded(c.slots[r.summary.Shard])
 	c.afterSync(func() { r.reply(true) })
 }

@@ -169,6 +169,7 @@ func (c *Core) sendPackets(wall uint64) {
 	for _, node := range slices.Compact(to) {
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
 		heartbeat.Clock = c.clock.Read(c.now.Mono, wall)
+		heartbeat.Format = c.layout.Formats.InUse
 		packet := wire.Pack(node, &heartbeat, c.outboxes)
 		c.peers.Sent(node, len(packet))
 		c.host.Send(node, packet)

@@ -182,9 +182,9 @@ func TestRestartedNodeIsTrustedOnlyOnceItHasMetItsMark(t *testing.T) {
 	p := livePair(t)
 	p.boot(p.b)
 	p.False(p.send(p.b, p.a).Trusted)
-	p.False(p.b.AllAnswered())
+	p.False(p.b.Answered(p.a.id))
 	p.send(p.a, p.b)
-	p.True(p.b.AllAnswered())
+	p.True(p.b.Answered(p.a.id))
 	p.True(p.send(p.b, p.a).Trusted)
 }
 

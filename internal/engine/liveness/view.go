@@ -78,16 +78,6 @@ func (t *Table) Disk(id cluster.NodeID) cluster.DiskID {
 // Answered reports whether a node has shown us, since we started, the mark that it remembers.
 func (t *Table) Answered(id cluster.NodeID) bool { return t.lookUp(id).answered }
 
-// AllAnswered reports whether every watched node has answered.
-func (t *Table) AllAnswered() bool {
-	for _, p := range t.peers {
-		if p.watched && !p.answered {
-			return false
-		}
-	}
-	return true
-}
-
 // Alone reports whether we watch some nodes and are in contact with none.
 func (t *Table) Alone() bool { return t.alone }
 

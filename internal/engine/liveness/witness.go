@@ -1,6 +1,8 @@
 package liveness
 
 import (
+	"slices"
+
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -8,10 +10,62 @@ import (
 
 // A node logs its peers' marks, so that it is still a witness after its own restart.
 
+// maxFormerDisks bounds what is remembered of a node besides its present disk.
+const maxFormerDisks = 4
+
+// witness is what we remember of one node's disks.
+type witness struct {
+	// witnessed is the node's latest mark. It moves to another boot only when that boot has seen our mark of its disk, and lives up to it.
+	witnessed identity.Mark
+	// former has the last marks of its earlier disks, oldest first. A run on an empty one must not erase the evidence against an old one.
+	former []identity.Mark
+}
+
+// against returns the mark that a boot of the node must live up to.
+func (w *witness) against(boot identity.Mark) identity.Mark {
+	for _, m := range w.former {
+		if m.Disk == boot.Disk && m.Boot != boot.Boot {
+			return m
+		}
+	}
+	return w.witnessed
+}
+
+func (w *witness) see(mark identity.Mark) {
+	if was := w.witnessed; was.Disk != mark.Disk && was.Disk != 0 {
+		w.former = append(slices.DeleteFunc(w.former, func(m identity.Mark) bool { return m.Disk == mark.Disk }), was)
+		w.former = w.former[max(len(w.former)-maxFormerDisks, 0):]
+	}
+	w.witnessed = mark
+}
+
+// weigh checks our disk against a peer's mark of it, and reports whether to heed the packet. The
+// peer may be a copy that has run with copies of the others, and remembers runs that we never made.
+// So its word alone condemns us only if it has passed our mark of it, or something else tells against us.
+func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
+	stale = t.identity.Check(h.Witnessed)
+	passed := h.Mark.SameBoot(p.witnessed) || h.Cleared == p.against(h.Mark)
+	madeUp := passed && !h.Suspect && h.Witnessed.Boot.Count < t.identity.Mended
+	if p.accuses = stale != nil && !madeUp; !p.accuses {
+		return true, nil
+	}
+	seconded := slices.ContainsFunc(t.peers, func(other *peer) bool { return other != p && other.accuses })
+	if seconded || !h.Suspect && (passed || t.identity.InDoubt) {
+		return false, stale
+	}
+	// Two that are both suspect would ignore each other for ever. Their replicas' doubt covers what either has lost.
+	return t.identity.InDoubt, nil
+}
+
 // AppendMarks appends the marks that changed since the last call, or all of them.
 func (t *Table) AppendMarks(buf []byte, all bool) []byte {
 	for _, p := range t.peers {
-		if p.unlogged || all {
+		if all {
+			for _, m := range p.former {
+				buf = m.Append(codec.AppendUint(buf, p.id))
+			}
+		}
+		if all || p.unlogged {
 			buf = p.witnessed.Append(codec.AppendUint(buf, p.id))
 			p.unlogged = false
 		}
@@ -19,22 +73,39 @@ func (t *Table) AppendMarks(buf []byte, all bool) []byte {
 	return buf
 }
 
+// BeginRecord returns what to call once the marks that are appended next are durable, or nil if that is seen to already.
+func (t *Table) BeginRecord(id cluster.NodeID) (done func()) {
+	p := t.peer(id)
+	if p.recording {
+		return nil
+	}
+	p.recording = true
+	mark := p.witnessed
+	return func() { p.recorded = p.recorded || p.witnessed.SameBoot(mark) }
+}
+
+// Recorded reports whether we shall remember a node's present boot, whatever becomes of our process.
+func (t *Table) Recorded(id cluster.NodeID) bool { return t.lookUp(id).recorded }
+
 // Marks are the peers' marks that were found in the log.
-type Marks map[cluster.NodeID]identity.Mark
+type Marks map[cluster.NodeID]witness
 
 // Replay takes what AppendMarks wrote.
 func (m Marks) Replay(data []byte) error {
 	r := codec.NewReader(data)
 	for r.More() {
 		id := cluster.NodeID(r.Uint())
-		m[id] = identity.ReadMark(&r)
+		w := m[id]
+		w.see(identity.ReadMark(&r))
+		m[id] = w
 	}
 	return r.Err()
 }
 
 // Restore makes the table remember marks from before its node started.
 func (t *Table) Restore(marks Marks) {
-	for id, mark := range marks {
-		t.peer(id).witnessed = mark
+	for id, w := range marks {
+		p := t.peer(id)
+		p.witness, p.recorded = w, true
 	}
 }

@@ -140,7 +140,7 @@ func (tg *target) decode(encoded []byte, queued *api.Plain) (good bool) {
 	}
 	if !good {
 		var whole api.QueuedFollowUp
-		if whole.UnmarshalVT(encoded) != nil || whole.Check() != nil {
+		if api.ScreenWhole(encoded, whole.ProtoReflect().Descriptor()) != nil || whole.UnmarshalVT(encoded) != nil || whole.Check() != nil {
 			return false
 		}
 		queued.Client, queued.Seq, queued.Key = codec.View(whole.Client), whole.Seq, codec.View(whole.FollowUp.Key)

@@ -283,3 +283,13 @@ func TestASearchInALargeClusterDialsFewStrangers(t *testing.T) {
 	}
 	r.InDelta(5, strangers, 1)
 }
+
+// The node that a client chose may run a later program than the owner's.
+func TestForwardedWriteWithAnUnknownFieldIsNotTaken(t *testing.T) {
+	r := newRig(t)
+	r.follow(1, 1)
+	request := write(1, 1)
+	r.NotNil(r.Forwarded(2, 77, api.AppendMessage(nil, request)))
+	request.GetWrite().ProtoReflect().SetUnknown([]byte{15 << 3, 1})
+	r.Nil(r.Forwarded(2, 78, api.AppendMessage(nil, request)))
+}

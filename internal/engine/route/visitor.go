@@ -33,7 +33,9 @@ func (r *Router) Forwarded(from cluster.NodeID, id uint64, encoded []byte) *call
 	good := v.call.TakePlain(encoded, v)
 	if !good {
 		request := new(api.Request)
-		good = request.UnmarshalVT(encoded) == nil && request.CheckFromNode() == nil
+		// It may also run a later program, and an owner that dropped a field would apply the rest.
+		good = api.ScreenWhole(encoded, request.ProtoReflect().Descriptor()) == nil &&
+			request.UnmarshalVT(encoded) == nil && request.CheckFromNode() == nil
 		v.call.Reset(request, v)
 	}
 	v.call.Forwarded, v.call.Deadline = true, r.now()+timeout.Call

@@ -30,6 +30,12 @@ func (r roster) votes() bool {
 	return self.Votes()
 }
 
+// listed reports whether the map still has a node.
+func (r roster) listed(node cluster.NodeID) bool {
+	_, listed := r.env.Map.Node(node)
+	return listed
+}
+
 // isLive reports whether the member's node is live on the member's own disk.
 func (r roster) isLive(m membership.Member) bool {
 	return r.env.Peers.Live(m.ID.Node()) && r.env.Peers.Disk(m.ID.Node()) == m.Disk

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -50,12 +51,16 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.Removed, ID: 6},
 		{Kind: wire.HowFar, ID: 7},
 		{Kind: wire.ThisFar, ID: 7, Term: 3, Last: raftlog.EntryID{Index: 9, Term: 2}},
+		{Kind: wire.Word, ID: 7, Term: 3, Last: raftlog.EntryID{Index: 9, Term: 2}, Body: []byte("word")},
 		{Kind: wire.StillLeads, ID: 6, Term: 3},
 		{Kind: wire.LeadsNot, ID: 6, Term: 3},
 		{Kind: wire.Lost, ID: 7},
 	} {
 		m.Shard = uint32(shard)
 		sent := liveness.Heartbeat{Sent: 1, Watching: true, Pace: liveness.Pace{Taken: uint64(shard % 2)}}
+		if shard%3 == 0 {
+			sent.Format, sent.Suspect = cluster.AuditedFormat, true
+		}
 		packet := pack(&sent, []wire.Message{m, m})
 		heartbeat, messages, err := unpack(packet)
 		require.NoError(f, err)
@@ -73,4 +78,12 @@ func FuzzPacket(f *testing.F) {
 		require.Equal(t, heartbeat, again)
 		require.Len(t, resent, len(messages))
 	})
+}
+
+// Even a packet that has nothing new shuts out a program that is too old for its cluster.
+func TestPacketOfALaterFormatIsNotRead(t *testing.T) {
+	_, _, err := unpack(pack(&liveness.Heartbeat{Format: cluster.NewestFormat + 1}, nil))
+	require.ErrorContains(t, err, "this node reads only")
+	require.EqualValues(t, cluster.AuditedFormat, pack(&liveness.Heartbeat{Format: cluster.AuditedFormat}, nil)[0])
+	require.EqualValues(t, cluster.OldestFormat, pack(&liveness.Heartbeat{Format: cluster.FeedFormat, Suspect: true}, nil)[0])
 }

@@ -13,8 +13,14 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 )
 
-// The later version adds Pace.Taken after the heartbeat. That stays 0 until all nodes read it.
-const version, versionWithTaken = 2, 3
+// A packet begins with the format that it needs. Format 3 adds Pace.Taken after the heartbeat, which stays 0 until all
+// nodes read it. From format 4 on, every packet names the one in use, whatever it holds. So a program that
+// is too old for its cluster hears nothing, and can't own a shard or take an entry that it would misread.
+// What it adds to the heartbeat goes in notes, which are numbered after the sections, and left out if they have nothing to say.
+const (
+	takenNote = Sections + iota
+	suspectNote
+)
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
 // nodes, and each of a node's lanes has whole sections, so a section goes to its lane unread.
@@ -28,7 +34,7 @@ const (
 	maxKeptSize = 128 << 10
 	// prefetchSize is how much is fetched for a section's next message.
 	prefetchSize = 256
-	// headerRoom is enough for the version and a heartbeat.
+	// headerRoom is enough for the format and a heartbeat.
 	headerRoom = 256
 )
 
@@ -101,17 +107,30 @@ func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes []Outbox) [
 	for i := range outboxes {
 		size += outboxes[i].Size(to)
 	}
-	packet := heartbeat.Append(append(recycle.Get(size)[:0], version))
-	if taken := heartbeat.Pace.Taken; taken != 0 {
-		packet[0] = versionWithTaken
-		packet = codec.AppendUint(packet, taken)
-	}
+	packet := appendHeader(recycle.Get(size)[:0], heartbeat)
 	for i := range outboxes {
 		if outboxes[i].Size(to) > 0 {
 			packet = outboxes[i].nodes[to].moveTo(packet)
 		}
 	}
 	return packet
+}
+
+func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
+	if h.Format < cluster.AuditedFormat {
+		if h.Pace.Taken == 0 {
+			return h.Append(codec.AppendUint(buf, cluster.OldestFormat))
+		}
+		return codec.AppendUint(h.Append(codec.AppendUint(buf, cluster.RivalsFormat)), h.Pace.Taken)
+	}
+	buf = h.Append(codec.AppendUint(buf, h.Format))
+	if h.Pace.Taken != 0 {
+		buf = codec.AppendUint(append(buf, takenNote), h.Pace.Taken)
+	}
+	if h.Suspect {
+		buf = append(buf, suspectNote)
+	}
+	return buf
 }
 
 func (u *unpacked) moveTo(packet []byte) []byte {
@@ -138,21 +157,30 @@ type Packet struct {
 // Unpack reads what Pack wrote.
 func Unpack(data []byte) (Packet, error) {
 	r := codec.NewReader(data)
-	got := r.Uint()
-	if got != version && got != versionWithTaken {
-		return Packet{}, fmt.Errorf("a packet has version %d, and this node speaks %d", got, versionWithTaken)
+	format := cluster.Format(r.Uint())
+	if format < cluster.OldestFormat || format > cluster.NewestFormat {
+		return Packet{}, fmt.Errorf("a packet has format %d, and this node reads only %d to %d", format, cluster.OldestFormat, cluster.NewestFormat)
 	}
 	packet := Packet{Heartbeat: liveness.ReadHeartbeat(&r)}
-	if got == versionWithTaken {
-		packet.Heartbeat.Pace.Taken = r.Uint()
+	h := &packet.Heartbeat
+	if format >= cluster.AuditedFormat {
+		h.Format = format
+	} else if format == cluster.RivalsFormat {
+		h.Pace.Taken = r.Uint()
 	}
 	for r.More() {
-		section := r.Uint()
-		if section >= Sections {
+		switch part := r.Uint(); {
+		case part < Sections:
+			packet.Sections[part] = r.Bytes()
+		case h.Format == 0:
 			r.Fail()
-			break
+		case part == takenNote:
+			h.Pace.Taken = r.Uint()
+		case part == suspectNote:
+			h.Suspect = true
+		default:
+			r.Fail()
 		}
-		packet.Sections[section] = r.Bytes()
 	}
 	return packet, r.Err()
 }

@@ -81,7 +81,6 @@ func (m *machine) refreshLayout() { m.learn(m.world.layout()) }
 
 func (m *machine) learn(layout *cluster.Map) {
 	if p := m.process; p != nil && layout.Revision > m.layout.Revision {
-		p.testify()
 		m.layout, p.input.Map = layout, layout
 		p.wake()
 	}

@@ -82,9 +82,6 @@ func (w *world) send(from, to *machine, packet []byte) {
 		if p == nil {
 			return
 		}
-		if to.testimony != nil && to.testimony.From == from.id {
-			p.testify()
-		}
 		p.input.Packets = append(p.input.Packets, core.Packet{From: from.id, Data: slices.Clone(packet)})
 		p.wake()
 	}

@@ -12,8 +12,7 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
-// The faults in this file damage a log where no peer need have witnessed it. The node must notice by itself,
-// or else leave the election to a peer that has the write.
+// The faults in this file damage a log where no peer need have witnessed it. The node must leave the election to a peer that has the write.
 
 // spoilLoneTail has a write commit on a bare majority, which stops at once. Then the end of
 // one holder's log is damaged, and that node returns with the replicas that missed the write.
@@ -78,7 +77,6 @@ func (w *world) spoilTail(m *machine) {
 
 // blankLoneTail has a write commit on a bare majority of a cluster at rest, and all nodes stop at once.
 // One holder's disk then undoes a sector of its last write, which leaves no trace, and all start together.
-// It is not drawn among the other faults: they could put every sound holder out of reach.
 func (w *world) blankLoneTail() {
 	shard, holders, others := w.drawBareMajority()
 	if holders == nil {

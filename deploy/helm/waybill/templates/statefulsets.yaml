@@ -51,6 +51,8 @@ spec:
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            # Not a flag, which 1.0.0 would refuse on the way back from an upgrade.
+            - {name: WAYBILL_RUN_DIR, value: /run/waybill}
           args:
             - serve
             - --name=$(POD)
@@ -93,9 +95,15 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/waybill}
-      {{- if not .Values.insecure }}
+            - {name: run, mountPath: /run/waybill}
+            {{- if not .Values.insecure }}
             - {name: certs, mountPath: /etc/waybill, readOnly: true}
+            {{- end }}
       volumes:
+        # It outlasts a container but not its pod, and so tells a restart from a reboot.
+        - name: run
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
+      {{- if not .Values.insecure }}
         # A directory for each pod of this zone, as pods share one template.
         - name: certs
           secret:

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/control/admin"
+)
+
+func newDoWithoutCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "do-without NAME... [--accept-loss]",
+		Short: "Let rebooted nodes go on without the word of absent ones",
+		Long: "After a reboot a node can't show that its disk has not gone back in time, so each of its replicas waits for all its peers.\n" +
+			"This lets those that wait now for the named nodes go on. If their disks are sound, nothing is lost. If one is an old copy,\n" +
+			"or has undone its last writes, the acknowledged writes that only it and an absent node had are gone.\n\n" +
+			"Without --accept-loss it only says who waits.",
+		Args: someArgs("node"),
+	}
+	client := adminClient(cmd)
+	cmd.ValidArgsFunction = completeNodes(client)
+	// This brings back the shards that wait for a dead node. It is off because nothing can show that no write is lost.
+	// Give it when the node will not be back soon enough, and no disk was put back: journal/old-disks.md.
+	accept := cmd.Flags().Bool("accept-loss", false, "do it, and give up any write that only those nodes still have")
+	_ = cmd.Flags().SetAnnotation("accept-loss", onlyTyped, nil) // It fails only for an unknown flag.
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		found, err := client.DoWithout(cmd.Context(), admin.DoWithoutRequest{Nodes: names, AcceptLoss: *accept})
+		if err != nil {
+			return err
+		}
+		out, does := cmd.OutOrStdout(), "waits for"
+		if *accept {
+			does = "goes on without"
+		}
+		for _, w := range found {
+			fmt.Fprintf(out, "%s %s %s, in %d shards\n", w.Node, does, w.For, w.Shards)
+		}
+		switch {
+		case len(found) == 0:
+			fmt.Fprintf(out, "no node waits for %s\n", strings.Join(names, " or "))
+		case !*accept:
+			fmt.Fprintln(out, "Nothing was changed: give --accept-loss to let them go on")
+		}
+		return nil
+	}
+	return cmd
+}

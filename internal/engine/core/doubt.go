@@ -1,0 +1,143 @@
+package core
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+)
+
+// A start is proven if the disk lives up to the mark that its machine has kept: see package identity.
+// After any other, each replica is in doubt until it has heard from its peers: see shard/doubt.go.
+
+// These are logged when the end of the log is damaged, and when a replica in doubt goes on without a lost one's word.
+const (
+	DoubtWarning   = "the last writes to this disk may be lost, so each replica waits for the word of all its peers"
+	ExcusedWarning = "a peer has lost its disk, so this one is taken on trust: if it has gone back in time as well, writes may be lost"
+)
+
+// doubt is what the node as a whole does about a start that was not proven.
+type doubt struct {
+	// open is set until the disk has it that every replica has made up for all that it may have lost.
+	open bool
+	// waived are the nodes that an operator has said to do without.
+	waived []cluster.NodeID
+	// waiting describes the waits as of checked, and is nil if there are none.
+	waiting error
+	checked time.Duration
+	warned  bool
+}
+
+// doubtDisk is for a log whose end is damaged. The node may have acknowledged what it
+// has lost, so it goes on as an old copy does. That is saved first, as the evidence is about to go.
+func (config *Config) doubtDisk(reason error) error {
+	config.Logger.Warn(DoubtWarning, "reason", reason)
+	config.Identity.InDoubt = true
+	return config.SaveIdentity(*config.Identity)
+}
+
+// beginRun weighs the disk, whose log ends at end, and saves the verdict before the mark that it rests on is replaced.
+func (c *Core) beginRun(end uint64) error {
+	config, id := &c.config, c.config.Identity
+	kept := config.Kept.Against(id)
+	if config.Reopened {
+		id.Weigh(kept, end)
+	}
+	if err := id.Begin(config.Nonce, end); err != nil {
+		return err
+	}
+	c.keep(kept, config.Nonce)
+	if err := config.SaveIdentity(*id); err != nil {
+		return err
+	}
+	c.doubt.open = id.Doubted()
+	c.syncs = syncs{requested: end}
+	c.setSynced(end)
+	return nil
+}
+
+func (c *Core) tendDoubt() {
+	d := &c.doubt
+	if !d.open {
+		return
+	}
+	if !d.warned && slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.shards.Excused }) {
+		d.warned = true
+		c.config.Logger.Warn(ExcusedWarning)
+	}
+	if c.now.Mono-d.checked >= timeout.Tick {
+		d.checked = c.now.Mono
+		// The node logs each new error.
+		if waits := c.waits(); len(waits) == 0 {
+			d.waiting = nil
+		} else if text := c.layout.DescribeWaits(waits); d.waiting == nil || d.waiting.Error() != text {
+			d.waiting = errors.New(text)
+		}
+	}
+	c.liftDoubt()
+}
+
+// liftDoubt clears the disk's name once every replica has made up for whatever it may have lost.
+func (c *Core) liftDoubt() {
+	id := c.config.Identity
+	inDoubt := func(s *slot) bool { return s.replica != nil && s.replica.InDoubt() }
+	if !id.Doubted() || !c.Trusted() || c.storeJobs.running || slices.ContainsFunc(c.slots, inDoubt) {
+		return
+	}
+	id.Clear()
+	for _, l := range c.lanes {
+		l.shards.Doubted, l.shards.Suspect = false, false
+	}
+	cleared := *id
+	c.afterSync(func() {
+		c.host.Go(func() error { return c.config.SaveIdentity(cleared) }, func() { c.doubt = doubt{} })
+	})
+}
+
+// waits lists the nodes that are waited for, once they have had the time to answer.
+func (c *Core) waits() (waits []cluster.Wait) {
+	if !c.doubt.open || !c.hasWaited() {
+		return nil
+	}
+	shards := map[cluster.NodeID][]uint32{}
+	if c.standing.caution == shard.InDoubt {
+		for _, node := range c.unheard() {
+			shards[node] = nil
+		}
+	}
+	for _, s := range c.slots {
+		if s.replica != nil {
+			for _, node := range s.replica.WaitsFor() {
+				shards[node] = append(shards[node], s.shard)
+			}
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(shards)) {
+		waits = append(waits, cluster.Wait{For: node, Shards: shards[node]})
+	}
+	return waits
+}
+
+// unheard returns the peers that have yet to show the mark that they remember of this disk.
+func (c *Core) unheard() []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(c.standing.watched), func(node cluster.NodeID) bool {
+		return c.peers.Answered(node) || slices.Contains(c.doubt.waived, node)
+	})
+}
+
+// DoWithout is an operator's leave to go on without a node's word, for as long as this process
+// runs. It reports whether the node was waited for, and otherwise changes nothing.
+func (c *Core) DoWithout(node cluster.NodeID) bool {
+	if !slices.ContainsFunc(c.waits(), func(w cluster.Wait) bool { return w.For == node }) {
+		return false
+	}
+	c.doubt.waived, c.doubt.checked = append(c.doubt.waived, node), 0
+	for _, l := range c.lanes {
+		l.shards.Waived = c.doubt.waived
+	}
+	return true
+}

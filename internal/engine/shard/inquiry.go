@@ -1,0 +1,123 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+)
+
+// A replica in doubt needs the word of every other voter. All but one would not do: that one may be
+// the leader, which still counts an acknowledgement that the disk has forgotten. No time-out ends the wait.
+
+// inquiry weighs the words that a replica in doubt has had.
+type inquiry struct {
+	roster
+	words map[cluster.NodeID]Word
+	// group is the latest that anybody has applied. The replica's own may be as old as its disk.
+	group membership.Group
+}
+
+func (d *doubt) inquiry() inquiry {
+	q, at := inquiry{roster: d.roster, words: d.words, group: d.state.Group}, d.state.Applied
+	for _, w := range d.words {
+		if w.Holds && !w.terse && at.Before(w.Applied) {
+			q.group, at = w.Group, w.Applied
+		}
+	}
+	return q
+}
+
+type verdict struct {
+	// enough means that the words cover all that the replica may have done, and excused that a lost voter's is not among them.
+	enough, excused bool
+	// awaited are the nodes that it takes, or an operator's leave to do without.
+	awaited []cluster.NodeID
+}
+
+func (q inquiry) verdict() verdict {
+	// If a majority knows of no change under way, one that has no vote now has not been given one since.
+	// It must not wait for all, or a dead voter could never be replaced.
+	self, _ := q.group.Member(q.state.Replica)
+	settled := func(m membership.Member) bool { return q.spoke(m) && !q.words[m.ID.Node()].Changing }
+	if !self.Votes() && q.group.HasMajority(settled) {
+		return verdict{enough: true}
+	}
+
+	var absent, gone []cluster.NodeID
+	terse := false
+	for _, m := range q.group.Members {
+		node := m.ID.Node()
+		terse = terse || q.words[node].terse
+		switch {
+		case !m.Votes() || q.spoke(m) || !q.needsWordOf(node):
+		case q.forgot(m):
+			gone = append(gone, node)
+		default:
+			absent = append(absent, node)
+		}
+	}
+	if len(gone) > 0 || terse {
+		// Those that could have told of a move may not have. Any node of the placement may know of one.
+		for _, node := range q.env.Map.Placements[q.state.Shard].Nodes {
+			if q.needsWordOf(node) && !q.knowsNoLater(node) && !slices.Contains(absent, node) {
+				absent = append(absent, node)
+			}
+		}
+	}
+
+	// A voter whose disk is gone is the one bad disk, unless something tells against ours too.
+	ours := func(m membership.Member) bool { return m.ID == q.state.Replica }
+	sound := func(m membership.Member) bool {
+		return q.spoke(m) || q.waived(m.ID.Node()) || ours(m) && !q.env.Suspect
+	}
+	switch {
+	case len(absent) > 0:
+		return verdict{awaited: absent}
+	case len(gone) == 0 || q.group.HasMajority(sound):
+		return verdict{enough: true, excused: len(gone) > 0}
+	case q.group.HasMajority(func(m membership.Member) bool { return q.spoke(m) || ours(m) }):
+		return verdict{awaited: gone}
+	}
+	return verdict{} // Only a forced recovery can help.
+}
+
+// spoke goes by the replica, and not by its node: an empty disk knows nothing of what the lost one held.
+func (q inquiry) spoke(m membership.Member) bool {
+	w := q.words[m.ID.Node()]
+	return w.Holds && w.Replica == m.ID
+}
+
+func (q inquiry) waived(node cluster.NodeID) bool { return slices.Contains(q.env.Waived, node) }
+
+func (q inquiry) needsWordOf(node cluster.NodeID) bool {
+	return node != q.state.Replica.Node() && !q.waived(node)
+}
+
+// forgot reports whether a voter is gone for good: its node was removed, or runs without it. A tombstone shows only that the members have changed.
+func (q inquiry) forgot(m membership.Member) bool {
+	node := m.ID.Node()
+	return !q.listed(node) || q.knowsNoLater(node) && q.words[node].Replica != m.ID
+}
+
+// knowsNoLater reports whether a node has answered with no newer placement, and no replica that the group has not heard of.
+func (q inquiry) knowsNoLater(node cluster.NodeID) bool {
+	w, heard := q.words[node]
+	_, member := q.group.Member(w.Replica)
+	return heard && (member || q.group.Removed(w.Replica)) && w.Placed <= q.env.Map.Placements[q.state.Shard].Revision
+}
+
+// furthest leaves out what only a learner has logged, as that could never win an election.
+func (q inquiry) furthest() (term uint64, last raftlog.EntryID) {
+	for _, w := range q.words {
+		reached := w.Applied
+		if m, _ := q.group.Member(w.Replica); m.Votes() || w.terse {
+			reached = w.Last
+		}
+		if term = max(term, w.Term); last.Before(reached) {
+			last = reached
+		}
+	}
+	return term, last
+}

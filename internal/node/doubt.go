@@ -1,0 +1,46 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/storage/rundir"
+)
+
+// openMark does without a folder that nobody asked for, which costs waits and no safety.
+func openMark(config Config, disk cluster.DiskID) (*rundir.Mark, error) {
+	mark, err := rundir.Open(cmp.Or(config.RunDir, rundir.Default()), config.Dir, disk)
+	switch {
+	case err == nil:
+		return mark, nil
+	case config.RunDir != "":
+		return nil, fmt.Errorf("--run-dir: %w", err)
+	}
+	config.Logger.Warn("every restart of this node will wait for all its peers, as a reboot does: give --run-dir", "error", err)
+	return new(rundir.Mark), nil
+}
+
+// serveDoWithout takes an operator's leave to go on without a node's word. It names
+// the cluster, as a stranger may have this node's address in its map.
+func (n *Node) serveDoWithout(w http.ResponseWriter, r *http.Request) {
+	absent, err := strconv.ParseUint(r.FormValue("node"), 10, 16)
+	if err != nil || !n.running.Load() || r.FormValue("cluster") != n.catalog.Map().ID {
+		http.Error(w, "want a node of the cluster that runs here", http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), askTime)
+	defer cancel()
+	id := cluster.NodeID(absent)
+	waited, err := ask(ctx, n, func(c *core.Core) bool { return c.DoWithout(id) })
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	} else if waited {
+		n.config.Logger.Warn("an operator lets this node go on without a peer's word: if this disk has gone back in time, writes may be lost",
+			"peer", n.catalog.Map().NameOf(id))
+	}
+}

@@ -1,0 +1,73 @@
+// Package rundir keeps a node's latest mark in a mapped file in memory, which outlives
+// its process but not its machine's boot. Package identity says what that proves.
+package rundir
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+// Mark is the start of its file, and the path of the node's directory is the rest.
+// A zero Mark works too, and lasts as long as the process.
+type Mark struct{ disk, count, nonce, position, next atomic.Uint64 }
+
+const (
+	markSize   = int(unsafe.Sizeof(Mark{}))
+	markPrefix = "mark-"
+)
+
+// Open maps the mark of the disk at a path, for as long as the process runs. The caller has the
+// directory's lock. The name has the path, as a copy that runs on the same machine has the same disk id.
+func Open(folder, dir string, disk cluster.DiskID) (*Mark, error) {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err = errors.Join(err, prepare(folder)); err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("%s%x-%x", markPrefix, uint64(disk), crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)))
+	file, err := os.OpenFile(filepath.Join(folder, name), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// This also claims the page, or a full folder would end the process at the first Keep.
+	if _, err := file.WriteAt([]byte(dir), int64(markSize)); err != nil {
+		return nil, err
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, markSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	tidy(folder)
+	return (*Mark)(unsafe.Pointer(&memory[0])), nil
+}
+
+// Kept returns what Keep was last given, by this process or an earlier one.
+func (m *Mark) Kept() identity.Kept {
+	boot := identity.Boot{Count: m.count.Load(), Nonce: m.nonce.Load()}
+	return identity.Kept{Mark: identity.Mark{Disk: cluster.DiskID(m.disk.Load()), Boot: boot, Position: m.position.Load()}, Next: m.next.Load()}
+}
+
+// Keep makes no system call. If the process ends halfway through a new boot's mark, it leaves one of no disk.
+func (m *Mark) Keep(k identity.Kept) {
+	if !m.Kept().Mark.SameBoot(k.Mark) {
+		m.disk.Store(0)
+		m.count.Store(k.Mark.Boot.Count)
+		m.nonce.Store(k.Mark.Boot.Nonce)
+	}
+	m.position.Store(k.Mark.Position)
+	m.disk.Store(uint64(k.Mark.Disk))
+	m.next.Store(k.Next)
+}

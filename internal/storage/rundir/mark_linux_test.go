@@ -1,0 +1,68 @@
+package rundir
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+func inMemory(t *testing.T) string {
+	folder, err := os.MkdirTemp("/dev/shm", "waybill-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(folder) })
+	return folder
+}
+
+func open(t *testing.T, folder, dir string) *Mark {
+	mark, err := Open(folder, dir, 7)
+	require.NoError(t, err)
+	return mark
+}
+
+func TestMarkIsOfOneDiskAtOnePath(t *testing.T) {
+	folder, dir := inMemory(t), t.TempDir()
+	kept := identity.Kept{Mark: identity.Mark{Disk: 7, Boot: identity.Boot{Count: 2, Nonce: 3}, Position: 4}, Next: 5}
+	open(t, folder, dir).Keep(kept)
+	require.Equal(t, kept, open(t, folder, dir+"/.").Kept())
+	require.Zero(t, open(t, folder, t.TempDir()).Kept(), "a copy has a mark of its own")
+	other, err := Open(folder, dir, 8)
+	require.NoError(t, err)
+	require.Zero(t, other.Kept())
+}
+
+func TestFolderMustBeInMemory(t *testing.T) {
+	_, err := Open("/proc", t.TempDir(), 7)
+	require.ErrorContains(t, err, "not in memory")
+}
+
+func TestMarksOfDirectoriesLongGoneAreDeleted(t *testing.T) {
+	folder, stays, gone := inMemory(t), t.TempDir(), t.TempDir()
+	marks := func() []string {
+		names, err := filepath.Glob(filepath.Join(folder, markPrefix+"*"))
+		require.NoError(t, err)
+		return names
+	}
+	open(t, folder, stays)
+	open(t, folder, gone)
+	require.NoError(t, os.Remove(gone))
+	tidy(folder)
+	require.Len(t, marks(), 2)
+	for _, name := range marks() {
+		require.NoError(t, os.Chtimes(name, time.Time{}, time.Now().Add(-2*keptWithoutDirectory)))
+	}
+	tidy(folder)
+	require.Len(t, marks(), 1)
+}
+
+func BenchmarkKeep(b *testing.B) {
+	mark, kept := new(Mark), identity.Kept{Mark: identity.Mark{Disk: 7}}
+	for b.Loop() {
+		kept.Mark.Position++
+		mark.Keep(kept)
+	}
+}

@@ -1,0 +1,292 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+func (s script) staysOwnerless() {
+	s.runFor(5 * timeout.Longest)
+	s.Nil(s.owner(0))
+}
+
+// putBack rolls a stopped node's disk back to its backup, beneath the file system.
+func (s script) putBack(m *machine) {
+	m.disk.image, m.disk.harmed = m.disk.backup.clone(s.dice, false), true
+}
+
+// runEmpty runs a stopped node on another machine's empty disk for a moment.
+func (s script) runEmpty(m *machine) {
+	old, kept := m.disk, m.kept
+	m.replaceDisk()
+	m.start()
+	s.runFor(time.Second / 2)
+	m.stop(powerCut)
+	m.disk.gone, m.disk.harmed = true, true
+	m.disk, m.kept, old.gone = old, kept, false
+}
+
+// leaveOneHolder leaves all nodes stopped, and an acknowledged write on one disk alone. No node that missed it has a mark against the other.
+func (s script) leaveOneHolder(how ending) (wr *write, victim, holder, lagging *machine) {
+	victim, holder, lagging = s.cast()
+	lagging.stop(killed)
+	s.runFor(time.Second)
+	victim.backUp()
+	wr = s.apply(victim)
+	victim.stop(how)
+	holder.stop(powerCut)
+	s.runFor(time.Second)
+	s.putBack(victim)
+	return wr, victim, holder, lagging
+}
+
+func (s script) waitsForHolder(wr *write, holder *machine) {
+	for _, m := range s.machines {
+		if m != holder {
+			m.start()
+		}
+	}
+	s.staysOwnerless()
+	holder.start()
+	s.rest()
+	s.replays(holder, wr)
+}
+
+func TestDiskGoesBackAtAReboot(t *testing.T) {
+	tell(t, 3, func(s script) {
+		wr, _, holder, _ := s.leaveOneHolder(powerCut)
+		s.waitsForHolder(wr, holder)
+	})
+}
+
+func TestDiskGoesBackWhileItsMachineStaysUp(t *testing.T) {
+	tell(t, 3, func(s script) {
+		wr, _, holder, _ := s.leaveOneHolder(killed)
+		s.waitsForHolder(wr, holder)
+	})
+}
+
+// Until an upgrade is finalized, the answers have only a term and an entry.
+func TestDiskGoesBackInTheOldFormat(t *testing.T) {
+	tell(t, 3, func(s script) {
+		s.edit(func(layout *cluster.Map) {
+			layout.Formats = cluster.Formats{Required: cluster.FeedFormat, InUse: cluster.FeedFormat}
+		})
+		s.runFor(15 * time.Second)
+		wr, _, holder, _ := s.leaveOneHolder(powerCut)
+		s.after(25*time.Second, s.finalizeUpgrade)
+		s.waitsForHolder(wr, holder)
+	})
+}
+
+// The holder is out of reach again just after it has answered, so only its word keeps the other two from electing an owner.
+func TestHolderAnswersAndIsGone(t *testing.T) {
+	tell(t, 3, func(s script) {
+		wr, victim, holder, lagging := s.leaveOneHolder(powerCut)
+		s.cut(holder, lagging, 5*timeout.Longest)
+		s.cut(lagging, holder, 5*timeout.Longest)
+		s.startAll()
+		s.until("it has had every word", func() bool {
+			return victim.process == nil || len(victim.process.core.Replica(0).WaitsFor()) == 0
+		})
+		holder.stop(killed)
+		s.waitsForHolder(wr, holder)
+	})
+}
+
+func TestEmptyDiskDoesNotSpeakForTheLostOne(t *testing.T) {
+	tell(t, 3, func(s script) {
+		wr, victim, holder, lagging := s.leaveOneHolder(killed)
+		sound := holder.disk
+		holder.replaceDisk()
+		s.startAll()
+		s.staysOwnerless()
+		s.ErrorContains(victim.process.core.Ready(), "waits for "+holder.String())
+		holder.stop(powerCut)
+		holder.disk.gone = true
+		holder.disk, sound.gone = sound, false
+		holder.start()
+		s.rest()
+		s.replays(lagging, wr)
+	})
+}
+
+// The owner of an earlier term was only paused. It would overwrite the write, with the help of the disk that forgot the election.
+func TestDiskGoesBackToAnOwnerThatWasPaused(t *testing.T) {
+	tell(t, 3, func(s script) {
+		zombie, victim, holder := s.cast()
+		s.cut(zombie, holder, 30*time.Second)
+		s.cut(holder, zombie, 30*time.Second)
+		s.isolate(zombie, 5*time.Second)
+		zombie.process.pause(5 * time.Second)
+		s.runFor(10 * time.Millisecond)
+		victim.backUp()
+		s.runFor(3 * time.Second)
+		wr := s.apply(holder)
+		victim.stop(powerCut)
+		holder.stop(powerCut)
+		s.putBack(victim)
+		s.startAll()
+		s.runFor(2 * time.Second)
+		for range 10 {
+			s.submitWrite(zombie, s.stamped(zombie))
+			s.runFor(200 * time.Millisecond)
+		}
+		s.runFor(25 * time.Second)
+		s.rest()
+		s.replays(zombie, wr)
+	})
+}
+
+// moveAway has a node run on another machine, and leaves its directory on the first. The function that it returns starts that again.
+func (s script) moveAway(m *machine) (goBack func()) {
+	m.stop(killed)
+	m.backUp()
+	lingering := m.kept
+	m.kept = identity.Kept{}
+	m.start()
+	return func() {
+		s.putBack(m)
+		m.kept = lingering
+		m.start()
+	}
+}
+
+// The first machine has stayed up, and its mark proves the old directory. Only a peer's memory of the later run can refute that.
+func TestOldMachineMeetsAPeerThatHadNoTimeToLog(t *testing.T) {
+	tell(t, 3, func(s script) {
+		holder, victim, lagging := s.cast()
+		s.cut(holder, lagging, 5*time.Second)
+		lagging.stall(forGood)
+		goBack := s.moveAway(victim)
+		s.runFor(3 * time.Second)
+		s.submitWrite(holder, s.stamped(holder))
+		s.runFor(time.Second)
+		s.cutPower()
+		lagging.stalledUntil = 0
+		s.runFor(time.Second)
+		goBack()
+		lagging.start()
+		s.runFor(10 * time.Second)
+		holder.start()
+	})
+}
+
+func TestOldMachineAfterARunOnAnEmptyDisk(t *testing.T) {
+	tell(t, 3, func(s script) {
+		holder, victim, lagging := s.cast()
+		goBack := s.moveAway(victim)
+		s.rest()
+		lagging.stop(killed)
+		wr := s.apply(holder)
+		holder.stop(killed)
+		victim.stop(powerCut)
+		lagging.start()
+		s.runFor(time.Second)
+		s.runEmpty(victim)
+		lagging.stop(killed)
+		goBack()
+		s.waitsForHolder(wr, holder)
+	})
+}
+
+// The disk goes back to before a move. Both members that it remembers answer, and neither has the write.
+func TestDiskGoesBackToOtherMembers(t *testing.T) {
+	tell(t, 4, func(s script) {
+		victim, stays, leaves := s.cast()
+		joins := s.others()[0]
+		leaves.stop(killed)
+		s.runFor(time.Second)
+		victim.backUp()
+		s.place(0, victim.id, stays.id, joins.id)
+		s.runFor(15 * time.Second)
+		stays.stop(killed)
+		wr := s.apply(victim)
+		victim.stop(powerCut)
+		joins.stop(killed)
+		stays.start()
+		s.runFor(time.Second)
+		s.forgetMarks(victim)
+		s.putBack(victim)
+		s.waitsForHolder(wr, joins)
+	})
+}
+
+// forgetMarks runs a stopped node on more empty disks than its peers remember.
+func (s script) forgetMarks(m *machine) {
+	for range 6 {
+		s.runEmpty(m)
+	}
+}
+
+// The whole shard has moved on. One old member has a tombstone, and the other was away.
+func TestDiskGoesBackToAShardThatHasLeft(t *testing.T) {
+	tell(t, 6, func(s script) {
+		victim, buried, away := s.cast()
+		away.stop(killed)
+		s.runFor(time.Second)
+		victim.backUp()
+		old, heirs := s.layout(), s.others()
+		s.place(0, heirs[0].id, heirs[1].id, heirs[2].id)
+		s.until("the replica is deleted", func() bool { return buried.process.core.Replica(0) == nil && victim.process.core.Replica(0) == nil })
+		s.runFor(15 * time.Second)
+		s.apply(heirs[0])
+		victim.stop(powerCut)
+		for _, m := range heirs {
+			s.isolate(m, 30*time.Second)
+		}
+		s.forgetMarks(victim)
+		s.putBack(victim)
+		victim.layout, away.layout = old, old
+		s.startAll()
+		s.runFor(30 * time.Second)
+		s.rest()
+		s.Equal(1, s.count(victim))
+	})
+}
+
+// A snapshot of the volume from before the node's first run would found its replicas a second time.
+func TestDiskGoesBackToBeforeItsFirstRun(t *testing.T) {
+	tell(t, 3, func(s script) {
+		victim, holder, lagging := s.cast()
+		blank := s.newDisk()
+		blank.gone = true
+		_, err := blank.directory(blank.files, func() cluster.DiskID { return victim.disk.id })
+		s.NoError(err)
+		victim.disk.backup = &blank.image
+		lagging.stop(killed)
+		wr := s.apply(victim)
+		victim.stop(powerCut)
+		holder.stop(killed)
+		lagging.start()
+		s.forgetMarks(victim)
+		s.putBack(victim)
+		s.waitsForHolder(wr, holder)
+	})
+}
+
+// A copy that has run with copies of the others remembers runs that the originals never made.
+func TestRehearsedCopyCondemnsNobody(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, sound, copied := s.cast()
+		copied.stop(killed)
+		rehearsal := identity.Boot{Count: 2, Nonce: 1}
+		for _, m := range []*machine{owner, sound} {
+			h := liveness.Heartbeat{
+				Mark:      identity.Mark{Disk: copied.disk.id, Boot: identity.Boot{Count: 3, Nonce: 1}},
+				Witnessed: identity.Mark{Disk: m.disk.id, Boot: rehearsal},
+			}
+			m.process.input.Packets = append(m.process.input.Packets, core.Packet{From: copied.id, Data: wire.Pack(m.id, &h, nil)})
+		}
+		s.runFor(time.Second)
+		s.apply(owner)
+		copied.start()
+	})
+}
