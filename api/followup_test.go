@@ -31,7 +31,7 @@ func TestFollowUpsAreChecked(t *testing.T) {
 		"a move":                     {then("k", move), Cause_MALFORMED},
 		"nothing":                    {[]*FollowUp{nil}, Cause_MALFORMED},
 	} {
-		write := &WriteRequest{Client: "c", Seq: minSeq, Key: "k", Ops: []*Op{large}, Then: c.then}
+		write := &WriteRequest{Client: "c", Seq: MinSeq, Key: "k", Ops: []*Op{large}, Then: c.then}
 		request := &Request{Request: &Request_Write{Write: write}}
 		require.Equal(t, c.want, request.Check().GetCause(), name)
 	}

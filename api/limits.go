@@ -40,8 +40,8 @@ const (
 
 // A seq outside the years 2020 to 2200 is taken for a counter or for a time in another unit.
 const (
-	minSeq = 1_577_836_800_000_000
-	maxSeq = 7_258_118_400_000_000
+	MinSeq = 1_577_836_800_000_000
+	MaxSeq = 7_258_118_400_000_000
 )
 
 // Check returns an INVALID answer if r is malformed or passes a limit, and nil otherwise.
@@ -83,7 +83,7 @@ func (c *checker) write(w *WriteRequest) {
 	switch after := w.GetAfter(); {
 	case after >= w.GetSeq():
 		c.refuse(Cause_MALFORMED, "after must be less than seq: it names an earlier write")
-	case after != 0 && after < minSeq:
+	case after != 0 && after < MinSeq:
 		c.refuse(Cause_MALFORMED, "after must be 0 or the seq of an earlier write")
 	}
 	count, size := len(w.GetOps()), c.ops(w.GetOps())
@@ -143,7 +143,7 @@ func (c *checker) op(op *Op) {
 
 func (c *checker) id(client string, seq uint64) {
 	c.name("client", client, MaxClientSize)
-	if seq < minSeq || seq > maxSeq {
+	if seq < MinSeq || seq > MaxSeq {
 		c.refuse(Cause_MALFORMED, "seq %d is not a time: use the time of the write's first send, "+
 			"in microseconds since 1970, as given by GET /v1/time or by `now` in any answer", seq)
 	}

@@ -67,7 +67,7 @@ func (p *Plain) Begin(message []byte) bool {
 		return isName(p.Key, MaxKeySize) && r.at == r.end
 	}
 	p.Client, p.Seq, p.After, p.Key = r.bytes(writeClient), r.number(writeSeq), r.number(writeAfter), r.bytes(writeKey)
-	timely := p.Seq >= minSeq && p.Seq <= maxSeq && p.After < p.Seq && (p.After == 0 || p.After >= minSeq)
+	timely := p.Seq >= MinSeq && p.Seq <= MaxSeq && p.After < p.Seq && (p.After == 0 || p.After >= MinSeq)
 	return timely && isName(p.Client, MaxClientSize) && isName(p.Key, MaxKeySize) && p.More()
 }
 

@@ -33,7 +33,7 @@ func (p *Plain) BeginQueued(message []byte) (good bool) {
 		return false
 	}
 	p.Key, good = p.enterFollowUp()
-	return good && p.Seq >= minSeq && p.Seq <= maxSeq && isName(p.Client, MaxClientSize)
+	return good && p.Seq >= MinSeq && p.Seq <= MaxSeq && isName(p.Client, MaxClientSize)
 }
 
 // PlainFollowUps appends the encoded follow-ups of a plain write to list.

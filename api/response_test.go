@@ -15,7 +15,7 @@ var (
 
 func encodeApplied(results ...*Result) []byte {
 	response := (&Answer{Outcome: Outcome_APPLIED, Results: results}).Response()
-	response.Tag, response.Now = 1<<20, minSeq
+	response.Tag, response.Now = 1<<20, MinSeq
 	return AppendMessage(AppendMessage(nil, response), &Response{GatherMicros: 15000})
 }
 
@@ -43,7 +43,7 @@ func TestAnOrdinaryAnswerIsDecodedInOnePiece(t *testing.T) {
 func TestAnEncodedAnswerIsWrapped(t *testing.T) {
 	for _, answer := range []*Answer{{Outcome: Outcome_APPLIED, Results: []*Result{state}}, Refusal(Cause_CANCELLED, "why")} {
 		want := answer.Response()
-		want.Tag, want.Now = 1<<40, minSeq
+		want.Tag, want.Now = 1<<40, MinSeq
 		encoded := Encoded{Body: AppendMessage(nil, answer), Now: want.Now}
 		require.Equal(t, AppendMessage(nil, want), encoded.Append(nil, want.Tag))
 		require.Equal(t, answer.Outcome == Outcome_APPLIED, encoded.Applied())

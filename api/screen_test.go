@@ -9,7 +9,7 @@ import (
 )
 
 func encodeWrite(ops ...*Op) []byte {
-	write := &WriteRequest{Client: "hub-17/ABCDEFGHIJKL", Seq: minSeq + 2, After: minSeq, Key: "parcel/1Z9", Ops: ops}
+	write := &WriteRequest{Client: "hub-17/ABCDEFGHIJKL", Seq: MinSeq + 2, After: MinSeq, Key: "parcel/1Z9", Ops: ops}
 	return AppendMessage(nil, &Request{Tag: 1 << 20, Request: &Request_Write{Write: write}})
 }
 

@@ -2,8 +2,8 @@ package api
 
 // The library's stream starts as an HTTP/1.1 GET of StreamPath with
 // "Connection: Upgrade" and "Upgrade: " + StreamProtocol, which the node
-// answers with 101. From then on each side sends frames: Requests one way and
-// Responses, in any order, the other.
+// answers with 101, and its cluster's id in ClusterHeader. From then on each side sends frames:
+// Requests one way and Responses, in any order, the other.
 //
 // A frame is the length of its message and the message's CRC-32C, each in four
 // bytes, little-endian, and then the message.
@@ -14,11 +14,15 @@ package api
 // lost nothing, so sending again would not help. After a frame that is too long
 // or fails its checksum, it sends an UNKNOWN notice and hangs up.
 //
+// While a large frame arrives, with the client's pings behind it, the node sends notices that
+// hold nothing but when the next is due.
+//
 // A node that is short of CPU sets GatherMicros in its responses. A client may
 // ignore it, and should if it is only waiting for its answers.
 const (
 	StreamPath     = "/v1/stream"
 	StreamProtocol = "waybill/1"
+	ClusterHeader  = "Waybill-Cluster"
 
 	FrameHeaderSize = 8
 )

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -39,11 +40,30 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{driver: newDriver(config)}
-	if err := c.driver.await(ctx, newMapRequest()); err != nil {
+	if err := c.Connect(ctx); err != nil {
 		c.Close()
-		return nil, fmt.Errorf("dialling %v: %w", config.Addrs, err)
+		return nil, err
 	}
 	return c, nil
+}
+
+// Connect is the wait of Dial, for a client from New.
+func (c *Client) Connect(ctx context.Context) error {
+	if err := c.driver.await(ctx, newMapRequest()); err != nil {
+		return fmt.Errorf("dialling %v: %w", c.driver.config.Addrs, err)
+	}
+	return nil
+}
+
+// Trouble says why calls wait, if that is more than being offline: a token that can't be
+// renewed, an address of another cluster, or a request that is refused again and again.
+func (c *Client) Trouble() error {
+	c.driver.lock()
+	defer c.driver.unlock()
+	if obstacle, ok := errors.AsType[session.Obstacle](c.driver.session.Trouble()); ok {
+		return obstacle.Err
+	}
+	return nil
 }
 
 // Identity returns the `client` of this client's writes. It changes only if cluster time steps back.
@@ -76,6 +96,9 @@ type driver struct {
 	config     Config
 	dialer     dialer
 	goroutines sync.WaitGroup
+	// chains is held while writes that end unsent are called back. Each may be issued again,
+	// so the callbacks of two chains must not mingle. It is taken before mu.
+	chains sync.Mutex
 
 	mu      sync.Mutex
 	now     time.Duration // the device's clock when mu was taken

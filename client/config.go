@@ -24,7 +24,8 @@ type Config struct {
 	Name string
 
 	// Addrs lists some nodes, as "host:port" or as URLs. The client starts at a
-	// random one and learns the others from it. "https://" turns TLS on.
+	// random one and learns the others from it. "https://" turns TLS on. It keeps to the cluster
+	// that it first reaches, until most of these addresses lead to another, as after a restore.
 	Addrs []string
 
 	// Direct has the client hold the shard map and connect to each owner, which saves nearly every request a hop
@@ -51,13 +52,13 @@ type Config struct {
 
 	// RenewToken, if set, is asked for another token when a node finds the
 	// current one missing, expired or revoked. Open calls then go on under their
-	// ids, and wait while it fails. It must return once ctx ends.
+	// ids, and wait while it fails. It must return once ctx ends, which is after 20 s at the latest.
 	//
 	// Without it, or if the new token is refused too, a write that was sent ends
 	// in ErrUnknown. Any client with a good token of the same name can Retry it.
 	RenewToken func(ctx context.Context) (string, error)
 
-	// ReportExpired makes Retry return ErrExpired once the window has closed, and not look the outcome up. It is
+	// ReportExpired makes Retry and Cancel return ErrExpired once the window has closed, and not look the outcome up. It is
 	// off because most programs want the outcome. Turn it on in a tool that shows or tests the window itself. See
 	// journal/library-under-hard-use.md.
 	ReportExpired bool

@@ -2,7 +2,6 @@ package client
 
 import (
 	"io"
-	"net"
 	"sync"
 	"time"
 
@@ -24,7 +23,7 @@ type conn struct {
 	driver    *driver
 	link      *session.Link
 	addr      string
-	socket    net.Conn
+	socket    *countedSocket
 	stream    io.ReadWriter // socket, or TLS over it
 	early     []byte        // what came in behind the handshake
 	roundTrip time.Duration // of the handshake

@@ -94,18 +94,19 @@ func (d *dialer) connectWith(ctx context.Context, dial *session.Dial, token stri
 	// TLS and the upgrade take a round trip each, and on a bad network that is seconds.
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout+2*roundTrip)
 	defer cancel()
-	c := &conn{addr: addr, socket: socket, stream: socket}
+	c := &conn{addr: addr, socket: &countedSocket{Conn: socket}}
+	c.stream = c.socket
 	if config := d.config.TLS; config != nil {
 		if config.ServerName == "" {
 			config = config.Clone()
 			config.ServerName, _, _ = net.SplitHostPort(addr)
 		}
-		c.stream = tls.Client(socket, config)
+		c.stream = tls.Client(c.socket, config)
 	}
 
 	unwatch := context.AfterFunc(ctx, c.Close)
 	began := time.Now()
-	err = c.upgrade(token, dial.Patient)
+	err = c.upgrade(token, dial)
 	c.roundTrip = time.Since(began)
 	if !unwatch() {
 		err = ctx.Err()
@@ -117,13 +118,13 @@ func (d *dialer) connectWith(ctx context.Context, dial *session.Dial, token stri
 	return c, nil
 }
 
-func (c *conn) upgrade(token string, patient bool) error {
+func (c *conn) upgrade(token string, dial *session.Dial) error {
 	request := "GET " + api.StreamPath + " HTTP/1.1\r\nHost: " + c.addr +
 		"\r\nConnection: Upgrade\r\nUpgrade: " + api.StreamProtocol + "\r\n"
 	if token != "" {
 		request += "Authorization: Bearer " + token + "\r\n"
 	}
-	if patient {
+	if dial.Patient {
 		request += "Prefer: wait=" + startWait + "\r\n"
 	}
 	if _, err := io.WriteString(c.stream, request+"\r\n"); err != nil {
@@ -140,6 +141,7 @@ func (c *conn) upgrade(token string, patient bool) error {
 		if got := response.Header.Get("Upgrade"); !strings.EqualFold(got, api.StreamProtocol) {
 			return fmt.Errorf("the node speaks %q, not %s", got, api.StreamProtocol)
 		}
+		dial.Cluster = response.Header.Get(api.ClusterHeader)
 		if reader.Buffered() > 0 {
 			c.early, _ = reader.Peek(reader.Buffered())
 		}

@@ -75,6 +75,8 @@ type fakeNode struct {
 	conns   map[net.Conn]bool
 	// handshake is how long it takes to open a stream.
 	handshake time.Duration
+	// cluster is what it says that it is of.
+	cluster string
 
 	dials, pings, maps, writes, forwards int
 }
@@ -116,7 +118,7 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 
 func (f *fakeCluster) addNode() {
 	id := len(f.nodes)
-	f.nodes = append(f.nodes, &fakeNode{id: id, addr: fmt.Sprintf("n%d:7400", id), conns: map[net.Conn]bool{}})
+	f.nodes = append(f.nodes, &fakeNode{id: id, addr: fmt.Sprintf("n%d:7400", id), cluster: "ours", conns: map[net.Conn]bool{}})
 }
 
 // with runs change under the lock, and then looks at what waits.
@@ -225,7 +227,7 @@ func (f *fakeCluster) upgrade(n *fakeNode, conn net.Conn, reader *bufio.Reader) 
 		return false
 	}
 	f.mu.Lock()
-	health, token, handshake := n.health, f.token, n.handshake
+	health, token, handshake, cluster := n.health, f.token, n.handshake, n.cluster
 	f.mu.Unlock()
 	time.Sleep(handshake)
 	for health == paused {
@@ -240,7 +242,7 @@ func (f *fakeCluster) upgrade(n *fakeNode, conn net.Conn, reader *bufio.Reader) 
 		io.WriteString(conn, "HTTP/1.1 401 Unauthorized\r\n\r\n"+`{"outcome":"INVALID","reason":"bad token"}`)
 		return false
 	}
-	io.WriteString(conn, "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: "+api.StreamProtocol+"\r\n\r\n")
+	io.WriteString(conn, "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: "+api.StreamProtocol+"\r\nWaybill-Cluster: "+cluster+"\r\n\r\n")
 	return true
 }
 

@@ -35,6 +35,13 @@ func (c *Client) readPage(ctx context.Context, history *api.HistoryRequest) (*ap
 	return r.page, err
 }
 
+// A page is of no use until all of it has come, and the answers to writes wait behind it. So a consumer
+// begins with a small one, and makes it pageStep times larger or smaller until it takes between quickPage and slowPage.
+const (
+	firstPage, pageStep = 16, 4
+	quickPage, slowPage = time.Second, 5 * time.Second
+)
+
 // Consumer follows a history, and returns each event once and in order. It is for one goroutine at a time.
 //
 // To act on each event exactly once, save a page's Cursor in the same transaction as
@@ -55,7 +62,7 @@ func (c *Client) ConsumeFrom(key, field string, position uint64) *Consumer {
 }
 
 func (c *Client) consume(first *api.HistoryRequest) *Consumer {
-	first.Limit = api.MaxPageEvents
+	first.Limit = firstPage
 	first.SetWait(api.MaxWait)
 	return &Consumer{client: c, next: first}
 }
@@ -65,7 +72,9 @@ func (c *Client) consume(first *api.HistoryRequest) *Consumer {
 // It fails with ErrLostPlace rather than skip an event, or go on in another history.
 func (c *Consumer) Next(ctx context.Context) (*api.HistoryPage, error) {
 	for {
+		began := time.Now()
 		page, err := c.client.readPage(ctx, c.next)
+		c.resize(page, time.Since(began))
 		if err != nil {
 			return nil, err
 		}
@@ -73,5 +82,15 @@ func (c *Consumer) Next(ctx context.Context) (*api.HistoryPage, error) {
 		if len(page.GetEvents()) > 0 {
 			return page, nil
 		}
+	}
+}
+
+// resize follows a read, which gave no page if it failed.
+func (c *Consumer) resize(page *api.HistoryPage, took time.Duration) {
+	switch got := uint32(len(page.GetEvents())); {
+	case page == nil || got > 0 && took > slowPage:
+		c.next.Limit = max(cmp.Or(got, c.next.Limit)/pageStep, 1)
+	case got == c.next.Limit && took < quickPage:
+		c.next.Limit = min(got*pageStep, api.MaxPageEvents)
 	}
 }

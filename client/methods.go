@@ -24,7 +24,7 @@ func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, err
 // more asynchronous calls, but must not block. Callbacks run in any order, and
 // perhaps at once. A context that cannot end, such as context.Background, is cheapest.
 //
-// If ctx ends before the write is sent, the later asynchronous writes to its key end in
+// If ctx ends before the write is sent, the later writes to its key end in
 // ErrNotSent too. Their callbacks run in issue order, so each may issue its write again.
 func (c *Client) WriteAsync(ctx context.Context, key string, ops []Op, done func(Receipt, error)) error {
 	return c.SaveAndWriteAsync(ctx, key, ops, nil, done)
@@ -37,7 +37,6 @@ func (c *Client) WriteAsync(ctx context.Context, key string, ops []Op, done func
 // If save fails, it must have kept nothing, and the write ends in ErrNotSent.
 func (c *Client) SaveAndWriteAsync(ctx context.Context, key string, ops []Op, save func(SavedWrite) error, done func(Receipt, error)) error {
 	r := newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops})
-	r.call.Chained = true
 	if save != nil {
 		r.call.Save = func() { c.driver.save(r, save) }
 	}
@@ -76,7 +75,7 @@ func (c *Client) RetryAsync(ctx context.Context, write SavedWrite, done func(Rec
 }
 
 // Cancel settles a write: it returns the write's result if it has applied, and
-// otherwise makes sure that it never will, and returns ErrNotApplied.
+// otherwise makes sure that it never will, and returns ErrNotApplied. After the window it looks the outcome up.
 //
 // That also shuts out the earlier writes of the same client to the same shard
 // that have not arrived. Cancel first waits for those that are open calls here.
@@ -147,6 +146,6 @@ func (c *Client) awaitReceipt(ctx context.Context, r *request) (Receipt, error) 
 }
 
 func (c *Client) submitWrite(ctx context.Context, r *request, done func(Receipt, error)) error {
-	r.written = done
+	r.written, r.call.Chained = done, r.call.Kind == session.Write
 	return c.driver.submit(ctx, r)
 }

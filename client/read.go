@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"net"
 	"os"
 	"time"
 
@@ -43,12 +44,17 @@ func (c *conn) pardon() {
 func (c *conn) readFrames() error {
 	buf := append(make([]byte, 0, minReadBuffer), c.early...)
 	response := new(api.Response)
+	c.socket.caughtUp()
 	for {
 		buf = withRoom(buf, len(buf)+1)
 		n, err := c.readSome(buf[len(buf):cap(buf)])
-		if n == 0 && err != nil {
+		if n == 0 && err != nil && !(errors.Is(err, os.ErrDeadlineExceeded) && c.partOfARecordCame(len(buf))) {
 			return err
 		}
+		if n == 0 {
+			continue
+		}
+		c.socket.caughtUp()
 		buf = buf[:len(buf)+n]
 		rest, need, err := c.deliver(buf, response)
 		if err != nil {
@@ -76,6 +82,34 @@ func (c *conn) readSome(buf []byte) (int, error) {
 	}
 	return c.stream.Read(buf)
 }
+
+// partOfARecordCame reports a sign of life that TLS hides: on a slow link one of its records takes seconds.
+func (c *conn) partOfARecordCame(buffered int) bool {
+	s := c.socket
+	if s.received == s.told {
+		return false
+	}
+	s.told = s.received
+	c.driver.session.Heard(c.driver.lock(), c.link, buffered+s.received-s.whole)
+	c.pardon()
+	c.driver.unlock()
+	return true
+}
+
+// countedSocket is read by one goroutine.
+type countedSocket struct {
+	net.Conn
+	// received counts the bytes that were read. It was at whole when the stream last gave any, and at told when the session last heard.
+	received, whole, told int
+}
+
+func (s *countedSocket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	s.received += n
+	return n, err
+}
+
+func (s *countedSocket) caughtUp() { s.whole, s.told = s.received, s.received }
 
 func withRoom(buf []byte, size int) []byte {
 	if cap(buf) >= size {

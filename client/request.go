@@ -13,6 +13,7 @@ import (
 // request is a call and its way back to the caller.
 type request struct {
 	call    session.Call
+	ctx     context.Context
 	unwatch func() bool
 	// The caller has one of these: it waits, or it has a callback for a write, a record or a page.
 	awaited chan struct{}
@@ -61,14 +62,14 @@ func (d *driver) submit(ctx context.Context, r *request) error {
 	if err := ctx.Err(); err != nil && r.call.Kind != session.Retry {
 		return r.unanswered(err)
 	}
-	r.call.Owner = r
+	r.call.Owner, r.ctx = r, ctx
 	now := d.lock()
 	defer d.unlock()
 	if err := d.session.Submit(now, &r.call); err != nil {
 		return r.unanswered(err)
 	}
 	if ctx.Done() != nil {
-		r.unwatch = context.AfterFunc(ctx, func() { d.giveUp(r, ctx.Err()) })
+		r.unwatch = context.AfterFunc(ctx, func() { d.giveUp(r) })
 	}
 	return nil
 }
@@ -82,13 +83,24 @@ func (d *driver) await(ctx context.Context, r *request) error {
 	return r.err
 }
 
-func (d *driver) giveUp(r *request, why error) {
+// giveUp is for a request whose context has ended.
+func (d *driver) giveUp(r *request) {
+	if r.call.Chained {
+		d.chains.Lock()
+		defer d.chains.Unlock()
+	}
 	now := d.lock()
 	defer d.unlock()
+	// The goroutines of contexts that end together start in any order.
+	first := &r.call
+	if first.Chained {
+		first = first.FirstUnsent(func(w *session.Call) bool { return w.Owner.(*request).ctx.Err() != nil })
+	}
+	why := first.Owner.(*request).ctx.Err()
 	if trouble := d.session.Trouble(); trouble != nil {
 		why = fmt.Errorf("%w (last trouble: %v)", why, trouble)
 	}
-	d.session.GiveUp(now, &r.call, why)
+	d.session.GiveUp(now, first, why)
 }
 
 // save runs under the lock, and gives the caller's function a goroutine of its own.
@@ -98,6 +110,8 @@ func (d *driver) save(r *request, save func(SavedWrite) error) {
 		err := save(write)
 		if err != nil {
 			err = fmt.Errorf("saving the write: %v", err) // Whatever err is, it must not pass for an outcome.
+			d.chains.Lock()
+			defer d.chains.Unlock()
 		}
 		d.session.Saved(d.lock(), &r.call, err)
 		d.unlock()

@@ -25,6 +25,8 @@ type yesNode struct{}
 func (yesNode) Now() uint64  { return uint64(time.Now().UnixMicro()) }
 func (yesNode) Ready() error { return nil }
 
+func (yesNode) Cluster() string { return "fake" }
+
 func (yesNode) Map(bool) *api.ShardMap {
 	return &api.ShardMap{Shards: 2000, WindowMicros: uint64(time.Hour.Microseconds())}
 }

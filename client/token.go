@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client/session"
 )
+
+// renewTimeout ends a renewal whose answer was lost. Every other dial waits for it.
+const renewTimeout = 20 * time.Second
 
 // connect opens a stream, with a new token if the present one is no good.
 // It returns a *RefusedError if the node refuses the client for good.
@@ -23,7 +27,7 @@ func (d *dialer) connect(ctx context.Context, dial *session.Dial, accepted func(
 	}
 	if token, err = d.renew(ctx, token); err != nil {
 		// Like a network that is down, this may pass, so it ends no call.
-		return nil, fmt.Errorf("renewing the token: %v", err)
+		return nil, session.Obstacle{Err: fmt.Errorf("renewing the token: %v", err)}
 	}
 	return d.connectWith(ctx, dial, token, accepted)
 }
@@ -39,6 +43,8 @@ func (d *dialer) renew(ctx context.Context, refused string) (string, error) {
 	if d.token != refused {
 		return d.token, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+	defer cancel()
 	token, err := d.config.RenewToken(ctx)
 	if err != nil {
 		return "", err

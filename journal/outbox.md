@@ -36,8 +36,8 @@ small, but not nil, and care at the restart cannot close it, since a copy of the
 network. Only the server could, by refusing a write whose predecessor has expired unrecorded, and the
 library's own writes rely on its not doing so. So chaining was not built.
 
-With one at a time, `after` is never used, and no order is needed between identities. So each run of
-the program takes a new identity, as the library does, and the file holds no highest `seq`. Shards still
+With one at a time, `after` is never used, and no order is needed between identities. So each write has
+an identity of its own (in 1.0.0, each run of the program had), and the file holds no highest `seq`. Shards still
 go side by side, 16 at once, and share their commits. The price, on a busy machine with three local nodes:
 
 | A backlog of 1,000 writes | For each write, in three runs |

@@ -1,7 +1,7 @@
 package outbox
 
 import (
-	"context"
+	"cmp"
 	"errors"
 
 	"github.com/parcelwise/waybill/api"
@@ -10,17 +10,15 @@ import (
 
 // delivery takes one write from the disk to its result.
 type delivery struct {
-	file   *file
-	client *client.Client
-	life   context.Context
+	*Outbox
 	number uint64
 	entry  entry
 }
 
 // deliver returns true once the write's result is on disk, or false if the outbox is closed.
 // It calls stepAside if the write must wait for cluster time to catch up, which can take days.
-func (o *Outbox) deliver(c *client.Client, number uint64, stepAside func()) bool {
-	d := &delivery{file: o.file, client: c, life: o.life, number: number}
+func (o *Outbox) deliver(number uint64, stepAside func()) bool {
+	d := &delivery{Outbox: o, number: number}
 	obtainAnswer := func() error {
 		err := d.obtainAnswer()
 		if errors.Is(err, client.ErrClockAhead) {
@@ -54,6 +52,17 @@ func (d *delivery) obtainAnswer() error {
 		if err != nil {
 			return err
 		}
+		// Only a lost future of this file can have used the write's identity since.
+		if answer.Cause == api.Cause_SUPERSEDED && d.entry.Tag != "" {
+			later, err := d.recall(d.entry.Write.ID)
+			if err != nil {
+				return err
+			}
+			if later != d.entry.Write.ID {
+				d.entry.Write.ID = later
+				continue
+			}
+		}
 		// Any other NOT_APPLIED is a decision, by a condition or by a person, and stands.
 		if answer.Cause != api.Cause_NEVER_ARRIVED {
 			d.entry.Answer, err = answer.MarshalVT()
@@ -66,12 +75,9 @@ func (d *delivery) obtainAnswer() error {
 
 // takeID gives the entry an id only when its shard serves, and once that id is on disk.
 func (d *delivery) takeID() (err error) {
-	// A forced recovery gives up every id from before its end. A write that has none yet can wait for that.
-	if _, err := d.client.Route(d.life, d.entry.Write.ID.Key); err != nil {
-		return err
-	}
 	numbered := d.entry
-	if numbered.Write.ID, err = d.client.NewID(d.life, d.entry.Write.ID.Key); err != nil {
+	numbered.Tag = cmp.Or(numbered.Tag, newTag())
+	if numbered.Write.ID, err = d.chooseID(numbered.Tag); err != nil {
 		return err
 	}
 	if err := d.file.update(d.number, numbered); err != nil {
@@ -88,7 +94,7 @@ func (d *delivery) ask() (*api.Answer, error) {
 		return answer, err
 	}
 	// INVALID speaks of one copy. A node of another version may have taken an earlier one.
-	cancelled, err := d.lookUpIfExpired(answerOf(d.client.Cancel(d.life, d.entry.Write.ID)))
+	cancelled, err := answerOf(d.client.Cancel(d.life, d.entry.Write.ID))
 	switch {
 	case err != nil:
 		return nil, err
@@ -98,11 +104,4 @@ func (d *delivery) ask() (*api.Answer, error) {
 		return answer, nil
 	}
 	return cancelled, nil
-}
-
-func (d *delivery) lookUpIfExpired(answer *api.Answer, err error) (*api.Answer, error) {
-	if answer.GetOutcome() != api.Outcome_EXPIRED {
-		return answer, err
-	}
-	return answerOf(d.client.Outcome(d.life, d.entry.Write.ID))
 }

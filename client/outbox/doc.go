@@ -16,7 +16,8 @@
 // One write to a shard is numbered at a time. Were two, the window could close
 // between their ids, and the second apply before the first was issued again.
 //
-// The file is kept twice, so damage to one copy loses nothing. The two are the
-// only record of what was sent. Never restore them from a backup or copy them to
-// another device: their queued writes would apply a second time.
+// The file is kept twice, so damage to one copy loses nothing. If both go back in
+// time, the cluster tells which writes were sent since, for as long as it keeps
+// outcomes (lookback.go). Older ones would apply a second time, and so might those
+// of a copy that runs beside its original. So never restore or copy the files.
 package outbox

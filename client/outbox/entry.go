@@ -51,12 +51,14 @@ type entry struct {
 	// Write has no Client and no Seq until it is numbered.
 	Write client.SavedWrite `json:"write"`
 	Note  []byte            `json:"note,omitempty"`
+	// Tag makes the write's identity. Those that version 1.0 queued have none until they are numbered.
+	Tag string `json:"tag,omitempty"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
 }
 
 func newEntry(w Write) entry {
-	return entry{Write: client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops, Then: w.Then}, Note: w.Note}
+	return entry{Write: client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops, Then: w.Then}, Note: w.Note, Tag: newTag()}
 }
 
 func (e entry) result(number uint64) (Result, error) {

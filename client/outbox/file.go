@@ -79,6 +79,9 @@ func (f *file) commit(c *commit) error {
 	f.mu.Unlock()
 
 	err := f.append(f.recordOf(batch))
+	if isDiskFull(err) && f.log.Sync() == nil {
+		err = f.makeRoomFor(batch, err)
+	}
 	for _, other := range batch {
 		other.done = true
 		if other.err == nil {
@@ -93,6 +96,9 @@ func (f *file) recordOf(batch []*commit) record {
 	r := record{Last: f.queue.last}
 	writes, bytes := len(f.queue.byNumber), f.queue.bytes
 	for _, c := range batch {
+		if c.err != nil {
+			continue
+		}
 		if c.adds {
 			s := &c.steps[0]
 			if writes >= f.maxWrites || bytes+s.Size > f.maxBytes {
@@ -115,6 +121,9 @@ func (f *file) append(r record) error {
 	if len(r.Steps) == 0 {
 		return nil
 	}
+	if err := f.log.Room.Hold(f.roomFor(r)); err != nil {
+		return err
+	}
 	if err := save(r, f.log.Append); err != nil {
 		return err
 	}
@@ -122,10 +131,14 @@ func (f *file) append(r record) error {
 	f.queue.apply(r)
 	f.mu.Unlock()
 	if f.log.Size() > 2*f.queue.stored+spareBytes {
-		_ = save(f.queue.snapshot(), f.log.Replace) // If this fails the log is only long, and the next commit tries again.
+		f.rewrite()
+		f.log.Room.Shrink(f.queue.stored + headroom(f.queue.largest))
 	}
 	return nil
 }
+
+// rewrite shortens the log. If it fails the log is only long, and a later commit tries again.
+func (f *file) rewrite() { _ = save(f.queue.snapshot(), f.log.Replace) }
 
 func save(r record, to func([]byte) error) error {
 	encoded, err := json.Marshal(r)

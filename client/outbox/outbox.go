@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox/internal/mirror"
 )
 
 var (
-	// ErrFull means that the outbox is at a limit, and did not take the write.
+	// ErrFull means that the outbox is at a limit, or its disk could not hold what sending takes, and it did not take the write.
 	ErrFull = errors.New("outbox: full: writes must be sent, and their results forgotten")
 	// ErrClosed ends the calls that wait when the outbox is closed.
 	ErrClosed = errors.New("outbox: closed")
@@ -24,8 +25,8 @@ var (
 
 // Config says where an outbox is, and how it reaches the cluster.
 type Config struct {
-	// Path names the file, in a directory that exists. One process may have it open.
-	// Beside it are its second copy, Path+".copy", and Path+".lock".
+	// Path names the file, in a directory that exists. One process may have it open, by whatever name.
+	// Beside it are its second copy, Path+".copy", and Path+".lock" and Path+".room".
 	Path string
 	// Client is what the outbox dials with, in the background and for as long as it takes.
 	Client client.Config
@@ -41,12 +42,15 @@ type Config struct {
 type Outbox struct {
 	config Config
 	file   *file
+	client *client.Client
 
 	life    context.Context // ends with Close
 	stop    context.CancelFunc
 	sending sync.WaitGroup
 	// queued holds a token while the file may have writes that the sender has not seen.
 	queued chan struct{}
+	// halvings counts how often firstReach has proved too far.
+	halvings atomic.Int32
 
 	mu      sync.Mutex
 	settled chan struct{} // closed and replaced at each new result
@@ -64,13 +68,16 @@ func Open(config Config) (*Outbox, error) {
 	config.MaxWrites = cmp.Or(config.MaxWrites, 100_000)
 	config.MaxBytes = cmp.Or(config.MaxBytes, 64<<20)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, 16)
-	config.Client = config.Client.Clone() // It is read later, in the background.
 	config.Client.ReportExpired = false
 	file, err := openFile(config)
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)
 	}
-	o := &Outbox{config: config, file: file, queued: make(chan struct{}, 1), settled: make(chan struct{})}
+	c, err := client.New(config.Client)
+	if err != nil {
+		return nil, errors.Join(err, file.close())
+	}
+	o := &Outbox{config: config, file: file, client: c, queued: make(chan struct{}, 1), settled: make(chan struct{})}
 	o.life, o.stop = context.WithCancel(context.Background())
 	o.sending.Go(o.send)
 	return o, nil
@@ -80,7 +87,7 @@ func Open(config Config) (*Outbox, error) {
 func (o *Outbox) Close() error {
 	o.stop()
 	o.sending.Wait()
-	return o.file.close()
+	return errors.Join(o.client.Close(), o.file.close())
 }
 
 // Put queues a write and returns its number, once it is on disk. Numbers count
@@ -129,16 +136,18 @@ type Status struct {
 	// Unsettled counts the writes without a result, and Settled the results not yet forgotten.
 	Unsettled, Settled int
 	// Trouble is the latest thing since the last result that waiting may not
-	// mend: a refused token, or a failing disk. Being offline is no trouble.
+	// mend: a token that is refused or can't be renewed, a shard that does not serve, or a failing disk.
+	// Being offline is no trouble.
 	Trouble error
 }
 
 // Status returns the outbox's present state.
 func (o *Outbox) Status() (Status, error) {
 	status, err := o.file.status()
+	obstacle := o.client.Trouble()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	status.Trouble = o.trouble
+	status.Trouble = cmp.Or(o.trouble, obstacle)
 	return status, err
 }
 

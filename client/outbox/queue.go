@@ -33,6 +33,8 @@ type queue struct {
 	unsettled, settled []uint64
 	// bytes is the sum of the sizes, and stored about the length of a snapshot.
 	bytes, stored int
+	// largest is the length of the longest entry that it has had.
+	largest int
 }
 
 func newQueue() queue { return queue{byNumber: map[uint64]step{}} }
@@ -60,6 +62,7 @@ func (q *queue) insert(s step) {
 	q.byNumber[s.Number] = s
 	q.bytes += s.Size
 	q.stored += len(s.Entry) + stepOverhead
+	q.largest = max(q.largest, len(s.Entry))
 }
 
 func (q *queue) remove(s step) {

@@ -7,6 +7,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -66,6 +67,8 @@ type scanner struct {
 	plan
 	box    *outbox.Outbox
 	passed atomic.Int32
+	// sent has the seqs of its writes, and lookBacks the tags of the look-ups that are about none of those.
+	sent, lookBacks sync.Map
 }
 
 func runScanner(encoded string) {
@@ -123,14 +126,22 @@ func (s *scanner) collectResults() {
 }
 
 func (s *scanner) sending(r *api.Request) bool {
-	if r.GetWrite() != nil {
+	if w := r.GetWrite(); w != nil {
+		s.sent.Store(w.Seq, true)
 		s.pass(beforeSend)
+	}
+	if id := r.GetOutcome(); id != nil {
+		if _, sent := s.sent.Load(id.Seq); !sent {
+			s.lookBacks.Store(r.Tag, true)
+		}
 	}
 	return true
 }
 
 func (s *scanner) hearing(r *api.Response) bool {
+	_, lookBack := s.lookBacks.Load(r.Tag)
 	switch answer := r.GetAnswer(); {
+	case lookBack:
 	case answer.GetOutcome() == api.Outcome_APPLIED:
 		s.pass(beforeAnswer)
 	case answer.GetOutcome() == api.Outcome_EXPIRED:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/client"
 )
 
 // The library waits out the network by itself. These pauses are for what it
@@ -18,14 +17,10 @@ const (
 
 // send delivers the first write of each shard, and so on, until the outbox is closed.
 func (o *Outbox) send() {
-	var c *client.Client
-	if !o.persist(func() (err error) {
-		c, err = client.Dial(o.life, o.config.Client)
-		return err
-	}) {
+	c := o.client
+	if !o.persist(func() error { return c.Connect(o.life) }) {
 		return
 	}
-	defer c.Close()
 
 	lanes := lanes{byShard: map[uint32][]uint64{}}
 	readQueue := func() error {
@@ -40,7 +35,7 @@ func (o *Outbox) send() {
 			shard, number := lanes.take()
 			o.sending.Go(func() {
 				free := sync.OnceFunc(func() { freed <- struct{}{} })
-				if o.deliver(c, number, free) {
+				if o.deliver(number, free) {
 					delivered <- shard
 					free()
 				}

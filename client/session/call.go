@@ -26,14 +26,14 @@ const (
 type Call struct {
 	// Owner is the host's, to find its own state by.
 	Owner any
-	// A write that expires becomes an Outcome.
+	// A write or a cancel that expires becomes an Outcome.
 	Kind    Kind
 	Request api.Request
 	// Write is the body of a write, so that it needs no allocation, and the id of a cancel or a
 	// look-up. Until a Write is first sent, it has no Client and no Seq.
 	Write    api.WriteRequest
 	Attempts int
-	// Chained is for a Write. If it ends unsent, so do the later chained ones to its key.
+	// Chained is for a Write. If it ends unsent, so do the later ones to its key.
 	Chained bool
 	// Save, if set, is called when a Write has its id. Nothing is sent until the host calls Saved.
 	Save func()
@@ -47,6 +47,7 @@ type Call struct {
 	ended  bool // the host has been told
 	hooks  [hooks]hook
 	unsent *callList
+	spare  bool // it is in calls.spare
 
 	lane           *lane
 	earlier, later *Call

@@ -15,10 +15,11 @@ const manyHints, shardsPerHint = 16, 128
 
 // node is an address that the client may dial.
 type node struct {
-	addr   string
-	zone   string
-	seed   bool // from Config.Addrs, and so kept even if no map lists it
-	listed bool // in the latest map
+	addr    string
+	zone    string
+	seed    bool   // from Config.Addrs, and so kept even if no map lists it
+	listed  bool   // in the latest map
+	cluster string // that it last said it was of
 
 	link       *Link
 	dialling   bool
@@ -32,7 +33,8 @@ func (n *node) gone() bool { return !n.listed && !n.seed }
 // clusterMap is what the client knows of the cluster.
 type clusterMap struct {
 	direct bool
-	shards int // fixed by the first map
+	id     string // or "" until a node has told it
+	shards int    // fixed by the first map
 	nodes  []*node
 
 	// Only a direct client has these.

@@ -16,6 +16,7 @@ const (
 	byState = iota
 	byLink
 	byKey
+	bySpare
 	hooks
 )
 

@@ -16,7 +16,7 @@
 //	lanes       the order of writes to a shard        lane.go
 //	unsent      which writes fail together            unsent.go
 //	stamper     the identity, and seqs                stamper.go
-//	clusterMap  nodes and owners                      clustermap.go
+//	clusterMap  nodes and owners                      clustermap.go, stranger.go
 //	links       connections, and the search for one   links.go, search.go
 //	pace, probe when to ping, and when to give up     probe.go
 //	budget      how many resends                      retry.go
@@ -26,7 +26,7 @@
 // of these places, so that no event needs to walk all calls:
 //
 //	out      on a link, until an answer or evidence
-//	timed    until its delay is over
+//	timed    until its delay is over, or a retry has a place in flight
 //	unpaid   until the budget has a resend for it
 //	stalled  until there is a connection, or a fresh sample of cluster time
 //	behind   until its predecessor in the lane is answered, or out on the same link

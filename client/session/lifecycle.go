@@ -32,13 +32,17 @@ const (
 type calls struct {
 	lists    [abandoned + 1]callList
 	byNumber intmap.Map[uint64, *Call] // active and abandoned
+	// spare has those of the abandoned that may be forgotten, as any later write of their identity shuts them out.
+	spare    callList
 	numbered uint64
 	maps     int // among the active
 	// Reads that wait for events take no place in flight, or they could keep writes out.
 	waiting [abandoned + 1]int
 }
 
-func newCalls() calls { return calls{byNumber: newTable[uint64, *Call]()} }
+func newCalls() calls {
+	return calls{byNumber: newTable[uint64, *Call](), spare: callList{hook: bySpare}}
+}
 
 func (cs *calls) inFlight() int { return cs.lists[active].size - cs.maps - cs.waiting[active] }
 
@@ -49,6 +53,10 @@ func (cs *calls) move(w *Call, to callState) {
 	}
 	if w.state != unlisted {
 		cs.lists[w.state].remove(w)
+	}
+	if w.spare {
+		cs.spare.remove(w)
+		w.spare = false
 	}
 	switch {
 	case to == active:
@@ -76,15 +84,18 @@ func (s *Session) Submit(now time.Duration, w *Call) error {
 		return ErrClosed
 	case w.Kind == Map:
 		s.start(w)
-	case s.calls.lists[queued].size >= s.config.MaxQueued+s.window.withheld(s.now):
+	case s.calls.lists[queued].size+max(s.calls.inFlight()-s.config.MaxInFlight, 0) >= s.config.MaxQueued+s.window.withheld(s.now):
 		return ErrQueueFull
+	case w.Kind == Retry && s.cluster.shards != 0:
+		// Those that have the places may all be waiting for this one. So it waits in its lane, where it is in order.
+		s.start(w)
 	case w.awaitsEvent() && s.calls.waiting[queued]+s.calls.waiting[active] >= maxWaiting:
 		return ErrQueueFull
 	default:
 		s.calls.move(w, queued)
 	}
 	s.run()
-	if w.Chained && w.Attempts == 0 && !w.ended {
+	if w.Kind == Write && w.Attempts == 0 && !w.ended {
 		s.unsent.add(w)
 	}
 	return nil
@@ -102,6 +113,18 @@ func (s *Session) admit() bool {
 	}
 	s.start(w)
 	return true
+}
+
+// startRetries is for those that came before the first map, and so could not join their lanes.
+func (s *Session) startRetries() {
+	queue := &s.calls.lists[queued]
+	for w := queue.first; w != nil; {
+		next := queue.next(w)
+		if w.Kind == Retry {
+			s.start(w)
+		}
+		w = next
+	}
 }
 
 func (s *Session) start(w *Call) {
@@ -191,7 +214,7 @@ func (s *Session) GiveUpAll(now time.Duration, why error) {
 	s.run()
 }
 
-// giveUp leaves a queued retry where it is, until its turn comes to take its place in a lane.
+// giveUp leaves a queued retry where it is, until it can take its place in a lane.
 func (s *Session) giveUp(w *Call, refusal *api.Response, why error) {
 	if w.unstamped() {
 		s.dropChain(w)
@@ -211,7 +234,17 @@ func (s *Session) abandon(w *Call) {
 	}
 	w.lane.wanted--
 	s.calls.move(w, abandoned)
-	if list := &s.calls.lists[abandoned]; list.size > s.config.MaxInFlight+s.config.MaxQueued {
-		s.forget(list.first, false)
+	// Nothing else orders the writes of an earlier identity, so all are kept. There are no more than the program had saved.
+	if w.Write.Client != s.stamper.identity {
+		return
+	}
+	spare := &s.calls.spare
+	spare.push(w)
+	w.spare = true
+	if oldest := spare.first; spare.size > s.config.MaxInFlight+s.config.MaxQueued {
+		spare.remove(oldest)
+		if oldest.spare = false; oldest.Write.Client == s.stamper.identity {
+			s.forget(oldest, false)
+		}
 	}
 }

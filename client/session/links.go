@@ -24,6 +24,8 @@ type Dial struct {
 	Addr string
 	// Patient means that other dials have failed, so a node that is starting should keep this one until it serves.
 	Patient bool
+	// Cluster is set by the host before Dialled, to the id that the node gave. Nodes of version 1.0 give none.
+	Cluster string
 
 	node     *node
 	at       time.Duration
@@ -40,6 +42,8 @@ type links struct {
 	open    []*Link
 	pending []*Dial
 	opened  bool // any, ever
+	// reachedListed is set once an address from a map has proved to be in reach.
+	reachedListed bool
 	// home takes whatever does not go straight to an owner. It is chosen again after any trouble.
 	home   *Link
 	search search
@@ -63,6 +67,13 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 		conn.Close()
 		return nil
 	}
+	if !s.recognize(d) {
+		conn.Close()
+		s.trouble = Obstacle{fmt.Errorf("the node at %s is of another cluster", d.Addr)}
+		ls.failed(d.node, s.now)
+		return nil
+	}
+	ls.reachedListed = ls.reachedListed || d.node.listed
 	afterOutage := len(ls.open) == 0 && ls.search.dials > eagerDials
 	if afterOutage {
 		// The cluster may be starting again, and on another time. New writes wait until a node
@@ -131,6 +142,14 @@ func (s *Session) closeLink(link *Link) {
 	for link.out.first != nil {
 		s.sendAt(link.out.first, s.now)
 	}
+}
+
+// out counts the attempts that are owed an answer.
+func (ls *links) out() (count int) {
+	for _, link := range ls.open {
+		count += link.out.size
+	}
+	return count
 }
 
 func (ls *links) close(link *Link) {

@@ -46,7 +46,7 @@ type pace struct {
 	roundTrip       time.Duration // of the latest ping, or of any quicker answer since
 	lossy           int           // answers until the last loss is forgotten
 	// silences counts the connections given up since the last answer. Each doubles the
-	// patience of later ones, so that a large write gets through a slow link in the end.
+	// patience of later ones, since it may be the link that is slow.
 	silences uint8
 }
 
@@ -140,6 +140,9 @@ func (s *Session) takeStatus(link *Link, r *api.Response) {
 	if r.RetryAfterMicros != 0 {
 		// The node's next notice may be a little late, and a ping would only lie in front of it.
 		p.quietUntil = s.now + min(micros(r.RetryAfterMicros), longBackoff) + cleanProbe
+	}
+	if r.Tag == 0 && r.Response == nil {
+		p.answeredAt = s.now // A large request is still arriving, so no answer is due.
 	}
 	if notice := r.GetAnswer(); notice != nil {
 		s.noteTrouble(link, notice)

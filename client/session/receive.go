@@ -55,14 +55,24 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 	if latest {
 		askedAt = w.sentAt
 	}
-	s.stamper.sample(r.Now, askedAt, s.now)
+	answer := r.GetAnswer()
+	lapsed := answer.GetCause() == api.Cause_UNAUTHENTICATED
+	if !lapsed {
+		// A fresh sample lets ids be made, which would only age while the client is refused.
+		s.stamper.sample(r.Now, askedAt, s.now)
+	}
 	link.probe.answeredAt = s.now
 
-	answer := r.GetAnswer()
 	if w.Kind == Map && answer == nil {
 		answer = s.takeMap(r)
 	}
 	switch {
+	case lapsed && w.isWrite():
+		// That settles nothing, so it keeps its place in the lane, as any write whose outcome is unknown.
+		s.resend(w, s.now+maxBackoff)
+		if w.state == active {
+			s.giveUp(w, nil, fmt.Errorf("refused as %v: %s", answer.Cause, answer.Reason))
+		}
 	case isFinal(w, r, answer):
 		if latest && !w.awaitsEvent() {
 			s.pace.measure(askedAt, s.now)
@@ -72,6 +82,9 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 		s.resolve(w, r)
 	case latest && w.link != nil:
 		s.noteTrouble(link, answer)
+		if w.refusals > 1 {
+			s.trouble = Obstacle{s.trouble}
+		}
 		s.takeRefusal(w, r, answer.GetCause())
 	}
 }
@@ -108,7 +121,7 @@ func (s *Session) noteTrouble(link *Link, answer *api.Answer) {
 // resolve ends w with its final answer.
 func (s *Session) resolve(w *Call, r *api.Response) {
 	outcome := r.GetAnswer().GetOutcome()
-	lookUp := w.Kind == Write || w.Kind == Retry && !s.config.ReportExpired
+	lookUp := w.Kind == Write || (w.Kind == Retry || w.Kind == Cancel) && !s.config.ReportExpired
 	if outcome == api.Outcome_EXPIRED && lookUp && w.state == active {
 		// The look-up gets a new number, so that late answers to the write are not taken for its own.
 		s.forget(w, false)

@@ -67,6 +67,7 @@ func (s *Session) takeMap(r *api.Response) *api.Answer {
 	case m.shards != 0 && m.shards != int(got.Shards):
 		return api.Refusal(api.Cause_NOT_SERVING, "the node has another number of shards, so it is of another cluster")
 	}
+	first := m.shards == 0
 	m.shards = int(got.Shards)
 	s.stamper.window = time.Duration(got.WindowMicros) * time.Microsecond
 	for _, link := range m.takeNodes(got.Nodes) {
@@ -76,6 +77,9 @@ func (s *Session) takeMap(r *api.Response) *api.Answer {
 	s.refreshWithin(refreshEvery)
 	if s.stamper.fresh(s.now) {
 		s.unstall()
+	}
+	if first {
+		s.startRetries()
 	}
 	return nil
 }

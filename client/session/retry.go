@@ -47,11 +47,12 @@ func (j jitter) of(wait time.Duration) time.Duration {
 // takeRefusal handles an answer to w's latest attempt that is not final.
 func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 	link, failures := w.link, oneMore(w.refusals)
+	parked := cause == api.Cause_NO_OWNER && s.now-w.sentAt >= failoverTime
 	w.avoid = nil
 	switch cause {
 	case api.Cause_NO_OWNER, api.Cause_NOT_SERVING:
 		// A node that has not even waited for an owner is cut off from its peers.
-		cutOff := cause == api.Cause_NO_OWNER && s.now-w.sentAt < failoverTime
+		cutOff := cause == api.Cause_NO_OWNER && !parked
 		// The first redirect is followed at once. So is one that leads to a dial, which has a backoff of its own.
 		w.avoid, failures = link.node, w.refusals
 		if s.links.leave(s.cluster.nodes, link, cutOff, s.now) {
@@ -73,6 +74,10 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 	}
 	w.refusals = oneMore(w.refusals)
 	s.resend(w, due)
+	if parked {
+		// The node has set the pace, and only a call that is parked there hears at once of a new owner.
+		w.charged = false
+	}
 
 	switch {
 	case w.waits == maxWaits && w.state == active:
@@ -100,8 +105,8 @@ func (s *Session) giveUpFrom(w *Call) {
 
 // budget bounds resends, other than those after a broken connection, which the backoff of dials bounds.
 //
-// While resends fail they are a quarter of the answers, and a trickle with which
-// the oldest calls find out for the rest. One that works pays for two more, so the
+// While resends fail they are a quarter of the answers, and a trickle for which
+// the calls take turns. One that works pays for two more, so the
 // rest follow within a few round trips.
 type budget struct {
 	tokens, limit, perSecond float64

@@ -59,7 +59,12 @@ func (ls *links) dialAnother(nodes []*node, now time.Duration) (again time.Durat
 	if at := ls.nextDialAt(); now < at {
 		return at
 	}
-	n := choose(nodes, ls.rand, now, func(n *node) bool { return n.link == nil && !n.dialling })
+	free := func(n *node) bool { return n.link == nil && !n.dialling }
+	n := choose(nodes, ls.rand, now, free)
+	if latest := ls.search.latest; !ls.reachedListed && latest != nil && latest.listed {
+		// A gateway may be the only way in. Whatever its trouble, it gets every other dial.
+		n = cmp.Or(choose(nodes, ls.rand, now, func(n *node) bool { return free(n) && !n.listed }), n)
+	}
 	if n == nil {
 		return never
 	}

@@ -62,7 +62,7 @@ func (s *Session) send(w *Call) bool {
 		return false
 	}
 	if w.charged {
-		s.unpaid.add(w, 0)
+		s.unpaid.add(w, s.now) // In turn, or old calls to a dead shard would take every token.
 		return false
 	}
 	if w.unstamped() && !s.stamper.fresh(s.now) {
@@ -76,7 +76,7 @@ func (s *Session) send(w *Call) bool {
 	case w.Kind != Cancel && w.earlier != nil && w.earlier.link != link:
 		// By another way it might arrive first, be refused for that, and go to the back.
 		w.behind = true
-	case link.conn.Full():
+	case link.conn.Full(), w.Kind == Retry && s.links.out()-s.calls.waiting[active] >= s.window.size(s.now):
 		s.sendAt(w, s.now+shortPause)
 	case w.unstamped() && !s.stamp(w):
 	default:

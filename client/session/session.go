@@ -103,6 +103,11 @@ func (s *Session) Connected() bool { return len(s.links.open) > 0 }
 // Trouble returns the last thing that went wrong since the last answer, for error messages.
 func (s *Session) Trouble() error { return s.trouble }
 
+// Obstacle is trouble that is more than being out of reach, or a moment's refusal.
+type Obstacle struct{ Err error }
+
+func (o Obstacle) Error() string { return o.Err.Error() }
+
 // NewID returns an id for a write, or a seq of 0 unless a node has told the time since the given one.
 func (s *Session) NewID(now, since time.Duration) (client string, seq uint64) {
 	if s.stamper.heardAt < since || !s.stamper.fresh(now) {

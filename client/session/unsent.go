@@ -8,7 +8,7 @@ import (
 // ErrEarlierNotSent ends a write so that it does not overtake one which its caller may issue again.
 var ErrEarlierNotSent = errors.New("an earlier write to this key was not sent")
 
-// unsent lists, by key and in issue order, the Chained writes that could not be sent at once.
+// unsent lists, by key and in issue order, the writes that could not be sent at once.
 type unsent map[string]*callList
 
 func (u unsent) add(w *Call) {
@@ -31,9 +31,21 @@ func (u unsent) remove(w *Call) {
 	}
 }
 
+// FirstUnsent returns the oldest write to w's key that has not been sent, is Chained and fits, if that is ahead of w. Otherwise it returns w.
+func (w *Call) FirstUnsent(fits func(*Call) bool) *Call {
+	if w.unsent != nil {
+		for p := w.unsent.first; p != w; p = w.unsent.next(p) {
+			if p.Chained && p.unstamped() && fits(p) {
+				return p
+			}
+		}
+	}
+	return w
+}
+
 // dropChain ends the writes that are chained behind w, newest first.
 func (s *Session) dropChain(w *Call) {
-	for w.unsent != nil && w.unsent.last != w {
+	for w.Chained && w.unsent != nil && w.unsent.last != w {
 		s.giveUp(w.unsent.last, nil, ErrEarlierNotSent)
 	}
 }

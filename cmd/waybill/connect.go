@@ -24,6 +24,8 @@ type clientFlags struct {
 	addr    string
 	json    bool
 	timeout time.Duration
+	// patient is for a request about a write that was sent. Its address has worked, so a node is given the whole timeout.
+	patient bool
 }
 
 func (f *clientFlags) register(cmd *cobra.Command) {
@@ -39,7 +41,11 @@ func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
 	if err := f.access.load(f.addr); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(dialTimeout, f.timeout))
+	wait := f.timeout
+	if !f.patient {
+		wait = min(wait, dialTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	c, err := client.Dial(ctx, client.Config{
 		ReportExpired: true,

@@ -51,11 +51,14 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 	}
 	defer c.Close()
 
-	from, err := h.start(ctx, c, key, field)
+	from, count, err := h.span(ctx, c, key, field)
 	if err != nil {
 		return readFailure(key, err)
 	}
 	left, consumer := cmp.Or(h.limit, math.MaxUint64), c.ConsumeFrom(key, field, from)
+	if !h.follow {
+		left = min(left, count)
+	}
 	for left > 0 {
 		var page *api.HistoryPage
 		if h.follow {
@@ -87,21 +90,28 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 	return nil
 }
 
-// start returns the first position to print, or 0 for the first that is kept.
-func (h *historyCommand) start(ctx context.Context, c *client.Client, key, field string) (uint64, error) {
+// span returns the first position to print, or 0 for the first that is kept, and how many events there are to print from there.
+func (h *historyCommand) span(ctx context.Context, c *client.Client, key, field string) (from, count uint64, err error) {
 	if h.last <= 0 {
-		return h.from, nil
+		return h.from, math.MaxUint64, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, h.timeout)
 	defer cancel()
-	page, err := c.Last(ctx, key, field, h.last)
+	// The newest events may not fit in one page, so this only finds where they end.
+	page, err := c.Last(ctx, key, field, 1)
 	switch {
-	case errors.Is(err, client.ErrNotFound):
-		return 0, nil
-	case len(page.GetEvents()) == 0:
-		return 0, err
+	case errors.Is(err, client.ErrNotFound), err == nil && len(page.Events) == 0:
+		return 0, uint64(h.last), nil
+	case err != nil:
+		return 0, 0, err
 	}
-	return page.Events[0].Position, nil
+	end := page.Events[0].Position + 1
+	from = end - min(uint64(h.last), end-1)
+	_, err = c.History(ctx, key, field, from, 1)
+	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && refusal.Cause == api.Cause_TRIMMED {
+		from, err = refusal.Position, nil
+	}
+	return from, end - min(from, end), err
 }
 
 func (h *historyCommand) print(out io.Writer, event *api.Event) error {

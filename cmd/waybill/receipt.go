@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -70,21 +72,39 @@ type settler func(*client.Client, context.Context, client.ID) (client.Receipt, e
 // settle makes one request about a write, and reports the outcome.
 func (f *writeFlags) settle(cmd *cobra.Command, key string, request settler) error {
 	f.id.Key = key
-	return f.once(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-		receipt, err := request(c, ctx, f.id)
-		answer := answerOf(receipt, err)
-		if answer == nil {
+	// A closed pipe must not end the program before it has given the outcome as its status.
+	signal.Ignore(syscall.SIGPIPE)
+	id, named := f.id, cmd.Flags().Changed("seq")
+	f.patient = named
+	var answer *api.Answer
+	err := f.once(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+		receipt, err := request(c, ctx, id)
+		if id, answer = receipt.ID, answerOf(receipt, err); answer == nil {
 			return errors.New(plain(err))
 		}
-		if f.json {
-			if err := printAnswerJSON(cmd.OutOrStdout(), receipt.ID, answer); err != nil {
-				return err
-			}
-		} else if answer.Outcome == api.Outcome_APPLIED {
-			fmt.Fprintf(cmd.OutOrStdout(), "APPLIED  %s  (%s)\n", describeResults(answer.Results), idFlags(receipt.ID))
-		}
-		return failureOf(cmd.Name(), receipt.ID, answer)
+		return nil
 	})
+	switch {
+	case err != nil && !named:
+		return err
+	case err != nil:
+		// Someone has sent that id, even if this run could not.
+		answer = &api.Answer{Outcome: api.Outcome_UNKNOWN, Reason: err.Error()}
+	}
+	if err := f.printAnswer(cmd.OutOrStdout(), id, answer); err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "waybill: the outcome is %v (%s), and printing it failed: %v\n", answer.Outcome, idFlags(id), err)
+	}
+	return failureOf(cmd.Name(), id, answer)
+}
+
+func (f *writeFlags) printAnswer(out io.Writer, id client.ID, answer *api.Answer) (err error) {
+	if f.json {
+		return printAnswerJSON(out, id, answer)
+	}
+	if answer.Outcome == api.Outcome_APPLIED {
+		_, err = fmt.Fprintf(out, "APPLIED  %s  (%s)\n", describeResults(answer.Results), idFlags(id))
+	}
+	return err
 }
 
 // answerOf puts the library's result in the API's terms. It returns nil if there was no answer and no attempt.

@@ -82,3 +82,11 @@ func (n *Node) Map(owners bool) *api.ShardMap {
 	}
 	return m
 }
+
+// Cluster implements server.Backend.
+func (n *Node) Cluster() string {
+	if !n.running.Load() {
+		return ""
+	}
+	return n.catalog.Map().ID
+}

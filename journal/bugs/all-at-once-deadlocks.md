@@ -1,6 +1,6 @@
 # all-at-once-deadlocks
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -8,8 +8,10 @@
 places go to whichever came first, and those wait for predecessors that lie in the same client's queue and get no place.
 A few end in ErrUnknown. The others wait behind those, and so does every other call of the client.
 
-**Cause**, by the lines of 1.0.0. client/session/lifecycle.go:94-97 admits calls in order of arrival, and only then do they join their lane by seq (lane.go:85). So the 256 places go to writes whose predecessors are still queued. A lane's head gets WAITING three times and is given up (retry.go:78), but stays as its head; calls that wait `behind` (send.go:103) are not sent, count no WAITING, and keep their places.
+**Cause.** Calls got their places in flight in order of arrival, so all of those could go to writes whose predecessors were still queued.
 
-**Fix.** None has been tried yet.
+**Fix.** A retry joins its lane at once, where it is in order, and waits there for a place on a connection.
 
-**Test.** `test/known/all-at-once-deadlocks`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestMoreRetriesThanMayBeInFlightCanComeInAnyOrder` in `client`.

@@ -1,6 +1,6 @@
 # applied-write-exits-1
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -11,8 +11,10 @@ B. when an id is resent with --client and --seq, as the advice after UNKNOWN say
 C. the same for `cancel` and `outcome`.
 The library calls B unknown: "a saved write was sent by someone, even if not by this call".
 
-**Cause**, by the lines of 1.0.0. B, C: cmd/waybill/connect.go:42-53 and 59-62: a failed `dial` is a plain error whatever the verb knows of the id, and it has 3 s, not --timeout. The library gets this right (client/request.go:172-174: "A saved write was sent by someone, even if not by this call"). A refused token at the dial (connect.go:48) takes the same path. A: cmd/waybill/receipt.go:80-82 returns the printing error in place of the outcome.
+**Cause.** A failed dial, and a failed print, were plain errors whatever the verb knew of the id.
 
-**Fix.** None has been tried yet.
+**Fix.** With `--client` and `--seq`, no node in reach means `UNKNOWN` and status 4, after the whole `--timeout`. If the answer can't be printed, standard error has it, and the status is still the outcome's.
 
-**Test.** `test/known/applied-write-exits-1`, which is expected to fail.
+**Cost.** With an id and a wrong address, the verb now waits 15 s and not 3.
+
+**Test.** `cmd/waybill/testdata/script/truth.txtar`.

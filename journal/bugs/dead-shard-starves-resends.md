@@ -1,6 +1,6 @@
 # dead-shard-starves-resends
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -10,8 +10,10 @@ Here three nodes of five go away and one comes back, which mends some shards and
 settings has 220 writes open to the others, which is under MaxInFlight, and one to a shard that mends.
 With READS=1 the 220 are consumers.
 
-**Cause**, by the lines of 1.0.0. client/session/send.go:14-16 gives each token to `unpaid.take()`, which is the lowest call number (containers.go:82; all are added with due 0 at send.go:65). Calls to dead shards keep their old numbers, come back every 4 s, and use all of the 16 tokens a second (retry.go:116). Any younger call that has been refused once is never paid for, nor is any later write to its shard. The comment at retry.go:103 ("the oldest calls find out for the rest") holds only if all calls wait for the same shard.
+**Cause.** Each token of the budget went to the oldest call, and calls to a dead shard stay the oldest.
 
-**Fix.** None has been tried yet.
+**Fix.** Calls take turns. A call that a node had kept while it waited for an owner is sent again for nothing, as the node has set its pace.
 
-**Test.** `test/known/dead-shard-starves-resends`, which is expected to fail.
+**Cost.** While a shard has no owner, each call to it is sent again every 4 s, where a client sent 16 a second in all.
+
+**Test.** `TestCallsToADeadShardLeaveResendsForOthers` in `client`.

@@ -1,6 +1,6 @@
 # emptied-outbox-opens
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -8,8 +8,10 @@
 bytes, as a repair of the file system may leave them, it takes the outbox for a new one. The queued writes are lost in
 silence, and numbers are given out again. The outbox never makes an empty file itself: each comes whole, by a rename.
 
-**Cause**, by the lines of 1.0.0. client/outbox/internal/mirror/mirror.go:73 takes `len(data) == 0` for "never made", and does not tell ErrNotExist from an empty file. The outbox itself never leaves an empty file: each is made whole by a rename (file.go:93-100).
+**Cause.** An empty file was taken for one that was never made.
 
-**Fix.** None has been tried yet.
+**Fix.** A log is new only if neither file exists and the lock's file is empty. That gets a line once the log exists.
 
-**Test.** `test/known/emptied-outbox-opens`, which is expected to fail.
+**Cost.** To start afresh, the lock's file must be moved aside too.
+
+**Test.** `TestFilesThatWereEmptiedOrRemovedAreNoNewLog` in `client/outbox/internal/mirror`.

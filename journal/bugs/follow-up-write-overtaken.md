@@ -1,6 +1,6 @@
 # follow-up-write-overtaken
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -9,8 +9,10 @@ A device is offline. One goroutine issues "loaded", with a deadline, and then "d
 the callback issues "loaded" again, as the documents allow. If either write has a follow-up, "delivered" is not
 ended with ErrEarlierNotSent, and applies first.
 
-**Cause**, by the lines of 1.0.0. client/methods.go:54-56. `WriteThenAsync` never sets `r.call.Chained`; only `SaveAndWriteAsync` does (line 40). So session/lifecycle.go:87 leaves it out of `unsent`.
+**Cause.** Only `WriteAsync` put its write in the chain of those that end together.
 
-**Fix.** None has been tried yet.
+**Fix.** Every asynchronous write ends the later ones to its key, and every write is ended so, a blocking one too.
 
-**Test.** `test/known/follow-up-write-overtaken`, which is expected to fail.
+**Cost.** A blocking write can now end in `ErrEarlierNotSent`.
+
+**Test.** `TestEveryKindOfWriteEndsWithAnEarlierOneThatWasNotSent` in `client`.

@@ -1,6 +1,6 @@
 # full-disk-wedges-outbox
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -9,8 +9,11 @@ twice more, forgetting appends too, and the log shrinks only by a copy beside it
 8 MiB queues writes offline until that is 70% full, with no error, and then goes online and forgets every result at once.
 The outbox fills the rest of the disk, and stops for good, with nothing else on the disk that could be deleted.
 
-**Cause**, by the lines of 1.0.0. every step appends the whole entry again (client/outbox/steps.go:22-28), and so does Forget (30-36); the log is rewritten only once it is twice what it stands for plus 256 KiB (file.go:124), and then needs room for a third copy (internal/mirror/file.go:93). So a backlog needs about 1.9 times its files' size in order to drain. Put reserves nothing, and ENOSPC does not lead to a rewrite.
+**Cause.** Sending makes the log longer, it gets shorter only by a copy beside itself, and nothing kept room for either.
 
-**Fix.** None has been tried yet.
+**Fix.** The outbox holds that room in a file of zeros, and `Put` refuses a write for which it can't. On a full disk it gives the room up, rewrites the log and goes on.
+An outbox that 1.0.0 has already wedged needs room from elsewhere, once.
 
-**Test.** `test/known/full-disk-wedges-outbox`, which is expected to fail.
+**Cost.** Half as much disk again, and half a megabyte. A file system that compresses reserves nothing by zeros.
+
+**Test.** `TestAnOutboxThatHasFilledItsDiskCanEmpty` in `client/outbox`, which needs root.

@@ -1,6 +1,6 @@
 # gateway-waits-its-turn
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -8,8 +8,10 @@
 connection breaks, it tries each of those, a second apart, before the one address that it was given and that works.
 Zones hide this, as it takes turns among them. Without --zone, the wait is about a second for each node, up to 30 and more.
 
-**Cause**, by the lines of 1.0.0. a broken connection marks its node as troubled for 30 s (client/session/search.go:132), and `choose` (143) then prefers every address that was never tried, one a second (83), to the configured one that has always worked. With zones it is hidden, since the configured address has the zone "" to itself.
+**Cause.** A broken connection made its address the last choice for 30 s, behind every one that was never tried.
 
-**Fix.** None has been tried yet.
+**Fix.** Until an address from the map has been reached, every other dial goes to one that the program gave and the map lacks.
 
-**Test.** `test/known/gateway-waits-its-turn`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestAGatewayDoesNotWaitForEveryNodeThatIsOutOfReach` in `client`.

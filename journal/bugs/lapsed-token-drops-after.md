@@ -1,6 +1,6 @@
 # lapsed-token-drops-after
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -8,8 +8,10 @@
 forgets each refused write before it saves the next, so none of those names one. Retried all at once with a good token,
 a later one arrives first and shuts out the earlier ones, which get SUPERSEDED and can no longer apply in their place.
 
-**Cause**, by the lines of 1.0.0. client/session/receive.go:81 and 119-120 treat INVALID/UNAUTHENTICATED as final and `forget` the write, although client/request.go:143 reports it as unknown. So it is not kept in its lane as other unknown writes are (lifecycle.go:207), and the next write's `After()` (request.go:166) is 0. GiveUpAll goes newest first for just this reason (lifecycle.go:181).
+**Cause.** The session took `UNAUTHENTICATED` as final and forgot the write, although the caller heard that it was unknown.
 
-**Fix.** None has been tried yet.
+**Fix.** Such a write keeps its place in its lane, as any other whose outcome is unknown. The refusal is no sample of the time either, so no id is made from it.
 
-**Test.** `test/known/lapsed-token-drops-after`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestWritesThatALapsedTokenLeftOpenNameTheirPredecessors` in `client`.

@@ -1,6 +1,6 @@
 # large-write-slow-link
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -9,8 +9,10 @@ pings lie behind the write, so it gives the connection up as silent and starts t
 only five times. Here an outbox has one write of 200 KiB, which is within the limits, and five small ones to other
 shards, on a sound link with 64 kbit/s on the way up.
 
-**Cause**, by the lines of 1.0.0. pings lie behind the write, and the node says nothing while a frame comes in, so the connection is condemned (client/session/probe.go:111-127). The patience doubles only `maxDoublings` = 5 times (links.go:108, retry.go:20), so it ends at about 19 s. Nothing counts bytes that the kernel has sent as a sign of life. The write is the oldest call, so it goes first on each new connection. A look-up is never tried, as EXPIRED needs the whole frame too; the outbox has no way to drop it.
+**Cause.** The library's pings lay behind the write, and the node said nothing while a frame came in. It also gave a frame only 10 s.
 
-**Fix.** None has been tried yet.
+**Fix.** The node sends notices while a frame grows, and waits for as long as 8 KiB come in each 10 s. The library counts such a notice as an answer.
 
-**Test.** `test/known/large-write-slow-link`, which is expected to fail.
+**Cost.** A notice of a new kind on the stream, which a library of 1.0.0 takes as a sign of life.
+
+**Test.** `TestALargeWriteGetsThroughASlowLinkAtTheFirstAttempt` in `client`; `TestAClientHearsThatItsLargeRequestIsArriving` and `TestOnlyAClientThatMovesTooFewBytesIsDropped` in `server`.

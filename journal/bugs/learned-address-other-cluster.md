@@ -1,6 +1,6 @@
 # learned-address-other-cluster
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -9,8 +9,11 @@ Scanners that were given only n1 to n3 are offline while n4 is drained and remov
 cluster. When they come back, some dial that address first. Their writes are confirmed as applied, in the other cluster,
 and the cluster that they were given, which is well and in reach, never gets them.
 
-**Cause**, by the lines of 1.0.0. nothing in the stream, the map or a request names the cluster. client/session/search.go:62 dials learnt addresses as readily as the configured ones, however old the map, and even prefers them after the others had trouble. Writes are sent before the new connection's map is seen (send.go:60-84); the only check, the number of shards (refresh.go:67), refuses just the map call, after its time has been sampled (receive.go:58). With as many shards, `takeNodes` (clustermap.go:65) adopts the other cluster's nodes.
+**Cause.** Nothing on the stream named the cluster.
 
-**Fix.** None has been tried yet.
+**Fix.** The upgrade's answer does, and the library sends nothing to a node of another. It changes cluster only when over half of the addresses that its program gave lead to one other, as after a restore.
+A program that starts with another cluster's address can't be helped. Nodes of 1.0.0 name no cluster, and are believed.
 
-**Test.** `test/known/learned-address-other-cluster`, which is expected to fail.
+**Cost.** A header. A node that has no map refuses streams. After a restore, a client of which half the addresses or more are dead must be started again.
+
+**Test.** `TestANodeOfAnotherClusterGetsNoRequest` in `client`, and `TestAStreamOpensOnlyUnderTheNameOfACluster` in `server`.

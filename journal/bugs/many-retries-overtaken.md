@@ -1,6 +1,6 @@
 # many-retries-overtaken
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -9,8 +9,10 @@ context has ended, unless it got ErrQueueFull. But the library keeps only MaxInF
 were given up, and drops the oldest in silence. A hub restarts with 6,000 saved writes, and loses its link. None gets ErrQueueFull.
 Its next new write overtakes the oldest, which applies afterwards.
 
-**Cause**, by the lines of 1.0.0. client/session/lifecycle.go:214-216 forgets the oldest abandoned call once there are too many, and nothing marks its lane. Within one identity the owner would refuse the late one (SUPERSEDED), but between identities only this list keeps the order.
+**Cause.** The oldest call that was given up was forgotten once there were too many. Between identities, only that list keeps the order.
 
-**Fix.** None has been tried yet.
+**Fix.** Only writes of the present identity are forgotten, as any later one shuts them out.
 
-**Test.** `test/known/many-retries-overtaken`, which is expected to fail.
+**Cost.** Memory for each saved write that was retried and given up, until it is settled.
+
+**Test.** `TestNoNumberOfRetriesThatWereGivenUpLetsANewWriteOvertakeOne` in `client`.

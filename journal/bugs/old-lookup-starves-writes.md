@@ -1,6 +1,6 @@
 # old-lookup-starves-writes
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of reads, after 1.0.0.
 
@@ -9,11 +9,10 @@ Then somebody looks up 60 ids that are twelve hours old, as for a dispute. A loo
 borrow the rank of the oldest call that waits, and hand it on to each other. So from then on every read goes before every
 write, long after the look-ups have been answered.
 
-**Cause**, by the lines of 1.0.0. internal/engine/admission/allowance.go:76 ranks a look-up by the seq that it asks about, which may be a day old. If it is
-left waiting for one round, allowance.go:81 gives each new read that rank plus 2 s. Those reads are then the oldest, and hand the
-rank on, so it gains only 2 s for each turn of the queue, and stays ahead of all writes until the queue drains.
-`standing` (allowance.go:88) guards against reads alone doing this, but not against a rank that starts hours back.
+**Cause.** Admission ranked a look-up by the seq that it asked about, which may be a day old. Reads that came while it waited borrowed that rank, and handed it on.
 
-**Fix.** None has been tried yet.
+**Fix.** A look-up is ranked as any other read.
 
-**Test.** `test/known/old-lookup-starves-writes`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestALookUpOfAnOldIDGoesAheadOfNoWrite` in `admission`.

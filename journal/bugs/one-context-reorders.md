@@ -1,6 +1,6 @@
 # one-context-reorders
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -10,8 +10,11 @@ that context from a goroutine of its own. They wake in any order, each ends a pa
 part's callbacks beside the others. A device is offline, one goroutine issues 20 appends to a key under one deadline,
 and each callback issues its write again. They then apply shuffled.
 
-**Cause**, by the lines of 1.0.0. client/request.go:71 gives each write its own `context.AfterFunc`. When the shared context ends, those goroutines start in any order. Each takes the lock, ends its write and the rest of the chain (session/unsent.go:35), and runs that part's callbacks after unlocking (client/client.go:115-130), beside the other goroutines. Nothing orders the batches, and a later write does not wait for, or end, the earlier ones whose context has ended too.
+**Cause.** Each write watched its context from a goroutine of its own. Those woke in any order, and each ran the callbacks of its part of the chain beside the others.
 
-**Fix.** None has been tried yet.
+**Fix.** A chain is ended from its oldest write whose context has ended, and the callbacks of two chains never mingle.
+A write that another goroutine issues before a callback has issued its own again still goes first. That is the order of the calls, and the library can't tell the two kinds apart.
 
-**Test.** `test/known/one-context-reorders`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestWritesWhoseContextsEndTogetherCanBeIssuedAgainInOrder` in `client`.

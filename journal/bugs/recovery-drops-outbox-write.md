@@ -13,7 +13,7 @@ Here the write is queued when `shard recover --accept-loss` has already given th
 **Cause.** The outbox made an id as soon as any node told the time. A forced recovery must call every id lost up to its fence, since a client with a fast clock may have had one of those decided on the lost disks.
 The survivor can't tell that id from one that an exact clock made later, so only the client can avoid it.
 
-**Fix.** The outbox asks the shard's owner for its route, and makes an id only once that has answered. A write that is queued in the outage thus has no id until the shard serves again.
+**Fix.** The outbox first makes a look-up at the shard's owner, and makes an id only once that has answered. A write that is queued in the outage thus has no id until the shard serves again.
 One that was in flight at the loss still ends as `ErrExpired`, as does a plain `Write` that is issued in the outage: nobody knows what became of those.
 
 **Cost.** One more round trip for each write of the outbox.

@@ -324,3 +324,16 @@ func TestALastingFloodOfReadsShutsOutNoWrite(t *testing.T) {
 	}
 	r.True(slices.Contains(r.order, sent[0]) || slices.Contains(r.order, sent[1]))
 }
+
+func TestALookUpOfAnOldIDGoesAheadOfNoWrite(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	r.limits.table.Set(limit.OwnerCalls, 1)
+	r.offer(0, write(epoch-2))
+	waiting := r.offer(0, write(epoch-1))
+	lookUp := r.offer(0, &api.Request{Request: &api.Request_Outcome{Outcome: &api.WriteID{Seq: epoch - uint64(12*time.Hour.Microseconds())}}})
+	for range 3 {
+		r.finishAll()
+		r.round(time.Millisecond)
+	}
+	r.Equal([]*call.Call{waiting, lookUp}, r.order[1:])
+}

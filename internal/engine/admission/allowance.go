@@ -72,8 +72,9 @@ func hasRoom(room call.Charge) bool { return room.Work > 0 && room.Bytes > 0 }
 
 // rank returns the time from which a request counts as having waited.
 func (q *Queue) rank(c *call.Call) (_ uint64, hasSeq bool) {
-	if seq := c.Brief().Seq; seq != 0 {
-		return min(seq, q.now.Cluster), true
+	// A look-up is a read. Its seq may be a day old, and says nothing of how long it has waited.
+	if brief := c.Brief(); brief.Seq != 0 && brief.Kind != call.Other {
+		return min(brief.Seq, q.now.Cluster), true
 	}
 	// A read has no seq to keep its place by, so it must get in at its first attempt. A delivery
 	// counts as one: ranked by the age of its follow-ups, a backlog of them would shut out all clients.

@@ -43,6 +43,7 @@ const (
 type fakeBackend struct {
 	submit     func(*call.Call)
 	starting   atomic.Bool
+	unfounded  atomic.Bool
 	gather     atomic.Int64
 	overloaded atomic.Bool
 }
@@ -56,8 +57,9 @@ func (b *fakeBackend) Submit(calls ...*call.Call) {
 // nobody carries a stream that a test drives by hand.
 type nobody struct{}
 
-func (nobody) wake()   {}
-func (nobody) hangUp() {}
+func (nobody) wake()            {}
+func (nobody) hangUp()          {}
+func (nobody) delivered() int64 { return 0 }
 
 func (b *fakeBackend) Now() uint64 {
 	if b.starting.Load() {
@@ -71,6 +73,13 @@ func (b *fakeBackend) Ready() error {
 		return errors.New("still starting")
 	}
 	return nil
+}
+
+func (b *fakeBackend) Cluster() string {
+	if b.unfounded.Load() {
+		return ""
+	}
+	return "ours"
 }
 
 func (b *fakeBackend) Map(bool) *api.ShardMap {

@@ -19,7 +19,7 @@ const (
 	smallReads = 3
 )
 
-// link is a stream in the care of a poller. Its methods are for whoever makes the poller's pass, but for wake and hangUp.
+// link is a stream in the care of a poller. Its methods are for whoever makes the poller's pass, but for those of a carrier.
 type link struct {
 	poller *poller
 	conn   net.Conn // the socket, or TLS on top of it
@@ -51,6 +51,8 @@ func (l *link) hangUp() {
 	l.doomed.Store(true)
 	l.wake()
 }
+
+func (l *link) delivered() int64 { return l.socket.acknowledged() }
 
 func (l *link) prefetch() { prefetch.From(l, unsafe.Offsetof(l.stream)+hotStream) }
 
@@ -96,6 +98,7 @@ func (l *link) fill(bulk bool) {
 	}
 	n, err := l.read(room)
 	l.in.filled(n)
+	l.received.Store(l.socket.received)
 	if n == 0 && err != nil {
 		l.close()
 	}

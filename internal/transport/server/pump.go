@@ -47,6 +47,8 @@ func (p *pump) hangUp() {
 	p.conn.Close()
 }
 
+func (p *pump) delivered() int64 { return p.out.sent.Load() }
+
 func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
@@ -74,6 +76,7 @@ func (p *pump) step() bool {
 	case !p.in.ready():
 		n, err := p.conn.Read(p.room(false))
 		p.in.filled(n)
+		p.received.Add(int64(n))
 		return n > 0 || err == nil
 	case p.out.backedUp():
 		select {

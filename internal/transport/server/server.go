@@ -35,6 +35,8 @@ type Backend interface {
 	Ready() error
 	// Map returns nil while the map is unknown. The server does not change the result.
 	Map(owners bool) *api.ShardMap
+	// Cluster returns the cluster's id, or "" while the map is unknown.
+	Cluster() string
 }
 
 // Config is what a Server needs. Only Backend is required.

@@ -34,6 +34,8 @@ type socket struct {
 	ending bool
 	// rest is what Write accepted and the kernel has not yet.
 	rest []byte
+	// received counts the bytes that were read since it was detached.
+	received int64
 
 	// Linux sends a bare ACK when a read empties a socket that has two packets unacknowledged, and that costs
 	// twice what the read does. So while the last read has had no reply, the next one only peeks.
@@ -93,6 +95,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		flags = unix.MSG_PEEK
 	}
 	n, err := s.transfer(unix.SYS_RECVFROM, p, flags)
+	s.received += int64(n)
 	if s.unacked {
 		s.peeked = n
 	}
@@ -164,6 +167,15 @@ func (s *socket) send(p []byte) (int, error) {
 	}
 	s.unacked = false
 	return n, s.dropPeeked()
+}
+
+// acknowledged counts the bytes that the other end has taken. It may be called from any goroutine: once the socket is closed, its result is of no use, and does no harm.
+func (s *socket) acknowledged() int64 {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int64(info.Bytes_acked)
 }
 
 // transfer makes a system call that cannot block, and so need not be announced to the scheduler.

@@ -19,32 +19,35 @@ type carrier interface {
 	wake()
 	// hangUp ends the connection.
 	hangUp()
+	// delivered counts the bytes that the client's machine has acknowledged, if that can be known.
+	delivered() int64
 }
 
 // stream is the protocol of one upgraded connection, without the I/O. One
 // goroutine at a time gives it input. Replies come from any.
 type stream struct {
-	server  *Server
-	pass    pass
-	lapsed  atomic.Pointer[api.Answer] // why its token no longer holds
-	carrier carrier
-	open    atomic.Int64 // the work of its open calls
-	quota   *quota       // its reader's
-	intake  *intake      // its poller's, if it has one
-	replies *replies     // the same
-	held    atomic.Bool  // it has requests, and is not being read
-	behind  atomic.Bool  // its last turn left input
-	failed  atomic.Bool  // it takes no more input
-	crude   bool         // its last turn met copies, on an overloaded node
-	notices atomic.Int32 // that it waits, since its last turn
-	turns   atomic.Int64
-	excess  int // copies beyond fairCopies, since it was last read to its end
-	chores  int // not yet paid for
-	in      inbox
-	copies  copies
-	calls   openCalls
-	out     outbox
-	seen    sighting
+	server   *Server
+	pass     pass
+	lapsed   atomic.Pointer[api.Answer] // why its token no longer holds
+	carrier  carrier
+	open     atomic.Int64 // the work of its open calls
+	quota    *quota       // its reader's
+	intake   *intake      // its poller's, if it has one
+	replies  *replies     // the same
+	held     atomic.Bool  // it has requests, and is not being read
+	behind   atomic.Bool  // its last turn left input
+	failed   atomic.Bool  // it takes no more input
+	crude    bool         // its last turn met copies, on an overloaded node
+	notices  atomic.Int32 // that it waits, since its last turn
+	turns    atomic.Int64
+	received atomic.Int64 // bytes, ever, also those of a TLS record that is not yet whole
+	excess   int          // copies beyond fairCopies, since it was last read to its end
+	chores   int          // not yet paid for
+	in       inbox
+	copies   copies
+	calls    openCalls
+	out      outbox
+	seen     sighting
 }
 
 func newStream(server *Server, pass *pass, early []byte, by carrier) *stream {
@@ -161,7 +164,7 @@ func (st *stream) decode(c *streamCall, message []byte) bool {
 func (st *stream) sendMap(request *api.Request, owners bool) {
 	shardMap := st.server.backend.Map(owners)
 	if shardMap == nil {
-		st.refuse(kindOther, request.Tag, api.Refusal(api.Cause_NOT_SERVING, "this node does not know the cluster yet: use another"))
+		st.refuse(kindOther, request.Tag, api.Refusal(api.Cause_NOT_SERVING, unknownCluster))
 		return
 	}
 	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))

@@ -10,7 +10,9 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + api.StreamProtocol + "\r\n\r\n"
+const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + api.StreamProtocol + "\r\n"
+
+const unknownCluster = "this node does not know the cluster yet: use another"
 
 func wantsStream(r *http.Request) bool {
 	return strings.EqualFold(r.Header.Get("Upgrade"), api.StreamProtocol)
@@ -24,6 +26,12 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 			`this path is for the client library, and needs the header "Upgrade: `+api.StreamProtocol+`"`))
 		return
 	}
+	cluster := s.backend.Cluster()
+	if cluster == "" {
+		// It may yet become a node of any cluster, and a client checks that only here.
+		writeResponse(w, s.refusal(api.Cause_NOT_SERVING, unknownCluster))
+		return
+	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		writeResponse(w, s.refusal(api.Cause_MALFORMED, "the stream needs HTTP/1.1"))
@@ -32,17 +40,17 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 	// A client may send its first frames without waiting for the upgrade.
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 
-	if confirmUpgrade(conn) != nil || s.startStream(passOf(r), early) != nil {
+	if confirmUpgrade(conn, cluster) != nil || s.startStream(passOf(r), early) != nil {
 		conn.Close()
 		s.farewell(conn)
 	}
 }
 
-func confirmUpgrade(conn net.Conn) error {
+func confirmUpgrade(conn net.Conn, cluster string) error {
 	if err := conn.SetWriteDeadline(time.Now().Add(timeout.SlowClient)); err != nil {
 		return err
 	}
-	if _, err := conn.Write([]byte(upgraded)); err != nil {
+	if _, err := conn.Write([]byte(upgraded + api.ClusterHeader + ": " + cluster + "\r\n\r\n")); err != nil {
 		return err
 	}
 	return conn.SetWriteDeadline(time.Time{})

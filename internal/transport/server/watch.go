@@ -7,13 +7,34 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-const watchInterval = 100 * time.Millisecond
+const (
+	watchInterval = 100 * time.Millisecond
+	// leastProgress is how many bytes a client must move in each timeout.SlowClient, while it has
+	// a request unfinished or answers unread. The worst radio link carries more.
+	leastProgress = 8 << 10
+	// leastGrowth of an unfinished frame is worth a notice. It is more than a client's pings add to a frame whose length was damaged.
+	leastGrowth = 512
+)
 
 // sighting is what watch last saw of a stream, and when it last saw all well.
 type sighting struct {
-	sent, turns               int64
-	reading, writing, healthy time.Time
-	noticeAt                  time.Time
+	sent, turns       int64
+	reading, writing  progress
+	healthy, noticeAt time.Time
+	// received is the stream's count when it last had a whole frame, or was told that one is arriving.
+	received int64
+}
+
+// progress is when a count of bytes last grew by leastProgress, or had no need to.
+type progress struct {
+	at    time.Time
+	bytes int64
+}
+
+func (p *progress) note(now time.Time, bytes int64, excused bool) {
+	if excused || bytes >= p.bytes+leastProgress {
+		*p = progress{now, bytes}
+	}
 }
 
 // watch stands in for every timer that a stream would need. It runs every
@@ -23,12 +44,16 @@ func (st *stream) watch(now time.Time) {
 	st.watchToken(now)
 	seen := &st.seen
 	first := seen.healthy.IsZero()
-	sent, turns := st.out.sent.Load(), st.turns.Load()
+	sent, turns, received := st.out.sent.Load(), st.turns.Load(), st.received.Load()
 	if first || sent != seen.sent || st.out.unsent.Load() == 0 {
-		seen.reading = now
+		seen.reading.at = now
+	} else {
+		// On a slow link the kernel takes nothing more for a long time, while it sends what it has.
+		seen.reading.note(now, st.carrier.delivered(), false)
 	}
-	if first || turns != seen.turns || st.in.counted.Load() == 0 || st.held.Load() || st.out.backedUp() {
-		seen.writing = now
+	seen.writing.note(now, received, first || turns != seen.turns || st.in.counted.Load() == 0 || st.held.Load() || st.out.backedUp())
+	if first || turns != seen.turns {
+		seen.received = received
 	}
 	if first || !st.failed.Load() {
 		seen.healthy = now
@@ -41,10 +66,10 @@ func (st *stream) watch(now time.Time) {
 	switch {
 	case now.Sub(seen.healthy) > timeout.LastWords:
 		st.carrier.hangUp()
-	case now.Sub(seen.reading) > timeout.SlowClient:
+	case now.Sub(seen.reading.at) > timeout.SlowClient:
 		st.server.metrics.dropped(droppedNotReading)
 		st.carrier.hangUp()
-	case now.Sub(seen.writing) > timeout.SlowClient:
+	case now.Sub(seen.writing.at) > timeout.SlowClient:
 		st.server.metrics.dropped(droppedUnfinished)
 		st.carrier.hangUp()
 	case now.After(seen.noticeAt):
@@ -54,5 +79,9 @@ func (st *stream) watch(now time.Time) {
 		notice.RetryAfterMicros = uint32(timeout.NextNotice.Microseconds())
 		st.send(notice)
 		st.notices.Add(1)
+	case received >= seen.received+leastGrowth:
+		// The client's pings lie behind a large request, and it would take the node for dead.
+		seen.received = received
+		st.send(st.server.stamp(&api.Response{RetryAfterMicros: uint32(timeout.NextNotice.Microseconds())}))
 	}
 }

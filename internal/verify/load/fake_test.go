@@ -89,6 +89,8 @@ func startFake(t testing.TB, bug bug, shards int, window time.Duration) (f *fake
 func (f *fake) Now() uint64  { return uint64(time.Now().UnixMicro()) }
 func (f *fake) Ready() error { return nil }
 
+func (f *fake) Cluster() string { return "fake" }
+
 func (f *fake) Map(owners bool) *api.ShardMap {
 	m := &api.ShardMap{Shards: uint32(len(f.shards)), WindowMicros: uint64(f.window.Microseconds()), Nodes: f.nodes}
 	for i := 0; owners && i < len(f.shards); i++ {

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/gofrs/flock"
 )
 
 // A file is the magic, then frames, then zeros. A frame is a CRC-32C of the
@@ -33,15 +35,14 @@ func appendFrame(buf []byte, number uint64, record []byte) []byte {
 
 // contents is what was found in one file.
 type contents struct {
-	data    []byte
-	valid   []byte // data, up to the end of the last good frame
+	valid   []byte // the file, up to the end of the last good frame
 	records [][]byte
 	number  uint64 // of the last record
 	whole   bool   // only zeros follow valid
 }
 
 func parse(data []byte) contents {
-	c := contents{data: data}
+	c := contents{}
 	rest, ok := bytes.CutPrefix(data, []byte(magic))
 	if !ok {
 		return c
@@ -65,8 +66,9 @@ func parse(data []byte) contents {
 // logFile is one of the two files. It is opened for each change, which costs little beside the sync.
 type logFile struct {
 	path string
-	size int64 // of the magic and the frames that count
-	end  int64 // of the zeros, as far as is known
+	lock *flock.Flock // nil while there is no such file
+	size int64        // of the magic and the frames that count
+	end  int64        // of the zeros, as far as is known
 }
 
 // write puts frame behind the others, and syncs it. It leaves size to the caller.
@@ -96,13 +98,19 @@ func (f *logFile) replace(data []byte) error {
 		_, err := file.Write(data)
 		return err
 	})
+	var lock *flock.Flock
+	if err == nil {
+		lock, err = acquire(temp, 0)
+	}
 	if err == nil {
 		err = os.Rename(temp, f.path)
 	}
 	if err != nil {
 		_ = os.Remove(temp) // It only takes up room.
-		return err
+		return errors.Join(err, release(lock))
 	}
+	_ = release(f.lock) // That file is gone.
+	f.lock = lock
 	f.size, f.end = int64(len(data)), int64(len(data))
 	return syncDir(f.path)
 }

@@ -26,6 +26,8 @@ var ErrDamaged = errors.New("neither copy of the file is whole, or they are of a
 
 // Log is an open log. It is for one goroutine at a time.
 type Log struct {
+	Room Room
+	// lock settles who creates the files. Each of them is locked too, as this one may be removed, or a file have another name.
 	lock   *flock.Flock
 	copies [2]logFile
 	// number is that of the last record. Numbers go on through Replace, so the two files can always be compared.
@@ -37,26 +39,30 @@ type Log struct {
 // Open opens or creates the log in path and path.copy, and returns its records.
 // It changes no file that it refuses.
 func Open(path string) (*Log, [][]byte, error) {
-	l := &Log{lock: flock.New(path + ".lock"), copies: [2]logFile{{path: path}, {path: path + ".copy"}}}
-	if locked, err := l.lock.TryLock(); err != nil {
+	real, second, err := resolve(path)
+	if err != nil {
 		return nil, nil, err
-	} else if !locked {
-		return nil, nil, errors.New("it is already open, perhaps in another process")
 	}
-	records, err := l.recover()
+	l := &Log{copies: [2]logFile{{path: real}, {path: second}}, Room: Room{path: real + ".room"}}
+	var records [][]byte
+	if err = l.lockAll(real + ".lock"); err == nil {
+		records, err = l.recover()
+	}
 	if err != nil {
 		return nil, nil, errors.Join(err, l.Close())
 	}
+	l.markUsed()
 	return l, records, nil
 }
 
 func (l *Log) recover() ([][]byte, error) {
 	var found [2]contents
 	var unreadable error
+	used := l.isUsed()
 	for i, file := range l.copies {
 		data, err := os.ReadFile(file.path)
 		if !errors.Is(err, fs.ErrNotExist) {
-			unreadable = errors.Join(unreadable, err)
+			unreadable, used = errors.Join(unreadable, err), true
 		}
 		found[i] = parse(data)
 	}
@@ -70,7 +76,7 @@ func (l *Log) recover() ([][]byte, error) {
 	case best.whole, secondSuffices:
 	case unreadable != nil:
 		return nil, unreadable
-	case len(found[0].data) == 0 && len(found[1].data) == 0:
+	case !used:
 		best = parse([]byte(magic))
 	default:
 		return nil, ErrDamaged
@@ -147,4 +153,6 @@ func (l *Log) Sync() error {
 func (l *Log) Size() int { return int(max(l.copies[0].size, l.copies[1].size)) }
 
 // Close lets another Open have the log.
-func (l *Log) Close() error { return l.lock.Close() }
+func (l *Log) Close() error {
+	return errors.Join(release(l.copies[0].lock), release(l.copies[1].lock), release(l.lock))
+}

@@ -1,0 +1,98 @@
+package mirror
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+)
+
+var errOpen = errors.New("it is already open, perhaps in another process")
+
+// resolve returns where the two files really are. A rename over a symbolic link
+// would leave the real file behind, with writes that are sent again when it is next opened.
+func resolve(given string) (real, second string, err error) {
+	if real, err = filepath.Abs(given); err != nil {
+		return "", "", err
+	}
+	beside := real + ".copy"
+	// The file need not exist, so its last links are followed by hand.
+	const maxLinks = 40
+	for range maxLinks {
+		dir, err := filepath.EvalSymlinks(filepath.Dir(real))
+		if err != nil {
+			return "", "", err
+		}
+		real = filepath.Join(dir, filepath.Base(real))
+		target, err := os.Readlink(real)
+		if err != nil {
+			break
+		}
+		if real = target; !filepath.IsAbs(target) {
+			real = filepath.Join(dir, target)
+		}
+	}
+	// Version 1.0 kept the copy beside the link.
+	if !exists(real+".copy") && exists(beside) {
+		return real, beside, nil
+	}
+	return real, real + ".copy", nil
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+func (l *Log) lockAll(lockPath string) (err error) {
+	if l.lock, err = acquire(lockPath, os.O_CREATE); err != nil {
+		return err
+	}
+	for i := range l.copies {
+		file := &l.copies[i]
+		// One that can't be opened is mended from the other, and locked then.
+		if file.lock, err = acquire(file.path, 0); errors.Is(err, errOpen) {
+			return err
+		}
+	}
+	return nil
+}
+
+// acquire locks the file at path.
+func acquire(path string, flags int) (*flock.Flock, error) {
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY|flags))
+	if locked, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, errOpen
+	}
+	// Whoever had it may have put another file in its place, and only then let go.
+	held, _ := lock.Stat()
+	if named, _ := os.Stat(path); !os.SameFile(held, named) {
+		return nil, errors.Join(errOpen, lock.Close())
+	}
+	return lock, nil
+}
+
+func release(lock *flock.Flock) error {
+	if lock == nil {
+		return nil
+	}
+	return lock.Close()
+}
+
+// The lock's file is empty until the log exists. So it tells a log whose files are both gone from a new one.
+const usedMark = "To start this outbox afresh, move this file aside with the other two.\n"
+
+func (l *Log) isUsed() bool {
+	info, err := l.lock.Stat()
+	return err == nil && info.Size() > 0
+}
+
+func (l *Log) markUsed() {
+	if !l.isUsed() {
+		// On a full disk the log must still open, so that it can be emptied.
+		_ = os.WriteFile(l.lock.Path(), []byte(usedMark), 0o600)
+	}
+}

@@ -1,0 +1,47 @@
+package outbox_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/client/outbox"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+func backUp(t *testing.T, config outbox.Config) outbox.Config {
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS(filepath.Dir(config.Path))))
+	config.Path = filepath.Join(dir, filepath.Base(config.Path))
+	return config
+}
+
+func TestFilesThatGoBackInTimeApplyNothingTwice(t *testing.T) {
+	t.Parallel()
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	// In the backup, the first has an id that is never to arrive, and the second has none.
+	strand(t, config, "parcel", false)
+	restored := backUp(t, config)
+	time.Sleep(pastWindow)
+	box := open(t, config)
+	first, second := requireTotal(t, box, 1, 4000), requireTotal(t, box, 2, 8000)
+	require.NoError(t, box.Close())
+
+	box = open(t, restored)
+	require.Equal(t, first.ID, requireTotal(t, box, 1, 4000).ID)
+	require.Equal(t, second.ID, requireTotal(t, box, 2, 8000).ID)
+	requireTotal(t, box, collect(t, box, "parcel"), 12000)
+}
+
+func TestAnOutboxOfVersion1Opens(t *testing.T) {
+	t.Parallel()
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	require.NoError(t, os.CopyFS(filepath.Dir(config.Path), os.DirFS("testdata/1.0.0")))
+	box := open(t, config)
+	requireTotal(t, box, 1, 4000)
+	requireTotal(t, box, 2, 8000)
+	requireTotal(t, box, collect(t, box, "parcel"), 12000)
+}
