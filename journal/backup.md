@@ -61,14 +61,14 @@ The fence is in the log and the summary, and so in every later snapshot and back
 | The survivor is chosen while logs still change | It is chosen again once every node knows of the new generation |
 
 A recovery keeps the survivor's whole log, though its end may never have committed. Dropping that end would lose acknowledged writes that it *has*. Keeping it can apply a write that
-the lost replicas refused later. No choice is free of both, and the docs say which we made.
+the lost replicas refused later. [No choice is free of both](bugs/recovery-applies-a-refused-write.md), so the verb lists those writes, and a flag drops them.
 
 A recovery also needs an answer from every node, where the nodes of the shard would usually do. The shard may have moved on, and only its new nodes would know.
 
 ## How it is tested
 
 `test/backup_test.go` and its neighbours kill and freeze real nodes, and the verbs themselves, under the standard load. They then retry every write of the old cluster against the new one, and
-compare its records with the sum of those that it says it has. The simulator plays the engine's part, with the same ids going to both clusters. It catches eleven planted bugs, each within 100 seeds:
+compare its records with the sum of those that it says it has. One test follows a cluster through kills, moves, a disk that is put back and a forced recovery, restores four times of it, and kills each restore and all its nodes part way. The simulator plays the engine's part, with the same ids going to both clusters. It catches eleven planted bugs, each within 100 seeds:
 
     go test ./internal/verify/sim -run TestDisasterSeeds -seeds 12000     # 4,000 seeds
     go test ./internal/verify/sim -run 'TestPlantedBugs/(restore-|fence-|lost-id|recovery-)' -planted

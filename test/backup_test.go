@@ -171,6 +171,11 @@ func writesIn(t *testing.T, dir string) (writes []*trace.Exchange) {
 // auditRestored retries every write of the old cluster. Those acknowledged before kept must be there, and
 // none that was sent after gone. The records must then be the sum of the writes that are said to be there.
 func (c cluster) auditRestored(writes []*trace.Exchange, kept, gone time.Time) {
+	c.auditRecovered(writes, kept, gone, time.Time{})
+}
+
+// auditRecovered also lets a write that was sent before a forced recovery ended be called lost, if it need not be there.
+func (c cluster) auditRecovered(writes []*trace.Exchange, kept, gone, recovered time.Time) {
 	t := c.t
 	library, err := client.Dial(t.Context(), client.Config{Name: "auditor", Addrs: c.Addresses()})
 	require.NoError(t, err)
@@ -189,8 +194,10 @@ func (c cluster) auditRestored(writes []*trace.Exchange, kept, gone time.Time) {
 			}
 			results[i] = receipt.Results
 			acknowledged := original.GetOutcome() == api.Outcome_APPLIED
+			refusal, refused := errors.AsType[*client.RefusedError](err)
+			calledLost := refused && refusal.Cause == api.Cause_LOST && x.Sent.Before(recovered)
 			switch {
-			case err != nil && !errors.Is(err, client.ErrNotApplied):
+			case err != nil && !errors.Is(err, client.ErrNotApplied) && !calledLost:
 				return fmt.Errorf("%v: %w", x, err)
 			case err != nil && acknowledged && x.Received.Before(kept):
 				return fmt.Errorf("lost: %v", x)

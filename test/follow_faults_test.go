@@ -260,3 +260,80 @@ func TestLoweringKeepFreesAFullDestination(t *testing.T) {
 	begin(t, nil, "backup", "verify", "--from", f.dir).succeeds()
 	f.requireRestores(c)
 }
+
+func TestFollowingThroughFaultsRestoresWhatClientsWereTold(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	const shards = 8
+	old, archive := start(t, devcluster.Config{Nodes: 4, Shards: shards, Window: shortWindow}), t.TempDir()
+	n2, n3, n4 := old.Node("n2"), old.Node("n3"), old.Node("n4")
+	stopLoad := old.runLoad()
+	following := begin(t, nil, "backup", "--follow", "--to", archive, "--interval=300ms", "--images-every=5s", old.addr())
+	following.says("saved")
+	// A shard that is copied again leaves a gap before its image, so the moments are those of cuts.
+	var moments []time.Time
+	mark := func() { moments = append(moments, awaitCut(t, nil, archive, time.Now())) }
+
+	yesterday := t.TempDir()
+	n2.Kill()
+	require.NoError(t, os.CopyFS(yesterday, os.DirFS(n2.Dir)))
+	old.restart(n2)
+	begin(t, nil, "shard", "move", "0", "--to", "n2,n3,n4", old.addr()).succeeds()
+	begin(t, nil, "shard", "move", "1", "--to", "n1,n3,n4", old.addr()).succeeds()
+	mark()
+
+	n2.Kill()
+	require.NoError(t, n2.Wipe())
+	require.NoError(t, os.CopyFS(n2.Dir, os.DirFS(yesterday)))
+	old.restart(n2)
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(old.whereabouts().Shards, func(s admin.ShardWhereabouts) bool { return !s.Whole })
+	}, patience, 50*time.Millisecond)
+	mark()
+
+	// After a cut without n3, each survivor is part of every majority. So no acknowledged write may be lost.
+	n3.Kill()
+	mark()
+	n4.Kill()
+	for _, node := range []*devcluster.Node{n3, n4} {
+		require.NoError(t, node.Wipe())
+		require.NoError(t, node.Restart())
+	}
+	require.Eventually(t, func() bool { return len(old.whereabouts().Addrs) == 4 }, patience, 50*time.Millisecond)
+	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", old.addr()).succeeds(), "survives")
+	recovered := time.Now()
+	mark()
+	awaitCut(t, nil, archive, time.Now().Add(2*clocksDiffer))
+	old.destroy()
+	writes := stopLoad()
+	following.kill()
+	begin(t, nil, "backup", "verify", "--from", archive).succeeds()
+
+	for i, moment := range moments {
+		fresh := old.another(devcluster.Config{Shards: shards})
+		restore := func() *verb {
+			return begin(t, nil, "restore", "--from", archive, "--at", moment.Format(time.RFC3339Nano), fresh.addr())
+		}
+		// The verb and all nodes die together, each time a little further on.
+		first := restore()
+		require.Eventually(t, func() bool {
+			view := fresh.whereabouts()
+			founded := slices.DeleteFunc(view.Shards, func(s admin.ShardWhereabouts) bool { return s.Generation == 0 || s.Owner == 0 })
+			return view.Restore != nil && len(founded) >= i*shards/len(moments)
+		}, patience, time.Millisecond)
+		first.kill()
+		fresh.destroy()
+		for _, node := range fresh.Nodes() {
+			require.NoError(t, node.Restart())
+		}
+		require.Eventually(t, func() bool { return len(fresh.whereabouts().Addrs) == 3 }, patience, 50*time.Millisecond)
+		if begun := fresh.whereabouts().Restore; begun == nil || begun.Fence == 0 {
+			restore().succeeds()
+		}
+		lostUntil := time.Time{}
+		if moment.After(recovered) {
+			lostUntil = recovered
+		}
+		fresh.auditRecovered(writes, moment.Add(-clocksDiffer), moment.Add(clocksDiffer), lostUntil)
+		fresh.destroy()
+	}
+}

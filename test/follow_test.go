@@ -77,8 +77,8 @@ func startSeaweed(t *testing.T, weed string) (host string) {
 	return fmt.Sprint("127.0.0.1:", ports.First)
 }
 
-// awaitCut returns once a backup that follows has a cut after a moment. It may read while old objects are dropped.
-func awaitCut(t *testing.T, env []string, archive string, after time.Time) {
+// awaitCut returns the first cut that it finds after a moment, of a backup that follows. It may read while old objects are dropped.
+func awaitCut(t *testing.T, env []string, archive string, after time.Time) (cut time.Time) {
 	t.Helper()
 	latest := regexp.MustCompile(`follow: sound; .* (\S+) \(read`)
 	require.Eventually(t, func() bool {
@@ -89,9 +89,11 @@ func awaitCut(t *testing.T, env []string, archive string, after time.Time) {
 		if match == nil {
 			return false
 		}
-		cut, err := time.Parse(time.RFC3339Nano, string(match[1]))
+		var err error
+		cut, err = time.Parse(time.RFC3339Nano, string(match[1]))
 		return err == nil && cut.After(after)
 	}, patience, 200*time.Millisecond)
+	return cut
 }
 
 // clocksDiffer is more than a shard's time is ever off this machine's.

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -99,4 +103,47 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 	begin(t, nil, "restore", "--from", archive, fresh.addr()).succeeds()
 	require.Equal(t, c.export(), fresh.export())
 	require.Equal(t, "EXPIRED", fresh.settle(fresh.Node("n1"), outcomePath(lost[0]), nil).Outcome)
+}
+
+// An owner logs a write that never commits, and the other two refuse its id before their disks are lost.
+func TestRecoveryListsTheWritesInDoubtAndCanDropThem(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	owner, others := c.roles("parcel")
+	c.collect(owner, "parcel")
+	clusterID := c.whereabouts().Cluster
+	id := write{Client: "scanner", Seq: c.now(owner), Key: "parcel"}
+	refused := id
+	refused.Ops = []op{add(4000)}
+	for _, node := range others {
+		c.freeze(node)
+	}
+	require.Equal(t, "UNKNOWN", try(owner, "/v1/write", refused).Outcome)
+	var held feed.Held
+	response, err := http.Get(owner.URL() + admin.Prefix + feed.RemainsPath + "?cluster=" + clusterID)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(feed.NewReader(response.Body).JSON(&held), response.Body.Close()))
+	if len(held.Replicas[0].Unsure) == 0 {
+		t.Skip("the owner's lease had lapsed before the write came")
+	}
+	c.destroy()
+
+	for _, node := range others {
+		require.NoError(t, node.Restart())
+	}
+	require.Equal(t, "NOT_APPLIED", c.settle(others[0], "/v1/cancel", id).Outcome)
+	c.destroy()
+	for _, node := range others {
+		require.NoError(t, node.Wipe())
+	}
+	for _, node := range c.Nodes() {
+		require.NoError(t, node.Restart())
+	}
+	require.Eventually(t, func() bool { return len(c.whereabouts().Addrs) == 3 }, patience, 50*time.Millisecond)
+
+	listed := fmt.Sprintf(`in doubt: client "scanner", seq %d, key "parcel"`, id.Seq)
+	require.Contains(t, begin(t, nil, "shard", "recover", c.addr()).succeeds(), listed)
+	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", "--drop-in-doubt", c.addr()).succeeds(), listed)
+	require.Equal(t, "LOST", c.settle(owner, outcomePath(id), nil).Cause)
+	require.Equal(t, "4000", c.record(owner, "parcel").Counters["cod_cents"])
 }

@@ -12,7 +12,7 @@ import (
 
 func newShardRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "recover [--accept-loss]",
+		Use:   "recover [--accept-loss] [--drop-in-doubt]",
 		Short: "Revive the shards that have lost most of their disks",
 		Long: "Recover revives each shard that has lost its majority for good, from its most advanced replica.\n" +
 			"Acknowledged writes that only the lost disks had are gone. Without --accept-loss it only says what it would do.\n\n" +
@@ -23,15 +23,19 @@ func newShardRecoverCommand() *cobra.Command {
 	// This brings back a shard that has lost its majority. It is off because acknowledged writes may be lost for
 	// good. Give it only when the missing disks will never return: journal/backup.md.
 	accept := cmd.Flags().Bool("accept-loss", false, "do it, and give up what the survivors lack")
+	// This keeps a write that was refused from turning out applied. It is off because most writes in doubt were acknowledged.
+	// Give it if the survivor was cut off while the lost disks went on: journal/bugs/recovery-applies-a-refused-write.md.
+	drop := cmd.Flags().Bool("drop-in-doubt", false, "also give up the writes that no survivor knows to have committed")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		out := cmd.OutOrStdout()
-		losses, err := backup.Losses(cmd.Context(), client)
+		out, inDoubt := cmd.OutOrStdout(), backup.InDoubt(*drop)
+		losses, err := backup.Losses(cmd.Context(), client, inDoubt)
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
 		}
 		for _, loss := range losses {
 			printLoss(out, loss)
 		}
+		printDoubts(out, losses, inDoubt)
 		switch {
 		case len(losses) == 0:
 			fmt.Fprintln(out, "no shard has lost its majority")
@@ -41,7 +45,7 @@ func newShardRecoverCommand() *cobra.Command {
 		if !*accept {
 			return nil
 		}
-		if err := backup.Recover(cmd.Context(), client, sayTo(cmd)); err != nil {
+		if err := backup.Recover(cmd.Context(), client, inDoubt, sayTo(cmd)); err != nil {
 			return err
 		}
 		fmt.Fprintln(out, "all shards serve")
@@ -66,5 +70,22 @@ func printLoss(w io.Writer, loss backup.Loss) {
 		fmt.Fprintf(w, "shard %d: %s survives, and has no write of it; any may be missing\n", loss.Shard, loss.Survivor)
 	default:
 		fmt.Fprintf(w, "shard %d: %s survives; writes from %s on may be missing\n", loss.Shard, loss.Survivor, archive.Describe(loss.Time))
+	}
+}
+
+func printDoubts(w io.Writer, losses []backup.Loss, inDoubt backup.InDoubt) {
+	count := 0
+	for _, loss := range losses {
+		for _, d := range loss.Unsure {
+			count++
+			fmt.Fprintf(w, "shard %d: in doubt: client %q, seq %d, key %q\n", loss.Shard, d.Client, d.Seq, d.Key)
+		}
+	}
+	switch {
+	case count == 0:
+	case inDoubt == backup.Drop:
+		fmt.Fprintf(w, "%d writes are in doubt. They are given up as lost, though they may have been acknowledged\n", count)
+	default:
+		fmt.Fprintf(w, "%d writes are in doubt. They are kept, though one may have been refused since; --drop-in-doubt gives them up\n", count)
 	}
 }

@@ -39,7 +39,7 @@ func (t *transfer) revive() error {
 	var tail [][]byte
 	survivor := func(c *core.Core) *shard.Replica {
 		replica := c.Survivor(id, generation)
-		if replica != nil {
+		if replica != nil && t.query(feed.DropInDoubt) == "" {
 			tail = replica.Tail(generation)
 		}
 		return replica

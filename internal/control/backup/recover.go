@@ -30,20 +30,32 @@ type Loss struct {
 	Survivor string
 	// Time is the latest shard time that the survivor has. Writes from then on may be missing.
 	Time uint64
+	// Unsure has the writes that a survivor has, and that none knows to have committed.
+	Unsure []shard.UnsureWrite
 
 	node       cluster.NodeID
 	generation uint64
 }
 
+// InDoubt is what a recovery does with the writes in doubt. Nothing that is left can tell which is right.
+type InDoubt bool
+
+const (
+	// Keep applies them, though one may have been refused since.
+	Keep InDoubt = false
+	// Drop gives them up as lost, though most have been acknowledged.
+	Drop InDoubt = true
+)
+
 // Losses returns the shards that have lost their majority. It changes nothing, and waits a little for nodes that are starting.
-func Losses(ctx context.Context, client *admin.Client) ([]Loss, error) {
+func Losses(ctx context.Context, client *admin.Client, inDoubt InDoubt) ([]Loss, error) {
 	r, err := connect(ctx, client)
 	if err != nil {
 		return nil, err
 	}
 	defer r.close()
 	for began := time.Now(); ; {
-		losses, err := r.losses(ctx)
+		losses, err := r.losses(ctx, inDoubt)
 		if err == nil || isFinal(err) || time.Since(began) > 2*timeout.Longest {
 			return losses, err
 		}
@@ -54,10 +66,13 @@ func Losses(ctx context.Context, client *admin.Client) ([]Loss, error) {
 }
 
 // losses needs the word of every node. One that is only away may hold the rest of a majority, or a later part of the log.
-func (r *remote) losses(ctx context.Context) (losses []Loss, err error) {
+func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, err error) {
 	view := r.view()
 	if view.Restore != nil && view.Restore.Fence == 0 {
 		return nil, final{errors.New("the cluster is being restored: run `waybill restore` again")}
+	}
+	if inDoubt == Drop && view.Format < cluster.AuditedFormat {
+		return nil, final{errors.New("the writes in doubt can be dropped only after `waybill upgrade finalize`, as nodes of 1.0.0 would keep them")}
 	}
 	var silent []string
 	for _, node := range slices.Sorted(maps.Keys(view.Names)) {
@@ -77,7 +92,11 @@ func (r *remote) losses(ctx context.Context) (losses []Loss, err error) {
 		loss := Loss{Shard: uint32(i), generation: view.Shards[i].Generation}
 		best, lost := shard.Survivor(all, loss.generation)
 		if best >= 0 {
-			loss.node, loss.Time = all[best].Replica.Node(), all[best].Time
+			surest := all[shard.Surest(all, best)]
+			loss.Unsure = slices.DeleteFunc(all[best].Unsure, func(d shard.UnsureWrite) bool { return d.Index <= surest.Applied })
+			if loss.node, loss.Time = all[best].Replica.Node(), all[best].Time; inDoubt == Drop {
+				loss.node, loss.Time = surest.Replica.Node(), surest.AppliedTime
+			}
 			loss.Survivor = view.Names[loss.node]
 		}
 		// The nodes answer one after another, and a shard that has an owner may be on the move between them.
@@ -116,7 +135,7 @@ func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([]
 
 // Recover revives each lost shard that has a survivor, and returns when they serve.
 // If it is interrupted, calling it again goes on from there.
-func Recover(ctx context.Context, client *admin.Client, say func(string)) error {
+func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, say func(string)) error {
 	r, err := connect(ctx, client)
 	if err != nil {
 		return err
@@ -131,7 +150,7 @@ func Recover(ctx context.Context, client *admin.Client, say func(string)) error 
 		return fmt.Sprintf("%d shards wait for their replicas, or for their fence", waiting.Load())
 	})()
 	return r.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
-		losses, err := r.losses(ctx)
+		losses, err := r.losses(ctx, inDoubt)
 		if err != nil {
 			return false, err
 		}
@@ -145,7 +164,7 @@ func Recover(ctx context.Context, client *admin.Client, say func(string)) error 
 		}
 		waiting.Store(int64(count))
 		if toCopy.Store(int64(len(losses))); len(losses) > 0 {
-			if err = r.revive(ctx, losses, say, &toCopy); err != nil && !isFinal(err) {
+			if err = r.revive(ctx, losses, inDoubt, say, &toCopy); err != nil && !isFinal(err) {
 				say("trying again: " + err.Error())
 			}
 			return false, err
@@ -158,7 +177,7 @@ func Recover(ctx context.Context, client *admin.Client, say func(string)) error 
 }
 
 // revive chooses the survivors only once every node knows of the new generation, as their logs then stand still.
-func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), left *atomic.Int64) error {
+func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, say func(string), left *atomic.Int64) error {
 	if err := r.mendCatalog(ctx, say); err != nil {
 		return err
 	}
@@ -175,7 +194,7 @@ func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), le
 		if r.view().Shards[first].Generation < issued.Generation {
 			return errors.New("the node that was asked does not have the latest map yet")
 		}
-		losses, err = r.losses(ctx)
+		losses, err = r.losses(ctx, inDoubt)
 		return err
 	})
 	if err != nil {
@@ -188,6 +207,9 @@ func (r *remote) revive(ctx context.Context, losses []Loss, say func(string), le
 		group.Go(func() error {
 			query := shardQuery(loss.Shard)
 			query.Set("generation", fmt.Sprint(issued.Generation))
+			if inDoubt == Drop {
+				query.Set(feed.DropInDoubt, "true")
+			}
 			req := request{node: loss.node, method: "POST", path: feed.RevivePath, query: query, patience: timeout.Stuck}
 			err := r.stream(ctx, req, func(in io.Reader) error {
 				_, err := io.Copy(io.Discard, feed.NewReader(in))

@@ -19,8 +19,19 @@ type Remains struct {
 	// Last is the end of its log, and Time the latest shard time in it.
 	Last raftlog.EntryID
 	Time uint64
+	// AppliedTime is the shard time as of Applied, and Unsure has the clients' writes after that.
+	AppliedTime uint64
+	Unsure      []UnsureWrite
 	// Damaged means that its store has lost a part of it.
 	Damaged bool
+}
+
+// An UnsureWrite is one that a replica has logged, and does not know to have committed.
+// It may have been acknowledged, or a later owner may have dropped it and refused its id.
+type UnsureWrite struct {
+	Index       uint64
+	Client, Key string
+	Seq         uint64
 }
 
 // Remains describes the replica.
@@ -28,11 +39,18 @@ func (r *Replica) Remains() Remains {
 	s := &r.state
 	remains := Remains{
 		Shard: s.Shard, Replica: s.Replica, Group: s.Group, Applied: s.Applied.Index,
-		Last: r.raft.Last(), Time: s.Times.Time, Damaged: r.Lost(),
+		Last: r.raft.Last(), Time: s.Times.Time, AppliedTime: s.Times.Time, Damaged: r.Lost(),
 	}
 	for _, e := range r.Log().Unapplied() {
-		if hasWrites(e) {
-			remains.Time = entry.Read(e.Data).Times.Time
+		if !hasWrites(e) {
+			continue
+		}
+		reader := entry.Read(e.Data)
+		remains.Time = reader.Times.Time
+		for w := new(entry.Write); reader.Next(w); {
+			if w.Seq != 0 && len(w.Answer) > 0 {
+				remains.Unsure = append(remains.Unsure, UnsureWrite{Index: e.Index, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq})
+			}
 		}
 	}
 	return remains
@@ -79,4 +97,15 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 		}
 	}
 	return best, !latest.Group.HasMajority(present)
+}
+
+// Surest returns the sound replica of best's generation that has applied most. All that it has applied was committed.
+func Surest(all []Remains, best int) (surest int) {
+	surest = best
+	for i, r := range all {
+		if !r.Damaged && r.Replica.Generation() == all[best].Replica.Generation() && r.Applied > all[surest].Applied {
+			surest = i
+		}
+	}
+	return surest
 }
