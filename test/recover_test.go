@@ -105,6 +105,25 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 	require.Equal(t, "EXPIRED", fresh.settle(fresh.Node("n1"), outcomePath(lost[0]), nil).Outcome)
 }
 
+func TestRecoveryTakesNodesAtNewAddresses(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Shards: 2, Window: shortWindow})
+	survivor := c.Node("n1")
+	ports, err := devcluster.ReservePorts(2)
+	require.NoError(t, err)
+	t.Cleanup(ports.Release)
+	c.Node("n3").Kill()
+	c.collect(survivor, "parcel")
+	c.Node("n2").Kill()
+	for i, name := range []string{"n2", "n3"} {
+		begin(t, nil, "serve", "--name", name, "--dir", t.TempDir(), "--listen", fmt.Sprint("127.0.0.1:", ports.First+10*i), "--join", survivor.Listen, "--insecure")
+	}
+	require.Eventually(t, func() bool { return len(c.whereabouts().Moving) == 2 }, patience, 50*time.Millisecond)
+	begin(t, nil, "shard", "recover", "--addr", survivor.Listen).fails("n2, n3 are at new addresses")
+	begin(t, nil, "shard", "recover", "--accept-loss", "--addr", survivor.Listen).succeeds()
+	require.Equal(t, "4000", c.record(survivor, "parcel").Counters["cod_cents"])
+}
+
 // An owner logs a write that never commits, and the other two refuse its id before their disks are lost.
 func TestRecoveryListsTheWritesInDoubtAndCanDropThem(t *testing.T) {
 	effort.SkipUnlessThorough(t)

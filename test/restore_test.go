@@ -190,6 +190,15 @@ func TestAnInterruptedRestoreLeavesTheClusterClosed(t *testing.T) {
 	require.Equal(t, old.export(), fresh.export())
 }
 
+func TestARestoredClusterServesWithFewerNodesThanReplicas(t *testing.T) {
+	old, archive := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: shortWindow}), t.TempDir()
+	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2, Flags: []string{"--replicas", "3"}})
+	old.fill(1)
+	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+	begin(t, nil, "restore", "--from", archive, fresh.addr()).succeeds()
+	require.Equal(t, "4000", fresh.record(fresh.Node("n1"), "parcel/0").Counters["cod_cents"])
+}
+
 func TestAnExportedRecordIsAsItIsRead(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
 	node := c.Node("n1")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -29,6 +30,14 @@ func newShardRecoverCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		out, inDoubt := cmd.OutOrStdout(), backup.InDoubt(*drop)
 		losses, err := backup.Losses(cmd.Context(), client, inDoubt)
+		if errors.Is(err, backup.ErrMoving) && *accept {
+			if err := backup.MendCatalog(cmd.Context(), client, sayTo(cmd)); err != nil {
+				return err
+			}
+			if losses, err = backup.Losses(cmd.Context(), client, inDoubt); err != nil {
+				return err
+			}
+		}
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
 		}

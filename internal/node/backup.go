@@ -53,6 +53,7 @@ func (t *transfer) sendImage() error {
 	if err != nil {
 		return err
 	}
+	t.patience = timeout.Destination
 	var last uint32
 	pick := func(c *core.Core) *shard.Replica {
 		replica := c.Source(id)

@@ -23,7 +23,7 @@ func (n *Node) Feed() http.Handler {
 	mux := http.NewServeMux()
 	route := func(method, path string, serve func(*transfer) error) {
 		mux.HandleFunc(method+" "+admin.Prefix+path, func(w http.ResponseWriter, r *http.Request) {
-			t := &transfer{node: n, request: r, response: w, control: http.NewResponseController(w)}
+			t := &transfer{node: n, request: r, response: w, control: http.NewResponseController(w), patience: timeout.Stuck}
 			t.finish(t.run(serve))
 		})
 	}
@@ -45,6 +45,8 @@ type transfer struct {
 	request  *http.Request
 	response http.ResponseWriter
 	control  *http.ResponseController
+	// patience is how long the verb may take or give no byte.
+	patience time.Duration
 	// begun is set once the response has.
 	begun bool
 }
@@ -95,7 +97,7 @@ func (t *transfer) shard() (uint32, error) {
 }
 
 func (t *transfer) Read(p []byte) (int, error) {
-	_ = t.control.SetReadDeadline(time.Now().Add(timeout.Stuck))
+	_ = t.control.SetReadDeadline(time.Now().Add(t.patience))
 	n, err := t.request.Body.Read(p)
 	if err == nil || err == io.EOF {
 		_ = t.control.SetReadDeadline(time.Time{})
@@ -105,7 +107,7 @@ func (t *transfer) Read(p []byte) (int, error) {
 
 func (t *transfer) Write(p []byte) (int, error) {
 	t.begun = true
-	_ = t.control.SetWriteDeadline(time.Now().Add(timeout.Stuck))
+	_ = t.control.SetWriteDeadline(time.Now().Add(t.patience))
 	return t.response.Write(p)
 }
 

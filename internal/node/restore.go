@@ -24,6 +24,7 @@ func (t *transfer) load() error {
 	if !issued {
 		return errors.Join(fmt.Errorf("this node does not expect generation %d of shard %d", generation, id), err)
 	}
+	t.patience = timeout.Destination
 	summary, staged, err := t.stage(id)
 	if err != nil {
 		return err

@@ -128,6 +128,8 @@ const (
 	Extract = 3 * Barrier
 	// Reload is how long a shard that is being restored may lack an owner, before it is sent again. A node restarts sooner.
 	Reload = 15 * time.Second
+	// Destination is how long a node waits in the midst of a copy, while the verb stores or fetches a part. It may first wait for others'.
+	Destination = 8 * time.Minute
 	// Outage is how long a verb that copies data goes on trying a cluster that fails it.
 	Outage = 2 * time.Minute
 )

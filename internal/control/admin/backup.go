@@ -22,6 +22,8 @@ type Whereabouts struct {
 	Shards []ShardWhereabouts        `json:"shards"`
 	// Silent has the others' addresses. The node that was asked may be the one that is cut off.
 	Silent []string `json:"silent,omitempty"`
+	// Moving names those of them that wait at new addresses.
+	Moving []string `json:"moving,omitempty"`
 }
 
 // ShardWhereabouts has only Generation and Placement if that generation has no owner.
@@ -47,6 +49,9 @@ func (h *handler) whereabouts(*http.Request) (any, error) {
 			w.Addrs[n.ID] = n.ClientAddr
 		} else {
 			w.Silent = append(w.Silent, n.ClientAddr)
+			if h.catalog.IsMoving(n.Name) {
+				w.Moving = append(w.Moving, n.Name)
+			}
 		}
 	}
 	for i, owned := range seen.Shards {

@@ -50,10 +50,14 @@ func (r *restorer) fill(ctx context.Context) error {
 		if sent.Store(int64(len(heldAt) - len(missing))); len(missing) == 0 {
 			return int(whole.Load()) == len(heldAt), nil
 		}
+		before := sent.Load()
 		err = r.load(ctx, missing, func(shard uint32) {
 			heldAt[shard] = time.Now()
 			sent.Add(1)
 		})
+		if sent.Load() > before && !isFinal(err) {
+			err = ctx.Err() // A round that got somewhere is no outage.
+		}
 		// Nobody has looked at the others meanwhile.
 		for i, at := range heldAt {
 			if !at.IsZero() {
@@ -86,12 +90,16 @@ func (r *restorer) load(ctx context.Context, shards []uint32, loaded func(shard 
 	var failure error
 	for node, shards := range byNode {
 		nodes.Go(func() {
-			group, ctx := errgroup.WithContext(ctx)
+			// A failure starts no more shards. Those under way go on, as a small node takes only a few at once and refuses the rest.
+			group, failed := errgroup.WithContext(ctx)
 			group.SetLimit(perNode)
 			for _, shard := range shards {
 				group.Go(func() error {
 					places <- struct{}{}
 					defer func() { <-places }()
+					if err := failed.Err(); err != nil {
+						return err
+					}
 					if err := r.send(ctx, node, shard, issued.Generation); err != nil {
 						return fmt.Errorf("sending shard %d: %w", shard, err)
 					}
@@ -112,9 +120,8 @@ func (r *restorer) load(ctx context.Context, shards []uint32, loaded func(shard 
 }
 
 func (r *restorer) send(ctx context.Context, node cluster.NodeID, shard uint32, generation uint64) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	body, pipe := io.Pipe()
 	written := make(chan error, 1)
 	go func() {
@@ -126,6 +133,7 @@ func (r *restorer) send(ctx context.Context, node cluster.NodeID, shard uint32, 
 	query.Set("generation", fmt.Sprint(generation))
 	req := request{node: node, method: "PUT", path: feed.LoadPath, query: query, body: body, patience: timeout.Stuck}
 	err := r.cluster.stream(ctx, req, func(io.Reader) error { return nil })
+	cancel()
 	_ = body.Close()
 	if failure := <-written; errors.Is(failure, archive.ErrBroken) {
 		return final{failure}
@@ -138,7 +146,9 @@ func (r *restorer) writeShard(ctx context.Context, out *feed.Writer, image *arch
 		return err
 	}
 	for _, name := range image.Parts {
+		r.fetching <- struct{}{}
 		part, err := r.plan.Series.Get(ctx, name)
+		<-r.fetching
 		if err != nil {
 			return err
 		}

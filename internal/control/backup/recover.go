@@ -65,6 +65,19 @@ func Losses(ctx context.Context, client *admin.Client, inDoubt InDoubt) ([]Loss,
 	}
 }
 
+// ErrMoving means that all nodes are accounted for, but some can't answer until the catalog has their new addresses.
+var ErrMoving = errors.New("are at new addresses, which no catalog has recorded. --accept-loss first rebuilds it, as does `waybill catalog rebuild`")
+
+// MendCatalog follows ErrMoving.
+func MendCatalog(ctx context.Context, client *admin.Client, say func(string)) error {
+	r, err := connect(ctx, client)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	return r.mendCatalog(ctx, say)
+}
+
 // losses needs the word of every node. One that is only away may hold the rest of a majority, or a later part of the log.
 func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, err error) {
 	view := r.view()
@@ -80,9 +93,12 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 			silent = append(silent, view.Names[node])
 		}
 	}
+	if len(silent) > 0 && len(silent) == len(view.Moving) {
+		return nil, fmt.Errorf("%s %w", strings.Join(silent, ", "), ErrMoving)
+	}
 	if len(silent) > 0 {
-		return nil, fmt.Errorf("no answer from %s. Every node must say what it holds: "+
-			"if its disk is gone, start it on an empty directory, also on another machine", strings.Join(silent, ", "))
+		return nil, fmt.Errorf("no answer from %s. Every node must say what it holds: if its disk is gone, start it on an empty directory, "+
+			"also on another machine. If it runs, see its log", strings.Join(silent, ", "))
 	}
 	remains, err := r.gatherRemains(ctx, view)
 	if err != nil {
@@ -228,7 +244,7 @@ func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, say
 	return group.Wait()
 }
 
-// mendCatalog is for when the lost disks held the catalog's majority too. Every node has answered, so no edit is hidden.
+// mendCatalog is for when the lost disks held the catalog's majority too. Every node has answered or has left its address, so no edit is hidden.
 func (r *remote) mendCatalog(ctx context.Context, say func(string)) error {
 	// The first of the operator's addresses may be of a node that is cut off from a catalog which is up.
 	client := r.client

@@ -190,13 +190,11 @@ const retryPause = 200 * time.Millisecond
 
 // persist tries until it succeeds, with a new look at the cluster each time.
 func (r *remote) persist(ctx context.Context, try func() error) error {
-	var failingSince time.Time
-	for {
+	for outage, last := time.Duration(0), time.Now(); ; {
 		err := try()
-		if failingSince.IsZero() {
-			failingSince = time.Now()
-		}
-		if err == nil || isFinal(err) || time.Since(failingSince) > timeout.Outage {
+		// A try that went on for long was at work for most of that time, and then met a failover.
+		outage, last = outage+min(time.Since(last), timeout.Stuck/3), time.Now()
+		if err == nil || isFinal(err) || outage > timeout.Outage {
 			return err
 		}
 		if err := sleep.For(ctx, retryPause/2+rand.N(retryPause)); err != nil {

@@ -37,6 +37,8 @@ type restorer struct {
 	fence uint64
 	spool *spool
 	meter *meter
+	// fetching has a place for each part that is being read. They share a link, and each has only so long.
+	fetching chan struct{}
 	// stage returns the present line of progress.
 	stage atomic.Pointer[func() string]
 }
@@ -49,7 +51,7 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 		return Summary{}, err
 	}
 	defer cluster.close()
-	r := &restorer{RestoreConfig: config, cluster: cluster, meter: newMeter()}
+	r := &restorer{RestoreConfig: config, cluster: cluster, meter: newMeter(), fetching: make(chan struct{}, archive.Readers)}
 	r.show(func() string { return "finding the cut" })
 	defer showProgress(r.Say, func() string { return (*r.stage.Load())() })()
 	if err := r.prepare(ctx); err != nil {
@@ -89,7 +91,7 @@ func (r *restorer) step(ctx context.Context, name string, shards []uint32, answe
 	})
 }
 
-// prepare chooses the cut, has the cluster agree to it, and reads all of it.
+// prepare chooses the cut, and checks it.
 func (r *restorer) prepare(ctx context.Context) (err error) {
 	series, err := r.source(ctx)
 	if err != nil {
@@ -101,6 +103,19 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 	if r.plan, err = archive.Choose(ctx, series, r.At); err != nil {
 		return err
 	}
+	failure := r.check(ctx)
+	for err = failure; errors.Is(err, archive.ErrBroken); err = r.check(ctx) {
+		// Another series may hold the very same time.
+		series = slices.DeleteFunc(series, func(s archive.Series) bool { return s.Name == r.plan.Series.Name })
+		if r.plan, err = archive.Choose(ctx, series, r.plan.Time); err != nil {
+			return failure
+		}
+	}
+	return err
+}
+
+// check has the cluster agree to the plan, reads all of it, and sorts its log.
+func (r *restorer) check(ctx context.Context) (err error) {
 	m := r.plan.Manifest
 	r.origin = admin.Origin{Cluster: m.Cluster, Cut: r.plan.Time, Format: m.Format, Settings: m.Settings}
 	for _, c := range m.Cursors {

@@ -192,19 +192,26 @@ func (t *taker) makeCuts(ctx context.Context) error {
 		if t.note(err) || err != nil && !t.Follow && time.Since(failingSince) > timeout.Outage {
 			return err
 		}
-		pause := t.Interval - time.Since(began)
-		switch {
-		case more:
+		pause := t.pause(time.Since(began), cut, err)
+		if more {
 			pause = 0
-		case err != nil || !cut && t.imagesLeft() == 0:
-			pause = retryPause
-		case t.saved == 0:
-			pause = min(pause, 2*retryPause)
 		}
 		if err := sleep.For(ctx, pause); err != nil {
 			return err
 		}
 	}
+}
+
+// pause returns the time until the next pass.
+func (t *taker) pause(took time.Duration, cut bool, failure error) time.Duration {
+	switch {
+	case failure != nil || !cut && t.imagesLeft() == 0:
+		return retryPause
+	case !cut || t.saved == 0:
+		// The log that follows new images must be read before the nodes drop that too.
+		return min(t.Interval-took, 2*retryPause)
+	}
+	return t.Interval - took
 }
 
 // errDestination marks a failure of the bucket.

@@ -54,6 +54,7 @@ type Catalog struct {
 	process string
 	// vacated is true once a displaced node has found nobody at its old address.
 	vacated atomic.Bool
+	movers  movers
 	// waiting is why Start has not returned yet.
 	waiting atomic.Pointer[error]
 	// chartering is held while a cluster is founded here, or its catalog rebuilt.

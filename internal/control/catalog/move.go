@@ -129,6 +129,7 @@ func (c *Catalog) serveKnock(w http.ResponseWriter, r *http.Request) {
 	var seen sighting
 	if s := c.State(); s != nil && s.ID == r.FormValue("cluster") {
 		seen = c.knock(r.Context(), s, r.FormValue("name"))
+		c.movers.note(r.FormValue("name"), seen)
 	}
 	_ = json.NewEncoder(w).Encode(seen)
 }

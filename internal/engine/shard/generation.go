@@ -84,7 +84,9 @@ func (o *ownership) countVoters() {
 		}
 	}
 	if o.owner != nil {
-		o.owner.SetTooFew(o.state.Replica.Generation() > 0 && voters/2 < o.env.Map.Replicas/2)
+		// A cluster may have fewer nodes than it wants replicas.
+		whole := min(o.env.Map.Replicas, len(o.env.Map.Nodes))
+		o.owner.SetTooFew(o.state.Replica.Generation() > 0 && voters/2 < whole/2)
 	}
 }
 

@@ -109,12 +109,12 @@ func (c *chain) get(ctx context.Context, name string) (*Manifest, error) {
 	return c.series.manifest(ctx, name)
 }
 
-// readers is how many objects are read at once.
-const readers = 16
+// Readers is how many objects are read at once.
+const Readers = 16
 
 func each(ctx context.Context, count int, do func(context.Context, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readers)
+	group.SetLimit(Readers)
 	for i := range count {
 		group.Go(func() error { return do(ctx, i) })
 	}
@@ -131,8 +131,12 @@ func (p *Plan) Parts() (names []string) {
 
 // Check reads objects, and tells read how large each was.
 func (s Series) Check(ctx context.Context, names []string, read func(size int)) error {
+	return checkWith(ctx, s.Get, names, read)
+}
+
+func checkWith(ctx context.Context, get getter, names []string, read func(size int)) error {
 	return each(ctx, len(names), func(ctx context.Context, i int) error {
-		data, err := s.Get(ctx, names[i])
+		data, err := get(ctx, names[i])
 		read(len(data))
 		return err
 	})

@@ -68,12 +68,18 @@ func (p *Plan) Replay(ctx context.Context, read func(size int), take func(shard 
 	for _, image := range p.Images {
 		trails = append(trails, newTrail(image, p.Log, p.Time))
 	}
-	return p.Series.replay(ctx, p.Log, trails, read, take)
+	if err := p.Series.replay(ctx, p.Series.Get, p.Log, trails, read, take); err != nil {
+		return err
+	}
+	return p.Series.checkEnds(trails)
 }
 
 func takeNothing(uint32, []byte) error { return nil }
 
-func (s Series) replay(ctx context.Context, log []string, trails []*trail, read func(size int), take func(shard uint32, data []byte) error) error {
+// A getter is Series.Get, or one that also knows what need not be there.
+type getter func(ctx context.Context, name string) ([]byte, error)
+
+func (s Series) replay(ctx context.Context, get getter, log []string, trails []*trail, read func(size int), take func(shard uint32, data []byte) error) error {
 	byShard, number := map[uint32][]*trail{}, 0
 	for _, t := range trails {
 		byShard[t.image.Shard] = append(byShard[t.image.Shard], t)
@@ -91,10 +97,10 @@ func (s Series) replay(ctx context.Context, log []string, trails []*trail, read 
 		}
 		return nil
 	}
-	for names := range slices.Chunk(log, readers) {
+	for names := range slices.Chunk(log, Readers) {
 		objects := make([][]byte, len(names))
 		err := each(ctx, len(names), func(ctx context.Context, i int) (err error) {
-			objects[i], err = s.Get(ctx, names[i])
+			objects[i], err = get(ctx, names[i])
 			return err
 		})
 		for i := 0; err == nil && i < len(objects); i, number = i+1, number+1 {
@@ -105,6 +111,10 @@ func (s Series) replay(ctx context.Context, log []string, trails []*trail, read 
 			return err
 		}
 	}
+	return nil
+}
+
+func (s Series) checkEnds(trails []*trail) error {
 	for _, t := range trails {
 		if t.time <= t.until {
 			return broken("in %v, the log of shard %d breaks off at entry %d, before %s", s, t.image.Shard, t.next, Describe(t.until))

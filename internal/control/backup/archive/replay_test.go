@@ -15,15 +15,15 @@ import (
 // A scribe writes a series of two shards by hand. Shard 1 only keeps up with the time.
 type scribe struct {
 	Series
-	t           *testing.T
-	next        Manifest
-	stamp, idle uint64
+	t                  *testing.T
+	next               Manifest
+	stamp, needs, idle uint64
 }
 
 func newScribe(t *testing.T) *scribe {
 	b, err := bucket.Open(t.TempDir())
 	require.NoError(t, err)
-	s := &scribe{Series: Series{Bucket: b, Cluster: "c", Name: Following}, t: t, stamp: 1, idle: 2}
+	s := &scribe{Series: Series{Bucket: b, Cluster: "c", Name: Following}, t: t, stamp: 1, needs: 1, idle: 2}
 	s.next = Manifest{Settings: cluster.Settings{Shards: 2}, Cursors: make([]feed.Cursor, 2)}
 	s.image(1, 1, 0, true)
 	return s
@@ -53,7 +53,7 @@ func (s *scribe) run(shard uint32, next uint64, times ...uint64) {
 func (s *scribe) cut(time uint64) Cut {
 	s.run(1, s.idle, time+1)
 	s.next.Cut = time
-	cut, err := s.Commit(s.t.Context(), s.next, 1)
+	cut, err := s.Commit(s.t.Context(), s.next, s.needs)
 	require.NoError(s.t, err)
 	s.stamp, s.idle, s.next.Parent, s.next.Log, s.next.Images = time, s.idle+1, cut.Name, nil, nil
 	return cut

@@ -2,8 +2,12 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 )
 
 // Holdings is what a series can restore.
@@ -36,48 +40,93 @@ func (s Series) CheckLatest(ctx context.Context, read func(size int)) (cut uint6
 }
 
 // Verify reads every object that any of the series' cuts needs, and follows the log from each image for as far as cuts rest on it.
+// Cuts that --follow drops meanwhile are left out.
 func (s Series) Verify(ctx context.Context, read func(size int)) (h Holdings, err error) {
-	cuts, err := s.Cuts(ctx)
-	if err != nil || len(cuts) == 0 {
+	const tries = 3
+	for range tries {
+		cuts, err := s.Cuts(ctx)
+		if err != nil || len(cuts) == 0 {
+			return h, err
+		}
+		v := verifier{chain: chain{series: s, cuts: cuts}, seen: map[string]bool{}, read: read}
+		err = v.checkAll(ctx)
+		if v.isDropped(ctx, cuts[len(cuts)-1].Needs, err) {
+			continue
+		}
+		h.To = cuts[len(cuts)-1].Time
+		for _, c := range slices.Backward(cuts) {
+			if c.Needs >= v.keptFrom.Load() {
+				h.Cuts, h.From = h.Cuts+1, c.Time
+			}
+		}
 		return h, err
 	}
-	h.To = cuts[len(cuts)-1].Time
-	latest, err := s.Plan(ctx, cuts, h.To)
+	return h, fmt.Errorf("the cuts of %v are dropped faster than they can be read from here", s)
+}
+
+type verifier struct {
+	chain chain
+	// keptFrom only rises. Looking is held while it is brought up to date.
+	keptFrom atomic.Uint64
+	looking  sync.Mutex
+	seen     map[string]bool
+	read     func(size int)
+}
+
+// isDropped reports whether the series has given up a stamp. It looks again if the failure to read something says that it may have.
+func (v *verifier) isDropped(ctx context.Context, stamp uint64, failure error) bool {
+	v.looking.Lock()
+	defer v.looking.Unlock()
+	if s := v.chain.series; stamp >= v.keptFrom.Load() && errors.Is(failure, ErrBroken) {
+		// If this fails too, the first failure stands.
+		if cuts, _ := s.Cuts(ctx); len(cuts) > 0 {
+			if m, err := s.manifest(ctx, cuts[len(cuts)-1].Name); err == nil {
+				v.keptFrom.Store(max(v.keptFrom.Load(), m.KeptFrom))
+			}
+		}
+	}
+	return stamp < v.keptFrom.Load()
+}
+
+// get returns nothing for an object that was dropped.
+func (v *verifier) get(ctx context.Context, name string) ([]byte, error) {
+	if v.isDropped(ctx, stampOf(name), nil) {
+		return nil, nil
+	}
+	data, err := v.chain.series.Get(ctx, name)
+	if err != nil && v.isDropped(ctx, stampOf(name), err) {
+		return nil, nil
+	}
+	return data, err
+}
+
+func (v *verifier) checkAll(ctx context.Context) error {
+	cuts := v.chain.cuts
+	latest, err := v.chain.series.Plan(ctx, cuts, cuts[len(cuts)-1].Time)
 	if err != nil {
-		return h, err
+		return err
 	}
-	v := verifier{chain: chain{series: s, cuts: cuts}, keptFrom: latest.Manifest.KeptFrom, seen: map[string]bool{}, read: read}
+	v.keptFrom.Store(latest.Manifest.KeptFrom)
+	// A series has several lines of descent if it had to start again.
 	for _, c := range slices.Backward(cuts) {
-		if c.Time <= v.keptFrom {
-			break
-		}
-		if c.Needs >= v.keptFrom {
-			h.Cuts, h.From = h.Cuts+1, c.Time
-		}
-		// A series has several lines of descent if it had to start again.
 		line, err := v.ancestry(ctx, c.Name)
 		if err == nil {
 			err = v.check(ctx, line)
 		}
 		if err != nil {
-			return h, err
+			return err
 		}
 	}
-	return h, nil
-}
-
-type verifier struct {
-	chain    chain
-	keptFrom uint64
-	seen     map[string]bool
-	read     func(size int)
+	return nil
 }
 
 // ancestry returns a manifest after those of its ancestors that are kept, less any that it has returned before.
 func (v *verifier) ancestry(ctx context.Context, name string) (line []Manifest, err error) {
-	for stampOf(name) > v.keptFrom && !v.seen[name] {
+	for stampOf(name) > v.keptFrom.Load() && !v.seen[name] {
 		m, err := v.chain.get(ctx, name)
-		if err != nil {
+		if err != nil && v.isDropped(ctx, stampOf(name), err) {
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		line = append(line, Manifest{Cut: m.Cut, Images: m.Images, Log: m.Log}) // A week's cursors would not fit in memory.
@@ -93,7 +142,7 @@ func (v *verifier) check(ctx context.Context, line []Manifest) error {
 	open := map[uint32]*trail{}
 	for i, m := range line {
 		before := len(log)
-		log = append(log, slices.DeleteFunc(slices.Clone(m.Log), func(name string) bool { return stampOf(name) < v.keptFrom })...)
+		log = append(log, m.Log...)
 		for _, image := range m.Images {
 			// The times up to a renewed image still rest on the one before.
 			if earlier := open[image.Shard]; earlier != nil && image.First {
@@ -101,7 +150,7 @@ func (v *verifier) check(ctx context.Context, line []Manifest) error {
 			} else if earlier != nil {
 				earlier.until, earlier.to = m.Cut, len(log)
 			}
-			if delete(open, image.Shard); image.Stamp >= v.keptFrom {
+			if delete(open, image.Shard); image.Stamp >= v.keptFrom.Load() {
 				open[image.Shard] = newTrail(image, log, line[len(line)-1].Cut)
 				trails, parts = append(trails, open[image.Shard]), append(parts, image.Parts...)
 			}
@@ -110,8 +159,12 @@ func (v *verifier) check(ctx context.Context, line []Manifest) error {
 	for t := range maps.Values(open) {
 		t.to = len(log)
 	}
-	if err := v.chain.series.replay(ctx, log, trails, v.read, takeNothing); err != nil {
+	s, parts := v.chain.series, slices.Compact(slices.Sorted(slices.Values(parts)))
+	if err := s.replay(ctx, v.get, log, trails, v.read, takeNothing); err != nil {
 		return err
 	}
-	return v.chain.series.Check(ctx, slices.Compact(slices.Sorted(slices.Values(parts))), v.read)
+	if err := s.checkEnds(slices.DeleteFunc(trails, func(t *trail) bool { return t.image.Stamp < v.keptFrom.Load() })); err != nil {
+		return err
+	}
+	return checkWith(ctx, v.get, parts, v.read)
 }

@@ -1,0 +1,26 @@
+package catalog
+
+import (
+	"sync"
+	"time"
+)
+
+// moverLife outlasts a displaced node's pause between two knocks, and its slowest try.
+const moverLife = 30 * time.Second
+
+// movers remembers the nodes that have asked this one whether their old addresses are vacant, and found them so.
+type movers struct{ knockedAt sync.Map }
+
+func (m *movers) note(name string, seen sighting) {
+	if seen.Addr != "" && seen.Process == "" && !seen.Mute {
+		m.knockedAt.Store(name, time.Now())
+	} else {
+		m.knockedAt.Delete(name)
+	}
+}
+
+// IsMoving reports whether a node is known to wait at a new address, for the catalog to record that.
+func (c *Catalog) IsMoving(name string) bool {
+	at, known := c.movers.knockedAt.Load(name)
+	return known && time.Since(at.(time.Time)) < moverLife
+}
