@@ -202,6 +202,7 @@ components:
       description: "`UNKNOWN`: send the same request again."
       headers:
         Retry-After: {required: true, schema: {type: integer}}
+        Waybill-Shard: {description: "The key's shard, if the node got as far as asking it. Other answers have it too.", schema: {type: integer}}
       content: *answer
     NotFound:
       description: The key was never written, or has expired.

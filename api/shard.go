@@ -40,3 +40,6 @@ func (r *Request) Key() string {
 	}
 	return ""
 }
+
+// ShardHeader names the key's shard in an answer over HTTP/1.1, also if that shard has no owner.
+const ShardHeader = "Waybill-Shard"

@@ -4,14 +4,14 @@ Client writes and reads. Outbox queues writes on disk, so that they outlast a ki
 """
 
 from .client import Client
-from .errors import Damaged, OutboxFull, Refused, Unavailable
+from .errors import Damaged, InDoubt, Locked, OutboxFull, Refused, Unavailable
 from .ops import FollowUp, Op, add, append, delete, expire, follow_up, move, set_state, trim
 from .outbox import Outbox, Settled
 from .outcomes import Applied, Expired, Invalid, NotApplied, Outcome, Unknown, WriteID
 from .reads import Event, Page, Record
 
 __all__ = [
-    "Applied", "Client", "Damaged", "Event", "Expired", "FollowUp", "Invalid", "NotApplied", "Op", "Outbox", "OutboxFull",
-    "Outcome", "Page", "Record", "Refused", "Settled", "Unavailable", "Unknown", "WriteID",
+    "Applied", "Client", "Damaged", "Event", "Expired", "FollowUp", "InDoubt", "Invalid", "Locked", "NotApplied", "Op",
+    "Outbox", "OutboxFull", "Outcome", "Page", "Record", "Refused", "Settled", "Unavailable", "Unknown", "WriteID",
     "add", "append", "delete", "expire", "follow_up", "move", "set_state", "trim",
 ]

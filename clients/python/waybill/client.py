@@ -1,21 +1,24 @@
-"""Ids, order, and what each answer means."""
+"""The calls that a program makes."""
 
-import secrets
+import os
 import ssl
-import threading
-from dataclasses import asdict
-from typing import Callable, Iterable, Iterator
-from urllib.parse import urlencode
+from typing import Callable, Iterable, Iterator, NamedTuple
 
+from . import settle
+from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, fits, integer, text
 from .clock import deadline_in
-from .errors import Refused, Unavailable
+from .errors import Unavailable
 from .ops import FollowUp, Op, content
-from .outcomes import Expired, Invalid, NotApplied, Outcome, Unknown, WriteID, outcome_of
+from .outcomes import Outcome, Unknown, WriteID, outcome_of
 from .reads import Page, Record, page_of, record_of
-from .transport import Transport
+from .tokens import Token
+from .transport import Patience, Transport
+from .writer import Writer, new_tag
 
-# A node holds a read of a quiet feed for this many seconds.
-_FEED_WAIT = 10
+
+class _Parts(NamedTuple):
+    transport: Transport
+    writer: Writer
 
 
 class Client:
@@ -23,6 +26,8 @@ class Client:
 
     name names the device, and must be the token's name. nodes are URLs. renew_token is asked for
     another token when a node refuses the present one. Every timeout is in seconds, and None is for ever.
+
+    In a forked process it has connections and an identity of its own.
     """
 
     def __init__(
@@ -34,65 +39,69 @@ class Client:
         token: str = "",
         renew_token: Callable[[], str] | None = None,
     ):
-        self._transport = Transport(nodes, tls, token, renew_token)
-        # Held from a write's id to its outcome, so writes apply in the order of the calls.
-        self._turn = threading.RLock()
-        self._identity, self._last_seq = f"{name}/{secrets.token_hex(8)}", 0
+        if not name or not fits(f"{text(name)}/{new_tag()}", MAX_CLIENT_BYTES):
+            raise ValueError(f"a name has 1 to {MAX_CLIENT_BYTES - 1 - len(new_tag())} bytes")
+        self._name, self._nodes, self._tls, self._token = name, list(nodes), tls, Token(token, renew_token)
+        self._closed = False
+        self._by_process: dict[int, _Parts] = {}
+        self._parts()
 
     def write(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
         """Applies ops to one record, all or none, and retries until it has a final answer or the time is up."""
-        write, deadline = content(key, ops, then), deadline_in(timeout)
-        with self._turn:
-            try:
-                id = self._new_id(key, deadline)
-            except Unavailable as error:
-                return NotApplied(None, "NOT_SENT", error.reason)
-            return self._settle(id, write, deadline)
+        return self._parts().writer.write(content(key, ops, then), deadline_in(timeout))
 
     def new_id(self, key: str, *, timeout: float | None = 30) -> WriteID:
         """Returns an id to save, and then give to retry. It ages from now on, so this waits while offline."""
-        return self._new_id(key, deadline_in(timeout))
+        if not fits(key, MAX_KEY_BYTES):
+            raise ValueError(f"a key has 1 to {MAX_KEY_BYTES} bytes")
+        return self._parts().writer.new_id(key, deadline_in(timeout))
 
     def retry(self, id: WriteID, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
         """Sends a write under the given id, from any process, and returns its one true outcome."""
-        write, deadline = content(id.key, ops, then), deadline_in(timeout)
-        with self._turn:
-            return self._settle(id, write, deadline)
+        return settle.impossible(id) or self._parts().writer.retry(id, content(id.key, ops, then), deadline_in(timeout))
 
     def cancel(self, id: WriteID, *, timeout: float | None = 30) -> Outcome:
         """Returns a write's result if it has applied, and otherwise makes sure that it never will."""
-        return self._post("/v1/cancel", id, {}, deadline_in(timeout))
+        try:
+            return settle.impossible(id) or settle.cancel(self._parts().transport, id, _within(timeout))
+        except Unavailable as error:
+            return Unknown(id, error.cause, error.reason)
 
     def outcome(self, id: WriteID, *, timeout: float | None = 30) -> Outcome:
         """Looks up what became of a write, and changes nothing."""
-        return self._look_up(id, deadline_in(timeout))
+        try:
+            return settle.impossible(id) or outcome_of(id, settle.look_up(self._parts().transport, id, _within(timeout)).body)
+        except Unavailable as error:
+            return Unknown(id, error.cause, error.reason)
 
     def get(self, key: str, *, timeout: float | None = 30) -> Record | None:
         """Reads a record, with every write that has been acknowledged. None means never written."""
-        body = self._read("/v1/record", {"key": key}, deadline_in(timeout))
+        body = self._parts().transport.read("/v1/record", {"key": text(key)}, _within(timeout))
         return None if body is None else record_of(body)
 
     def history(self, key: str, field: str, *, start: int = 0, limit: int = 100, timeout: float | None = 30) -> Page:
         """Reads one page of a history. Positions count from 1, and 0 means the first that is kept."""
-        query = {"key": key, "field": field, "from": start, "limit": limit}
-        return page_of(self._read("/v1/history", query, deadline_in(timeout)) or {})
+        return page_of(self._page(key, field, {"from": integer(start, 0), "limit": integer(limit, 0)}, timeout))
 
     def newest(self, key: str, field: str, count: int, *, timeout: float | None = 30) -> Page:
         """Reads the newest events of a history, oldest first."""
-        return page_of(self._read("/v1/history", {"key": key, "field": field, "last": count}, deadline_in(timeout)) or {})
+        # A node takes last=0 for no last.
+        return page_of(self._page(key, field, {"last": count}, timeout) if integer(count, 0) else {})
 
     def follow(self, key: str, field: str, cursor: str | None = None) -> Iterator[Page]:
         """Yields a feed's events as they come, from a saved cursor or else from the first, and waits out any outage."""
-        query = {"key": key, "field": field, "cursor": cursor or "new", "wait": f"{_FEED_WAIT}s"}
+        query = {"key": text(key), "field": text(field), "cursor": text(cursor or "new")}
         while True:
-            page = page_of(self._read("/v1/history", query, deadline_in(None), _FEED_WAIT))
+            body = self._parts().transport.read_feed(query)
+            page = page_of(body, body["cursor"])
             query["cursor"] = page.cursor
             if page.events:
                 yield page
 
     def close(self) -> None:
-        """Ends all retrying. An open write ends as Unknown."""
-        self._transport.close()
+        """Ends all retrying. A write that has left ends as Unknown, and one that waits for its turn as not sent."""
+        self._closed = True
+        self._parts().transport.close()
 
     def __enter__(self) -> "Client":
         return self
@@ -100,38 +109,22 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _new_id(self, key: str, deadline: float) -> WriteID:
-        with self._turn:
-            if not self._transport.clock.fresh():
-                self._read("/v1/time", {}, deadline)
-            self._last_seq = max(self._last_seq + 1, self._transport.clock.now())
-            return WriteID(self._identity, self._last_seq, key)
+    def _parts(self) -> _Parts:
+        """After a fork, the parent's connections would bring the parent's answers, and its locks may be held for good."""
+        pid = os.getpid()
+        if pid not in self._by_process:
+            transport = Transport(self._nodes, self._tls, self._token)
+            if self._closed:
+                transport.close()
+            self._by_process.setdefault(pid, _Parts(transport, Writer(self._name, transport)))
+            for other in set(self._by_process) - {pid}:
+                self._by_process.pop(other, None)
+        return self._by_process[pid]
 
-    def _settle(self, id: WriteID, write: dict, deadline: float) -> Outcome:
-        outcome = self._post("/v1/write", id, write, deadline)
-        if not isinstance(outcome, Invalid) or outcome.cause == "ID_REUSED":
-            return outcome
-        # INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-        cancelled = self._post("/v1/cancel", id, {}, deadline)
-        return outcome if isinstance(cancelled, (NotApplied, Invalid)) else cancelled
+    def _page(self, key: str, field: str, query: dict, timeout: float | None) -> dict:
+        query = {"key": text(key), "field": text(field), "cursor": "new"} | query
+        return self._parts().transport.read("/v1/history", query, _within(timeout))
 
-    def _post(self, path: str, id: WriteID, write: dict, deadline: float) -> Outcome:
-        outcome = self._ask(id, path, write | asdict(id) | {"seq": str(id.seq)}, deadline)
-        return self._look_up(id, deadline) if isinstance(outcome, Expired) else outcome
 
-    def _look_up(self, id: WriteID, deadline: float) -> Outcome:
-        return self._ask(id, "/v1/outcome?" + urlencode(asdict(id)), None, deadline)
-
-    def _ask(self, id: WriteID, path: str, body: dict | None, deadline: float) -> Outcome:
-        try:
-            return outcome_of(id, self._transport.call(path, body, deadline)[1])
-        except Unavailable as error:
-            return Unknown(id, error.cause, error.reason)
-
-    def _read(self, path: str, query: dict, deadline: float, wait: float = 0) -> dict | None:
-        status, body = self._transport.call(f"{path}?{urlencode(query)}", None, deadline, wait)
-        if status == 404:
-            return None
-        if status != 200:
-            raise Refused(body.get("cause", ""), body.get("reason", ""), int(body.get("position", 0)))
-        return body
+def _within(timeout: float | None) -> Patience:
+    return Patience(deadline_in(timeout))

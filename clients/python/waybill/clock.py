@@ -3,7 +3,7 @@
 import time
 
 # A sample of cluster time is used for this many seconds.
-_FRESH = 1.0
+FRESH = 1.0
 # Linux has a clock that counts through sleep. On macOS the monotonic one does.
 _STEADY = getattr(time, "CLOCK_BOOTTIME", getattr(time, "CLOCK_MONOTONIC", None))
 
@@ -14,6 +14,8 @@ def uptime() -> float:
 
 
 def deadline_in(timeout: float | None) -> float:
+    if timeout != timeout:
+        raise ValueError("the timeout is not a number")
     return float("inf") if timeout is None else uptime() + timeout
 
 
@@ -23,14 +25,18 @@ class ClusterClock:
 
     def hear(self, now: int, asked: float) -> None:
         """Takes the time from the answer to a request that was sent at the given uptime."""
-        if now:
+        if now and asked >= self._sample[1]:
             self._sample = (now, asked, uptime())
 
-    def fresh(self) -> bool:
+    def age(self) -> float:
         # Counted from the request, as its answer may have lain in the socket while the device slept.
-        return uptime() - self._sample[1] < _FRESH
+        return uptime() - self._sample[1]
 
     def now(self) -> int:
         """Microseconds since 1970. It runs a little slow, so that it is never ahead of the cluster."""
         now, _, heard = self._sample
         return now + int(0.98e6 * (uptime() - heard))
+
+    def far_ahead(self, seq: int) -> bool:
+        """Whether a write would surely wait over 5 s for cluster time to reach seq. That takes a step back."""
+        return seq > self._sample[0] + 1e6 * (self.age() + 5)

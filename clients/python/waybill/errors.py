@@ -11,6 +11,9 @@ class _WithCause(Exception):
 class Unavailable(_WithCause):
     """No node answered in time, or none took the token."""
 
+    # Set if nodes answer, and it is the key's shard that can't.
+    shard: int | None = None
+
 
 class Refused(_WithCause):
     """The cluster would not take a read. Sending it again will not help.
@@ -24,7 +27,15 @@ class Refused(_WithCause):
 
 
 class OutboxFull(Exception):
-    """The outbox did not take the write. Forget some results first."""
+    """The outbox did not take the write. Forget some results first, or make room on its disk."""
+
+
+class InDoubt(Exception):
+    """The disk failed in a put, which may have been queued all the same. Don't put it again until last has said that it was not."""
+
+
+class Locked(Exception):
+    """Another process has the outbox's file, or this one has it open already."""
 
 
 class Damaged(Exception):

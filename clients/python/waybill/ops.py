@@ -3,58 +3,67 @@
 import json
 from typing import Any, Iterable
 
+from .checks import MAX_KEY_BYTES, fits, integer, text
+
 Op = dict[str, dict[str, Any]]
 FollowUp = dict[str, Any]
 
-_MAX_KEY_BYTES = 512
-_MAX_WRITE_BYTES = 1_000_000
+# That fits the largest write, even if JSON escapes every byte of it.
+_MAX_WRITE_BYTES = 2_000_000
 
 
 def add(field: str, amount: int, *, min: int | None = None, max: int | None = None) -> Op:
     """Adds to a counter, unless the total would pass min or max. The result is the total."""
-    numbers = {"amount": amount, "min": min, "max": max}
-    return {"add": {"field": field} | {name: str(n) for name, n in numbers.items() if n is not None}}
+    bounds = {name: str(integer(n)) for name, n in (("min", min), ("max", max)) if n is not None}
+    return {"add": {"field": text(field), "amount": str(integer(amount))} | bounds}
 
 
 def append(field: str, event: str) -> Op:
     """Adds an event to a history. The result is its position."""
-    return {"append": {"field": field, "event": event}}
+    return {"append": {"field": text(field), "event": text(event)}}
 
 
 def move(field: str, source: str, target: str) -> Op:
     """Changes a state, if it is source. One that was never set is "". The result is the new state."""
-    return {"move": {"field": field, "from": source, "to": target}}
+    return {"move": {"field": text(field), "from": text(source), "to": text(target)}}
 
 
 def expire(seconds: int) -> Op:
     """Sets the record's time to live, or clears it with 0. The result is the deadline, in cluster time."""
-    return {"expire": {"ttl_seconds": seconds}}
+    return {"expire": {"ttl_seconds": integer(seconds, 0, 2**32 - 1)}}
 
 
 def set_state(field: str, target: str) -> Op:
     """Sets a state, whatever it was. The result is the new state."""
-    return {"set": {"field": field, "to": target}}
+    return {"set": {"field": text(field), "to": text(target)}}
 
 
 def delete(field: str) -> Op:
     """Deletes a field of any kind. The result is whether it was there."""
-    return {"delete": {"field": field}}
+    return {"delete": {"field": text(field)}}
 
 
 def trim(field: str, before: int) -> Op:
     """Drops a history's events below a position. The result is the first position that is kept."""
-    return {"trim": {"field": field, "before": str(before)}}
+    return {"trim": {"field": text(field), "before": str(integer(before, 0, 2**64 - 1))}}
 
 
 def follow_up(key: str, ops: Iterable[Op]) -> FollowUp:
     """Operations on another record, which apply exactly once if the write that has them does."""
-    return {"key": key, "ops": list(ops)}
+    return {"key": text(key), "ops": list(ops)}
 
 
 def content(key: str, ops: Iterable[Op], then: Iterable[FollowUp]) -> dict:
     """Returns a write without its id, as a copy that the caller can no longer change."""
-    text = json.dumps({"key": key, "ops": list(ops), "then": list(then)})
+    write = {"key": key, "ops": list(ops), "then": list(then)}
+    data = json.dumps(write, ensure_ascii=False, allow_nan=False).encode()
     # A node may hang up on such a write, which would look like an outage.
-    if not 0 < len(key.encode()) <= _MAX_KEY_BYTES or len(text) > _MAX_WRITE_BYTES:
-        raise ValueError(f"a key has 1 to {_MAX_KEY_BYTES} bytes, and a write at most {_MAX_WRITE_BYTES}")
-    return json.loads(text)
+    if not fits(key, MAX_KEY_BYTES) or len(data) > _MAX_WRITE_BYTES:
+        raise ValueError(f"a key has 1 to {MAX_KEY_BYTES} bytes, and a write at most {_MAX_WRITE_BYTES}")
+    return json.loads(data, object_hook=_without_none)
+
+
+def _without_none(fields: dict) -> dict:
+    if None in fields.values():  # A node would take it for 0 or "".
+        raise TypeError("an operation has None for a value")
+    return fields

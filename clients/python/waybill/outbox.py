@@ -1,19 +1,26 @@
-"""A queue of writes on the device's own disk, by the steps of docs/clients/outbox.md."""
+"""A queue of writes on the device's own disk."""
 
 import os
 import threading
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 from typing import Iterable
 
 from . import outcomes
+from .checks import integer, text
 from .client import Client
-from .errors import OutboxFull, Unavailable
+from .clock import deadline_in, uptime
+from .delivery import Courier
+from .errors import Locked, Unavailable
+from .monitor import Monitor
 from .ops import FollowUp, Op, content
-from .outcomes import NotApplied, Outcome, Unknown, WriteID
+from .outcomes import Outcome, WriteID
 from .queue import Queue
+from .turns import Turns
+from .writer import new_tag
 
-# The client waits out the network by itself. These pauses are for what it gives up on, and for the disk.
+# The client waits out the network by itself. Pauses grow only for a refusal, and for the disk.
 _FIRST_PAUSE, _MAX_PAUSE = 0.25, 30.0
+_REFUSALS = ("UNAUTHENTICATED", "FORBIDDEN", "MALFORMED", "EXPIRED")
 
 
 @dataclass(frozen=True)
@@ -28,57 +35,72 @@ class Settled:
 class Outbox:
     """Takes writes while offline, and applies each once and in order, however often the program is killed.
 
-    It sends on a thread of its own, and closes the client when it is closed. One process may have the file
-    open. Never restore the file from a backup or copy it to another device: its writes would apply again.
+    It sends on a thread of its own, and closes the client when it is closed. Only the process that opened it may use it,
+    so open it after any fork. Don't restore the file from a backup or copy it to another device: see docs/clients/outbox.md.
     """
 
     def __init__(self, path: str | os.PathLike, client: Client, *, max_writes: int = 100_000):
-        self._queue, self._client, self._max_writes = Queue(os.fspath(path)), client, max_writes
+        self._max_writes, self._client, self._pid = integer(max_writes, 0), client, os.getpid()
+        self._courier = Courier(client._name, client._parts().transport, self._save)
+        self._queue = Queue(os.fspath(path))
         # Guards the queue.
-        self._changed = threading.Condition()
-        self._closed = threading.Event()
-        # What waiting may not mend, such as a refused token or a damaged file. Being offline is no trouble.
+        self._changed = Monitor()
+        self._puts = Turns(Monitor())
+        # Why writes are not going out, or None. Being offline counts only after 30 s.
         self.trouble: Exception | None = None
+        # The shards that are stuck, the shards of the keys that wait for them, and whether others were seen to serve meanwhile.
+        self._stuck: dict[int, Unavailable] = {}
+        self._shards: dict[str, int] = {}
+        self._others_serve = False
         threading.Thread(target=self._send, name="waybill outbox", daemon=True).start()
 
     def put(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), note: str = "") -> int:
-        """Queues a write and returns its number, once it is on disk. The note comes back with its result."""
-        entry = {"write": content(key, ops, then), "note": note}
-        with self._changed:
-            if self._queue.count() >= self._max_writes:
-                raise OutboxFull(f"the outbox holds {self._max_writes} writes")
-            number = self._queue.last() + 1
-            self._save(number, entry)
-        return number
+        """Queues a write and returns its number, once it is on disk. The note comes back with its result.
+
+        If it raises anything but InDoubt, it has queued nothing.
+        """
+        entry = {"write": content(key, ops, then), "note": text(note), "tag": new_tag()}
+        self._check_process()
+        with self._puts.join() as place:
+            self._puts.wait(place, float("inf"))
+            with self._changed:
+                self._changed.notify_all()  # Also if it ends in doubt.
+                return self._queue.add(entry, self._max_writes)
 
     def last(self) -> int:
-        """The number of the latest write, which tells whether a put that was killed took effect."""
+        """The number of the latest write, which tells whether a put that was killed or in doubt took effect."""
+        self._check_process()
         with self._changed:
             return self._queue.last()
 
     def wait(self, number: int, *, timeout: float | None = None) -> Settled:
         """Returns one write's result, when it has one."""
+        self._check_process()
         with self._changed:
-            if not self._changed.wait_for(lambda: "outcome" in self._entry(number), timeout):
-                raise TimeoutError(f"write {number} has no result yet")
-            return _settled(number, self._entry(number))
+            if self._changed.wait_until(lambda: "outcome" in self._entry(number), deadline_in(timeout)):
+                return _settled(number, self._entry(number))
+        if self._changed.closed:
+            raise ValueError("the outbox is closed")
+        raise TimeoutError(f"write {number} has no result yet" + (f": {self.trouble}" if self.trouble else ""))
 
     def results(self, limit: int = 100) -> list[Settled]:
         """Returns the oldest results. Each comes again, also after a restart, until it is forgotten."""
+        self._check_process()
         with self._changed:
-            return [_settled(*row) for row in self._queue.select("settled = 1", limit=limit)]
+            return [_settled(*row) for row in self._queue.select("settled = 1", limit=integer(limit))]
 
     def forget(self, number: int) -> None:
+        self._check_process()
         with self._changed:
-            self._queue.forget(number)
+            self._queue.forget(integer(number))
 
     def close(self) -> None:
         """Stops sending. What is unsettled goes on when the file is next opened."""
-        self._closed.set()
         self._client.close()
-        with self._changed:
-            self._queue.close()
-            self._changed.notify_all()
+        if os.getpid() == self._pid:
+            self._changed.close()
+            with self._changed:
+                self._queue.close()
 
     def __enter__(self) -> "Outbox":
         return self
@@ -86,42 +108,75 @@ class Outbox:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _check_process(self) -> None:
+        if os.getpid() != self._pid:
+            raise Locked("this outbox was opened before a fork, and is the parent's: open it in the process that uses it")
+
     def _entry(self, number: int) -> dict:
-        for _, entry in self._queue.select("number = ?", number):
+        for _, entry in self._queue.select("number = ?", integer(number)):
             return entry
         raise KeyError(f"the outbox has no write {number}")
 
     def _save(self, number: int, entry: dict) -> None:
         with self._changed:
-            self._queue.save(number, entry)
+            self._queue.update(number, entry)
             self._changed.notify_all()
 
     def _send(self) -> None:
         pause = _FIRST_PAUSE
-        while not self._closed.is_set():
+        while not self._changed.closed:
             try:
                 with self._changed:
-                    [(number, entry)] = self._changed.wait_for(lambda: self._queue.select("settled = 0"))
-                self._deliver(number, entry)
-                self.trouble, pause = None, _FIRST_PAUSE
+                    self._changed.wait_until(lambda: self._queue.select("settled = 0"), float("inf"))
+                self._go_round()
+                pause = _FIRST_PAUSE
             except Exception as error:
-                self.trouble = error
-                self._closed.wait(pause)
+                with self._changed:
+                    self.trouble = None if self._changed.closed else error
+                    self._changed.notify_all()
+                if isinstance(error, Unavailable) and error.cause not in _REFUSALS and not self._client._closed:
+                    pause = _FIRST_PAUSE
+                self._changed.pause_until(uptime() + pause)
                 pause = min(2 * pause, _MAX_PAUSE)
 
-    def _deliver(self, number: int, entry: dict) -> None:
-        write = entry["write"]
-        if "id" not in entry:
-            entry["id"] = asdict(self._client.new_id(write["key"], timeout=None))
-            self._save(number, entry)  # No copy leaves before its id is on disk.
-        outcome = self._client.retry(WriteID(**entry["id"]), write["ops"], then=write["then"], timeout=None)
-        if isinstance(outcome, Unknown):
-            raise Unavailable(outcome.cause, outcome.reason)
-        if isinstance(outcome, NotApplied) and outcome.cause == "NEVER_ARRIVED":
-            del entry["id"]  # Nothing else allows a new id: any other refusal is a decision.
-        else:
-            entry["outcome"] = asdict(outcome) | {"kind": type(outcome).__name__}
-        self._save(number, entry)
+    def _go_round(self) -> None:
+        """Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes."""
+        stuck = self._stuck
+        retried = next(iter(stuck), None)  # Only one, as each costs seconds.
+        stuck.pop(retried, None)
+
+        def may_go(shard: int | None) -> bool:
+            if stuck and (shard is None or not self._others_serve):
+                self._others_serve = True  # It may be that all serve again, so the oldest gets another try first.
+                raise next(iter(stuck.values()))
+            if shard in stuck:
+                self._shards[key] = shard
+            return shard not in stuck
+
+        number, last = 0, self.last()
+        while rows := self._unsettled(number, last):
+            [(number, entry)] = rows
+            key = entry["write"]["key"]
+            if self._shards.get(key) in stuck:
+                continue
+            try:
+                self._courier.deliver(number, entry, may_go)
+                if stuck and retried not in (None, *stuck) and self._shards.get(key) == retried:
+                    stuck.clear()  # The others may be back too.
+                    return
+            except Unavailable as error:
+                if error.shard is None or error in stuck.values():
+                    raise
+                self._shards[key], self.trouble = error.shard, stuck.setdefault(error.shard, error)
+            if not stuck:
+                self.trouble = None
+        if stuck:
+            raise next(iter(stuck.values()))
+        self._shards, self._others_serve = {}, False
+
+    def _unsettled(self, after: int, last: int) -> list[tuple[int, dict]]:
+        with self._changed:
+            return self._queue.select("settled = 0 AND number > ? AND number <= ?", after, last)
 
 
 def _settled(number: int, entry: dict) -> Settled:

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from .checks import integer, text
+
 
 @dataclass(frozen=True)
 class WriteID:
@@ -10,6 +12,12 @@ class WriteID:
     client: str
     seq: int
     key: str
+
+    def __post_init__(self) -> None:
+        text(self.client)
+        text(self.key)
+        # An id that was saved as JSON or in a table may come back with its seq as text.
+        object.__setattr__(self, "seq", int(self.seq) if isinstance(self.seq, str) else integer(self.seq))
 
 
 @dataclass(frozen=True)

@@ -1,61 +1,245 @@
 """The outbox's file. clients/README.md gives the reasons for its settings."""
 
+import contextlib
 import json
+import os
+import secrets
 import sqlite3
+import threading
+import weakref
 import zlib
+from typing import Iterator, NamedTuple
 
-from .errors import Damaged
+from . import files
+from .errors import Damaged, InDoubt, Locked, OutboxFull
 
-_OPENING = """
-PRAGMA locking_mode = EXCLUSIVE;
-PRAGMA journal_mode = DELETE;
-PRAGMA synchronous = EXTRA;
-PRAGMA fullfsync = ON;
-CREATE TABLE IF NOT EXISTS writes (
-    number INTEGER PRIMARY KEY AUTOINCREMENT, settled INTEGER NOT NULL, entry TEXT NOT NULL, checksum INTEGER NOT NULL);
-CREATE INDEX IF NOT EXISTS by_state ON writes (settled, number);
-PRAGMA user_version = 1;
-"""
+_SETTINGS = "PRAGMA journal_mode = PERSIST; PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON"
+_TABLES = [
+    "CREATE TABLE IF NOT EXISTS writes ("
+    "number INTEGER PRIMARY KEY AUTOINCREMENT, settled INTEGER NOT NULL, entry TEXT NOT NULL, checksum INTEGER NOT NULL)",
+    "CREATE INDEX IF NOT EXISTS by_state ON writes (settled, number)",
+]
+_ADD_HEAD = [
+    "CREATE TABLE IF NOT EXISTS head (head TEXT NOT NULL, checksum INTEGER NOT NULL)",
+    "DELETE FROM head",
+    "INSERT INTO head VALUES ('', 0)",
+    "PRAGMA user_version = 2",
+]
+# The room that is kept for a commit's journal, and for each write's id and result.
+_COMMIT_ROOM, _WRITE_ROOM = 256 << 10, 512
+
+Statement = tuple[str, tuple]
 
 
-def _checksum(number: int, settled: int, text: str) -> int:
-    return zlib.crc32(f"{number} {settled} {text}".encode())
+class _Head(NamedTuple):
+    """One row that each commit changes. If it is not as this process left it, another has the file."""
+
+    last: int
+    count: int
+    change: str
+    owner: str
+
+    def __str__(self) -> str:
+        return " ".join(map(str, self))
+
+
+def _checksum(*parts: object) -> int:
+    return zlib.crc32(" ".join(map(str, parts)).encode())
+
+
+# A forked process must close its copies of the connections, and would roll back a commit that was under way.
+_no_fork = threading.RLock()
+_open: "weakref.WeakSet[Queue]" = weakref.WeakSet()
+
+
+def _after_fork() -> None:
+    global _no_fork
+    _no_fork = threading.RLock()
+    for queue in list(_open):
+        queue._disconnect()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=lambda: _no_fork.acquire(), after_in_parent=lambda: _no_fork.release(), after_in_child=_after_fork)
 
 
 class Queue:
     """Numbered entries. Each change is on disk when it returns. One thread may use it at a time."""
 
     def __init__(self, path: str):
-        self._db = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
-        try:
-            self._db.executescript(_OPENING)
-            if self._db.execute("PRAGMA integrity_check").fetchone() != ("ok",):
-                raise Damaged(f"{path} is damaged")
-        except BaseException:
-            self._db.close()
-            raise
+        self._path = os.path.realpath(os.fsdecode(path))
+        self._room, self._connections = files.Room(self._path), contextlib.ExitStack()
+        # The head of a commit that failed, and may have been made all the same.
+        self._doubted: _Head | None = None
+        # It was made, and the disk may lack it.
+        self._unsynced = False
+        with self._using():
+            try:
+                self._connections.callback(files.lock(self._path).close)
+                files.make_if_missing(self._path)
+                self._db = files.connect(self._path, timeout=2)  # A backup may be reading it.
+                self._connections.callback(self._db.close)
+                try:
+                    self._take_over()
+                except sqlite3.OperationalError:
+                    self._roll_back()
+                    self._room.give(_COMMIT_ROOM)
+                    self._take_over()
+            except BaseException:
+                self._disconnect()
+                raise
+            _open.add(self)
 
     def last(self) -> int:
-        return self._db.execute("SELECT coalesce(max(seq), 0) FROM sqlite_sequence").fetchone()[0]
+        with self._using():
+            self._confirm()
+            self._check_head()
+            return self._head.last
 
-    def count(self) -> int:
-        return self._db.execute("SELECT count(*) FROM writes").fetchone()[0]
+    def add(self, entry: dict, most: int) -> int:
+        text = json.dumps(entry)
+        with self._using():
+            try:
+                self._confirm()
+            except InDoubt as error:  # That is of an earlier change.
+                raise OSError(f"the outbox's disk has failed: {error.__cause__}") from error
+            number, count = self._head.last + 1, self._head.count + 1
+            if count > most:
+                raise OutboxFull(f"the outbox holds {most} writes")
+            self._largest = max(len(text), self._largest if count > 1 else 0)
+            try:
+                self._room.keep(_COMMIT_ROOM + 2 * self._largest + _WRITE_ROOM * count, at_most=count == 1)
+            except OSError as error:
+                raise OutboxFull(f"the disk lacks the room to send another write: {error}") from error
+            self._change(("INSERT INTO writes VALUES (?, 0, ?, ?)", (number, text, _checksum(number, 0, text))), last=number, count=count)
+            return number
 
-    def save(self, number: int, entry: dict) -> None:
+    def update(self, number: int, entry: dict) -> None:
         text, settled = json.dumps(entry), int("outcome" in entry)
-        self._db.execute("REPLACE INTO writes VALUES (?, ?, ?, ?)", (number, settled, text, _checksum(number, settled, text)))
+        row = (settled, text, _checksum(number, settled, text), number)
+        with self._using():
+            self._change_with_room(("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", row))
 
     def select(self, condition: str, *args: int, limit: int = 1) -> list[tuple[int, dict]]:
         query = f"SELECT number, settled, entry, checksum FROM writes WHERE {condition} ORDER BY number LIMIT ?"
-        entries = []
-        for number, settled, text, checksum in self._db.execute(query, (*args, limit)).fetchall():
+        with self._using():
+            self._confirm()
+            self._check_head()
+            rows = self._db.execute(query, (*args, limit)).fetchall()
+        for number, settled, text, checksum in rows:
             if checksum != _checksum(number, settled, text):
                 raise Damaged(f"write {number} in the outbox is damaged")
-            entries.append((number, json.loads(text)))
-        return entries
+        return [(number, json.loads(text)) for number, _, text, _ in rows]
 
     def forget(self, number: int) -> None:
-        self._db.execute("DELETE FROM writes WHERE number = ? AND settled = 1", (number,))
+        with self._using():
+            self._confirm()
+            if self._value("SELECT count(*) FROM writes WHERE number = ? AND settled = 1", number):
+                self._change_with_room(("DELETE FROM writes WHERE number = ?", (number,)), count=self._head.count - 1)
 
     def close(self) -> None:
-        self._db.close()
+        with _no_fork:
+            with contextlib.suppress(sqlite3.Error, InDoubt, Locked):  # Then it is free once this process ends.
+                self._change_with_room(owner="-")
+            self._disconnect()
+
+    def _disconnect(self) -> None:
+        _open.discard(self)
+        self._connections.close()
+
+    @contextlib.contextmanager
+    def _using(self) -> Iterator[None]:
+        try:
+            with _no_fork:
+                yield
+        except sqlite3.DatabaseError as error:
+            if type(error) is sqlite3.DatabaseError:  # Python's class for a corrupt file.
+                raise Damaged(f"{self._path} is damaged: {error}") from error
+            if "disk is full" in str(error):
+                raise OutboxFull(str(error)) from error
+            raise
+
+    def _take_over(self) -> None:
+        """Checks the file, and commits. A killed program can leave a commit that only the kernel holds."""
+        self._db.executescript(_SETTINGS)
+        self._db.execute("BEGIN IMMEDIATE")
+        version = self._value("PRAGMA user_version")
+        if version not in (0, 1, 2) or self._value("PRAGMA integrity_check") != "ok":
+            raise Damaged(f"{self._path} is damaged, or is from a later release")
+        for statement in _TABLES if version == 0 else []:
+            self._db.execute(statement)
+        count, highest, self._largest = self._db.execute(
+            "SELECT count(*), coalesce(max(number), 0), coalesce(max(length(entry)), 0) FROM writes"
+        ).fetchone()
+        if version == 2:
+            text, checksum = self._db.execute("SELECT head, checksum FROM head").fetchone() or ("", -1)
+            if checksum != _checksum(text) or int(text.split()[1]) != count:
+                raise Damaged(f"{self._path} is damaged")
+            last, _, _, owner = text.split()
+            if files.runs_elsewhere(owner):
+                raise Locked(f"process {owner.partition(':')[0]} has {self._path} open")
+        else:
+            last = max(highest, self._value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence"))
+            for statement in _ADD_HEAD:
+                self._db.execute(statement)
+        self._head = _Head(int(last), count, secrets.token_hex(8), files.process())
+        self._commit(self._head)
+
+    def _confirm(self) -> None:
+        """Nothing is read from a commit that failed, until a later one has put it on disk."""
+        try:
+            if self._doubted and self._value("SELECT head FROM head") == str(self._doubted):
+                self._head, self._unsynced = self._doubted, True
+            self._doubted = None
+            if self._unsynced:
+                self._try_change(None)
+                self._unsynced = False
+        except (sqlite3.Error, Locked) as error:
+            raise InDoubt(f"the outbox's disk failed in a commit: {error}") from error
+
+    def _change_with_room(self, statement: Statement | None = None, **head: int | str) -> None:
+        try:
+            self._change(statement, **head)
+        except sqlite3.OperationalError:
+            self._room.give(_COMMIT_ROOM + 2 * self._largest)
+            self._change(statement, **head)
+
+    def _change(self, statement: Statement | None, **head: int | str) -> None:
+        """Raises InDoubt, or else an error means that nothing has changed."""
+        self._confirm()
+        before = self._head
+        try:
+            self._try_change(statement, **head)
+        except sqlite3.Error:
+            self._confirm()
+            if self._head == before:
+                raise
+
+    def _try_change(self, statement: Statement | None, **changes: int | str) -> None:
+        head = self._head._replace(change=secrets.token_hex(8), **changes)
+        try:
+            self._db.execute("BEGIN IMMEDIATE")
+            self._check_head()
+            if statement:
+                self._db.execute(*statement)
+            self._doubted = head
+            self._commit(head)
+            self._head, self._doubted = head, None
+        finally:
+            self._roll_back()
+
+    def _commit(self, head: _Head) -> None:
+        self._db.execute("UPDATE head SET head = ?, checksum = ?", (str(head), _checksum(head)))
+        self._db.execute("COMMIT")
+
+    def _roll_back(self) -> None:
+        if self._db.in_transaction:
+            self._db.execute("ROLLBACK")
+
+    def _check_head(self) -> None:
+        if self._value("SELECT head FROM head") != str(self._head) or self._value("PRAGMA user_version") != 2:
+            raise Locked(f"another process has taken {self._path}, or it has been replaced")
+
+    def _value(self, query: str, *args: int) -> int | str | None:
+        rows = self._db.execute(query, args).fetchall()
+        return rows[0][0] if rows else None

@@ -38,6 +38,6 @@ def record_of(body: dict) -> Record:
     return Record(numbers("counters"), body.get("states", {}), numbers("histories"), int(body.get("expiresAt", 0)))
 
 
-def page_of(body: dict) -> Page:
+def page_of(body: dict, cursor: str | None = None) -> Page:
     events = [Event(int(e["position"]), e.get("event", ""), e["client"], int(e["seq"])) for e in body.get("events", [])]
-    return Page(events, int(body.get("next", 0)) or None, body.get("cursor"))
+    return Page(events, int(body.get("next", 0)) or None, cursor)

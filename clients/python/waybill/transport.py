@@ -4,115 +4,123 @@ import http.client
 import json
 import random
 import ssl
-import threading
+from dataclasses import dataclass
 from typing import Callable, Iterable
-from urllib.parse import urlsplit
+from urllib.parse import urlencode
 
-from .clock import ClusterClock, uptime
-from .errors import Unavailable
+from .clock import FRESH, ClusterClock, uptime
+from .errors import Refused, Unavailable
+from .link import Link
+from .monitor import Monitor
+from .response import Response
+from .tokens import Token
 
-_CONNECT_TIMEOUT = 3.0
-# A node answers within this, also in a failover.
-_ANSWER_TIMEOUT = 10.0
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.25, 1.0
-_MAX_IDLE_CONNECTIONS = 4
-_TRY_ELSEWHERE = ("NO_OWNER", "NOT_SERVING", "UNREACHABLE")
+_TRY_ELSEWHERE = ("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE")
+# A node holds a read of a quiet feed for so many seconds, and a connection with it. Once a node has
+# refused a connection, only so many feeds are read that way, and the others are asked each second.
+_FEED_WAIT, _MAX_HELD = 10, 8
+
+
+@dataclass(frozen=True)
+class Patience:
+    """How long a call is retried. The deadline also ends an attempt. gives_up is asked between them, with the last answer."""
+
+    deadline: float = float("inf")
+    gives_up: Callable[[Response], bool] = lambda _: False
 
 
 class Transport:
-    def __init__(self, nodes: Iterable[str], tls: ssl.SSLContext | None, token: str, renew_token: Callable[[], str] | None):
-        self._nodes = [urlsplit(node) for node in nodes]
-        if not self._nodes or any(node.scheme not in ("http", "https") for node in self._nodes):
-            raise ValueError("nodes must be URLs, such as https://10.0.0.1:7400")
-        random.shuffle(self._nodes)
-        self._tls, self._token, self._renew_token = tls, token, renew_token
-        self._lock = threading.Lock()
-        self._at = 0
-        # Connections to the node at _at.
-        self._idle: list[http.client.HTTPConnection] = []
+    def __init__(self, nodes: Iterable[str], tls: ssl.SSLContext | None, token: Token):
+        self._link, self._token = Link(nodes, tls), token
         self.clock = ClusterClock()
-        self.closed = threading.Event()
+        self.monitor = Monitor()
+        self._crowded, self._held = False, 0
 
-    def call(self, path: str, body: dict | None, deadline: float, wait: float = 0) -> tuple[int, dict]:
-        """Returns a status and a body that no retry would change. The node may hold the request for wait seconds."""
-        data = None if body is None else json.dumps(body).encode()
+    def call(self, path: str, body: dict | None, patience: Patience, wait: float = 0) -> Response:
+        """Returns a node's response that no retry would change. The node may hold the request for wait seconds."""
+        # An outbox of 1.0.0 may hold half of a surrogate pair. It goes as JSON's escape, and is refused.
+        data = b"" if body is None else json.dumps(body, ensure_ascii=False).encode(errors="backslashreplace")
         backoff, moved, renewed = _FIRST_BACKOFF, False, False
-        cause, reason = "TIMED_OUT", "no time was left, or the client is closed"
-        while uptime() < deadline and not self.closed.is_set():
-            at, sent = self._at, uptime()
-            status, answer = self._attempt(at, path, data, min(_ANSWER_TIMEOUT + wait, deadline - sent))
-            self.clock.hear(int(answer.get("now", 0)), sent)
-            cause, reason = answer.get("cause", ""), answer.get("reason", "")
-
-            if cause == "UNAUTHENTICATED" and self._renew_token and not renewed:
-                self._renew()
+        last = _unknown("TIMED_OUT", "no time was left, or the client is closed")
+        while uptime() < patience.deadline and not self.monitor.closed:
+            visit, token, sent = self._link.visit, self._token.value, uptime()
+            last = self._attempt(visit, path, token, data, patience.deadline, wait)
+            if last.cause == "UNAUTHENTICATED" and self._token.renewal and not renewed:
+                self._token.renew(token, self.monitor, patience.deadline)
                 renewed = True
                 continue
-            if cause in ("UNAUTHENTICATED", "FORBIDDEN"):
-                break  # That says nothing of earlier copies.
-            if answer.get("outcome") != "UNKNOWN" or cause == "STILL_OPEN":
-                return status, answer
+            if last.cause in ("UNAUTHENTICATED", "FORBIDDEN"):
+                break  # That says nothing of earlier copies. Its time is not taken, as no id should be made.
+            self.clock.hear(last.now, sent)
+            if last.outcome != "UNKNOWN" or last.cause == "STILL_OPEN":
+                return last
 
             renewed = False
-            if cause in _TRY_ELSEWHERE:
-                self._leave(at)
-                if not moved:
+            # A node that hangs up as well has too many of this token's connections.
+            crowded = last.cause == "OVERLOADED" and last.last
+            self._crowded |= crowded
+            if last.cause in _TRY_ELSEWHERE or crowded:
+                self._link.leave(visit)
+                if not moved and not patience.gives_up(last):
                     moved = True
                     continue
             # A request that a node kept for long has waited enough.
-            self.closed.wait(min(sent + backoff * random.uniform(0.75, 1.25), deadline) - uptime())
+            self.monitor.pause_until(min(sent + backoff * random.uniform(0.75, 1.25), patience.deadline))
             backoff = min(2 * backoff, _MAX_BACKOFF)
-        raise Unavailable(cause, reason)
+            if patience.gives_up(last):
+                break
+        error = Unavailable(last.cause, last.reason)
+        error.shard = last.shard
+        raise error
+
+    def read(self, path: str, query: dict, patience: Patience, wait: float = 0) -> dict | None:
+        response = self.call(f"{path}?{urlencode(query)}", None, patience, wait)
+        if response.outcome:
+            raise Refused(response.cause, response.reason, int(response.body.get("position", 0)))
+        return response.body if response.status == 200 else None
+
+    def read_feed(self, query: dict) -> dict:
+        """Returns a page, which is empty if no event has come for a while."""
+        with self.monitor:
+            holds = not self._crowded or self._held < _MAX_HELD
+            self._held += holds
+        try:
+            page = self.read("/v1/history", query | {"wait": f"{_FEED_WAIT * holds}s"}, Patience(), _FEED_WAIT * holds)
+        finally:
+            with self.monitor:
+                self._held -= holds
+        if not holds and not page.get("events"):
+            self.monitor.pause_until(uptime() + random.uniform(0.75, 1.25))
+        return page
+
+    def refresh_clock(self, patience: Patience) -> None:
+        """An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow."""
+        allowed = FRESH / 2
+        while self.clock.age() >= max(allowed, FRESH):
+            self.read("/v1/time", {}, patience)
+            allowed *= 2
 
     def close(self) -> None:
-        self.closed.set()
-        self._leave(self._at)
+        self.monitor.close()
+        self._link.close()
 
-    def _renew(self) -> None:
+    def _attempt(self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float) -> Response:
         try:
-            self._token = self._renew_token()
-        except Exception as error:
-            raise Unavailable("UNAUTHENTICATED", f"the token could not be renewed: {error}") from error
-
-    def _attempt(self, at: int, path: str, data: bytes | None, timeout: float) -> tuple[int, dict]:
-        headers = {"Content-Type": "application/json"}
-        if self._token:
-            headers["Authorization"] = "Bearer " + self._token
-        connection = self._take(at, min(timeout, _CONNECT_TIMEOUT))
+            head, body = self._link.exchange(visit, path, token, data, deadline, wait)
+        except OSError as error:
+            return _unknown("UNREACHABLE", str(error))
+        except http.client.HTTPException as error:
+            return _unknown("UNREACHABLE", type(error).__name__)  # Its text may quote an echo of the token.
+        shard = head.getheader("Waybill-Shard", "")
         try:
-            if connection.sock is None:
-                connection.connect()
-            connection.sock.settimeout(timeout)
-            connection.request("GET" if data is None else "POST", path, data, headers)
-            response = connection.getresponse()
-            answer = json.load(response)
-            if not isinstance(answer, dict) or (response.status != 200 and not answer.keys() & {"outcome", "reason"}):
-                raise ValueError(f"status {response.status} did not come from a node")
-        except (OSError, http.client.HTTPException, ValueError) as error:
-            connection.close()
-            return 0, {"outcome": "UNKNOWN", "cause": "UNREACHABLE", "reason": str(error)}
-        self._keep(at, connection)
-        return response.status, answer
+            response = Response(head.status, json.loads(body), int(shard) if shard.isdecimal() else None, head.will_close)
+            if response.is_from_node(path):
+                return response
+        except (ValueError, RecursionError):
+            pass
+        return _unknown("UNREACHABLE", f"an answer with the status {head.status} did not come from a node, or not whole")
 
-    def _take(self, at: int, timeout: float) -> http.client.HTTPConnection:
-        with self._lock:
-            if at == self._at and self._idle:
-                return self._idle.pop()
-        node = self._nodes[at]
-        if node.scheme == "https":
-            return http.client.HTTPSConnection(node.netloc, timeout=timeout, context=self._tls)
-        return http.client.HTTPConnection(node.netloc, timeout=timeout)
 
-    def _keep(self, at: int, connection: http.client.HTTPConnection) -> None:
-        with self._lock:
-            if at == self._at and len(self._idle) < _MAX_IDLE_CONNECTIONS and not self.closed.is_set():
-                self._idle.append(connection)
-                return
-        connection.close()
-
-    def _leave(self, at: int) -> None:
-        with self._lock:
-            if at == self._at:  # Else another thread has left it already.
-                self._at = (at + 1) % len(self._nodes)
-                while self._idle:
-                    self._idle.pop().close()
+def _unknown(cause: str, reason: str) -> Response:
+    return Response(0, {"outcome": "UNKNOWN", "cause": cause, "reason": reason})

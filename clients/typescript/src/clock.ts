@@ -3,7 +3,7 @@
 import os from "node:os";
 
 /** A sample of cluster time is used for this many milliseconds. */
-const freshFor = 1000;
+export const freshFor = 1000;
 
 /** Milliseconds on a clock that is never set, and counts through sleep as performance.now does not. */
 export function uptime(): number {
@@ -17,19 +17,24 @@ export class ClusterClock {
 
   /** Takes the time from the answer to a request that was sent at the given uptime. */
   hear(now: bigint, asked: number): void {
-    if (now > 0n) {
+    if (now > 0n && asked >= this.#asked) {
       [this.#now, this.#asked, this.#heard] = [now, asked, performance.now()];
     }
   }
 
   /** Counted from the request, as its answer may have lain in the socket while the device slept. */
-  fresh(): boolean {
-    return uptime() - this.#asked < freshFor;
+  age(): number {
+    return uptime() - this.#asked;
   }
 
   /** Microseconds since 1970. It runs a little slow, so that it is never ahead of the cluster. */
   now(): bigint {
     // Uptime is too coarse for this on some systems.
     return this.#now + BigInt(Math.floor(980 * (performance.now() - this.#heard)));
+  }
+
+  /** Whether a write would surely wait over 5 s for cluster time to reach seq. That takes a step back. */
+  farAhead(seq: bigint): boolean {
+    return Number(seq - this.#now) > 1000 * (this.age() + 5000);
   }
 }

@@ -1,25 +1,27 @@
-// A queue of writes on the device's own disk, by the steps of docs/clients/outbox.md.
+// A queue of writes on the device's own disk.
 
 import { EventEmitter, once } from "node:events";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate } from "node:timers/promises";
 
-import type { Client } from "./client.js";
+import { integer, text } from "./checks.js";
+import { partsOf, type Client } from "./client.js";
+import { Courier } from "./delivery.js";
 import { Unavailable } from "./errors.js";
 import { content, type FollowUp, type Op } from "./ops.js";
 import type { Outcome } from "./outcomes.js";
 import { Queue, type Entry } from "./queue.js";
+import { pause } from "./signals.js";
+import { newTag } from "./writer.js";
 
-export { Damaged } from "./queue.js";
-
-/** The outbox did not take the write. Forget some results first. */
-export class OutboxFull extends Error {}
+export { Damaged, InDoubt, Locked, OutboxFull } from "./errors.js";
 
 /** The end of a queued write. Its outcome is never UNKNOWN. */
 export type Settled = Outcome & { number: number; note: string };
 
-// The client waits out the network by itself. These pauses are for what it gives up on, and for the disk.
+// The client waits out the network by itself. Pauses grow only for a refusal, and for the disk.
 const firstPause = 250;
 const maxPause = 30_000;
+const refusals = ["UNAUTHENTICATED", "FORBIDDEN", "MALFORMED", "EXPIRED"];
 
 const settledOf = ({ number, note, outcome }: Entry): Settled => ({ ...outcome!, number, note });
 
@@ -27,35 +29,45 @@ const settledOf = ({ number, note, outcome }: Entry): Settled => ({ ...outcome!,
  * Takes writes while offline, and applies each once and in order, however often the program is killed.
  *
  * It sends in the background, and closes the client when it is closed. One process may have the file open.
- * Never restore the file from a backup or copy it to another device: its writes would apply again.
+ * Don't restore the file from a backup or copy it to another device: see docs/clients/outbox.md.
  */
 export class Outbox {
-  /** What waiting may not mend, such as a refused token or a damaged file. Being offline is no trouble. */
+  /** Why writes are not going out, if they are not. Being offline counts only after 30 s. */
   trouble?: Error;
   readonly #queue: Queue;
   readonly #client: Client;
+  readonly #courier: Courier;
   readonly #maxWrites: number;
   readonly #changes = new EventEmitter().setMaxListeners(0);
   readonly #closing = new AbortController();
+  // The shards that are stuck, the shards of the keys that wait for them, and whether others were seen to serve meanwhile.
+  readonly #stuck = new Map<number | undefined, Unavailable>();
+  readonly #shards = new Map<string, number>();
+  #othersServe = false;
 
   constructor(path: string, client: Client, { maxWrites = 100_000 } = {}) {
-    this.#queue = new Queue(path);
+    const { name, transport } = partsOf(client);
+    this.#courier = new Courier(name, transport, (entry) => this.#save(entry));
     this.#client = client;
     this.#maxWrites = maxWrites;
+    this.#queue = new Queue(path);
     void this.#send();
   }
 
-  /** Queues a write and returns its number, once it is on disk. The note comes back with its result. */
+  /**
+   * Queues a write and returns its number, once it is on disk. The note comes back with its result.
+   * If it throws anything but InDoubt, it has queued nothing.
+   */
   put(key: string, ops: readonly Op[], { note = "", followUps }: { note?: string; followUps?: readonly FollowUp[] } = {}): number {
-    if (this.#queue.count() >= this.#maxWrites) {
-      throw new OutboxFull(`the outbox holds ${this.#maxWrites} writes`);
+    const entry = { write: content(key, ops, followUps), note: text(note), tag: newTag() };
+    try {
+      return this.#queue.add(entry, this.#maxWrites);
+    } finally {
+      this.#changes.emit("change");
     }
-    const number = this.#queue.last() + 1;
-    this.#save({ number, write: content(key, ops, followUps), note });
-    return number;
   }
 
-  /** The number of the latest write, which tells whether a put that was killed took effect. */
+  /** The number of the latest write, which tells whether a put that was killed or in doubt took effect. */
   last(): number {
     return this.#queue.last();
   }
@@ -63,7 +75,7 @@ export class Outbox {
   /** Returns one write's result, when it has one. */
   async wait(number: number, { signal }: { signal?: AbortSignal } = {}): Promise<Settled> {
     for (;;) {
-      const [entry] = this.#queue.select("number", number);
+      const [entry] = this.#queue.select("number = ?", [Number(integer(number))]);
       if (!entry) {
         throw new RangeError(`the outbox has no write ${number}`);
       }
@@ -76,11 +88,11 @@ export class Outbox {
 
   /** Returns the oldest results. Each comes again, also after a restart, until it is forgotten. */
   results(limit = 100): Settled[] {
-    return this.#queue.select("settled", 1, limit).map(settledOf);
+    return this.#queue.select("settled = 1", [], Number(integer(limit))).map(settledOf);
   }
 
   forget(number: number): void {
-    this.#queue.forget(number);
+    this.#queue.forget(Number(integer(number)));
   }
 
   /** Stops sending. What is unsettled goes on when the file is next opened. */
@@ -92,40 +104,72 @@ export class Outbox {
   }
 
   #save(entry: Entry): void {
-    this.#queue.save(entry);
+    this.#queue.update(entry);
     this.#changes.emit("change");
   }
 
   async #send(): Promise<void> {
     const { signal } = this.#closing;
-    let pause = firstPause;
+    let wait = firstPause;
     while (!signal.aborted) {
       try {
-        const [entry] = this.#queue.select("settled", 0);
-        await (entry ? this.#deliver(entry, signal) : once(this.#changes, "change"));
-        [this.trouble, pause] = [undefined, firstPause];
+        await (this.#queue.select("settled = 0").length > 0 ? this.#goRound() : once(this.#changes, "change"));
+        wait = firstPause;
       } catch (error) {
-        this.trouble = error as Error;
-        await sleep(pause, undefined, { signal }).catch(() => {});
-        pause = Math.min(2 * pause, maxPause);
+        this.trouble = signal.aborted ? undefined : (error as Error);
+        this.#changes.emit("change");
+        if (error instanceof Unavailable && !refusals.includes(error.cause) && !this.#courier.transport.closed.aborted) {
+          wait = firstPause;
+        }
+        await pause(wait, signal);
+        wait = Math.min(2 * wait, maxPause);
       }
     }
   }
 
-  async #deliver(entry: Entry, signal: AbortSignal): Promise<void> {
-    if (!entry.id) {
-      entry.id = await this.#client.newID(entry.write.key, { signal });
-      this.#save(entry); // No copy leaves before its id is on disk.
+  /** Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes. */
+  async #goRound(): Promise<void> {
+    const stuck = this.#stuck;
+    const [retried] = stuck.keys(); // Only one, as each costs seconds.
+    stuck.delete(retried);
+    const oldest = () => [...stuck.values()][0];
+    const mayGo = (key: string, shard?: number) => {
+      if (stuck.size > 0 && (shard === undefined || !this.#othersServe)) {
+        this.#othersServe = true; // It may be that all serve again, so the oldest gets another try first.
+        throw oldest();
+      }
+      if (stuck.has(shard)) {
+        this.#shards.set(key, shard!);
+      }
+      return !stuck.has(shard);
+    };
+
+    const last = this.#queue.last();
+    const after = (number: number): Entry | undefined => this.#queue.select("settled = 0 AND number > ? AND number <= ?", [number, last])[0];
+    for (let entry = after(0); entry; entry = after(entry.number)) {
+      const { key } = entry.write;
+      if (stuck.has(this.#shards.get(key))) {
+        await setImmediate(); // A long queue must not hold up the program.
+        continue;
+      }
+      try {
+        await this.#courier.deliver(entry, (shard) => mayGo(key, shard));
+        if (stuck.size > 0 && retried !== undefined && !stuck.has(retried) && this.#shards.get(key) === retried) {
+          return stuck.clear(); // The others may be back too.
+        }
+      } catch (error) {
+        if (!(error instanceof Unavailable) || error.shard === undefined || error === oldest()) {
+          throw error;
+        }
+        this.#shards.set(key, error.shard);
+        stuck.set(error.shard, stuck.get(error.shard) ?? error);
+      }
+      this.trouble = oldest();
     }
-    const answer = await this.#client.retry(entry.id, entry.write.ops, { signal, followUps: entry.write.then });
-    if (answer.outcome === "UNKNOWN") {
-      throw new Unavailable(answer.cause, answer.reason);
+    if (stuck.size > 0) {
+      throw oldest();
     }
-    if (answer.outcome === "NOT_APPLIED" && answer.cause === "NEVER_ARRIVED") {
-      delete entry.id; // Nothing else allows a new id: any other refusal is a decision.
-    } else {
-      entry.outcome = answer;
-    }
-    this.#save(entry);
+    this.#shards.clear();
+    this.#othersServe = false;
   }
 }

@@ -1,10 +1,17 @@
 // The five ways in which a write can end.
 
+import { integer, text } from "./checks.js";
+
 /** Client and seq name a write, and key finds its shard. Seq is a string of digits, so an id can be saved as JSON. */
 export interface WriteID {
   readonly client: string;
   readonly seq: string;
   readonly key: string;
+}
+
+/** Returns a copy that nobody can change. */
+export function copyOf({ client, seq, key }: WriteID): WriteID {
+  return Object.freeze({ client: text(client), seq: integer(typeof seq === "string" ? BigInt(seq) : seq), key: text(key) });
 }
 
 /** A total, a position or a deadline; a state; or whether a field existed. */

@@ -40,7 +40,7 @@ export function recordOf(body: Body): StoredRecord {
   };
 }
 
-export function pageOf(body: Body): Page {
+export function pageOf(body: Body, cursor?: string): Page {
   const eventOf = (e: Body) => ({ position: BigInt(e.position), event: e.event ?? "", client: e.client, seq: e.seq });
-  return { events: (body.events ?? []).map(eventOf), next: body.next && BigInt(body.next), cursor: body.cursor };
+  return { events: (body.events ?? []).map(eventOf), next: body.next && BigInt(body.next), cursor };
 }

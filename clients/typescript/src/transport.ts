@@ -1,21 +1,22 @@
 // Sends one request until some node answers it, by the rules of docs/clients/retries.md.
 
-import { randomInt } from "node:crypto";
-import http from "node:http";
-import https from "node:https";
-import { json } from "node:stream/consumers";
-import { setTimeout as sleep } from "node:timers/promises";
 import type { SecureContextOptions } from "node:tls";
 
-import { ClusterClock, uptime } from "./clock.js";
-import { Unavailable } from "./errors.js";
+import { ClusterClock, freshFor, uptime } from "./clock.js";
+import { Refused, Unavailable } from "./errors.js";
+import { Link } from "./link.js";
 import type { Body } from "./outcomes.js";
+import { isFromNode, nowOf, type Response } from "./response.js";
+import { pause, withAny } from "./signals.js";
+import { Token } from "./token.js";
 
-/** A node answers within this many milliseconds, also in a failover. */
-const answerTimeout = 10_000;
 const firstBackoff = 250;
 const maxBackoff = 1000;
-const tryElsewhere = ["NO_OWNER", "NOT_SERVING", "UNREACHABLE"];
+const tryElsewhere = ["NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE"];
+// A node holds a read of a quiet feed for so many milliseconds, and a connection with it. Once a node has
+// refused a connection, only so many feeds are read that way, and the others are asked each second.
+const feedWait = 10_000;
+const maxHeld = 8;
 
 export interface TransportOptions {
   /** URLs, such as https://10.0.0.1:7400. */
@@ -27,104 +28,129 @@ export interface TransportOptions {
   renewToken?: () => string | Promise<string>;
 }
 
-export interface Response {
-  status: number;
-  body: Body;
+/** How long a call is retried. The signal also ends an attempt. givesUp is asked between them, with the last answer. */
+export interface Patience {
+  signal: AbortSignal;
+  givesUp?: (last: Response) => boolean;
 }
+
+const unknown = (cause: string, reason: string): Response => ({ status: 0, body: { outcome: "UNKNOWN", cause, reason } });
 
 export class Transport {
   readonly clock = new ClusterClock();
   readonly #closing = new AbortController();
-  readonly #nodes: { url: URL; agent: http.Agent }[];
-  readonly #renewToken: TransportOptions["renewToken"];
-  #token: string | undefined;
-  #at: number;
+  readonly closed = this.#closing.signal;
+  readonly #link: Link;
+  readonly #token: Token;
+  #crowded = false;
+  #held = 0;
 
   constructor({ nodes, tls, token, renewToken }: TransportOptions) {
-    if (nodes.length === 0 || nodes.some((node) => !/^https?:\/\//.test(node))) {
-      throw new TypeError("nodes must be URLs, such as https://10.0.0.1:7400");
-    }
-    const pooling = { keepAlive: true, maxFreeSockets: 4 };
-    this.#nodes = nodes.map((node) => ({
-      url: new URL(node),
-      agent: node.startsWith("https") ? new https.Agent({ ...pooling, ...tls }) : new http.Agent(pooling),
-    }));
-    this.#at = randomInt(nodes.length);
-    this.#token = token;
-    this.#renewToken = renewToken;
+    this.#link = new Link(nodes, tls);
+    this.#token = new Token(token ?? "", renewToken);
   }
 
-  /** Returns a response that no retry would change. The node may hold the request for `wait` milliseconds. */
-  async call(path: string, body: Body | undefined, signal: AbortSignal, wait = 0): Promise<Response> {
-    const data = body && JSON.stringify(body);
-    let [backoff, moved, renewed] = [firstBackoff, false, false];
-    let last: Body = { cause: "TIMED_OUT", reason: "the call was aborted, or the client is closed" };
-    while (!signal.aborted && !this.#closing.signal.aborted) {
-      const [at, sent] = [this.#at, uptime()];
-      const response = await this.#attempt(at, path, data, signal, answerTimeout + wait);
-      last = response.body;
-      this.clock.hear(BigInt(last.now ?? 0), sent);
+  /** Returns a node's response that no retry would change. The node may hold the request for `wait` milliseconds. */
+  call(path: string, body: Body | undefined, { signal, givesUp }: Patience, wait = 0): Promise<Response> {
+    const data = body && Buffer.from(JSON.stringify(body));
+    return withAny([signal, this.closed], (either) => this.#retry(path, data, { signal: either.signal, givesUp }, wait));
+  }
 
-      if (last.cause === "UNAUTHENTICATED" && this.#renewToken && !renewed) {
-        await this.#renew(this.#renewToken);
+  async read(path: string, query: Record<string, string>, patience: Patience, wait = 0): Promise<Body | undefined> {
+    const { status, body } = await this.call(`${path}?${new URLSearchParams(query)}`, undefined, patience, wait);
+    if (body.outcome) {
+      throw new Refused(body.cause ?? "", body.reason ?? "", BigInt(body.position ?? 0));
+    }
+    return status === 200 ? body : undefined;
+  }
+
+  /** Returns a page, which is empty if no event has come for a while. */
+  async readFeed(query: Record<string, string>, signal: AbortSignal): Promise<Body> {
+    const holds = Number(!this.#crowded || this.#held < maxHeld);
+    this.#held += holds;
+    const reading = this.read("/v1/history", { ...query, wait: `${feedWait * holds}ms` }, { signal }, feedWait * holds);
+    const page = (await reading.finally(() => (this.#held -= holds)))!;
+    if (!holds && !page.events) {
+      await pause(750 + 500 * Math.random(), signal);
+    }
+    return page;
+  }
+
+  /** An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow. */
+  async refreshClock(patience: Patience): Promise<void> {
+    for (let allowed = freshFor / 2; this.clock.age() >= Math.max(allowed, freshFor); allowed *= 2) {
+      await this.read("/v1/time", {}, patience);
+    }
+  }
+
+  close(): void {
+    this.#closing.abort();
+    this.#link.close();
+  }
+
+  async #retry(path: string, data: Buffer | undefined, { signal, givesUp }: Patience, wait: number): Promise<Response> {
+    let [backoff, moved, renewed] = [firstBackoff, false, false];
+    let last = unknown("TIMED_OUT", "the call was aborted, or the client is closed");
+    while (!signal.aborted) {
+      const [visit, token, sent] = [this.#link.visit, this.#token.value, uptime()];
+      last = await this.#attempt(path, token, data, signal, wait);
+      const { outcome, cause } = last.body;
+      if (cause === "UNAUTHENTICATED" && this.#token.renewal && !renewed) {
+        await this.#token.renew(token, signal);
         renewed = true;
         continue;
       }
-      if (last.cause === "UNAUTHENTICATED" || last.cause === "FORBIDDEN") {
-        break; // That says nothing of earlier copies.
+      if (cause === "UNAUTHENTICATED" || cause === "FORBIDDEN") {
+        break; // That says nothing of earlier copies. Its time is not taken, as no id should be made.
       }
-      if (last.outcome !== "UNKNOWN" || last.cause === "STILL_OPEN") {
-        return response;
+      this.clock.hear(nowOf(last), sent);
+      if (outcome !== "UNKNOWN" || cause === "STILL_OPEN") {
+        return last;
       }
 
       renewed = false;
-      if (tryElsewhere.includes(last.cause)) {
-        this.#at = (at + 1) % this.#nodes.length;
-        if (!moved) {
+      // A node that hangs up as well has too many of this token's connections.
+      const crowded = cause === "OVERLOADED" && Boolean(last.last);
+      this.#crowded ||= crowded;
+      if (tryElsewhere.includes(cause) || crowded) {
+        this.#link.leave(visit);
+        if (!moved && !givesUp?.(last)) {
           moved = true;
           continue;
         }
       }
       // A request that a node kept for long has waited enough.
-      const pause = sent + backoff * (0.75 + Math.random() / 2) - uptime();
-      await sleep(Math.max(pause, 0), undefined, { signal }).catch(() => {});
+      await pause(sent + backoff * (0.75 + Math.random() / 2) - uptime(), signal);
       backoff = Math.min(2 * backoff, maxBackoff);
-    }
-    throw new Unavailable(last.cause ?? "", last.reason ?? "");
-  }
-
-  close(): void {
-    this.#closing.abort();
-    this.#nodes.forEach((node) => node.agent.destroy());
-  }
-
-  async #renew(renewToken: () => string | Promise<string>): Promise<void> {
-    try {
-      this.#token = await renewToken();
-    } catch (error) {
-      throw new Unavailable("UNAUTHENTICATED", `the token could not be renewed: ${error}`);
-    }
-  }
-
-  async #attempt(at: number, path: string, data: string | undefined, signal: AbortSignal, timeout: number): Promise<Response> {
-    const { url, agent } = this.#nodes[at];
-    const headers = { "Content-Type": "application/json", ...(this.#token && { Authorization: `Bearer ${this.#token}` }) };
-    const options = { agent, headers, signal, method: data ? "POST" : "GET" };
-    const request = (agent instanceof https.Agent ? https : http).request(new URL(path, url), options);
-    const timer = setTimeout(() => request.destroy(new Error("the node did not answer")), timeout);
-    try {
-      const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
-        request.on("response", resolve).on("error", reject).end(data);
-      });
-      const [status, body] = [response.statusCode ?? 0, (await json(response)) as Body];
-      if (typeof body !== "object" || !body || (status !== 200 && !body.outcome && !body.reason)) {
-        throw new Error(`status ${status} did not come from a node`);
+      if (givesUp?.(last)) {
+        break;
       }
-      return { status, body };
-    } catch (error) {
-      return { status: 0, body: { outcome: "UNKNOWN", cause: "UNREACHABLE", reason: String(error) } };
-    } finally {
-      clearTimeout(timer);
     }
+    throw new Unavailable(last.body.cause ?? "", last.body.reason ?? "", last.shard);
+  }
+
+  async #attempt(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number): Promise<Response> {
+    try {
+      const { head, body } = await this.#link.exchange(path, token, data, signal, wait);
+      const shard = String(head.headers["waybill-shard"]);
+      const response = {
+        status: head.statusCode ?? 0,
+        body: parse(body),
+        shard: /^\d+$/.test(shard) ? Number(shard) : undefined,
+        last: head.headers.connection === "close",
+      };
+      return isFromNode(path, response) ? response : unknown("UNREACHABLE", `an answer with the status ${response.status} did not come from a node`);
+    } catch (error) {
+      return unknown("UNREACHABLE", String(error));
+    }
+  }
+}
+
+/** The error's text could quote an echo of the token. */
+function parse(json: string): Body {
+  try {
+    return JSON.parse(json);
+  } catch {
+    return {};
   }
 }

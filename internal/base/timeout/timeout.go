@@ -31,6 +31,10 @@ const (
 	Reply = Call + 500*time.Millisecond
 	// SlowClient is how long a client may leave a request unfinished, or its answers unread. Both hold memory.
 	SlowClient = 10 * time.Second
+	// Request is how long a request over HTTP/1.1 may take to arrive, or a large one may pause.
+	Request = 30 * time.Second
+	// PerByte is what each byte of such a request or its answer adds to its time: a link of 16 kbit/s needs no more.
+	PerByte = time.Second / 2000
 	// A stream that is left unread is told so after FirstNotice, well before its client takes the silence for
 	// the node's death. Each notice says that the next is NextNotice away, as there may be thousands to send.
 	FirstNotice, NextNotice = 250 * time.Millisecond, time.Second

@@ -39,7 +39,7 @@ func bodyLimit(k kind) int64 {
 func (s *Server) read(w http.ResponseWriter, r *http.Request, p *pass, e endpoint) (*api.Request, int, *api.Answer) {
 	input := []byte(r.URL.RawQuery)
 	if e.method == http.MethodPost {
-		body := &countedBody{buffered: s.buffersOf(p), body: http.MaxBytesReader(w, r.Body, bodyLimit(e.kind))}
+		body := &countedBody{buffered: s.buffersOf(p), body: keptMoving(w, http.MaxBytesReader(w, r.Body, bodyLimit(e.kind)))}
 		defer body.release()
 		var err error
 		if input, err = io.ReadAll(body); err != nil {

@@ -74,7 +74,13 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 	if d.tokens != nil {
 		p = passOf(r)
 	}
-	return d.lead(r.Context(), p, e.kind, func() (*api.Request, int, *api.Answer) { return d.read(w, r, p, e) })
+	return d.lead(r.Context(), p, e.kind, func() (*api.Request, int, *api.Answer) {
+		request, size, refusal := d.read(w, r, p, e)
+		if shards := d.shards.Load(); refusal == nil && shards != 0 {
+			w.Header().Set(api.ShardHeader, fmt.Sprint(api.ShardOf(request.Key(), int(shards))))
+		}
+		return request, size, refusal
+	})
 }
 
 // lead takes a request to the backend, and waits for the
@@ -289,7 +295,7 @@ func writeJSON(w http.ResponseWriter, status int, message proto.Message) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	// If either call fails the client is gone, and nobody is left to tell.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout.SlowClient))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout.SlowClient + time.Duration(body.Len())*timeout.PerByte))
 	w.WriteHeader(status)
 	_, _ = w.Write(body.Bytes())
 }

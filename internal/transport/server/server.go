@@ -83,8 +83,9 @@ type Server struct {
 	passes    sync.Map // by net.Conn
 	accounts  accounts
 
-	// window is the cluster's, as a time.Duration, or 0 until it is known.
+	// window, as a time.Duration, and shards are the cluster's, or 0 until they are known.
 	window  atomic.Int64
+	shards  atomic.Uint32
 	started chan struct{}
 
 	connections    atomic.Int64
@@ -133,7 +134,7 @@ func New(config Config) *Server {
 	s.http = &http.Server{
 		Handler:           s.awaitStart(s.guard(s.splitByProtocol(s.routes(registry, config.Extra)))),
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       30 * time.Second,
+		ReadTimeout:       timeout.Request,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ConnContext:       s.welcome,
@@ -227,7 +228,9 @@ func (s *Server) keepHouse() {
 	defer watch.Stop()
 	for {
 		if s.window.Load() == 0 {
-			s.window.Store(int64(time.Duration(s.backend.Map(false).GetWindowMicros()) * time.Microsecond))
+			m := s.backend.Map(false)
+			s.shards.Store(m.GetShards())
+			s.window.Store(int64(time.Duration(m.GetWindowMicros()) * time.Microsecond))
 		}
 		s.noteStart()
 		select {

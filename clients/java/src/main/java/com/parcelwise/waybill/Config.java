@@ -41,7 +41,7 @@ public final class Config {
 
     /** Sets how long each call retries. The default is 30 s. */
     public Config timeout(long timeout, TimeUnit unit) {
-        timeoutMillis = Math.min(unit.toMillis(timeout), Long.MAX_VALUE / 2);
+        timeoutMillis = Math.min(unit.toMillis(timeout), Monitor.NEVER);
         return this;
     }
 }

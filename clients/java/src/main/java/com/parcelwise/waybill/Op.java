@@ -11,7 +11,7 @@ public final class Op {
         try {
             JSONObject fields = new JSONObject();
             for (int i = 0; i < namesAndValues.length; i += 2) {
-                fields.put(namesAndValues[i], namesAndValues[i + 1]);
+                fields.put(namesAndValues[i], Checks.text(namesAndValues[i + 1]));
             }
             json = new JSONObject().put(kind, fields).toString();
         } catch (JSONException e) {
@@ -51,11 +51,11 @@ public final class Op {
 
     /** Drops a history's events below a position. The result is the first position that is kept. */
     public static Op trim(String field, long before) {
-        return new Op("trim", "field", field, "before", Long.toString(before));
+        return new Op("trim", "field", field, "before", Long.toString(Checks.notNegative(before)));
     }
 
     /** Sets the record's time to live, or clears it with 0. The result is the deadline, in cluster time. */
     public static Op expire(int seconds) {
-        return new Op("expire", "ttl_seconds", Integer.toString(seconds));
+        return new Op("expire", "ttl_seconds", Long.toString(Checks.notNegative(seconds)));
     }
 }

@@ -1,25 +1,29 @@
 package com.parcelwise.waybill;
 
-import com.parcelwise.waybill.Outcome.Kind;
-import com.parcelwise.waybill.Queue.Entry;
 import com.parcelwise.waybill.WaybillException.Unavailable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Takes writes while offline, and applies each once and in order, however often the program is killed.
- * It follows the steps of docs/clients/outbox.md.
  *
  * <p>It sends on a thread of its own, and closes the storage and the client when it is closed. One process may have
- * the file open. Never restore the file from a backup or copy it to another device: its writes would apply again.
+ * the file open. Don't restore the file from a backup or copy it to another device: see docs/clients/outbox.md.
  */
 public final class Outbox implements Closeable {
     public static final int MAX_WRITES = 100_000;
-    /** The client waits out the network by itself. These pauses are for what it gives up on, and for the disk. */
+    /** The client waits out the network by itself. Pauses grow only for a refusal, and for the disk. */
     private static final int FIRST_PAUSE = 250, MAX_PAUSE = 30_000;
+    private static final String REFUSALS = "UNAUTHENTICATED|FORBIDDEN|MALFORMED|EXPIRED";
 
     /** The end of a queued write. Its outcome is never UNKNOWN. */
     public static final class Settled {
@@ -34,54 +38,113 @@ public final class Outbox implements Closeable {
         }
     }
 
+    /** The outbox's file can't be trusted, so nothing more is sent from it. */
+    public static final class Damaged extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Damaged(String message) {
+            super(message);
+        }
+    }
+
+    /** The outbox did not take the write. Forget some results first, or make room on its disk. */
+    public static final class Full extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Full(String message) {
+            super(message);
+        }
+    }
+
+    /** The disk failed in a put, which may have been queued all the same. Don't put it again until last has said that it was not. */
+    public static final class InDoubt extends IOException {
+        private static final long serialVersionUID = 1;
+
+        InDoubt(IOException cause) {
+            super("the outbox's disk failed in a commit: " + cause.getMessage(), cause);
+        }
+    }
+
+    /** Another process has the outbox's file, or this one has it open already. */
+    public static final class Locked extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Locked(String message) {
+            super(message);
+        }
+    }
+
     /** Guarded by this outbox's monitor, which is notified of each change. */
     private final Queue queue;
+    /** A monitor would let the last comer go first. */
+    private final Lock puts = new ReentrantLock(true);
     private final Client client;
+    private final Courier courier;
     private volatile Exception trouble;
+    /** The shards that are stuck, the shards of the keys that wait for them, and whether others were seen to serve meanwhile. */
+    private final Map<Integer, Unavailable> stuck = new LinkedHashMap<>();
+    private final Map<String, Integer> shards = new HashMap<>();
+    private boolean othersServe;
 
     public Outbox(Storage storage, Client client) throws IOException {
         this.queue = new Queue(storage);
         this.client = client;
+        courier = new Courier(client.name, client.transport, this::save);
         Thread sender = new Thread(this::send, "waybill outbox");
         sender.setDaemon(true);
         sender.start();
     }
 
-    /** Queues a write and returns its number, once it is on disk. The note comes back with its result. */
-    public synchronized long put(Write write, String note) throws IOException {
-        if (queue.count() >= MAX_WRITES) {
-            throw new IOException("the outbox is full: forget some results first");
-        }
+    /**
+     * Queues a write and returns its number, once it is on disk. The note comes back with its result.
+     * If it throws anything but {@link InDoubt}, it has queued nothing.
+     */
+    public long put(Write write, String note) throws IOException {
         Entry entry = new Entry();
-        entry.number = queue.last() + 1;
         entry.write = write;
-        entry.note = note;
-        save(entry);
-        return entry.number;
+        entry.note = note == null ? "" : Checks.text(note);
+        entry.tag = Writer.newTag();
+        puts.lock();
+        try {
+            synchronized (this) {
+                notifyAll(); // Also if it ends in doubt.
+                return queue.add(entry, MAX_WRITES);
+            }
+        } finally {
+            puts.unlock();
+        }
     }
 
-    /** The number of the latest write, which tells whether a put that was killed took effect. */
+    /** The number of the latest write, which tells whether a put that was killed or in doubt took effect. */
     public synchronized long last() throws IOException {
         return queue.last();
     }
 
     /** Returns one write's result, when it has one. */
-    public synchronized Settled await(long number) throws IOException, InterruptedException {
-        for (; ; wait()) {
-            List<Entry> found = queue.select("number", number, 1);
-            if (found.isEmpty()) {
+    public Settled await(long number) throws IOException, InterruptedException {
+        return await(number, Long.MAX_VALUE, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns one write's result, or null if it has none by then. */
+    public synchronized Settled await(long number, long timeout, TimeUnit unit) throws IOException, InterruptedException {
+        long deadline = Moment.uptime() + Math.min(unit.toMillis(timeout), Monitor.NEVER);
+        while (true) {
+            Entry entry = first("number = " + number);
+            if (entry == null) {
                 throw new NoSuchElementException("the outbox has no write " + number);
             }
-            if (found.get(0).outcome != null) {
-                return new Settled(found.get(0));
+            long left = deadline - Moment.uptime();
+            if (entry.outcome != null || left <= 0) {
+                return entry.outcome == null ? null : new Settled(entry);
             }
+            wait(Math.min(left, Integer.MAX_VALUE));
         }
     }
 
     /** Returns the oldest results. Each comes again, also after a restart, until it is forgotten. */
     public synchronized List<Settled> results(int limit) throws IOException {
         List<Settled> results = new ArrayList<>();
-        for (Entry entry : queue.select("settled", 1, limit)) {
+        for (Entry entry : queue.select("settled = 1", limit)) {
             results.add(new Settled(entry));
         }
         return results;
@@ -91,7 +154,7 @@ public final class Outbox implements Closeable {
         queue.forget(number);
     }
 
-    /** What waiting may not mend, such as a refused token or a damaged file, or null. Being offline is no trouble. */
+    /** Why writes are not going out, or null. Being offline counts only after 30 s. */
     public Exception trouble() {
         return trouble;
     }
@@ -105,48 +168,86 @@ public final class Outbox implements Closeable {
     }
 
     private synchronized void save(Entry entry) throws IOException {
-        queue.save(entry);
+        queue.update(entry);
         notifyAll();
     }
 
-    private synchronized Entry awaitUnsettled() throws IOException, InterruptedException {
-        for (; ; wait()) {
-            List<Entry> found = queue.select("settled", 0, 1);
-            if (!found.isEmpty()) {
-                return found.get(0);
-            }
+    private synchronized Entry first(String condition) throws IOException {
+        List<Entry> found = queue.select(condition, 1);
+        return found.isEmpty() ? null : found.get(0);
+    }
+
+    private synchronized void awaitUnsettled() throws IOException, InterruptedException {
+        while (first("settled = 0") == null) {
+            wait();
         }
     }
 
     private void send() {
-        int pause = FIRST_PAUSE;
-        while (!client.transport.stopped()) {
+        Monitor monitor = client.transport.monitor;
+        for (int pause = FIRST_PAUSE; !monitor.stopped(); ) {
             try {
-                deliver(awaitUnsettled());
-                trouble = null;
+                awaitUnsettled();
+                goRound();
                 pause = FIRST_PAUSE;
             } catch (IOException | InterruptedException | RuntimeException e) {
-                trouble = e;
-                client.transport.pause(pause);
+                synchronized (this) {
+                    trouble = e;
+                    notifyAll();
+                }
+                if (e instanceof Unavailable && !((Unavailable) e).code.matches(REFUSALS)) {
+                    pause = FIRST_PAUSE;
+                }
+                monitor.pauseUntil(Moment.uptime() + pause);
                 pause = Math.min(2 * pause, MAX_PAUSE);
             }
         }
     }
 
-    private void deliver(Entry entry) throws IOException {
-        if (entry.id == null) {
-            entry.id = client.newId(entry.write.key, Client.NEVER);
-            save(entry); // No copy leaves before its id is on disk.
+    /** Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes. */
+    private void goRound() throws IOException {
+        Integer retried = stuck.isEmpty() ? null : stuck.keySet().iterator().next(); // Only one, as each costs seconds.
+        stuck.remove(retried);
+        String unsettledAfter = "settled = 0 AND number <= " + last() + " AND number > ";
+        for (Entry entry = first(unsettledAfter + 0); entry != null; entry = first(unsettledAfter + entry.number)) {
+            String key = entry.write.key;
+            if (stuck.containsKey(shards.get(key))) {
+                continue;
+            }
+            try {
+                courier.deliver(entry, shard -> mayGo(key, shard));
+                if (!stuck.isEmpty() && retried != null && !stuck.containsKey(retried) && retried.equals(shards.get(key))) {
+                    stuck.clear(); // The others may be back too.
+                    return;
+                }
+            } catch (Unavailable e) {
+                if (e.shard == null || e == oldest()) {
+                    throw e;
+                }
+                shards.put(key, e.shard);
+                stuck.put(e.shard, e);
+            }
+            trouble = oldest();
         }
-        Outcome outcome = client.settle(entry.id, entry.write, Client.NEVER);
-        if (outcome.kind == Kind.UNKNOWN) {
-            throw new Unavailable(outcome.cause, outcome.reason);
+        if (!stuck.isEmpty()) {
+            throw oldest();
         }
-        if (outcome.kind == Kind.NOT_APPLIED && outcome.cause.equals("NEVER_ARRIVED")) {
-            entry.id = null; // Nothing else allows a new id: any other refusal is a decision.
-        } else {
-            entry.outcome = outcome;
+        shards.clear();
+        othersServe = false;
+    }
+
+    private boolean mayGo(String key, Integer shard) throws Unavailable {
+        if (!stuck.isEmpty() && (shard == null || !othersServe)) {
+            othersServe = true; // It may be that all serve again, so the oldest gets another try first.
+            throw oldest();
         }
-        save(entry);
+        if (stuck.containsKey(shard)) {
+            shards.put(key, shard);
+        }
+        return !stuck.containsKey(shard);
+    }
+
+    private Unavailable oldest() {
+        return stuck.isEmpty() ? null : stuck.values().iterator().next();
     }
 }

@@ -3,6 +3,7 @@ package com.parcelwise.waybill;
 import java.util.ArrayList;
 import java.util.List;
 import org.json.JSONArray;
+import org.json.JSONException;
 import org.json.JSONObject;
 
 /** How a write ended. */
@@ -28,7 +29,7 @@ public final class Outcome {
     /** Why it did not apply: the first for programs, the second for people. */
     public final String cause, reason;
     /** The node's answer, if there was one. */
-    JSONObject answer;
+    private JSONObject answer;
 
     Outcome(Kind kind, WriteId id, String cause, String reason) {
         this.kind = kind;
@@ -45,6 +46,19 @@ public final class Outcome {
             outcome.results.add(resultOf(results.optJSONObject(i)));
         }
         return outcome;
+    }
+
+    static Outcome unknown(WriteId id, WaybillException why) {
+        return new Outcome(Kind.UNKNOWN, id, why.code, why.getMessage());
+    }
+
+    /** No node takes such an id, so no copy can have applied. */
+    static Outcome impossible(WriteId id) {
+        return new Outcome(Kind.INVALID, id, "MALFORMED", "the id's client or key is empty or too long, or its seq is no time");
+    }
+
+    JSONObject answer() throws JSONException {
+        return answer != null ? answer : new JSONObject().put("outcome", kind.name()).put("cause", cause).put("reason", reason);
     }
 
     private static Kind kindOf(String name) {

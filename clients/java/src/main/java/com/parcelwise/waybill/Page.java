@@ -28,12 +28,12 @@ public final class Page {
     /** From {@link Client#awaitEvents}: save it with the effects of these events, and give it to the next call. */
     public final String cursor;
 
-    Page(JSONObject body) {
+    Page(JSONObject body, String cursor) {
         JSONArray list = Json.list(body, "events");
         for (int i = 0; i < list.length(); i++) {
             events.add(new Event(list.optJSONObject(i)));
         }
-        cursor = body.optString("cursor");
+        this.cursor = cursor;
         next = Json.number(body, "next");
     }
 }

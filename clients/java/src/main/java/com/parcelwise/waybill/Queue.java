@@ -2,120 +2,281 @@ package com.parcelwise.waybill;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.parcelwise.waybill.Outbox.Damaged;
+import com.parcelwise.waybill.Outbox.Full;
+import com.parcelwise.waybill.Outbox.InDoubt;
+import com.parcelwise.waybill.Outbox.Locked;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32;
-import org.json.JSONException;
-import org.json.JSONObject;
 
 /**
  * The outbox's file. Each change is on disk when it returns. One thread may use it at a time.
  * clients/README.md gives the reasons for its settings.
  */
 final class Queue {
-    private static final String[] OPENING = {
-        "PRAGMA locking_mode = EXCLUSIVE",
-        "PRAGMA journal_mode = DELETE",
+    private static final String[] SETTINGS = {
+        "PRAGMA busy_timeout = 2000", // A backup may be reading it.
+        "PRAGMA journal_mode = PERSIST",
         "PRAGMA synchronous = EXTRA",
         "PRAGMA fullfsync = ON",
+    };
+    private static final String[] TABLES = {
         "CREATE TABLE IF NOT EXISTS writes ("
                 + "number INTEGER PRIMARY KEY AUTOINCREMENT, settled INTEGER NOT NULL, entry TEXT NOT NULL, checksum INTEGER NOT NULL)",
         "CREATE INDEX IF NOT EXISTS by_state ON writes (settled, number)",
-        "PRAGMA user_version = 1",
     };
+    private static final String[] ADD_HEAD = {
+        "CREATE TABLE IF NOT EXISTS head (head TEXT NOT NULL, checksum INTEGER NOT NULL)",
+        "DELETE FROM head",
+        "INSERT INTO head VALUES ('', 0)",
+        "PRAGMA user_version = 2",
+    };
+    /** The room that is kept for a commit's journal, and for each write's id and result. */
+    private static final int COMMIT_ROOM = 256 << 10, WRITE_ROOM = 512;
 
-    static final class Entry {
-        long number;
-        Write write;
-        String note;
-        /** Null until it is about to be sent. */
-        WriteId id;
-        /** Null until it is settled. */
-        Outcome outcome;
+    /** One row that each commit changes. If it is not as this process left it, another has the file. */
+    private static final class Head {
+        final long last, count;
+        final String owner, text;
+
+        Head(long last, long count, String owner) {
+            this.last = last;
+            this.count = count;
+            this.owner = owner;
+            text = last + " " + count + " " + Writer.newTag() + " " + owner;
+        }
+    }
+
+    private interface Change {
+        void make() throws IOException;
     }
 
     private final Storage storage;
+    private Room room;
+    private Head head;
+    private long largest;
+    /** The head of a commit that failed, and may have been made all the same. */
+    private Head doubted;
+    /** It was made, and the disk may lack it. */
+    private boolean unsynced;
 
     Queue(Storage storage) throws IOException {
         this.storage = storage;
         try {
-            for (String statement : OPENING) {
-                storage.run(statement);
-            }
-            if (!value("PRAGMA integrity_check").equals("ok")) {
-                throw new IOException("the outbox is damaged");
-            }
-        } catch (IOException e) {
+            room = new Room(run("PRAGMA database_list").get(0)[2]);
+            withRoom(this::takeOver);
+        } catch (IOException | RuntimeException e) {
             storage.close();
             throw e;
         }
     }
 
     long last() throws IOException {
-        return Long.parseLong(value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence"));
+        confirm();
+        checkHead();
+        return head.last;
     }
 
-    long count() throws IOException {
-        return Long.parseLong(value("SELECT count(*) FROM writes"));
+    long add(Entry entry, long most) throws IOException {
+        try {
+            confirm();
+        } catch (InDoubt e) { // That is of an earlier change.
+            throw new IOException("the outbox's disk has failed", e.getCause());
+        }
+        Head next = new Head(head.last + 1, head.count + 1, head.owner);
+        if (next.count > most) {
+            throw new Full("the outbox is full: forget some results first");
+        }
+        String text = entry.encode();
+        largest = Math.max(text.getBytes(UTF_8).length, next.count > 1 ? largest : 0);
+        try {
+            room.keep(COMMIT_ROOM + 2 * largest + WRITE_ROOM * next.count, next.count == 1);
+        } catch (IOException e) {
+            throw new Full("the disk lacks the room to send another write: " + e);
+        }
+        change(next, () -> run("INSERT INTO writes VALUES (" + next.last + ", 0, ?, ?)", text, checksum(next.last + " 0 " + text)));
+        return next.last;
     }
 
-    void save(Entry entry) throws IOException {
-        String number = Long.toString(entry.number), settled = entry.outcome == null ? "0" : "1", text = encode(entry);
-        storage.run("REPLACE INTO writes VALUES (?, ?, ?, ?)", number, settled, text, checksum(number, settled, text));
+    void update(Entry entry) throws IOException {
+        String settled = entry.outcome == null ? "0" : "1", text = entry.encode(), sum = checksum(entry.number + " " + settled + " " + text);
+        confirm();
+        withRoom(() -> change(new Head(head.last, head.count, head.owner),
+                () -> run("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = " + entry.number, settled, text, sum)));
     }
 
-    List<Entry> select(String column, long value, int limit) throws IOException {
+    List<Entry> select(String condition, int limit) throws IOException {
+        confirm();
+        checkHead();
         List<Entry> entries = new ArrayList<>();
-        for (String[] row : storage.run("SELECT * FROM writes WHERE " + column + " = " + value + " ORDER BY number LIMIT " + limit)) {
-            if (!checksum(row[0], row[1], row[2]).equals(row[3])) {
-                throw new IOException("write " + row[0] + " in the outbox is damaged");
+        for (String[] row : run("SELECT number, settled, entry, checksum FROM writes WHERE " + condition + " ORDER BY number LIMIT " + limit)) {
+            if (!checksum(row[0] + " " + row[1] + " " + row[2]).equals(row[3])) {
+                throw new Damaged("write " + row[0] + " in the outbox is damaged");
             }
-            entries.add(decode(Long.parseLong(row[0]), row[2]));
+            entries.add(Entry.decode(Long.parseLong(row[0]), row[2]));
         }
         return entries;
     }
 
     void forget(long number) throws IOException {
-        storage.run("DELETE FROM writes WHERE settled = 1 AND number = " + number);
+        confirm();
+        if (value("SELECT count(*) FROM writes WHERE settled = 1 AND number = " + number).equals("1")) {
+            withRoom(() -> change(new Head(head.last, head.count - 1, head.owner), () -> run("DELETE FROM writes WHERE number = " + number)));
+        }
     }
 
     void close() throws IOException {
+        try {
+            confirm();
+            withRoom(() -> change(new Head(head.last, head.count, Processes.NONE), () -> {}));
+        } catch (IOException e) {
+            // Then it is free once this process ends.
+        }
         storage.close();
     }
 
+    /** Checks the file, and commits. A killed program can leave a commit that only the kernel holds. */
+    private void takeOver() throws IOException {
+        runAll(SETTINGS);
+        transact(() -> {
+            String version = value("PRAGMA user_version");
+            if (!version.matches("[012]") || !value("PRAGMA integrity_check").equals("ok")) {
+                throw new Damaged("the outbox is damaged, or is from a later release");
+            }
+            if (version.equals("0")) {
+                runAll(TABLES);
+            }
+            String[] rows = run("SELECT count(*), coalesce(max(number), 0), coalesce(max(length(entry)), 0) FROM writes").get(0);
+            long last = version.equals("2") ? lastInHead(rows[0]) : addHead(Long.parseLong(rows[1]));
+            largest = Long.parseLong(rows[2]);
+            head = new Head(last, Long.parseLong(rows[0]), Processes.name("self"));
+            commit(head);
+        });
+    }
+
+    private long lastInHead(String count) throws IOException {
+        String text = value("SELECT head FROM head");
+        String[] parts = text.split(" ");
+        if (!checksum(text).equals(value("SELECT checksum FROM head")) || !parts[1].equals(count)) {
+            throw new Damaged("the outbox is damaged");
+        }
+        if (Processes.runsElsewhere(parts[3])) {
+            throw new Locked("process " + parts[3].split(":")[0] + " has the outbox open");
+        }
+        return Long.parseLong(parts[0]);
+    }
+
+    private long addHead(long highest) throws IOException {
+        runAll(ADD_HEAD);
+        return Math.max(highest, Long.parseLong(value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence")));
+    }
+
+    /** Nothing is read from a commit that failed, until a later one has put it on disk. */
+    private void confirm() throws InDoubt {
+        try {
+            if (doubted != null && value("SELECT head FROM head").equals(doubted.text)) {
+                head = doubted;
+                unsynced = true;
+            }
+            doubted = null;
+            if (unsynced) {
+                tryChange(new Head(head.last, head.count, head.owner), () -> {});
+                unsynced = false;
+            }
+        } catch (IOException e) {
+            throw new InDoubt(e);
+        }
+    }
+
+    private void withRoom(Change change) throws IOException {
+        try {
+            change.make();
+        } catch (Damaged | InDoubt | Locked e) {
+            throw e;
+        } catch (IOException e) {
+            room.give(COMMIT_ROOM + 2 * largest);
+            change.make();
+        }
+    }
+
+    /** Throws InDoubt, or else an error means that nothing has changed. */
+    private void change(Head next, Change change) throws IOException {
+        Head before = head;
+        try {
+            tryChange(next, change);
+        } catch (IOException e) {
+            confirm();
+            if (head == before) {
+                throw e;
+            }
+        }
+    }
+
+    private void tryChange(Head next, Change change) throws IOException {
+        transact(() -> {
+            checkHead();
+            change.make();
+            doubted = next;
+            commit(next);
+            head = next;
+            doubted = null;
+        });
+    }
+
+    private void transact(Change change) throws IOException {
+        run("BEGIN IMMEDIATE");
+        try {
+            change.make();
+        } catch (IOException | RuntimeException e) {
+            try {
+                run("ROLLBACK");
+            } catch (IOException alreadyDone) {
+                e.addSuppressed(alreadyDone);
+            }
+            throw e;
+        }
+    }
+
+    private void commit(Head next) throws IOException {
+        run("UPDATE head SET head = ?, checksum = ?", next.text, checksum(next.text));
+        run("COMMIT");
+    }
+
+    private void checkHead() throws IOException {
+        if (!value("SELECT head FROM head").equals(head.text) || !value("PRAGMA user_version").equals("2")) {
+            throw new Locked("another process has taken the outbox, or it has been replaced");
+        }
+    }
+
     private String value(String query) throws IOException {
-        return storage.run(query).get(0)[0];
+        List<String[]> rows = run(query);
+        return rows.isEmpty() ? "" : String.valueOf(rows.get(0)[0]);
     }
 
-    private static String checksum(String number, String settled, String text) {
+    private void runAll(String[] statements) throws IOException {
+        for (String statement : statements) {
+            run(statement);
+        }
+    }
+
+    /** Each platform has its own errors, but they all quote SQLite's. */
+    private List<String[]> run(String sql, String... args) throws IOException {
+        try {
+            return storage.run(sql, args);
+        } catch (IOException | RuntimeException e) {
+            String text = e.toString();
+            if (text.contains("malformed") || text.contains("not a database")) {
+                throw new Damaged("the outbox is damaged: " + text);
+            }
+            throw text.contains("disk is full") ? new Full(text) : new IOException(e.getMessage(), e);
+        }
+    }
+
+    private static String checksum(String text) {
         CRC32 crc = new CRC32();
-        crc.update((number + " " + settled + " " + text).getBytes(UTF_8));
+        crc.update(text.getBytes(UTF_8));
         return Long.toString(crc.getValue());
-    }
-
-    private static String encode(Entry entry) throws IOException {
-        try {
-            JSONObject json = new JSONObject().put("write", new JSONObject(entry.write.json)).put("note", entry.note);
-            json.putOpt("id", entry.id == null ? null : entry.id.addTo(new JSONObject()));
-            return json.putOpt("answer", entry.outcome == null ? null : entry.outcome.answer).toString();
-        } catch (JSONException e) {
-            throw new IOException(e);
-        }
-    }
-
-    private static Entry decode(long number, String text) throws IOException {
-        try {
-            JSONObject json = new JSONObject(text), write = json.getJSONObject("write");
-            Entry entry = new Entry();
-            entry.number = number;
-            entry.write = new Write(write.getString("key"), write.toString());
-            entry.note = json.optString("note");
-            entry.id = json.has("id") ? WriteId.from(json.getJSONObject("id")) : null;
-            entry.outcome = json.has("answer") ? Outcome.from(entry.id, json.getJSONObject("answer")) : null;
-            return entry;
-        } catch (JSONException e) {
-            throw new IOException(e);
-        }
     }
 }

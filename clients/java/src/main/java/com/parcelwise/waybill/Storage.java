@@ -6,6 +6,6 @@ import java.util.List;
 
 /** One connection to a SQLite file. The JVM has {@link JdbcStorage}, and the README has one for Android. */
 public interface Storage extends Closeable {
-    /** Runs one statement in a transaction of its own, and returns its rows, if any, as text. */
+    /** Runs one statement, which may begin or end a transaction, and returns its rows, if any, as text. */
     List<String[]> run(String sql, String... args) throws IOException;
 }

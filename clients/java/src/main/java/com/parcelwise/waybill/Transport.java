@@ -2,180 +2,133 @@ package com.parcelwise.waybill;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.parcelwise.waybill.WaybillException.Refused;
 import com.parcelwise.waybill.WaybillException.Unavailable;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.util.ArrayList;
+import java.io.UnsupportedEncodingException;
+import java.net.URLEncoder;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLSocketFactory;
-import org.json.JSONException;
 import org.json.JSONObject;
 
 /** Sends one request until some node answers it, by the rules of docs/clients/retries.md. Times are in milliseconds. */
 final class Transport {
-    private static final int CONNECT_TIMEOUT = 3000;
-    /** A node answers within this, also in a failover. */
-    private static final int ANSWER_TIMEOUT = 10_000;
     private static final int FIRST_BACKOFF = 250, MAX_BACKOFF = 1000;
-    private static final List<String> TRY_ELSEWHERE = Arrays.asList("NO_OWNER", "NOT_SERVING", "UNREACHABLE");
-
-    static final class Response {
-        int status;
-        JSONObject body = new JSONObject();
-        String outcome = "UNKNOWN", cause = "TIMED_OUT", reason = "no time was left, or the client is closed";
-    }
+    private static final List<String> TRY_ELSEWHERE = Arrays.asList("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE");
+    /**
+     * A node holds a read of a quiet feed for so long, and a connection with it. Once a node has
+     * refused a connection, only so many feeds are read that way, and the others are asked each second.
+     */
+    private static final int FEED_WAIT = 10_000, MAX_HELD = 8;
 
     final ClusterClock clock = new ClusterClock();
-    private final CountDownLatch closed = new CountDownLatch(1);
-    private final List<URI> nodes = new ArrayList<>();
-    private final SSLSocketFactory tls;
-    private final Callable<String> renewToken;
-    private volatile String token;
-    private volatile int at;
+    final Monitor monitor = new Monitor();
+    private final Link link;
+    private final Token token;
+    private volatile boolean crowded;
+    private int held;
 
     Transport(Config config) {
-        for (String node : config.nodes) {
-            if (node.matches("https?://.+")) {
-                nodes.add(URI.create(node));
-            }
-        }
-        if (nodes.isEmpty() || nodes.size() < config.nodes.size()) {
-            throw new IllegalArgumentException("nodes must be URLs, such as https://10.0.0.1:7400");
-        }
-        Collections.shuffle(nodes);
-        tls = config.tls;
-        token = config.token;
-        renewToken = config.renewToken;
+        link = new Link(config.nodes, config.tls, monitor);
+        token = new Token(config.token, config.renewToken);
     }
 
-    /** Returns a response that no retry would change. The node may hold the request for {@code wait}. */
-    Response call(String path, JSONObject body, long deadline, int wait) throws Unavailable {
-        byte[] data = body == null ? null : body.toString().getBytes(UTF_8);
+    /** Returns a node's response that no retry would change. The node may hold the request for {@code wait}. */
+    Response call(String path, JSONObject body, Patience patience, int wait) throws Unavailable {
+        byte[] data = body == null ? new byte[0] : body.toString().getBytes(UTF_8);
         int backoff = FIRST_BACKOFF;
         boolean moved = false, renewed = false;
-        Response last = new Response();
-        for (long sent = ClusterClock.uptime(); sent < deadline && !stopped(); sent = ClusterClock.uptime()) {
-            int node = at;
-            last = attempt(nodes.get(node).resolve(path), data, (int) Math.min(ANSWER_TIMEOUT + wait, deadline - sent));
-            clock.hear(Json.number(last.body, "now"), sent);
-
-            if (last.cause.equals("UNAUTHENTICATED") && renewToken != null && !renewed) {
-                renew();
+        Response last = new Response("TIMED_OUT", "no time was left, or the client is closed");
+        for (Moment sent = new Moment(); sent.uptime < patience.deadline && !monitor.stopped(); sent = new Moment()) {
+            long visit = link.visit;
+            String shown = token.value;
+            try {
+                last = Response.from(path, link.exchange(visit, path, shown, data, patience.deadline, wait));
+            } catch (IOException e) {
+                last = new Response("UNREACHABLE", e.toString());
+            }
+            if (last.cause.equals("UNAUTHENTICATED") && token.renewal != null && !renewed) {
+                token.renew(shown, monitor, patience.deadline);
                 renewed = true;
                 continue;
             }
             if (last.cause.equals("UNAUTHENTICATED") || last.cause.equals("FORBIDDEN")) {
-                break; // That says nothing of earlier copies.
+                break; // That says nothing of earlier copies. Its time is not taken, as no id should be made.
             }
+            clock.hear(last.now, sent);
             if (!last.outcome.equals("UNKNOWN") || last.cause.equals("STILL_OPEN")) {
                 return last;
             }
 
             renewed = false;
-            if (TRY_ELSEWHERE.contains(last.cause)) {
-                at = (node + 1) % nodes.size();
-                if (!moved) {
+            // A node that hangs up as well has too many of this token's connections.
+            boolean full = last.cause.equals("OVERLOADED") && last.last;
+            if (full) {
+                crowded = true;
+            }
+            if (TRY_ELSEWHERE.contains(last.cause) || full) {
+                link.leave(visit);
+                if (!moved && !patience.givesUp(last)) {
                     moved = true;
                     continue;
                 }
             }
             // A request that a node kept for long has waited enough.
-            long next = sent + (long) (backoff * (0.75 + Math.random() / 2));
-            pause(Math.min(next, deadline) - ClusterClock.uptime());
+            monitor.pauseUntil(Math.min(sent.uptime + (long) (backoff * (0.75 + Math.random() / 2)), patience.deadline));
             backoff = Math.min(2 * backoff, MAX_BACKOFF);
+            if (patience.givesUp(last)) {
+                break;
+            }
         }
-        throw new Unavailable(last.cause, last.reason);
+        throw new Unavailable(last.cause, last.reason, last.shard);
+    }
+
+    /** Null means never written. */
+    JSONObject read(String path, Patience patience, int wait) throws WaybillException {
+        Response response = call(path, null, patience, wait);
+        if (!response.outcome.isEmpty()) {
+            throw new Refused(response.cause, response.reason, Json.number(response.body, "position"));
+        }
+        return response.status == 200 ? response.body : null;
+    }
+
+    /** Returns a page, which is empty if no event has come for a while. */
+    JSONObject readFeed(String path) throws WaybillException {
+        int holds;
+        synchronized (this) {
+            holds = !crowded || held < MAX_HELD ? 1 : 0;
+            held += holds;
+        }
+        try {
+            JSONObject page = read(path + "&wait=" + FEED_WAIT * holds + "ms", new Patience(Monitor.NEVER), FEED_WAIT * holds);
+            if (holds == 0 && !page.has("events")) {
+                monitor.pauseUntil(Moment.uptime() + 750 + (long) (500 * Math.random()));
+            }
+            return page;
+        } finally {
+            synchronized (this) {
+                held -= holds;
+            }
+        }
+    }
+
+    /** An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow. */
+    void refreshClock(Patience patience) throws WaybillException {
+        for (long allowed = ClusterClock.FRESH_FOR / 2; clock.age() >= Math.max(allowed, ClusterClock.FRESH_FOR); allowed *= 2) {
+            read("/v1/time", patience, 0);
+        }
     }
 
     void close() {
-        closed.countDown();
+        monitor.close();
+        link.dropIdle();
     }
 
-    boolean stopped() {
-        return closed.getCount() == 0 || Thread.currentThread().isInterrupted();
-    }
-
-    void pause(long millis) {
+    static String escape(String text) {
         try {
-            closed.await(millis, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private void renew() throws Unavailable {
-        try {
-            token = renewToken.call();
-        } catch (Exception e) {
-            throw new Unavailable("UNAUTHENTICATED", "the token could not be renewed: " + e);
-        }
-    }
-
-    private Response attempt(URI uri, byte[] data, int timeout) {
-        Response response = new Response();
-        try {
-            HttpURLConnection connection = send(uri, data, timeout);
-            int status = connection.getResponseCode();
-            JSONObject body = new JSONObject(readAll(status < 400 ? connection.getInputStream() : connection.getErrorStream()));
-            if (status != 200 && !body.has("outcome") && !body.has("reason")) {
-                throw new IOException("status " + status + " did not come from a node");
-            }
-            response.status = status;
-            response.body = body;
-            response.outcome = body.optString("outcome");
-            response.cause = body.optString("cause");
-            response.reason = body.optString("reason");
-        } catch (IOException | JSONException e) {
-            response.cause = "UNREACHABLE";
-            response.reason = e.toString();
-        }
-        return response;
-    }
-
-    /** The platform may send a request again by itself. That is safe, as it has the same id. */
-    private HttpURLConnection send(URI uri, byte[] data, int timeout) throws IOException {
-        HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
-        if (tls != null && connection instanceof HttpsURLConnection) {
-            ((HttpsURLConnection) connection).setSSLSocketFactory(tls);
-        }
-        connection.setConnectTimeout(Math.min(timeout, CONNECT_TIMEOUT));
-        connection.setReadTimeout(timeout);
-        connection.setUseCaches(false);
-        connection.setInstanceFollowRedirects(false);
-        if (!token.isEmpty()) {
-            connection.setRequestProperty("Authorization", "Bearer " + token);
-        }
-        if (data != null) {
-            connection.setRequestProperty("Content-Type", "application/json");
-            connection.setDoOutput(true);
-            try (OutputStream out = connection.getOutputStream()) {
-                out.write(data);
-            }
-        }
-        return connection;
-    }
-
-    private static String readAll(InputStream body) throws IOException {
-        if (body == null) {
-            throw new IOException("the response has no body");
-        }
-        try (InputStream in = body) {
-            ByteArrayOutputStream all = new ByteArrayOutputStream();
-            byte[] chunk = new byte[4096];
-            for (int n = in.read(chunk); n >= 0; n = in.read(chunk)) {
-                all.write(chunk, 0, n);
-            }
-            return all.toString("UTF-8");
+            return URLEncoder.encode(Checks.text(text), "UTF-8");
+        } catch (UnsupportedEncodingException e) {
+            throw new AssertionError(e);
         }
     }
 }

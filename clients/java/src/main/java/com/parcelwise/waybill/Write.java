@@ -8,8 +8,8 @@ import org.json.JSONObject;
 
 /** Operations on one record, which apply all or not at all. It has no id yet, and is immutable. */
 public final class Write {
-    private static final int MAX_KEY_BYTES = 512;
-    private static final int MAX_BYTES = 1_000_000;
+    /** That fits the largest write, even if JSON escapes every byte of it. */
+    private static final int MAX_BYTES = 2_000_000;
 
     public final String key;
     /** The body of the request, but for the id. */
@@ -17,10 +17,10 @@ public final class Write {
 
     Write(String key, String json) {
         // A node may hang up on such a write, which would look like an outage.
-        if (key.isEmpty() || key.getBytes(UTF_8).length > MAX_KEY_BYTES || json.getBytes(UTF_8).length > MAX_BYTES) {
-            throw new IllegalArgumentException("a key has 1 to " + MAX_KEY_BYTES + " bytes, and a write at most " + MAX_BYTES);
+        if (json.getBytes(UTF_8).length > MAX_BYTES) {
+            throw new IllegalArgumentException("a write has at most " + MAX_BYTES + " bytes");
         }
-        this.key = key;
+        this.key = Checks.key(key);
         this.json = json;
     }
 
@@ -47,6 +47,6 @@ public final class Write {
         for (Op op : ops) {
             list.put(new JSONObject(op.json));
         }
-        return new JSONObject().put("key", key).put("ops", list);
+        return new JSONObject().put("key", Checks.text(key)).put("ops", list);
     }
 }

@@ -10,9 +10,9 @@ public final class WriteId {
     public final String key;
 
     public WriteId(String client, long seq, String key) {
-        this.client = client;
+        this.client = Checks.text(client);
         this.seq = seq;
-        this.key = key;
+        this.key = Checks.text(key);
     }
 
     static WriteId from(JSONObject json) throws JSONException {
@@ -21,6 +21,21 @@ public final class WriteId {
 
     JSONObject addTo(JSONObject json) throws JSONException {
         return json.put("client", client).put("seq", Long.toString(seq)).put("key", key);
+    }
+
+    /** No node takes any other. */
+    boolean isPossible() {
+        return Checks.fits(client, Checks.MAX_CLIENT_BYTES) && Checks.fits(key, Checks.MAX_KEY_BYTES) && seq >= Checks.MIN_SEQ && seq <= Checks.MAX_SEQ;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof WriteId && seq == ((WriteId) other).seq && client.equals(((WriteId) other).client) && key.equals(((WriteId) other).key);
+    }
+
+    @Override
+    public int hashCode() {
+        return toString().hashCode();
     }
 
     @Override

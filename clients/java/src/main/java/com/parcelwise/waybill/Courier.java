@@ -1,0 +1,144 @@
+package com.parcelwise.waybill;
+
+import com.parcelwise.waybill.Outcome.Kind;
+import com.parcelwise.waybill.WaybillException.Unavailable;
+import java.io.IOException;
+
+/** Takes one queued write to its result, by the steps of docs/clients/outbox.md. */
+final class Courier {
+    /** After so many milliseconds a write counts as stuck: if its shard can't decide it, and if no node answers. */
+    private static final int SHARD_PATIENCE = 3000, NETWORK_PATIENCE = 30_000;
+    /** A commit that takes longer than this may have outlasted a sleep. */
+    private static final int SLOW_DISK = 2000;
+
+    interface Saver {
+        void save(Entry entry) throws IOException;
+    }
+
+    interface Gate {
+        /** The shard is null if the node did not name it. */
+        boolean mayGo(Integer shard) throws Unavailable;
+    }
+
+    /** A look-up for any record of a write's identity. */
+    private static final class Look {
+        long since;
+        Moment asked;
+        Response found;
+    }
+
+    private final String name;
+    private final Transport transport;
+    private final Saver saver;
+    /** How far back an earlier sending is looked for, in microseconds. It is halved until the cluster keeps outcomes for so long. */
+    private long reach = 8 * 24 * 3600 * 1_000_000L;
+
+    Courier(String name, Transport transport, Saver saver) {
+        this.name = name;
+        this.transport = transport;
+        this.saver = saver;
+    }
+
+    /** Returns once the result is on disk, or the gate has said no to the write's shard. */
+    void deliver(Entry entry, Gate gate) throws IOException {
+        while (entry.id != null || stamp(entry, gate)) {
+            Outcome outcome = Settle.send(transport, entry.id, entry.write, patience());
+            // Nothing else allows a new id: any other refusal is a decision.
+            if (outcome.kind != Kind.NOT_APPLIED || !outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED")) {
+                entry.outcome = outcome;
+                saver.save(entry);
+                return;
+            }
+            if (entry.id.client.equals(name + "/" + entry.tag)) {
+                entry.floor = entry.id.seq + 1;
+            }
+            saveId(entry, null);
+        }
+    }
+
+    private boolean stamp(Entry entry, Gate gate) throws IOException {
+        if (entry.tag.isEmpty()) {
+            entry.tag = Writer.newTag();
+        }
+        // The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
+        for (long allowed = ClusterClock.FRESH_FOR; ; allowed *= 2) {
+            Look look = lookBack(entry);
+            if (!gate.mayGo(look.found.shard)) {
+                return false;
+            }
+            if (!neverSent(look.found)) { // The file has gone back in time, or is a copy.
+                saveId(entry, recall(entry, look.since));
+                return true;
+            }
+            if (look.asked.age() < allowed) {
+                saveId(entry, idAt(entry, transport.clock.now())); // No copy leaves before its id is on disk.
+                if (look.asked.age() < allowed + SLOW_DISK) {
+                    return true;
+                }
+                saveId(entry, null);
+            }
+        }
+    }
+
+    /** Any answer shows that the token may write, and that the shard serves. */
+    private Look lookBack(Entry entry) throws WaybillException {
+        if (transport.clock.age() == Long.MAX_VALUE) {
+            transport.refreshClock(patience());
+        }
+        Look look = new Look();
+        boolean lost = false;
+        for (long back = reach; ; back /= 2) {
+            WriteId id = idAt(entry, transport.clock.now() - back);
+            look.since = id.seq;
+            look.asked = new Moment();
+            look.found = Settle.lookUp(transport, id, patience());
+            if (!look.found.outcome.equals("EXPIRED")) {
+                reach = lost ? reach : back; // A forced recovery limits only its own shard.
+                return look;
+            }
+            if (back == 0) {
+                throw new Unavailable("EXPIRED", look.found.reason, look.found.shard);
+            }
+            lost |= look.found.cause.equals("LOST");
+        }
+    }
+
+    /** Finds the id under which the write was decided. A look-up of any earlier seq says SUPERSEDED. */
+    private WriteId recall(Entry entry, long low) throws Unavailable {
+        for (long high = Checks.MAX_SEQ; low < high; ) {
+            long middle = (low + high) / 2;
+            Response found = Settle.lookUp(transport, idAt(entry, middle), patience());
+            if (neverSent(found)) {
+                high = middle - 1;
+            } else if (found.cause.equals("SUPERSEDED") || found.outcome.equals("EXPIRED")) {
+                low = middle + 1;
+            } else {
+                return idAt(entry, middle);
+            }
+        }
+        return idAt(entry, low);
+    }
+
+    private WriteId idAt(Entry entry, long seq) {
+        return new WriteId(name + "/" + entry.tag, Math.max(seq, Math.max(entry.floor, Checks.MIN_SEQ)), entry.write.key);
+    }
+
+    private void saveId(Entry entry, WriteId id) throws IOException {
+        entry.id = id;
+        saver.save(entry);
+    }
+
+    private static boolean neverSent(Response found) {
+        return found.cause.equals("NEVER_ARRIVED") || found.cause.equals("STILL_OPEN");
+    }
+
+    private static Patience patience() {
+        long began = Moment.uptime();
+        return new Patience(Monitor.NEVER) {
+            @Override
+            boolean givesUp(Response last) {
+                return Moment.uptime() - began > (last.shard == null ? NETWORK_PATIENCE : SHARD_PATIENCE);
+            }
+        };
+    }
+}

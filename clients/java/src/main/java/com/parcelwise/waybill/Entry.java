@@ -1,0 +1,47 @@
+package com.parcelwise.waybill;
+
+import java.io.IOException;
+import org.json.JSONException;
+import org.json.JSONObject;
+
+/** A write in an outbox. */
+final class Entry {
+    long number;
+    Write write;
+    String note;
+    /** Makes the write's own identity. It is empty in those that 1.0.0 queued. */
+    String tag;
+    /** The least seq that its identity has left, or 0. */
+    long floor;
+    /** Null until it is about to be sent. */
+    WriteId id;
+    /** Null until it is settled. */
+    Outcome outcome;
+
+    String encode() throws IOException {
+        try {
+            JSONObject json = new JSONObject().put("write", new JSONObject(write.json)).put("note", note).put("tag", tag);
+            json.putOpt("floor", floor == 0 ? null : Long.toString(floor)).putOpt("id", id == null ? null : id.addTo(new JSONObject()));
+            return json.putOpt("answer", outcome == null ? null : outcome.answer()).toString();
+        } catch (JSONException e) {
+            throw new IOException(e);
+        }
+    }
+
+    static Entry decode(long number, String text) throws IOException {
+        try {
+            JSONObject json = new JSONObject(text), write = json.getJSONObject("write");
+            Entry entry = new Entry();
+            entry.number = number;
+            entry.write = new Write(write.getString("key"), write.toString());
+            entry.note = json.optString("note");
+            entry.tag = json.optString("tag");
+            entry.floor = Json.number(json, "floor");
+            entry.id = json.has("id") ? WriteId.from(json.getJSONObject("id")) : null;
+            entry.outcome = json.has("answer") ? Outcome.from(entry.id, json.getJSONObject("answer")) : null;
+            return entry;
+        } catch (JSONException e) {
+            throw new IOException(e);
+        }
+    }
+}

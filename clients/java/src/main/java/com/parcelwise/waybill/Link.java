@@ -1,0 +1,106 @@
+package com.parcelwise.waybill;
+
+import com.parcelwise.waybill.Connection.Reply;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+
+/** The connections to the node that is in use, and one exchange on them. Times are in milliseconds. */
+final class Link {
+    /** A node answers within this, also in a failover. Each byte that moves starts it again. */
+    private static final int SILENCE = 10_000;
+    /** Buffers on the way hide a request's progress. So once a large one has timed out, the next get the time to go at this many bytes a millisecond. */
+    private static final int SLOWEST = 2;
+    private static final int MAX_IDLE_CONNECTIONS = 4;
+
+    /** Counts the nodes that were left. */
+    volatile long visit;
+    private final List<URI> nodes = new ArrayList<>();
+    private final SSLSocketFactory tls;
+    private final Monitor monitor;
+    private final Deque<Connection> idle = new ArrayDeque<>();
+    private volatile boolean slow;
+
+    Link(List<String> urls, SSLSocketFactory tls, Monitor monitor) {
+        int secured = 0;
+        for (String url : urls) {
+            if (url.matches("https?://.+") && URI.create(url).getHost() != null) {
+                nodes.add(URI.create(url));
+                secured += url.startsWith("https") ? 1 : 0;
+            }
+        }
+        if (nodes.isEmpty() || nodes.size() < urls.size()) {
+            throw new IllegalArgumentException("nodes must be URLs, such as https://10.0.0.1:7400");
+        }
+        if ((tls != null || secured > 0) && secured < nodes.size()) {
+            throw new IllegalArgumentException("with TLS, every node's URL must begin with https://");
+        }
+        Collections.shuffle(nodes);
+        this.tls = tls == null && secured > 0 ? HttpsURLConnection.getDefaultSSLSocketFactory() : tls;
+        this.monitor = monitor;
+    }
+
+    /** Sends a request, which the node may hold for {@code wait}, and reads its answer. */
+    Reply exchange(long visit, String path, String token, byte[] data, long deadline, int wait) throws IOException {
+        long began = Moment.uptime(), patience = SILENCE + wait + (slow ? data.length / SLOWEST : 0);
+        boolean large = data.length > Connection.PIECE, reusable = false;
+        AtomicLong limit = new AtomicLong(began + SILENCE);
+        Connection connection = take(visit);
+        try {
+            Task<Reply> task = new Task<>(monitor, () -> {
+                connection.send(path, token, data, () -> limit.set(Moment.uptime() + patience));
+                return connection.receive(() -> limit.set(Moment.uptime() + SILENCE));
+            });
+            while (!monitor.await(() -> task.done, Math.min(limit.get(), deadline))) {
+                if (monitor.stopped() || Moment.uptime() >= Math.min(limit.get(), deadline)) {
+                    slow |= large;
+                    throw new SocketTimeoutException("the node did not answer in time");
+                }
+            }
+            if (task.failure != null) {
+                throw task.failure instanceof IOException ? (IOException) task.failure : new IOException(task.failure);
+            }
+            if (large) {
+                slow = Moment.uptime() - began > SILENCE / 2;
+            }
+            reusable = !task.result.last;
+            return task.result;
+        } finally {
+            giveBack(visit, connection, reusable);
+        }
+    }
+
+    /** Goes on to the next address. The connections go too, as behind a balancer only a new one leads elsewhere. */
+    synchronized void leave(long visit) {
+        if (visit == this.visit) { // Else another thread has left it already.
+            this.visit++;
+            dropIdle();
+        }
+    }
+
+    synchronized void dropIdle() {
+        while (!idle.isEmpty()) {
+            idle.pop().close();
+        }
+    }
+
+    private synchronized Connection take(long visit) {
+        return visit == this.visit && !idle.isEmpty() ? idle.pop() : new Connection(nodes.get((int) (visit % nodes.size())), tls);
+    }
+
+    private synchronized void giveBack(long visit, Connection connection, boolean reusable) {
+        if (reusable && visit == this.visit && idle.size() < MAX_IDLE_CONNECTIONS && !monitor.stopped()) {
+            idle.push(connection);
+        } else {
+            connection.close();
+        }
+    }
+}

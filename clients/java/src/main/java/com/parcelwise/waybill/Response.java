@@ -1,0 +1,70 @@
+package com.parcelwise.waybill;
+
+import com.parcelwise.waybill.Connection.Reply;
+import java.io.IOException;
+import org.json.JSONException;
+import org.json.JSONObject;
+
+/** A node's answer. That of a gateway on the way, which may be any JSON at all, counts as none. */
+final class Response {
+    int status;
+    JSONObject body = new JSONObject();
+    String outcome = "UNKNOWN", cause, reason;
+    long now;
+    /** The key's shard, if the node got as far as asking that. */
+    Integer shard;
+    /** Whether the node hangs up after this. */
+    boolean last;
+
+    Response(String cause, String reason) {
+        this.cause = cause;
+        this.reason = reason;
+    }
+
+    static Response from(String path, Reply reply) throws IOException {
+        try {
+            JSONObject body = new JSONObject(reply.body.toString("UTF-8"));
+            Response response = new Response(body.optString("cause"), body.optString("reason"));
+            String shard = String.valueOf(reply.headers.get("waybill-shard"));
+            long now = body.optString("now").matches("\\d{16}") ? Json.number(body, "now") : 0;
+            response.status = reply.status;
+            response.body = body;
+            response.outcome = body.optString("outcome");
+            response.now = now >= Checks.MIN_SEQ && now <= Checks.MAX_SEQ ? now : 0;
+            response.shard = shard.matches("\\d{1,9}") ? Integer.valueOf(shard) : null;
+            response.last = reply.last;
+            if (response.isFromNode(path)) {
+                return response;
+            }
+        } catch (JSONException e) {
+            // Its text could quote an echo of the token.
+        }
+        throw new IOException("an answer with the status " + reply.status + " did not come from a node");
+    }
+
+    private boolean isFromNode(String path) {
+        if (!outcome.isEmpty()) { // A node that is starting has no time, and then settles nothing.
+            boolean plain = outcome.equals(outcomeOf(status)) && (now > 0 || status == 401 || status == 403 || status == 503);
+            return plain && (!path.matches("/v1/(time|history|record).*") || outcome.equals("INVALID") || outcome.equals("UNKNOWN"));
+        }
+        if (path.startsWith("/v1/record")) {
+            boolean hasFields = body.optJSONObject("counters") != null || body.optJSONObject("states") != null || body.optJSONObject("histories") != null;
+            return status == 200 && hasFields || status == 404 && now > 0;
+        }
+        if (path.startsWith("/v1/history")) { // Every page is asked for with a cursor, as it might otherwise be {}.
+            return status == 200 && body.opt("cursor") instanceof String && !body.optString("cursor").isEmpty();
+        }
+        return path.startsWith("/v1/time") && status == 200 && now > 0;
+    }
+
+    private static String outcomeOf(int status) {
+        switch (status) {
+            case 200: return "APPLIED";
+            case 409: return "NOT_APPLIED";
+            case 503: return "UNKNOWN";
+            case 410: return "EXPIRED";
+            case 400: case 401: case 403: case 413: case 422: return "INVALID";
+            default: return null;
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package com.parcelwise.waybill;
+
+import static com.parcelwise.waybill.Transport.escape;
+
+import com.parcelwise.waybill.Outcome.Kind;
+import com.parcelwise.waybill.WaybillException.Unavailable;
+import org.json.JSONException;
+import org.json.JSONObject;
+
+/** What each answer about an id means. These throw while its outcome is unknown. */
+final class Settle {
+    private Settle() {}
+
+    static Outcome send(Transport transport, WriteId id, Write write, Patience patience) throws Unavailable {
+        if (!id.isPossible()) {
+            return Outcome.impossible(id);
+        }
+        Outcome outcome = post(transport, "/v1/write", id, write.json, patience);
+        if (outcome.kind != Kind.INVALID || outcome.cause.equals("ID_REUSED")) {
+            return outcome;
+        }
+        // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
+        Outcome cancelled = cancel(transport, id, patience);
+        if (cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED")) {
+            return cancelled;
+        }
+        // The way to the nodes is sound now. If the write is understood too, then the way was at fault.
+        try {
+            boolean understood = post(transport, "/v1/write", id, write.json, patience).kind == Kind.NOT_APPLIED;
+            return understood ? new Outcome(Kind.NOT_APPLIED, id, "NEVER_ARRIVED", "the write was refused on its way: " + outcome.reason) : outcome;
+        } catch (Unavailable e) {
+            return outcome;
+        }
+    }
+
+    static Outcome cancel(Transport transport, WriteId id, Patience patience) throws Unavailable {
+        Outcome outcome = post(transport, "/v1/cancel", id, "{}", patience);
+        if (outcome.kind == Kind.INVALID) { // That is the way's fault, and says nothing of the write.
+            throw new Unavailable(outcome.cause, outcome.reason);
+        }
+        return outcome;
+    }
+
+    static Response lookUp(Transport transport, WriteId id, Patience patience) throws Unavailable {
+        Response found = transport.call("/v1/outcome?client=" + escape(id.client) + "&seq=" + id.seq + "&key=" + escape(id.key), null, patience, 0);
+        if (found.outcome.equals("INVALID")) {
+            throw new Unavailable(found.cause, found.reason);
+        }
+        return found;
+    }
+
+    private static Outcome post(Transport transport, String path, WriteId id, String content, Patience patience) throws Unavailable {
+        Response answer;
+        try {
+            answer = transport.call(path, id.addTo(new JSONObject(content)), patience, 0);
+        } catch (JSONException e) {
+            throw new IllegalArgumentException(e);
+        }
+        if (answer.outcome.equals("EXPIRED")) {
+            answer = lookUp(transport, id, patience);
+        }
+        if (answer.outcome.equals("UNKNOWN")) {
+            throw new Unavailable(answer.cause, answer.reason);
+        }
+        return Outcome.from(id, answer.body);
+    }
+}

@@ -1,0 +1,103 @@
+"""Takes one queued write to its result, by the steps of docs/clients/outbox.md."""
+
+from dataclasses import asdict
+from typing import Callable
+
+from . import settle
+from .checks import MAX_SEQ, MIN_SEQ
+from .clock import FRESH, uptime
+from .errors import Unavailable
+from .outcomes import NotApplied, WriteID
+from .response import Response
+from .transport import Patience, Transport
+from .writer import new_tag
+
+# After so many seconds a write counts as stuck: if its shard can't decide it, and if no node answers.
+_SHARD_PATIENCE, _NETWORK_PATIENCE = 3.0, 30.0
+# A commit that takes longer than this may have outlasted a sleep.
+_SLOW_DISK = 2.0
+# How far back an earlier sending is looked for, in microseconds. It is halved until the cluster keeps outcomes for so long.
+_FIRST_REACH = 8 * 24 * 3600 * 10**6
+
+
+def _patience() -> Patience:
+    began = uptime()
+    return Patience(gives_up=lambda last: uptime() - began > (_NETWORK_PATIENCE if last.shard is None else _SHARD_PATIENCE))
+
+
+class Courier:
+    def __init__(self, name: str, transport: Transport, save: Callable[[int, dict], None]):
+        self._name, self._transport, self._save = name, transport, save
+        self._reach = _FIRST_REACH
+
+    def deliver(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> None:
+        """Returns once the result is on disk, or may_go has said no to the write's shard."""
+        while "id" in entry or self._stamp(number, entry, may_go):
+            id = WriteID(**entry["id"])
+            outcome = settle.impossible(id) or settle.send(self._transport, id, entry["write"], _patience())
+            # Nothing else allows a new id: any other refusal is a decision.
+            if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED"):
+                entry["outcome"] = asdict(outcome) | {"kind": type(outcome).__name__}
+                self._save(number, entry)
+                return
+            if id.client == f"{self._name}/{entry.get('tag')}":
+                entry["floor"] = id.seq + 1
+            del entry["id"]
+            self._save(number, entry)
+
+    def _stamp(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> bool:
+        clock, key, floor = self._transport.clock, entry["write"]["key"], entry.get("floor", MIN_SEQ)
+        client = f"{self._name}/{entry.setdefault('tag', new_tag())}"
+        allowed = FRESH
+        while True:
+            since, found, asked = self._look_back(client, key, floor)
+            if not may_go(found.shard):
+                return False
+            if not _never_sent(found):  # The file has gone back in time, or is a copy.
+                entry["id"] = asdict(self._recall(client, key, since))
+                self._save(number, entry)
+                return True
+            # The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
+            if uptime() - asked < allowed:
+                entry["id"] = asdict(WriteID(client, max(floor, clock.now()), key))
+                self._save(number, entry)  # No copy leaves before its id is on disk.
+                if uptime() - asked < allowed + _SLOW_DISK:
+                    return True
+                del entry["id"]
+                self._save(number, entry)
+            allowed *= 2
+
+    def _look_back(self, client: str, key: str, floor: int) -> tuple[int, Response, float]:
+        """Asks whether the write's identity has a record. Any answer shows that the token may write, and that the shard serves."""
+        if self._transport.clock.age() == float("inf"):
+            self._transport.refresh_clock(_patience())
+        reach, lost = self._reach, False
+        while True:
+            since, asked = max(floor, self._transport.clock.now() - reach), uptime()
+            found = settle.look_up(self._transport, WriteID(client, since, key), _patience())
+            if found.outcome != "EXPIRED":
+                self._reach = self._reach if lost else reach  # A forced recovery limits only its own shard.
+                return since, found, asked
+            if reach == 0:
+                error = Unavailable("EXPIRED", found.reason)
+                error.shard = found.shard
+                raise error
+            reach, lost = reach // 2, lost or found.cause == "LOST"
+
+    def _recall(self, client: str, key: str, low: int) -> WriteID:
+        """Finds the id under which the write was decided. A look-up of any earlier seq says SUPERSEDED."""
+        high = MAX_SEQ
+        while low < high:
+            middle = (low + high) // 2
+            found = settle.look_up(self._transport, WriteID(client, middle, key), _patience())
+            if _never_sent(found):
+                high = middle - 1
+            elif found.cause == "SUPERSEDED" or found.outcome == "EXPIRED":
+                low = middle + 1
+            else:
+                return WriteID(client, middle, key)
+        return WriteID(client, low, key)
+
+
+def _never_sent(found: Response) -> bool:
+    return found.cause in ("NEVER_ARRIVED", "STILL_OPEN")

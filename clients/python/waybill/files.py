@@ -1,0 +1,71 @@
+"""What lies around the outbox's file: its lock, its spare room, and the process that has it."""
+
+import contextlib
+import os
+import sqlite3
+from pathlib import Path
+
+from .errors import Damaged, Locked
+
+_SMALLEST_DATABASE = 512
+_ROOM_STEP = 64 << 10
+
+
+def connect(path: str, timeout: float = 0) -> sqlite3.Connection:
+    return sqlite3.connect(path, timeout=timeout, isolation_level=None, check_same_thread=False)
+
+
+def lock(path: str) -> sqlite3.Connection:
+    """SQLite's lock is one that every system has. It is on a file of its own, as a process loses it by reading that file."""
+    held = connect(path + "-lock")
+    try:
+        held.executescript("PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE")
+    except sqlite3.Error as error:
+        held.close()
+        raise Locked(f"{path} can't be locked: {error}") from error
+    return held
+
+
+def make_if_missing(path: str) -> None:
+    """SQLite takes an empty file for a new one. So a new one is made whole, and an empty one is damage."""
+    if not os.path.exists(path):
+        for stale in ("-new", "-new-journal", "-journal"):
+            Path(path + stale).unlink(missing_ok=True)
+        with contextlib.closing(connect(path + "-new")) as new:
+            new.executescript("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; PRAGMA user_version = 0")
+        os.rename(path + "-new", path)
+    if os.path.getsize(path) < _SMALLEST_DATABASE:
+        raise Damaged(f"{path} is damaged: it has been emptied")
+
+
+def process(pid: str = "self") -> str:
+    """Names a running process as no other ever is. It is "-" if that has ended, or if this is not Linux."""
+    try:
+        stat, boot = Path(f"/proc/{pid}/stat").read_text("latin-1"), Path("/proc/sys/kernel/random/boot_id").read_text()
+    except OSError:
+        return "-"
+    fields = stat.rpartition(")")[2].split()
+    state, started = fields[0], fields[19]
+    return "-" if state in "ZX" else f"{stat.split()[0]}:{started}:{boot.strip()}"
+
+
+def runs_elsewhere(owner: str) -> bool:
+    return owner not in ("-", process()) and owner == process(owner.partition(":")[0])
+
+
+class Room:
+    """A file of nothing, which keeps the room on the disk that sending will need."""
+
+    def __init__(self, path: str):
+        self._path = path + "-room"
+
+    def keep(self, size: int, *, at_most: bool = False) -> None:
+        with open(self._path, "ab") as file:
+            if at_most and file.tell() > size + 2 * _ROOM_STEP:
+                file.truncate(size)
+            while file.tell() < size:
+                file.write(os.urandom(_ROOM_STEP))  # Zeros may take no room.
+
+    def give(self, size: int) -> None:
+        with contextlib.suppress(OSError):
+            os.truncate(self._path, max(os.path.getsize(self._path) - size, 0))

@@ -1,0 +1,131 @@
+"""The connections to the node that is in use, and one exchange on them."""
+
+import contextlib
+import http.client
+import random
+import socket
+import ssl
+import struct
+import threading
+from typing import Iterable
+from urllib.parse import urlsplit
+
+from .clock import uptime
+
+_CONNECT_TIMEOUT = 3.0
+# A node answers within this, also in a failover. Each byte that moves starts it again.
+_SILENCE = 10.0
+# Buffers on the way hide a request's progress. So once a large one has timed out, the next get the time to go at this many bytes a second.
+_SLOWEST = 2000
+_PIECE = 8 << 10
+_MAX_ANSWER_BYTES = 16 << 20
+_MAX_IDLE_CONNECTIONS = 4
+
+
+class Link:
+    def __init__(self, nodes: Iterable[str], tls: ssl.SSLContext | None):
+        self._nodes = [urlsplit(node) for node in nodes]
+        schemes = {node.scheme for node in self._nodes}
+        if not schemes or schemes - {"http", "https"} or not all(node.hostname and node.port != 0 for node in self._nodes):
+            raise ValueError("nodes must be URLs, such as https://10.0.0.1:7400")
+        if "http" in schemes and (tls or "https" in schemes):
+            raise ValueError("with TLS, every node's URL must begin with https://")
+        random.shuffle(self._nodes)
+        self._tls = (tls or ssl.create_default_context()) if "https" in schemes else None
+        self._lock = threading.Lock()
+        # Counts the nodes that were left.
+        self.visit = 0
+        self._idle: list[socket.socket] = []
+        self._busy: set[socket.socket] = set()
+        self._slow = self._closed = False
+
+    def exchange(
+        self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        """Sends a request, which the node may hold for wait seconds, and reads its answer."""
+
+        def allow(seconds: float) -> float:
+            if (left := min(seconds, deadline - uptime())) <= 0 or self._closed:
+                raise TimeoutError("no time was left, or the client is closed")
+            return left
+
+        node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _PIECE, False
+        patience = _SILENCE + (len(data) / _SLOWEST if self._slow else 0)
+        sock = self._take(visit)
+        new = sock is None
+        if new:
+            sock = self._connect(node.hostname, node.port, allow(_CONNECT_TIMEOUT))
+        try:
+            with self._lock:
+                self._busy.add(sock)
+            sock.settimeout(allow(_SILENCE))
+            if new and self._tls:
+                sock.do_handshake()
+            sock.sendall(_head(node.netloc, path, token, len(data)))
+            for at in range(0, len(data), _PIECE):
+                sock.settimeout(allow(patience))
+                sock.sendall(data[at : at + _PIECE])
+
+            with http.client.HTTPResponse(sock) as response:
+                sock.settimeout(allow(patience + wait))
+                response.begin()
+                body = bytearray()
+                while len(body) < _MAX_ANSWER_BYTES:
+                    sock.settimeout(allow(_SILENCE))
+                    if not (piece := response.read1(_PIECE)):
+                        reusable = not response.will_close
+                        break
+                    body += piece
+            if large:
+                self._slow = uptime() - began > _SILENCE / 2
+            return response, bytes(body)
+        except TimeoutError:
+            self._slow |= large
+            raise
+        finally:
+            self._give_back(visit, sock, reusable)
+
+    def leave(self, visit: int) -> None:
+        """Goes on to the next address. The connections go too, as behind a balancer only a new one leads elsewhere."""
+        with self._lock:
+            if visit == self.visit:  # Else another thread has left it already.
+                self.visit += 1
+                while self._idle:
+                    self._idle.pop().close()
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            while self._idle:
+                self._idle.pop().close()
+            for sock in self._busy:
+                with contextlib.suppress(OSError):
+                    socket.socket.shutdown(sock, socket.SHUT_RDWR)  # SSLSocket's own would let its user go on in the clear.
+
+    def _connect(self, host: str, port: int | None, timeout: float) -> socket.socket:
+        sock = socket.create_connection((host, port or (443 if self._tls else 80)), timeout)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # What was given up must not go on filling a slow link.
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        return self._tls.wrap_socket(sock, server_hostname=host, do_handshake_on_connect=False) if self._tls else sock
+
+    def _take(self, visit: int) -> socket.socket | None:
+        with self._lock:
+            return self._idle.pop() if visit == self.visit and self._idle else None
+
+    def _give_back(self, visit: int, sock: socket.socket, reusable: bool) -> None:
+        with self._lock:
+            self._busy.discard(sock)
+            if reusable and visit == self.visit and len(self._idle) < _MAX_IDLE_CONNECTIONS and not self._closed:
+                self._idle.append(sock)
+            else:
+                sock.close()
+
+
+def _head(host: str, path: str, token: str, size: int) -> bytes:
+    lines = [f"{'POST' if size else 'GET'} {path} HTTP/1.1", f"Host: {host.encode('idna').decode()}", "Accept-Encoding: identity"]
+    if token:
+        lines.append(f"Authorization: Bearer {token}")
+    if size:
+        lines += ["Content-Type: application/json", f"Content-Length: {size}"]
+    return "\r\n".join([*lines, "", ""]).encode()

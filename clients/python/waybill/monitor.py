@@ -1,0 +1,42 @@
+"""Waits that a deadline or a close ends."""
+
+import sys
+import threading
+import time
+from typing import Callable
+
+from .clock import uptime
+
+
+class Monitor(threading.Condition):
+    def __init__(self) -> None:
+        super().__init__()
+        self.closed = False
+
+    def close(self) -> None:
+        with self:
+            self.closed = True
+            self.notify_all()
+
+    def wait_until(self, done: Callable[[], object], deadline: float) -> bool:
+        """Returns whether done came true first. The caller holds the monitor, once."""
+        while not self.closed:
+            if done():
+                return True
+            if (left := deadline - uptime()) <= 0:
+                break
+            if left > threading.TIMEOUT_MAX:
+                self.wait()
+            elif sys.version_info >= (3, 11):
+                self.wait(left)
+            else:  # Its timed waits go by the wall clock, and its sleep does not.
+                self.release()
+                try:
+                    time.sleep(min(left, 0.01))
+                finally:
+                    self.acquire()
+        return False
+
+    def pause_until(self, deadline: float) -> None:
+        with self:
+            self.wait_until(lambda: False, deadline)

@@ -1,0 +1,48 @@
+"""Tells a node's answer from that of a gateway on the way, which may be any JSON at all."""
+
+from dataclasses import dataclass
+
+from .checks import MAX_SEQ, MIN_SEQ
+
+_STATUSES = {"APPLIED": [200], "NOT_APPLIED": [409], "UNKNOWN": [503], "EXPIRED": [410], "INVALID": [400, 401, 403, 413, 422]}
+
+
+@dataclass(frozen=True)
+class Response:
+    status: int
+    body: dict
+    # The key's shard, if the node got as far as asking that.
+    shard: int | None = None
+    # Whether the node hangs up after this.
+    last: bool = False
+
+    @property
+    def outcome(self) -> str:
+        return str(self.body.get("outcome", ""))
+
+    @property
+    def cause(self) -> str:
+        return str(self.body.get("cause", ""))
+
+    @property
+    def reason(self) -> str:
+        return str(self.body.get("reason", ""))
+
+    @property
+    def now(self) -> int:
+        now = str(self.body.get("now"))
+        return int(now) if now.isdecimal() and MIN_SEQ <= int(now) <= MAX_SEQ else 0
+
+    def is_from_node(self, path: str) -> bool:
+        if not isinstance(self.body, dict):
+            return False
+        if self.outcome:  # A node that is starting has no time, and then settles nothing.
+            plain = self.status in _STATUSES.get(self.outcome, []) and (self.now > 0 or self.status in (401, 403, 503))
+            is_read = path.startswith(("/v1/time", "/v1/history", "/v1/record"))
+            return plain and (not is_read or self.outcome in ("INVALID", "UNKNOWN"))
+        if path.startswith("/v1/record"):
+            has_fields = any(isinstance(self.body.get(kind), dict) for kind in ("counters", "states", "histories"))
+            return self.status == 200 and has_fields or self.status == 404 and self.now > 0
+        if path.startswith("/v1/history"):  # Every page is asked for with a cursor, as it might otherwise be {}.
+            return self.status == 200 and isinstance(self.body.get("cursor"), str) and self.body["cursor"] != ""
+        return path.startswith("/v1/time") and self.status == 200 and self.now > 0

@@ -1,0 +1,58 @@
+"""What each answer about an id means. These raise Unavailable while its outcome is unknown."""
+
+from dataclasses import asdict
+from urllib.parse import urlencode
+
+from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, MAX_SEQ, MIN_SEQ, fits
+from .errors import Unavailable
+from .outcomes import Expired, Invalid, NotApplied, Outcome, WriteID, outcome_of
+from .response import Response
+from .transport import Patience, Transport
+
+
+def impossible(id: WriteID) -> Invalid | None:
+    """No node takes such an id, so no copy can have applied."""
+    if fits(id.client, MAX_CLIENT_BYTES) and fits(id.key, MAX_KEY_BYTES) and MIN_SEQ <= id.seq <= MAX_SEQ:
+        return None
+    return Invalid(id, "MALFORMED", "the id's client or key is empty or too long, or its seq is no time")
+
+
+def send(transport: Transport, id: WriteID, write: dict, patience: Patience) -> Outcome:
+    outcome = _post(transport, "/v1/write", id, write, patience)
+    if not isinstance(outcome, Invalid) or outcome.cause == "ID_REUSED":
+        return outcome
+    # INVALID speaks of one copy, and a node of another version may have taken an earlier one.
+    cancelled = cancel(transport, id, patience)
+    if not isinstance(cancelled, NotApplied) or cancelled.cause == "CONDITION_FAILED":
+        return cancelled
+    # The way to the nodes is sound now. If the write is understood too, then the way was at fault.
+    try:
+        if isinstance(_post(transport, "/v1/write", id, write, patience), NotApplied):
+            return NotApplied(id, "NEVER_ARRIVED", f"the write was refused on its way: {outcome.reason}")
+    except Unavailable:
+        pass
+    return outcome
+
+
+def cancel(transport: Transport, id: WriteID, patience: Patience) -> Outcome:
+    outcome = _post(transport, "/v1/cancel", id, {}, patience)
+    if isinstance(outcome, Invalid):  # That is the way's fault, and says nothing of the write.
+        raise Unavailable(outcome.cause, outcome.reason)
+    return outcome
+
+
+def look_up(transport: Transport, id: WriteID, patience: Patience) -> Response:
+    response = transport.call("/v1/outcome?" + urlencode(asdict(id)), None, patience)
+    if response.outcome == "INVALID":
+        raise Unavailable(response.cause, response.reason)
+    return response
+
+
+def _post(transport: Transport, path: str, id: WriteID, write: dict, patience: Patience) -> Outcome:
+    outcome = outcome_of(id, transport.call(path, write | asdict(id) | {"seq": str(id.seq)}, patience).body)
+    if not isinstance(outcome, Expired):
+        return outcome
+    found = look_up(transport, id, patience)
+    if found.outcome == "UNKNOWN":
+        raise Unavailable(found.cause, found.reason)
+    return outcome_of(id, found.body)

@@ -1,0 +1,91 @@
+"""The ids and the order of a client's own writes."""
+
+import secrets
+
+from . import settle
+from .errors import Refused, Unavailable
+from .outcomes import NotApplied, Outcome, Unknown, WriteID
+from .transport import Patience, Transport
+from .turns import Turns
+
+_MAX_DOUBTS = 100_000
+
+
+def new_tag() -> str:
+    """What an identity adds to the client's name."""
+    return secrets.token_hex(8)
+
+
+class Writer:
+    def __init__(self, name: str, transport: Transport):
+        self._name, self._transport, self._turns = name, transport, Turns(transport.monitor)
+        # These are guarded by the turn, but that any thread may add a doubt.
+        self._identity, self._last_seq = f"{name}/{new_tag()}", 0
+        # The writes that ended as Unknown, and whether a later one has gone ahead although they could not be cancelled.
+        self._doubts: dict[WriteID, bool] = {}
+
+    def write(self, write: dict, deadline: float) -> Outcome:
+        with self._turns.join(write["key"]) as place:
+            try:
+                self._turns.wait(place, deadline)
+                id = self._stamp(write["key"], deadline)
+            except (Unavailable, Refused) as error:
+                self._turns.drop_later(place)
+                return NotApplied(None, "NOT_SENT", error.reason)
+            return self._send(id, write, deadline)
+
+    def new_id(self, key: str, deadline: float) -> WriteID:
+        with self._turns.join() as place:
+            self._turns.wait(place, deadline)
+            return self._stamp(key, deadline)
+
+    def retry(self, id: WriteID, write: dict, deadline: float) -> Outcome:
+        with self._turns.join() as place:
+            try:
+                self._turns.wait(place, deadline)
+            except Unavailable as error:
+                self._doubts.setdefault(id, False)
+                return Unknown(id, error.cause, error.reason)
+            return self._send(id, write, deadline)
+
+    def _stamp(self, key: str, deadline: float) -> WriteID:
+        clock = self._transport.clock
+        self._transport.refresh_clock(Patience(deadline))
+        if clock.far_ahead(self._last_seq):  # Time has stepped back, and an identity's seq must not.
+            self._identity, self._last_seq = f"{self._name}/{new_tag()}", 0
+        self._shut_out_doubts(key, deadline)
+        self._last_seq = max(self._last_seq + 1, clock.now())
+        return WriteID(self._identity, self._last_seq, key)
+
+    def _shut_out_doubts(self, key: str, deadline: float) -> None:
+        """A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel."""
+        for id, overtaken in list(self._doubts.items()):
+            in_the_way = id.key == key and id.client != self._identity or len(self._doubts) >= _MAX_DOUBTS
+            if not in_the_way or overtaken and self._transport.clock.far_ahead(id.seq):
+                continue
+            try:
+                settle.cancel(self._transport, id, self._patience(id, deadline))
+                del self._doubts[id]
+            except Unavailable as error:
+                if error.cause not in ("CLOCK_AHEAD", "FORBIDDEN"):
+                    raise
+                self._doubts[id] = True
+            self._transport.refresh_clock(Patience(deadline))
+
+    def _send(self, id: WriteID, write: dict, deadline: float) -> Outcome:
+        patience = self._patience(id, deadline)
+        try:
+            if self._doubts.setdefault(id, False):
+                outcome = settle.cancel(self._transport, id, patience)
+            else:
+                outcome = settle.send(self._transport, id, write, patience)
+        except Unavailable as error:
+            return Unknown(id, error.cause, error.reason)
+        for earlier in list(self._doubts):
+            if (earlier.client, earlier.key) == (id.client, id.key) and earlier.seq <= id.seq:
+                del self._doubts[earlier]
+        return outcome
+
+    def _patience(self, id: WriteID, deadline: float) -> Patience:
+        """A write whose time is far off does not keep the turn until then."""
+        return Patience(deadline, lambda last: last.cause == "CLOCK_AHEAD" and self._transport.clock.far_ahead(id.seq))

@@ -1,0 +1,116 @@
+// Takes one queued write to its result, by the steps of docs/clients/outbox.md.
+
+import { maxSeq, minSeq } from "./checks.js";
+import { freshFor, uptime } from "./clock.js";
+import { Unavailable } from "./errors.js";
+import type { WriteID } from "./outcomes.js";
+import type { Entry } from "./queue.js";
+import type { Response } from "./response.js";
+import * as settle from "./settle.js";
+import type { Patience, Transport } from "./transport.js";
+import { newTag } from "./writer.js";
+
+// After so many milliseconds a write counts as stuck: if its shard can't decide it, and if no node answers.
+const shardPatience = 3000;
+const networkPatience = 30_000;
+/** A commit that takes longer than this may have outlasted a sleep. */
+const slowDisk = 2000;
+/** How far back an earlier sending is looked for, in microseconds. It is halved until the cluster keeps outcomes for so long. */
+const firstReach = 8n * 24n * 3600n * 1_000_000n;
+
+const later = (a: bigint, b: bigint) => (a > b ? a : b);
+const neverSent = ({ body }: Response) => body.cause === "NEVER_ARRIVED" || body.cause === "STILL_OPEN";
+
+export class Courier {
+  #reach = firstReach;
+
+  constructor(
+    readonly name: string,
+    readonly transport: Transport,
+    readonly save: (entry: Entry) => void,
+  ) {}
+
+  /** Returns once the result is on disk, or mayGo has said no to the write's shard. */
+  async deliver(entry: Entry, mayGo: (shard?: number) => boolean): Promise<void> {
+    while (entry.id || (await this.#stamp(entry, mayGo))) {
+      const id = entry.id!;
+      const answer = settle.impossible(id) ?? (await settle.send(this.transport, id, entry.write, this.#patience()));
+      // Nothing else allows a new id: any other refusal is a decision.
+      if (answer.outcome !== "NOT_APPLIED" || !["NEVER_ARRIVED", "SUPERSEDED"].includes(answer.cause)) {
+        entry.outcome = answer;
+        return this.save(entry);
+      }
+      if (id.client === `${this.name}/${entry.tag}`) {
+        entry.floor = String(BigInt(id.seq) + 1n);
+      }
+      delete entry.id;
+      this.save(entry);
+    }
+  }
+
+  async #stamp(entry: Entry, mayGo: (shard?: number) => boolean): Promise<boolean> {
+    const [client, floor] = [`${this.name}/${(entry.tag ??= newTag())}`, BigInt(entry.floor ?? minSeq)];
+    const idAt = (seq: bigint) => ({ client, seq: String(seq), key: entry.write.key });
+    // The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
+    for (let allowed = freshFor; ; allowed *= 2) {
+      const { since, found, asked } = await this.#lookBack(idAt, floor);
+      if (!mayGo(found.shard)) {
+        return false;
+      }
+      if (!neverSent(found)) { // The file has gone back in time, or is a copy.
+        entry.id = await this.#recall(idAt, since);
+        this.save(entry);
+        return true;
+      }
+      if (uptime() - asked < allowed) {
+        entry.id = idAt(later(floor, this.transport.clock.now()));
+        this.save(entry); // No copy leaves before its id is on disk.
+        if (uptime() - asked < allowed + slowDisk) {
+          return true;
+        }
+        delete entry.id;
+        this.save(entry);
+      }
+    }
+  }
+
+  /** Asks whether the write's identity has a record. Any answer shows that the token may write, and that the shard serves. */
+  async #lookBack(idAt: (seq: bigint) => WriteID, floor: bigint) {
+    if (this.transport.clock.age() === Infinity) {
+      await this.transport.refreshClock(this.#patience());
+    }
+    for (let [reach, lost] = [this.#reach, false]; ; reach /= 2n) {
+      const [since, asked] = [later(floor, this.transport.clock.now() - reach), uptime()];
+      const found = await settle.lookUp(this.transport, idAt(since), this.#patience());
+      if (found.body.outcome !== "EXPIRED") {
+        this.#reach = lost ? this.#reach : reach; // A forced recovery limits only its own shard.
+        return { since, found, asked };
+      }
+      if (reach === 0n) {
+        throw new Unavailable("EXPIRED", found.body.reason ?? "", found.shard);
+      }
+      lost ||= found.body.cause === "LOST";
+    }
+  }
+
+  /** Finds the id under which the write was decided. A look-up of any earlier seq says SUPERSEDED. */
+  async #recall(idAt: (seq: bigint) => WriteID, low: bigint): Promise<WriteID> {
+    for (let high = maxSeq; low < high; ) {
+      const middle = (low + high) / 2n;
+      const found = await settle.lookUp(this.transport, idAt(middle), this.#patience());
+      if (neverSent(found)) {
+        high = middle - 1n;
+      } else if (found.body.cause === "SUPERSEDED" || found.body.outcome === "EXPIRED") {
+        low = middle + 1n;
+      } else {
+        return idAt(middle);
+      }
+    }
+    return idAt(low);
+  }
+
+  #patience(): Patience {
+    const began = uptime();
+    return { signal: this.transport.closed, givesUp: ({ shard }) => uptime() - began > (shard === undefined ? networkPatience : shardPatience) };
+  }
+}

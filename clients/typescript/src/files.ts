@@ -1,0 +1,95 @@
+// What lies around the outbox's file: its lock, its spare room, and the process that has it.
+
+import { randomBytes } from "node:crypto";
+import fs from "node:fs";
+import { basename, dirname, join, resolve } from "node:path";
+import Database from "better-sqlite3";
+
+import { Damaged, Locked } from "./errors.js";
+
+const smallestDatabase = 512;
+const roomStep = 64 << 10;
+
+/** Follows links, also to a file that is yet to be made. */
+export function realPath(path: string): string {
+  if (fs.existsSync(path)) {
+    return fs.realpathSync(path);
+  }
+  const folder = fs.realpathSync(dirname(path));
+  const isLink = fs.lstatSync(path, { throwIfNoEntry: false })?.isSymbolicLink();
+  return isLink ? realPath(resolve(folder, fs.readlinkSync(path))) : join(folder, basename(path));
+}
+
+/** SQLite's lock is one that every system has. It is on a file of its own, as a process loses it by reading that file. */
+export function lock(path: string): Database.Database {
+  const held = new Database(`${path}-lock`, { timeout: 0 });
+  try {
+    return held.exec("PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE");
+  } catch (error) {
+    held.close();
+    throw new Locked(`${path} can't be locked: ${error}`);
+  }
+}
+
+/** SQLite takes an empty file for a new one. So a new one is made whole, and an empty one is damage. */
+export function makeIfMissing(path: string): void {
+  if (!fs.existsSync(path)) {
+    ["-new", "-new-journal", "-journal"].forEach((stale) => fs.rmSync(path + stale, { force: true }));
+    const made = new Database(`${path}-new`);
+    try {
+      made.exec("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; PRAGMA user_version = 0");
+    } finally {
+      made.close();
+    }
+    fs.renameSync(`${path}-new`, path);
+  }
+  if (fs.statSync(path).size < smallestDatabase) {
+    throw new Damaged(`${path} is damaged: it has been emptied`);
+  }
+}
+
+/** Names a running process as no other ever is. It is "-" if that has ended, or if this is not Linux. */
+export function processName(pid = "self"): string {
+  try {
+    const [stat, boot] = [`/proc/${pid}/stat`, "/proc/sys/kernel/random/boot_id"].map((file) => fs.readFileSync(file, "latin1"));
+    const fields = stat.slice(stat.lastIndexOf(")") + 2).split(" ");
+    const [state, started] = [fields[0], fields[19]];
+    return "ZX".includes(state) ? "-" : `${stat.split(" ")[0]}:${started}:${boot.trim()}`;
+  } catch {
+    return "-";
+  }
+}
+
+export function runsElsewhere(owner: string): boolean {
+  return owner !== "-" && owner !== processName() && owner === processName(owner.split(":")[0]);
+}
+
+/** A file of nothing, which keeps the room on the disk that sending will need. */
+export class Room {
+  readonly #path: string;
+
+  constructor(path: string) {
+    this.#path = `${path}-room`;
+  }
+
+  keep(size: number, atMost: boolean): void {
+    if (atMost && this.#size() > size + 2 * roomStep) {
+      fs.truncateSync(this.#path, size);
+    }
+    while (this.#size() < size) {
+      fs.appendFileSync(this.#path, randomBytes(roomStep)); // Zeros may take no room.
+    }
+  }
+
+  give(size: number): void {
+    try {
+      fs.truncateSync(this.#path, Math.max(this.#size() - size, 0));
+    } catch {
+      // Then there is none to give.
+    }
+  }
+
+  #size(): number {
+    return fs.statSync(this.#path, { throwIfNoEntry: false })?.size ?? 0;
+  }
+}

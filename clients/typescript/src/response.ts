@@ -1,0 +1,47 @@
+// Tells a node's answer from that of a gateway on the way, which may be any JSON at all.
+
+import { maxSeq, minSeq } from "./checks.js";
+import type { Body } from "./outcomes.js";
+
+export interface Response {
+  status: number;
+  body: Body;
+  /** The key's shard, if the node got as far as asking that. */
+  shard?: number;
+  /** Whether the node hangs up after this. */
+  last?: boolean;
+}
+
+const statuses = new Map([
+  ["APPLIED", [200]],
+  ["NOT_APPLIED", [409]],
+  ["UNKNOWN", [503]],
+  ["EXPIRED", [410]],
+  ["INVALID", [400, 401, 403, 413, 422]],
+]);
+
+export function nowOf({ body }: Response): bigint {
+  const now = /^\d+$/.test(String(body.now)) ? BigInt(String(body.now)) : 0n;
+  return now >= minSeq && now <= maxSeq ? now : 0n;
+}
+
+const isObject = (value: unknown) => typeof value === "object" && value !== null && !Array.isArray(value);
+
+export function isFromNode(path: string, response: Response): boolean {
+  const { status, body } = response;
+  if (!isObject(body)) {
+    return false;
+  }
+  const hasTime = nowOf(response) > 0n;
+  if (body.outcome) { // A node that is starting has no time, and then settles nothing.
+    const plain = Boolean(statuses.get(body.outcome)?.includes(status)) && (hasTime || [401, 403, 503].includes(status));
+    return plain && (!/^\/v1\/(time|history|record)/.test(path) || ["INVALID", "UNKNOWN"].includes(body.outcome));
+  }
+  if (path.startsWith("/v1/record")) {
+    return (status === 200 && [body.counters, body.states, body.histories].some(isObject)) || (status === 404 && hasTime);
+  }
+  if (path.startsWith("/v1/history")) { // Every page is asked for with a cursor, as it might otherwise be {}.
+    return status === 200 && typeof body.cursor === "string" && body.cursor !== "";
+  }
+  return path.startsWith("/v1/time") && status === 200 && hasTime;
+}

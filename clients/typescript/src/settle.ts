@@ -1,0 +1,66 @@
+// What each answer about an id means. These throw Unavailable while its outcome is unknown.
+
+import { fits, maxClientBytes, maxKeyBytes, maxSeq, minSeq } from "./checks.js";
+import { Unavailable } from "./errors.js";
+import type { Content } from "./ops.js";
+import { outcomeOf, type Outcome, type WriteID } from "./outcomes.js";
+import type { Response } from "./response.js";
+import type { Patience, Transport } from "./transport.js";
+
+/** No node takes such an id, so no copy can have applied. */
+export function impossible(id: WriteID): Outcome | undefined {
+  if (fits(id.client, maxClientBytes) && fits(id.key, maxKeyBytes) && BigInt(id.seq) >= minSeq && BigInt(id.seq) <= maxSeq) {
+    return undefined;
+  }
+  return { outcome: "INVALID", id, cause: "MALFORMED", reason: "the id's client or key is empty or too long, or its seq is no time" };
+}
+
+/** Turns what the others throw into a value. */
+export function unknown(id: WriteID): (error: Error) => Outcome {
+  return (error) => ({ outcome: "UNKNOWN", id, cause: error instanceof Unavailable ? error.cause : "", reason: error.message });
+}
+
+export async function send(transport: Transport, id: WriteID, write: Content, patience: Patience): Promise<Outcome> {
+  const answer = await post(transport, "/v1/write", id, write, patience);
+  if (answer.outcome !== "INVALID" || answer.cause === "ID_REUSED") {
+    return answer;
+  }
+  // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
+  const cancelled = await cancel(transport, id, patience);
+  if (cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED") {
+    return cancelled;
+  }
+  // The way to the nodes is sound now. If the write is understood too, then the way was at fault.
+  const again = await post(transport, "/v1/write", id, write, patience).catch(() => answer);
+  if (again.outcome === "NOT_APPLIED") {
+    return { outcome: "NOT_APPLIED", id, cause: "NEVER_ARRIVED", reason: `the write was refused on its way: ${answer.reason}` };
+  }
+  return answer;
+}
+
+export async function cancel(transport: Transport, id: WriteID, patience: Patience): Promise<Outcome> {
+  const answer = await post(transport, "/v1/cancel", id, {}, patience);
+  if (answer.outcome === "INVALID") { // That is the way's fault, and says nothing of the write.
+    throw new Unavailable(answer.cause, answer.reason);
+  }
+  return answer;
+}
+
+export async function lookUp(transport: Transport, { client, seq, key }: WriteID, patience: Patience): Promise<Response> {
+  const found = await transport.call(`/v1/outcome?${new URLSearchParams({ client, seq, key })}`, undefined, patience);
+  if (found.body.outcome === "INVALID") {
+    throw new Unavailable(found.body.cause ?? "", found.body.reason ?? "");
+  }
+  return found;
+}
+
+async function post(transport: Transport, path: string, id: WriteID, write: Partial<Content>, patience: Patience): Promise<Outcome> {
+  let { body } = await transport.call(path, { ...write, client: id.client, seq: id.seq, key: id.key }, patience);
+  if (body.outcome === "EXPIRED") {
+    ({ body } = await lookUp(transport, id, patience));
+  }
+  if (body.outcome === "UNKNOWN") {
+    throw new Unavailable(body.cause ?? "", body.reason ?? "");
+  }
+  return outcomeOf(id, body);
+}
