@@ -3,21 +3,28 @@ package conformance
 import (
 	"fmt"
 	"math"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 const parcel = "parcel/1Z9 ü&=+"
 
-// cases each get a cluster of their own. Those that never let an id expire have a long window.
-var cases = []struct {
+// testCase gets a cluster of its own. Those that never let an id expire have a long window.
+type testCase struct {
 	name   string
 	window time.Duration
 	run    func(*testing.T, *rig)
-}{
+}
+
+var cases = []testCase{
 	{"outcomes-and-reads", time.Hour, outcomesAndReads},
 	{"lost-messages", time.Hour, lostMessages},
 	{"unknown-then-restart", time.Hour, unknownThenRestart},
@@ -33,13 +40,64 @@ var cases = []struct {
 	{"outbox-killed", window, outboxKilled},
 }
 
-func runCases(t *testing.T, driver string) {
-	for _, c := range cases {
+// ruleCases hold a library to the six rules of docs/clients/libraries.md, in their order. They are slow in sum.
+var ruleCases = []testCase{
+	{"calls-in-order", time.Hour, callsInOrder},
+	{"waits-end", time.Hour, waitsEnd},
+	{"unsent-keeps-order", time.Hour, unsentKeepsOrder},
+	{"retry-keeps-order", time.Hour, retryKeepsOrder},
+	{"outbox-beside-writes", time.Hour, outboxBesideWrites},
+	{"time-steps-back", time.Hour, timeStepsBack},
+	{"outbox-time-steps-back", time.Hour, outboxTimeStepsBack},
+	{"gateway-answers", time.Hour, gatewayAnswers},
+	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
+	{"bad-arguments", time.Hour, badArguments},
+	{"outbox-refused-token", time.Hour, outboxRefusedToken},
+	{"outbox-sleeps", time.Hour, outboxSleeps},
+	{"outbox-restored", time.Hour, outboxRestored},
+	{"outbox-second-program", time.Hour, outboxSecondProgram},
+	{"outbox-emptied", time.Hour, outboxEmptied},
+	{"outbox-counter", time.Hour, outboxCounter},
+	{"outbox-failed-put", time.Hour, outboxFailedPut},
+	{"outbox-unsynced-id", time.Hour, outboxUnsyncedID},
+	{"outbox-full-disk", time.Hour, outboxFullDisk},
+	{"slow-link", time.Hour, slowLink},
+	{"silent-node", time.Hour, silentNode},
+	{"leaves-its-connections", time.Hour, leavesItsConnections},
+	{"stuck-node", time.Hour, stuckNode},
+	{"many-feeds", time.Hour, manyFeeds},
+	{"outbox-dead-shard", time.Hour, outboxDeadShard},
+	{"renewal-hangs", time.Hour, renewalHangs},
+	{"token-in-a-file", time.Hour, tokenInAFile},
+	{"never-in-the-clear", time.Hour, neverInTheClear},
+}
+
+// nodesOf has the cases that need more than three nodes.
+var nodesOf = map[string]int{"outbox-dead-shard": 5}
+
+// expectedFailures has the cases that one of our libraries is known to fail, and why.
+var expectedFailures = map[string]string{}
+
+func runCases(t *testing.T, language, driver string) {
+	for i, c := range slices.Concat(cases, ruleCases) {
 		t.Run(c.name, func(t *testing.T) {
+			if i >= len(cases) && *languages == "go" && *another == "" {
+				effort.SkipUnlessThorough(t)
+			}
 			t.Parallel()
-			c.run(t, newRig(t, driver, c.window))
+			if why, expected := expectedFailures[language+"/"+c.name]; expected {
+				_, err := runApart(c.name, driver)
+				t.Logf("expected to fail, as %s. Failed: %v", why, err != nil)
+				return
+			}
+			c.run(t, newRig(t, driver, c.window, nodesOf[c.name]))
 		})
 	}
+}
+
+// runApart runs a case in another process, where it may fail.
+func runApart(name, driver string) (output []byte, err error) {
+	return exec.Command(os.Args[0], "-test.run", "TestConformance/^"+name+"$", "-driver", driver, "-program", binary).CombinedOutput()
 }
 
 // hasty is for a device that gives up in an outage.

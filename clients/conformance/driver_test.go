@@ -39,7 +39,8 @@ type event struct{ Position, Event, Client, Seq string }
 
 // reply has the fields of every reply. Numbers are strings, as in the HTTP API.
 type reply struct {
-	Error                       string
+	Error, Reason, Trouble      string
+	Doubt                       bool
 	Outcome, Cause, Note        string
 	Results                     []string
 	ID                          writeID
@@ -55,7 +56,8 @@ type driver struct {
 	commands io.Writer
 	replies  *bufio.Reader
 	// kill may be called at any time, and returns once the program is gone.
-	kill func()
+	kill         func()
+	pid, tickets int
 }
 
 // start runs the program, and has it open a client with these settings over the usual ones.
@@ -66,7 +68,7 @@ func (r *rig) start(settings object) *driver {
 }
 
 func (r *rig) tryStart(settings object) (*driver, reply) {
-	program := exec.Command("bash", "-c", "exec env "+r.clock.environment()+" "+r.command)
+	program := exec.Command("bash", "-c", "exec "+r.prefix+" env "+r.clock.environment()+" "+r.environment+" "+r.command)
 	program.Stderr = r.t.Output()
 	program.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	commands, err := program.StdinPipe()
@@ -77,7 +79,7 @@ func (r *rig) tryStart(settings object) (*driver, reply) {
 	require.NoError(r.t, program.Start())
 	require.NoError(r.t, toUs.Close())
 
-	d := &driver{rig: r, commands: commands, replies: bufio.NewReader(replies)}
+	d := &driver{rig: r, commands: commands, replies: bufio.NewReader(replies), pid: program.Process.Pid}
 	d.kill = sync.OnceFunc(func() {
 		_ = syscall.Kill(-program.Process.Pid, syscall.SIGKILL)
 		_ = program.Wait() // It says that the program was killed.
@@ -140,4 +142,27 @@ func (d *driver) do(verb string, command object) reply {
 
 func (d *driver) write(key string, ops ...object) reply {
 	return d.do("write", object{"key": key, "ops": ops})
+}
+
+// begin makes a call beside the others, and returns what waits for its reply.
+func (d *driver) begin(verb string, command object) (join func() reply) {
+	d.tickets++
+	ticket := d.tickets
+	command["ticket"] = ticket
+	d.do(verb, command)
+	return func() reply { return d.do("join", object{"ticket": ticket}) }
+}
+
+// put queues the write that requireStored expects.
+func (d *driver) put(key, event string) (number int) {
+	return d.do("put", object{"key": key, "ops": collect(event), "note": ""}).Number
+}
+
+func (d *driver) wait(number int) reply { return d.do("wait", object{"number": number}) }
+
+// awaitTrouble returns once the outbox says why it is stuck.
+func (d *driver) awaitTrouble() {
+	for end := time.Now().Add(patience); d.do("status", object{}).Trouble == ""; time.Sleep(50 * time.Millisecond) {
+		require.True(d.rig.t, time.Now().Before(end), "an outbox that is stuck must say why")
+	}
 }

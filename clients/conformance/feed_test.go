@@ -23,6 +23,8 @@ func otherOperations(t *testing.T, r *rig) {
 	requireApplied(t, d.write(parcel, remove), "true")
 	requireApplied(t, d.write(parcel, remove), "false")
 	require.Equal(t, []string{"b", "c"}, texts(d.do("newest", object{"key": parcel, "field": "history", "limit": 2})))
+	none, _ := d.ask("newest", object{"key": parcel, "field": "history", "limit": 0})
+	require.Subset(t, []string{"c"}, texts(none), "a count of 0 must not give the oldest")
 
 	requireApplied(t, d.write(parcel, object{"trim": object{"field": "history", "before": "3"}}), "3")
 	require.Equal(t, "TRIMMED", d.do("history", object{"key": parcel, "field": "history", "from": 1, "limit": 9}).Cause)

@@ -70,14 +70,14 @@ func install(t *testing.T, language string) (dir, driver string) {
 
 func TestConformance(t *testing.T) {
 	if *another != "" {
-		runCases(t, *another)
+		runCases(t, "", *another)
 		return
 	}
 	for language := range strings.SplitSeq(*languages, ",") {
 		t.Run(language, func(t *testing.T) {
 			t.Parallel()
 			_, driver := install(t, language)
-			runCases(t, driver)
+			runCases(t, language, driver)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"log"
 	"maps"
@@ -12,6 +13,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,6 +43,10 @@ type network struct {
 	caFile  string
 	// asked counts the HTTP requests of the device, refused or not.
 	asked atomic.Int64
+	// ahead is added to each time that a node tells, in microseconds.
+	ahead atomic.Uint64
+	// rate, if it is set, is the bytes a second that each connection carries each way.
+	rate atomic.Int64
 
 	mu sync.Mutex
 	// online ends when the device goes offline.
@@ -50,6 +57,10 @@ type network struct {
 	// lapsed is a token that no node takes any more.
 	lapsed string
 	traps  map[moment]func()
+	// meddle sees each HTTP request first. It may change it, or answer it and return true.
+	meddle func(http.ResponseWriter, *http.Request) (answered bool)
+	// onAnswer is called as a node's answer to an HTTP request is about to be passed on.
+	onAnswer func(path string, status int)
 }
 
 func newNetwork(t *testing.T, cluster *devcluster.Cluster) *network {
@@ -59,6 +70,7 @@ func newNetwork(t *testing.T, cluster *devcluster.Cluster) *network {
 	for _, node := range cluster.Nodes() {
 		proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.serve(w, r, node) }))
 		proxy.Config.ErrorLog = log.New(io.Discard, "", 0) // Killed devices leave handshakes unfinished.
+		proxy.Listener = slowListener{proxy.Listener, &n.rate}
 		proxy.StartTLS()
 		t.Cleanup(proxy.Close)
 		n.proxies = append(n.proxies, proxy)
@@ -159,8 +171,11 @@ func (n *network) send(ctx context.Context, url, authorization string, body []by
 func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster.Node) {
 	n.asked.Add(1)
 	var online context.Context
+	var meddle func(http.ResponseWriter, *http.Request) bool
+	var onAnswer func(string, int)
 	authorization := r.Header.Get("Authorization")
 	n.change(func() {
+		meddle, onAnswer = n.meddle, n.onAnswer
 		if online = n.online; authorization == "Bearer "+n.lapsed {
 			authorization += "x"
 		}
@@ -171,6 +186,9 @@ func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster
 		}
 	}
 
+	if meddle != nil && meddle(w, r) {
+		return
+	}
 	isWrite := r.URL.Path == "/v1/write"
 	body, err := io.ReadAll(r.Body)
 	hangUpIf(err != nil)
@@ -187,8 +205,21 @@ func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster
 		return
 	}
 	hangUpIf(isWrite && response.StatusCode == http.StatusOK && n.springs(answered) || n.loses())
+	body, err = io.ReadAll(response.Body)
+	hangUpIf(err != nil)
+	if onAnswer != nil {
+		onAnswer(r.URL.Path, response.StatusCode)
+	}
 	maps.Copy(w.Header(), response.Header)
+	if response.Close {
+		w.Header().Set("Connection", "close")
+	}
 	w.WriteHeader(response.StatusCode)
-	_, err = io.Copy(w, response.Body)
+	_, err = w.Write(toldTime.ReplaceAllFunc(body, func(field []byte) []byte {
+		now, _ := strconv.ParseUint(string(toldTime.FindSubmatch(field)[1]), 10, 64)
+		return fmt.Appendf(nil, `"now":"%d"`, now+n.ahead.Load())
+	}))
 	hangUpIf(err != nil)
 }
+
+var toldTime = regexp.MustCompile(`"now":"(\d+)"`)

@@ -14,9 +14,9 @@ import (
 
 // outboxOffline queues writes with no network, and loses it again at each moment that leaves one in doubt.
 func outboxOffline(t *testing.T, r *rig) {
-	withOutbox := object{"outbox": filepath.Join(t.TempDir(), "outbox")}
+	settings, _ := withOutbox(t)
 	r.network.setOnline(false)
-	d := r.start(withOutbox)
+	d := r.start(settings)
 	d.do("put", object{"key": parcel, "ops": collect("first"), "note": "stop 12"})
 	d.do("put", object{"key": parcel, "ops": []object{move("state", "out", "delivered")}, "note": ""})
 	d.do("put", object{"key": parcel, "ops": []object{add("cents", 1), move("cents", "", "x")}, "note": ""})
@@ -24,7 +24,7 @@ func outboxOffline(t *testing.T, r *rig) {
 	d.kill()
 
 	for _, at := range []moment{leaving, answered} {
-		d = r.start(withOutbox)
+		d = r.start(settings)
 		r.network.trap(at, d.kill)
 		r.network.setOnline(true)
 		_, replied := d.try("wait", object{"number": 1})
@@ -34,7 +34,7 @@ func outboxOffline(t *testing.T, r *rig) {
 	}
 
 	r.network.setOnline(true)
-	d = r.start(withOutbox)
+	d = r.start(settings)
 	requireApplied(t, d.do("wait", object{"number": 4}), collected(2)...)
 	requireOutcome(t, d.do("wait", object{"number": 2}), "NOT_APPLIED", "CONDITION_FAILED")
 	requireOutcome(t, d.do("wait", object{"number": 3}), "NOT_APPLIED", "CONDITION_FAILED")
@@ -114,11 +114,11 @@ func (s *scanner) work(d *driver, writes int) (alive bool) {
 
 // outboxKilled kills the program again and again. Two kills in three are aimed at moments too short to leave to chance.
 func outboxKilled(t *testing.T, r *rig) {
-	withOutbox := object{"outbox": filepath.Join(t.TempDir(), "outbox")}
+	settings, _ := withOutbox(t)
 	r.network.change(func() { r.network.bad = true })
 	s := scanner{t: t}
 	for life := 1; life <= *kills; life++ {
-		d := r.start(withOutbox)
+		d := r.start(settings)
 		if at := moment(life % 3); at <= answered {
 			r.network.trap(at, d.kill)
 		} else {
@@ -136,7 +136,7 @@ func outboxKilled(t *testing.T, r *rig) {
 			time.Sleep(pastWindow)
 		}
 	}
-	require.True(t, s.work(r.start(withOutbox), 1))
+	require.True(t, s.work(r.start(settings), 1))
 
 	time.Sleep(pastWindow) // for the copies that are still on their way
 	events := make(map[string][]string)

@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,27 +10,33 @@ import (
 )
 
 // plantedBugs are wrong edits to the Python library, each with the case that must catch it and the words that it fails with.
-var plantedBugs = []struct{ name, file, old, new, caughtBy, with string }{
+var plantedBugs = []struct {
+	name, file     string
+	edits          map[string]string
+	caughtBy, with string
+}{
 	{
-		"id-not-saved-before-the-send", "outbox.py",
-		"self._save(number, entry)  # No copy", "pass  #",
+		// A write's own identity would make up for the id, so that goes too.
+		"id-not-saved-before-the-send", "delivery.py",
+		map[string]string{"self._save(number, entry)  # No copy": "pass  #", "entry.setdefault('tag', new_tag())": "new_tag()"},
 		"outbox-killed", "Not equal",
 	},
 	{
-		"expired-write-issued-again", "outbox.py",
-		`        if isinstance(outcome, Unknown):`,
-		"        if self._client._read('/v1/time', {}, 1e18) and self._client._transport.clock.now() > entry['id']['seq'] + 5e6:\n" +
-			"            outcome = NotApplied(None, 'NEVER_ARRIVED', '')\n        if isinstance(outcome, Unknown):",
+		"expired-write-issued-again", "delivery.py",
+		map[string]string{
+			"            # Nothing else allows": "            if self._transport.clock.now() > id.seq + 5e6:\n" +
+				"                outcome = NotApplied(None, 'NEVER_ARRIVED', '')\n            #",
+		},
 		"outbox-offline", `"12000", "3"`,
 	},
 	{
 		"seq-from-the-wall-clock", "clock.py",
-		"return now + int(0.98e6 * (uptime() - heard))", "return int(time.time() * 1e6)",
+		map[string]string{"return now + int(0.98e6 * (uptime() - heard))": "return int(time.time() * 1e6)"},
 		"lost-messages", "Not equal",
 	},
 	{
-		"refused-token-taken-as-final", "client.py",
-		"return Unknown(id, error.cause, error.reason)", "return NotApplied(id, error.cause, error.reason)",
+		"refused-token-taken-as-final", "writer.py",
+		map[string]string{"error.reason)\n        for earlier": "error.reason) and NotApplied(id, error.cause, error.reason)\n        for earlier"},
 		"token-lapses", "NOT_APPLIED",
 	},
 }
@@ -47,10 +52,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			file := filepath.Join(dir, "site", "waybill", bug.file)
 			source, err := os.ReadFile(file)
 			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), bug.old))
-			require.NoError(t, os.WriteFile(file, []byte(strings.Replace(string(source), bug.old, bug.new, 1)), 0o644))
+			planted := string(source)
+			for right, wrong := range bug.edits {
+				require.Equal(t, 1, strings.Count(planted, right))
+				planted = strings.Replace(planted, right, wrong, 1)
+			}
+			require.NoError(t, os.WriteFile(file, []byte(planted), 0o644))
 
-			output, err := exec.Command(os.Args[0], "-test.run", "TestConformance/"+bug.caughtBy, "-driver", driver).CombinedOutput()
+			output, err := runApart(bug.caughtBy, driver)
 			require.Error(t, err, "%s", output)
 			require.Contains(t, string(output), bug.with)
 		})

@@ -19,6 +19,7 @@ import (
 
 const (
 	device = "scanner-17"
+	shards = 4
 	// window is short, so that a device can be offline for longer.
 	window     = 4 * time.Second
 	pastWindow = window * 3 / 2
@@ -33,11 +34,13 @@ type rig struct {
 	network          *network
 	clock            wallClock
 	token, tokenFile string
+	// prefix and environment are for the next lives of the program.
+	prefix, environment string
 }
 
-func newRig(t *testing.T, command string, window time.Duration) *rig {
+func newRig(t *testing.T, command string, window time.Duration, nodes int) *rig {
 	cluster, err := devcluster.Start(t.Context(), devcluster.Config{
-		Dir: t.TempDir(), Binary: binary, Shards: 4, Secure: true, Window: window, KeepOutcomes: time.Hour,
+		Dir: t.TempDir(), Binary: binary, Nodes: nodes, Shards: shards, Secure: true, Window: window, KeepOutcomes: time.Hour,
 		Flags: []string{"--memory", "256MiB"},
 	})
 	require.NoError(t, err)
@@ -96,6 +99,12 @@ func collect(event string) []object {
 }
 
 func collected(n int) []string { return []string{fmt.Sprint(4000 * n), fmt.Sprint(n)} }
+
+// withOutbox is the setting for a new outbox, which is alone in its folder.
+func withOutbox(t *testing.T) (settings object, path string) {
+	path = filepath.Join(t.TempDir(), "outbox")
+	return object{"outbox": path}, path
+}
 
 // killOwner kills the node that owns key, and starts it again.
 func (r *rig) killOwner(key string) {

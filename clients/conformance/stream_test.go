@@ -80,6 +80,9 @@ func (n *network) carryResponse(frame []byte) api.Message {
 	if response.GetAnswer().GetOutcome() == api.Outcome_APPLIED && n.springs(answered) || n.loses() {
 		return nil
 	}
+	if response.Now != 0 {
+		response.Now += n.ahead.Load()
+	}
 	// A library that learns the nodes from the map must still come through the proxies.
 	for _, node := range response.GetMap().GetNodes() {
 		node.Address = n.proxies[slices.Index(n.cluster.Addresses(), node.Address)].Listener.Addr().String()

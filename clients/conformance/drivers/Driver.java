@@ -6,6 +6,7 @@ import java.nio.file.*;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.*;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.*;
 import org.json.*;
@@ -18,14 +19,29 @@ public final class Driver {
     public static void main(String[] args) throws Exception {
         var commands = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         var replies = new PrintStream(System.out, true, UTF_8);
+        var begun = new HashMap<Integer, FutureTask<JSONObject>>();
         for (String line = commands.readLine(); line != null; line = commands.readLine()) {
-            try {
-                replies.println(run(new JSONObject(line)));
-            } catch (WaybillException.Refused e) {
-                replies.println(new JSONObject().put("cause", e.code));
-            } catch (Exception e) {
-                replies.println(new JSONObject().put("error", e.toString()));
+            JSONObject command = new JSONObject(line), reply = new JSONObject();
+            if (command.getString("do").equals("join")) {
+                reply = begun.remove(command.getInt("ticket")).get();
+            } else if (command.has("ticket")) {
+                var call = new FutureTask<>(() -> replyTo(command));
+                begun.put(command.getInt("ticket"), call);
+                new Thread(call).start();
+            } else {
+                reply = replyTo(command);
             }
+            replies.println(reply);
+        }
+    }
+
+    private static JSONObject replyTo(JSONObject command) throws JSONException {
+        try {
+            return run(command);
+        } catch (WaybillException.Refused e) {
+            return new JSONObject().put("cause", e.code);
+        } catch (Exception e) {
+            return new JSONObject().put("error", e.toString()).put("doubt", e.getClass().getSimpleName().equals("InDoubt"));
         }
     }
 
@@ -48,7 +64,7 @@ public final class Driver {
             }
             case "history" -> reply = show(client.history(key, field, command.getInt("from"), command.getInt("limit")));
             case "newest" -> reply = show(client.newest(key, field, command.getInt("limit")));
-            case "follow" -> reply = show(client.awaitEvents(key, field, cursor.isEmpty() ? null : cursor));
+            case "follow" -> reply = show(client.awaitEvents(key, field, cursor));
             case "put" -> reply.put("number", outbox.put(writeOf(key, command), command.getString("note")));
             case "last" -> reply.put("number", outbox.last());
             case "wait" -> {
@@ -56,6 +72,9 @@ public final class Driver {
                 reply = show(settled.outcome).put("note", settled.note);
             }
             case "forget" -> outbox.forget(command.getInt("number"));
+            case "status" -> reply.put("trouble", Objects.toString(outbox.trouble(), ""));
+            case "read_file" -> Files.readAllBytes(Path.of(command.getString("file")));
+            case "close" -> (outbox == null ? client : outbox).close();
             default -> throw new IllegalArgumentException("no such command");
         }
         return reply;
@@ -105,10 +124,11 @@ public final class Driver {
             JSONObject op = list.getJSONObject(i).getJSONObject(kind);
             ops[i] = switch (kind) {
                 case "add" -> Op.add(op.getString("field"), number(op, "amount"));
-                case "append" -> Op.append(op.getString("field"), op.getString("event"));
+                case "append" -> Op.append(op.getString("field"), op.isNull("event") ? null : op.getString("event"));
                 case "set" -> Op.set(op.getString("field"), op.getString("to"));
                 case "delete" -> Op.delete(op.getString("field"));
                 case "trim" -> Op.trim(op.getString("field"), number(op, "before"));
+                case "expire" -> Op.expire(Integer.parseInt(op.getString("ttl_seconds")));
                 default -> Op.move(op.getString("field"), op.getString("from"), op.getString("to"));
             };
         }
@@ -118,7 +138,7 @@ public final class Driver {
     private static JSONObject show(Outcome outcome) throws JSONException {
         var results = new JSONArray();
         outcome.results.forEach(result -> results.put(result.toString()));
-        var reply = new JSONObject().put("outcome", outcome.kind.name()).put("cause", outcome.cause).put("results", results);
+        var reply = new JSONObject().put("outcome", outcome.kind.name()).put("cause", outcome.cause).put("reason", outcome.reason).put("results", results);
         WriteId id = outcome.id;
         return id == null ? reply : reply.put("id", strings(Map.of("client", id.client, "seq", id.seq, "key", id.key)));
     }

@@ -1,6 +1,7 @@
 // Lets the conformance suite drive the TypeScript library.
 
 import { readFileSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
 
 import * as waybill from "@parcelwise/waybill";
@@ -8,11 +9,14 @@ import { Outbox } from "@parcelwise/waybill/outbox";
 
 let client, outbox, timeout;
 
-function opOf({ add, append, move, set, trim, delete: remove }) {
-  if (add) return waybill.add(add.field, BigInt(add.amount));
+const number = (value) => (typeof value === "string" ? BigInt(value) : value);
+
+function opOf({ add, append, move, set, trim, expire, delete: remove }) {
+  if (add) return waybill.add(add.field, number(add.amount));
   if (append) return waybill.append(append.field, append.event);
   if (set) return waybill.setState(set.field, set.to);
-  if (trim) return waybill.trim(trim.field, BigInt(trim.before));
+  if (trim) return waybill.trim(trim.field, number(trim.before));
+  if (expire) return waybill.expire(expire.ttl_seconds);
   if (remove) return waybill.deleteField(remove.field);
   return waybill.move(move.field, move.from, move.to);
 }
@@ -22,7 +26,7 @@ const followUpsOf = (then = []) => then.map(({ key, ops }) => ({ key, ops: ops.m
 
 const verbs = {
   open({ name, nodes, ca, token, token_file, timeout_ms, outbox: path }) {
-    const renewToken = () => readFileSync(token_file, "utf8");
+    const renewToken = () => readFile(token_file, "utf8");
     client = new waybill.Client({ name, nodes, tls: { ca: readFileSync(ca) }, token, renewToken });
     outbox = path && new Outbox(path, client);
     timeout = timeout_ms;
@@ -39,15 +43,33 @@ const verbs = {
   last: () => ({ number: outbox.last() }),
   wait: ({ number }) => outbox.wait(number),
   forget: ({ number }) => outbox.forget(number),
+  status: () => ({ trouble: String(outbox.trouble ?? "") }),
+  read_file: ({ file }) => void readFileSync(file),
+  close: () => (outbox ?? client).close(),
 };
 
+async function replyTo(command) {
+  try {
+    const reply = verbs[command.do](command);
+    // A caller may use its objects for something else as soon as it has made the call.
+    Object.assign(command.id ?? {}, { seq: "1", key: "another" });
+    return (await reply) ?? {};
+  } catch (error) {
+    return error instanceof waybill.Refused ? { cause: error.cause } : { error: String(error), doubt: error.constructor.name === "InDoubt" };
+  }
+}
+
+const begun = new Map();
+const asText = (name, value) => (name !== "doubt" && ["bigint", "boolean"].includes(typeof value) ? String(value) : value);
 for await (const line of createInterface({ input: process.stdin })) {
   const command = JSON.parse(line);
-  let reply;
-  try {
-    reply = (await verbs[command.do](command)) ?? {};
-  } catch (error) {
-    reply = error instanceof waybill.Refused ? { cause: error.cause } : { error: String(error) };
+  let reply = {};
+  if (command.do === "join") {
+    reply = await begun.get(command.ticket);
+  } else if (command.ticket) {
+    begun.set(command.ticket, replyTo(command));
+  } else {
+    reply = await replyTo(command);
   }
-  console.log(JSON.stringify(reply, (_, value) => (["bigint", "boolean"].includes(typeof value) ? String(value) : value)));
+  console.log(JSON.stringify(reply, asText));
 }

@@ -4,6 +4,7 @@ import json
 import re
 import ssl
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import waybill
@@ -12,7 +13,7 @@ import waybill
 def op_of(op):
     match op:
         case {"add": add}:
-            return waybill.add(add["field"], int(add["amount"]))
+            return waybill.add(add["field"], number(add["amount"]))
         case {"append": append}:
             return waybill.append(append["field"], append["event"])
         case {"move": move}:
@@ -22,7 +23,13 @@ def op_of(op):
         case {"delete": delete}:
             return waybill.delete(delete["field"])
         case {"trim": trim}:
-            return waybill.trim(trim["field"], int(trim["before"]))
+            return waybill.trim(trim["field"], number(trim["before"]))
+        case {"expire": expire}:
+            return waybill.expire(expire["ttl_seconds"])
+
+
+def number(value):
+    return int(value) if isinstance(value, str) else value
 
 
 def strings(fields):
@@ -35,7 +42,7 @@ def show(outcome):
         reply["id"] = strings(vars(outcome.id))
     if isinstance(outcome, waybill.Applied):
         return reply | {"results": [json.dumps(result).strip('"') for result in outcome.results]}
-    return reply | {"cause": outcome.cause}
+    return reply | {"cause": outcome.cause, "reason": outcome.reason}
 
 
 def show_page(page):
@@ -75,24 +82,47 @@ def run(command):
         case "forget":
             outbox.forget(number)
             return {}
+        case "status":
+            return {"trouble": repr(outbox.trouble) if outbox.trouble else ""}
+        case "read_file":
+            Path(command["file"]).read_bytes()
+            return {}
+        case "close":
+            (outbox or client).close()
+            return {}
+
+
+def reply_to(command):
+    try:
+        return run(command)
+    except waybill.Refused as refusal:
+        return {"cause": refusal.cause}
+    except Exception as error:
+        return {"error": repr(error), "doubt": type(error).__name__ == "InDoubt"}
 
 
 settings = json.loads(sys.stdin.readline())
 timeout = settings["timeout_ms"] / 1000
-client = waybill.Client(
-    settings["name"],
-    settings["nodes"],
-    tls=ssl.create_default_context(cafile=settings["ca"]),
-    token=settings["token"],
-    renew_token=Path(settings["token_file"]).read_text,
-)
-outbox = waybill.Outbox(settings["outbox"], client) if "outbox" in settings else None
+try:
+    client = waybill.Client(
+        settings["name"],
+        settings["nodes"],
+        tls=ssl.create_default_context(cafile=settings["ca"]),
+        token=settings["token"],
+        renew_token=Path(settings["token_file"]).read_text,
+    )
+    outbox = waybill.Outbox(settings["outbox"], client) if "outbox" in settings else None
+except Exception as error:
+    print(json.dumps({"error": repr(error)}), flush=True)
+    sys.exit()
 print("{}", flush=True)
+threads, begun = ThreadPoolExecutor(100), {}
 for line in sys.stdin:
-    try:
-        reply = run(json.loads(line))
-    except waybill.Refused as refusal:
-        reply = {"cause": refusal.cause}
-    except Exception as error:
-        reply = {"error": repr(error)}
+    command, reply = json.loads(line), {}
+    if command["do"] == "join":
+        reply = begun.pop(command["ticket"]).result()
+    elif "ticket" in command:
+        begun[command["ticket"]] = threads.submit(reply_to, command)
+    else:
+        reply = reply_to(command)
     print(json.dumps(reply), flush=True)

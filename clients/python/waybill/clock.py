@@ -25,8 +25,10 @@ class ClusterClock:
 
     def hear(self, now: int, asked: float) -> None:
         """Takes the time from the answer to a request that was sent at the given uptime."""
-        if now and asked >= self._sample[1]:
-            self._sample = (now, asked, uptime())
+        told, told_after, _ = self._sample
+        if now > told or now and asked >= told_after:
+            # Nodes differ a little, and a backup keeps the order only if no seq is earlier than a time that was told.
+            self._sample = (told if 0 < told - now < 1e6 else now, asked, uptime())
 
     def age(self) -> float:
         # Counted from the request, as its answer may have lain in the socket while the device slept.

@@ -17,8 +17,10 @@ export class ClusterClock {
 
   /** Takes the time from the answer to a request that was sent at the given uptime. */
   hear(now: bigint, asked: number): void {
-    if (now > 0n && asked >= this.#asked) {
-      [this.#now, this.#asked, this.#heard] = [now, asked, performance.now()];
+    const behind = this.#now - now;
+    if (behind < 0n || (now > 0n && asked >= this.#asked)) {
+      // Nodes differ a little, and a backup keeps the order only if no seq is earlier than a time that was told.
+      [this.#now, this.#asked, this.#heard] = [behind > 0n && behind < 1_000_000n ? this.#now : now, asked, performance.now()];
     }
   }
 

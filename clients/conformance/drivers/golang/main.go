@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -13,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
@@ -20,7 +22,9 @@ import (
 )
 
 type command struct {
-	Do string
+	Do     string
+	Ticket int
+	File   string
 
 	Name, CA, Token, Outbox string
 	Nodes                   []string
@@ -68,16 +72,36 @@ type driver struct {
 
 func main() {
 	var d driver
+	begun := map[int]chan any{}
 	commands, replies := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
-	for c := new(command); commands.Decode(c) == nil; c = new(command) {
-		reply, err := d.run(c)
-		if err != nil {
+	for line := (json.RawMessage{}); commands.Decode(&line) == nil; {
+		c := new(command)
+		var reply any = object{}
+		// Only protojson refuses text that encoding/json would mend.
+		switch err := cmp.Or(protojson.Unmarshal(line, new(structpb.Struct)), json.Unmarshal(line, c)); {
+		case err != nil:
 			reply = object{"error": err.Error()}
+		case c.Do == "join":
+			reply = <-begun[c.Ticket]
+		case c.Ticket != 0:
+			done := make(chan any, 1)
+			begun[c.Ticket] = done
+			go func() { done <- d.replyTo(c) }()
+		default:
+			reply = d.replyTo(c)
 		}
 		if replies.Encode(reply) != nil {
 			return
 		}
 	}
+}
+
+func (d *driver) replyTo(c *command) any {
+	reply, err := d.run(c)
+	if err != nil {
+		return object{"error": err.Error()}
+	}
+	return reply
 }
 
 func (d *driver) run(c *command) (any, error) {
@@ -115,6 +139,20 @@ func (d *driver) run(c *command) (any, error) {
 		return reply, err
 	case "forget":
 		return object{}, d.outbox.Forget(c.Number)
+	case "status":
+		status, err := d.outbox.Status()
+		if status.Trouble == nil {
+			return object{}, err
+		}
+		return object{"trouble": status.Trouble.Error()}, err
+	case "read_file":
+		_, err := os.ReadFile(c.File)
+		return object{}, err
+	case "close":
+		if d.outbox != nil {
+			return object{}, errors.Join(d.outbox.Close(), d.client.Close())
+		}
+		return object{}, d.client.Close()
 	}
 	return nil, errors.New("no such command")
 }
@@ -131,10 +169,8 @@ func (d *driver) open(c *command) error {
 		return string(token), err
 	}
 	d.timeout = time.Duration(c.TimeoutMillis) * time.Millisecond
-	if c.Outbox != "" {
+	if d.client, err = client.New(config); err == nil && c.Outbox != "" {
 		d.outbox, err = outbox.Open(outbox.Config{Path: c.Outbox, Client: config})
-	} else {
-		d.client, err = client.New(config)
 	}
 	return err
 }
@@ -145,7 +181,7 @@ var outcomes = map[error]string{
 }
 
 func show(receipt client.Receipt, err error) object {
-	reply := object{"id": receipt.ID}
+	reply := object{"id": receipt.ID, "reason": fmt.Sprint(err)}
 	for kind, outcome := range outcomes {
 		if errors.Is(err, kind) {
 			reply["outcome"] = outcome

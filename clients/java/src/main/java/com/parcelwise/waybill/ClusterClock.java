@@ -10,8 +10,10 @@ final class ClusterClock {
 
     /** Takes the time from the answer to a request that was sent at the given moment. */
     synchronized void hear(long now, Moment asked) {
-        if (now != 0 && (this.asked == null || asked.uptime >= this.asked.uptime)) {
-            this.now = now;
+        long behind = this.now - now;
+        if (behind < 0 || now != 0 && asked.uptime >= this.asked.uptime) {
+            // Nodes differ a little, and a backup keeps the order only if no seq is earlier than a time that was told.
+            this.now = behind > 0 && behind < 1_000_000 ? this.now : now;
             this.asked = asked;
             heard = Moment.uptime();
         }

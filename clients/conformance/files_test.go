@@ -1,0 +1,200 @@
+package conformance
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func filesBeside(t *testing.T, path string) []string {
+	files, err := filepath.Glob(path + "*")
+	require.NoError(t, err)
+	return files
+}
+
+// queueOffline leaves an outbox with so many writes, and returns their events.
+func queueOffline(r *rig, settings object, count int) (events []string) {
+	r.network.setOnline(false)
+	d := r.start(settings)
+	defer d.kill()
+	for n := 1; n <= count; n++ {
+		events = append(events, fmt.Sprint(n))
+		d.put(parcel, events[n-1])
+	}
+	return events
+}
+
+// outboxSecondProgram does to a running outbox all that is known to take a lock away.
+func outboxSecondProgram(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	events := queueOffline(r, settings, 3)
+	d := r.start(settings)
+	requireLockedOut := func(name, after string) {
+		_, opened := r.tryStart(object{"outbox": name})
+		require.NotEmpty(t, opened.Error, "a second program was let in after %s", after)
+	}
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(path, link))
+	requireLockedOut(link, "taking another name")
+	for _, file := range filesBeside(t, path) {
+		d.do("read_file", object{"file": file})
+	}
+	requireLockedOut(path, "the first had read its files")
+	for _, file := range filesBeside(t, path) {
+		if strings.HasSuffix(file, "lock") {
+			require.NoError(t, os.Remove(file))
+		}
+	}
+	requireLockedOut(path, "the lock was removed")
+
+	r.network.setOnline(true)
+	requireApplied(t, d.wait(3), collected(3)...)
+	d.do("close", object{})
+	requireApplied(t, r.start(settings).wait(3), collected(3)...)
+	r.requireStored(parcel, events...)
+}
+
+func outboxEmptied(t *testing.T, r *rig) {
+	for size := range int64(2) {
+		settings, path := withOutbox(t)
+		queueOffline(r, settings, 1)
+		for _, file := range filesBeside(t, path) {
+			require.NoError(t, os.Truncate(file, size))
+		}
+		_, opened := r.tryStart(settings)
+		require.Contains(t, strings.ToLower(opened.Error), "damaged", "files of %d bytes were taken for a new outbox", size)
+	}
+}
+
+// outboxCounter turns each count of six into four, as SQLite keeps it and as text.
+func outboxCounter(t *testing.T, r *rig) {
+	for _, count := range [][2]string{{"writes\x06", "writes\x04"}, {"6 6 ", "4 6 "}} {
+		settings, path := withOutbox(t)
+		queueOffline(r, settings, 6)
+		file, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(file, []byte(count[0]), []byte(count[1])), 0o600))
+		if d, opened := r.tryStart(settings); opened.Error == "" {
+			require.Equal(t, 7, d.put(parcel, "7"))
+		}
+	}
+}
+
+// failingDisk puts testdata/disk.c under the next lives of the program. Go's programs don't see it.
+func (r *rig) failingDisk() func(path, settings string) {
+	shim := filepath.Join(r.t.TempDir(), "disk.so")
+	shell(r.t, ".", "cc -shared -fPIC -o "+shim+" testdata/disk.c -ldl")
+	return func(path, settings string) {
+		r.environment = fmt.Sprintf("LD_PRELOAD=%s DISK=%q %s", shim, filepath.Dir(path), settings)
+	}
+}
+
+// syncsInACommit is one more than SQLite makes.
+const syncsInACommit = 6
+
+// outboxFailedPut fails each sync of a put in turn, alone and with all after it.
+func outboxFailedPut(t *testing.T, r *rig) {
+	r.network.setOnline(false)
+	use := r.failingDisk()
+	for nth := range 2 * syncsInACommit {
+		settings, path := withOutbox(t)
+		use(path, fmt.Sprintf("FAIL_FROM=%d FAIL_TO=%d", 1+nth/2, 1+nth/2+nth%2*1000))
+		d := r.start(settings)
+		require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(path), "armed"), nil, 0o600))
+		put, _ := d.ask("put", object{"key": parcel, "ops": collect(""), "note": ""})
+		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(path), "armed")))
+		if last := d.do("last", object{}).Number; !put.Doubt {
+			require.Equal(t, put.Number, last, "%s: %s", r.environment, put.Error)
+		}
+		d.kill()
+	}
+}
+
+// outboxUnsyncedID fails each sync of an id's commit in turn, and cuts the power at the next.
+func outboxUnsyncedID(t *testing.T, r *rig) {
+	use := r.failingDisk()
+	var events []string
+	for nth := 1; nth <= syncsInACommit; nth++ {
+		settings, path := withOutbox(t)
+		events = append(events, queueOffline(r, settings, 1)...)
+		platter, losePower := saveFolder(t, path)
+		use(path, fmt.Sprintf("FAIL_FROM=%d FAIL_TO=%[1]d PLATTER=%q", nth, platter))
+		d := r.start(settings)
+		require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(path), "armed"), nil, 0o600))
+		r.network.setOnline(true)
+		d.ask("wait", object{"number": 1})
+		d.kill()
+
+		losePower()
+		r.environment = ""
+		d = r.start(settings)
+		requireApplied(t, d.wait(1), collected(nth)...)
+		d.kill()
+	}
+	r.requireStored(parcel, events...)
+}
+
+// outboxFullDisk queues writes until the disk takes no more. They must all go out.
+func outboxFullDisk(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	r.prefix = fmt.Sprintf(`unshare -rm sh -c 'mount -t tmpfs -o size=1200k none "$0" && exec "$@"' %q`, filepath.Dir(path))
+	if shell(t, ".", r.prefix+" true && echo works || true") == "" {
+		t.Skip("this needs a namespace with a small disk")
+	}
+	r.network.setOnline(false)
+	d := r.start(settings)
+	var events []string
+	for {
+		event := fmt.Sprint(len(events), strings.Repeat(".", 1000))
+		if put, _ := d.ask("put", object{"key": parcel, "ops": collect(event), "note": ""}); put.Error != "" {
+			require.False(t, put.Doubt)
+			break
+		}
+		events = append(events, event)
+	}
+	require.NotEmpty(t, events)
+	r.network.setOnline(true)
+	for n := 1; n <= len(events); n++ {
+		requireApplied(t, d.wait(n), collected(n)...)
+	}
+	r.requireStored(parcel, events...)
+}
+
+// TestOutboxesOfTheFirstRelease opens files that 1.0.0 left: the first write is forgotten, the second has its result, and two wait.
+func TestOutboxesOfTheFirstRelease(t *testing.T) {
+	for language := range strings.SplitSeq(*languages, ",") {
+		if language == "go" {
+			continue // Its outbox has such a test of its own.
+		}
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			_, driver := install(t, language)
+			r := newRig(t, driver, patience, 1)
+			settings, path := withOutbox(t)
+			shell(t, ".", "cp testdata/1.0.0/"+language+".db "+path)
+			d := r.start(settings)
+			kept := d.wait(2)
+			requireApplied(t, kept, collected(2)...)
+			require.Equal(t, "stop 2", kept.Note)
+			require.Equal(t, 5, d.put(parcel, "5"))
+			requireApplied(t, d.wait(5), collected(3)...)
+			r.requireStored(parcel, "3", "4", "5")
+		})
+	}
+}
+
+func TestPythonForks(t *testing.T) {
+	if !strings.Contains(*languages, "python") {
+		t.Skip("only Python's programs fork")
+	}
+	t.Parallel()
+	dir, _ := install(t, "python")
+	r := newRig(t, "", patience, 1)
+	shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/fork.py",
+		"PYTHONPATH=site", "NODE="+r.network.urls()[0], "CA="+r.network.caFile, "TOKEN="+r.token)
+}

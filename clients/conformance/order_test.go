@@ -1,0 +1,132 @@
+package conformance
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// apart is the time between calls on different threads. Nothing shows from outside that one has reached the library.
+const apart = time.Second
+
+func (d *driver) beginWrite(key, event string) func() reply {
+	defer time.Sleep(apart)
+	return d.begin("write", object{"key": key, "ops": collect(event)})
+}
+
+// keyBeside returns a key of another shard.
+func keyBeside(key string) string {
+	for n := 0; ; n++ {
+		if other := fmt.Sprint("parcel/", n); api.ShardOf(other, shards) != api.ShardOf(key, shards) {
+			return other
+		}
+	}
+}
+
+func callsInOrder(t *testing.T, r *rig) {
+	d := r.start(nil)
+	requireApplied(t, d.write("warm", collect("")...), collected(1)...)
+	r.network.setOnline(false)
+	events := []string{"received", "sorted", "loaded", "out", "delivered"}
+	var calls []func() reply
+	for _, event := range events {
+		calls = append(calls, d.beginWrite(parcel, event))
+	}
+	r.network.setOnline(true)
+	for i, join := range calls {
+		requireApplied(t, join(), collected(i+1)...)
+	}
+	r.requireStored(parcel, events...)
+}
+
+// waitsEnd has calls wait behind others while the device is offline. A deadline ends that, and so does a close.
+func waitsEnd(t *testing.T, r *rig) {
+	r.network.setOnline(false)
+	settings, _ := withOutbox(t)
+	settings["timeout_ms"] = 1000
+	d := r.start(settings)
+	d.put(parcel, "queued")
+	time.Sleep(apart)
+	requireOutcome(t, d.write(parcel, collect("hasty")...), "NOT_APPLIED", "NOT_SENT")
+
+	d = r.start(object{"timeout_ms": time.Hour.Milliseconds()})
+	first, second := d.beginWrite(parcel, "first"), d.beginWrite(keyBeside(parcel), "second")
+	d.do("close", object{})
+	requireOutcome(t, second(), "NOT_APPLIED", "NOT_SENT")
+	requireOutcome(t, first(), "NOT_APPLIED", "NOT_SENT")
+}
+
+// unsentKeepsOrder brings the network back between the deadlines of two writes. If the second went, the first could only follow it.
+func unsentKeepsOrder(t *testing.T, r *rig) {
+	r.network.setOnline(false)
+	d := r.start(object{"timeout_ms": 6000})
+	first := d.beginWrite(parcel, "loaded")
+	time.Sleep(2 * apart)
+	second := d.beginWrite(parcel, "delivered")
+	requireOutcome(t, first(), "NOT_APPLIED", "NOT_SENT")
+	r.network.setOnline(true)
+	requireOutcome(t, second(), "NOT_APPLIED", "NOT_SENT")
+	r.requireStored(parcel)
+}
+
+// retryKeepsOrder leaves the retry of an earlier life's write unknown. It must apply before the next write to its key, or never.
+func retryKeepsOrder(t *testing.T, r *rig) {
+	saved := object{"id": leaveUnknown(t, r, leaving, "loaded"), "ops": collect("loaded")}
+	r.network.setOnline(false)
+	d := r.start(object{"timeout_ms": 10_000})
+	require.Equal(t, "UNKNOWN", d.do("retry", saved).Outcome)
+	r.network.setOnline(true)
+	require.Equal(t, "APPLIED", d.write(parcel, collect("delivered")...).Outcome)
+	if r.start(nil).do("retry", saved).Outcome == "APPLIED" {
+		r.requireStored(parcel, "loaded", "delivered")
+	} else {
+		r.requireStored(parcel, "delivered")
+	}
+}
+
+// outboxBesideWrites has a direct write to the same key go while a queued one has its id.
+func outboxBesideWrites(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	var events []string
+	for n := 1; n <= 20; n++ {
+		events = append(events, fmt.Sprint(n))
+		d.put(parcel, events[n-1])
+		requireApplied(t, d.write(parcel, add("stops", 1)), events[n-1])
+	}
+	requireApplied(t, d.wait(len(events)), collected(len(events))...)
+	r.requireStored(parcel, events...)
+}
+
+// stepBackAtNextWrite tells times that are an hour ahead, until a write leaves with its id.
+func (r *rig) stepBackAtNextWrite() {
+	r.network.ahead.Store(uint64(time.Hour.Microseconds()))
+	r.network.trap(leaving, func() { r.network.ahead.Store(0) })
+}
+
+func timeStepsBack(t *testing.T, r *rig) {
+	r.stepBackAtNextWrite()
+	d, other := r.start(object{"timeout_ms": 15_000}), keyBeside(parcel)
+	require.Equal(t, "UNKNOWN", d.write(parcel, collect("from the future")...).Outcome)
+	requireApplied(t, d.write(other, collect("elsewhere")...), collected(1)...)
+	requireApplied(t, d.write(parcel, collect("after it")...), collected(1)...)
+	r.requireStored(parcel, "after it")
+}
+
+// outboxTimeStepsBack leaves a queued write with an id that may still apply in an hour. Only its own shard waits for that.
+func outboxTimeStepsBack(t *testing.T, r *rig) {
+	r.stepBackAtNextWrite()
+	settings, _ := withOutbox(t)
+	d, other := r.start(settings), keyBeside(parcel)
+	d.put(parcel, "from the future")
+	d.put(parcel, "after it")
+	d.awaitTrouble()
+	d.put(other, "first")
+	requireApplied(t, d.wait(d.put(other, "second")), collected(2)...)
+	r.requireStored(other, "first", "second")
+	r.requireStored(parcel)
+}

@@ -1,0 +1,187 @@
+package conformance
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/auth/token"
+)
+
+// slowListener holds its connections to a rate, while that is set.
+type slowListener struct {
+	net.Listener
+	rate *atomic.Int64
+}
+
+func (l slowListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return slowConn{conn, l.rate}, err
+}
+
+type slowConn struct {
+	net.Conn
+	rate *atomic.Int64
+}
+
+// move moves at most a tenth of a second's bytes.
+func (c slowConn) move(data []byte, how func([]byte) (int, error)) (int, error) {
+	rate := int(c.rate.Load())
+	if rate == 0 {
+		return how(data)
+	}
+	n, err := how(data[:min(len(data), rate/10)])
+	time.Sleep(time.Duration(n) * time.Second / time.Duration(rate))
+	return n, err
+}
+
+func (c slowConn) Read(data []byte) (int, error) { return c.move(data, c.Conn.Read) }
+
+func (c slowConn) Write(data []byte) (sent int, err error) {
+	for n := 0; sent < len(data) && err == nil; sent += n {
+		n, err = c.move(data[sent:], c.Conn.Write)
+	}
+	return sent, err
+}
+
+// slowLink takes the largest event up and down a link of 40 kbit/s, which is 13 s each way.
+func slowLink(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	settings["timeout_ms"] = 2 * patience.Milliseconds()
+	d, signature := r.start(settings), strings.Repeat("x", api.MaxEventSize)
+	r.network.rate.Store(5000)
+	d.put(parcel, signature)
+	requireApplied(t, d.wait(d.put(parcel, "behind it")), collected(2)...)
+	page := d.do("follow", object{"key": parcel, "field": "history", "cursor": ""})
+	require.True(t, slices.Equal([]string{signature, "behind it"}, texts(page)))
+}
+
+// silentNode stops reading as the largest write begins, with every byte of it escaped, so that it fills the buffers on the way.
+func silentNode(t *testing.T, r *rig) {
+	r.network.meddleWith(1, http.MethodPost, func(http.ResponseWriter, *http.Request) bool {
+		<-t.Context().Done()
+		return true
+	})
+	ops := slices.Repeat([]object{appendEvent("history", strings.Repeat("\x01", api.MaxEventSize))}, api.MaxWriteSize/api.MaxEventSize)
+	requireApplied(t, r.start(nil).write(parcel, ops...), "1", "2", "3", "4")
+}
+
+const noOwner = `{"outcome":"UNKNOWN","cause":"NO_OWNER","reason":"cut off"}`
+
+// leavesItsConnections plays a balancer, whose old connections lead to a node that is cut off, and whose new ones don't.
+func leavesItsConnections(t *testing.T, r *rig) {
+	var old sync.Map
+	var cutOff atomic.Bool
+	var refused atomic.Int64
+	r.network.change(func() {
+		r.network.meddle = func(w http.ResponseWriter, r *http.Request) bool {
+			if !cutOff.Load() {
+				old.Store(r.RemoteAddr, true)
+			} else if _, is := old.Load(r.RemoteAddr); is {
+				refused.Add(1)
+				return answerWith(http.StatusServiceUnavailable, noOwner)(w, r)
+			}
+			return false
+		}
+	})
+	d := r.start(object{"nodes": r.network.urls()[:1]})
+	var feeds []func() reply
+	for range 3 {
+		feeds = append(feeds, d.begin("follow", object{"key": parcel, "field": "history", "cursor": ""}))
+	}
+	time.Sleep(apart)
+	d.write(parcel, collect("first")...)
+	for _, join := range feeds {
+		join()
+	}
+	cutOff.Store(true)
+	requireApplied(t, d.write(parcel, collect("second")...), collected(2)...)
+	require.LessOrEqual(t, refused.Load(), int64(1))
+}
+
+// stuckNode has the first node that the device asks answer all with TIMED_OUT.
+func stuckNode(t *testing.T, r *rig) {
+	var stuck atomic.Value
+	r.network.change(func() {
+		r.network.meddle = func(w http.ResponseWriter, r *http.Request) bool {
+			stuck.CompareAndSwap(nil, r.Host)
+			return stuck.Load() == r.Host && answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"TIMED_OUT"}`)(w, r)
+		}
+	})
+	requireApplied(t, r.start(nil).write(parcel, collect("")...), collected(1)...)
+}
+
+// manyFeeds follows more quiet feeds than its token may have connections to its one node.
+func manyFeeds(t *testing.T, r *rig) {
+	forOne, err := r.cluster.Token(device, token.Write, 1)
+	require.NoError(t, err)
+	d := r.start(object{"nodes": r.network.urls()[:1], "token": forOne})
+	var last func() reply
+	for n := range 20 {
+		last = d.begin("follow", object{"key": fmt.Sprint("feed/", n), "field": "history", "cursor": ""})
+	}
+	time.Sleep(apart)
+	requireApplied(t, d.write("feed/19", collect("at last")...), collected(1)...)
+	require.Equal(t, []string{"at last"}, texts(last()))
+}
+
+// outboxDeadShard kills the majority of one shard. Its writes wait, in order, and another shard's go on.
+func outboxDeadShard(t *testing.T, r *rig) {
+	replicas := func(key string) []string {
+		var route struct{ Replicas []string }
+		r.read("/v1/route", url.Values{"key": {key}}, &route)
+		return route.Replicas
+	}
+	var other string
+	var victims []string
+	for n := 0; len(victims) < 2; n++ {
+		require.Less(t, n, 100, "all shards are on the same nodes")
+		other = fmt.Sprint("parcel/", n)
+		its := replicas(other)
+		if own := slices.DeleteFunc(replicas(parcel), func(node string) bool { return slices.Contains(its, node) }); len(own) > 0 {
+			victims = []string{own[0], slices.DeleteFunc(replicas(parcel), func(node string) bool { return node == own[0] })[0]}
+		}
+	}
+	for _, name := range victims {
+		r.cluster.Node(name).Kill()
+	}
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	d.put(parcel, "first")
+	d.put(parcel, "second")
+	requireApplied(t, d.wait(d.put(other, "elsewhere")), collected(1)...)
+	d.awaitTrouble()
+
+	last := d.put(parcel, "third")
+	require.NoError(t, r.cluster.Node(victims[0]).Restart())
+	requireApplied(t, d.wait(last), collected(3)...)
+	r.requireStored(parcel, "first", "second", "third")
+}
+
+// renewalHangs makes the token's file a pipe that nobody writes, until the outbox has noticed.
+func renewalHangs(t *testing.T, r *rig) {
+	require.NoError(t, os.Remove(r.tokenFile))
+	require.NoError(t, syscall.Mkfifo(r.tokenFile, 0o600))
+	requireOutcome(t, r.start(object{"token": "lapsed", "timeout_ms": 1000}).write(parcel, collect("hasty")...), "NOT_APPLIED", "NOT_SENT")
+
+	settings, _ := withOutbox(t)
+	settings["token"] = "lapsed"
+	d := r.start(settings)
+	number := d.put(parcel, "queued")
+	d.awaitTrouble()
+	require.NoError(t, os.Remove(r.tokenFile))
+	r.issueToken(2)
+	requireApplied(t, d.wait(number), collected(1)...)
+}

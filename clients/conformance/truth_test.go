@@ -1,0 +1,116 @@
+package conformance
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// meddleWith has act see to so many of the next HTTP requests of a method, or of any.
+func (n *network) meddleWith(count int64, method string, act func(http.ResponseWriter, *http.Request) bool) {
+	var seen atomic.Int64
+	n.change(func() {
+		n.meddle = func(w http.ResponseWriter, r *http.Request) bool {
+			return (method == "" || method == r.Method) && seen.Add(1) <= count && act(w, r)
+		}
+	})
+}
+
+func answerWith(status int, body string) func(http.ResponseWriter, *http.Request) bool {
+	return func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, body)
+		return true
+	}
+}
+
+// gatewayAnswers has something on the way answer with JSON of its own.
+func gatewayAnswers(t *testing.T, r *rig) {
+	d := r.start(nil)
+	d.write(parcel, collect("first")...)
+	cursor := d.do("follow", object{"key": parcel, "field": "history", "cursor": ""}).Cursor
+	d.write(parcel, collect("second")...)
+
+	for i, foreign := range []func(http.ResponseWriter, *http.Request) bool{
+		answerWith(http.StatusOK, `{"status":"maintenance"}`),
+		answerWith(http.StatusOK, `{}`),
+		answerWith(http.StatusOK, `[]`),
+		answerWith(http.StatusNotFound, `{"error":"not_found","reason":"no route"}`),
+		answerWith(http.StatusTooManyRequests, `{"reason":"slow down"}`),
+	} {
+		settings, _ := withOutbox(t)
+		d := r.start(settings)
+		past := func(method, verb string, command object) reply {
+			r.network.meddleWith(1, method, foreign)
+			return d.do(verb, command)
+		}
+		queued := past("", "put", object{"key": "other", "ops": collect(""), "note": ""})
+		requireApplied(t, d.wait(queued.Number), collected(2*i+1)...)
+		requireApplied(t, past(http.MethodPost, "write", object{"key": "other", "ops": collect("")}), collected(2*i+2)...)
+		require.Equal(t, "8000", past("", "get", object{"key": parcel}).Counters["cents"])
+		require.Len(t, past("", "history", object{"key": parcel, "field": "history", "from": 1, "limit": 9}).Events, 2)
+		require.Equal(t, []string{"second"}, texts(past("", "follow", object{"key": parcel, "field": "history", "cursor": cursor})))
+		d.kill()
+	}
+}
+
+// garbledOnTheWay has a proxy drop the bodies of requests, so that a node calls them INVALID.
+func garbledOnTheWay(t *testing.T, r *rig) {
+	garble := func(count int64) {
+		r.network.meddleWith(count, http.MethodPost, func(_ http.ResponseWriter, r *http.Request) bool {
+			r.Body = http.NoBody
+			return false
+		})
+	}
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+
+	// The resend of a write that has applied, and then its cancel.
+	r.network.trap(answered, func() { garble(2) })
+	direct := d.write(parcel, collect("direct")...)
+	require.Contains(t, []string{"APPLIED", "UNKNOWN"}, direct.Outcome)
+	garble(1)
+	require.Contains(t, []string{"APPLIED", "UNKNOWN"}, d.do("cancel", object{"id": direct.ID}).Outcome)
+	garble(0)
+	r.network.trap(answered, func() { garble(4) })
+	requireApplied(t, d.wait(d.put(parcel, "queued")), collected(2)...)
+
+	// Only the write, so its cancel shuts it out. There was nothing wrong with it.
+	garble(1)
+	requireApplied(t, d.wait(d.put(parcel, "sound")), collected(3)...)
+	r.requireStored(parcel, "direct", "queued", "sound")
+}
+
+// badArguments may be refused by the library or by a node, and must not be taken for something else.
+func badArguments(t *testing.T, r *rig) {
+	half := json.RawMessage(`"cut \ud83d"`)
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	for _, write := range []object{
+		{"key": half, "ops": collect("")},
+		{"key": parcel, "ops": []object{{"append": object{"field": "history", "event": half}}}},
+		{"key": parcel, "ops": []object{{"append": object{"field": "history", "event": nil}}}},
+		{"key": parcel, "ops": []object{{"add": object{"field": "cents", "amount": nil}}}},
+		{"key": parcel, "ops": []object{{"add": object{"field": "cents", "amount": 40.5}}}},
+		{"key": parcel, "ops": []object{{"add": object{"field": "cents", "amount": "9223372036854775808"}}}},
+		{"key": parcel, "ops": []object{add("cents", 1), {"expire": object{"ttl_seconds": nil}}}},
+		{"key": parcel, "ops": []object{add("cents", 1), {"expire": object{"ttl_seconds": 1<<32 + 2}}}},
+		{"key": parcel, "ops": collect(""), "then": []object{{"key": half, "ops": collect("")}}},
+	} {
+		write["note"] = ""
+		if got, _ := d.ask("write", write); got.Error == "" {
+			require.Equal(t, "INVALID", got.Outcome, "%v", write)
+		}
+		if got, _ := d.ask("put", write); got.Error == "" {
+			require.Equal(t, "INVALID", d.wait(got.Number).Outcome, "%v", write)
+		}
+	}
+	got, _ := d.ask("get", object{"key": half})
+	require.NotEmpty(t, got.Error+got.Cause, "it read another key")
+	r.requireStored(parcel)
+}
