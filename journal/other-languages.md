@@ -28,6 +28,11 @@ But Java's HTTP client resends without saying so. A cancel costs a round trip on
 **SQLite's rollback journal, not its log.** The write-ahead log is the usual advice, and is quicker. But SQLite reads it up to the first bad checksum, and takes the rest for a torn write.
 That is the very bug that the Go outbox had with bbolt: one flipped bit undoes the commit that saved an id, and the write goes again under another. This comes from SQLite's documents, and we did not try it.
 
+## What an independent test changed
+
+It found 24 bugs in the three, most of them in plain use. They came down to [six rules](../docs/clients/libraries.md), and each has its account among [the bugs](bugs).
+Two choices above did not last. An `INVALID` cancel proves nothing, so the write stays unknown. And Java no longer uses the platform's HTTP client, which can neither end a send nor drop the connections that it keeps.
+
 ## One suite for all
 
 Each library gets a driver of about 80 lines, and the suite talks to that. The proxy knows both HTTP and the stream, so the Go library meets the same cases.

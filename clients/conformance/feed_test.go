@@ -3,6 +3,8 @@ package conformance
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +31,19 @@ func otherOperations(t *testing.T, r *rig) {
 	requireApplied(t, d.write(parcel, object{"trim": object{"field": "history", "before": "3"}}), "3")
 	require.Equal(t, "TRIMMED", d.do("history", object{"key": parcel, "field": "history", "from": 1, "limit": 9}).Cause)
 	require.Equal(t, []string{"c"}, texts(d.do("history", object{"key": parcel, "field": "history", "from": 0, "limit": 9})))
+}
+
+// newestOfLargeEvents asks for more than fits a page.
+func newestOfLargeEvents(t *testing.T, r *rig) {
+	d := r.start(nil)
+	for range 6 {
+		d.write(parcel, slices.Repeat([]object{appendEvent("history", strings.Repeat("x", 60<<10))}, 4)...)
+	}
+	events := d.do("newest", object{"key": parcel, "field": "history", "limit": 20}).Events
+	require.Equal(t, 20, len(events))
+	for i, e := range events {
+		require.Equal(t, fmt.Sprint(5+i), e.Position)
+	}
 }
 
 // feed has follow-ups fill a feed, from a client and from an outbox, while a consumer follows it and is killed.

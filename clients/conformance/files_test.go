@@ -69,6 +69,8 @@ func outboxEmptied(t *testing.T, r *rig) {
 		_, opened := r.tryStart(settings)
 		require.Contains(t, strings.ToLower(opened.Error), "damaged", "files of %d bytes were taken for a new outbox", size)
 	}
+	_, opened := r.tryStart(object{"outbox": ""})
+	require.NotEmpty(t, opened.Error, "an outbox without a file would lose its writes")
 }
 
 // outboxCounter turns each count of six into four, as SQLite keeps it and as text.

@@ -150,6 +150,9 @@ func (n *network) mayCopy(write []byte, authorization string) {
 	})
 }
 
+// meantFor is the key, in a context, of the cluster that a request names.
+type meantFor struct{}
+
 func (n *network) send(ctx context.Context, url, authorization string, body []byte) (*http.Response, error) {
 	method := http.MethodGet
 	if len(body) > 0 {
@@ -160,6 +163,9 @@ func (n *network) send(ctx context.Context, url, authorization string, body []by
 		return nil, err
 	}
 	request.Header.Set("Authorization", authorization)
+	if cluster, _ := ctx.Value(meantFor{}).(string); cluster != "" {
+		request.Header.Set(api.ClusterHeader, cluster)
+	}
 	if request.URL.Path == api.StreamPath {
 		request.Header.Set("Connection", "Upgrade")
 		request.Header.Set("Upgrade", api.StreamProtocol)
@@ -197,7 +203,7 @@ func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster
 		n.mayCopy(body, authorization)
 	}
 	hangUpIf(n.loses())
-	response, err := n.send(online, node.URL()+r.URL.RequestURI(), authorization, body)
+	response, err := n.send(context.WithValue(online, meantFor{}, r.Header.Get(api.ClusterHeader)), node.URL()+r.URL.RequestURI(), authorization, body)
 	hangUpIf(err != nil)
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusSwitchingProtocols {

@@ -3,11 +3,16 @@ package conformance
 import (
 	"encoding/json"
 	"io"
+	"log"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // meddleWith has act see to so many of the next HTTP requests of a method, or of any.
@@ -57,6 +62,42 @@ func gatewayAnswers(t *testing.T, r *rig) {
 		require.Equal(t, []string{"second"}, texts(past("", "follow", object{"key": parcel, "field": "history", "cursor": cursor})))
 		d.kill()
 	}
+}
+
+// anotherCluster gives the address that the device uses to another cluster. Then it gives that all addresses, as a restore would.
+func anotherCluster(t *testing.T, r *rig) {
+	other, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: binary, Nodes: 1, Shards: shards})
+	require.NoError(t, err)
+	defer other.Close()
+	target, err := url.Parse(other.Nodes()[0].URL())
+	require.NoError(t, err)
+	stranger := httputil.NewSingleHostReverseProxy(target)
+	stranger.ErrorLog = log.New(io.Discard, "", 0)
+	giveAway := func(given func(host string) bool) {
+		r.network.change(func() {
+			r.network.meddle = func(w http.ResponseWriter, r *http.Request) bool {
+				if !given(r.Host) {
+					return false
+				}
+				stranger.ServeHTTP(w, r)
+				return true
+			}
+		})
+		r.network.setOnline(true)
+	}
+
+	d := r.start(nil)
+	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
+	var next atomic.Value
+	giveAway(func(host string) bool {
+		next.CompareAndSwap(nil, host)
+		return next.Load() == host
+	})
+	requireApplied(t, d.write(parcel, collect("second")...), collected(2)...)
+	r.requireStored(parcel, "first", "second")
+
+	giveAway(func(string) bool { return true })
+	requireApplied(t, d.write(parcel, collect("moved")...), collected(1)...)
 }
 
 // garbledOnTheWay has a proxy drop the bodies of requests, so that a node calls them INVALID.

@@ -1,6 +1,6 @@
 # client-stays-on-cut-off-node
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -13,6 +13,8 @@ It runs in a network namespace of its own, and needs nft and ss.
 **Cause**, by the lines of 1.0.0. "try elsewhere" only moves an index, and the kept connection is used again: clients/typescript/src/transport.ts:82; clients/java/.../Transport.java:86 (the platform's keep-alive cache). Python closes its connections (transport.py:113-118).
 The node does not send "Connection: close" with NO_OWNER either (internal/transport/server/http.go, writeResponse).
 
-**Fix.** None has been tried yet.
+**Fix.** Leaving a node drops the connections to it, also those that are in use, once they end. Java's platform client can't do that, so the library speaks HTTP/1.1 itself.
 
-**Test.** `test/known/client-stays-on-cut-off-node`, which is expected to fail.
+**Cost.** A handshake for each node that is left. Java has 200 lines more to trust.
+
+**Test.** `leaves-its-connections` in `clients/conformance`.

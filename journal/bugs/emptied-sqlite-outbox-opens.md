@@ -1,6 +1,6 @@
 # emptied-sqlite-outbox-opens
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -11,6 +11,8 @@ silence, and numbers are given out again. A file that is cut to one byte fares t
 **Cause**, by the lines of 1.0.0. SQLite takes such a file for a new database, and CREATE TABLE IF NOT EXISTS goes on: queue.py:29, Queue.java:18, queue.ts:21. `user_version` is set, and never read.
 A fix must also make a new file whole by a rename, as a crash in the first open can leave an empty one too. The Go sibling is emptied-outbox-opens.
 
-**Fix.** None has been tried yet.
+**Fix.** A new file is made whole, by a rename, and one that is shorter than a page is damaged. The file's version is checked too.
 
-**Test.** `test/known/emptied-sqlite-outbox-opens`, which is expected to fail.
+**Cost.** An empty file that 1.0.0 left by a crash in its very first open must be moved aside.
+
+**Test.** `outbox-emptied` in `clients/conformance`.

@@ -1,6 +1,6 @@
 # foreign-json-taken-for-an-answer
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -10,9 +10,11 @@
 - Java's awaitEvents loses its cursor, and gives the feed again from its first event.
 - An outbox takes that for the time, stamps a write with a seq from 1970, and settles it as invalid. It never applies.
 
-**Cause**, by the lines of 1.0.0. the test for "came from a node" passes any 200 object, and any object with "reason": transport.py:89; Transport.java:130; transport.ts:120.
+**Cause**, by the lines of 1.0.0. The test for "came from a node" passes any 200 object, and any object with "reason": transport.py:89; Transport.java:130; transport.ts:120.
 new_id does not check that it got a time (client.py:106-107; Client.java:108-110; client.ts:60-62). A page without a cursor is not refused (Client.java:95; client.py:89; client.ts:107).
 
-**Fix.** None has been tried yet.
+**Fix.** Each kind of answer must have [what only a node's has](../../docs/clients/libraries.md#2-truth), and anything else counts as silence. A header would have been simpler, but 1.0.0's nodes send none, and a proxy may drop it.
 
-**Test.** `test/known/foreign-json-taken-for-an-answer`, which is expected to fail.
+**Cost.** Every page is asked for with a cursor.
+
+**Test.** `gateway-answers` in `clients/conformance`.

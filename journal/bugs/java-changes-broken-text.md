@@ -1,6 +1,6 @@
 # java-changes-broken-text
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -10,6 +10,8 @@ two keys that differ there are one record, whose amounts are added together.
 
 **Cause**, by the lines of 1.0.0. clients/java/src/main/java/com/parcelwise/waybill/Transport.java:63 (getBytes replaces in silence); Write.java:20 does not check.
 
-**Fix.** None has been tried yet.
+**Fix.** All three libraries check text and numbers at the call, for keys, reads and notes too. Java had also left a null event out, Python added 0 for `None`, and TypeScript's `expire(NaN)` cleared the deadline.
 
-**Test.** `test/known/java-changes-broken-text`, which is expected to fail.
+**Cost.** Such calls now throw.
+
+**Test.** `bad-arguments` in `clients/conformance`.

@@ -1,6 +1,6 @@
 # java-feed-repeats-for-ever
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -11,6 +11,8 @@ cursor, so the page has none, Page.cursor is "" again, and the same events are g
 **Cause**, by the lines of 1.0.0. clients/java/src/main/java/com/parcelwise/waybill/Client.java:90 maps only null to "new". "cursor=" is no cursor to a node, so the page has none, and Page.java:36 (optString) turns that into "" again.
 The conformance suite hides it: its driver does the mapping itself (clients/conformance/drivers/Driver.java:51).
 
-**Fix.** None has been tried yet.
+**Fix.** The empty cursor means the start, and a page without a cursor is no answer. The suite's driver had mended that argument, and now passes it on.
 
-**Test.** `test/known/java-feed-repeats-for-ever`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `feed` in `clients/conformance`.

@@ -1,6 +1,6 @@
 # java-large-write-hangs
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -12,6 +12,8 @@ It runs in a network namespace of its own, where loopback has an MTU of 1500, an
 
 **Cause**, by the lines of 1.0.0. clients/java/src/main/java/com/parcelwise/waybill/Transport.java:151-152 sets time-outs only for connecting and reading. HttpURLConnection has none for sending, so it lasts until TCP gives up (about 15 minutes by Linux's defaults; not waited for). The client's turn is held meanwhile, so an outbox stops too.
 
-**Fix.** None has been tried yet.
+**Fix.** An exchange runs on a thread of its own, and its caller closes the socket at a silence, a deadline, an interrupt or a close. In Python a slow answer no longer passes the deadline, and a close ends an attempt. The libraries had also refused a legal write that JSON makes longer than 1 MB.
 
-**Test.** `test/known/java-large-write-hangs`, which is expected to fail.
+**Cost.** A hand-over between threads for each request.
+
+**Test.** `silent-node` in `clients/conformance`.

@@ -1,6 +1,6 @@
 # lapsed-token-expires-queued-write
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -10,9 +10,11 @@ any length of time". But the node's refusal of GET /v1/time carries `now`, which
 try the outbox skips that request, and gives the write an id that no node will accept. By the time one does, the id is too old
 to look up: the write ends as expired, "may have applied", and never applies.
 
-**Cause**, by the lines of 1.0.0. the 401 for GET /v1/time carries `now`, and every answer feeds the clock, before the cause is looked at (transport.py:44; Transport.java:70; transport.ts:66).
+**Cause**, by the lines of 1.0.0. The 401 for GET /v1/time carries `now`, and every answer feeds the clock, before the cause is looked at (transport.py:44; Transport.java:70; transport.ts:66).
 The outbox tries again 250 ms later, finds the clock fresh, skips the request (client.py:105; Client.java:107; client.ts:59), and saves an id that no node will accept.
 
-**Fix.** None has been tried yet.
+**Fix.** The time in a refusal of the token is not taken. A queued write gets its id only after its shard has answered a look-up under its name, which a token that may only read, or is another's, does not pass either.
 
-**Test.** `test/known/lapsed-token-expires-queued-write`, which is expected to fail.
+**Cost.** A round trip for each queued write.
+
+**Test.** `outbox-refused-token` in `clients/conformance`.

@@ -1,6 +1,6 @@
 # newest-zero-gives-oldest
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -9,6 +9,8 @@ and TypeScript libraries send last=0, which a node takes for no "last", and so t
 
 **Cause**, by the lines of 1.0.0. last=0 is no `last` to a node. clients/python/waybill/client.py:82; clients/java/.../Client.java:85; clients/typescript/src/client.ts:98. Go guards against it (client/feed.go:13).
 
-**Fix.** None has been tried yet.
+**Fix.** A count of 0 gives an empty page, and a negative one an error.
 
-**Test.** `test/known/newest-zero-gives-oldest`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `other-operations` in `clients/conformance`.

@@ -1,6 +1,6 @@
 # python-fork-crosses-answers
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -12,6 +12,8 @@ and get returns another key's record.
 **Cause**, by the lines of 1.0.0. clients/python/waybill/transport.py:97-100 takes a kept connection with no check of the pid, so all children share one socket, and answers carry no id to check (client.py:127 pins any answer on the caller's id).
 The children also share the identity and last seq (client.py:40), so they can supersede each other or make the same id; and locks that were held at the fork stay held.
 
-**Fix.** None has been tried yet.
+**Fix.** A client keeps its connections, identity and locks by process, so a child makes its own at its first call.
 
-**Test.** `test/known/python-fork-crosses-answers`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestPythonForks` in `clients/conformance`.

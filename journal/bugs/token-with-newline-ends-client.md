@@ -1,6 +1,6 @@
 # token-with-newline-ends-client
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -9,8 +9,10 @@
 as no node refuses it. Java's write throws IllegalArgumentException, where it should end in a value. Python takes it for being offline.
 Java and Python put the whole token, which is good for 30 days, in the message that the program will log.
 
-**Cause**, by the lines of 1.0.0. the token is kept unchecked (transport.py:73; Transport.java:118; transport.ts:103), and only a node's refusal renews it. Transport.java:138 does not catch the platform's IllegalArgumentException; transport.py:93 copies the error's text.
+**Cause**, by the lines of 1.0.0. The token is kept unchecked (transport.py:73; Transport.java:118; transport.ts:103), and only a node's refusal renews it. Transport.java:138 does not catch the platform's IllegalArgumentException; transport.py:93 copies the error's text.
 
-**Fix.** None has been tried yet.
+**Fix.** A token is trimmed and checked before it is kept, and a bad one is a failed renewal. No message quotes a renewal's error, only its kind, nor a foreign answer.
 
-**Test.** `test/known/token-with-newline-ends-client`, which is expected to fail.
+**Cost.** A renewal must log its own errors.
+
+**Test.** `token-in-a-file` in `clients/conformance`.

@@ -1,6 +1,6 @@
 # typescript-retry-keeps-callers-id
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -11,6 +11,8 @@ that is reported as APPLIED, and B's own write is refused as ID_REUSED. There is
 
 **Cause**, by the lines of 1.0.0. clients/typescript/src/client.ts:68-70 copies ops and key at the call but keeps `id`; :136 reads its client, seq and key in the turn, always after the call has returned, and that key overrides the copied one.
 
-**Fix.** None has been tried yet.
+**Fix.** `retry`, `cancel` and `outcome` copy and check the id at the call.
 
-**Test.** `test/known/typescript-retry-keeps-callers-id`, which is expected to fail.
+**Cost.** None.
+
+**Test.** The TypeScript driver now spoils each id as soon as it has made its call, so `unknown-then-restart` in `clients/conformance` shows it.

@@ -1,6 +1,6 @@
 # typescript-silent-node-costs-40s
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -10,6 +10,8 @@ silent node without dropping its kept connections, so it tries each for 10 s: th
 
 **Cause**, by the lines of 1.0.0. clients/typescript/src/transport.ts:47 keeps four free sockets, and :82 leaves a node without dropping them (Python does: transport.py:117). The same fix as client-stays-on-cut-off-node.
 
-**Fix.** None has been tried yet.
+**Fix.** That of [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md).
 
-**Test.** `test/known/typescript-silent-node-costs-40s`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `leaves-its-connections` in `clients/conformance`.

@@ -1,6 +1,6 @@
 # unsynced-id-applies-twice
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the libraries, after 1.0.0.
 
@@ -10,9 +10,11 @@ so the sender's next turn reads it back and sends the write. (SQLite repeats the
 Power is then lost before the result is saved: the files are put back to what reached the disk.
 The journal undoes the id, the write gets a new one, and $40 is collected twice.
 
-**Cause**, by the lines of 1.0.0. after `save` throws, the sender's next turn reads the id back from the cache and trusts it: clients/python/waybill/outbox.py:104-117, Outbox.java:125-139, outbox.ts:105-118.
+**Cause**, by the lines of 1.0.0. After `save` throws, the sender's next turn reads the id back from the cache and trusts it: clients/python/waybill/outbox.py:104-117, Outbox.java:125-139, outbox.ts:105-118.
 It should save the entry again (changed, so that it is written), or stop. Kin of failed-put-applies.
 
-**Fix.** None has been tried yet.
+**Fix.** As for [failed-put-applies](failed-put-applies.md): nothing is read from a commit that failed until a later one has succeeded.
 
-**Test.** `test/known/unsynced-id-applies-twice`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `outbox-unsynced-id` in `clients/conformance`. A write's [own identity](outbox-goes-back-in-time.md) would now pass that case too.

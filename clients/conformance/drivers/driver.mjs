@@ -28,7 +28,7 @@ const verbs = {
   open({ name, nodes, ca, token, token_file, timeout_ms, outbox: path }) {
     const renewToken = () => readFile(token_file, "utf8");
     client = new waybill.Client({ name, nodes, tls: { ca: readFileSync(ca) }, token, renewToken });
-    outbox = path && new Outbox(path, client);
+    outbox = path === undefined ? path : new Outbox(path, client);
     timeout = timeout_ms;
   },
   write: ({ key, ops, then }) => client.write(key, ops.map(opOf), { ...inTime(), followUps: followUpsOf(then) }),

@@ -15,6 +15,8 @@ from .tokens import Token
 from .transport import Patience, Transport
 from .writer import Writer, new_tag
 
+_MAX_PAGE_EVENTS = 1000
+
 
 class _Parts(NamedTuple):
     transport: Transport
@@ -81,12 +83,19 @@ class Client:
 
     def history(self, key: str, field: str, *, start: int = 0, limit: int = 100, timeout: float | None = 30) -> Page:
         """Reads one page of a history. Positions count from 1, and 0 means the first that is kept."""
-        return page_of(self._page(key, field, {"from": integer(start, 0), "limit": integer(limit, 0)}, timeout))
+        return page_of(self._page(key, field, {"from": integer(start, 0), "limit": integer(limit, 0)}, _within(timeout)))
 
     def newest(self, key: str, field: str, count: int, *, timeout: float | None = 30) -> Page:
         """Reads the newest events of a history, oldest first."""
-        # A node takes last=0 for no last.
-        return page_of(self._page(key, field, {"last": count}, timeout) if integer(count, 0) else {})
+        count, patience = min(integer(count, 0), _MAX_PAGE_EVENTS), _within(timeout)
+        events, query = [], {"last": count}
+        while len(events) < count:  # A page that is full ends before the newest.
+            body = self._page(key, field, query, patience)
+            events += page_of(body).events
+            if "next" not in body:
+                break
+            query = {"cursor": body["cursor"], "limit": count - len(events)}
+        return Page(events, None, None)
 
     def follow(self, key: str, field: str, cursor: str | None = None) -> Iterator[Page]:
         """Yields a feed's events as they come, from a saved cursor or else from the first, and waits out any outage."""
@@ -121,9 +130,9 @@ class Client:
                 self._by_process.pop(other, None)
         return self._by_process[pid]
 
-    def _page(self, key: str, field: str, query: dict, timeout: float | None) -> dict:
+    def _page(self, key: str, field: str, query: dict, patience: Patience) -> dict:
         query = {"key": text(key), "field": text(field), "cursor": "new"} | query
-        return self._parts().transport.read("/v1/history", query, _within(timeout))
+        return self._parts().transport.read("/v1/history", query, patience)
 
 
 def _within(timeout: float | None) -> Patience:

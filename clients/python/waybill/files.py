@@ -8,7 +8,7 @@ from pathlib import Path
 from .errors import Damaged, Locked
 
 _SMALLEST_DATABASE = 512
-_ROOM_STEP = 64 << 10
+_ROOM_STEP = 4 << 10
 
 
 def connect(path: str, timeout: float = 0) -> sqlite3.Connection:

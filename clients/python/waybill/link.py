@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import random
+import re
 import socket
 import ssl
 import struct
@@ -38,6 +39,8 @@ class Link:
         self._idle: list[socket.socket] = []
         self._busy: set[socket.socket] = set()
         self._slow = self._closed = False
+        # The cluster that requests are meant for, and the one that each address has last named.
+        self._cluster, self._named = "", [""] * len(self._nodes)
 
     def exchange(
         self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float
@@ -61,7 +64,7 @@ class Link:
             sock.settimeout(allow(_SILENCE))
             if new and self._tls:
                 sock.do_handshake()
-            sock.sendall(_head(node.netloc, path, token, len(data)))
+            sock.sendall(_head(node.netloc, path, token, self._cluster, len(data)))
             for at in range(0, len(data), _PIECE):
                 sock.settimeout(allow(patience))
                 sock.sendall(data[at : at + _PIECE])
@@ -84,6 +87,14 @@ class Link:
             raise
         finally:
             self._give_back(visit, sock, reusable)
+
+    def hear(self, visit: int, cluster: str) -> None:
+        """An address may be given to another cluster. That becomes ours only if it has most of them, as after a restore."""
+        if re.fullmatch(r"[!-~]+", cluster):
+            with self._lock:
+                self._named[visit % len(self._nodes)] = cluster
+                if not self._cluster or 2 * self._named.count(cluster) > len(self._nodes):
+                    self._cluster = cluster
 
     def leave(self, visit: int) -> None:
         """Goes on to the next address. The connections go too, as behind a balancer only a new one leads elsewhere."""
@@ -122,10 +133,12 @@ class Link:
                 sock.close()
 
 
-def _head(host: str, path: str, token: str, size: int) -> bytes:
+def _head(host: str, path: str, token: str, cluster: str, size: int) -> bytes:
     lines = [f"{'POST' if size else 'GET'} {path} HTTP/1.1", f"Host: {host.encode('idna').decode()}", "Accept-Encoding: identity"]
     if token:
         lines.append(f"Authorization: Bearer {token}")
+    if cluster:
+        lines.append(f"Waybill-Cluster: {cluster}")
     if size:
         lines += ["Content-Type: application/json", f"Content-Length: {size}"]
     return "\r\n".join([*lines, "", ""]).encode()

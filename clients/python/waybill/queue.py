@@ -26,7 +26,7 @@ _ADD_HEAD = [
     "PRAGMA user_version = 2",
 ]
 # The room that is kept for a commit's journal, and for each write's id and result.
-_COMMIT_ROOM, _WRITE_ROOM = 256 << 10, 512
+_COMMIT_ROOM, _WRITE_ROOM = 64 << 10, 512
 
 Statement = tuple[str, tuple]
 
@@ -67,6 +67,8 @@ class Queue:
     """Numbered entries. Each change is on disk when it returns. One thread may use it at a time."""
 
     def __init__(self, path: str):
+        if os.fsdecode(path) in ("", ":memory:"):
+            raise ValueError("an outbox needs a file")
         self._path = os.path.realpath(os.fsdecode(path))
         self._room, self._connections = files.Room(self._path), contextlib.ExitStack()
         # The head of a commit that failed, and may have been made all the same.

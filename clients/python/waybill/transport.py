@@ -116,6 +116,7 @@ class Transport:
         try:
             response = Response(head.status, json.loads(body), int(shard) if shard.isdecimal() else None, head.will_close)
             if response.is_from_node(path):
+                self._link.hear(visit, head.getheader("Waybill-Cluster", ""))
                 return response
         except (ValueError, RecursionError):
             pass

@@ -22,6 +22,8 @@ export interface WriteOptions extends CallOptions {
   followUps?: readonly FollowUp[];
 }
 
+const maxPageEvents = 1000;
+
 const signalOf = (options: CallOptions) => options.signal ?? AbortSignal.timeout(30_000);
 
 /** What an outbox needs of its client. */
@@ -92,8 +94,18 @@ export class Client {
 
   /** Reads the newest events of a history, oldest first. */
   async newest(key: string, field: string, count: number, options: CallOptions = {}): Promise<Page> {
-    const last = integer(count, 0n); // A node takes 0 for no last.
-    return pageOf(last === "0" ? {} : await this.#page(key, field, { last }, signalOf(options)));
+    const [wanted, signal] = [Math.min(Number(integer(count, 0n)), maxPageEvents), signalOf(options)];
+    const events: Page["events"] = [];
+    let query: Record<string, string> = { last: String(wanted) };
+    while (events.length < wanted) { // A page that is full ends before the newest.
+      const body = await this.#page(key, field, query, signal);
+      events.push(...pageOf(body).events);
+      if (!body.next) {
+        break;
+      }
+      query = { cursor: body.cursor, limit: String(wanted - events.length) };
+    }
+    return { events };
   }
 
   /** Yields a feed's events as they come, from a saved cursor or else from the first. It waits out any outage, until the signal. */

@@ -8,7 +8,7 @@ import Database from "better-sqlite3";
 import { Damaged, Locked } from "./errors.js";
 
 const smallestDatabase = 512;
-const roomStep = 64 << 10;
+const roomStep = 4 << 10;
 
 /** Follows links, also to a file that is yet to be made. */
 export function realPath(path: string): string {

@@ -21,6 +21,9 @@ export class Link {
   readonly #tls?: SecureContextOptions;
   #agent: http.Agent;
   #slow = false;
+  // The cluster that requests are meant for, and the one that each address has last named.
+  #cluster = "";
+  readonly #named: string[] = [];
 
   constructor(nodes: readonly string[], tls?: SecureContextOptions) {
     if (nodes.length === 0 || nodes.some((node) => !/^https?:\/\//.test(node))) {
@@ -41,6 +44,7 @@ export class Link {
     const headers = {
       ...(data && { "Content-Type": "application/json", "Content-Length": data.length }),
       ...(token && { Authorization: `Bearer ${token}` }),
+      ...(this.#cluster && { "Waybill-Cluster": this.#cluster }),
     };
     const url = new URL(path, this.#nodes[this.visit % this.#nodes.length]);
     const request = (this.#secure ? https : http).request(url, { agent: this.#agent, headers, signal, method: data ? "POST" : "GET" });
@@ -93,6 +97,16 @@ export class Link {
       clearTimeout(timer);
       if (!request.writableEnded) {
         request.destroy();
+      }
+    }
+  }
+
+  /** An address may be given to another cluster. That becomes ours only if it has most of them, as after a restore. */
+  hear(visit: number, cluster: string): void {
+    if (/^[!-~]+$/.test(cluster)) {
+      this.#named[visit % this.#nodes.length] = cluster;
+      if (!this.#cluster || 2 * this.#named.filter((named) => named === cluster).length > this.#nodes.length) {
+        this.#cluster = cluster;
       }
     }
   }

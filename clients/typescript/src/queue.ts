@@ -31,7 +31,7 @@ DELETE FROM head;
 INSERT INTO head VALUES ('', 0);
 PRAGMA user_version = 2;`;
 // The room that is kept for a commit's journal, and for each write's id and result.
-const commitRoom = 256 << 10;
+const commitRoom = 64 << 10;
 const writeRoom = 512;
 
 /** One row that each commit changes. If it is not as this process left it, another has the file. */
@@ -67,6 +67,9 @@ export class Queue {
   #unsynced = false;
 
   constructor(path: string) {
+    if (!path || path === ":memory:") {
+      throw new TypeError("an outbox needs a file");
+    }
     this.#path = files.realPath(path);
     this.#room = new files.Room(this.#path);
     this.#lock = files.lock(this.#path);

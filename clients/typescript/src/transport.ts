@@ -130,6 +130,7 @@ export class Transport {
   }
 
   async #attempt(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number): Promise<Response> {
+    const { visit } = this.#link;
     try {
       const { head, body } = await this.#link.exchange(path, token, data, signal, wait);
       const shard = String(head.headers["waybill-shard"]);
@@ -139,7 +140,11 @@ export class Transport {
         shard: /^\d+$/.test(shard) ? Number(shard) : undefined,
         last: head.headers.connection === "close",
       };
-      return isFromNode(path, response) ? response : unknown("UNREACHABLE", `an answer with the status ${response.status} did not come from a node`);
+      if (isFromNode(path, response)) {
+        this.#link.hear(visit, String(head.headers["waybill-cluster"] ?? ""));
+        return response;
+      }
+      return unknown("UNREACHABLE", `an answer with the status ${response.status} did not come from a node`);
     } catch (error) {
       return unknown("UNREACHABLE", String(error));
     }

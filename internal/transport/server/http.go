@@ -40,13 +40,13 @@ var endpoints = []endpoint{
 func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	for _, e := range endpoints {
-		mux.HandleFunc(e.path, func(w http.ResponseWriter, r *http.Request) {
+		mux.HandleFunc(e.path, s.forThisCluster(func(w http.ResponseWriter, r *http.Request) {
 			response := s.door.answer(w, r, e)
 			writeResponse(w, s.conclude(e.kind, response))
-		})
+		}))
 	}
 	mux.HandleFunc("GET "+api.StreamPath, s.serveUpgrade)
-	mux.HandleFunc("GET /v1/time", s.serveTime)
+	mux.HandleFunc("GET /v1/time", s.forThisCluster(s.serveTime))
 	mux.HandleFunc("GET "+openAPIPath, serveOpenAPI)
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.HandleFunc("GET /livez", serveLive)
@@ -57,6 +57,22 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 		mux.Handle("/debug/", s.forAdmins(extra))
 	}
 	return mux
+}
+
+// forThisCluster names the cluster, and turns away a request that names another. Its client has an address that was given away.
+func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		cluster := s.backend.Cluster()
+		if cluster != "" {
+			w.Header().Set(api.ClusterHeader, cluster)
+		}
+		if meant := r.Header.Get(api.ClusterHeader); meant != "" && meant != cluster {
+			// It has no time, which would be the wrong cluster's.
+			writeResponse(w, api.Refusal(api.Cause_NOT_SERVING, "this node is not known to be of the cluster that the request names: use another").Response())
+			return
+		}
+		next(w, r)
+	}
 }
 
 // door leads HTTP and gRPC requests to the backend.

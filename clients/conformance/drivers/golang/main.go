@@ -26,10 +26,11 @@ type command struct {
 	Ticket int
 	File   string
 
-	Name, CA, Token, Outbox string
-	Nodes                   []string
-	TokenFile               string `json:"token_file"`
-	TimeoutMillis           int    `json:"timeout_ms"`
+	Name, CA, Token string
+	Outbox          *string
+	Nodes           []string
+	TokenFile       string `json:"token_file"`
+	TimeoutMillis   int    `json:"timeout_ms"`
 
 	Key, Field, Note, Cursor string
 	Then                     []struct {
@@ -169,8 +170,8 @@ func (d *driver) open(c *command) error {
 		return string(token), err
 	}
 	d.timeout = time.Duration(c.TimeoutMillis) * time.Millisecond
-	if d.client, err = client.New(config); err == nil && c.Outbox != "" {
-		d.outbox, err = outbox.Open(outbox.Config{Path: c.Outbox, Client: config})
+	if d.client, err = client.New(config); err == nil && c.Outbox != nil {
+		d.outbox, err = outbox.Open(outbox.Config{Path: *c.Outbox, Client: config})
 	}
 	return err
 }

@@ -12,6 +12,8 @@ import org.json.JSONObject;
  * Its calls block, so keep them off Android's main thread. An interrupt ends the retrying.
  */
 public final class Client implements Closeable {
+    private static final int MAX_PAGE_EVENTS = 1000;
+
     final String name;
     final Transport transport;
     private final Writer writer;
@@ -71,13 +73,22 @@ public final class Client implements Closeable {
 
     /** Reads one page of a history. Positions count from 1, and 0 means the first that is kept. */
     public Page history(String key, String field, long from, int limit) throws WaybillException {
-        return page(key, field, "from=" + notNegative(from) + "&limit=" + notNegative(limit));
+        return new Page(page(key, field, "cursor=new&from=" + notNegative(from) + "&limit=" + notNegative(limit), deadline()), "");
     }
 
     /** Reads the newest events of a history, oldest first. */
     public Page newest(String key, String field, int count) throws WaybillException {
-        // A node takes last=0 for no last.
-        return notNegative(count) == 0 ? new Page(new JSONObject(), "") : page(key, field, "last=" + count);
+        long wanted = Math.min(notNegative(count), MAX_PAGE_EVENTS), deadline = deadline();
+        Page newest = new Page(new JSONObject(), "");
+        for (String query = "cursor=new&last=" + wanted; newest.events.size() < wanted; ) { // A page that is full ends before the newest.
+            JSONObject body = page(key, field, query, deadline);
+            newest.events.addAll(new Page(body, "").events);
+            if (!body.has("next")) {
+                break;
+            }
+            query = "cursor=" + escape(body.optString("cursor")) + "&limit=" + (wanted - newest.events.size());
+        }
+        return newest;
     }
 
     /** Returns a feed's next events after a cursor, or from the first if that is null or empty. It waits for one, through any outage. */
@@ -98,8 +109,8 @@ public final class Client implements Closeable {
         transport.close();
     }
 
-    private Page page(String key, String field, String query) throws WaybillException {
-        return new Page(transport.read(pathOf(key, field) + "&cursor=new&" + query, new Patience(deadline()), 0), "");
+    private JSONObject page(String key, String field, String query, long deadline) throws WaybillException {
+        return transport.read(pathOf(key, field) + "&" + query, new Patience(deadline), 0);
     }
 
     private static String pathOf(String key, String field) {

@@ -56,13 +56,14 @@ final class Connection {
     }
 
     /** Runs moved after each piece of the request. */
-    void send(String path, String token, byte[] data, Runnable moved) throws IOException {
+    void send(String path, String token, String cluster, byte[] data, Runnable moved) throws IOException {
         if (in == null) {
             open();
         }
         String target = tls == null && proxy.type() == Proxy.Type.HTTP ? "http://" + node.getRawAuthority() + path : path;
         write((data.length == 0 ? "GET " : "POST ") + target + " HTTP/1.1\r\nHost: " + node.getRawAuthority() + "\r\nAccept-Encoding: identity\r\n"
                 + (token.isEmpty() ? "" : "Authorization: Bearer " + token + "\r\n")
+                + (cluster.isEmpty() ? "" : "Waybill-Cluster: " + cluster + "\r\n")
                 + (data.length == 0 ? "" : "Content-Type: application/json\r\nContent-Length: " + data.length + "\r\n") + "\r\n");
         moved.run();
         for (int at = 0; at < data.length; at += PIECE) {

@@ -6,6 +6,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
@@ -28,6 +29,9 @@ final class Link {
     private final Monitor monitor;
     private final Deque<Connection> idle = new ArrayDeque<>();
     private volatile boolean slow;
+    /** The cluster that requests are meant for, and the one that each address has last named. */
+    private volatile String cluster = "";
+    private final String[] named;
 
     Link(List<String> urls, SSLSocketFactory tls, Monitor monitor) {
         int secured = 0;
@@ -46,6 +50,7 @@ final class Link {
         Collections.shuffle(nodes);
         this.tls = tls == null && secured > 0 ? HttpsURLConnection.getDefaultSSLSocketFactory() : tls;
         this.monitor = monitor;
+        named = new String[nodes.size()];
     }
 
     /** Sends a request, which the node may hold for {@code wait}, and reads its answer. */
@@ -56,7 +61,7 @@ final class Link {
         Connection connection = take(visit);
         try {
             Task<Reply> task = new Task<>(monitor, () -> {
-                connection.send(path, token, data, () -> limit.set(Moment.uptime() + patience));
+                connection.send(path, token, cluster, data, () -> limit.set(Moment.uptime() + patience));
                 return connection.receive(() -> limit.set(Moment.uptime() + SILENCE));
             });
             while (!monitor.await(() -> task.done, Math.min(limit.get(), deadline))) {
@@ -75,6 +80,16 @@ final class Link {
             return task.result;
         } finally {
             giveBack(visit, connection, reusable);
+        }
+    }
+
+    /** An address may be given to another cluster. That becomes ours only if it has most of them, as after a restore. */
+    synchronized void hear(long visit, String told) {
+        if (told != null && told.matches("[!-~]+")) {
+            named[(int) (visit % named.length)] = told;
+            if (cluster.isEmpty() || 2 * Collections.frequency(Arrays.asList(named), told) > named.length) {
+                cluster = told;
+            }
         }
     }
 

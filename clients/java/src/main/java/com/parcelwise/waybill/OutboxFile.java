@@ -16,6 +16,9 @@ public class OutboxFile implements Storage {
     private final Storage lock, database;
 
     public OutboxFile(File file, Opener opener) throws IOException {
+        if (file.getPath().isEmpty() || file.getPath().equals(":memory:")) {
+            throw new IOException("an outbox needs a file");
+        }
         String path = file.getCanonicalPath();
         lock = opener.open(new File(path + "-lock"));
         try {

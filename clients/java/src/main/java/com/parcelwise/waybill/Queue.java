@@ -34,7 +34,7 @@ final class Queue {
         "PRAGMA user_version = 2",
     };
     /** The room that is kept for a commit's journal, and for each write's id and result. */
-    private static final int COMMIT_ROOM = 256 << 10, WRITE_ROOM = 512;
+    private static final int COMMIT_ROOM = 64 << 10, WRITE_ROOM = 512;
 
     /** One row that each commit changes. If it is not as this process left it, another has the file. */
     private static final class Head {
@@ -65,7 +65,11 @@ final class Queue {
     Queue(Storage storage) throws IOException {
         this.storage = storage;
         try {
-            room = new Room(run("PRAGMA database_list").get(0)[2]);
+            String path = run("PRAGMA database_list").get(0)[2];
+            if (path == null || path.isEmpty()) {
+                throw new IOException("an outbox needs a file");
+            }
+            room = new Room(path);
             withRoom(this::takeOver);
         } catch (IOException | RuntimeException e) {
             storage.close();

@@ -7,7 +7,7 @@ import java.util.Random;
 
 /** A file of nothing, which keeps the room on the disk that sending will need. */
 final class Room {
-    private static final int STEP = 64 << 10;
+    private static final int STEP = 4 << 10;
 
     private final File file;
 

@@ -43,7 +43,9 @@ final class Transport {
             long visit = link.visit;
             String shown = token.value;
             try {
-                last = Response.from(path, link.exchange(visit, path, shown, data, patience.deadline, wait));
+                Connection.Reply reply = link.exchange(visit, path, shown, data, patience.deadline, wait);
+                last = Response.from(path, reply);
+                link.hear(visit, reply.headers.get("waybill-cluster"));
             } catch (IOException e) {
                 last = new Response("UNREACHABLE", e.toString());
             }
