@@ -1,6 +1,6 @@
 # outbox-locks-lost
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library, after 1.0.0.
 
@@ -12,6 +12,8 @@ is let in and queues a write. The daemon's next put, from its stale cache, gets 
 
 **Cause**, by the lines of 1.0.0. The Go outbox locks only a side file, which can be removed (client/outbox/internal/mirror/mirror.go:40). The Python outbox's lock does not pass to a forked child.
 
-**Fix.** None has been tried yet.
+**Fix.** For Go, that of [two-names-one-outbox](two-names-one-outbox.md). For Python, that of [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md): the daemon's put is refused.
 
-**Test.** `test/known/outbox-locks-lost`, which is expected to fail.
+**Cost.** See those.
+
+**Test.** `outbox-second-program` and `TestPythonForks` in `clients/conformance`.

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -45,7 +46,12 @@ type command struct {
 
 type op struct{ api.Op }
 
-func (o *op) UnmarshalJSON(data []byte) error { return protojson.Unmarshal(data, &o.Op) }
+func (o *op) UnmarshalJSON(data []byte) error {
+	if bytes.Contains(data, []byte(`":null`)) {
+		return errors.New("no function of the library takes a null")
+	}
+	return protojson.Unmarshal(data, &o.Op)
+}
 
 type ops []op
 
@@ -165,9 +171,19 @@ func (d *driver) open(c *command) error {
 	}
 	config := client.Config{Name: c.Name, Addrs: c.Nodes, Token: c.Token, TLS: &tls.Config{RootCAs: x509.NewCertPool()}}
 	config.TLS.RootCAs.AppendCertsFromPEM(authority)
-	config.RenewToken = func(context.Context) (string, error) {
-		token, err := os.ReadFile(c.TokenFile)
-		return string(token), err
+	config.RenewToken = func(ctx context.Context) (string, error) {
+		// The library asks that this return once ctx ends.
+		read := make(chan string, 1)
+		go func() {
+			token, _ := os.ReadFile(c.TokenFile) // No node takes an empty one.
+			read <- string(token)
+		}()
+		select {
+		case token := <-read:
+			return token, nil
+		case <-ctx.Done():
+			return "", ctx.Err()
+		}
 	}
 	d.timeout = time.Duration(c.TimeoutMillis) * time.Millisecond
 	if d.client, err = client.New(config); err == nil && c.Outbox != nil {
