@@ -67,5 +67,6 @@ class Room:
                 file.write(os.urandom(_ROOM_STEP))  # Zeros may take no room.
 
     def give(self, size: int) -> None:
+        """Frees so much and a quarter of the rest. All at once might go to another program."""
         with contextlib.suppress(OSError):
-            os.truncate(self._path, max(os.path.getsize(self._path) - size, 0))
+            os.truncate(self._path, max(os.path.getsize(self._path) - size, 0) * 3 // 4)

@@ -108,9 +108,10 @@ class Queue:
             number, count = self._head.last + 1, self._head.count + 1
             if count > most:
                 raise OutboxFull(f"the outbox holds {most} writes")
-            self._largest = max(len(text), self._largest if count > 1 else 0)
+            # Rows that grow split their pages, so they may come to take twice as many.
+            used = (self._value("PRAGMA page_count") - self._value("PRAGMA freelist_count")) * self._value("PRAGMA page_size")
             try:
-                self._room.keep(_COMMIT_ROOM + 2 * self._largest + _WRITE_ROOM * count, at_most=count == 1)
+                self._room.keep(_COMMIT_ROOM + used + 2 * len(text) + _WRITE_ROOM * count, at_most=count == 1)
             except OSError as error:
                 raise OutboxFull(f"the disk lacks the room to send another write: {error}") from error
             self._change(("INSERT INTO writes VALUES (?, 0, ?, ?)", (number, text, _checksum(number, 0, text))), last=number, count=count)
@@ -170,9 +171,7 @@ class Queue:
             raise Damaged(f"{self._path} is damaged, or is from a later release")
         for statement in _TABLES if version == 0 else []:
             self._db.execute(statement)
-        count, highest, self._largest = self._db.execute(
-            "SELECT count(*), coalesce(max(number), 0), coalesce(max(length(entry)), 0) FROM writes"
-        ).fetchone()
+        count, highest = self._db.execute("SELECT count(*), coalesce(max(number), 0) FROM writes").fetchone()
         if version == 2:
             text, checksum = self._db.execute("SELECT head, checksum FROM head").fetchone() or ("", -1)
             if checksum != _checksum(text) or int(text.split()[1]) != count:
@@ -203,7 +202,7 @@ class Queue:
         try:
             self._change(statement, **head)
         except sqlite3.OperationalError:
-            self._room.give(_COMMIT_ROOM + 2 * self._largest)
+            self._room.give(_COMMIT_ROOM)
             self._change(statement, **head)
 
     def _change(self, statement: Statement | None, **head: int | str) -> None:

@@ -81,9 +81,10 @@ export class Room {
     }
   }
 
+  /** Frees so much and a quarter of the rest. All at once might go to another program. */
   give(size: number): void {
     try {
-      fs.truncateSync(this.#path, Math.max(this.#size() - size, 0));
+      fs.truncateSync(this.#path, Math.floor(Math.max(this.#size() - size, 0) * 0.75));
     } catch {
       // Then there is none to give.
     }

@@ -60,7 +60,6 @@ export class Queue {
   readonly #lock: Database.Database;
   #db!: Database.Database;
   #head!: Head;
-  #largest = 0;
   /** The head of a commit that failed, and may have been made all the same. */
   #doubted?: Head;
   /** It was made, and the disk may lack it. */
@@ -98,9 +97,10 @@ export class Queue {
       throw new OutboxFull(`the outbox holds ${most} writes`);
     }
     const text = JSON.stringify({ number, ...unnumbered });
-    this.#largest = Math.max(Buffer.byteLength(text), count > 1 ? this.#largest : 0);
+    // Rows that grow split their pages, so they may come to take twice as many.
+    const used = this.#using(() => (this.#value("PRAGMA page_count") - this.#value("PRAGMA freelist_count")) * this.#value("PRAGMA page_size"));
     try {
-      this.#room.keep(commitRoom + 2 * this.#largest + writeRoom * count, count === 1);
+      this.#room.keep(commitRoom + used + 2 * Buffer.byteLength(text) + writeRoom * count, count === 1);
     } catch (error) {
       throw new OutboxFull(`the disk lacks the room to send another write: ${error}`);
     }
@@ -170,7 +170,7 @@ export class Queue {
       if (!fromSQLite(error, /FULL|IOERR|CANTOPEN/)) {
         throw error;
       }
-      this.#room.give(commitRoom + 2 * this.#largest);
+      this.#room.give(commitRoom);
       change();
     }
   }
@@ -184,7 +184,7 @@ export class Queue {
         throw new Damaged(`${this.#path} is damaged, or is from a later release`);
       }
       this.#db.exec(version === 0 ? tables : "");
-      const [[count, highest, largest]] = this.#rows("SELECT count(*), coalesce(max(number), 0), coalesce(max(length(entry)), 0) FROM writes");
+      const [[count, highest]] = this.#rows("SELECT count(*), coalesce(max(number), 0) FROM writes");
       let last: number;
       if (version === 2) {
         const [text, sum] = this.#rows("SELECT head, checksum FROM head")[0] ?? ["", -1];
@@ -200,7 +200,7 @@ export class Queue {
         last = Math.max(highest, this.#value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence"));
         this.#db.exec(addHead);
       }
-      [this.#head, this.#largest] = [{ last, count, change: newChange(), owner: files.processName() }, largest];
+      this.#head = { last, count, change: newChange(), owner: files.processName() };
       this.#commit(this.#head);
     });
   }

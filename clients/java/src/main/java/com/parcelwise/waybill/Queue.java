@@ -56,7 +56,6 @@ final class Queue {
     private final Storage storage;
     private Room room;
     private Head head;
-    private long largest;
     /** The head of a commit that failed, and may have been made all the same. */
     private Head doubted;
     /** It was made, and the disk may lack it. */
@@ -94,9 +93,10 @@ final class Queue {
             throw new Full("the outbox is full: forget some results first");
         }
         String text = entry.encode();
-        largest = Math.max(text.getBytes(UTF_8).length, next.count > 1 ? largest : 0);
+        // Rows that grow split their pages, so they may come to take twice as many.
+        long used = (number("PRAGMA page_count") - number("PRAGMA freelist_count")) * number("PRAGMA page_size");
         try {
-            room.keep(COMMIT_ROOM + 2 * largest + WRITE_ROOM * next.count, next.count == 1);
+            room.keep(COMMIT_ROOM + used + 2 * text.getBytes(UTF_8).length + WRITE_ROOM * next.count, next.count == 1);
         } catch (IOException e) {
             throw new Full("the disk lacks the room to send another write: " + e);
         }
@@ -152,9 +152,8 @@ final class Queue {
             if (version.equals("0")) {
                 runAll(TABLES);
             }
-            String[] rows = run("SELECT count(*), coalesce(max(number), 0), coalesce(max(length(entry)), 0) FROM writes").get(0);
+            String[] rows = run("SELECT count(*), coalesce(max(number), 0) FROM writes").get(0);
             long last = version.equals("2") ? lastInHead(rows[0]) : addHead(Long.parseLong(rows[1]));
-            largest = Long.parseLong(rows[2]);
             head = new Head(last, Long.parseLong(rows[0]), Processes.name("self"));
             commit(head);
         });
@@ -174,7 +173,7 @@ final class Queue {
 
     private long addHead(long highest) throws IOException {
         runAll(ADD_HEAD);
-        return Math.max(highest, Long.parseLong(value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence")));
+        return Math.max(highest, number("SELECT coalesce(max(seq), 0) FROM sqlite_sequence"));
     }
 
     /** Nothing is read from a commit that failed, until a later one has put it on disk. */
@@ -200,7 +199,7 @@ final class Queue {
         } catch (Damaged | InDoubt | Locked e) {
             throw e;
         } catch (IOException e) {
-            room.give(COMMIT_ROOM + 2 * largest);
+            room.give(COMMIT_ROOM);
             change.make();
         }
     }
@@ -257,6 +256,10 @@ final class Queue {
     private String value(String query) throws IOException {
         List<String[]> rows = run(query);
         return rows.isEmpty() ? "" : String.valueOf(rows.get(0)[0]);
+    }
+
+    private long number(String query) throws IOException {
+        return Long.parseLong(value(query));
     }
 
     private void runAll(String[] statements) throws IOException {

@@ -28,9 +28,10 @@ final class Room {
         }
     }
 
+    /** Frees so much and a quarter of the rest. All at once might go to another program. */
     void give(long size) {
         try (RandomAccessFile room = new RandomAccessFile(file, "rw")) {
-            room.setLength(Math.max(room.length() - size, 0));
+            room.setLength(Math.max(room.length() - size, 0) * 3 / 4);
         } catch (IOException e) {
             // Then there is none to give.
         }
