@@ -69,7 +69,7 @@ func (r *rig) start(settings object) *driver {
 
 func (r *rig) tryStart(settings object) (*driver, reply) {
 	program := exec.Command("bash", "-c", "exec "+r.prefix+" env "+r.clock.environment()+" "+r.environment+" "+r.command)
-	program.Stderr = r.t.Output()
+	program.Dir, program.Stderr = r.t.TempDir(), r.t.Output()
 	program.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	commands, err := program.StdinPipe()
 	require.NoError(r.t, err)
