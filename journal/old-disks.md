@@ -95,7 +95,7 @@ Most of that price can be saved. A process restarts far more often than a machin
 | Tempting | Why not |
 |---|---|
 | Three answers of four will do | The fourth may be the leader, which still counts the forgotten acknowledgement. |
-| Ask the replica's own members | They are as old as its disk. |
+| Ask the replica's own members | They are as old as its disk. So it asks the newest that anybody names, and whoever calls it: in one seed of 10,000, nobody else knew of the one replica that was left. |
 | A disk that falls short of its own mark is set aside | Putting back all nodes, or a cluster of one, would set everything aside. |
 | A time-out ends the wait | It would turn any long absence into a silent loss. |
 | An empty disk never excuses its voter | A loss of power that kills one disk would need an operator. So it does, unless something tells against our own. |

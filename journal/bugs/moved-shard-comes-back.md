@@ -23,4 +23,4 @@ Peers keep the marks of earlier disks. A snapshot for a new replica does not rep
 
 **Cost.** The fuller answer needs format 4. See [the design](../old-disks.md#what-it-costs).
 
-**Test.** `TestDiskGoesBackToOtherMembers` and `TestDiskGoesBackToAShardThatHasLeft` in `internal/verify/sim`, and the planted bugs `reboot-asks-its-old-members` and `reboot-excuses-a-tombstone`.
+**Test.** `TestDiskGoesBackToOtherMembers`, `TestDiskGoesBackToAShardThatHasLeft` and `TestSnapshotOfAnotherHistoryReplacesNothing` in `internal/verify/sim`, and the planted bugs `reboot-asks-its-old-members` and `reboot-excuses-a-tombstone`.

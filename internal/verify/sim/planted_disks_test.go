@@ -39,7 +39,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "return d.active && last.Before(d.last)", new: "return false",
 	},
 	{
-		name: "reboot-votes-twice", breaks: OneOwner, seeds: TightSeeds,
+		name: "reboot-votes-twice", breaks: OneOwner, script: "TestDiskGoesBackOnAVote",
 		file: "engine/shard/inquiry.go",
 		old:  "if term = max(term, w.Term); last", new: "if last",
 	},
@@ -54,7 +54,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "ours(m) && !q.env.Suspect", new: "ours(m)",
 	},
 	{
-		name: "reboot-excuses-a-tombstone", breaks: SameEntries, script: "TestDiskGoesBackToAShardThatHasLeft",
+		name: "reboot-excuses-a-tombstone", breaks: OneOwner, script: "TestDiskGoesBackToAShardThatHasLeft",
 		file: "engine/shard/inquiry.go",
 		old:  "return w.Holds && w.Replica == m.ID", new: "return w.Replica == m.ID",
 	},
@@ -72,6 +72,11 @@ var plantedDiskBugs = []plantedBug{
 		name: "reboot-forgets-its-words-with-a-snapshot", breaks: Liveness, script: "TestWordsOutlastASnapshot",
 		file: "engine/shard/doubt.go",
 		old:  "{ r.doubt.Doubt = d }", new: "{}",
+	},
+	{
+		name: "reboot-asks-no-caller", breaks: Liveness, script: "TestRebootedReplicaFindsAMemberThatItNeverKnew",
+		file: "engine/shard/doubt.go",
+		old:  "append(d.peerNodes(), d.callers...)", new: "d.peerNodes()",
 	},
 	{
 		name: "reboot-ignores-the-operator", breaks: Liveness, script: "TestOperatorEndsTheWait",
@@ -94,7 +99,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "if seconded ||", new: "if true || seconded ||",
 	},
 	{
-		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestLateWitnessOfAMendedDisk",
+		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestWitnessReturnsAfterTheDiskIsMended",
 		file: "engine/liveness/witness.go",
 		old:  "stale != nil && !madeUp;", new: "stale != nil && (true || !madeUp);",
 	},

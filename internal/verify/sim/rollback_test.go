@@ -8,8 +8,10 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
+	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 func (s script) staysOwnerless() {
@@ -101,6 +103,35 @@ func TestHolderAnswersAndIsGone(t *testing.T) {
 	})
 }
 
+// The disk forgets a vote, whose winner has led but has no entry to show for it.
+func TestDiskGoesBackOnAVote(t *testing.T) {
+	tell(t, 3, func(s script) {
+		lagging, winner, victim := s.cast()
+		s.runFor(time.Second)
+		victim.backUp()
+		winner.backUp()
+		lagging.stop(killed)
+		s.until("one has won", func() bool {
+			if victim.process.core.Replica(0).Leads() {
+				winner, victim = victim, winner
+			}
+			return winner.process.core.Replica(0).Leads()
+		})
+		s.cutPower()
+		s.runFor(time.Second)
+		s.putBack(victim)
+		s.cut(winner, lagging, 10*time.Second)
+		s.cut(lagging, winner, 10*time.Second)
+		s.startAll()
+		s.until("it has had every word", func() bool {
+			return victim.process == nil || len(victim.process.core.Replica(0).WaitsFor()) == 0
+		})
+		winner.stop(killed)
+		s.runFor(10 * time.Second)
+		winner.start()
+	})
+}
+
 func TestEmptyDiskDoesNotSpeakForTheLostOne(t *testing.T) {
 	tell(t, 3, func(s script) {
 		wr, victim, holder, lagging := s.leaveOneHolder(killed)
@@ -122,24 +153,25 @@ func TestEmptyDiskDoesNotSpeakForTheLostOne(t *testing.T) {
 func TestDiskGoesBackToAnOwnerThatWasPaused(t *testing.T) {
 	tell(t, 3, func(s script) {
 		zombie, victim, holder := s.cast()
-		s.cut(zombie, holder, 30*time.Second)
-		s.cut(holder, zombie, 30*time.Second)
-		s.isolate(zombie, 5*time.Second)
-		zombie.process.pause(5 * time.Second)
+		s.isolate(zombie, 12*time.Second)
+		zombie.process.pause(12 * time.Second)
 		s.runFor(10 * time.Millisecond)
 		victim.backUp()
 		s.runFor(3 * time.Second)
 		wr := s.apply(holder)
 		victim.stop(powerCut)
-		holder.stop(powerCut)
+		s.forgetMarks(victim)
 		s.putBack(victim)
-		s.startAll()
-		s.runFor(2 * time.Second)
-		for range 10 {
+		victim.start()
+		s.until("the holder has had time to answer", func() bool { return s.now > zombie.process.pausedUntil-time.Second })
+		s.cut(holder, zombie, 6*time.Second)
+		s.cut(zombie, holder, 6*time.Second)
+		s.cut(holder, victim, 6*time.Second)
+		s.runFor(time.Second)
+		for range 20 {
 			s.submitWrite(zombie, s.stamped(zombie))
 			s.runFor(200 * time.Millisecond)
 		}
-		s.runFor(25 * time.Second)
 		s.rest()
 		s.replays(zombie, wr)
 	})
@@ -169,6 +201,7 @@ func TestOldMachineMeetsAPeerThatHadNoTimeToLog(t *testing.T) {
 		s.runFor(3 * time.Second)
 		s.submitWrite(holder, s.stamped(holder))
 		s.runFor(time.Second)
+		lagging.stop(killed)
 		s.cutPower()
 		lagging.stalledUntil = 0
 		s.runFor(time.Second)
@@ -226,25 +259,27 @@ func (s script) forgetMarks(m *machine) {
 	}
 }
 
-// The whole shard has moved on. One old member has a tombstone, and the other was away.
+// The whole shard has moved on, and is then ordered back. One old member has a tombstone, and the other was away.
 func TestDiskGoesBackToAShardThatHasLeft(t *testing.T) {
-	tell(t, 6, func(s script) {
+	tell(t, 7, func(s script) {
 		victim, buried, away := s.cast()
 		away.stop(killed)
 		s.runFor(time.Second)
 		victim.backUp()
-		old, heirs := s.layout(), s.others()
+		heirs := s.others()[:3]
 		s.place(0, heirs[0].id, heirs[1].id, heirs[2].id)
 		s.until("the replica is deleted", func() bool { return buried.process.core.Replica(0) == nil && victim.process.core.Replica(0) == nil })
 		s.runFor(15 * time.Second)
 		s.apply(heirs[0])
 		victim.stop(powerCut)
 		for _, m := range heirs {
-			s.isolate(m, 30*time.Second)
+			s.isolate(m, 45*time.Second)
 		}
+		s.place(0, victim.id, buried.id, away.id)
+		s.runFor(15 * time.Second)
+		victim.layout = s.layout()
 		s.forgetMarks(victim)
 		s.putBack(victim)
-		victim.layout, away.layout = old, old
 		s.startAll()
 		s.runFor(30 * time.Second)
 		s.rest()
@@ -288,5 +323,48 @@ func TestRehearsedCopyCondemnsNobody(t *testing.T) {
 		s.runFor(time.Second)
 		s.apply(owner)
 		copied.start()
+	})
+}
+
+// The disk had lost nothing that mattered, and has made up for it. Then the peer that it did without returns with a mark against it.
+func TestWitnessReturnsAfterTheDiskIsMended(t *testing.T) {
+	tell(t, 3, func(s script) {
+		witness, victim, lagging := s.cast()
+		lagging.stop(killed)
+		s.runFor(time.Second)
+		victim.backUp()
+		s.runFor(2 * time.Second)
+		witness.stop(killed)
+		victim.stop(powerCut)
+		s.runFor(time.Second)
+		s.putBack(victim)
+		victim.start()
+		lagging.start()
+		s.runFor(3 * time.Second)
+		s.True(victim.process.core.DoWithout(witness.id))
+		s.until("the doubt is lifted", func() bool { return victim.process.core.Ready() == nil })
+		victim.disk.harmed = false
+		witness.start()
+	})
+}
+
+// unwanted stands for the data of a snapshot that must be declined.
+type unwanted struct{ state.Staged }
+
+func (unwanted) Discard() {}
+
+// A group that was revived from old disks hands out later ids, and would overwrite the true replicas.
+func TestSnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		revived := *owner.process.core.Replica(0).Summary()
+		revived.Replica += 10 << 16
+		revived.Group = membership.Group{Members: []membership.Member{{ID: revived.Replica, Disk: owner.disk.id}}}
+		wr, declined := s.apply(owner), false
+		owner.process.between(func() {
+			owner.process.core.ReceiveSnapshot(revived, unwanted{}, func(installed bool) { declined = !installed })
+		})
+		s.until("it is declined", func() bool { return declined })
+		s.replays(owner, wr)
 	})
 }
