@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -21,7 +22,8 @@ var errNotProtobuf = errors.New("it is not protobuf")
 //
 // Two bytes can stand for a message that takes a hundred once decoded, so they are counted
 // first. A field that the schema lacks is an error, as it may be a condition from a later
-// version, which must not be dropped in silence.
+// version, which must not be dropped in silence. So is all else that decoding would drop and JSON refuses:
+// a second value of a field, a second member of a oneof, and the high bits of a number that has 32.
 func Screen(encoded []byte, schema protoreflect.MessageDescriptor) error {
 	left := MaxParts
 	return screen(encoded, schema, &left)
@@ -34,6 +36,7 @@ func ScreenWhole(encoded []byte, schema protoreflect.MessageDescriptor) error {
 }
 
 func screen(encoded []byte, schema protoreflect.MessageDescriptor, left *int) error {
+	var seen uint64 // by the index of a field, or of the first in its oneof
 	for len(encoded) > 0 {
 		if *left--; *left < 0 {
 			return ErrTooManyParts
@@ -50,6 +53,14 @@ func screen(encoded []byte, schema protoreflect.MessageDescriptor, left *int) er
 		if size = protowire.ConsumeFieldValue(number, kind, encoded); size < 0 {
 			return errNotProtobuf
 		}
+		if err := screenOnce(field, &seen); err != nil {
+			return err
+		}
+		if field.Kind() == protoreflect.Uint32Kind && kind == protowire.VarintType {
+			if value, _ := protowire.ConsumeVarint(encoded); value > math.MaxUint32 {
+				return fmt.Errorf("%s is %d, and the limit is %d", field.Name(), value, uint32(math.MaxUint32))
+			}
+		}
 		if field.Message() != nil && kind == protowire.BytesType {
 			content, _ := protowire.ConsumeBytes(encoded)
 			if err := screen(content, field.Message(), left); err != nil {
@@ -58,6 +69,19 @@ func screen(encoded []byte, schema protoreflect.MessageDescriptor, left *int) er
 		}
 		encoded = encoded[size:]
 	}
+	return nil
+}
+
+func screenOnce(field protoreflect.FieldDescriptor, seen *uint64) error {
+	first := field
+	if oneof := field.ContainingOneof(); oneof != nil {
+		first = oneof.Fields().Get(0)
+	}
+	bit := uint64(1) << first.Index()
+	if *seen&bit != 0 && field.Cardinality() != protoreflect.Repeated {
+		return fmt.Errorf("%s has %s, and already had that or another in its place", field.ContainingMessage().Name(), field.Name())
+	}
+	*seen |= bit
 	return nil
 }
 

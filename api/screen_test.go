@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 func encodeWrite(ops ...*Op) []byte {
@@ -31,4 +32,28 @@ func TestScreenCountsPartsBeforeAnyIsDecoded(t *testing.T) {
 	require.ErrorIs(t, err, ErrTooManyParts)
 	require.EqualValues(t, 1<<20, request.Tag)
 	require.Less(t, testing.AllocsPerRun(10, func() { DecodeRequest(flood) }), 5.0)
+}
+
+func TestScreenRefusesWhatDecodingWouldDrop(t *testing.T) {
+	op := func(parts ...*Op) (encoded []byte) {
+		for _, part := range parts {
+			encoded = AppendMessage(encoded, part)
+		}
+		return encoded
+	}
+	ttl := func(seconds uint64) []byte {
+		number := expire.ProtoReflect().Descriptor().Fields().ByName("expire").Number()
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), protowire.AppendVarint([]byte{1 << 3}, seconds))
+	}
+	schema := expire.ProtoReflect().Descriptor()
+	require.ErrorContains(t, Screen(op(move, add), schema), "Op has add, and already")
+	require.ErrorContains(t, Screen(op(add, add), schema), "Op has add, and already")
+	require.ErrorContains(t, Screen(ttl(1<<32+2), schema), "ttl_seconds")
+	require.NoError(t, Screen(ttl(1<<32-1), schema))
+
+	cancel := &Request{Request: &Request_Cancel{Cancel: &WriteID{Client: "c", Seq: MinSeq, Key: "k"}}}
+	both := AppendMessage(encodeWrite(add), cancel)
+	require.False(t, new(Plain).Begin(both))
+	_, err := DecodeRequest(both)
+	require.Error(t, err)
 }

@@ -10,7 +10,23 @@ import (
 
 // Last reads the newest events of a history, up to count of them, oldest first.
 func (c *Client) Last(ctx context.Context, key, field string, count int) (*api.HistoryPage, error) {
-	return c.readPage(ctx, &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents))})
+	request := &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents))}
+	page, err := c.readPage(ctx, request)
+	if page.GetNext() == 0 {
+		return page, err
+	}
+	// They take several pages, and only a cursor makes sure that those are of one history.
+	all, wanted := new(api.HistoryPage), request.Last
+	for request.Cursor = api.NewCursor; ; {
+		if page, err = c.readPage(ctx, request); err != nil {
+			return nil, err
+		}
+		all.Events, wanted = append(all.Events, page.Events...), wanted-uint32(len(page.Events))
+		if page.Next == 0 || wanted == 0 {
+			return all, nil
+		}
+		request = &api.HistoryRequest{Key: key, Field: field, Cursor: page.Cursor, Limit: wanted}
+	}
 }
 
 // AwaitHistory is History, but waits for an event at from. If none comes in time, the page is empty.

@@ -229,3 +229,11 @@ func TestTapSendsACopy(t *testing.T) {
 		require.Equal(t, 3, tap.responses, "the map, the write and the copy")
 	})
 }
+
+func TestAnAsynchronousCallNeedsACallback(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{})
+		requireOnly(t, c.WriteAsync(t.Context(), key, []Op{Append("log", "a")}, nil), ErrInvalid)
+		requireOnly(t, c.GetAsync(t.Context(), key, nil), ErrInvalid)
+	})
+}

@@ -58,6 +58,9 @@ func (d *driver) submit(ctx context.Context, r *request) error {
 	if answer := r.call.Check(); answer != nil {
 		return refused(answer)
 	}
+	if r.awaited == nil && r.written == nil && r.got == nil && r.paged == nil {
+		return refused(api.Refusal(api.Cause_MALFORMED, "an asynchronous call needs a callback"))
+	}
 	// A retry takes its place in the order, even if nobody waits for it.
 	if err := ctx.Err(); err != nil && r.call.Kind != session.Retry {
 		return r.unanswered(err)

@@ -138,6 +138,15 @@ func TestConsoleSettlesADisputeAboutHostileText(t *testing.T) {
 
 	b.submit("#dispute", map[string]string{"client": "nobody"})
 	b.see("#outcome", "UNKNOWN")
+
+	deletion := write{Client: "spaced ", Seq: c.now(node), Key: key, Ops: []op{{"delete": {"field": "__proto__"}}}}
+	try(node, "/v1/write", deletion) // Its result is no string, which a reply can't hold.
+	b.submit("#dispute", map[string]string{"client": deletion.Client, "seq": fmt.Sprint(deletion.Seq)})
+	b.see("#outcome", "APPLIED existed true")
+
+	node.Kill()
+	b.submit("#dispute", map[string]string{"client": "", "seq": ""})
+	b.see("#findings", "The record could not be read")
 }
 
 func TestConsoleAsksForAToken(t *testing.T) {

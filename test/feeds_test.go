@@ -157,3 +157,17 @@ func TestACursorKeepsItsPositionInASecondRestore(t *testing.T) {
 	answer := read(third, cursor)
 	require.Equal(t, []string{"REWOUND", "3"}, []string{answer.Cause, answer.Position})
 }
+
+func TestTheNewestEventsMayTakeSeveralPages(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
+	library, err := client.Dial(t.Context(), client.Config{Name: "billing", Addrs: c.Addresses()})
+	require.NoError(t, err)
+	defer library.Close()
+	for range 30 {
+		c.publish(event(strings.Repeat("x", 60<<10)))
+	}
+	page, err := library.Last(t.Context(), "feed", "history", 20)
+	require.NoError(t, err)
+	require.Len(t, page.Events, 20)
+	require.EqualValues(t, 30, page.Events[19].Position)
+}

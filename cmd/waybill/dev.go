@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
@@ -28,6 +29,9 @@ func newDevCommand() *cobra.Command {
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			config.Flags = args
+			if err := cluster.CheckWindow(config.Window); err != nil {
+				return err
+			}
 			if err := resumeDev(cmd, &config); err != nil {
 				return err
 			}

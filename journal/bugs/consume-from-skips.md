@@ -1,6 +1,6 @@
 # consume-from-skips
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the protocols, after 1.0.0.
 
@@ -9,8 +9,11 @@ ConsumeFrom that has caught up gets no cursor until its first wait of 2 s ends. 
 that wait, the owner, which had seen the old history for this very read, serves it afresh, and gives it a cursor
 of no history, at the old position. The first ten events of the next history, however much later, are then skipped.
 
-**Cause**, by the lines of 1.0.0. a read with cursor=new that has to wait is given no cursor until its wait ends (internal/engine/owner/history.go:41-42). When the history changes, `wake` (readers.go:92-99) sees the other incarnation, but submits the same request again, whose start has Incarnation 0, so history.go:21 passes. It ends with the cursor {0, lineage, 11}, which fits any later history.
+**Cause.** A read with `cursor=new` waited before it had a cursor. When its history was deleted it was served afresh, and left with one that fits any later history.
 
-**Fix.** None has been tried yet.
+**Fix.** If the history has events, such a read is given its cursor at once, and waits with that. The port and the library ask again, as after any empty page.
+The simulator's check that no read is given up early now excuses exactly this case.
 
-**Test.** `test/known/consume-from-skips`, which is expected to fail.
+**Cost.** One more round trip when a consumer starts.
+
+**Test.** `TestAReaderWaitsOnlyWithACursorOfItsHistory` in `owner`.

@@ -1,6 +1,6 @@
 # two-kinds-in-one-op
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the protocols, after 1.0.0.
 
@@ -8,8 +8,10 @@
 and all members but the last are dropped in silence: money that is never added, or a condition that is never checked.
 Node's usual gRPC library sends exactly these bytes for the object that JSON refuses.
 
-**Cause**, by the lines of 1.0.0. api/screen.go:30-56 refuses unknown fields but lets a second member of a oneof through, and UnmarshalVT then keeps the last (screen.go:82, server/rpc_methods.go:93-95).
+**Cause.** The screen refused unknown fields, but let through a second member of a oneof, and decoding keeps the last.
 
-**Fix.** None has been tried yet.
+**Fix.** It refuses a second value of any field that is not repeated, a second member of a oneof, and a number that does not fit its 32 bits.
 
-**Test.** `test/known/two-kinds-in-one-op`, which is expected to fail.
+**Cost.** A client can no longer build a request by joining encoded messages that overlap.
+
+**Test.** `TestScreenRefusesWhatDecodingWouldDrop` in `api`.

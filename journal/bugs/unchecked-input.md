@@ -1,6 +1,6 @@
 # unchecked-input
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the protocols, after 1.0.0.
 
@@ -12,8 +12,11 @@ callback  Go's WriteAsync takes a nil callback and sends the write. The library'
 window    `serve --window 0s` founds a "healthy" cluster in which a write stamped by any clock expires, and `--window -1m` one
 in which no id ever does. The setting can never be changed.
 
-**Cause**, by the lines of 1.0.0. Each decoder or flag takes such input for the nearest value that it can hold, and nothing checks it afterwards.
+**Cause.** Each decoder or flag took such input for the nearest value that it could hold, and nothing checked it afterwards.
 
-**Fix.** None has been tried yet.
+**Fix.** A number that does not fit is refused by [the screen](two-kinds-in-one-op.md), and JSON must be well-formed. A window must be 3 s at least. The Go library refuses a nil callback, and TypeScript's `expire` anything but a whole number.
+`null` stands for a field that is left out, as protobuf's mapping has it.
 
-**Test.** `test/known/unchecked-input`, which is expected to fail.
+**Cost.** A second pass over each JSON body.
+
+**Test.** `TestScreenRefusesWhatDecodingWouldDrop` in `api`, `TestBadInputIsInvalid` in `server`, `TestAnAsynchronousCallNeedsACallback` in `client`, `cmd/waybill/testdata/script/window.txtar`, and the conformance suite.

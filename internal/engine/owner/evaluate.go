@@ -5,6 +5,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 // evaluate puts a fresh write's effect and its completion record into the open entry.
@@ -21,11 +22,13 @@ func (o *Owner) evaluate(t *task) {
 	decided := entry.Write{Client: brief.Client(), Seq: brief.Seq}
 	decided.Fingerprint = brief.Fingerprint
 	var applies bool
-	var emptied *head
+	var written *head
+	var emptied *record.Effect
 	if brief.Kind == call.Cancel {
 		decided.Answer = api.AppendMessage(nil, once.Cancelled())
 	} else if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
 		o.eraseIfExpired(head)
+		written = head
 		applies, emptied = o.takeEffect(brief.Ops(), head, &decided)
 	} else {
 		o.loadHead(head, t)
@@ -40,7 +43,7 @@ func (o *Owner) evaluate(t *task) {
 		o.inOneEntry(func() {
 			number = o.add(&decided)
 			if emptied != nil {
-				o.erase(emptied)
+				o.erase(written, emptied)
 			}
 			if then != nil {
 				o.followUps.source.add(brief, then)
@@ -53,8 +56,8 @@ func (o *Owner) evaluate(t *task) {
 }
 
 // takeEffect evaluates a write on a head, and gives decided its answer, and its effect unless a condition
-// fails. A write that leaves no field has no effect of its own. It returns the head, if that must be erased.
-func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies bool, emptied *head) {
+// fails. A write that leaves no field has no effect of its own. It returns what emptied the head, if that must be erased.
+func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies bool, emptied *record.Effect) {
 	effect, err := o.env.evaluator.Evaluate(h.latest, ops, o.open().times.Time, o.applied.Lineage)
 	if err != nil {
 		decided.Answer = api.AppendMessage(nil, api.Refusal(api.Cause_CONDITION_FAILED, err.Error()))
@@ -64,7 +67,7 @@ func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies b
 	if len(effect.Patch) > 0 {
 		decided.Key, decided.Head, decided.Events = h.key, o.change(h, effect), effect.Events
 	} else if len(h.latest) > 0 {
-		emptied = h
+		emptied = effect
 	}
 	return true, emptied
 }

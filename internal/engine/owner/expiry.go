@@ -29,12 +29,13 @@ func (o *Owner) hasExpired(head []byte) bool {
 // eraseIfExpired logs the erasure of a record whose time is up.
 func (o *Owner) eraseIfExpired(h *head) {
 	if o.hasExpired(h.latest) {
-		o.erase(h)
+		o.erase(h, &record.Effect{})
 	}
 }
 
-func (o *Owner) erase(h *head) {
-	o.change(h, &record.Effect{})
+// erase takes the effect of a write that has left no field, or an empty one.
+func (o *Owner) erase(h *head, effect *record.Effect) {
+	o.change(h, effect)
 	o.add(&entry.Write{Key: h.key})
 }
 

@@ -125,7 +125,7 @@ func (tg *target) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 			Key: queued.Key, Head: o.change(head, effect), Events: effect.Events,
 		})
 	} else if len(head.latest) > 0 {
-		o.erase(head)
+		o.erase(head, effect)
 	}
 	o.env.Stats.FollowUpsApplied++
 	return true

@@ -38,6 +38,9 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
 	switch {
 	case first <= history.Length:
 		o.readPage(t, history, first, min(history.Length, first+count-1))
+	case request.Cursor == api.NewCursor && history.Incarnation != 0:
+		// It waits only with a cursor of this history, which notices if that goes meanwhile. Whoever asks again has one.
+		o.reply(t, o.page(request, history, first, nil))
 	case o.env.Now.Mono < t.call.WaitsUntil():
 		o.awaitEvent(t, history, first)
 	default:

@@ -59,3 +59,24 @@ func TestIncarnationsDifferThoughTheClockStands(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderWaitsOnlyWithACursorOfItsHistory(t *testing.T) {
+	r := newRig(t)
+	r.settled(r.apply(start, client.Append("events", "old")))
+	request := &api.HistoryRequest{Key: "hub", Field: "events", From: 2, Cursor: api.NewCursor}
+	request.SetWait(time.Minute)
+	cursor := r.settled(r.submit(&api.Request{Request: &api.Request_History{History: request}})).response.GetHistory().GetCursor()
+	require.NotEmpty(t, cursor)
+	r.settled(r.apply(start+1, client.Delete("events"), client.Append("events", "new"), client.Append("events", "new")))
+	require.Equal(t, api.Cause_REPLACED, r.follow(cursor, 0).answer().GetCause())
+}
+
+func TestAHistoryEndsAfterWhatItsLastWriteAppended(t *testing.T) {
+	for _, others := range [][]client.Op{nil, {client.Add("bags", 1)}} {
+		r := newRig(t)
+		r.settled(r.apply(start, append(others, client.Append("events", "first"))...))
+		cursor := r.follow(api.NewCursor, 0).response.GetHistory().Cursor
+		r.settled(r.apply(start+1, client.Append("events", "closing"), client.Delete("events")))
+		require.EqualValues(t, 2, r.follow(cursor, 0).answer().GetPosition())
+	}
+}

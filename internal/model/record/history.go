@@ -1,12 +1,6 @@
 package record
 
-import (
-	"bytes"
-	"slices"
-
-	"github.com/parcelwise/waybill/internal/base/codec"
-	"github.com/parcelwise/waybill/internal/model/entry"
-)
+import "github.com/parcelwise/waybill/internal/base/codec"
 
 // notedHistory is the kind under which a history with notes is encoded. Its value is a
 // string of bytes, as a state's is. Most histories are never trimmed or followed, and pay nothing.
@@ -71,10 +65,12 @@ func (f field) history(lineage uint64) History {
 
 // Ended returns those of a head's histories that have an incarnation, and that an effect deletes or erases.
 func Ended(head []byte, effect *Effect) (ended []History) {
+	// A write may have appended to one first, so the head has the lengths only for an erasure by time.
+	if len(effect.Patch) > 0 || effect.deleted != nil {
+		return effect.deleted
+	}
 	for r := codec.NewReader(fieldsOf(head)); r.More(); {
-		f := readField(&r)
-		deletes := func(e entry.Event) bool { return e.DropsBefore() == entry.All && bytes.Equal(e.Field, f.name) }
-		if f.notes.incarnation != 0 && (len(effect.Patch) == 0 || slices.ContainsFunc(effect.Events, deletes)) {
+		if f := readField(&r); f.notes.incarnation != 0 {
 			ended = append(ended, f.history(f.notes.lineage))
 		}
 	}

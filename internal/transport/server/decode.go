@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -115,6 +116,10 @@ func decodeJSON(body []byte, into proto.Message, form string) error {
 	if err := protojson.Unmarshal(body, into); err != nil {
 		detail := strings.TrimSpace(strings.TrimPrefix(err.Error(), "proto:"))
 		return fmt.Errorf("the body must be JSON of the form %s: %s", form, detail)
+	}
+	// That decoder takes 4000e for 4000.
+	if !json.Valid(body) {
+		return fmt.Errorf("the body must be JSON of the form %s: it has a malformed number", form)
 	}
 	return nil
 }

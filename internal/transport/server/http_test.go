@@ -128,6 +128,8 @@ func TestBadInputIsInvalid(t *testing.T) {
 		{"/v1/write", goodWrite + "}", 400, "must be JSON"},
 		{"/v1/write", change(`"amount"`, `"maximum"`), 400, `unknown field "maximum"`},
 		{"/v1/write", change(`"4000"`, `1e30`), 400, "amount"},
+		{"/v1/write", change(`"4000"`, `4000e`), 400, "must be JSON"},
+		{"/v1/write", change(`"4000"`, `"4000e"`), 400, "amount"},
 		{"/v1/write", change(`"k"`, "\"\xff\""), 400, "UTF-8"},
 		{"/v1/write", change("1799070000123456", "3"), 400, "/v1/time"},
 		{"/v1/write", change(`"add":{"field":"f","amount":"4000"}`, event), 413, "limit"},

@@ -105,13 +105,13 @@ func (service *rpcService) Check(_ context.Context, request *grpchealth.CheckReq
 // statusError is the refusal of a request that changes nothing, and so is safe to retry.
 func statusError(refusal *api.Answer) error {
 	code := connect.CodeUnavailable
-	switch refusal.Cause {
-	case api.Cause_MALFORMED, api.Cause_TOO_LARGE:
-		code = connect.CodeInvalidArgument
-	case api.Cause_UNAUTHENTICATED:
+	switch {
+	case refusal.Cause == api.Cause_UNAUTHENTICATED:
 		code = connect.CodeUnauthenticated
-	case api.Cause_FORBIDDEN:
+	case refusal.Cause == api.Cause_FORBIDDEN:
 		code = connect.CodePermissionDenied
+	case refusal.Outcome == api.Outcome_INVALID:
+		code = connect.CodeInvalidArgument
 	}
 	status := connect.NewError(code, errors.New(refusal.Reason))
 	if detail, err := connect.NewErrorDetail(refusal); err == nil {

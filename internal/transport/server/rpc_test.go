@@ -86,6 +86,10 @@ func TestRPCGivesEveryOutcomeAsAnAnswer(t *testing.T) {
 		refusal := status.Convert(p.call(t.Context(), "GetRecord", &api.KeyRequest{Key: "NO_OWNER"}, &api.Record{}))
 		require.Equal(t, codes.Unavailable, refusal.Code())
 		require.Equal(t, api.Cause_NO_OWNER, refusal.Details()[0].(*api.Answer).Cause)
+		for _, lostPlace := range []string{"TRIMMED", "REPLACED", "REWOUND"} {
+			err := p.call(t.Context(), "GetHistory", &api.HistoryRequest{Key: lostPlace, Field: "events"}, &api.HistoryPage{})
+			require.Equal(t, codes.InvalidArgument, status.Code(err), lostPlace)
+		}
 	})
 }
 

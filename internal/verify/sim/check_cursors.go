@@ -25,6 +25,20 @@ func (l *ledger) lastOf(request *api.HistoryRequest, incarnation uint64) []*api.
 	return nil
 }
 
+// deletedAt returns the length that an incarnation had when a write deleted it, or 0.
+func (l *ledger) deletedAt(request *api.HistoryRequest, incarnation uint64) int {
+	if f := l.feeds[request.Key]; f != nil {
+		for _, v := range f.versions {
+			for _, field := range v.deleted {
+				if field.incarnation == incarnation {
+					return len(field.events)
+				}
+			}
+		}
+	}
+	return 0
+}
+
 // checkCursor demands that no two generations share a lineage, and that a reader who has lost its place is told the truth.
 func (w *world) checkCursor(l *ledger, a *attempt, response *api.Response) {
 	if text := response.GetHistory().GetCursor(); text != "" {
@@ -45,7 +59,7 @@ func (w *world) checkCursor(l *ledger, a *attempt, response *api.Response) {
 		if position > 0 {
 			w.reach(EndTold)
 		}
-		if want := len(kept); was != l && position != 0 || was == l && position != want && (position != 0 || !l.sharesEnd(start.Incarnation)) {
+		if want := max(len(kept), l.deletedAt(request, start.Incarnation)); was != l && position != 0 || was == l && position != want && (position != 0 || !l.sharesEnd(start.Incarnation)) {
 			w.violate(TrueCursors, "the %v gets %v, and its history had %d events", a, answer, want)
 		}
 		return

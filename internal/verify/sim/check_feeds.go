@@ -28,6 +28,8 @@ type version struct {
 	at        time.Duration
 	fields    map[string]feedField
 	expiresAt uint64
+	// deleted has what the write behind this version deleted, with the events that it had appended first.
+	deleted []feedField
 }
 
 // feedField is a history if it has events, and otherwise a state.
@@ -95,6 +97,7 @@ func (w *world) applyToVersion(v *version, op *api.Op, request *api.WriteRequest
 		return &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: v.expiresAt}}
 	case op.GetDelete() != nil:
 		delete(v.fields, name)
+		v.deleted = append(v.deleted, field)
 		return &api.Result{Result: &api.Result_Existed{Existed: existed}}
 	case op.GetTrim() != nil && !existed:
 		return &api.Result{Result: &api.Result_First{First: 1}}
@@ -188,6 +191,8 @@ func (w *world) reachByFeedRead(a *attempt, v version, response *api.Response) {
 	case cause == api.Cause_REPLACED && v.fields[request.Field].events != nil:
 		w.reach(CursorReplaced)
 	case page == nil || request.Wait() == 0:
+	case len(page.Events) == 0 && request.Cursor == api.NewCursor && v.fields[request.Field].events != nil:
+		// It is to wait with the cursor that it has been given, which notices if the history goes.
 	case len(page.Events) == 0:
 		w.reach(ReaderTimedOut)
 		// A node counts from the start of the round that took the call, by a clock that drifts.

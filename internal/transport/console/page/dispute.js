@@ -11,7 +11,7 @@ async function lookUp(key, client, seq) {
 
   const answer = await get("/v1/record", { key });
   if (answer.status !== 200) {
-    findings.append(html("p", { class: "warn" }, `No record: ${reasonOf(answer)}`));
+    findings.append(html("p", { class: "warn" }, `${answer.status === 404 ? "No record" : "The record could not be read"}: ${reasonOf(answer)}`));
     return;
   }
   const { counters = {}, states = {}, histories = {} } = answer.body;
@@ -36,7 +36,7 @@ async function describeOutcome(key, client, seq) {
     const advice = answer.status === 403 ? ". Only an admin, or a write token in the client's own name, may look up its ids." : "";
     return html("p", { id: "outcome", class: "warn" }, `The id was not looked up: ${reasonOf(answer)}${advice}`);
   }
-  const details = results.flatMap(Object.entries).map(([kind, value]) => `${kind} ${visible(value)}`);
+  const details = results.flatMap(Object.entries).map(([kind, value]) => `${kind} ${visible(String(value))}`);
   return html("p", { id: "outcome" },
     html("span", { class: `pill ${outcomeMoods[outcome] ?? "warn"}` }, outcome), " ",
     details.join(", ") || reasonOf(answer));

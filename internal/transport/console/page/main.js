@@ -120,7 +120,7 @@ for (const button of $("views").children) {
 
 $("dispute").onsubmit = (event) => {
   event.preventDefault();
-  lookUp($("key").value, $("client").value.trim(), $("seq").value);
+  lookUp($("key").value, $("client").value, $("seq").value);
 };
 $("sign-in").onsubmit = (event) => {
   event.preventDefault();
