@@ -96,10 +96,8 @@ func (ix *index) addByKey(w *entry.Write, at place) (grown int) {
 		delete(ix.patches, string(w.Key))
 		return 0
 	case patched:
-		// The sum changes in place, unless it grows.
-		if sum = fields.Apply(sum, w.Head); len(sum) != before {
-			ix.patches[string(w.Key)] = sum
-		}
+		sum = fields.Apply(sum, w.Head)
+		ix.patches[string(w.Key)] = sum // It may have moved, even if its length is the same.
 		return len(sum) - before
 	case ix.patches == nil:
 		ix.patches = map[string][]byte{}
