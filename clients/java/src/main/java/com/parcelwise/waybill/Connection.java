@@ -13,6 +13,7 @@ import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URL;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -104,8 +105,9 @@ final class Connection {
     }
 
     private void open() throws IOException {
-        String host = node.getHost().replaceAll("[\\[\\]]", "");
-        int port = node.getPort() >= 0 ? node.getPort() : tls == null ? 80 : 443;
+        URL url = node.toURL(); // A URI finds no host in a name with an underscore.
+        String host = url.getHost().replaceAll("[\\[\\]]", "");
+        int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
         boolean relayed = proxy.type() == Proxy.Type.HTTP;
         InetSocketAddress to = relayed ? (InetSocketAddress) proxy.address() : InetSocketAddress.createUnresolved(host, port);
         socket.connect(new InetSocketAddress(to.getHostString(), to.getPort()), CONNECT_TIMEOUT);
@@ -116,7 +118,7 @@ final class Connection {
             return;
         }
         if (relayed) {
-            String target = node.getHost() + ":" + port;
+            String target = url.getHost() + ":" + port;
             write("CONNECT " + target + " HTTP/1.1\r\nHost: " + target + "\r\n\r\n");
             if (readHead().status != 200) {
                 throw new IOException("the system's proxy refused the connection");

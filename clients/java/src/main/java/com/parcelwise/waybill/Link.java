@@ -36,7 +36,7 @@ final class Link {
     Link(List<String> urls, SSLSocketFactory tls, Monitor monitor) {
         int secured = 0;
         for (String url : urls) {
-            if (url.matches("https?://.+") && URI.create(url).getHost() != null) {
+            if (url.matches("https?://.+") && URI.create(url).getRawAuthority() != null) {
                 nodes.add(URI.create(url));
                 secured += url.startsWith("https") ? 1 : 0;
             }
