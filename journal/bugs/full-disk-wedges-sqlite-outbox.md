@@ -10,6 +10,6 @@
 
 **Fix.** A put first grows a file of nothing, and fails if it cannot. Any other commit that fails gives some of that room back, and tries again.
 
-**Cost.** As much room again as the file uses, 512 bytes for each write, and 64 KiB. The 512 bytes alone were too few, as rows that grow split their pages.
+**Cost.** As much room again as the file uses, 512 bytes for each write, and 32 KiB. The 512 bytes alone were too few, as rows that grow split their pages.
 
 **Test.** `outbox-full-disk` in `clients/conformance`.

@@ -26,7 +26,7 @@ _ADD_HEAD = [
     "PRAGMA user_version = 2",
 ]
 # The room that is kept for a commit's journal, and for each write's id and result.
-_COMMIT_ROOM, _WRITE_ROOM = 64 << 10, 512
+_COMMIT_ROOM, _WRITE_ROOM = 32 << 10, 512
 
 Statement = tuple[str, tuple]
 

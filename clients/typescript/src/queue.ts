@@ -31,7 +31,7 @@ DELETE FROM head;
 INSERT INTO head VALUES ('', 0);
 PRAGMA user_version = 2;`;
 // The room that is kept for a commit's journal, and for each write's id and result.
-const commitRoom = 64 << 10;
+const commitRoom = 32 << 10;
 const writeRoom = 512;
 
 /** One row that each commit changes. If it is not as this process left it, another has the file. */

@@ -34,7 +34,7 @@ final class Queue {
         "PRAGMA user_version = 2",
     };
     /** The room that is kept for a commit's journal, and for each write's id and result. */
-    private static final int COMMIT_ROOM = 64 << 10, WRITE_ROOM = 512;
+    private static final int COMMIT_ROOM = 32 << 10, WRITE_ROOM = 512;
 
     /** One row that each commit changes. If it is not as this process left it, another has the file. */
     private static final class Head {
