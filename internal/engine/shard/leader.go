@@ -124,6 +124,7 @@ func (l *leader) tick() {
 	if l.ownership.owns() {
 		l.move.advance(l.ticks)
 	}
+	l.move.tick()
 }
 
 // tickWithoutLease leaves Raft alone, as the lease is likely to come back. But the

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	briskTime = time.Second
 	// maxLag is how many entries a member may lack and still count as caught up.
 	maxLag = 32
+	// A member on a slower disk lacks more than that of a busy shard, however well it keeps up.
+	// So for a move it is enough to have what was committed lagTicks ago, which is the longest sync that counts as sound.
+	lagTicks = 3
 	// maxDeparted bounds the replicas waiting to be told. Others ask again.
 	maxDeparted = 8
 )
@@ -32,6 +36,8 @@ type move struct {
 	// proposed is set while a change is in the log and not applied.
 	proposed   bool
 	briskUntil time.Duration
+	// commits has the commit index at the last few ticks, oldest first. It is 0 for those before this term.
+	commits [lagTicks]uint64
 
 	// unannounced is set from when a change is applied until entry settledAt is.
 	// Before that, a restart may make the others forget that it committed.
@@ -74,16 +80,31 @@ func (m *move) plan() membership.Step {
 			}
 			return peers.Disk(node)
 		},
-		CaughtUp: func(member membership.Member) bool { return m.caughtUp(m.raft, member) },
+		CaughtUp: func(member membership.Member) bool { return m.holds(m.raft, member, m.recentCommit()) },
 	}
 	return situation.Plan()
 }
 
+func (m *move) tick() {
+	copy(m.commits[:], m.commits[1:])
+	m.commits[lagTicks-1] = m.raft.Log().Hard.Commit
+}
+
+// recentCommit returns the oldest commit index that is remembered.
+func (m *move) recentCommit() uint64 {
+	return cmp.Or(cmp.Or(m.commits[:]...), m.raft.Log().Hard.Commit)
+}
+
 // caughtUp reports whether a member is live and has nearly all that its leader has committed.
 func (r roster) caughtUp(leader *consensus.Raft, m membership.Member) bool {
+	return r.holds(leader, m, leader.Log().Hard.Commit)
+}
+
+// holds reports whether a member is live and has the log nearly up to an index.
+func (r roster) holds(leader *consensus.Raft, m membership.Member, index uint64) bool {
 	caughtUp := m.ID == r.state.Replica
 	leader.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
-		if id == m.ID && progress.State == tracker.StateReplicate && progress.Match+maxLag >= leader.Log().Hard.Commit {
+		if id == m.ID && progress.State == tracker.StateReplicate && progress.Match+maxLag >= index {
 			caughtUp = true
 		}
 	})

@@ -36,7 +36,7 @@ func (p *process) Parallel(n int, work func(i int)) {
 // onDisk runs do after delay and the time that the disk takes, and not while it is stalled.
 func (p *process) onDisk(delay time.Duration, do func()) {
 	w := p.world
-	delay += w.dice.between(0, w.shape.diskLatency/2)
+	delay += p.machine.diskDelay + w.dice.between(0, w.shape.diskLatency/2)
 	if !w.calm && w.dice.chance(w.shape.slowWork) {
 		delay += w.dice.upTo(3 * time.Second)
 	}

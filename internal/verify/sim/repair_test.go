@@ -176,3 +176,26 @@ func TestShardThatWaitsToSendASnapshotStaysOnTheFastPath(t *testing.T) {
 		s.Greater(owner.process.core.Stats().Fallbacks, before.Fallbacks, "the owner was never on the fast path")
 	})
 }
+
+// A member on a slower disk is always some entries behind a busy shard, however well it keeps up.
+func TestABusyShardGivesASlowerDiskItsVote(t *testing.T) {
+	tellOn(t, manyShards(1), func(s script) {
+		owner, follower, _ := s.cast()
+		s.wipe(follower)
+		follower.diskDelay = 200 * time.Millisecond
+		follower.start()
+		votes := func() bool {
+			replica := follower.process.core.Replica(0)
+			if replica == nil {
+				return false
+			}
+			member, _ := replica.Summary().Group.Member(replica.Summary().Replica)
+			return member.Votes()
+		}
+		for seconds := 0; !votes(); seconds++ {
+			s.Less(seconds, 10, "it is still a learner")
+			s.offer([]*machine{owner}, 500, time.Second)
+		}
+		follower.diskDelay = 0
+	})
+}
