@@ -104,6 +104,28 @@ seat from a live node only when a majority remains. And a removal can't be put i
 a transaction, so it can't be fenced. The balancer therefore only edits the list
 of seats, under its fence, and the members remove whoever has none.
 
+## Rival maps
+
+In 1.0.0 a node took any map of its cluster with a higher revision. A rebuild leaps the revision, so one node with an old map, or on a copy that had been tried out, replaced the map everywhere, and nodes that it did not list stopped as removed.
+
+Revisions order the maps of one **charter**, which is one etcd cluster, and no others. We weighed three ways to choose between charters:
+
+| Option | |
+|---|---|
+| Take a map that descends from ours | Not enough: with no edit since the copy was made, the copy's does. |
+| Keep ours while its catalog works | Not enough: it is down at every start of all. And after a rebuild behind a cut, both work for ever. |
+| **Take only a catalog that is in use, and leave a working one only for more nodes** | Chosen, with descent to decide how much proof it takes: [the table](../docs/operators/operations.md#rival-maps). |
+
+So a node may now go *back* to a lower revision. It then starts again, and the balancer overtakes any placement that a shard took from the catalog that was given up.
+A charter lists those that it descends from. 1.0.0 ignores that list and drops it, so without one the leap is taken to have been made once.
+
+A copy that runs at the same addresses, on a network of its own, keeps the charter. Against that, a copied disk does not pass its map on until it is vouched for, or for 20 s; a map that has never known one of our nodes is refused;
+and a node asks the catalog before it takes a map from a peer, if it has a seat or the map takes its place away.
+
+What it costs: nodes take about 2 s longer to follow a rebuild or a move of all addresses, as each first finds its old catalog down. A node whose edits a rebuild has missed waits for most of the others to follow it.
+
+What is left: a copy that has run at the same addresses and made more edits than the original still wins, if its files keep their inodes and it returns while the catalog is down. Nodes of 1.0.0 take any map, until they are upgraded.
+
 ## Mistakes on the way
 
 - We took any entry in etcd's `Status.Errors` for a quota alarm. "No leader" is

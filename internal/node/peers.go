@@ -77,7 +77,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	if report.Ready = why == nil; !report.Ready {
 		report.Reason = why.Error()
 	}
-	report.Version, report.Reads = n.config.Version, cluster.NewestFormat
+	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
 	report.Suspended = n.catalog.Suspended()
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
@@ -12,6 +13,7 @@ var (
 	errNoCluster = errors.New("looking for the cluster")
 	errChecking  = errors.New("checking the store for damage")
 	errDisplaced = errors.New("the map has a node of this name at another address")
+	errOtherMap  = errors.New("the map does not follow from the one that this node started with")
 	errStopped   = errors.New("the node has stopped")
 )
 
@@ -84,7 +86,7 @@ func (n *Node) publishStatus() {
 	if is != was {
 		n.status.Store(&is)
 	}
-	if n.trusted != nil && n.core.Trusted() {
+	if n.trusted != nil && n.core.MayJoinCatalog() {
 		close(n.trusted)
 		n.trusted = nil
 	}
@@ -107,21 +109,26 @@ func (n *Node) logChanges(was, is status) {
 }
 
 // followCatalog passes new maps to the core, and calls stop if one lacks this node.
-func (n *Node) followCatalog(stop func()) {
-	self, _ := n.catalog.Map().NodeNamed(n.config.Catalog.Name)
-	for {
+func (n *Node) followCatalog(opened *cluster.Map, stop func()) {
+	self, _ := opened.NodeNamed(n.config.Catalog.Name)
+	for last := opened; ; {
 		select {
 		case <-n.catalog.Changed():
-			if _, listed := n.catalog.Map().Node(self.ID); !listed {
+			layout := n.catalog.Map()
+			named, listed := layout.NodeNamed(self.Name)
+			switch {
+			case !listed || named.ID != self.ID && named.ClientAddr != self.ClientAddr:
 				n.config.Logger.Warn("this node was removed from the cluster, and stops")
 				stop()
 				return
-			}
-			if n.catalog.Displaced() {
+			case named.ClientAddr != self.ClientAddr:
 				n.fail(errDisplaced)
 				return
+			case named.ID != self.ID || layout.Revision < last.Revision:
+				n.fail(errOtherMap)
+				return
 			}
-			layout := n.catalog.Map()
+			last = layout
 			if err := n.requireFormat(layout); err != nil {
 				n.fail(err)
 				return

@@ -1,6 +1,6 @@
 # copy-map-takes-over
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of maps, after 1.0.0.
 
@@ -16,6 +16,8 @@ any node, also one that is displaced and has not been vouched for (spread.go:29 
 move of the catalog adds 2^20 to the revision and keeps the id (rebuild.go:71). Nothing checks that the new map descends from
 the one it replaces, or that the present catalog still works. node/rounds.go:117 then takes "not listed" for "removed".
 
-**Fix.** None has been tried yet.
+**Fix.** A node takes the map of another catalog only if that catalog is in use, and the node on the copy goes over to the real one: [Rival maps](../catalog.md#rival-maps), which also says what is left.
 
-**Test.** `test/known/copy-map-takes-over`, which is expected to fail.
+**Cost.** Nodes take about 2 s longer to follow a rebuilt or moved catalog.
+
+**Test.** `TestNodeOnARehearsedCopyTakesTheRealMap` and `TestCopyThatRanAtTheSameAddressesThrowsNobodyOut` in `internal/control/catalog`.

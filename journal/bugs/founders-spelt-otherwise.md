@@ -1,6 +1,6 @@
 # founders-spelt-otherwise
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of maps, after 1.0.0.
 
@@ -13,6 +13,8 @@ for ever. Each round also uses up 100 of the cluster's 65,535 node ids.
 `--advertise` as a string. `checkFounder` (found.go:96) never compares the two. move.go:94 then "moves" the node to the
 `--founders` string again, and tryMoving returns nil although it is still displaced.
 
-**Fix.** None has been tried yet.
+**Fix.** Each founder says at the roll call how it spells its own address. `init` refuses if `--founders` differs, and says which flag to give. A move of all nodes had the same loop, and now waits with that message.
 
-**Test.** `test/known/founders-spelt-otherwise`, which is expected to fail.
+**Cost.** Such flags used to work for any founder but the first, and are now refused for a new cluster.
+
+**Test.** `TestFoundersMustBeSpeltAsTheyAdvertise` in `internal/control/catalog`.

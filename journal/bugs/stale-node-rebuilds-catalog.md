@@ -1,6 +1,6 @@
 # stale-node-rebuilds-catalog
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of maps, after 1.0.0.
 
@@ -14,6 +14,9 @@ and at their next start tell the operator to empty their directories, which hold
 (2) rebuild.go:33 takes "my old seats don't answer" for "the catalog is gone". (3) catalog.go:212 `adopt` takes any higher revision, also while its own catalog works:
 that third is shared with copy-map-takes-over.
 
-**Fix.** None has been tried yet.
+**Fix.** A node asks a caller that its map lacks for its map, so it catches up, and a rebuild is refused if any node shows edits that it would lose. If one is made all the same,
+the others keep their map, and the stale node goes over to it: [Rival maps](../catalog.md#rival-maps). No message tells an operator to empty a directory.
 
-**Test.** `test/known/stale-node-rebuilds-catalog`, which is expected to fail.
+**Cost.** Nodes take about 2 s longer to follow a rebuilt or moved catalog.
+
+**Test.** `TestStaleNodeLearnsFromThoseThatCallIt`, `TestRebuildOnAStaleNodeThrowsNobodyOut` and `TestRebuildBehindACutGivesWayToMostNodes` in `internal/control/catalog`.

@@ -1,6 +1,6 @@
 # stranger-answers-for-dead-node
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of maps, after 1.0.0.
 
@@ -11,6 +11,8 @@ the other cluster's shards; the balancer never replaces it, and every shard of i
 **Cause**, by the lines of 1.0.0. internal/control/catalog/network.go:176 checks a report's node number only, and cluster.Report has no cluster id.
 The peer links and the backup's feed do check it.
 
-**Fix.** None has been tried yet.
+**Fix.** A report names its cluster, and counts only if that is ours. A node of 1.0.0 is asked for its cluster separately. `catalog suspend` had the same mistake, and names its cluster too.
 
-**Test.** `test/known/stranger-answers-for-dead-node`, which is expected to fail.
+**Cost.** A second request for each report of a node of 1.0.0.
+
+**Test.** `TestStrangerDoesNotAnswerForANode` in `internal/control/catalog`.

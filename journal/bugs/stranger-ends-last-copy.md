@@ -1,6 +1,6 @@
 # stranger-ends-last-copy
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of maps, after 1.0.0.
 
@@ -11,6 +11,8 @@ and a majority for every shard, and deletes the folder, although only the health
 
 **Cause**, by the lines of 1.0.0. internal/control/catalog/network.go:176 checks only a report's node number; internal/node/setaside.go:33 acts on that survey. Same root as stranger-answers-for-dead-node.
 
-**Fix.** None has been tried yet.
+**Fix.** That of [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md): every survey gets its reports through the one check.
 
-**Test.** `test/known/stranger-ends-last-copy`, which is expected to fail.
+**Cost.** None of its own.
+
+**Test.** `TestStrangerDoesNotAnswerForANode` in `internal/control/catalog`.

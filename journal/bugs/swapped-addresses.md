@@ -1,6 +1,6 @@
 # swapped-addresses
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of maps, after 1.0.0.
 
@@ -11,6 +11,8 @@ address, and does so at every start. Their shards have no majority, so `node rem
 **Cause**, by the lines of 1.0.0. internal/control/catalog/join.go:171. `enrol` refuses an address that the map gives to another name, even though this
 very process holds that address, so that the other node can't be there.
 
-**Fix.** None has been tried yet.
+**Fix.** A listed node may take an address that the map gives to another, once it has called that address and reached its own process. A new name is still refused there.
 
-**Test.** `test/known/swapped-addresses`, which is expected to fail.
+**Cost.** The map has both at one address until the second has started.
+
+**Test.** `TestNodesSwapAddressesWhileTheCatalogWorks` in `internal/control/catalog`.

@@ -24,3 +24,14 @@ func (m *Map) NodeNamed(name string) (Node, bool) {
 	}
 	return m.Nodes[i], true
 }
+
+// Placed returns the nodes that some shard is placed on.
+func (m *Map) Placed() map[NodeID]bool {
+	placed := make(map[NodeID]bool, len(m.Nodes))
+	for _, p := range m.Placements {
+		for _, id := range p.Nodes {
+			placed[id] = true
+		}
+	}
+	return placed
+}

@@ -2,8 +2,10 @@ package cluster
 
 // Report is what one node says of itself, to operators and to the balancer.
 type Report struct {
-	Node NodeID `json:"node"`
-	Disk DiskID `json:"disk"`
+	// Cluster tells it from a stranger that has the same number, and has been given its address.
+	Cluster string `json:"cluster,omitempty"`
+	Node    NodeID `json:"node"`
+	Disk    DiskID `json:"disk"`
 	// Version is its program's, and Reads the newest format of that. Formats are those that it acts on.
 	Version string  `json:"version"`
 	Reads   Format  `json:"reads"`

@@ -102,6 +102,7 @@ func (h *handler) setDraining(draining bool) func(*http.Request) (any, error) {
 		if err := decode(r, &req); err != nil {
 			return nil, err
 		}
+		surveyed, seen := h.look()
 		return h.edit(r, func(s *catalog.State) error {
 			for _, name := range req.Nodes {
 				n, err := named(s, name)
@@ -110,7 +111,12 @@ func (h *handler) setDraining(draining bool) func(*http.Request) (any, error) {
 				}
 				n.Draining = draining
 			}
-			staying := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Draining })
+			placed := s.Placed()
+			staying := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool {
+				// A dead node stays listed once it has been replaced.
+				_, asked := surveyed.Node(n.ID)
+				return n.Draining || asked && !seen.Answered(n.ID) && !placed[n.ID]
+			})
 			if draining && len(staying) < s.Replicas {
 				return refuse(http.StatusConflict, "that would leave %d nodes for %d replicas: add a node first", len(staying), s.Replicas)
 			}

@@ -41,15 +41,22 @@ type pin struct {
 type decision struct {
 	changes []placement.Change
 	unpin   []uint32
+	// overtake has the shards that have acted on a later placement than the map's, from a catalog that was given up, and its revision.
+	overtake map[uint32]uint64
 	// seats is nil if they stay as they are.
 	seats []cluster.NodeID
 	// unfinished is true if something is under way that should soon end.
 	unfinished bool
 }
 
-func (d decision) empty() bool { return len(d.changes) == 0 && len(d.unpin) == 0 && d.seats == nil }
+func (d decision) empty() bool {
+	return len(d.changes)+len(d.unpin)+len(d.overtake) == 0 && d.seats == nil
+}
 
 func (d decision) apply(s *catalog.State) {
+	for shard, revision := range d.overtake {
+		s.Placements[shard].Revision = revision + 1
+	}
 	for _, c := range d.changes {
 		s.Place(c.Shard, c.Nodes)
 	}
@@ -74,8 +81,11 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		Nodes: nodes, Replicas: state.Replicas, MovesPerNode: j.cfg.MovesPerNode, Slow: slowNodes(seen),
 		RepairOnly: now.Sub(j.calmSince) < calmFor,
 	}
-	d := decision{unfinished: view.RepairOnly}
+	d := decision{unfinished: view.RepairOnly, overtake: map[uint32]uint64{}}
 	for i, shard := range seen.Shards {
+		if shard.Revision > state.Placements[i].Revision {
+			d.overtake[uint32(i)] = shard.Revision
+		}
 		_, pinned := state.Pins[uint32(i)]
 		s := placement.Shard{
 			Nodes: state.Placements[i].Nodes, Owner: shard.Owner, Pinned: pinned,

@@ -198,3 +198,11 @@ func TestAHotShardsOwnerDoesNotKeepASlowPeersShards(t *testing.T) {
 	require.NotZero(t, w.owns(slow))
 	require.Zero(t, w.run(time.Minute))
 }
+
+func TestPlacementOfACatalogThatWasGivenUpIsOvertaken(t *testing.T) {
+	w := newWorld(3)
+	seen := w.survey()
+	seen.Shards[7].Revision = 1 << 20
+	w.judge.decide(w.now, w.State, seen, w.Seats).apply(w.State)
+	require.Greater(t, w.Placements[7].Revision, seen.Shards[7].Revision)
+}

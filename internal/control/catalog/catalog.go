@@ -9,6 +9,7 @@
 //	spread.go  maps travel from node to node       edit.go    changing the map
 //	seat.go    running and repairing a member      lead.go    electing the one balancer
 //	move.go    nodes at new addresses              rebuild.go a new etcd from the map
+//	rival.go   which of two catalogs to follow
 package catalog
 
 import (
@@ -16,7 +17,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -34,6 +34,10 @@ import (
 // callTimeout bounds one request to another node or to etcd.
 const callTimeout = 2 * time.Second
 
+// ErrRemoved means that the map no longer has this node.
+var ErrRemoved = errors.New("this node was removed from the cluster. To add it again, start it on a new directory, " +
+	"and keep the old one until `waybill status` is healthy")
+
 // Catalog is one node's part of the catalog.
 type Catalog struct {
 	cfg  Config
@@ -48,6 +52,9 @@ type Catalog struct {
 
 	state   atomic.Pointer[State]
 	changed chan struct{}
+	// loaded is the state that the disk held, at began.
+	loaded *State
+	began  time.Time
 	// lostMap is true if the copy on disk could not be read.
 	lostMap bool
 	// process tells this run of the node from any other, also one on a copy of its disk.
@@ -59,6 +66,9 @@ type Catalog struct {
 	waiting atomic.Pointer[error]
 	// chartering is held while a cluster is founded here, or its catalog rebuilt.
 	chartering sync.Mutex
+	// weighing is held while a rival map is considered. It guards refused, the last charter that was warned of.
+	weighing sync.Mutex
+	refused  string
 
 	mu struct {
 		sync.Mutex
@@ -66,7 +76,7 @@ type Catalog struct {
 		newer chan struct{}
 		// rollCalls counts the times that this node has said it has no map.
 		rollCalls int
-		// caller is the last node with a map that called while this one had none.
+		// caller is the last node with a map that called from an address which this one's map lacks.
 		caller string
 	}
 }
@@ -86,6 +96,7 @@ func New(cfg Config) (*Catalog, error) {
 		net:     newNetwork(cfg.Credentials),
 		changed: make(chan struct{}, 1),
 		process: rand.Text(),
+		began:   time.Now(),
 	}
 	c.mu.newer = make(chan struct{})
 	c.loadState()
@@ -97,7 +108,9 @@ func New(cfg Config) (*Catalog, error) {
 	return c, nil
 }
 
-func (c *Catalog) statePath() string { return filepath.Join(c.cfg.Dir, "map") }
+const mapName = "map"
+
+func (c *Catalog) statePath() string { return filepath.Join(c.cfg.Dir, mapName) }
 
 func (c *Catalog) loadState() {
 	data, err := os.ReadFile(c.statePath())
@@ -112,6 +125,7 @@ func (c *Catalog) loadState() {
 		c.log.Warn("this node's copy of the map is damaged; fetching another", "error", err)
 		c.lostMap = true
 	}
+	c.loaded = s
 	c.state.Store(s)
 }
 
@@ -149,7 +163,7 @@ func (c *Catalog) Start(ctx context.Context) error {
 		return err
 	}
 	if _, ok := c.self(c.State()); !ok {
-		return fmt.Errorf("node %s was removed from the cluster: to add it again, empty its directory", c.cfg.Name)
+		return ErrRemoved
 	}
 	c.workers.Go(c.follow)
 	c.workers.Go(c.remindFirstFounder)
@@ -205,14 +219,16 @@ func (c *Catalog) Watch() (*State, <-chan struct{}) {
 	return c.State(), c.mu.newer
 }
 
-// adopt takes s if it is newer than the state that the node already has.
+// adopt takes s if it is a later state of the node's own charter. What other nodes pass on goes through consider.
 func (c *Catalog) adopt(s *State) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	old := c.State()
-	if old == nil || s.ID != old.ID || s.Revision <= old.Revision {
-		return
+	if old := c.State(); old != nil && s.Charter.ID == old.Charter.ID && s.Revision > old.Revision {
+		c.saveLocked(s)
 	}
+}
+
+func (c *Catalog) saveLocked(s *State) {
 	// A full disk must not keep the node on an old map. After a restart it
 	// will start from the older copy and catch up.
 	if err := sealed.Write(c.statePath(), s.encoded); err != nil {

@@ -12,6 +12,7 @@ package catalog
 // map and says so, or nobody ever acted on it.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -37,16 +38,19 @@ const foundingPause = 3 * reminderEvery
 // hello is what a node says of itself before it takes part in a cluster.
 type hello struct {
 	Name, Zone string
-	Disk       cluster.DiskID
-	Process    string
-	Ticket     string
-	Settings   cluster.Settings
+	// Addr is its --advertise. 1.0.0 tells neither that nor Charter.
+	Addr     string
+	Disk     cluster.DiskID
+	Process  string
+	Ticket   string
+	Settings cluster.Settings
 	// Founders is a digest of its --founders.
 	Founders string
 	// Used is true if the node has, or shows signs of having had, a map.
 	Used bool
-	// Cluster and Revision are those of its map, if it has one.
+	// Cluster, Charter and Revision are those of its map, if it has one.
 	Cluster  string
+	Charter  string
 	Revision uint64
 	// Displaced is true if that map has it at another address, and Vacated if nobody runs there.
 	Displaced, Vacated bool
@@ -66,12 +70,12 @@ func (c *Catalog) serveHello(w http.ResponseWriter, r *http.Request) {
 
 func (c *Catalog) hello() hello {
 	h := hello{
-		Name: c.cfg.Name, Zone: c.cfg.Zone, Disk: c.cfg.Disk, Process: c.process, Ticket: c.seat.ticket,
+		Name: c.cfg.Name, Zone: c.cfg.Zone, Addr: c.cfg.Advertise, Disk: c.cfg.Disk, Process: c.process, Ticket: c.seat.ticket,
 		Settings: c.cfg.Settings, Founders: c.foundersDigest(),
 		Used: c.used(), Displaced: c.Displaced(), Vacated: c.vacated.Load(),
 	}
 	if s := c.State(); s != nil {
-		h.Cluster, h.Revision = s.ID, s.Revision
+		h.Cluster, h.Charter, h.Revision = s.ID, s.Charter.ID, s.Revision
 	}
 	return h
 }
@@ -101,6 +105,14 @@ func (c *Catalog) checkFounder(f Founder, h hello) error {
 		return fmt.Errorf("%s and %s were given different --founders: the lists must be the same, in the same order", f.Name, c.cfg.Name)
 	}
 	return c.checkSettings(h.Settings, f.Name)
+}
+
+// checkSpelling is for before a founder's address goes into the map. A node that is listed under another one takes itself for moved.
+func checkSpelling(f Founder, h hello) error {
+	if h.Addr != "" && h.Addr != f.Addr {
+		return fmt.Errorf("--founders puts %s at %s, but it calls itself %s: give it --advertise %[2]s, or spell --founders as it does", f.Name, f.Addr, h.Addr)
+	}
+	return nil
 }
 
 // Founding is the result of Found.
@@ -215,9 +227,9 @@ func (c *Catalog) checkUnused(roll []hello) error {
 	for i, f := range c.cfg.Founders {
 		if roll[i].Used {
 			return refusal{fmt.Errorf("%s holds data of an earlier cluster, perhaps its last copy, so no new one is founded. "+
-				"Start a node that has that cluster's map, or give every founder an empty directory", f.Name)}
+				"Start a node that has that cluster's map. For a new cluster, give every founder another --dir", f.Name)}
 		}
-		if err := c.checkFounder(f, roll[i]); err != nil {
+		if err := cmp.Or(c.checkFounder(f, roll[i]), checkSpelling(f, roll[i])); err != nil {
 			return refusal{err}
 		}
 	}

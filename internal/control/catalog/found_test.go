@@ -229,3 +229,15 @@ func TestFoundingSurvivesCrashes(t *testing.T) {
 		}
 	}
 }
+
+func TestProgramThatIsTooOldDoesNotJoin(t *testing.T) {
+	t.Parallel()
+	founder := found(t, 1)[0]
+	founder.change(func(s *State) { s.Formats.Required = cluster.NewestFormat + 1 })
+	n := newNode(t, "n2")
+	n.cfg.Join = founder.cfg.Listen
+	n.launch()
+	require.ErrorContains(t, <-n.started, "Run a newer one")
+	require.NoError(t, founder.Check(t.Context()))
+	require.Len(t, founder.Map().Nodes, 1)
+}

@@ -18,6 +18,8 @@ import (
 // refusal is an error that waiting can't cure.
 type refusal struct{ error }
 
+func (r refusal) Unwrap() error { return r.error }
+
 // Refused reports whether waiting can't cure an error.
 func Refused(err error) bool { return errors.As(err, new(refusal)) }
 
@@ -124,10 +126,10 @@ func (c *Catalog) askAround(ctx context.Context) (*State, error) {
 		return s, nil
 	}
 	if c.cfg.Join != "" {
-		return c.fetch(ctx, c.cfg.Join, 0, 0)
+		return c.fetch(ctx, c.cfg.Join, nil, 0)
 	}
 	first, other := c.cfg.Founders[0], c.cfg.Founders[rand.N(len(c.cfg.Founders))]
-	if s, err := c.fetch(ctx, other.Addr, 0, 0); err == nil {
+	if s, err := c.fetch(ctx, other.Addr, nil, 0); err == nil {
 		return s, nil
 	}
 	var h hello
@@ -139,47 +141,44 @@ func (c *Catalog) askAround(ctx context.Context) (*State, error) {
 			return nil, refusal{err}
 		}
 	}
-	return c.fetch(ctx, first.Addr, 0, time.Second)
+	return c.fetch(ctx, first.Addr, nil, time.Second)
 }
 
 // askCaller returns the map of a node that called this one, if that map has
 // this node in it.
 func (c *Catalog) askCaller(ctx context.Context) *State {
-	c.mu.Lock()
-	caller := c.mu.caller
-	c.mu.Unlock()
+	caller := c.caller()
 	if caller == "" {
 		return nil
 	}
-	if s, err := c.fetch(ctx, caller, 0, 0); err == nil {
+	if s, err := c.fetch(ctx, caller, nil, 0); err == nil {
 		if me, _ := c.self(s); me.ClientAddr == c.cfg.Advertise {
 			return s
 		}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.mu.caller == caller {
-		c.mu.caller = ""
-	}
+	c.forgetCaller(caller)
 	return nil
 }
 
 // enrol adds this node to the map, or brings its address and zone up to date.
 func (c *Catalog) enrol(ctx context.Context, known *State) (*State, error) {
 	return c.edit(ctx, known, nil, func(s *State) error {
+		i := slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Name == c.cfg.Name })
 		for _, n := range s.Nodes {
-			if n.ClientAddr == c.cfg.Advertise && n.Name != c.cfg.Name {
-				return refusal{fmt.Errorf("%s is the address of node %s: take that name, or remove that node first", n.ClientAddr, n.Name)}
+			// Nodes may have swapped addresses. Where this very process answers, the other can't be running.
+			if n.ClientAddr == c.cfg.Advertise && n.Name != c.cfg.Name && (i < 0 || !c.answersAt(ctx, n.ClientAddr)) {
+				return refusal{fmt.Errorf("%s is the address of node %s: take another address or that name, or remove that node first", n.ClientAddr, n.Name)}
 			}
 		}
-		i := slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Name == c.cfg.Name })
 		switch {
 		case i >= 0:
 			if err := c.checkVacant(ctx, s); err != nil {
 				return err
 			}
 		case c.State() != nil:
-			return refusal{errors.New("this node was removed")}
+			return refusal{ErrRemoved}
+		case s.Formats.Required > cluster.NewestFormat:
+			return refusal{fmt.Errorf("the cluster has format %d, and this program reads only up to %d. Run a newer one", s.Formats.Required, cluster.NewestFormat)}
 		case s.LastNode == math.MaxUint16:
 			return refusal{errors.New("the cluster has used up its node ids")}
 		default:
@@ -191,4 +190,9 @@ func (c *Catalog) enrol(ctx context.Context, known *State) (*State, error) {
 		me.Zone, me.ClientAddr, me.PeerAddr = c.cfg.Zone, c.cfg.Advertise, withPort(c.cfg.Advertise, peerPort)
 		return nil
 	})
+}
+
+func (c *Catalog) answersAt(ctx context.Context, addr string) bool {
+	var h hello
+	return c.callJSON(ctx, http.MethodGet, addr, "/catalog/hello", &h) == nil && h.Process == c.process
 }

@@ -41,12 +41,16 @@ func (c *Catalog) tryMoving(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.refresh(ctx); err != nil || !c.Displaced() {
+	offers, err := c.refresh(ctx)
+	if err != nil || !c.Displaced() {
 		return err
 	}
 	if c.Check(ctx) == nil {
 		_, err := c.enrol(ctx, c.State())
 		return err
+	}
+	if err := checkBasis(c.State(), offers); err != nil {
+		return fmt.Errorf("this node has a new address, and its map may be that of a copy: %w", err)
 	}
 	if err := c.moveCatalog(ctx); err != nil {
 		return fmt.Errorf("this node has a new address, and the catalog is not there to record it (%v). "+
@@ -76,9 +80,14 @@ func (c *Catalog) moveCatalog(ctx context.Context) error {
 		case h.Cluster != s.ID:
 		case h.Revision > s.Revision:
 			return fmt.Errorf("%s has a newer map", f.Name)
+		case !h.Displaced && h.Charter != "" && h.Charter != s.Charter.ID:
+			return fmt.Errorf("%s runs on the map of another catalog", f.Name)
 		case h.Displaced && !h.Vacated:
 			return fmt.Errorf("%s may still run at its old address", f.Name)
 		case h.Displaced:
+			if err := checkSpelling(f, h); err != nil {
+				return err
+			}
 			moved = append(moved, f)
 			if s.Seated(node.ID) {
 				seats++

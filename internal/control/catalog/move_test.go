@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -153,4 +154,44 @@ func TestClusterMovesWithoutAFounderOnlyOnAnOperatorsWord(t *testing.T) {
 	require.NoError(t, nodes[1].Rebuild(t.Context()))
 	awaitStarted(nodes[1:]...)
 	requireListed(nodes[1:]...)
+}
+
+func TestNodesSwapAddressesWhileTheCatalogWorks(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 5)
+	awaitRevision(nodes[0].touch(), nodes...)
+	// One of them has a seat.
+	a, b := nodes[2], nodes[4]
+	stop(a, b)
+	a.cfg.Listen, b.cfg.Listen = b.cfg.Listen, a.cfg.Listen
+	start(a)
+	start(b)
+	requireListed(nodes...)
+	a.voterID()
+
+	// To claim a running node's address is not to hold it.
+	b.stop()
+	b.cfg.Advertise = nodes[3].cfg.Listen
+	b.launch()
+	require.ErrorContains(t, <-b.started, "is the address of node n4")
+}
+
+func TestFoundersMustBeSpeltAsTheyAdvertise(t *testing.T) {
+	t.Parallel()
+	respell := func(n *testNode) {
+		n.cfg.Founders = []Founder{{"n1", strings.Replace(n.cfg.Listen, "127.0.0.1", "localhost", 1)}}
+	}
+	n := newFounders(t, 1)[0]
+	respell(n)
+	n.launch()
+	_, err := n.Found(t.Context())
+	require.ErrorContains(t, err, "give it --advertise localhost:")
+	require.True(t, Refused(err))
+
+	n = found(t, 1)[0]
+	n.stop()
+	n.cfg.Listen = freeAddr(t)
+	respell(n)
+	n.launch()
+	eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, n.Waiting(), "give it --advertise localhost:") })
 }

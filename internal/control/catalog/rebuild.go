@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -27,42 +29,67 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 	if c.Displaced() && !c.vacated.Load() {
 		return errors.New("this node may still run at its old address")
 	}
-	if err := c.refresh(ctx); err != nil {
+	offers, err := c.refresh(ctx)
+	if err != nil {
 		return err
 	}
 	if c.Check(ctx) == nil {
 		return errors.New("the catalog works, and needs no rebuilding")
 	}
+	// A node that has just started may have been called only now, and by a node that its map lacks.
+	if o := c.callersOffer(ctx); o.State != nil {
+		offers = append(offers, o)
+	}
+	if err := checkBasis(c.State(), offers); err != nil {
+		return err
+	}
 	return c.recharter([]Founder{{Name: c.cfg.Name, Addr: c.cfg.Advertise}})
 }
 
-// refresh takes the newest map of any node that the map or the flags name.
-func (c *Catalog) refresh(ctx context.Context) error {
+// refresh considers the map of every node that the map or the flags name, or that has called. It returns the newest of each charter.
+func (c *Catalog) refresh(ctx context.Context) ([]offer, error) {
 	known, addrs := c.State(), c.cfg.hints()
 	for _, n := range known.Nodes {
 		addrs = append(addrs, n.ClientAddr)
 	}
 	slices.Sort(addrs)
+	addrs = slices.Compact(addrs)
+	offers := make([]offer, len(addrs), len(addrs)+1)
 	var calls errgroup.Group
 	calls.SetLimit(64)
-	for _, addr := range slices.Compact(addrs) {
+	for i, addr := range addrs {
 		calls.Go(func() error {
-			if s, err := c.fetch(ctx, addr, known.Revision, 0); err == nil {
-				c.adopt(s)
+			if s, err := c.fetch(ctx, addr, known, 0); err == nil && s.ID == known.ID {
+				offers[i] = offer{s, addr}
 			}
 			return ctx.Err()
 		})
 	}
-	return calls.Wait()
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	offers = slices.DeleteFunc(append(offers, c.callersOffer(ctx)), func(o offer) bool { return o.State == nil })
+	slices.SortFunc(offers, func(a, b offer) int {
+		return cmp.Or(cmp.Compare(a.Charter.ID, b.Charter.ID), cmp.Compare(b.Revision, a.Revision))
+	})
+	offers = slices.CompactFunc(offers, func(a, b offer) bool { return a.Charter.ID == b.Charter.ID })
+	for _, o := range offers {
+		_ = c.consider(ctx, o.State) // The caller goes by the map that the node then has.
+	}
+	return offers, ctx.Err()
 }
 
 // recharter makes this node the one member of a new etcd cluster, whose map has some nodes at new addresses.
 func (c *Catalog) recharter(moved []Founder) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	s := c.State().draft()
 	me, ok := c.self(s)
 	if !ok {
-		return errors.New("this node was removed from the cluster")
+		return ErrRemoved
 	}
+	earlier := map[string]uint64{s.Charter.ID: s.Revision}
+	maps.Copy(earlier, s.Charter.Earlier)
 	for i, n := range s.Nodes {
 		if at := slices.IndexFunc(moved, func(f Founder) bool { return f.Name == n.Name }); at >= 0 {
 			s.Nodes[i].ClientAddr, s.Nodes[i].PeerAddr = moved[at].Addr, withPort(moved[at].Addr, peerPort)
@@ -74,9 +101,9 @@ func (c *Catalog) recharter(moved []Founder) error {
 		s.Placements[i].Revision += revisionLeap
 	}
 	s.Seats = []cluster.NodeID{me.ID}
-	s.Charter = Charter{ID: rand.Text(), Revision: s.Revision, Peers: me.Name + "=" + c.seat.peerURL()}
+	s.Charter = Charter{ID: rand.Text(), Revision: s.Revision, Peers: me.Name + "=" + c.seat.peerURL(), Earlier: earlier}
 	c.seat.rebuilding.Store(&s.Charter.ID)
-	c.adopt(s.seal())
+	c.saveLocked(s.seal())
 	c.log.Warn("rebuilding the catalog on this node")
 	return nil
 }

@@ -22,19 +22,23 @@ const (
 	fanOut = 8
 	// holdFor is how long a request for a newer map is held open.
 	holdFor = 3 * time.Second
+	// quarantine is the longest that a copied disk's map is not passed on. The peers may need it to vouch for the disk.
+	quarantine = 20 * time.Second
 )
 
 var errNothingNewer = errors.New("no map there yet")
 
-// serveState answers with a state newer than ?after=, waiting up to ?wait=.
+// serveState answers with a state newer than ?after=, or of another ?charter=, waiting up to ?wait=.
 func (c *Catalog) serveState(w http.ResponseWriter, r *http.Request) {
 	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
 	wait, _ := time.ParseDuration(r.FormValue("wait"))
+	charter := r.FormValue("charter")
 	c.NoteCaller(r)
 	timeout := time.After(min(wait, holdFor))
 	for {
 		s, newer := c.Watch()
-		if s != nil && s.Revision > after {
+		// A caller that waits is only following. One that does not is about to act, and must hear of every map.
+		if s != nil && (s.Revision > after || charter != "" && charter != s.Charter.ID) && (wait == 0 || !c.withholds(s)) {
 			_, _ = w.Write(s.encoded)
 			return
 		}
@@ -52,21 +56,71 @@ func (c *Catalog) serveState(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// NoteCaller lets a node that has no map learn, from a request to its peer
-// port, who has one.
+// withholds reports whether s came with a copied disk that nobody has vouched for yet.
+func (c *Catalog) withholds(s *State) bool {
+	select {
+	case <-c.cfg.Trusted:
+		return false
+	default:
+		return c.cfg.Copied && s == c.loaded && time.Since(c.began) < quarantine
+	}
+}
+
+// NoteCaller lets a node learn, from a request to its peer port, of a node
+// with a map. It may have none itself, or one whose other nodes have all gone.
 func (c *Catalog) NoteCaller(r *http.Request) {
-	if caller := r.Header.Get(callerHeader); c.State() == nil && checkAddr(caller) == nil {
+	caller := r.Header.Get(callerHeader)
+	if s := c.State(); s != nil && slices.ContainsFunc(s.Nodes, func(n cluster.Node) bool { return n.ClientAddr == caller }) {
+		return
+	}
+	if checkAddr(caller) == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.mu.caller = caller
 	}
 }
 
-// fetch asks the node at addr for a state newer than after.
-func (c *Catalog) fetch(ctx context.Context, addr string, after uint64, wait time.Duration) (*State, error) {
+func (c *Catalog) caller() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.mu.caller
+}
+
+func (c *Catalog) forgetCaller(caller string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.mu.caller == caller {
+		c.mu.caller = ""
+	}
+}
+
+// callersOffer returns the map of an unknown node that has called, if it has edits for this one. Its charter
+// must be ours or an earlier one: a copy that has moved off calls the nodes that it has left behind.
+func (c *Catalog) callersOffer(ctx context.Context) offer {
+	ours, caller := c.State(), c.caller()
+	if caller == "" {
+		return offer{}
+	}
+	defer c.forgetCaller(caller)
+	s, err := c.fetch(ctx, caller, ours, 0)
+	if err != nil || s.ID != ours.ID {
+		return offer{}
+	}
+	if _, forked := ours.forkFrom(s); s.Charter.ID != ours.Charter.ID && !forked {
+		return offer{}
+	}
+	return offer{s, caller}
+}
+
+// fetch asks the node at addr for a state that is newer than known, or of another charter.
+func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait time.Duration) (*State, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait+callTimeout)
 	defer cancel()
-	data, err := c.call(ctx, http.MethodGet, addr, fmt.Sprintf("/catalog/state?after=%d&wait=%v", after, wait))
+	path := fmt.Sprintf("/catalog/state?wait=%v", wait)
+	if known != nil {
+		path += fmt.Sprintf("&after=%d&charter=%s", known.Revision, known.Charter.ID)
+	}
+	data, err := c.call(ctx, http.MethodGet, addr, path)
 	if err != nil {
 		return nil, err
 	}
@@ -76,20 +130,16 @@ func (c *Catalog) fetch(ctx context.Context, addr string, after uint64, wait tim
 	return decodeState(data)
 }
 
-// pull waits a while for the node at addr to have a newer state, and adopts it.
+// pull waits a while for the node at addr to have a newer state, and considers it.
 func (c *Catalog) pull(addr string) error {
-	known := c.State()
-	s, err := c.fetch(c.ctx, addr, known.Revision, holdFor)
+	s, err := c.fetch(c.ctx, addr, c.State(), holdFor)
 	switch {
 	case errors.Is(err, errNothingNewer):
 		return nil
 	case err != nil:
 		return err
-	case s.ID != known.ID:
-		return fmt.Errorf("%s is in another cluster", addr)
 	}
-	c.adopt(s)
-	return nil
+	return c.consider(c.ctx, s)
 }
 
 // follow keeps this node's state fresh. When its parent fails it asks any
@@ -98,6 +148,9 @@ func (c *Catalog) follow() {
 	const turnsWithParent = 10
 	hints := c.cfg.hints()
 	for turn := 1; c.ctx.Err() == nil; turn++ {
+		if o := c.callersOffer(c.ctx); o.State != nil {
+			_ = c.consider(c.ctx, o.State)
+		}
 		s := c.State()
 		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Name == c.cfg.Name })
 		if len(others) == 0 {

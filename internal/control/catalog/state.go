@@ -36,6 +36,8 @@ type Charter struct {
 	// directories that may be those members.
 	Peers   string   `json:"peers"`
 	Tickets []string `json:"tickets"`
+	// Earlier has the charters that this one descends from, each with the last revision of it that was kept.
+	Earlier map[string]uint64 `json:"earlier,omitempty"`
 }
 
 // Place sends a shard to the given nodes. It is for use inside an edit.

@@ -25,6 +25,11 @@ func (s *seat) serveSuspend(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("for: want a duration from 0 to %v", MaxSuspension), http.StatusBadRequest)
 		return
 	}
+	// 1.0.0 names no cluster.
+	if id, state := r.FormValue("cluster"), s.c.State(); id != "" && (state == nil || state.ID != id) {
+		http.Error(w, "this node is not of that cluster", http.StatusConflict)
+		return
+	}
 	s.suspendedUntil.Store(new(time.Now().Add(d)))
 	select {
 	case s.wake <- struct{}{}:
@@ -40,7 +45,7 @@ func (c *Catalog) Suspend(ctx context.Context, d time.Duration) error {
 	for _, id := range state.Seats {
 		node, _ := state.Node(id)
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		if _, err := c.call(ctx, http.MethodPost, node.ClientAddr, "/catalog/suspend?for="+d.String()); err != nil {
+		if _, err := c.call(ctx, http.MethodPost, node.ClientAddr, "/catalog/suspend?cluster="+state.ID+"&for="+d.String()); err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", node.Name, err))
 		}
 		cancel()

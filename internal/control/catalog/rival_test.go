@@ -1,0 +1,210 @@
+package catalog
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
+)
+
+func (n *testNode) change(change func(*State)) {
+	eventually(n.t, func(t *assert.CollectT) {
+		_, err := n.Edit(n.t.Context(), func(s *State) error { change(s); return nil })
+		require.NoError(t, err)
+	})
+}
+
+// putBack stops the node, and gives it a stopped copy's directory.
+func (n *testNode) putBack(from *testNode) {
+	n.stop()
+	require.NoError(n.t, os.RemoveAll(n.cfg.Dir))
+	require.NoError(n.t, os.CopyFS(n.cfg.Dir, os.DirFS(from.cfg.Dir)))
+}
+
+func awaitCharter(id string, nodes ...*testNode) {
+	for _, n := range nodes {
+		eventually(n.t, func(t *assert.CollectT) { require.Equal(t, id, n.State().Charter.ID) })
+	}
+}
+
+func TestNodeOnARehearsedCopyTakesTheRealMap(t *testing.T) {
+	for _, when := range []string{"with no edit since", "after a join", "before the others"} {
+		t.Run(when, func(t *testing.T) {
+			if when != "after a join" {
+				effort.SkipUnlessThorough(t)
+			}
+			t.Parallel()
+			nodes := found(t, 3)
+			awaitRevision(nodes[0].touch(), nodes...)
+			charter := nodes[0].State().Charter.ID
+			stop(nodes...)
+			copies := []*testNode{copyOf(nodes[0]), copyOf(nodes[1]), copyOf(nodes[2])}
+			refound(copies...)
+			start(copies...)
+			stop(copies...)
+
+			nodes[0].putBack(copies[0])
+			trusted := make(chan struct{})
+			nodes[1].cfg.Trusted, nodes[2].cfg.Trusted = trusted, trusted
+			start(nodes[1:]...)
+			if when == "before the others" {
+				// The copy has the only seat of its catalog, and the real one is down.
+				nodes[0].launch()
+				eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, nodes[0].Waiting(), "another catalog") })
+			}
+			close(trusted)
+			if when == "after a join" {
+				nodes = append(nodes, join(nodes[1], "n4"))
+			}
+			if when != "before the others" {
+				nodes[0].launch()
+			}
+			awaitStarted(nodes[0])
+			require.Equal(t, charter, nodes[0].State().Charter.ID)
+			requireListed(nodes...)
+		})
+	}
+}
+
+func TestCopyThatRanAtTheSameAddressesThrowsNobodyOut(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	early := nodes[0].State().draft()
+	n4 := join(nodes[0], "n4")
+	awaitRevision(n4.Map().Revision, nodes...)
+	late := n4.State().draft()
+	late.Nodes = late.Nodes[:3]
+	for _, s := range []*State{early, late} {
+		s.Revision += 100
+		require.Error(t, n4.consider(t.Context(), s.seal()))
+		require.Error(t, nodes[1].consider(t.Context(), s))
+	}
+	requireListed(append(nodes, n4)...)
+
+	// Nor does it pass its map on before its disk has been vouched for.
+	nodes[2].stop()
+	nodes[2].cfg.Copied, nodes[2].cfg.Trusted = true, make(chan struct{})
+	c, err := New(nodes[2].cfg)
+	require.NoError(t, err)
+	answer := httptest.NewRecorder()
+	c.serveState(answer, httptest.NewRequest("GET", "/catalog/state?after=1&wait=1ms", nil))
+	require.Equal(t, http.StatusNoContent, answer.Code)
+}
+
+// leftBehind returns a stopped node whose map has only itself and a node that has gone since, and the nodes that are left.
+func leftBehind(t *testing.T) (stale *testNode, rest []*testNode) {
+	n1 := found(t, 1)[0]
+	stale = join(n1, "n2")
+	stale.stop()
+	n3, n4 := join(n1, "n3"), join(n1, "n4")
+	n1.change(func(s *State) { s.Seats = []cluster.NodeID{1, 3} })
+	n3.voterID()
+	n3.change(func(s *State) {
+		s.Seats, s.Nodes = []cluster.NodeID{3}, slices.DeleteFunc(s.Nodes, func(n cluster.Node) bool { return n.ID == 1 })
+		for shard := range uint32(s.Shards) {
+			s.Place(shard, []cluster.NodeID{2, 3, 4})
+		}
+	})
+	eventually(t, func(t *assert.CollectT) {
+		conn, err := n3.connect(n3.ctx, n3.State(), 0)
+		require.NoError(t, err)
+		defer conn.Close()
+		voters, _ := n3.voters(n3.ctx, conn.Client)
+		require.Equal(t, []cluster.NodeID{3}, voters)
+	})
+	n1.stop()
+	awaitRevision(n3.touch(), n4)
+	return stale, []*testNode{n3, n4}
+}
+
+func TestStaleNodeLearnsFromThoseThatCallIt(t *testing.T) {
+	t.Parallel()
+	stale, rest := leftBehind(t)
+	start(stale)
+	_, err := rest[0].fetch(t.Context(), stale.cfg.Listen, nil, 0)
+	require.NoError(t, err)
+	require.Error(t, stale.Rebuild(t.Context()))
+	requireListed(append(rest, stale)...)
+}
+
+func TestRebuildOnAStaleNodeThrowsNobodyOut(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	stale, rest := leftBehind(t)
+	charter := rest[0].State().Charter.ID
+	stop(rest...)
+	start(stale)
+	require.NoError(t, stale.Rebuild(t.Context()))
+	stale.touch()
+
+	trusted := make(chan struct{})
+	rest[0].cfg.Trusted = trusted
+	start(rest...)
+	for _, n := range rest {
+		require.Error(t, n.pull(stale.cfg.Listen), "though their own catalog is down")
+	}
+	close(trusted)
+	awaitCharter(charter, stale, rest[0], rest[1])
+	requireListed(append(rest, stale)...)
+}
+
+func TestRebuildBehindACutGivesWayToMostNodes(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	nodes := settled(t)
+	charter := nodes[0].State().Charter.ID
+	awaitRevision(nodes[0].touch(), nodes...)
+	stop(nodes[:2]...)
+	require.NoError(t, nodes[2].Rebuild(t.Context()))
+	nodes[2].touch()
+	nodes[2].stop()
+	start(nodes[:2]...)
+	nodes[0].touch()
+	start(nodes[2])
+	awaitCharter(charter, nodes...)
+	requireListed(nodes...)
+}
+
+func TestNodeWhoseEditsARebuildMissedFollowsMostNodes(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	nodes := found(t, 3)
+	nodes[2].touch()
+	nodes[2].stop()
+	awaitRevision(nodes[0].touch(), nodes[1])
+	stop(nodes[:2]...)
+	nodes[1].wipe()
+	start(nodes[2], nodes[1])
+	require.NoError(t, nodes[2].Rebuild(t.Context()))
+	charter := nodes[2].State().Charter.ID
+	awaitCharter(charter, nodes[1])
+	start(nodes[0])
+	awaitCharter(charter, nodes...)
+}
+
+func TestWhatARivalMapKeepsAndUndoes(t *testing.T) {
+	state := func(charter string, began, revision uint64, earlier map[string]uint64) *State {
+		s := &State{Charter: Charter{ID: charter, Revision: began, Earlier: earlier}}
+		s.Revision, s.Shards = revision, 1
+		return s
+	}
+	at := func(revision uint64) *State { return state("a", 1, revision, nil) }
+	twice := state("c", 5+2*revisionLeap, 5+2*revisionLeap, map[string]uint64{"a": 5, "b": 5 + revisionLeap})
+	byOldProgram := state("b", 5+revisionLeap, 9+revisionLeap, nil)
+	for _, rebuilt := range []*State{twice, byOldProgram} {
+		require.True(t, rebuilt.includes(at(5)))
+		require.False(t, rebuilt.includes(at(6)))
+		require.False(t, at(6).includes(rebuilt))
+		require.True(t, at(4).undoes(rebuilt))
+		require.False(t, at(5).undoes(rebuilt))
+		rebuilt.NewGeneration([]uint32{0}, 0)
+		require.True(t, at(6).undoes(rebuilt))
+	}
+}
