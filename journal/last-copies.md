@@ -68,7 +68,15 @@ We read every place that deletes, founds or reports health.
   `revocations` overwritten; `status` named a dead balancer; the console said "Healthy" with the catalog down, and "catching up" of any node that was not ready.
 - **Sound:** a catalog member's files go only after a majority has removed it, or a rebuild has replaced it. The log and the store delete only inside `data`. `bench` and `drill` delete only directories that they made.
 - **Tried by hand,** on every node of one and of three: deleting the store, the log, both, the catalog, the map, the identity, and each marker. Without a marker the cluster serves. In the other cases it waits, and `init` refuses.
-- **Left:** a cluster that has lost every copy of its map waits, though its records are whole. No verb brings back data that was set aside.
+- **Left:** a cluster that has lost every copy of its map waits, though its records are whole.
+
+## Bringing it back
+
+The documents told operators to try set-aside data before they accepted a loss, and there was no way to. Renaming the folder does not work: the damage, or the peers' marks, condemn it again at once.
+`waybill salvage` mends a copy instead. It takes the disk's id from the replicas in the store, since the identity may be what was damaged. It copies the log from the store's checkpoint to the first damage after that.
+And it begins a new history under the same id, as a suspect disk, so that [the rule for old disks](old-disks.md#the-rule) covers whatever is missing.
+
+It does not read on past damage. The lost batch may have replaced entries, and later ones would then be joined to the wrong ones. Nor can it mend a store that does not open.
 
 ## Why the tests missed the class
 

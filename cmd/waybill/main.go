@@ -88,6 +88,7 @@ func newRootCommand() *cobra.Command {
 		newUpgradeCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newSalvageCommand(),
 		newExportCommand(),
 	)
 	addGroup(root, "Check its promises:",

@@ -66,8 +66,10 @@ func (d *Directory) loadIdentity() (*identity.Identity, error) {
 }
 
 // SaveIdentity durably replaces the identity. It has one caller at a time.
-func (d *Directory) SaveIdentity(id identity.Identity) error {
-	path := d.path(dataName, identityName)
+func (d *Directory) SaveIdentity(id identity.Identity) error { return d.saveIdentityIn(dataName, id) }
+
+func (d *Directory) saveIdentityIn(folder string, id identity.Identity) error {
+	path := d.path(folder, identityName)
 	err := d.write(path+unfinished, func() ([]byte, error) {
 		origin, err := d.config.Origin(path + unfinished)
 		if err != nil {
@@ -85,5 +87,5 @@ func (d *Directory) SaveIdentity(id identity.Identity) error {
 	if err := d.fs.Rename(path+unfinished, path); err != nil {
 		return err
 	}
-	return d.sync(dataName)
+	return d.sync(folder)
 }

@@ -121,7 +121,7 @@ func (r *recovery) run(segments []*segment) (used int, err error) {
 		if i > 0 && s.start != r.end {
 			return 0, damaged("segment %d has a bad batch at position %d", s.number-1, r.end)
 		}
-		if err := r.scan(s); err != nil {
+		if err := r.scan(s, s.start); err != nil {
 			return 0, err
 		}
 	}
@@ -163,12 +163,12 @@ func findStarts(segments []*segment) (begun []*segment, err error) {
 	return begun, nil
 }
 
-// scan replays a segment's batches up to the first that is not whole.
-func (r *recovery) scan(s *segment) error {
-	r.end = s.start
+// scan replays a segment's batches, from the one at position up to the first that is not whole.
+func (r *recovery) scan(s *segment, position uint64) error {
+	r.end = position
 	r.reached = r.reached || r.end == r.from
-	left := contentIn(s.size) - segmentHeaderSize
-	in := bufio.NewReaderSize(io.NewSectionReader(s, segmentHeaderSize, left), int(min(left, replayBuffer)))
+	left := contentIn(s.size) - s.offset(position)
+	in := bufio.NewReaderSize(io.NewSectionReader(s, s.offset(position), left), int(min(left, replayBuffer)))
 	data := make([]byte, batchHeaderSize)
 	for r.claimed = batchHeaderSize; left >= batchHeaderSize; r.claimed = batchHeaderSize {
 		if _, err := io.ReadFull(in, data); err != nil {
@@ -228,10 +228,10 @@ func (r *recovery) checkTail(begun, empty []*segment) error {
 	var err error
 	if len(begun) > 0 {
 		last := begun[len(begun)-1]
-		found, err = last.hasBatchFrom(last.offset(r.end) + 1)
+		_, _, found, err = last.nextBatch(last.offset(r.end) + 1)
 	}
 	if !found && err == nil && len(empty) > 0 {
-		found, err = empty[0].hasBatchFrom(segmentHeaderSize)
+		_, _, found, err = empty[0].nextBatch(segmentHeaderSize)
 	}
 	if found {
 		return damaged("the batch at position %d is bad, and a later one follows it", r.end)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// searchChunk is how much hasBatchFrom reads at a time.
+	// searchChunk is how much nextBatch reads at a time.
 	searchChunk = 1 << 20
 
 	prefetchWindow = 256 << 10
@@ -131,8 +131,8 @@ func (s *segment) firstBatch() (header batchHeader, ok bool, err error) {
 	return header, ok, nil
 }
 
-// hasBatchFrom reports whether a batch header starts anywhere from offset on.
-func (s *segment) hasBatchFrom(offset int64) (bool, error) {
+// nextBatch returns the first batch header that starts anywhere from offset on, and where.
+func (s *segment) nextBatch(offset int64) (header batchHeader, at int64, found bool, err error) {
 	salt := order.AppendUint64(nil, s.salt)
 	size := contentIn(s.size)
 	// Chunks overlap, so that every header lies whole in one of them.
@@ -140,16 +140,17 @@ func (s *segment) hasBatchFrom(offset int64) (bool, error) {
 	for ; offset+batchHeaderSize <= size; offset += searchChunk {
 		chunk := buffer[:min(int64(len(buffer)), size-offset)]
 		if _, err := s.ReadAt(chunk, offset); err != nil {
-			return false, err
+			return header, 0, false, err
 		}
+		at = offset
 		for i := bytes.Index(chunk, salt); i >= 0; i = bytes.Index(chunk, salt) {
-			if _, ok := decodeBatchHeader(chunk[i:], s.salt); ok {
-				return true, nil
+			if header, found = decodeBatchHeader(chunk[i:], s.salt); found {
+				return header, at + int64(i), true, nil
 			}
-			chunk = chunk[i+1:]
+			chunk, at = chunk[i+1:], at+int64(i+1)
 		}
 	}
-	return false, nil
+	return header, 0, false, nil
 }
 
 // onDisk tells a file of the operating system from one in memory.

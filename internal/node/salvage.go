@@ -1,0 +1,121 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/directory"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/store"
+	"github.com/parcelwise/waybill/internal/storage/wal"
+)
+
+// ErrLogCut is Salvage's answer for a log that has lost its end, unless the caller accepts that.
+var ErrLogCut = errors.New("its log is damaged, and what was logged after the damage can't be brought back")
+
+// Salvaged says what Salvage has brought back.
+type Salvaged struct {
+	// Damaged counts those of the Replicas that the store has lost a part of.
+	Replicas, Damaged int
+	LogCut            bool
+}
+
+// Salvage has a stopped node go on from a folder that it has set aside, which stays as it is.
+//
+// The node comes back as a suspect disk, whose replicas wait for the word of all their peers. That covers
+// whatever it has lost, so its history starts anew: the peers' marks would only condemn it again.
+func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged, err error) {
+	if folder, err = filepath.Abs(folder); err == nil {
+		_, err = os.Stat(filepath.Join(folder, "store"))
+	}
+	if err != nil {
+		return got, err
+	}
+	files := newDisk(vfs.Default)
+	dir, err := directory.Open(directory.Config{FS: files, Root: filepath.Dir(folder), Logger: logger})
+	if err != nil {
+		return got, err
+	}
+	defer func() { err = errors.Join(err, dir.Close()) }()
+	err = dir.BringBack(filepath.Base(folder), func(paths directory.Salvage) (id identity.Identity, err error) {
+		budget := splitMemory(MinMemory)
+		data, checkpoint, err := store.Open(store.Config{
+			FS: files, Dir: paths.Store, CacheSize: budget.blocks, FilterMemory: budget.filters, StageMemory: budget.staging,
+			Logger: logger, OnFailure: func(error) {}, // Its methods then return the error.
+		})
+		if err != nil {
+			return id, err
+		}
+		defer func() { err = errors.Join(err, data.Close()) }()
+		if id.Disk, err = got.count(checkpoint.Summaries); err != nil {
+			return id, err
+		}
+		whole, err := copyLog(files, paths, checkpoint.ReplayFrom)
+		if got.LogCut = !whole; err != nil {
+			return id, err
+		} else if got.LogCut && !acceptLoss {
+			return id, ErrLogCut
+		}
+		checkpoint.ReplayFrom = 0
+		if err := data.BeginCheckpoint(checkpoint)(); err != nil {
+			return id, err
+		}
+		// No peer has a mark of so late a boot, and none of an earlier one is held against the disk.
+		id.Runs = []identity.Run{{Boot: identity.Boot{Count: uint64(time.Now().UnixMilli()), Nonce: identity.Random()}}}
+		id.InDoubt = true
+		return id, catalog.Salvage(paths.Catalog, dir.Catalog(), paths.OldCatalog)
+	})
+	return got, err
+}
+
+// count returns the disk that the replicas are bound to, as the identity may be what was damaged.
+func (s *Salvaged) count(summaries []state.Summary) (disk cluster.DiskID, err error) {
+	for _, stored := range summaries {
+		summary, err := shard.DecodeSummary(stored.Data)
+		if err != nil {
+			return 0, err
+		}
+		if self, member := summary.Group.Member(summary.Replica); member && !summary.IsTombstone() {
+			disk = self.Disk
+			if s.Replicas++; stored.Lost {
+				s.Damaged++
+			}
+		}
+	}
+	if s.Replicas == 0 {
+		return 0, errors.New("it holds no replica")
+	}
+	return disk, nil
+}
+
+// copyLog starts a new log with what can be read of the old one.
+func copyLog(files vfs.FS, paths directory.Salvage, from uint64) (whole bool, err error) {
+	const batchSize = 4 << 20
+	log, err := wal.Open(wal.Config{FS: files, Dir: paths.Log}, 0, nil)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	var synced uint64
+	whole, err = wal.Salvage(wal.Config{FS: files, Dir: paths.OldLog}, from, func(_ uint64, record []byte) (err error) {
+		if log.Append(record)-synced >= batchSize {
+			synced, err = log.Sync()
+		}
+		return err
+	})
+	if err != nil {
+		return false, fmt.Errorf("copying the log: %w", err)
+	}
+	_, err = log.Sync()
+	return whole, err
+}

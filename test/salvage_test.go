@@ -1,0 +1,137 @@
+package test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
+)
+
+// These follow "Bring back data that was set aside" in docs/operators/backup.md.
+
+func (c cluster) salvage(node *devcluster.Node, flags ...string) *verb {
+	folder := filepath.Dir(setAsideIn(node)[0])
+	return begin(c.t, nil, append([]string{"salvage", folder}, flags...)...)
+}
+
+func (c cluster) awaitSetAside(nodes ...*devcluster.Node) {
+	for _, node := range nodes {
+		require.NoError(c.t, node.Restart())
+		c.awaitLogged(node, "setting the data aside")
+		require.Eventually(c.t, func() bool { return len(setAsideIn(node)) > 0 }, patience, 10*time.Millisecond)
+	}
+}
+
+func (c cluster) awaitAnswering(node *devcluster.Node) {
+	require.Eventually(c.t, func() bool { return strings.Contains(c.verb(node, "status"), "3 up") }, patience, 100*time.Millisecond)
+}
+
+// flipInLog damages the log where it first has some text.
+func (c cluster) flipInLog(node *devcluster.Node, text string) {
+	segments, _ := filepath.Glob(filepath.Join(node.Dir, "data", "log", "*.log"))
+	for _, path := range segments {
+		data, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		if at := bytes.Index(data, []byte(text)); at >= 0 {
+			data[at] ^= 1
+			require.NoError(c.t, os.WriteFile(path, data, 0o600))
+			return
+		}
+	}
+	require.FailNow(c.t, "the log lacks "+text)
+}
+
+func TestAllNodesComeBackFromWhatTheySetAside(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{})
+	w, original := c.collect(c.Node("n1"), parcel)
+	for _, node := range c.Nodes() {
+		c.spoilIdentity(node)
+	}
+	c.awaitSetAside(c.Nodes()...)
+	c.salvage(c.Node("n1")).fails("is another node using it?")
+	for _, node := range c.Nodes() {
+		node.Kill()
+		require.Contains(t, c.salvage(node).succeeds(), "8 replicas, 0 of them damaged, and the whole log")
+	}
+	c.restart(c.Nodes()...)
+	c.requireOriginal(c.Node("n2"), w, original)
+	require.Contains(t, c.verb(c.Node("n1"), "catalog", "rebuild"), "the catalog is up")
+	require.Eventually(t, func() bool { return strings.Contains(c.verb(c.Node("n1"), "status"), "healthy") }, patience, 100*time.Millisecond)
+}
+
+func TestLastCopyComesBackFromADamagedLog(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	for _, stale := range []string{"is left", "is lost too"} {
+		t.Run("the stale node "+stale, func(t *testing.T) {
+			c := start(t, devcluster.Config{Window: shortWindow})
+			n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+			n3.Kill()
+			w, original := c.collect(n1, parcel)
+			// It is longer than a sector, so some part of it lies whole in one.
+			c.write(n1, write{Client: "other", Seq: c.now(n1), Key: "other", Ops: []op{event(strings.Repeat("damage here ", 60))}})
+			c.collect(n1, "later")
+			c.collect(n1, "later")
+			n1.Kill()
+			n2.Kill()
+			c.flipInLog(n1, "damage here")
+			require.NoError(t, n2.Wipe())
+			if stale == "is lost too" {
+				require.NoError(t, n3.Wipe())
+			}
+			c.awaitSetAside(n1)
+
+			n1.Kill()
+			c.salvage(n1).fails("Nothing was changed")
+			require.Contains(t, c.salvage(n1, "--accept-loss").succeeds(), "the log up to its damage")
+			for _, node := range c.Nodes() {
+				require.NoError(t, node.Restart())
+			}
+			c.awaitAnswering(n1)
+			if stale == "is left" {
+				c.awaitWait(n1, n2)
+				require.Equal(t, "UNKNOWN", try(n3, "/v1/record?key="+parcel, nil).Outcome)
+				c.verb(n1, "node", "do-without", "n2", "--accept-loss")
+			} else {
+				begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+			}
+			require.Equal(t, "4000", c.record(n3, parcel).Counters["cod_cents"])
+			require.Equal(t, original.Results, c.settle(n2, outcomePath(w), nil).Results)
+			require.NoError(t, c.WaitReady(t.Context()))
+		})
+	}
+}
+
+// Its peers remember that it had more, and must neither condemn it again nor take its word.
+func TestNeedlessSalvageLosesNothing(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	old := filepath.Join(t.TempDir(), "old")
+	n1.Kill()
+	require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(n1.Dir, "data"))))
+	c.restart(n1)
+	n3.Kill()
+	w, original := c.collect(n1, parcel)
+	n1.Kill()
+	n2.Kill()
+	require.NoError(t, os.Rename(old, filepath.Join(n1.Dir, "set-aside-1")))
+	c.salvage(n1, "--accept-loss").succeeds()
+
+	require.NoError(t, n1.Restart())
+	require.NoError(t, n3.Restart())
+	require.Eventually(t, func() bool { return strings.Contains(readiness(n1), "wait for n2") }, patience, 100*time.Millisecond)
+	require.Equal(t, "UNKNOWN", try(n3, "/v1/record?key="+parcel, nil).Outcome)
+	c.restart(n2)
+	n2.Kill()
+	c.requireOriginal(n1, w, original)
+	log, err := os.ReadFile(n1.Log)
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "setting the data aside")
+}
