@@ -27,7 +27,7 @@ few clocks are slow, time starts from those, or from the log if that is later. T
 - **The median that tokens are judged by** was also that of the heard. It now uses the bounds.
 - **An HTTP answer from a starting node** gave that node's own wall clock as `now`, after waiting 2 s. We had added that to satisfy our own auditor, which wanted `now` in every answer.
   A client would stamp ids from it. It is now left out, and the auditor allows that for `NOT_SERVING`. The stream, gRPC and `/v1/time` never gave it.
-- A node that adopts a running peer's time trusts no wall clock, and is unchanged.
+- A node that adopts a running peer's time trusts no wall clock, and was left unchanged. [That was a mistake](wrong-clocks.md).
 
 ## Why the tests missed it
 

@@ -101,7 +101,7 @@ so (`9450248`). Cluster time alone would lock out even the operator if that were
 
 That let a node with a slow clock take an expired token. Refusing when either says so would bring the first bug back. But the node's own clock was
 the wrong witness: heartbeats bring its peers' too. It is now the median of those that must agree with cluster time, so one wrong clock counts for nothing
-either way, and mending most clocks ends a lock-out at once. While most clocks are slow, an expired token is still taken. No node can tell that from a cluster time that is fast.
+either way, and mending most clocks ends a lock-out at once. While most clocks were slow, an expired token was still taken. Nodes [now know](wrong-clocks.md) which part of cluster time has surely passed, and refuse it by that.
 
 Reading for that test showed that certificates were backdated by an hour. After each renewal, a scanner that was a day slow could not have connected
 for 23 hours. They are now backdated by two days.

@@ -255,3 +255,23 @@ func getJSON(url string, into any) bool {
 	defer response.Body.Close()
 	return response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(into) == nil
 }
+
+func TestARestoreWaitsForSlowClocks(t *testing.T) {
+	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: shortWindow})
+	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
+	archive := t.TempDir()
+	old.fill(1)
+	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+	from, err := bucket.Open(archive)
+	require.NoError(t, err)
+	config := backup.RestoreConfig{Client: &admin.Client{Addr: fresh.Addresses()[0]}, From: from, Say: func(string) {}, ClockAhead: time.Hour}
+	_, err = backup.Restore(t.Context(), config)
+	require.ErrorContains(t, err, "behind this machine's clock")
+	require.Nil(t, fresh.whereabouts().Restore)
+
+	config.ClockAhead = 5 * time.Second
+	lost := time.Now().Add(config.ClockAhead)
+	_, err = backup.Restore(t.Context(), config)
+	require.NoError(t, err)
+	require.Greater(t, fresh.whereabouts().Restore.Fence, uint64(lost.UnixMicro()))
+}

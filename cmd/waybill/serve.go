@@ -198,7 +198,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 		config.TLS = credentials.ForClients()
 		config.Tokens = &token.Checker{
 			Keys: credentials.TokenKeys, Revocations: n.Revocations().List,
-			ClusterTime: n.Now, Walls: n.Walls,
+			ClusterTime: n.Now, Walls: n.Walls, Witnessed: n.Witnessed,
 		}
 	}
 	extra.Handle(admin.RevocationsPath, admin.Revocations(n.Revocations(), config.Tokens))

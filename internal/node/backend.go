@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -30,16 +31,23 @@ func (n *Node) Overloaded() bool { return n.status.Load().overloaded }
 func (n *Node) Room() int { return cmp.Or(n.status.Load().room, math.MaxInt) }
 
 // Now returns cluster time, or 0 while that is unknown.
-func (n *Node) Now() uint64 { return n.timeAt(n.status.Load().offset) }
+func (n *Node) Now() uint64 { return n.timeBy(func(s *status) uint64 { return s.offset }) }
 
 // Walls returns what most of the nodes' wall clocks show, or 0 while that is unknown.
-func (n *Node) Walls() uint64 { return n.timeAt(n.status.Load().wallsOffset) }
+func (n *Node) Walls() uint64 { return n.timeBy(func(s *status) uint64 { return s.wallsOffset }) }
 
-func (n *Node) timeAt(offset uint64) uint64 {
-	if offset == 0 {
+// Witnessed returns a time that has surely passed, or 0. It never goes back, and does not wait for cluster time.
+func (n *Node) Witnessed() uint64 { return n.witnessed.Load() }
+
+// timeBy gives no time to whoever runs between a jump of the clocks and the round that notices it.
+func (n *Node) timeBy(offsetOf func(*status) uint64) uint64 {
+	roundMono, roundWall := time.Duration(n.roundMono.Load()), time.UnixMicro(n.roundWall.Load())
+	offset, now := offsetOf(n.status.Load()), time.Now()
+	mono := now.Sub(n.started)
+	if offset == 0 || clock.Upset(mono-roundMono, now.Sub(roundWall)) {
 		return 0
 	}
-	return offset + uint64(n.mono().Microseconds())
+	return offset + uint64(mono.Microseconds())
 }
 
 // Gather returns how long clients' messages should wait to share packets.

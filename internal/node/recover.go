@@ -36,6 +36,9 @@ func (t *transfer) revive() error {
 	if err != nil {
 		return err
 	}
+	if canFence, err := ask(t.ctx(), t.node, (*core.Core).CanFence); !canFence {
+		return errors.Join(errors.New("the nodes' clocks disagree, so the lost ids can't be fenced: mend them, or start more nodes"), err)
+	}
 	var tail [][]byte
 	survivor := func(c *core.Core) *shard.Replica {
 		replica := c.Survivor(id, generation)

@@ -17,6 +17,9 @@ var (
 	errStopped   = errors.New("the node has stopped")
 )
 
+// longDoubt is the least unwitnessed time that operators are warned of.
+const longDoubt = 80 * time.Second
+
 // status is what other goroutines may know of the core.
 type status struct {
 	// These turn the monotonic clock into cluster time, and into that of most wall clocks. They are 0 while unknown.
@@ -24,6 +27,8 @@ type status struct {
 	ready               error
 	overloaded, slow    bool
 	room                int
+	// inDoubt is set while records wait long for the clocks to bear out an outage.
+	inDoubt bool
 }
 
 func (n *Node) mono() time.Duration { return time.Since(n.started) }
@@ -55,6 +60,9 @@ func (n *Node) runRounds() {
 			return
 		}
 		n.publishStatus()
+		n.witnessed.Store(max(n.witnessed.Load(), n.core.Witnessed()))
+		n.roundMono.Store(int64(in.Mono))
+		n.roundWall.Store(int64(in.Wall))
 		took = n.mono() - in.Mono
 		n.timings.rounds.Observe(took.Seconds())
 
@@ -79,9 +87,12 @@ func (n *Node) publishStatus() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking
 	}
-	if now := n.core.Now(); now.Cluster != 0 {
+	if now := n.core.Now(); now.Sure() {
 		mono := uint64(now.Mono.Microseconds())
 		is.offset, is.wallsOffset = now.Cluster-mono, n.core.Walls()-mono
+		is.inDoubt = now.Unproven-now.Refuted > uint64(longDoubt.Microseconds())
+	} else {
+		is.inDoubt = was.inDoubt
 	}
 	if is != was {
 		n.status.Store(&is)
@@ -98,6 +109,10 @@ func (n *Node) logChanges(was, is status) {
 		n.config.Logger.Warn("this node is much slower than its peers, and gives them its shards", "pace", n.core.Stats().Pace)
 	} else if was.slow && !is.slow {
 		n.config.Logger.Info("this node takes its shards back")
+	}
+	if is.inDoubt && !was.inDoubt {
+		n.config.Logger.Warn("time has passed that no majority of running nodes witnessed, and records that expired in it will soon be erased: if the clocks are fast, mend them now",
+			"unwitnessed", time.Duration(n.core.Now().Unproven)*time.Microsecond)
 	}
 	switch {
 	case is.ready == was.ready:

@@ -25,7 +25,7 @@ const (
 func (n *Node) openRevocations() *revocation.Spreader {
 	return &revocation.Spreader{
 		List:        revocation.Open(n.directory.Revocations(), n.config.Logger),
-		ClusterTime: n.Now,
+		ClusterTime: n.Witnessed,
 		Others: func() []cluster.Node {
 			isSelf := func(node cluster.Node) bool { return node.Name == n.config.Catalog.Name }
 			return slices.DeleteFunc(slices.Clone(n.catalog.Map().Nodes), isSelf)

@@ -1,6 +1,6 @@
 # cold-start-on-fast-clocks
 
-**State.** Open.
+**State.** Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
 
 **Found by** an independent test of clocks, after 1.0.0.
 
@@ -9,6 +9,8 @@ to live is erased, and an id that is seconds old gets EXPIRED. Mending the clock
 
 **Cause**, by the lines of 1.0.0. A cluster that starts takes its time from most wall clocks, and a disk can't tell a long outage from a fast clock. Records and outcomes are then dropped on that word alone.
 
-**Fix.** None has been tried yet.
+**Fix.** Nodes log the time each second. What lies between that and the wall clocks drops no outcome for a window. It expires no id and erases no record for an eighth of its length, up to 10 minutes, and after that only as far as most wall clocks still insist. [The design](../wrong-clocks.md) has the rest.
 
-**Test.** `test/known/cold-start-on-fast-clocks`, which is expected to fail.
+**Cost.** After every outage of all nodes, ids and records that may have expired answer `UNKNOWN` for that wait. It needs format 4.
+
+**Test.** `TestStartOnFastClocksDestroysNothing` and `TestOrdinaryOutageEndsByItself` in `internal/verify/sim`, and the seeds, whose check no longer excuses the jump.

@@ -1,6 +1,6 @@
 # recovery-on-one-slow-clock
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of clocks, after 1.0.0.
 
@@ -12,6 +12,8 @@ up as one that has not applied, its retry applies anew with another result, and 
 **Cause**, by the lines of 1.0.0. core/generation.go:52 makes the fence from cluster time, which clock/clock.go:169 started at the low bound on the grounds that an early time is harmless.
 For a fence it is not. By then all three nodes answer, and two wall clocks of three are right (Clock.Walls).
 
-**Fix.** None has been tried yet.
+**Fix.** A start on clocks that disagree is marked as tied, and jumps to the right time once most agree. The fence is the later of cluster time and most wall clocks. [The design](../wrong-clocks.md) has the rest.
 
-**Test.** `test/known/recovery-on-one-slow-clock`, which is expected to fail.
+**Cost.** `shard recover` refuses while the clocks are tied. If most wall clocks are ahead of cluster time, the shard stays closed for that much longer.
+
+**Test.** `TestTiedClocksFenceNothingUntilTheyAreSettled` in `internal/verify/sim`.

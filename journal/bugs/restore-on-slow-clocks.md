@@ -1,6 +1,6 @@
 # restore-on-slow-clocks
 
-**State.** Open.
+**State.** Fixed, unless the operator's clock is slow too. Nothing then knows when the old cluster stopped.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -10,6 +10,8 @@ promised, and a write that the old cluster answered NOT_APPLIED ("none ever will
 
 **Cause**, by the lines of 1.0.0. The fence is reckoned from the new cluster's clocks alone (control/admin/restore.go:191).
 
-**Fix.** None has been tried yet.
+**Fix.** The verb asks for its fence only once the cluster's time has passed its own machine's clock, and refuses if that is over 5 minutes away. That time is now the median of the nodes' reports. It was the latest, so one leap could have closed a cluster for a day, or stamped a backup ahead. [The design](../wrong-clocks.md) has the rest.
 
-**Test.** `test/known/restore-on-slow-clocks`, which is expected to fail.
+**Cost.** An operator's fast clock delays a restore, or has to be mended first.
+
+**Test.** `TestARestoreWaitsForSlowClocks` in `test`, and `TestOneNodesTimeIsNotTheClusters` in `internal/control/survey`.

@@ -1,6 +1,6 @@
 # resumed-node-sets-the-time
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of clocks, after 1.0.0.
 
@@ -8,11 +8,12 @@
 It is resumed, and the two start again. Every wall clock is right, but both take the sleeper's time, 30 s behind. So:
 1. an id that is past 1.2 windows applies, and a record is read after its deadline;
 2. after the next joint restart the time leaps, and a write that was applied seconds ago gets EXPIRED.
-CONTROL=1 pauses the node with its monotonic clock running.
 
 **Cause**, by the lines of 1.0.0. internal/engine/clock/clock.go:163 adopts a single peer's time, though the bounds from a majority of wall clocks (low, high) are at hand and refute it.
 A node never notices its own suspension: core/round.go:57; node/rounds.go:27 uses the clock that stops, where the client library uses CLOCK_BOOTTIME.
 
-**Fix.** None has been tried yet.
+**Fix.** The sleeper notices, and says that it is unsure. A starting node takes a minority's time only if its own wall clock agrees, or as far as most clocks do. [The design](../wrong-clocks.md) has the rest.
 
-**Test.** `test/known/resumed-node-sets-the-time`, which is expected to fail.
+**Cost.** A starting node whose wall clock is wrong waits for a majority, for up to 4 s.
+
+**Test.** `TestOnlyRunningNodeIsSuspended` in `internal/verify/sim`, and `TestRestartTakesNoMinoritysTimeAgainstMostWallClocks` in `internal/engine/clock`.

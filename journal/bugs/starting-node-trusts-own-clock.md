@@ -1,6 +1,6 @@
 # starting-node-trusts-own-clock
 
-**State.** Open.
+**State.** Fixed, but for a remnant.
 
 **Found by** an independent test of access, after 1.0.0.
 
@@ -12,6 +12,9 @@ Until it has cluster time, it takes tokens by its own clock alone, and dates rev
 **Cause**, by the lines of 1.0.0. internal/auth/token/check.go:81 distrusts the node's own clock only when it would refuse, and believes it when it accepts (:107, readOr).
 control/admin/revoke.go:41 takes `until` from the same clock.
 
-**Fix.** None has been tried yet.
+**Fix.** A node dates no revocation until it has cluster time. Until then it refuses a token that had ended by the last time in its log.
+One that ended while the node was down, or any on a node that has not opened a log yet, is still judged by its own clock for `init`, `catalog rebuild` and reports. Those must work where no majority is.
 
-**Test.** `test/known/starting-node-trusts-own-clock`, which is expected to fail.
+**Cost.** After an outage of all nodes, `token revoke` waits for most of them.
+
+**Test.** `TestAnExpiredTokenStaysSoOnSlowClocks` in `internal/auth/token`, and `TestANodeWithoutTheTimeDatesNoRevocation` in `internal/control/admin`.

@@ -1,6 +1,6 @@
 # tokens-on-slow-clocks
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of access, after 1.0.0.
 
@@ -9,6 +9,8 @@ writes again, also through the node whose clock is right, although cluster time 
 
 **Cause**, by the lines of 1.0.0. A token's end is held against the wall clocks, which can step back.
 
-**Fix.** None has been tried yet.
+**Fix.** A token is also refused once its end lies in the time that [has surely passed](../wrong-clocks.md), which no wall clock takes back. Revocations are forgotten only by that time too, so a start on fast clocks does not drop them at once.
 
-**Test.** `test/known/tokens-on-slow-clocks`, which is expected to fail.
+**Cost.** Before `finalize`, or where 1.0.0 once started on fast clocks, tokens end by a cluster time that is ahead.
+
+**Test.** `TestAnExpiredTokenStaysSoOnSlowClocks` in `internal/auth/token`.

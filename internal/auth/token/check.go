@@ -18,8 +18,8 @@ type Checker struct {
 	Keys        func() []ed25519.PublicKey
 	Revocations Revocations
 	// These, if set, return microseconds since 1970, or 0 while that is unknown.
-	// Walls is what most of the nodes' wall clocks show.
-	ClusterTime, Walls func() uint64
+	// Walls is what most of the nodes' wall clocks show. Witnessed has surely passed, whatever any clock shows now.
+	ClusterTime, Walls, Witnessed func() uint64
 }
 
 // Revocations knows which tokens have been taken back.
@@ -76,10 +76,11 @@ func (c *Checker) verify(text string) (*Grant, error) {
 // Lapsed returns the refusal if a grant no longer holds. It checks no signature.
 func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
 	earlier, _ := c.clocks(now)
-	expired, early := !earlier.Before(g.Expires), g.Issued.After(c.LatestDate(now))
+	expired := !earlier.Before(g.Expires) || !readOr(c.Witnessed, time.Time{}).Before(g.Expires)
+	early := g.Issued.After(c.LatestDate(now))
 	switch {
-	case (expired || early) && c.ClusterTime != nil && c.ClusterTime() == 0:
-		// Only this node's own clock says so, and another node may take the token.
+	case (expired || early) && !c.KnowsTime():
+		// Only this node says so, and another node may take the token.
 		return api.Refusal(api.Cause_NOT_SERVING, "this node is starting, and can't yet tell whether the token's times are good")
 	case expired:
 		return unauthenticated("the token expired at %s", g.Expires.UTC().Format(time.RFC3339))
@@ -93,6 +94,9 @@ func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
 	return nil
 }
 
+// KnowsTime is false while the node has only its own clock to go by.
+func (c *Checker) KnowsTime() bool { return c.ClusterTime == nil || c.ClusterTime() != 0 }
+
 // LatestDate returns the latest time of issue that a token may have now. To revoke all
 // the tokens that work, one must revoke up to that: their issuer's clock may be fast.
 func (c *Checker) LatestDate(now time.Time) time.Time {
@@ -100,8 +104,8 @@ func (c *Checker) LatestDate(now time.Time) time.Time {
 	return later.Add(MaxAhead)
 }
 
-// clocks returns cluster time and that of most wall clocks, in order. A token is refused for its
-// times only if both say so. Wall clocks can be stepped together, and cluster time stays wrong for long
+// clocks returns cluster time and that of most wall clocks, in order. Until it is witnessed, a token's
+// time counts against it only if both say so. Wall clocks can be stepped together, and cluster time stays wrong for long
 // after a start on wrong ones. This node's own clock only stands in for what is unknown.
 func (c *Checker) clocks(own time.Time) (earlier, later time.Time) {
 	agreed, walls := readOr(c.ClusterTime, own), readOr(c.Walls, own)

@@ -83,6 +83,19 @@ func TestATokenExpiresOnceClusterTimeAndMostWallClocksSaySo(t *testing.T) {
 	}
 }
 
+func TestAnExpiredTokenStaysSoOnSlowClocks(t *testing.T) {
+	checker, _ := newChecker()
+	text := signed(t, jwt.SigningMethodEdDSA, key, goodClaims())
+	after := uint64(now.Add(time.Hour).UnixMicro())
+	checker.Witnessed = func() uint64 { return after }
+	for cluster, want := range map[uint64]api.Cause{after: api.Cause_UNAUTHENTICATED, 0: api.Cause_NOT_SERVING} {
+		checker.Walls = func() uint64 { return min(cluster, uint64(now.UnixMicro())) }
+		checker.ClusterTime = func() uint64 { return cluster }
+		_, refusal := checker.Check(text, now)
+		require.Equal(t, want, refusal.GetCause())
+	}
+}
+
 func TestOnlyOneAlgorithm(t *testing.T) {
 	checker, _ := newChecker()
 	for _, text := range []string{

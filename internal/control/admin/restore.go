@@ -201,6 +201,9 @@ func (o *Origin) fence(s *catalog.State, seen *survey.Survey) (uint64, error) {
 			return 0, refuse(http.StatusServiceUnavailable, "shard %d does not have all its replicas", i)
 		}
 	}
+	if seen.Now() == 0 {
+		return 0, refuse(http.StatusServiceUnavailable, "no node knows the time")
+	}
 	// It is the old cluster's owners whose decisions must be fenced, so their window counts.
 	return once.Policy{Window: o.Settings.Window}.FenceAt(max(seen.Now(), o.Cut)), nil
 }

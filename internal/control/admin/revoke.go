@@ -36,6 +36,9 @@ func Revocations(spreader *revocation.Spreader, tokens *token.Checker) http.Hand
 			Respond(w, nil, refuse(http.StatusConflict, "this cluster runs without TLS, and so without tokens"))
 		case r.Method == http.MethodGet:
 			Respond(w, spreader.List.Entries(), nil)
+		case r.Method == http.MethodPost && !tokens.KnowsTime():
+			// By a wrong clock it would spare tokens, or lock the name out.
+			Respond(w, nil, refuse(http.StatusServiceUnavailable, "this node does not know the cluster's time yet, so it can't date a revocation"))
 		case r.Method == http.MethodPost:
 			r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
 			answer, err := revoke(spreader, tokens.LatestDate(time.Now()), r)

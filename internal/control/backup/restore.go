@@ -26,6 +26,8 @@ type RestoreConfig struct {
 	// Scratch is a directory with room for the log since the images, or "" for the system's.
 	Scratch string
 	Say     func(string)
+	// ClockAhead is added to this machine's clock, for tests.
+	ClockAhead time.Duration
 }
 
 type restorer struct {
@@ -93,6 +95,9 @@ func (r *restorer) step(ctx context.Context, name string, shards []uint32, answe
 
 // prepare chooses the cut, and checks it.
 func (r *restorer) prepare(ctx context.Context) (err error) {
+	if err := checkClocks(r.cluster.view(), r.now()); err != nil {
+		return err
+	}
 	series, err := r.source(ctx)
 	if err != nil {
 		return err
@@ -185,6 +190,9 @@ const clientsLag = time.Second
 
 // awaitFence asks for a fence, and returns once it has passed.
 func (r *restorer) awaitFence(ctx context.Context) error {
+	if err := r.awaitClocks(ctx, r.now()); err != nil {
+		return err
+	}
 	var proposed admin.Proposed
 	err := r.step(ctx, "fence", nil, &proposed)
 	if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.Status == http.StatusNotFound {

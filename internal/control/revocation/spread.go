@@ -36,7 +36,7 @@ type Spreader struct {
 	Others func() []cluster.Node
 	// Client reaches peer ports.
 	Client *http.Client
-	// ClusterTime, if set, returns microseconds since 1970, or 0 while that is unknown.
+	// ClusterTime, if set, returns one that has surely passed, in microseconds since 1970, or 0.
 	ClusterTime func() uint64
 }
 

@@ -92,12 +92,19 @@ func (s *Survey) Answered(id cluster.NodeID) bool {
 	return ok
 }
 
-// Now returns the latest cluster time that any node reported.
-func (s *Survey) Now() (now uint64) {
+// Now returns the median of the cluster times that nodes reported, or 0 if none knew it.
+func (s *Survey) Now() uint64 {
+	var times []uint64
 	for _, report := range s.Reports {
-		now = max(now, report.Now)
+		if report.Now != 0 {
+			times = append(times, report.Now)
+		}
 	}
-	return now
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
 }
 
 // Settled reports whether a shard is where the map says that it should be.

@@ -24,3 +24,12 @@ func TestAShardIsOwnerlessOnlyIfTwoSurveysSaySoOrItsOwnerIsGone(t *testing.T) {
 	require.Zero(t, filled.Shards[orphaned].Owner)
 	require.Zero(t, second.Shards[beingHandedOver].Owner, "others share the survey")
 }
+
+func TestOneNodesTimeIsNotTheClusters(t *testing.T) {
+	s := New(&cluster.Map{})
+	require.Zero(t, s.Now())
+	for id, now := range []uint64{0, 1, 100, 101, 1_000_000, 102} {
+		s.Add(cluster.Report{Node: cluster.NodeID(id + 1), Now: now})
+	}
+	require.EqualValues(t, 101, s.Now())
+}

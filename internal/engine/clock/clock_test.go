@@ -7,12 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 )
 
 const (
-	noon = uint64(1_800_000_000_000_000)
-	hour = uint64(time.Hour / time.Microsecond)
+	noon   = uint64(1_800_000_000_000_000)
+	second = uint64(time.Second / time.Microsecond)
+	hour   = 3600 * second
+	window = 15 * time.Minute
+	step   = 100 * time.Millisecond
 )
 
 // nodes returns a cluster of n, of which the clock under test is the first.
@@ -23,113 +27,172 @@ func nodes(n int) (all []cluster.Node) {
 	return all
 }
 
-// listen runs a clock for 100 s, among five nodes. Those that it hears have no cluster time.
-func listen(c *clock.Clock, own uint64, heard ...uint64) (off time.Duration, known bool) {
-	const end = 100 * time.Second
-	for mono := time.Duration(0); mono <= end; mono += time.Second {
-		passed := uint64(mono.Microseconds())
-		for i, wall := range heard {
-			c.Observe(cluster.NodeID(2+i), clock.Reading{Wall: wall + passed}, mono)
-		}
-		c.Adjust(mono, own+passed, nodes(5))
+// rig runs a clock. All times are given as of its start, and move on with its monotonic clock.
+type rig struct {
+	*clock.Clock
+	mono time.Duration
+}
+
+func starting(saved clock.Saved) *rig { return &rig{Clock: clock.New(window, saved)} }
+
+// running returns a clock that has the time, which is noon.
+func running() *rig {
+	r := starting(clock.Saved{})
+	r.hear(1, noon)
+	return r
+}
+
+func wall(at uint64) clock.Reading { return clock.Reading{Wall: at} }
+
+func timed(wall, at uint64) clock.Reading { return clock.Reading{Wall: wall, Cluster: at} }
+
+// hear runs one round in a cluster of a size, with the node's own wall clock and its peers' readings.
+func (r *rig) hear(size int, own uint64, peers ...clock.Reading) {
+	for range 2 {
+		// Only what was sent after a node lost the time counts.
+		r.mono += step / 2
+		r.Tick(r.mono, own+uint64(r.mono.Microseconds()))
 	}
-	now := c.At(end).Cluster
-	return time.Duration(now-noon)*time.Microsecond - end, now != 0
+	passed := uint64(r.mono.Microseconds())
+	for i, reading := range peers {
+		if reading.Wall += passed; reading.Cluster != 0 {
+			reading.Cluster += passed
+		}
+		r.Observe(cluster.NodeID(2+i), reading, time.Millisecond)
+	}
+	r.Adjust(nodes(size))
+}
+
+func (r *rig) listen(d time.Duration, size int, own uint64, peers ...clock.Reading) {
+	for range d / step {
+		r.hear(size, own, peers...)
+	}
+}
+
+// time returns cluster time as of the start, or 0 unless the node is sure of it.
+func (r *rig) time() uint64 {
+	if !r.Now().Sure() {
+		return 0
+	}
+	return r.Now().Cluster - uint64(r.mono.Microseconds())
+}
+
+func (r *rig) asks(self cluster.NodeID, size int) (asked []cluster.NodeID) {
+	r.ToAsk(self, nodes(size), func(id cluster.NodeID) { asked = append(asked, id) })
+	return asked
 }
 
 func TestAMinorityOfClocksSetsNoTime(t *testing.T) {
-	c := clock.New(0)
-	_, known := listen(c, noon+hour, noon+hour)
-	require.False(t, known)
-	require.True(t, c.Wants(3))
+	r := starting(clock.Saved{})
+	r.listen(100*time.Second, 5, noon+hour, wall(noon+hour))
+	require.Zero(t, r.time())
+	require.Contains(t, r.asks(1, 5), cluster.NodeID(3))
 
-	off, known := listen(clock.New(0), noon+hour, noon+hour, noon)
-	require.True(t, known)
-	require.Zero(t, off, "the fast clocks are most of those heard, but not of all")
+	r.listen(100*time.Second, 5, noon+hour, wall(noon+hour), wall(noon))
+	require.Equal(t, noon, r.time(), "the fast clocks are most of those heard, but not of all")
+}
+
+func TestAMajorityIsOfTheLargestMap(t *testing.T) {
+	r, peer := starting(clock.Saved{}), wall(noon+hour)
+	peer.Nodes = 5
+	r.listen(100*time.Second, 3, noon+hour, peer)
+	require.Zero(t, r.time())
 }
 
 func TestOnlyAMajorityOfClocksSteers(t *testing.T) {
 	for _, test := range []struct {
 		own   uint64
-		heard []uint64
-		want  time.Duration
+		heard []clock.Reading
+		want  uint64
 	}{
-		{noon + hour, nil, 0},
-		{noon + hour, []uint64{noon + hour, noon}, 0},
-		{noon - hour, []uint64{noon - hour, noon}, 0},
-		{noon + hour, []uint64{noon + hour, noon + hour}, time.Second},
-		{noon - hour, []uint64{noon - hour, noon - hour}, -time.Second},
+		{noon + hour, nil, noon},
+		{noon + hour, []clock.Reading{wall(noon + hour), wall(noon)}, noon},
+		{noon - hour, []clock.Reading{wall(noon - hour), wall(noon)}, noon},
+		{noon + hour, []clock.Reading{wall(noon + hour), wall(noon + hour)}, noon + second},
+		{noon - hour, []clock.Reading{wall(noon - hour), wall(noon - hour)}, noon - second},
 	} {
-		c := clock.New(0)
-		c.Adjust(0, noon, nodes(1))
-		off, _ := listen(c, test.own, test.heard...)
-		require.Equal(t, test.want, off, "with %d here, and peers at %v", test.own, test.heard)
-		require.True(t, c.Wants(5), "the others might make a majority")
+		r := running()
+		r.hear(1, test.own)
+		before := r.time()
+		r.listen(100*time.Second, 5, test.own, test.heard...)
+		require.Equal(t, test.want, r.time()+noon-before, "with %d here, and peers at %v", test.own, test.heard)
+		require.Contains(t, r.asks(1, 5), cluster.NodeID(5), "the others might make a majority")
 	}
 }
 
 func TestColdStartTakesTheMedianButNotBelowTheLog(t *testing.T) {
-	for logged, want := range map[uint64]uint64{0: noon, noon + 5: noon + 5} {
-		c := clock.New(logged)
-		c.Observe(2, clock.Reading{Wall: noon}, 0)
-		c.Observe(3, clock.Reading{Wall: noon - hour}, 0)
-		c.Adjust(0, noon+hour, nodes(5))
-		require.Zero(t, c.At(0).Cluster)
-		c.Adjust(0, noon+hour, nodes(3))
-		require.Equal(t, want, c.At(0).Cluster)
+	for logged, want := range map[uint64]uint64{0: noon, noon + second: noon + second - 200_000} {
+		r := starting(clock.Saved{})
+		r.Logged(logged)
+		r.hear(5, noon+hour, wall(noon), wall(noon-hour))
+		require.Zero(t, r.time())
+		r.hear(3, noon+hour, wall(noon), wall(noon-hour))
+		require.Equal(t, want, r.time())
 	}
 }
 
 func TestRestartAdoptsThePeersTime(t *testing.T) {
-	c := clock.New(0)
-	c.Observe(2, clock.Reading{Wall: noon + hour, Cluster: noon}, 0)
-	c.Adjust(0, noon+hour, nodes(1))
-	require.Equal(t, noon, c.At(0).Cluster)
+	for _, stepped := range []uint64{noon + hour, noon - hour} {
+		r := starting(clock.Saved{})
+		r.hear(3, stepped, timed(stepped, noon))
+		require.Equal(t, noon, r.time())
+	}
+}
+
+func TestRestartTakesNoMinoritysTimeAgainstMostWallClocks(t *testing.T) {
+	slept := timed(noon-hour, noon-hour)
+	slewed := timed(noon+10*second, noon+10*second)
+	slewed.Lead = 15_000
+	for _, peer := range []clock.Reading{slept, slewed} {
+		r := starting(clock.Saved{})
+		r.hear(5, noon, peer)
+		require.Zero(t, r.time())
+		r.hear(5, noon, peer, wall(noon), wall(noon))
+		require.Equal(t, noon, r.time())
+	}
 }
 
 func TestSteppedWallClocksMoveTimeByOnePercentAtMost(t *testing.T) {
-	c := clock.New(0)
-	c.Adjust(0, noon, nodes(1))
-	for mono := time.Second; mono <= 100*time.Second; mono += time.Second {
-		c.Adjust(mono, noon+hour, nodes(1))
-	}
-	require.Equal(t, noon+101_000_000, c.At(100*time.Second).Cluster)
+	r := running()
+	r.listen(100*time.Second, 1, noon+hour)
+	require.InDelta(t, second, r.time()-noon, 1000)
 }
 
 func TestTimeDoesNotJumpAfterAPause(t *testing.T) {
-	c := clock.New(0)
-	c.Adjust(0, noon, nodes(1))
-	c.Adjust(100*time.Second, noon+hour, nodes(1))
-	require.Equal(t, noon+100_010_000, c.At(100*time.Second).Cluster)
+	r := running()
+	r.mono += 100 * time.Second
+	r.listen(2*step, 1, noon+hour)
+	require.InDelta(t, 0, r.time()-noon, 10_000)
 }
 
 func TestOneSteppedWallClockOfTwoMovesNothing(t *testing.T) {
-	c := clock.New(0)
-	c.Adjust(0, noon, nodes(1))
-	later := noon + 1_000_000
-	c.Observe(2, clock.Reading{Wall: later, Cluster: later}, time.Second)
-	c.Adjust(time.Second, later+hour, nodes(2))
-	require.Equal(t, later, c.At(time.Second).Cluster)
+	r := running()
+	r.listen(time.Second, 2, noon+hour, timed(noon, noon))
+	require.Equal(t, noon, r.time())
 }
 
-func TestAMajorityOverrulesANodesTimeAndATieGoesToTheEarlier(t *testing.T) {
+func TestAMajorityOverrulesANodesTime(t *testing.T) {
+	const near = 700_000
 	for _, test := range []struct {
 		peers []uint64
 		want  uint64
 	}{
 		{[]uint64{noon + hour}, noon},
 		{[]uint64{noon + hour, noon + hour}, noon + hour},
-		{[]uint64{noon - hour}, noon - hour},
 		{[]uint64{noon - hour, noon}, noon},
 		{[]uint64{noon - hour, noon - hour}, noon - hour},
+		// In a tie it gives up what its own clock may have gained while it was alone, but no time that has surely passed.
+		{[]uint64{noon - hour}, noon - 10_100_000/8},
+		{[]uint64{noon - near}, noon - near},
 	} {
-		c := clock.New(0)
-		c.Adjust(0, noon, nodes(1))
-		for i, theirs := range test.peers {
-			c.Observe(cluster.NodeID(2+i), clock.Reading{Wall: theirs, Cluster: theirs}, 0)
+		r := running()
+		r.listen(10*time.Second, 3, noon)
+		var peers []clock.Reading
+		for _, theirs := range test.peers {
+			peers = append(peers, timed(theirs, theirs))
 		}
-		c.Adjust(0, noon, nodes(1))
-		require.Equal(t, test.want, c.At(0).Cluster, "with peers at %v", test.peers)
+		r.hear(3, noon, peers...)
+		require.Equal(t, test.want, r.time(), "with peers at %v", test.peers)
 	}
 }
 
@@ -145,26 +208,24 @@ func TestWallsFollowsMostClocksAtOnce(t *testing.T) {
 		{noon + hour, []uint64{noon}, noon},
 		{noon, []uint64{noon - hour, noon - hour}, noon - hour},
 	} {
-		c := clock.New(0)
-		require.Zero(t, c.Walls(time.Second))
-		c.Adjust(0, noon, nodes(1))
-		for i, wall := range test.peers {
-			c.Observe(cluster.NodeID(2+i), clock.Reading{Wall: wall, Cluster: noon}, 0)
+		require.Zero(t, starting(clock.Saved{}).Walls())
+		r := running()
+		var peers []clock.Reading
+		for _, wall := range test.peers {
+			peers = append(peers, timed(wall, noon))
 		}
-		c.Adjust(0, test.own, nodes(1+len(test.peers)))
-		require.Equal(t, test.want, c.Walls(0), "with %d here, and peers at %v", test.own, test.peers)
+		r.hear(1+len(peers), test.own, peers...)
+		require.Equal(t, test.want, r.Walls()-uint64(r.mono.Microseconds()), "with %d here, and peers at %v", test.own, test.peers)
 	}
 }
 
 func TestOnlyAFewOfManyStartingNodesAskAllTheOthers(t *testing.T) {
 	askers := func(size int, after time.Duration) (count int) {
-		all := nodes(size)
-		for _, self := range all {
-			c := clock.New(0)
-			c.Adjust(0, noon, all)
-			asked := len(c.Askable(after, self.ID, all))
-			require.Contains(t, []int{1, size}, asked)
-			if asked == size {
+		r := starting(clock.Saved{})
+		r.listen(after+step, size, noon, wall(noon))
+		for _, self := range nodes(size) {
+			if asked := len(r.asks(self.ID, size)); asked > 1 {
+				require.GreaterOrEqual(t, asked, size-2)
 				count++
 			}
 		}
@@ -176,11 +237,52 @@ func TestOnlyAFewOfManyStartingNodesAskAllTheOthers(t *testing.T) {
 	require.InDelta(t, 4, askers(1000, time.Second), 2)
 }
 
+func TestANodeOfALargeClusterHearsAPanel(t *testing.T) {
+	r, peer := running(), timed(noon, noon)
+	r.listen(10*time.Second, 1000, noon, peer, peer)
+	require.InDelta(t, 9, len(r.asks(1, 1000)), 1)
+	require.Greater(t, r.Now().Recent, second)
+
+	r.hear(1000, noon, peer, peer, peer, peer, peer, peer, peer, peer)
+	require.Empty(t, r.asks(1, 1000))
+	require.Zero(t, r.Now().Recent)
+}
+
 // A time that began early would have every node ask all the others, until it was steered right.
 func TestLateReadingsDoNotStartTheTimeEarly(t *testing.T) {
-	c := clock.New(0)
-	c.Observe(2, clock.Reading{Wall: noon - 250_000}, 0)
-	c.Observe(3, clock.Reading{Wall: noon - 200_000}, 0)
-	c.Adjust(0, noon, nodes(3))
-	require.Equal(t, noon, c.At(0).Cluster)
+	r := starting(clock.Saved{})
+	r.hear(3, noon, wall(noon-250_000), wall(noon-200_000))
+	require.Equal(t, noon, r.time())
+}
+
+func TestLateReadingsBearOutAPause(t *testing.T) {
+	r := running()
+	r.mono += time.Minute
+	r.hear(3, noon)
+	require.True(t, r.Now().Stale)
+	r.Observe(2, timed(0, noon+uint64(r.mono.Microseconds())), time.Minute)
+	r.Adjust(nodes(3))
+	require.Equal(t, noon, r.time())
+}
+
+func TestAGapIsBelievedAsFarAsTheClocksStillInsist(t *testing.T) {
+	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+	r.listen(9*time.Minute, 1, noon+2*hour)
+	require.InDelta(t, 2*hour, r.Now().Unproven, 1e6)
+	require.Zero(t, r.Now().Refuted)
+
+	r.listen(2*time.Minute, 1, noon+hour)
+	require.InDelta(t, hour, r.Now().Unproven, 2e6)
+	require.InDelta(t, hour, r.Now().Refuted, 2e6)
+	require.InDelta(t, 2*hour, r.Now().Recent, 1e6)
+
+	r.listen(6*time.Minute, 1, noon+hour)
+	require.Zero(t, r.Now().Recent)
+	require.InDelta(t, noon+hour+uint64(r.mono.Microseconds()), r.Save().Witnessed, 1e6)
+}
+
+func TestCaveatsReadBack(t *testing.T) {
+	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Witnessed: noon, Gap: clock.Gap{Length: 9, End: 11, Skipped: true}}
+	r := codec.NewReader(want.Append(nil))
+	require.Equal(t, want, clock.ReadCaveats(&r))
 }

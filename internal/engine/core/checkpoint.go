@@ -72,6 +72,7 @@ func (c *Core) checkpoint() {
 	jobs.replayFrom, jobs.restatedAt = c.nextReplayFrom(), c.log.End()
 	checkpoint := state.Checkpoint{ReplayFrom: jobs.replayFrom}
 	c.batch.Note(c.peers.AppendMarks(nil, true))
+	c.noteTime()
 	c.batch.Flush(c.log)
 	summaries := make([][]state.Summary, len(c.lanes))
 	c.host.Parallel(len(c.lanes), func(i int) { summaries[i] = c.lanes[i].restate() })

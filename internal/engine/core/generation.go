@@ -49,11 +49,16 @@ func (c *Core) Survivor(shard uint32, generation uint64) *shard.Replica {
 
 // Recover is refound for a survivor's data. The lost replicas may have decided any id up to now.
 func (c *Core) Recover(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
+	latest, ok := c.clock.Latest()
+	if !ok {
+		c.decline(replacement{summary: summary, data: data, reply: reply}, false)
+		return
+	}
 	times := &summary.Times
 	if times.Fence == entry.Closed {
 		times.Fence = c.layout.Restore.Fence // It had not heard that its restore ended.
 	}
-	times.Lost = max(times.Lost, once.Policy{Window: c.layout.Window}.FenceAt(max(c.now.Cluster, times.Time)))
+	times.Lost = max(times.Lost, once.Policy{Window: c.layout.Window}.FenceAt(max(latest, times.Time)))
 	times.Fence = max(times.Fence, times.Lost)
 	c.refound(c.layout.ID, summary, generation, data, reply)
 }

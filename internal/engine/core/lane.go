@@ -3,6 +3,7 @@ package core
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/admission"
@@ -27,6 +28,9 @@ type lane struct {
 	calls    []arrival
 	// visitors are the calls in the sections.
 	visitors []arrival
+	// untimely has the calls of both kinds that wait for the node to find the time.
+	untimely      []arrival
+	untimelySince time.Duration
 	// granted has the slots whose calls the queue has admitted.
 	granted  []*slot
 	admitted []arrival
@@ -63,6 +67,9 @@ func (c *Core) laneOf(shard uint32) *lane { return c.lanes[int(shard)&(len(c.lan
 
 func (l *lane) hasWork() bool {
 	queued := len(l.sections) + len(l.calls) + len(l.granted) + len(l.loaded) + len(l.dirty) + l.deliveries.len()
+	if !l.core.now.Stale {
+		queued += len(l.untimely)
+	}
 	if due, waits := l.shards.Owners.EarlyUntil(); waits && due <= l.core.now.Mono {
 		return true
 	}
@@ -81,11 +88,11 @@ func (l *lane) run() {
 	l.returnDeliveries()
 	l.submitGranted()
 	l.receive()
-	l.submit(l.visitors)
+	l.submitInTime(l.visitors)
 	l.shards.Owners.ResumeWaiting(func(shard uint32) { l.slot(shard).touch() })
 	l.finishLoads()
 	cold := len(l.dirty)
-	l.submit(l.calls)
+	l.submitInTime(l.calls)
 	l.sections, l.loaded = emptied(l.sections), emptied(l.loaded)
 	l.calls, l.visitors = emptied(l.calls), emptied(l.visitors)
 

@@ -32,7 +32,10 @@ func (c *Core) route(shard uint32) *api.Route {
 // Report says what the node holds and owns.
 func (c *Core) Report() cluster.Report {
 	report := cluster.Report{Node: c.config.Self, Disk: c.config.Identity.Disk, Ready: c.Ready() == nil, Formats: c.layout.Formats}
-	report.Now, report.Revision, report.Idle = c.now.Cluster, c.layout.Revision, true
+	report.Revision, report.Idle = c.layout.Revision, true
+	if c.now.Sure() {
+		report.Now = c.now.Cluster
+	}
 	report.Slow, report.Waits = c.Slow(), c.waits()
 	for _, l := range c.lanes {
 		report.Traffic.Duplicates += l.shards.Owners.Stats.Duplicates

@@ -56,7 +56,8 @@ type round struct {
 func (c *Core) Round(in *Input) error {
 	// A process that is kept from running between its rounds has short ones, but misses its beats.
 	late := max(in.Took, in.Mono-max(c.round.beats.next, c.now.Mono))
-	c.now = c.clock.At(in.Mono)
+	c.clock.Tick(in.Mono, in.Wall)
+	c.now = c.clock.Now()
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {
 		c.takeMap(in.Map)
@@ -97,7 +98,7 @@ func (c *Core) Round(in *Input) error {
 	c.startStoreJob()
 	c.requestSync()
 	c.acknowledgeLateSync()
-	c.sendPackets(in.Wall)
+	c.sendPackets()
 	// A node at rest takes several beats at once, which would hold up its calls.
 	c.round.beats.schedule(len(in.Calls) == 0 && c.resting())
 	return nil
@@ -156,7 +157,7 @@ func (c *Core) runLanes() error {
 }
 
 // sendPackets sends one packet to each node that has messages waiting or is due a heartbeat.
-func (c *Core) sendPackets(wall uint64) {
+func (c *Core) sendPackets() {
 	to := c.peers.Due(c.round.to[:0])
 	for i := range c.outboxes {
 		to = append(to, c.outboxes[i].To...)
@@ -168,7 +169,7 @@ func (c *Core) sendPackets(wall uint64) {
 	slices.Sort(to)
 	for _, node := range slices.Compact(to) {
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
-		heartbeat.Clock = c.clock.Read(c.now.Mono, wall)
+		heartbeat.Clock = c.clock.Read()
 		heartbeat.Format = c.layout.Formats.InUse
 		packet := wire.Pack(node, &heartbeat, c.outboxes)
 		c.peers.Sent(node, len(packet))

@@ -26,17 +26,40 @@ func (p Policy) grace() uint64 {
 	return uint64(p.Window.Microseconds()) / 15
 }
 
-// Advance returns a shard's times as of cluster time now. None goes back,
-// whatever the clock or the policy was before.
-func (p Policy) Advance(t entry.Times, now uint64) entry.Times {
+// Advance returns a shard's times as of cluster time now. None goes back, whatever the
+// clock or the policy was before. Outcomes are dropped only by a time that has surely passed.
+func (p Policy) Advance(t entry.Times, now, passed uint64) entry.Times {
 	t.Time = max(t.Time, now)
 	t.Horizon = max(t.Horizon, minus(t.Time, uint64(p.Window.Microseconds())+p.grace()))
-	keptFrom := minus(t.Time, uint64(p.KeepOutcomes.Microseconds())+p.grace())
+	keptFrom := minus(passed, uint64(max(p.KeepOutcomes, p.Window).Microseconds())+p.grace())
 	t.KeptFrom = max(t.KeptFrom, min(keptFrom, t.Horizon))
 	if t.Fence <= t.KeptFrom {
 		t.Fence, t.Lost = 0, 0
 	}
 	return t
+}
+
+// Age is what is known of an id that the horizon has shut out. The horizon goes by one owner's clock, and by time that nobody witnessed.
+type Age int
+
+const (
+	// Old: its window has passed.
+	Old Age = iota
+	// Young: it may be in its window, and is not so far past it that EXPIRED is owed.
+	Young
+	// Unknown: either its result is owed or EXPIRED is, and only the clocks can tell which.
+	Unknown
+)
+
+// AgeOf judges an id by a time that has surely passed, and the latest that may have.
+func (p Policy) AgeOf(seq uint64, t entry.Times, surely, perhaps uint64) Age {
+	switch end := seq + uint64(p.Window.Microseconds()) + p.grace(); {
+	case seq < t.KeptFrom || end < surely:
+		return Old
+	case perhaps < end+p.grace():
+		return Young
+	}
+	return Unknown
 }
 
 // clockError is more than the clocks of two clusters, or of two parts of one, are taken to differ.
@@ -56,6 +79,8 @@ type Attempt struct {
 	Seq uint64
 	// After is 0 for a cancel, which waits for no predecessor.
 	After uint64
+	// Age counts only below the horizon.
+	Age Age
 }
 
 // Since returns the seq from which the client's records must be known to judge a.
@@ -76,14 +101,18 @@ type Verdict int
 
 // The first row that fits decides.
 const (
-	// Expired: the seq is below the horizon.
+	// Expired: the seq is below the horizon, and its window has surely passed.
 	Expired Verdict = iota + 1
+	// PerhapsExpired: only time that is in doubt says so.
+	PerhapsExpired
 	// Recorded: the id has a completion record, which holds its answer.
 	Recorded
 	// Lost: it may have applied in entries that a forced recovery gave up. A later write's record proves nothing then.
 	Lost
 	// Superseded: a later write of the client went first, so this one never can.
 	Superseded
+	// Late: it is below the horizon with no record, so it never can apply.
+	Late
 	// Fenced: it is from before a restore, which may have dropped its refusal. So it must never apply.
 	Fenced
 	// ClockAhead: the seq lies in the future.
@@ -94,18 +123,22 @@ const (
 	Fresh
 )
 
-// Judge returns the row for a, given the answer to its query. An answer from
-// the first five rows is final, so it must wait until what it rests on has committed.
+// Judge returns the row for a, given the answer to its query. An answer
+// that is final must wait until what it rests on has committed.
 func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 	switch {
-	case a.Seq < t.Horizon:
+	case a.Seq < t.Horizon && a.Age == Old:
 		return Expired
+	case a.Seq < t.Horizon && a.Age == Unknown:
+		return PerhapsExpired
 	case found.Record != nil:
 		return Recorded
 	case a.Seq < t.Lost:
 		return Lost
 	case found.Latest > a.Seq:
 		return Superseded
+	case a.Seq < t.Horizon:
+		return Late
 	case a.Seq < t.Fence:
 		return Fenced
 	case a.Seq > t.Time+p.grace():
@@ -125,10 +158,14 @@ func (v Verdict) Answer() *api.Answer {
 			Outcome: api.Outcome_EXPIRED,
 			Reason:  "the id is older than the window; the original may have applied, so look its outcome up",
 		}
+	case PerhapsExpired:
+		return api.Refusal(api.Cause_RESTORING, "the id is older than the window only by time that no majority of running nodes witnessed: retry it, or look its outcome up")
 	case Superseded:
 		return api.Refusal(api.Cause_SUPERSEDED, "superseded: a later write of this client reached the shard first")
 	case Lost:
 		return api.Refusal(api.Cause_LOST, "the shard was recovered with a loss of writes, and this one may be among them")
+	case Late:
+		return api.Refusal(api.Cause_NEVER_ARRIVED, "no copy of this write arrived within the window")
 	case Fenced:
 		return api.Refusal(api.Cause_NEVER_ARRIVED, "the id is from before the cluster was restored, and the restored data does not have it")
 	case ClockAhead:
@@ -154,7 +191,7 @@ func LookUp(seq uint64, found state.Found, t entry.Times, keptFrom uint64) *api.
 	case seq < t.Fence:
 		return Fenced.Answer()
 	case seq < t.Horizon:
-		return api.Refusal(api.Cause_NEVER_ARRIVED, "no copy of this write arrived within the window")
+		return Late.Answer()
 	default:
 		return api.Refusal(api.Cause_STILL_OPEN, "the write has not applied, but a copy still could: retry it or cancel it")
 	}

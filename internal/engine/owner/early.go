@@ -55,7 +55,7 @@ func (o *Owner) holdEarly(t *task) {
 
 // EarlyUntil returns when ReleaseEarly next has work, if ever.
 func (env *Env) EarlyUntil() (mono time.Duration, waits bool) {
-	if len(env.early) == 0 {
+	if len(env.early) == 0 || env.Now.Stale {
 		return 0, false
 	}
 	now := env.Now

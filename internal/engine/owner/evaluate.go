@@ -27,7 +27,9 @@ func (o *Owner) evaluate(t *task) {
 	if brief.Kind == call.Cancel {
 		decided.Answer = api.AppendMessage(nil, once.Cancelled())
 	} else if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
-		o.eraseIfExpired(head)
+		if !o.readyHead(t, head) {
+			return
+		}
 		written = head
 		applies, emptied = o.takeEffect(brief.Ops(), head, &decided)
 	} else {

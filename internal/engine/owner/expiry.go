@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
@@ -12,6 +13,7 @@ import (
 // A record expires by an erasure in the log, in an entry whose time has reached
 // the record's deadline. The owner logs one when a write or a read meets such a
 // record, or when its patrol finds it. Only an erasure makes a record read as gone.
+// It cannot be undone, so it waits for as long as that time is in doubt, and so do the record's calls.
 
 const patrolPeriod = 5 * time.Second
 
@@ -22,8 +24,31 @@ type patrol struct {
 	reading bool
 }
 
+// hasExpired reports whether a record's deadline has surely passed.
 func (o *Owner) hasExpired(head []byte) bool {
-	return record.Marked(head) && record.Expired(head, o.times().Time)
+	return record.Marked(head) && record.Expired(head, o.due())
+}
+
+func (o *Owner) due() uint64 { return o.env.Now.Due(o.times().Time) }
+
+// mayHaveExpired also holds if only a time that is in doubt says so.
+func (o *Owner) mayHaveExpired(head []byte) bool {
+	return record.Marked(head) && record.Expired(head, o.env.Now.Unrefuted(o.times().Time))
+}
+
+// readyHead erases a record that has expired, before a task writes to it. If that is in doubt, it
+// answers the task and returns false: a write to the old record would be erased with it.
+func (o *Owner) readyHead(t *task, h *head) bool {
+	o.eraseIfExpired(h)
+	if o.mayHaveExpired(h.latest) {
+		o.answer(t, deadlineInDoubt())
+		return false
+	}
+	return true
+}
+
+func deadlineInDoubt() *api.Answer {
+	return api.Refusal(api.Cause_RESTORING, "the record's deadline has passed only by time that no majority of running nodes witnessed: the clocks must bear that out first")
 }
 
 // eraseIfExpired logs the erasure of a record whose time is up.
@@ -47,7 +72,7 @@ func (o *Owner) patrolDeadlines() {
 		return
 	}
 	p.reading = true
-	after, now := p.after, o.times().Time
+	after, now := p.after, o.due()
 	var due []state.Deadline
 	read := func(store state.Reader) (err error) {
 		due, err = store.Due(o.shard, after, now, page)

@@ -114,7 +114,9 @@ func (tg *target) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 		tg.loadHeads(head, t, encoded[1:])
 		return false
 	}
-	o.eraseIfExpired(head)
+	if !o.readyHead(t, head) {
+		return false
+	}
 	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times().Time, o.applied.Lineage)
 	if err != nil {
 		return tg.refuse(t, encoded[0], err)

@@ -189,8 +189,10 @@ func (o *Owner) holdsStaleRecords() bool {
 		return false
 	}
 	policy := o.env.Policy
-	step := max(policy.Window, policy.KeepOutcomes) / 4
-	return o.times().KeptFrom-o.applied.Times.KeptFrom >= uint64(step.Microseconds())
+	span := uint64(max(policy.Window, policy.KeepOutcomes).Microseconds())
+	// While time is in doubt, the records have further to go.
+	span = max(span, o.applied.Highest-o.applied.Times.KeptFrom)
+	return o.times().KeptFrom-o.applied.Times.KeptFrom >= span/4
 }
 
 // Progress returns the charge of the calls in progress, and the work that has been served since it was last asked.

@@ -81,7 +81,7 @@ func (o *Owner) times() entry.Times {
 	if last := o.pending.last; last != nil {
 		latest = last.times
 	}
-	return o.env.Policy.Advance(latest, max(o.env.Now.Cluster, o.notBefore))
+	return o.env.Policy.Advance(latest, max(o.env.Now.Cluster, o.notBefore), o.env.Now.Passed())
 }
 
 // open returns the entry that takes new writes, and starts one if need be.

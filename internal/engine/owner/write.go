@@ -24,10 +24,14 @@ func (o *Owner) judge(t *task) {
 	brief := t.call.Brief()
 	o.closeEntryBefore(brief.Seq)
 	attempt, times := attemptOf(brief), o.times()
+	if attempt.Seq < times.Horizon {
+		surely, perhaps := o.env.Now.Aged(times.Time)
+		attempt.Age = o.env.Policy.AgeOf(attempt.Seq, times, surely, perhaps)
+	}
 	since := attempt.Since(times)
 
 	var found state.Found
-	if attempt.Seq >= times.Horizon {
+	if attempt.Seq >= times.Horizon || attempt.Age == once.Young {
 		var known bool
 		found, known = o.recall(t, since)
 		if !known {
@@ -36,7 +40,7 @@ func (o *Owner) judge(t *task) {
 	}
 
 	switch verdict := o.env.Policy.Judge(attempt, times, found); verdict {
-	case once.Expired:
+	case once.Expired, once.Late:
 		if attempt.Seq < o.applied.Times.Horizon {
 			o.answer(t, verdict.Answer())
 		} else {
@@ -50,7 +54,7 @@ func (o *Owner) judge(t *task) {
 		} else {
 			o.answer(t, once.Reused())
 		}
-	case once.Lost, once.Superseded, once.Fenced, once.ClockAhead:
+	case once.Lost, once.Superseded, once.Fenced, once.ClockAhead, once.PerhapsExpired:
 		o.answer(t, verdict.Answer())
 	case once.Waiting:
 		if o.isEarly(attempt.Seq) {

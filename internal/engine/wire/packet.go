@@ -10,6 +10,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/base/recycle"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 )
 
@@ -20,6 +21,7 @@ import (
 const (
 	takenNote = Sections + iota
 	suspectNote
+	clockNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -130,6 +132,9 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Suspect {
 		buf = append(buf, suspectNote)
 	}
+	if caveats := &h.Clock.Caveats; *caveats != (clock.Caveats{}) {
+		buf = caveats.Append(append(buf, clockNote))
+	}
 	return buf
 }
 
@@ -178,6 +183,8 @@ func Unpack(data []byte) (Packet, error) {
 			h.Pace.Taken = r.Uint()
 		case part == suspectNote:
 			h.Suspect = true
+		case part == clockNote:
+			h.Clock.Caveats = clock.ReadCaveats(&r)
 		default:
 			r.Fail()
 		}

@@ -202,11 +202,14 @@ func (s *Server) conclude(k kind, response *api.Response) *api.Response {
 	if response.Now == 0 {
 		response.Now = s.awaitTime()
 	}
+	if answer := response.GetAnswer(); response.Now == 0 && answer.GetCause() == api.Cause_TIMED_OUT {
+		answer.Cause = api.Cause_NOT_SERVING
+	}
 	s.metrics.answered(k, response)
 	return response
 }
 
-// awaitTime is for a node that has just started, as answers should carry the time. If it
+// awaitTime is for a node that has just started or woken, as answers should carry the time. If it
 // stays unknown they carry none: clients stamp ids from it, and this node's own clock may be wrong.
 func (s *Server) awaitTime() uint64 {
 	const limit, step = 2 * time.Second, 10 * time.Millisecond

@@ -29,6 +29,7 @@ func (w *world) found() {
 	for i := range s.nodes {
 		m := &machine{world: w, id: cluster.NodeID(i + 1), disk: w.newDisk(), member: i < s.founders}
 		m.rate = 1 + s.drift*(2*w.dice.Float64()-1)
+		m.crystal.rate = m.rate
 		w.machines = append(w.machines, m)
 		if m.member {
 			layout.Nodes = append(layout.Nodes, cluster.Node{ID: m.id, Name: m.String(), FoundingDisk: m.disk.id})

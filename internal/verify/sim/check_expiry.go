@@ -37,9 +37,7 @@ func (m *model) lives(position int) (lives []*model) {
 func (w *world) recordErasure(l *ledger, e *loggedEntry, key string) {
 	w.logf("shard %d entry %d erases %s", l.shard, e.index, key)
 	old := l.record(key)
-	if !old.expired(e.times.Time) {
-		w.violate(OnTime, "%s is erased at %d, and its deadline is %d", key, e.times.Time, old.expiresAt())
-	}
+	w.checkErasedOnTime(key, old.expiresAt(), e)
 	l.written++
 	old.ended = l.written
 	l.records[key] = &model{began: l.written, earlier: old}
@@ -47,6 +45,9 @@ func (w *world) recordErasure(l *ledger, e *loggedEntry, key string) {
 
 // unerased demands that the records with a deadline go, though nobody asks for them.
 func (w *world) unerased() error {
+	if w.deadlinesInDoubt() {
+		return nil
+	}
 	for _, key := range w.keys {
 		if w.ledgerOf(key).record(key).expiresAt() != 0 {
 			return fmt.Errorf("%s has not been erased", key)
@@ -58,6 +59,21 @@ func (w *world) unerased() error {
 		}
 	}
 	return nil
+}
+
+// deadlinesInDoubt reports whether a jump of cluster time, by stepped clocks, has left them so for longer than a run lasts.
+func (w *world) deadlinesInDoubt() bool {
+	return w.time.stepped && slices.ContainsFunc(w.machines, func(m *machine) bool {
+		return m.process != nil && m.process.core.Now().Unproven > uint64(mendTime.Microseconds())
+	})
+}
+
+// mayWait reports whether writes to a key may have to wait for that.
+func (w *world) mayWait(key string) bool {
+	if isFeed(key) {
+		return w.feed(key).latest().expiresAt != 0 && w.deadlinesInDoubt()
+	}
+	return w.ledgerOf(key).record(key).expiresAt() != 0 && w.deadlinesInDoubt()
 }
 
 func (w *world) checkErased(m *machine, l *ledger, key string) {

@@ -65,7 +65,7 @@ func (w *world) nextVersion(key string) version {
 // evaluateOnFeed applies a write or a follow-up, unless a condition fails. It reports whether a field is left.
 func (w *world) evaluateOnFeed(request *api.WriteRequest, now uint64) (_ *api.Answer, hasEffect bool) {
 	f, next := w.feed(request.Key), w.nextVersion(request.Key)
-	if next.expired(now) {
+	if next.expired(w.unrefuted(now)) {
 		w.violate(OnTime, "%v is decided on a record that has expired", idOf(request))
 	}
 	answer := &api.Answer{Outcome: api.Outcome_APPLIED}
@@ -135,9 +135,7 @@ func (w *world) recordOnFeed(l *ledger, e *loggedEntry, logged *entry.Write) {
 	l.written++
 	next := w.nextVersion(key)
 	if logged.Erases() {
-		if !next.expired(e.times.Time) {
-			w.violate(OnTime, "%s is erased at %d, and its deadline is %d", key, e.times.Time, next.expiresAt)
-		}
+		w.checkErasedOnTime(key, next.expiresAt, e)
 		next.fields, next.expiresAt = nil, 0
 	}
 	for _, name := range feedFields {
@@ -173,7 +171,7 @@ func (w *world) checkFeedRead(a *attempt, response *api.Response) {
 	rewound := start.Incarnation != 0 && w.lineages[lineage{l.shard, start.Lineage}] != l
 	for i, v := range versions {
 		superseded := i+1 < len(versions) && versions[i+1].position <= a.floor
-		if superseded || v.expired(a.shardTime) || !v.shows(a, rewound, response) {
+		if superseded || v.expired(w.unrefuted(a.shardTime)) || !v.shows(a, rewound, response) {
 			continue
 		}
 		l.shown = max(l.shown, v.position)

@@ -244,6 +244,9 @@ func (w *world) checkCut() {
 
 // undelivered demands that every follow-up is done, that its slot is then given up, and that owners count the refused.
 func (w *world) undelivered() error {
+	if slices.ContainsFunc(w.keys, w.mayWait) || w.shape.feeds > 0 && slices.ContainsFunc(feedKeys, w.mayWait) {
+		return nil
+	}
 	for _, l := range w.ledgers {
 		for _, target := range w.ledgers {
 			if owed := l.books.owed[target.shard]; len(owed) > 0 {

@@ -19,14 +19,8 @@ type sighting struct {
 }
 
 // inspect looks at a node after each of its rounds.
-func (w *world) inspect(p *process) {
-	switch {
-	case p.knowsTime:
-	case p.core.Now().Cluster != 0:
-		w.noteTime(p)
-	default:
-		p.machine.timelessAt = w.now
-	}
+func (w *world) inspect(p *process, frontier uint64) {
+	w.noteTime(p, frontier)
 	for _, l := range w.ledgers {
 		replica := p.core.Replica(l.shard)
 		if replica == nil || l.disowns(replica.Summary().Replica) {

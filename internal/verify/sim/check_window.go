@@ -7,21 +7,24 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// The window is measured here in true time, from an id's first send. It is
-// promised for ids that were stamped with cluster time, whatever happens to
-// wall clocks under a running cluster. Nodes that start with no running peer
-// to ask must trust their wall clocks, so what time jumps by then is not counted.
+// The window is measured here in true time, from an id's first send. It is promised for ids that were stamped with
+// the time of the sound nodes, whatever happens to a minority's clocks, and to any wall clocks under a running cluster.
+// Only if most wall clocks have been wrong may a start of all cost an id or a record some of its time, and never at once.
 
-// timeline follows cluster time across all nodes.
+// timeline follows cluster time across the nodes whose monotonic clocks are sound.
 type timeline struct {
 	// ahead is how far, in µs, the fastest node's cluster time was last seen ahead of true time.
 	ahead int64
 	// highest is the latest time that any node has had. It may be in a log, and so come back after a cold start has set time back.
 	highest uint64
-	// jumped sums the jumps forward at cold starts.
+	// jumped sums the jumps forward that most wall clocks caused.
 	jumped time.Duration
-	// stepped is set once any wall clock has been stepped.
-	stepped bool
+	// stepped is set once any wall clock has been stepped, and the others once over half have been ahead, or off either way.
+	stepped, mostAhead, mostOff bool
+	// unseen is set after one of those jumps that the nodes could not tell: most disks had never held the time, as in the older format.
+	unseen bool
+	// refuted is the most that any node has found cluster time to be ahead of the wall clocks, after a start of all.
+	refuted uint64
 }
 
 // stamp is what was so when an id was first sent.
@@ -33,10 +36,14 @@ type stamp struct {
 
 func (w *world) trueTime() int64 { return epoch + w.now.Microseconds() }
 
-// clusterTimes returns the range of the times of the nodes that have one, or zeros.
+func (p *process) hasSoundTime() bool {
+	return p != nil && p.knowsTime && p.core.Now().Sure() && !p.machine.wrongClock
+}
+
+// clusterTimes returns the range of the times of the sound nodes that have one, or zeros.
 func (w *world) clusterTimes() (slowest, fastest uint64) {
 	for _, m := range w.machines {
-		if p := m.process; p != nil && p.knowsTime {
+		if p := m.process; p.hasSoundTime() {
 			now := p.clusterTime()
 			fastest = max(fastest, now)
 			if slowest == 0 || now < slowest {
@@ -47,7 +54,7 @@ func (w *world) clusterTimes() (slowest, fastest uint64) {
 	return slowest, fastest
 }
 
-// frontier returns the latest time that any owner could go by now.
+// frontier returns the latest time that any sound owner could go by now.
 func (w *world) frontier() uint64 {
 	if _, fastest := w.clusterTimes(); fastest != 0 {
 		w.time.ahead = int64(fastest) - w.trueTime()
@@ -62,31 +69,64 @@ func (w *world) stamp(seq uint64) stamp {
 	return stamp{sent: w.now, jumped: w.time.jumped, fresh: seq+lag >= w.frontier()}
 }
 
-// noteTime sees a node settle on a cluster time.
-func (w *world) noteTime(p *process) {
-	jump := time.Duration(int64(p.clusterTime())-int64(w.frontier())) * time.Microsecond
-	ahead := time.Duration(int64(p.clusterTime())-w.trueTime()) * time.Microsecond
-	p.knowsTime = true
-	w.logf("%v takes the time to be true time %+v", p.machine, ahead)
+// noteTime sees a node's cluster time after a round. Before is the frontier from before the round.
+func (w *world) noteTime(p *process, before uint64) {
+	now, first := p.core.Now(), !p.knowsTime
+	if !now.Sure() {
+		p.machine.timelessAt = w.now
+		return
+	}
+	p.knowsTime, w.time.refuted = true, max(w.time.refuted, now.Refuted)
+	w.time.mostAhead = w.time.mostAhead || w.mostWereAhead(p.core.Map().Nodes)
+	w.time.mostOff = w.time.mostOff || w.most(p.core.Map().Nodes, func(m *machine) bool { return m.wasOff })
+	jump := time.Duration(int64(now.Cluster)-int64(before)) * time.Microsecond
+	ahead := time.Duration(int64(now.Cluster)-w.trueTime()) * time.Microsecond
+	if first {
+		w.logf("%v takes the time to be true time %+v, with the doubts %+v", p.machine, ahead, now.Doubt)
+	}
 	// A peer's time is never ahead of the frontier, so only a cold start can jump.
-	if jump > time.Minute && w.shape.nodes > 1 && !slices.ContainsFunc(w.machines, p.startsBeside) {
+	if first && jump > time.Minute && w.shape.nodes > 1 && !slices.ContainsFunc(w.machines, p.startsBeside) {
 		w.violate(FullWindow, "%v has trusted its own wall clock alone", p.machine)
 	}
-	if min(jump, ahead) > time.Minute && !w.mostWereAhead(p.machine.layout.Nodes) {
+	if first && min(jump, ahead) > time.Minute && !w.mostWereAhead(p.machine.layout.Nodes) {
 		w.violate(FullWindow, "%v has trusted a minority of the wall clocks", p.machine)
 	}
-	w.time.jumped += max(jump, 0)
+	if !w.time.mostAhead && ahead > w.mayBeAhead() {
+		w.violate(FullWindow, "a minority of the clocks has put the time of %v ahead by %v", p.machine, ahead)
+	}
+	if w.time.mostOff && jump > time.Second/10 {
+		w.time.jumped += jump
+		blank := func(m *machine) bool { return m.process != nil && !m.process.savedTime }
+		w.time.unseen = w.time.unseen || w.shape.upgrades || w.most(p.core.Map().Nodes, blank)
+	}
+}
+
+// mayBeAhead returns how far a node's time may be ahead while most clocks are right. A wrong monotonic clock may
+// gain two seconds unseen, and a tenth while no majority is heard. What it logs meanwhile is a floor for the next start.
+func (w *world) mayBeAhead() time.Duration {
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.wrongClock }) {
+		return w.ownersDiffer() + 2*time.Second + w.now/10
+	}
+	return w.ownersDiffer()
+}
+
+func (w *world) ownersDiffer() time.Duration {
+	return time.Second/2 + time.Duration(w.shape.drift*float64(w.now))
 }
 
 // mostWereAhead reports whether over half of the nodes have ever had wall clocks ahead of true time.
 func (w *world) mostWereAhead(nodes []cluster.Node) bool {
-	ahead := 0
+	return w.most(nodes, func(m *machine) bool { return m.wasAhead })
+}
+
+func (w *world) most(nodes []cluster.Node, holds func(*machine) bool) bool {
+	count := 0
 	for _, node := range nodes {
-		if w.machine(node.ID).wasAhead {
-			ahead++
+		if holds(w.machine(node.ID)) {
+			count++
 		}
 	}
-	return 2*ahead > len(nodes)
+	return 2*count > len(nodes)
 }
 
 // startsBeside reports whether m is another machine that has been without the time since p started.
@@ -96,23 +136,44 @@ func (p *process) startsBeside(m *machine) bool {
 
 func (w *world) checkExpired(a *attempt) {
 	s, lasts := a.write.stamp, w.shape.window
+	age := w.now - s.sent
 	if a.request.GetOutcome() != nil {
 		lasts = w.shape.keepOutcomes
 	}
 	// Cluster time may be steered by a hundredth. Over the window, the grace covers that.
 	lasts -= (lasts - w.shape.window) / 50
-	if age := w.now - s.sent + w.time.jumped - s.jumped; s.fresh && age < lasts {
+	// A jump counts once the clocks have had their time to be mended.
+	if jumped := w.time.jumped - s.jumped; age >= min(w.shape.window, jumped/10) || w.time.unseen {
+		age += jumped
+	}
+	if s.fresh && age < lasts {
 		w.violate(FullWindow, "the %v is called expired %v after its first send", a, age)
 	}
-	// However it was stamped, some node must have had a time that much later.
+	// However it was stamped, some sound node must have had a time that much later.
 	if age := time.Duration(int64(w.frontier())-int64(a.write.request.Seq)) * time.Microsecond; age < lasts {
 		w.violate(FullWindow, "the %v is called expired, and no node has had a time more than %v after it", a, age)
 	}
 }
 
+// checkErasedOnTime holds an erasure to the shard's time, and to true time unless most clocks have been ahead.
+func (w *world) checkErasedOnTime(key string, deadline uint64, e *loggedEntry) {
+	early := time.Duration(int64(deadline)-w.trueTime()) * time.Microsecond
+	if deadline == 0 || deadline > e.times.Time || !w.time.mostAhead && early > w.ownersDiffer()+time.Second/2 {
+		w.violate(OnTime, "%s is erased at %d, and its deadline is %d, in %v", key, e.times.Time, deadline, early)
+	}
+}
+
+// unrefuted returns the part of a shard's time by which a record must have expired.
+func (w *world) unrefuted(shardTime uint64) uint64 { return shardTime - min(shardTime, w.time.refuted) }
+
 // tooOld reports whether an id is 1.2 windows old on every node's clock, with a second to spare for nodes yet to start.
 func (w *world) tooOld(wr *write) bool {
 	slowest, _ := w.clusterTimes()
+	for _, m := range w.machines {
+		if p := m.process; p != nil && p.knowsTime {
+			slowest = min(slowest, p.clusterTime())
+		}
+	}
 	return !w.time.stepped && slowest > wr.request.Seq+uint64((w.shape.window*6/5+time.Second).Microseconds())
 }
 

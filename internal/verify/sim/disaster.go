@@ -165,7 +165,15 @@ func (w *world) refound(m *machine, c copied, was *ledger, generation uint64, re
 	w.logf("%v founds generation %d of shard %d, with %d of its %d changes", m, generation, l.shard, l.written, was.written)
 
 	p, installed := m.process, false
-	p.between(func() { found(p.core, c.summary, generation, staged, func(ok bool) { installed = ok }) })
+	var try func()
+	try = func() {
+		if recovers && !p.core.CanFence() {
+			p.after(20*time.Millisecond, func() { p.between(try) })
+		} else {
+			found(p.core, c.summary, generation, staged, func(ok bool) { installed = ok })
+		}
+	}
+	p.between(try)
 	w.awaitThat("the generation is founded", func() bool { return installed })
 }
 

@@ -47,7 +47,7 @@ var plantedDisasterBugs = []plantedBug{
 	{
 		name: "recovery-fences-only-the-survivors-time", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/core/generation.go",
-		old:  "FenceAt(max(c.now.Cluster, times.Time))", new: "FenceAt(times.Time)",
+		old:  "FenceAt(max(latest, times.Time))", new: "FenceAt(min(latest, times.Time))",
 	},
 	{
 		name: "recovery-drops-the-tail", breaks: NothingLost, seeds: DisasterSeeds,

@@ -50,6 +50,8 @@ func init() {
 		{"drain", 2, (*world).drainIfRoom},
 		{"destroy", 1, (*world).destroyIfRoom},
 
+		// Every third seed below CrowdedSeeds has this one.
+		{"wrong-clock", 0, (*world).spoilClock},
 		// Only CrowdedSeeds have this one.
 		{"crowd", 0, (*world).crowd},
 		// Only RealStoreSeeds have these.
@@ -223,7 +225,7 @@ func (w *world) anyStep() time.Duration { return pick(w.dice, -time.Hour, 0, tim
 
 func (m *machine) setClock(step time.Duration) {
 	m.world.logf("%v has its wall clock off by %v", m, step)
-	m.step, m.wasAhead = step, m.wasAhead || step > 0
+	m.step, m.wasAhead, m.wasOff = step, m.wasAhead || step > 0, m.wasOff || step != 0
 	m.world.time.stepped = true
 }
 

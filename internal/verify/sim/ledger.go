@@ -210,7 +210,7 @@ func (w *world) evaluate(l *ledger, wr *write, now uint64) (_ *api.Answer, hasEf
 	if isFeed(wr.request.Key) {
 		return w.evaluateOnFeed(wr.request, now)
 	}
-	if l.record(wr.request.Key).expired(now) {
+	if l.record(wr.request.Key).expired(w.unrefuted(now)) {
 		w.violate(OnTime, "%v is decided on a record that has expired", wr)
 	}
 	answer := l.record(wr.request.Key).evaluate(wr, now)

@@ -97,7 +97,7 @@ func (n *chargedNode) round() {
 	if !n.run.scenario.throttled {
 		in.Taken = uint64(100 * (1 - n.health.speed))
 	}
-	w.time.highest = max(w.time.highest, n.clusterTime())
+	frontier := w.frontier()
 	in.Mono, in.Wall = n.mono(), n.machine.wall()
 	n.packets = 0
 	for _, packet := range in.Packets {
@@ -107,7 +107,7 @@ func (n *chargedNode) round() {
 		n.machine.fail(err)
 		return
 	}
-	w.inspect(n.process)
+	w.inspect(n.process, frontier)
 	n.cpu.run(roundThread, n.bill(), func() {
 		n.took, n.port.overloaded = w.now-began, n.core.Pressure().Overloaded
 		n.port.room = n.core.Pressure().Room

@@ -16,7 +16,11 @@ type process struct {
 	// store is nil unless the seed runs the real one.
 	store   *realStore
 	started time.Duration
-	ended   bool
+	// origin is what the machine's crystal showed then.
+	origin time.Duration
+	ended  bool
+	// savedTime is set if its disk had a time on it.
+	savedTime bool
 
 	input core.Input
 	// roundAt is when the next round runs. It is never before earliest.
@@ -36,7 +40,7 @@ type process struct {
 
 func newProcess(m *machine) *process {
 	w := m.world
-	return &process{world: w, machine: m, started: w.now, roundAt: w.now, seen: make([]sighting, w.shape.shards)}
+	return &process{world: w, machine: m, started: w.now, origin: m.elapsed(), roundAt: w.now, seen: make([]sighting, w.shape.shards)}
 }
 
 // after runs do once delay has passed, unless the process has ended by then.
@@ -59,7 +63,7 @@ func (p *process) end() {
 }
 
 func (p *process) mono() time.Duration {
-	return time.Millisecond + time.Duration(float64(p.world.now-p.started)*p.machine.rate)
+	return time.Millisecond + p.machine.elapsed() - p.origin
 }
 
 // clusterTime returns what the node would say the time is, or 0.
@@ -103,7 +107,7 @@ func (p *process) round() {
 		p.input.Packets, in.Packets = in.Packets, nil
 	}
 	// The round may log this time, and then give it up for its peers'.
-	w.time.highest = max(w.time.highest, p.clusterTime())
+	frontier := w.frontier()
 	in.Mono, in.Wall, in.ReadWait = p.mono(), p.machine.wall(), p.machine.readWait
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
@@ -118,5 +122,5 @@ func (p *process) round() {
 	if len(p.input.Packets) > 0 {
 		p.wake()
 	}
-	w.inspect(p)
+	w.inspect(p, frontier)
 }

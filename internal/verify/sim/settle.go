@@ -99,7 +99,7 @@ func (w *world) unrest() error {
 		}
 	}
 	for _, c := range w.clients {
-		if len(c.open) > 0 {
+		if len(c.open) > 0 && !w.deadlinesInDoubt() {
 			return fmt.Errorf("%v has no outcome", c.open[0])
 		}
 	}
@@ -147,7 +147,7 @@ func (w *world) probe(key string) {
 		wr := c.draft(key)
 		c.issue(wr)
 		w.runUntil(func() bool { return len(c.open) == 0 || w.now > deadline })
-		if wr.recorded != nil {
+		if wr.recorded != nil || w.mayWait(key) {
 			return
 		}
 		if w.now > deadline {

@@ -32,6 +32,8 @@ type shape struct {
 	latency, diskLatency time.Duration
 	// drift is how far the rate of a machine's clocks may be off.
 	drift float64
+	// wrongClocks is how many machines' clocks may also slew, leap or stand still.
+	wrongClocks int
 
 	clients int
 	// think is the longest that a client waits between actions.

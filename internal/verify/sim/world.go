@@ -69,6 +69,9 @@ func Run(seed uint64, log io.Writer) Result {
 		// Simulated heads are small, and would never be patched.
 		shape.limits[limit.WholeHeadBytes] = 1
 	}
+	if seed < CrowdedSeeds && seed%3 == 2 {
+		shape.useWrongClocks(dice)
+	}
 	if seed/ExpiringSeeds == TightSeeds/ExpiringSeeds {
 		shape.tighten(dice)
 	}

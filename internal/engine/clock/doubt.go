@@ -1,0 +1,155 @@
+package clock
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// Cluster time can be ahead of the truth in two ways. This node's own clock may have run fast since a
+// majority last bore it out: that is its lead. And all nodes may have started on fast wall clocks, which nothing
+// on a disk can tell from a long outage: that is the gap. The cluster serves at once, but destroys nothing for either.
+
+const (
+	// slewing is the part of its time that a monotonic clock may gain. Linux lets a time daemon add a tenth.
+	slewing = 8
+	// Ids and records wait for this part of a gap, in case it is refuted, but for maxTrial at most. A write that waits with them keeps its id, in the default window.
+	trial, maxTrial = 8, 10 * time.Minute
+)
+
+// Gap is a stretch of cluster time that no running node witnessed.
+type Gap struct {
+	// Length is in µs, and End is the cluster time at which it last grew.
+	Length, End int64
+	// Tied means that the wall clocks disagreed on its length, so it may be too short.
+	Tied bool
+	// Skipped means that it grew under running nodes. Ids that they had stamped did not age by it.
+	Skipped bool
+}
+
+// Doubt says, in µs, how much of cluster time may not have passed.
+type Doubt struct {
+	// Unproven is the lead, and the part of the gap that is not believed. Refuted is the part of that which most wall clocks deny.
+	Unproven, Refuted uint64
+	// Recent is the lead, and the whole gap until the cluster has run for a window since.
+	Recent uint64
+	// Skipped is the gap's part of that, if running nodes jumped over it.
+	Skipped uint64
+}
+
+func (d Doubt) with(lead uint64) Doubt {
+	d.Unproven, d.Recent = d.Unproven+lead, d.Recent+lead
+	return d
+}
+
+// Aged returns the time up to which ids have surely aged, and the part of a shard's time up to which they
+// may have. One from before a gap has had its window once the cluster has run for that long.
+func (n Now) Aged(shardTime uint64) (surely, perhaps uint64) {
+	if n.Skipped != 0 {
+		return n.Cluster - min(n.Cluster, n.Recent), shardTime - min(shardTime, n.Skipped)
+	}
+	return n.Cluster - min(n.Cluster, n.Unproven, n.Recent), n.Unrefuted(shardTime)
+}
+
+// Passed returns the time by which outcomes may be dropped. They outlast any gap by a window.
+func (n Now) Passed() uint64 { return n.Cluster - min(n.Cluster, max(n.Unproven, n.Recent)) }
+
+// Unrefuted returns the part of a shard's time that may have passed.
+func (n Now) Unrefuted(shardTime uint64) uint64 { return shardTime - min(shardTime, n.Refuted) }
+
+// Due returns the part of a shard's time by which records may be erased. It has passed, as nearly as owners agree.
+func (n Now) Due(shardTime uint64) uint64 {
+	return min(n.Unrefuted(shardTime), n.Cluster+tolerance-min(n.Cluster, n.Unproven))
+}
+
+// surely returns how much of the time between two rounds has passed, in µs. A long one may have been a leap.
+func surely(passed time.Duration) int64 {
+	if passed > 2*timeout.Heartbeat {
+		return 0
+	}
+	return (passed - passed/slewing).Microseconds()
+}
+
+func (c *Clock) lead() uint64 { return uint64(c.time() - c.proven) }
+
+// prove takes what a majority has reached. A node that is a little behind that catches up, as writes stamped by the others would wait for it.
+func (c *Clock) prove(heard *hearing) {
+	reached := c.panel(append(heard.reached, c.time())).low
+	if now := c.time(); c.sure && reached > now && reached <= now+tolerance {
+		c.offset += reached - now
+	}
+	c.proven = min(max(c.proven, reached), c.time())
+}
+
+// skipTo jumps over time that nobody witnessed.
+func (c *Clock) skipTo(offset int64) {
+	c.offset = offset
+	c.gap.Length, c.gap.End = c.gap.Length+c.time()-c.proven, c.time()
+	c.proven, c.gap.Skipped = c.time(), true
+}
+
+// weighGap works out how much of the gap is still in doubt. The clocks get a while
+// to be mended, the longer the more is at stake, and are then believed as far as they still insist.
+func (c *Clock) weighGap(heard *hearing) {
+	c.doubt = Doubt{}
+	if c.gap.Length == 0 {
+		return
+	}
+	walls, ran := c.panel(heard.walls), c.proven-c.gap.End
+	beyond := func(wall int64) int64 { return min(max(c.offset-wall, 0), c.gap.Length) }
+	unproven := c.gap.Length
+	if walls.exist() && ran >= min(c.gap.Length/trial, maxTrial.Microseconds()) {
+		unproven = beyond(walls.low)
+	}
+	if walls.exist() && beyond(walls.high) > tolerance {
+		c.doubt.Refuted = uint64(beyond(walls.high))
+	}
+	c.doubt.Unproven = uint64(unproven)
+
+	switch {
+	case ran < (c.window + c.window/15).Microseconds():
+		if c.doubt.Recent = uint64(c.gap.Length); c.gap.Skipped {
+			c.doubt.Skipped = c.doubt.Recent
+		}
+	case unproven > tolerance:
+		c.gap.Length = unproven
+	default:
+		c.gap = Gap{Tied: c.gap.Tied}
+	}
+}
+
+// Saved is what a node keeps on its disk, for a start of all.
+type Saved struct {
+	// Reached is a time that the cluster has had. Witnessed is one that has surely passed, or 0 if none is known.
+	Reached, Witnessed uint64
+}
+
+// Save returns what to keep.
+func (c *Clock) Save() Saved {
+	if !c.sure {
+		return c.saved
+	}
+	return Saved{Reached: uint64(c.proven), Witnessed: uint64(c.proven - c.gap.Length)}
+}
+
+// Witnessed returns a time that has surely passed, even if the node does not know the present one. It may be 0.
+func (c *Clock) Witnessed() uint64 {
+	if !c.sure {
+		return c.saved.Witnessed
+	}
+	return c.last.Cluster - min(c.last.Cluster, c.last.Unproven)
+}
+
+// Append appends the encoding to buf.
+func (s Saved) Append(buf []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(buf, s.Reached), s.Reached-s.Witnessed)
+}
+
+// Replay takes in what Append wrote later.
+func (s *Saved) Replay(data []byte) error {
+	r := codec.NewReader(data)
+	s.Reached = r.Uint()
+	s.Witnessed = s.Reached - r.Uint()
+	return r.Err()
+}

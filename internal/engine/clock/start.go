@@ -1,0 +1,146 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// lose has the node find the time anew, as at its start. Its samples were measured against the clock that is in doubt.
+func (c *Clock) lose(mono time.Duration) {
+	if c.sure {
+		c.saved, c.leapt, c.slept = c.Save(), false, false
+		c.Logged(c.saved.Reached)
+	}
+	c.sure = false
+	c.lostAt, c.minorityAt, c.contentAt = mono, mono, mono
+	clear(c.samples)
+}
+
+// find makes the node sure of a time, if it has heard enough.
+func (c *Clock) find(heard *hearing) {
+	if !heard.median.exist() {
+		c.minorityAt = c.mono
+	}
+	// Those that are unsure count here. If most clocks were stepped or paused together, they still agree.
+	var times []int64
+	for _, s := range heard.all {
+		if s.Cluster != 0 {
+			times = append(times, s.cluster)
+		}
+	}
+	if c.known {
+		times = append(times, c.offset)
+	}
+	agreed := c.panel(times)
+
+	switch {
+	case c.known && !c.slept && c.lead() <= tolerance:
+		// It was only paused. Overloaded peers can prove that, though none of their readings is fresh.
+		c.sure = true
+	case len(heard.sure) > 0 && abs(middle(heard.sure).cluster-c.ownWall()) <= tolerance:
+		c.adopt(middle(heard.sure))
+		// If that one has gained on the others, two of us would make it a majority's.
+		c.moveTo(bounds{c.proven - c.mono.Microseconds(), c.offset}.nearest(c.ownWall()))
+	case agreed.tight() && c.known && abs(agreed.nearest(c.offset)-c.offset) <= tolerance:
+		c.sure = true
+	case agreed.tight() && len(heard.sure) > 0 && abs(closest(heard.sure, agreed.low).cluster-agreed.low) <= tolerance:
+		c.adopt(closest(heard.sure, agreed.low))
+		c.gap.Tied = slices.ContainsFunc(heard.sure, isTied)
+	case agreed.tight() && c.Lost() < timeout.Longest:
+		// They are about to be sure.
+	case len(heard.sure) > 0 && (heard.median.exist() || c.Lost() >= timeout.Longest):
+		c.takeFromFew(heard)
+	case heard.median.exist() && (len(heard.walls) >= heard.nodes || c.hasWaited(heard.median)):
+		c.takeFromWalls(heard)
+	case !heard.median.exist() && c.known && !c.leapt && c.Lost() >= timeout.Contact && len(times) > 1 && slices.Max(times)-slices.Min(times) <= tolerance:
+		// A few that were stepped together go on without a majority. At worst they slept, and are behind.
+		c.sure = true
+	}
+}
+
+func isTied(s sample) bool { return s.Gap.Tied }
+
+func middle(sorted []sample) sample { return sorted[(len(sorted)-1)/2] }
+
+// adopt takes a peer's time, unless that bears out the node's own.
+func (c *Clock) adopt(s sample) {
+	if !c.known || abs(s.cluster-c.offset) > tolerance {
+		c.follow(s)
+	}
+	c.known, c.sure = true, true
+}
+
+// follow takes a peer's time, and its doubts with it.
+func (c *Clock) follow(s sample) {
+	c.offset, c.gap = s.cluster, s.Gap
+	c.proven = c.time() - int64(s.Lead)*1000
+}
+
+// takeFromFew takes the time of a minority, as far as the others' wall clocks let it stand.
+// Those few may have slept through an outage, or have run fast for want of a majority.
+func (c *Clock) takeFromFew(heard *hearing) {
+	c.follow(middle(heard.sure))
+	c.known, c.sure = true, true
+	votes := append(offsetsOf(heard.sure), c.ownWall())
+	for _, s := range heard.all {
+		if !s.isSure() {
+			votes = append(votes, s.wall)
+		}
+	}
+	median := medianBounds(votes, heard.nodes)
+	switch low, proven := median.low, c.proven-c.mono.Microseconds(); {
+	case low > c.offset+tolerance:
+		c.skipTo(low)
+	case low < c.offset-tolerance && low >= proven-tolerance:
+		c.moveTo(low)
+	}
+	c.gap.Tied = c.gap.Tied || median.exist() && median.high > c.offset+tolerance && !heard.median.tight()
+}
+
+// takeFromWalls starts the time where no node has it. One that is too early keeps things for longer, and can still be put right.
+func (c *Clock) takeFromWalls(heard *hearing) {
+	offset := heard.median.low
+	// Readings age on their way, and the most when all nodes start. A clock that they bear out is the better source.
+	if own := c.ownWall(); own > offset && own-offset <= tolerance {
+		offset = own
+	}
+	c.offset, c.known, c.sure = max(offset, int64(c.logged)-c.mono.Microseconds()), true, true
+	c.proven, c.gap = c.time(), Gap{Tied: !heard.median.tight()}
+
+	witnessed := c.saved.Witnessed
+	for _, s := range heard.all {
+		witnessed = max(witnessed, s.Witnessed)
+	}
+	if witnessed != 0 && int64(witnessed) < c.proven {
+		c.gap.Length, c.gap.End = c.proven-int64(witnessed), c.proven
+	}
+}
+
+// hasWaited reports whether to start without the nodes that are not heard. One of
+// them may be running, and know the time. And if the clocks disagree, theirs would decide.
+func (c *Clock) hasWaited(median bounds) bool {
+	if !median.tight() {
+		return c.mono-c.minorityAt >= timeout.Longest
+	}
+	return c.Lost() >= timeout.Contact
+}
+
+// endTie finishes a start that took the earliest of clocks that disagreed, once more are heard or they are mended.
+func (c *Clock) endTie(heard *hearing) {
+	if !c.gap.Tied {
+		return
+	}
+	// A majority that has run all along needs no wall clocks.
+	if c.panel(offsetsOf(slices.DeleteFunc(slices.Clone(heard.sure), isTied))).tight() {
+		c.gap.Tied = false
+		return
+	}
+	if heard.median.low > c.offset+tolerance {
+		c.skipTo(heard.median.low)
+	}
+	// Until most nodes have come along, they may yet overrule this one.
+	times := c.panel(append(offsetsOf(heard.sure), c.offset))
+	c.gap.Tied = !heard.median.tight() || times.low < c.offset-tolerance
+}

@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// These are the stories of journal/wrong-clocks.md.
+
+// applyFor is apply for a record with so long to live.
+func (s script) applyFor(m *machine, life time.Duration) *write {
+	wr := s.stamped(m)
+	wr.request.Ops = append(wr.request.Ops, expireOp(uint32(life.Seconds())))
+	s.Equal(api.Outcome_APPLIED, s.ask(m, wr.copy(), wr).Outcome)
+	return wr
+}
+
+func (s script) read(m *machine) *api.Response {
+	return s.response(s.submit(m, recordRequest(s.keys[0]), nil, nil))
+}
+
+// keepsTimeUnderWrites is keepsTrueTime, while the owner logs its time.
+func (s script) keepsTimeUnderWrites(via *machine, d time.Duration) {
+	for end := s.now + d; s.now < end; s.keepsTrueTime(100 * time.Millisecond) {
+		s.submitWrite(via, s.stamped(via))
+	}
+}
+
+func TestOwnersClockIsSlewed(t *testing.T) {
+	tell(t, 5, func(s script) {
+		owner, follower, _ := s.cast()
+		owner.slew(1 + 1./12)
+		s.keepsTimeUnderWrites(follower, 20*time.Second)
+	})
+}
+
+func TestOwnersClockLeaps(t *testing.T) {
+	tell(t, 5, func(s script) {
+		owner, follower, _ := s.cast()
+		first, next := s.applyFor(owner, day/2), s.stamped(owner)
+		owner.leap(day, false)
+		s.Equal(api.Outcome_APPLIED, s.ask(owner, next.copy(), next).Outcome)
+		s.keepsTimeUnderWrites(follower, time.Second)
+		s.replays(owner, first)
+		s.Greater(s.count(owner), 2)
+		s.clearDeadline(owner)
+	})
+}
+
+func (s script) clearDeadline(m *machine) { s.applyFor(m, 0) }
+
+// Two of five hold the shard's majority, hear nobody else, and go wrong together.
+func TestCutOffOwnersClocksGoWrongTogether(t *testing.T) {
+	for name, spoil := range map[string]func(*machine){
+		"leap": func(m *machine) { m.leap(day, false) },
+		"slew": func(m *machine) { m.slew(1.1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 5, func(s script) {
+				owner, first, second := s.cast()
+				wr := s.applyFor(owner, 31*time.Second)
+				for _, m := range []*machine{owner, first} {
+					spoil(m)
+					for _, other := range append(s.others(), second) {
+						s.cut(other, m, 30*time.Second)
+						s.cut(m, other, 30*time.Second)
+					}
+				}
+				// The checkers would object to EXPIRED, or to an erasure.
+				s.runFor(29500 * time.Millisecond)
+				s.submitWrite(owner, wr)
+				s.Nil(s.read(owner).GetNotFound())
+				s.keepsTrueTime(5 * time.Second)
+			})
+		})
+	}
+}
+
+func TestOneOfTwoIsSuspended(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, sleeper, absent := s.cast()
+		absent.stop(killed)
+		sleeper.suspend(30*time.Second, true)
+		s.keepsTrueTime(32 * time.Second)
+		s.appliesWithin(owner, time.Second)
+	})
+}
+
+func TestOnlyRunningNodeIsSuspended(t *testing.T) {
+	for name, mended := range map[string]bool{"wall clock set": true, "wall clock not set": false} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s script) {
+				sleeper, first, second := s.cast()
+				first.stop(killed)
+				second.stop(killed)
+				sleeper.suspend(30*time.Second, mended)
+				s.runFor(30 * time.Second)
+				s.startAll()
+				s.runFor(time.Second)
+				s.keepsTrueTime(3 * time.Second)
+			})
+		})
+	}
+}
+
+// A start of three of five, one on a slow clock, has to take the earliest. The other two settle it.
+func TestTiedClocksFenceNothingUntilTheyAreSettled(t *testing.T) {
+	tell(t, 5, func(s script) {
+		slow, right, third := s.cast()
+		s.cutPower()
+		s.runFor(time.Minute)
+		slow.setClock(-time.Hour)
+		slow.start()
+		right.start()
+		third.start()
+		s.runFor(timeout.Longest + time.Second)
+		s.True(slow.process.core.Now().Sure())
+		s.False(slow.process.core.CanFence() || right.process.core.CanFence())
+		s.awaitOwner()
+		wr := s.apply(right)
+		s.startAll()
+		s.runFor(time.Second)
+		s.keepsTrueTime(3 * time.Second)
+		s.True(slow.process.core.CanFence())
+		s.runFor(20 * time.Second)
+		s.replays(right, wr)
+	})
+}
+
+func (s script) restartAllOn(step time.Duration) {
+	s.cutPower()
+	for _, m := range s.machines {
+		m.setClock(step)
+	}
+	s.startAll()
+	s.rest()
+}
+
+func TestStartOnFastClocksDestroysNothing(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		wr := s.applyFor(owner, day/2)
+		s.restartAllOn(2 * day)
+		s.runFor(20 * time.Second)
+		s.Equal(api.Outcome_UNKNOWN, s.ask(owner, wr.copy(), wr).Outcome)
+		s.Equal(api.Outcome_APPLIED, s.ask(owner, wr.lookUp(), wr).Outcome)
+		s.Equal(api.Outcome_UNKNOWN, s.read(owner).GetAnswer().GetOutcome())
+		next := s.stamped(owner)
+		s.Equal(api.Outcome_UNKNOWN, s.ask(owner, next.copy(), next).Outcome)
+
+		// The mended clocks keep the record and the outcome, also after the trial and after one more start.
+		s.restartAllOn(0)
+		s.Equal(1, s.count(owner))
+		s.replays(owner, wr)
+		s.runFor(11 * time.Minute)
+		s.restartAllOn(0)
+		s.Equal(1, s.count(owner))
+		s.Equal(api.Outcome_APPLIED, s.ask(owner, wr.lookUp(), wr).Outcome)
+		s.clearDeadline(owner)
+	})
+}
+
+func TestOrdinaryOutageEndsByItself(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		wr, unsent := s.applyFor(owner, 20*time.Second), s.stamped(owner)
+		s.cutPower()
+		s.runFor(time.Minute)
+		s.startAll()
+		s.rest()
+		s.Equal(api.Outcome_UNKNOWN, s.ask(owner, unsent.copy(), unsent).Outcome)
+		s.Equal(api.Cause_NEVER_ARRIVED, s.ask(owner, unsent.lookUp(), unsent).Cause)
+		s.runFor(8 * time.Second)
+		s.NotNil(s.read(owner).GetNotFound())
+		s.Equal(api.Outcome_EXPIRED, s.ask(owner, wr.copy(), wr).Outcome)
+	})
+}
+
+// The last node tells the time for a while, and can log no entry.
+func TestStartOnSlowClocksResumesFromTheLastTimeTold(t *testing.T) {
+	tell(t, 3, func(s script) {
+		last, first, second := s.cast()
+		first.stop(killed)
+		second.stop(killed)
+		s.runFor(40 * time.Second)
+		wr := s.stamped(last)
+		s.restartAllOn(-time.Hour)
+		s.runFor(5 * time.Second)
+		s.Equal(api.Outcome_APPLIED, s.ask(last, wr.copy(), wr).Outcome)
+	})
+}
