@@ -93,7 +93,8 @@ func (s script) apply(m *machine) *write {
 
 // replays demands that a retry gets the original result.
 func (s script) replays(m *machine, wr *write) {
-	s.True(s.ask(m, wr.copy(), wr).EqualVT(wr.recorded.answer), "a retry of %v", wr)
+	answer := s.ask(m, wr.copy(), wr)
+	s.True(answer.EqualVT(wr.recorded.answer), "a retry of %v gets %v at %v", wr, answer, s.now)
 }
 
 // count reads how many writes the record has had.
