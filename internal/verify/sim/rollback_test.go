@@ -77,7 +77,9 @@ func TestDiskGoesBackWhileItsMachineStaysUp(t *testing.T) {
 
 // Until an upgrade is finalized, the answers have only a term and an entry.
 func TestDiskGoesBackInTheOldFormat(t *testing.T) {
-	tell(t, 3, func(s script) {
+	shape := calmShape(3)
+	shape.window = 2 * time.Minute // The retry comes after the upgrade, which waits for a map that may be late.
+	tellOn(t, shape, func(s script) {
 		s.edit(func(layout *cluster.Map) {
 			layout.Formats = cluster.Formats{Required: cluster.FeedFormat, InUse: cluster.FeedFormat}
 		})
