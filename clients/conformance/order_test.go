@@ -45,13 +45,20 @@ func callsInOrder(t *testing.T, r *rig) {
 
 // waitsEnd has calls wait behind others while the device is offline. A deadline ends that, and so does a close.
 func waitsEnd(t *testing.T, r *rig) {
-	r.network.setOnline(false)
 	settings, _ := withOutbox(t)
 	settings["timeout_ms"] = 1000
-	d := r.start(settings)
+	d, inFlight := r.start(settings), make(chan struct{})
+	r.network.trap(leaving, func() {
+		r.network.setOnline(false)
+		close(inFlight)
+	})
 	d.put(parcel, "queued")
-	time.Sleep(apart)
-	requireOutcome(t, d.write(parcel, collect("hasty")...), "NOT_APPLIED", "NOT_SENT")
+	select {
+	case <-inFlight:
+	case <-time.After(patience):
+		t.Fatal("the queued write did not leave")
+	}
+	require.Contains(t, []string{"NOT_APPLIED", "UNKNOWN"}, d.write(parcel, collect("hasty")...).Outcome)
 
 	d = r.start(object{"timeout_ms": time.Hour.Milliseconds()})
 	first, second := d.beginWrite(parcel, "first"), d.beginWrite(keyBeside(parcel), "second")
