@@ -156,7 +156,7 @@ paths:
   /readyz:
     get:
       operationId: getReady
-      summary: Ask whether this node serves, and its replicas have caught up and have owners.
+      summary: Ask whether this node serves, and its replicas have caught up, vote and have owners.
       security: []
       responses:
         "200":

@@ -91,6 +91,7 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
 ## Bugs
 
 - [Bugs found by the simulator and by drills](bugs.md)
+- [One all-clear](all-clear.md): what a replica must be to count, for `settled`, `/readyz` and `status`
 - [Last copies, cold copies and untrue reports](last-copies.md): one bad bit on each node founded a new cluster
 - [A minority's clocks set the time](minority-clocks.md)
 - [No one clock is believed](wrong-clocks.md)

@@ -95,7 +95,7 @@ first read. `TestDamagedMemberRejoinsUnderANewID` has eight such cases. A roll-b
 of the node's whole directory takes the mark with it, which is why a member also
 waits for the node's peers to vouch for the disk.
 
-A node isn't ready while its member is being replaced (for up to 15 s).
+A node isn't ready while its member is being replaced (unless the catalog has been down for 15 s).
 Otherwise an operator who waits for `/readyz` could wipe the next member too soon.
 
 Two things in etcd were in the way. Its strict check on membership changes would

@@ -84,6 +84,8 @@ with the old and the new program in turn, on a busy machine:
 That was done by hand. `go test ./internal/storage/store -run Checked` holds the rule. What the hurry costs writes on a large,
 loaded node was not measured. A block that goes bad while a node runs can still lie unseen until the next daily search.
 
+After 1.0.0 we [took the second option](bugs/ready-with-a-store-unchecked.md), and paid its price.
+
 ## The rule
 
 A roll-back below the file system leaves no trace, nor does `rsync` over the directory. If no reachable node witnessed it, and the only other holder of a write was

@@ -2,16 +2,20 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/base/spool"
 )
 
 // logFlags say how a node logs.
 type logFlags struct {
 	format string
 	level  slog.Level
+	out    *spool.Writer
 }
 
 func (l *logFlags) register(cmd *cobra.Command) {
@@ -22,15 +26,20 @@ func (l *logFlags) register(cmd *cobra.Command) {
 }
 
 func (l *logFlags) logger() (*slog.Logger, error) {
-	options := &slog.HandlerOptions{Level: l.level}
-	switch l.format {
-	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
-	case "json":
-		options.ReplaceAttr = spellDurations
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	if l.format != "text" && l.format != "json" {
+		return nil, fmt.Errorf("--log-format must be text or json, not %q", l.format)
 	}
-	return nil, fmt.Errorf("--log-format must be text or json, not %q", l.format)
+	l.out = spool.New(os.Stderr, func(out io.Writer, lines int) {
+		l.loggerTo(out).Warn("the log was blocked, and lines were dropped", "lines", lines)
+	})
+	return l.loggerTo(l.out), nil
+}
+
+func (l *logFlags) loggerTo(out io.Writer) *slog.Logger {
+	if l.format == "json" {
+		return slog.New(slog.NewJSONHandler(out, &slog.HandlerOptions{Level: l.level, ReplaceAttr: spellDurations}))
+	}
+	return slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: l.level}))
 }
 
 // spellDurations writes "5m0s" where JSON would have a count of nanoseconds.
@@ -41,11 +50,14 @@ func spellDurations(_ []string, attr slog.Attr) slog.Attr {
 	return attr
 }
 
-// lastWords puts the error that ends a node into a JSON log, where a plain line would be lost.
+// lastWords ends the log. The error that ends a node goes into a JSON log, where a plain line would be lost.
 func (l *logFlags) lastWords(logger *slog.Logger, err error) error {
-	if err == nil || l.format != "json" {
-		return err
+	if err != nil && l.format == "json" {
+		logger.Error("the node stops", "error", err)
+		err = errReported
 	}
-	logger.Error("the node stops", "error", err)
-	return errReported
+	if !l.out.Flush() && err != nil {
+		return errReported // To print it would keep the process from ending.
+	}
+	return err
 }

@@ -167,6 +167,7 @@ func (s *serveCommand) runOrRestart(ctx context.Context) error {
 	}
 	// A profiler's signal would outlive the exec, and kill the program before it had set its handlers.
 	profiler.StopCPUProfile()
+	s.log.out.Flush()
 	return errors.Join(err, os.Setenv(restarted, "1"), syscall.Exec(binary, os.Args, os.Environ()))
 }
 

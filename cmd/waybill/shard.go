@@ -57,8 +57,12 @@ func printShards(w io.Writer, shards []admin.Shard) {
 		switch placement := strings.Join(s.Placement, ","); {
 		case s.Owner == "":
 			note = "no owner; placed on " + placement
-		case !s.Settled:
+		case !s.Settled && !s.Placed:
 			note = "moving to " + placement
+		case len(s.Missing) > 0:
+			note = "down or behind on " + strings.Join(s.Missing, ",")
+		case len(s.Searching) > 0:
+			note = "being searched for damage on " + strings.Join(s.Searching, ",")
 		case s.Pinned:
 			note = "placed by hand"
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -53,13 +54,19 @@ func (n *Node) timeBy(offsetOf func(*status) uint64) uint64 {
 // Gather returns how long clients' messages should wait to share packets.
 func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Delay }
 
-var errMending = errors.New("this node's catalog member is rejoining")
+var (
+	errMending = errors.New("this node's catalog member is rejoining")
+	errStuck   = errors.New("this node is stuck, and takes no part")
+)
 
 // Ready returns nil once the node serves, its replicas have caught up and vote, and its store is checked.
 func (n *Node) Ready() error {
 	err := n.status.Load().ready
 	if err == errNoCluster {
 		return cmp.Or(n.catalog.Waiting(), err)
+	}
+	if err == nil && n.mono()-time.Duration(n.roundMono.Load()) > timeout.Longest {
+		return errStuck
 	}
 	if err == nil && n.catalog.Mending() {
 		return errMending

@@ -101,7 +101,7 @@ func collectOwners(m metricSink, stats *core.Stats) {
 func collectReplicas(m metricSink, stats *core.Stats) {
 	m.gauge("replicas", "Replicas on this node.", stats.Replicas)
 	m.gauge("shards_owned", "Shards that this node owns.", stats.Owned)
-	m.gauge("shards_short_of_a_replica", "Shards owned here with a replica that is down, lost or still being made.", stats.Short)
+	m.gauge("shards_short_of_a_replica", "Shards owned here with a replica that is down, lost, behind, unable to vote or still being made.", stats.Short)
 	m.counter("entries_applied", "Log entries applied by all replicas here.", stats.EntriesApplied)
 	m.counter("log_bytes", "Bytes ever appended to the shared log.", stats.LogBytes)
 	m.counter("owner_changes", "Terms won by replicas here.", stats.Elections)

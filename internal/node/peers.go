@@ -78,7 +78,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 		report.Reason = why.Error()
 	}
 	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
-	report.Suspended = n.catalog.Suspended()
+	report.Suspended, report.Searching = n.catalog.Suspended(), !n.store.Checked()
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()
 	report.Traffic.Uptime, report.Traffic.Duplicates = n.mono().Seconds(), duplicates

@@ -83,7 +83,7 @@ func (n *Node) publishStatus() {
 	pressure := n.core.Pressure()
 	was := *n.status.Load()
 	is := status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow()}
-	if is.ready == nil && !n.store.Checked() {
+	if is.ready == nil && !n.store.Checked() && !n.searchExcused.Load() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
@@ -28,6 +29,10 @@ func (n *Node) dropSetAside(ctx context.Context) {
 	for sleep.For(ctx, surveyPeriod) == nil {
 		usage, err := vfs.Default.GetDiskUsage(n.config.Dir)
 		filling := err == nil && isFilling(usage, size)
+		// A replica that counts may lack the latest writes. Those must be later than any that were set aside.
+		if n.mono() <= timeout.Behind {
+			continue
+		}
 		// Until this node is ready no shard of its is whole, and a survey would be wasted.
 		if (filling || n.Ready() == nil) && mayDrop(survey.Take(ctx, n.catalog, n.catalog.Map()), filling) {
 			if err := n.directory.DropSetAside(); err != nil {
@@ -38,9 +43,13 @@ func (n *Node) dropSetAside(ctx context.Context) {
 	}
 }
 
-// mayDrop waits until every shard is whole again. On a disk that can't hold its data twice that
+// mayDrop waits until every shard is settled again. On a disk that can't hold its data twice that
 // would be never, so there a majority of each shard will do: it has all of that shard's writes.
-func mayDrop(seen *survey.Survey, filling bool) bool { return seen.Whole() || filling && seen.Held() }
+func mayDrop(seen *survey.Survey, filling bool) bool {
+	return seen.All(func(shard int) bool {
+		return seen.Settled(shard) || filling && seen.Serves(shard) && len(seen.Searching(shard)) == 0
+	})
+}
 
 // isFilling takes the size of what was set aside for about what catching up needs.
 func isFilling(disk vfs.DiskUsage, setAside uint64) bool {

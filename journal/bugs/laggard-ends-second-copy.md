@@ -1,6 +1,6 @@
 # laggard-ends-second-copy
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of readiness, after 1.0.0.
 
@@ -8,8 +8,10 @@
 so n1 sets its data aside, with that write whole in it, and its disk is filling. "A majority of each shard has all of its writes",
 so n1 deletes the folder. But it counts n3, which answers and has almost nothing: the write is left on n2 alone.
 
-**Cause**, by the lines of 1.0.0. internal/control/survey/survey.go:109 `Holders` counts a voter that answers, however far behind; internal/node/setaside.go:43 (`Held`). Same root as ready-while-far-behind.
+**Cause.** That of [ready-while-far-behind](ready-while-far-behind.md): the survey counted a voter that answered, however far behind.
 
-**Fix.** None has been tried yet.
+**Fix.** Only voters that [count](../all-clear.md) make the majority, and only once they have searched their stores for damage. As those may lack the last 2 s, a node deletes nothing in its first 2 s.
 
-**Test.** `test/known/laggard-ends-second-copy`, which is expected to fail.
+**Cost.** A disk that is filling keeps its old data for longer, and may fill.
+
+**Test.** `TestDataSetAsideGoesEarlyOnlyIfItMustAndMay` in `internal/node`, and `TestLaggardDoesNotCount` in the simulator.

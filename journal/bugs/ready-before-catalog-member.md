@@ -1,16 +1,21 @@
 # ready-before-catalog-member
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of readiness, after 1.0.0.
 
 **How it showed.** Disks are replaced one at a time, each time waiting for /readyz and for every shard to be `settled`. A refilled node holds back
 its readiness for its catalog member for only 15 s, counted from its start, also while the catalog is up and the member is on its way.
-Here one new disk takes 0.8 s for a sync (SYNC_MS, by strace). The next disk is taken while the member is not back, which costs the catalog
+Here one new disk takes 0.8 s for a sync. The next disk is taken while the member is not back, which costs the catalog
 its majority for good. The data is sound, but no node can join, move or be replaced until an operator rebuilds the catalog.
 
-**Cause**, by the lines of 1.0.0. internal/control/catalog/seat.go:25 and :72: `Mending` ends 15 s after the node's start, also if the catalog is up and the repair is under way.
+**Cause.** The limit of 15 s is there so that a catalog that is down does not stop the node. But it ran whether or not the catalog was down.
 
-**Fix.** None has been tried yet.
+**Fix.** It runs only from the last answer of a majority of the other members, and not while the node waits to trust its disk.
+A node also waits for its member if it starts on a copy, or if that member is no founder, and so may be a learner still.
 
-**Test.** `test/known/ready-before-catalog-member`, which is expected to fail.
+**Cost.** A node whose member can never start, beside a catalog that works, is never ready. It serves all the same, and its log says why.
+
+**Left.** A founder that starts with its member's own files takes them for sound until that member fails. Meanwhile only `status` shows that the member is down.
+
+**Test.** `TestRepairHoldsUpReadinessForAsLongAsTheCatalogIsUp` in `internal/control/catalog`.

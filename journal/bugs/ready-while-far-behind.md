@@ -1,6 +1,6 @@
 # ready-while-far-behind
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of readiness, after 1.0.0.
 
@@ -9,10 +9,11 @@ a snapshot. It wakes behind a link of 100 Mbit/s. Its /readyz gives 200 at once,
 waybill_shards_short_of_a_replica is 0, though it has none of the data. Readiness looks at catching up only once, after a start.
 An operator, or the chart's disruption budget, trusts that and restarts n2. Writes then wait for the snapshots.
 
-**Cause**, by the lines of 1.0.0. internal/engine/core/standing.go:44 fills `awaited` once, at the start, and :183 only empties it. After that only
-"knows a leader" is checked (:190). shard/replica.go:213 (`Short`) and survey/survey.go:109 (`Holders`) count a voter
-that is live, however far behind it is.
+**Cause.** A node looked at catching up only once, after its start. Owners and the survey counted a voter whose node was live, however far behind it was.
+They also counted one that was silent, as it was in doubt or had lost its state to a bad block.
 
-**Fix.** None has been tried yet.
+**Fix.** [One rule](../all-clear.md) for what counts, which owners and followers both keep true to the present.
 
-**Test.** `test/known/ready-while-far-behind`, which is expected to fail.
+**Cost.** A node that has been cut off or paused is not ready for 1 to 3 s more. One that stays over 2 s behind, as it may in overload, is not ready, and its shards count as short of a replica.
+
+**Test.** In the simulator, `TestLaggardDoesNotCount`, `TestSleeperIsNotReadyUntilItHasCaughtUp` and `TestReplicaThatCannotVoteDoesNotCount`. Each has a planted bug.

@@ -16,6 +16,8 @@ type Report struct {
 	Reason string `json:"reason,omitempty"`
 	// Waits are those of its replicas that are in doubt.
 	Waits []Wait `json:"waits,omitempty"`
+	// Searching is true until it has searched its whole store for damage, once since it started.
+	Searching bool `json:"searching,omitempty"`
 	// Slow is true while it leaves its shards to its peers.
 	Slow bool `json:"slow,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.
@@ -38,15 +40,19 @@ type OwnedShard struct {
 	Term   uint64   `json:"term"`
 	Voters []NodeID `json:"voters"`
 	// Disks has the disk of each of Voters. A node that runs on another has lost that replica.
-	Disks    []DiskID `json:"disks"`
+	Disks []DiskID `json:"disks"`
+	// Behind has those of Disks that don't count: they are out of reach, have not caught up, or can't vote now.
+	Behind   []DiskID `json:"behind,omitempty"`
 	Learners []NodeID `json:"learners,omitempty"`
-	// Settled is true when the voters are exactly the nodes of the placement
-	// with this Revision, each on its present disk, and no change is under way.
+	// Settled is true when the voters are exactly the nodes of the placement with this Revision, none
+	// is known to run on another disk, and no change is under way. That is no all-clear: see package survey.
 	Settled  bool   `json:"settled"`
 	Revision uint64 `json:"revision"`
 	// Generation is the owner's own, and Fence the cluster time before which it serves nobody.
 	Generation uint64 `json:"generation,omitempty"`
 	Fence      uint64 `json:"fence,omitempty"`
+	// Closed is true while it serves nobody, for that reason or for want of voters after a recovery.
+	Closed bool `json:"closed,omitempty"`
 	// Load is recent requests a second.
 	Load      float64   `json:"load"`
 	FollowUps FollowUps `json:"follow_ups,omitzero"`

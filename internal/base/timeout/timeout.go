@@ -143,7 +143,9 @@ const (
 	// Ownerless is how long a shard may lack an owner before its nodes stop calling
 	// themselves ready. An ordinary failover is over well within it.
 	Ownerless = 2 * Contact
-	// SecondLook is how long `status` waits to look again at a shard without an
-	// owner, which may only have been in the middle of a leadership transfer.
+	// Behind is how long a replica may lack a committed entry, and still count as caught up. It outlasts a slow sync.
+	Behind = 4 * Tick
+	// SecondLook is how long `status` waits to look again at a shard that lacks an
+	// owner or a replica, and may only have been in the middle of a leadership transfer.
 	SecondLook = 2 * Heartbeat
 )

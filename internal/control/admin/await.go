@@ -65,10 +65,12 @@ func (c *Client) Move(ctx context.Context, shard int, to []string) error {
 		if !slices.Equal(s.Placement, to) {
 			return "", false, refuse(http.StatusConflict, "shard %d has since been sent to %s", shard, strings.Join(s.Placement, ","))
 		}
-		if s.Settled && settledAt.IsZero() {
+		// A search of a whole store may take hours, and is no part of a move. A node of 1.0.0 tells only of Settled.
+		there := s.Settled || s.Placed && len(s.Missing) == 0
+		if there && settledAt.IsZero() {
 			settledAt = time.Now()
 		}
-		done := s.Settled && (s.Owner == to[0] || time.Since(settledAt) > transferWait)
+		done := there && (s.Owner == to[0] || time.Since(settledAt) > transferWait)
 		return describeMove(s), done, nil
 	})
 }
@@ -80,6 +82,9 @@ func describeMove(s Shard) string {
 	text := fmt.Sprintf("shard %d: on %s, owned by %s", s.Shard, strings.Join(s.Replicas, ","), s.Owner)
 	if len(s.Learners) > 0 {
 		text += ", copying to " + strings.Join(s.Learners, ",")
+	}
+	if len(s.Missing) > 0 {
+		text += ", waiting for " + strings.Join(s.Missing, ",")
 	}
 	return text
 }

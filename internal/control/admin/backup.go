@@ -32,7 +32,7 @@ type ShardWhereabouts struct {
 	Placement  []cluster.NodeID `json:"placement"`
 	Owner      cluster.NodeID   `json:"owner,omitempty"`
 	Voters     []cluster.NodeID `json:"voters,omitempty"`
-	// Serves means that a majority holds it, and Whole that all the nodes of its placement do.
+	// Serves means that it has a majority of its disks, and Whole that all the nodes of its placement hold it.
 	Serves bool   `json:"serves,omitempty"`
 	Whole  bool   `json:"whole,omitempty"`
 	Fence  uint64 `json:"fence,omitempty"`
@@ -58,8 +58,8 @@ func (h *handler) whereabouts(*http.Request) (any, error) {
 		shard := ShardWhereabouts{Generation: state.Generation(uint32(i)), Placement: state.Placements[i].Nodes}
 		if owned.Generation == shard.Generation {
 			shard.Owner, shard.Voters, shard.Fence = owned.Owner, owned.Voters, owned.Fence
-			shard.Serves = seen.Serves(i)
-			shard.Whole = seen.Settled(i) && seen.Holders(i) == len(owned.Voters)
+			shard.Serves = seen.Survives(i)
+			shard.Whole = seen.Whole(i)
 		}
 		w.Shards = append(w.Shards, shard)
 	}

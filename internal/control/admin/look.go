@@ -44,9 +44,15 @@ type Shard struct {
 	Learners  []string `json:"learners,omitempty"`
 	Placement []string `json:"placement"`
 	Revision  uint64   `json:"revision"`
-	Settled   bool     `json:"settled"`
-	Pinned    bool     `json:"pinned,omitempty"`
-	Load      float64  `json:"load"`
+	// Placed is true once those are the same. Missing are the voters that are down, have lost their disks,
+	// are behind or can't vote. Searching have yet to search their stores for damage.
+	Placed    bool     `json:"placed"`
+	Missing   []string `json:"missing,omitempty"`
+	Searching []string `json:"searching,omitempty"`
+	// Settled is the all-clear: it is placed, and no voter is missing or searching.
+	Settled bool    `json:"settled"`
+	Pinned  bool    `json:"pinned,omitempty"`
+	Load    float64 `json:"load"`
 
 	FollowUps cluster.FollowUps `json:"follow_ups,omitzero"`
 }
@@ -108,6 +114,7 @@ func describeShard(state *catalog.State, seen *survey.Survey, i int) Shard {
 		Shard: i, Owner: owner.Name, Term: shard.Term,
 		Replicas: names(state, shard.Voters), Learners: names(state, shard.Learners),
 		Placement: names(state, state.Placements[i].Nodes), Revision: state.Placements[i].Revision,
+		Placed: seen.Placed(i), Missing: names(state, seen.Missing(i)), Searching: names(state, seen.Searching(i)),
 		Settled: seen.Settled(i), Pinned: pinned, Load: shard.Load, FollowUps: shard.FollowUps,
 	}
 }

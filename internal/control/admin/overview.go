@@ -54,7 +54,7 @@ func (h *handler) overview(*http.Request) (any, error) {
 		overview.FollowUps.Add(shard.FollowUps)
 		overview.Owners = append(overview.Owners, shard.Owner)
 		overview.Loads = append(overview.Loads, math.Round(shard.Load*10)/10)
-		if shard.Owner == 0 || seen.Settled(i) {
+		if shard.Owner == 0 || seen.Placed(i) {
 			continue
 		}
 		overview.Moving++
@@ -72,7 +72,7 @@ func healthOf(seen *survey.Survey, shard int) byte {
 		return healthOwnerless
 	case seen.Holders(shard) < seen.Map.Replicas:
 		return healthDegraded
-	case !seen.Settled(shard):
+	case !seen.Placed(shard):
 		return healthMoving
 	}
 	return healthGood

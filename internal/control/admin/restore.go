@@ -197,7 +197,7 @@ func (o *Origin) fence(s *catalog.State, seen *survey.Survey) (uint64, error) {
 		return 0, refuse(http.StatusServiceUnavailable, "another restore has taken over, or this node lags")
 	}
 	for i, shard := range seen.Shards {
-		if shard.Generation != s.Generation(uint32(i)) || !seen.Settled(i) || seen.Holders(i) < len(shard.Voters) {
+		if shard.Generation != s.Generation(uint32(i)) || !seen.Whole(i) {
 			return 0, refuse(http.StatusServiceUnavailable, "shard %d does not have all its replicas", i)
 		}
 	}

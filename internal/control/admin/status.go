@@ -41,13 +41,17 @@ type Status struct {
 	Nodes      int `json:"nodes"`
 	NodesUp    int `json:"nodes_up"`
 	NodesReady int `json:"nodes_ready"`
+	// NodesSearching have yet to search all of their stores for damage.
+	NodesSearching int `json:"nodes_searching,omitempty"`
 
 	Shards int `json:"shards"`
-	// ShardsOwned have an owner, and a majority of their replicas up.
+	// ShardsOwned have an owner that serves, and a majority of replicas that count.
 	ShardsOwned int `json:"shards_owned"`
+	// ShardsFenced have an owner that does not serve yet, after a restore or a recovery.
+	ShardsFenced int `json:"shards_fenced,omitempty"`
 	// ShardsMoving have an owner, and have not reached their placement.
 	ShardsMoving int `json:"shards_moving"`
-	// ShardsDegraded have an owner, and fewer replicas up than they should. One whose disk was lost is not up.
+	// ShardsDegraded have an owner, and fewer replicas that count than they should.
 	ShardsDegraded int     `json:"shards_degraded"`
 	Load           float64 `json:"load"`
 
@@ -77,7 +81,8 @@ type CatalogStatus struct {
 func (h *handler) status(r *http.Request) (any, error) {
 	health := h.catalog.Health(r.Context())
 	state, seen := h.look()
-	if !seen.Held() && sleep.For(r.Context(), timeout.SecondLook) == nil {
+	held := func(shard int) bool { return seen.Serves(shard) && len(seen.Missing(shard)) == 0 }
+	if !seen.All(held) && sleep.For(r.Context(), timeout.SecondLook) == nil {
 		first := seen
 		state, seen = h.look()
 		seen = seen.FilledFrom(first)
@@ -98,15 +103,21 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		if report.Ready {
 			status.NodesReady++
 		}
+		if report.Searching {
+			status.NodesSearching++
+		}
 	}
 	for i, shard := range seen.Shards {
+		if shard.Closed {
+			status.ShardsFenced++
+		}
 		if !seen.Serves(i) {
 			continue
 		}
 		status.ShardsOwned++
 		status.Load += shard.Load
 		status.FollowUps.Add(shard.FollowUps)
-		if !seen.Settled(i) {
+		if !seen.Placed(i) {
 			status.ShardsMoving++
 		}
 		if seen.Holders(i) < state.Replicas {
@@ -158,9 +169,13 @@ func (s *Status) problems() (list []string) {
 		list = append(list, "the cluster is being restored: if `waybill restore` has stopped, run it again")
 	}
 	add(s.Shards-s.ShardsOwned, s.Shards, "shards can't be read or written")
+	if !s.Restoring {
+		add(s.ShardsFenced, s.Shards, "shards were recovered, and wait for their replicas or their fence")
+	}
 	add(s.ShardsDegraded, s.Shards, "shards are short of a replica")
 	add(s.Nodes-s.NodesUp, s.Nodes, "nodes are down")
 	add(s.NodesUp-s.NodesReady, s.Nodes, "nodes are not ready")
+	add(s.NodesSearching, s.Nodes, "nodes are searching their stores for damage")
 	switch c := s.Catalog; {
 	case c.Starting:
 	case !c.Up:

@@ -89,7 +89,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		_, pinned := state.Pins[uint32(i)]
 		s := placement.Shard{
 			Nodes: state.Placements[i].Nodes, Owner: shard.Owner, Pinned: pinned,
-			Moving: !seen.Settled(i), Arriving: seen.Arriving(i), Load: j.loads[i].load,
+			Moving: !seen.Placed(i), Arriving: seen.Arriving(i), Load: j.loads[i].load,
 		}
 		view.Shards = append(view.Shards, s)
 		allAnswered := !slices.ContainsFunc(s.Nodes, func(id cluster.NodeID) bool { return !seen.Answered(id) })

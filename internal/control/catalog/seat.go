@@ -21,7 +21,7 @@ const (
 	// between, before it is replaced.
 	crashLimit = 2
 	calmSpell  = time.Minute
-	// mendingLimit is how long a repair may hold up the node's readiness.
+	// mendingLimit is how long a repair may hold up the node's readiness while the other members don't answer.
 	mendingLimit = 15 * time.Second
 )
 
@@ -37,7 +37,7 @@ type seat struct {
 	used   bool
 	// suspendedUntil is set by a drill.
 	suspendedUntil atomic.Pointer[time.Time]
-	// brokenSince is when the member was found missing or broken, until it votes again.
+	// brokenSince is set from when the member is found missing or broken until it votes again. It is renewed while a repair is possible.
 	brokenSince atomic.Pointer[time.Time]
 	// readAt is when the member last gave a state that a majority vouched for.
 	readAt atomic.Pointer[time.Time]
@@ -66,7 +66,7 @@ func newSeat(c *Catalog) (*seat, error) {
 
 // Mending reports whether this node's member is being replaced. The node should
 // not call itself ready meanwhile, or an operator might take the next one down.
-// It gives up after a while: a catalog that is down must not stop the node.
+// It gives up only on a catalog that is down, which must not stop the node.
 func (c *Catalog) Mending() bool {
 	since := c.seat.brokenSince.Load()
 	if since == nil || time.Since(*since) > mendingLimit {
@@ -75,7 +75,6 @@ func (c *Catalog) Mending() bool {
 	return c.seated(c.State())
 }
 
-// start notes a missing member before it returns, so that Mending is never late.
 // MemberWorks reports whether this node runs a member that has lately reached a majority. It asks nobody.
 func (c *Catalog) MemberWorks() bool {
 	at := c.seat.readAt.Load()
@@ -83,11 +82,20 @@ func (c *Catalog) MemberWorks() bool {
 	return at != nil && time.Since(*at) < 3*checkEvery && c.State().Seated(self.ID)
 }
 
+// start notes a member that may not vote before it returns, so that Mending is never late.
 func (s *seat) start() {
-	if _, isMember := s.claimFor(s.c.State().Charter); !isMember {
+	// One that has joined may be a learner still, and a copy's may have been replaced since.
+	if cl, isMember := s.claimFor(s.c.State().Charter); !isMember || !cl.Founding || s.c.cfg.Copied {
 		s.brokenSince.Store(new(time.Now()))
 	}
 	s.c.workers.Go(s.run)
+}
+
+// keepMending starts the time for a repair afresh, if one is needed.
+func (s *seat) keepMending() {
+	if s.brokenSince.Load() != nil {
+		s.brokenSince.Store(new(time.Now()))
+	}
 }
 
 func (s *seat) run() {
@@ -105,6 +113,7 @@ func (s *seat) run() {
 			select {
 			case <-untrusted:
 				untrusted = nil
+				s.keepMending()
 			case <-newer:
 			case <-ctx.Done():
 			}
@@ -119,6 +128,7 @@ func (s *seat) run() {
 		case s.c.seated(state):
 			err = s.rejoin(ctx)
 		default:
+			s.brokenSince.Store(nil) // A seat that it is given later replaces no vote of this node's.
 			select {
 			case <-newer:
 			case <-ctx.Done():
@@ -223,7 +233,11 @@ func (s *seat) rejoin(ctx context.Context) error {
 func (s *seat) connectOthers(ctx context.Context) (*conn, error) {
 	state := s.c.State()
 	me, _ := s.c.self(state)
-	return s.c.connect(ctx, state, me.ID)
+	others, err := s.c.connect(ctx, state, me.ID)
+	if err == nil {
+		s.keepMending()
+	}
+	return others, err
 }
 
 func (s *seat) peerURL() string { return s.c.net.url(s.c.cfg.Advertise, etcdPeerPort) }

@@ -213,3 +213,32 @@ func TestMemberThatCannotStartComesBackWhenItCan(t *testing.T) {
 	squatter.Close()
 	nodes[0].voterID()
 }
+
+func TestRepairHoldsUpReadinessForAsLongAsTheCatalogIsUp(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	for _, n := range nodes {
+		n.voterID()
+	}
+	victim := nodes[0]
+	victim.wipe()
+	squatter, err := net.Listen("tcp", withPort(victim.cfg.Listen, etcdClientPort))
+	require.NoError(t, err)
+	defer squatter.Close()
+	start(victim)
+	eventually(t, func(t *assert.CollectT) { require.NotEmpty(t, victim.seat.readClaim().Charter) })
+	victim.stop()
+	victim.cfg.Trusted = make(chan struct{})
+	start(victim)
+	require.NotNil(t, victim.seat.brokenSince.Load(), "it has a member's files, but only a learner's")
+	victim.stop()
+	victim.cfg.Trusted = nil
+	start(victim)
+	longAgo := time.Now().Add(-2 * mendingLimit)
+	victim.seat.brokenSince.Store(&longAgo)
+	eventually(t, func(t *assert.CollectT) { require.True(t, victim.Mending()) })
+
+	squatter.Close()
+	victim.voterID()
+	eventually(t, func(t *assert.CollectT) { require.False(t, victim.Mending()) })
+}

@@ -73,13 +73,13 @@ func (s *Survey) Add(report cluster.Report) {
 	}
 }
 
-// FilledFrom returns a copy in which shards that no node claims are as a slightly earlier survey saw them.
-// While many shards change hands, every survey catches some between owners, but not the same ones.
+// FilledFrom returns a copy in which shards are as a slightly earlier survey saw them, if that was better. While many change
+// hands, every survey catches some between owners, or with one that has yet to hear from a follower. But not the same ones.
 func (s *Survey) FilledFrom(earlier *Survey) *Survey {
 	filled := *s
 	filled.Shards = slices.Clone(s.Shards)
 	for i, shard := range earlier.Shards {
-		if filled.Shards[i].Owner == 0 && s.Answered(shard.Owner) {
+		if now := s.Shards[i]; s.Answered(shard.Owner) && (now.Owner == 0 || now.Term > shard.Term && len(now.Behind) > len(shard.Behind)) {
 			filled.Shards[i] = shard
 		}
 	}
@@ -107,43 +107,9 @@ func (s *Survey) Now() uint64 {
 	return times[(len(times)-1)/2]
 }
 
-// Settled reports whether a shard is where the map says that it should be.
-func (s *Survey) Settled(shard int) bool {
+// Placed reports whether a shard is where the map says that it should be, whatever has become of its replicas there.
+func (s *Survey) Placed(shard int) bool {
 	return s.Shards[shard].Settled && s.Shards[shard].Revision == s.Map.Placements[shard].Revision
-}
-
-// Holders counts a shard's voters whose nodes answered, and from the disk that has the replica.
-func (s *Survey) Holders(shard int) (count int) {
-	seen := s.Shards[shard]
-	for i, disk := range seen.Disks {
-		if report, ok := s.Reports[seen.Voters[i]]; ok && report.Disk == disk {
-			count++
-		}
-	}
-	return count
-}
-
-// Serves reports whether a shard has an owner and a majority of holders. An owner may not know yet that it has lost that.
-func (s *Survey) Serves(shard int) bool { return 2*s.Holders(shard) > len(s.Shards[shard].Voters) }
-
-// Held reports whether every shard serves.
-func (s *Survey) Held() bool {
-	for i := range s.Shards {
-		if !s.Serves(i) {
-			return false
-		}
-	}
-	return true
-}
-
-// Whole reports whether every shard is settled, and all of its voters hold it.
-func (s *Survey) Whole() bool {
-	for i, shard := range s.Shards {
-		if !s.Settled(i) || s.Holders(i) < len(shard.Voters) {
-			return false
-		}
-	}
-	return true
 }
 
 // Arriving lists the nodes of a shard's placement that don't vote in it yet.

@@ -98,6 +98,7 @@ func (c *Core) accept(r *replacement) bool {
 			c.decline(*r, true)
 			return false
 		}
+		s.behind = s.behind || member.Votes()
 	case !ours || id <= s.lastReplica || member.Votes():
 		// A replica starts only once, and as a learner. Otherwise it could forget a vote.
 		c.decline(*r, false)

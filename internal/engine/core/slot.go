@@ -32,6 +32,8 @@ type slot struct {
 	trimTo uint64
 	// ownerlessSince is when the replica was first seen to know of no owner, or 0.
 	ownerlessSince time.Duration
+	// behind is set from when the replica may have fallen behind, until it is seen to have caught up.
+	behind bool
 }
 
 // hasOwner reports whether the replica owns its shard, or follows another.

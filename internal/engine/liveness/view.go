@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // The methods in this file only read, so many goroutines may call them between
@@ -74,6 +75,9 @@ func (t *Table) Disk(id cluster.NodeID) cluster.DiskID {
 	}
 	return 0
 }
+
+// Mark returns the latest that we have believed of a node.
+func (t *Table) Mark(id cluster.NodeID) identity.Mark { return t.lookUp(id).witnessed }
 
 // Answered reports whether a node has shown us, since we started, the mark that it remembers.
 func (t *Table) Answered(id cluster.NodeID) bool { return t.lookUp(id).answered }

@@ -21,6 +21,7 @@ type leader struct {
 	transfer  transfer
 	move      move
 	repair    repair
+	tally     tally
 
 	ticks int
 	// quietTicks have passed with no request, no entry, no lagging member and no change of leases.
@@ -36,6 +37,7 @@ func (l *leader) init(roster roster, raft *consensus.Raft) {
 	l.transfer = transfer{roster: roster, raft: raft, ownership: &l.ownership}
 	l.move = move{roster: roster, raft: raft, ownership: &l.ownership, transfer: &l.transfer}
 	l.repair = repair{roster: roster, raft: raft, move: &l.move}
+	l.tally = tally{roster: roster, raft: raft}
 }
 
 // reset is for when the replica begins or ceases to lead.
@@ -44,6 +46,7 @@ func (l *leader) reset() {
 	l.transfer.endTerm()
 	l.move.endTerm()
 	l.repair.endTerm()
+	l.tally.endTerm()
 	l.ticks, l.quietTicks, l.lapsedTicks = 0, 0, 0
 }
 
@@ -101,6 +104,7 @@ func (l *leader) tick() {
 		l.tickWithoutLease()
 		return
 	}
+	l.tally.tick()
 	l.lapsedTicks = 0
 	l.ticks++
 	l.quietTicks++
@@ -172,6 +176,7 @@ func (l *leader) takeHeartbeatAnswer(m *wire.RaftMessage) (confirmed bool) {
 	_, member := l.state.Group.Member(from)
 	if member && l.raft.Leads() && m.Term == l.raft.Term() && len(m.Context) == numberSize {
 		l.transfer.noteAnswer(from, m.Unwilling)
+		l.tally.noteAnswer(from)
 		confirmed = l.ownership.confirm(from, binary.LittleEndian.Uint64(m.Context))
 	}
 	// The library would take the number for one of its own.
@@ -179,7 +184,13 @@ func (l *leader) takeHeartbeatAnswer(m *wire.RaftMessage) (confirmed bool) {
 	return confirmed
 }
 
-func (l *leader) describe() cluster.OwnedShard {
+func (l *leader) takeAcknowledgement(m *wire.RaftMessage) {
+	if l.raft.Leads() && m.Term == l.raft.Term() {
+		l.tally.noteAnswer(membership.ReplicaID(m.From))
+	}
+}
+
+func (l *leader) describe(counts func(membership.Member) bool) cluster.OwnedShard {
 	owned := cluster.OwnedShard{
 		Shard:    l.state.Shard,
 		Term:     l.raft.Term(),
@@ -191,11 +202,14 @@ func (l *leader) describe() cluster.OwnedShard {
 		Fence:      l.state.Times.Fence,
 	}
 	if l.ownership.owner != nil {
-		owned.FollowUps = l.ownership.owner.FollowUps()
+		owned.FollowUps, owned.Closed = l.ownership.owner.FollowUps(), !l.ownership.owner.Serves()
 	}
 	for _, m := range l.state.Group.Members {
 		if m.Votes() {
 			owned.Voters, owned.Disks = append(owned.Voters, m.ID.Node()), append(owned.Disks, m.Disk)
+			if !counts(m) {
+				owned.Behind = append(owned.Behind, m.Disk)
+			}
 		} else {
 			owned.Learners = append(owned.Learners, m.ID.Node())
 		}

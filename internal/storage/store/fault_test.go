@@ -192,18 +192,20 @@ func TestCheckedStoreHidesNoDamage(t *testing.T) {
 	}
 }
 
-func TestTheFirstScrubYieldsToClientsButNotForEver(t *testing.T) {
+func TestOnlyTheFirstScrubHurriesAndItYieldsToClients(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const work = 10 * time.Millisecond
 		yield := func(ctx context.Context, busy time.Duration) error { return sleep.For(ctx, 9*busy) }
 		began := time.Now()
 		throttle := newThrottle(t.Context(), yield, new(atomic.Bool))
-		for !throttle.calm.Load() {
+		const bursts = 10000
+		for range bursts {
 			time.Sleep(work)
 			require.NoError(t, throttle.read(scrubBurst))
 		}
-		require.InEpsilon(t, 10*hurryTime, time.Since(began), 0.01, "time spent yielding does not count as checking")
+		require.Equal(t, bursts*10*work, time.Since(began))
 
+		throttle.calm.Store(true)
 		began = time.Now()
 		require.NoError(t, throttle.read(scrubBytesPerSecond))
 		require.Equal(t, time.Second, time.Since(began))
@@ -223,13 +225,12 @@ func TestStoreIsNotCheckedBeforeItsTablesAreRead(t *testing.T) {
 		s.stop = stop
 		s.background.Go(func() { s.keepScrubbing(ctx) })
 
-		time.Sleep(hurryTime - time.Millisecond)
+		time.Sleep(time.Hour)
 		require.False(t, s.Checked())
-		time.Sleep(time.Second)
-		require.True(t, s.Checked(), "a large store must not keep its node unready for hours")
 		require.Positive(t, s.Stats().UncheckedBytes)
 		close(slow)
 		time.Sleep(time.Minute)
+		require.True(t, s.Checked())
 		require.Zero(t, s.Stats().UncheckedBytes)
 		require.NoError(t, s.Close())
 	})

@@ -21,23 +21,17 @@ const (
 	scrubBytesPerSecond = 8 << 20
 	scrubBurst          = 256 << 10
 	scrubPause          = 24 * time.Hour
-
-	// The first scrub hurries, as far as Config.Pace lets it, since the node is not ready
-	// meanwhile. A large store would take hours even so, and so it does only hurryTime of work.
-	hurryTime = 10 * time.Second
 )
 
 // scrubbing is how far the scrub has got.
 type scrubbing struct {
-	// calm is set once the first scrub has ended, or has stopped hurrying.
+	// calm is set once the first scrub has ended. That one hurries, as far as Config.Pace lets it, since the node is not ready meanwhile.
 	calm atomic.Bool
 	// unchecked is the size of the tables that the present scrub has yet to read.
 	unchecked atomic.Uint64
 }
 
-// Checked reports whether the store has found no damage in the tables that it
-// opened with. Of a large store that covers what could be read in hurryTime,
-// and Stats tells how much is left.
+// Checked reports whether the store has searched all the tables that it opened with, and found no damage.
 func (s *Store) Checked() bool { return s.scrubbing.calm.Load() && s.failure.check() == nil }
 
 // keepScrubbing checks every table at once and then now and again, until ctx
@@ -45,11 +39,12 @@ func (s *Store) Checked() bool { return s.scrubbing.calm.Load() && s.failure.che
 // could otherwise lie unseen until the other replicas were gone too.
 func (s *Store) keepScrubbing(ctx context.Context) {
 	throttle := newThrottle(ctx, s.pace, &s.scrubbing.calm)
-	defer throttle.hurry.Stop()
 	for {
-		if err := s.scrub(ctx, throttle); ctx.Err() == nil {
-			s.failure.report(err)
+		err := s.scrub(ctx, throttle)
+		if ctx.Err() != nil {
+			return
 		}
+		s.failure.report(err)
 		s.scrubbing.calm.Store(true)
 		if sleep.For(ctx, scrubPause) != nil {
 			return
@@ -121,13 +116,10 @@ type throttle struct {
 	// unpaid bytes have been read since the last rest ended.
 	unpaid int
 	since  time.Time
-	// hurry ends the hurry, even if the disk answers nothing. It does not run during rests.
-	hurry   *time.Timer
-	hurried time.Duration
 }
 
 func newThrottle(ctx context.Context, pace func(context.Context, time.Duration) error, calm *atomic.Bool) *throttle {
-	return &throttle{ctx: ctx, pace: pace, calm: calm, since: time.Now(), hurry: time.AfterFunc(hurryTime, func() { calm.Store(true) })}
+	return &throttle{ctx: ctx, pace: pace, calm: calm, since: time.Now()}
 }
 
 func (t *throttle) read(size int) error {
@@ -141,14 +133,10 @@ func (t *throttle) read(size int) error {
 	if t.calm.Load() {
 		return sleep.For(t.ctx, time.Second*time.Duration(t.unpaid)/scrubBytesPerSecond)
 	}
-	busy := time.Since(t.since)
-	t.hurried += busy
-	t.hurry.Stop()
-	defer t.hurry.Reset(hurryTime - t.hurried)
 	if t.pace == nil {
 		return t.ctx.Err()
 	}
-	return t.pace(t.ctx, busy)
+	return t.pace(t.ctx, time.Since(t.since))
 }
 
 type throttledFile struct {

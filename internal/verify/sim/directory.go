@@ -92,7 +92,7 @@ func (p *process) dropSetAside() {
 			seen.Add(other.process.core.Report())
 		}
 	}
-	if !seen.Whole() {
+	if !seen.All(seen.Settled) {
 		p.after(w.dice.upTo(time.Second), p.dropSetAside)
 		return
 	}

@@ -41,6 +41,7 @@ const (
 	TrueStore     Property = "the real store answers as its model does"
 	Bounded       Property = "an owner keeps to the bound on pending bytes"
 	TrueReadiness Property = "a node whose shard stays without an owner is not ready"
+	TrueAllClear  Property = "a replica counts only if it has caught up and can vote, and a shard only if it serves"
 	NoPanic       Property = "no node panics or fails without cause"
 	Liveness      Property = "the cluster mends once faults stop"
 )

@@ -1,0 +1,63 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// health keeps readiness true to the present: having caught up once says nothing of what has happened since.
+type health struct {
+	// Each of these is true of some shard that is placed here, as of checked. One that is still on its way
+	// here does not count, as its voters are elsewhere.
+	ownerless, fenced, behind bool
+	checked                   time.Duration
+}
+
+func (c *Core) checkReplicas() {
+	h, now := &c.standing.health, c.now.Mono
+	period, away := timeout.Contact, now < c.standing.awayUntil
+	if h.ownerless || away || len(c.standing.awaited) > 0 {
+		period = 0
+	} else if h.behind || h.fenced {
+		period = timeout.Heartbeat
+	}
+	if now-h.checked < period {
+		return
+	}
+	found := health{checked: now}
+	for _, s := range c.slots {
+		if s.replica == nil && s.replacing {
+			found.behind = found.behind || s.behind
+		} else if s.replica == nil || !slices.Contains(c.layout.Placements[s.shard].Nodes, c.config.Self) {
+			s.ownerlessSince, s.behind = 0, false
+		} else {
+			ownerless := s.checkOwner(now)
+			s.checkBehind(away || ownerless)
+			found.ownerless = found.ownerless || ownerless
+			found.fenced = found.fenced || s.replica.Fenced()
+			found.behind = found.behind || s.behind
+		}
+	}
+	*h = found
+}
+
+// checkOwner reports whether the replica has long known of no owner.
+func (s *slot) checkOwner(now time.Duration) (ownerless bool) {
+	if s.hasOwner() {
+		s.ownerlessSince = 0
+		return false
+	}
+	s.ownerlessSince = cmp.Or(s.ownerlessSince, now)
+	return now-s.ownerlessSince >= timeout.Ownerless
+}
+
+// checkBehind treats a replica that was out of touch as one that has just started: it can't know what it has missed.
+func (s *slot) checkBehind(outOfTouch bool) {
+	if outOfTouch {
+		s.replica.Rejoin()
+	}
+	s.behind = outOfTouch || s.replica.Behind() || s.behind && !s.replica.Ready()
+}
