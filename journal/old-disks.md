@@ -101,6 +101,7 @@ Most of that price can be saved. A process restarts far more often than a machin
 | A disk that falls short of its own mark is set aside | Putting back all nodes, or a cluster of one, would set everything aside. |
 | A time-out ends the wait | It would turn any long absence into a silent loss. |
 | An empty disk never excuses its voter | A loss of power that kills one disk would need an operator. So it does, unless something tells against our own. |
+| Every voter's whole log counts | One with a bad block stays silent until it gets a snapshot. If its log was the longest, nobody could be elected to send one: 2 seeds of 13,000. |
 | A mark in memory is proof enough | The directory may be copied to another machine, run there, and be started again on the first. So peers log a new boot before they answer it, and keep the marks of earlier disks. |
 | The mark goes in any folder | One on a disk may be old after a loss of power, and so prove an old disk. |
 | A peer's mark always condemns | The peer may be a copy that has run with other copies. |
@@ -115,7 +116,7 @@ Most of that price can be saved. A process restarts far more often than a machin
 
 ## The cases that are left
 
-- Two bad disks of three that held the same write: both put back, or one lost and the other put back with no sign.
+- Two bad disks of three that held the same write: both put back, or one lost or with a bad block, and the other put back with no sign.
 - A shard with one voter, and a virtual machine that is put back with its memory.
 - A directory that returns to a machine which still has its mark, after more than four other disks, or among peers that were all away while it ran elsewhere.
 - A rehearsed copy that keeps its inodes, if its original has not run since it was made. It passes every mark, and can still condemn sound nodes.

@@ -108,16 +108,39 @@ func (q inquiry) knowsNoLater(node cluster.NodeID) bool {
 	return heard && (member || q.group.Removed(w.Replica)) && w.Placed <= q.env.Map.Placements[q.state.Shard].Revision
 }
 
-// furthest leaves out what only a learner has logged, as that could never win an election.
+// furthest returns how far the replica may have got.
 func (q inquiry) furthest() (term uint64, last raftlog.EntryID) {
-	for _, w := range q.words {
-		reached := w.Applied
-		if m, _ := q.group.Member(w.Replica); m.Votes() || w.terse {
-			reached = w.Last
-		}
-		if term = max(term, w.Term); last.Before(reached) {
-			last = reached
+	for node, w := range q.words {
+		if term = max(term, w.Term); last.Before(q.reached(node)) {
+			last = q.reached(node)
 		}
 	}
 	return term, last
+}
+
+// reached leaves out what only a learner has logged, as that could never win an election. Nor could what
+// only a replica with a bad block has. That is the one bad disk, unless something tells against ours too.
+func (q inquiry) reached(node cluster.NodeID) raftlog.EntryID {
+	w := q.words[node]
+	switch m, _ := q.group.Member(w.Replica); {
+	case q.waived(node) && q.cannotWin(node):
+		return raftlog.EntryID{}
+	case w.terse || m.Votes() && (!w.Lost || q.env.Suspect):
+		return w.Last
+	}
+	return w.Applied
+}
+
+func (q inquiry) cannotWin(node cluster.NodeID) bool {
+	return q.words[node].Lost || !q.env.Peers.Live(node)
+}
+
+// outOfTheRace returns the nodes that have answered with more than a log that ends at last, and cannot win an election with it.
+func (q inquiry) outOfTheRace(last raftlog.EntryID) (nodes []cluster.NodeID) {
+	for node := range q.words {
+		if last.Before(q.reached(node)) && q.cannotWin(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }

@@ -79,6 +79,16 @@ var plantedDiskBugs = []plantedBug{
 		old:  "append(d.peerNodes(), d.callers...)", new: "d.peerNodes()",
 	},
 	{
+		name: "reboot-waits-for-a-bad-block", breaks: Liveness, script: "TestAllRebootAndTheLongestLogHasABadBlock",
+		file: "engine/shard/inquiry.go",
+		old:  " && (!w.Lost || q.env.Suspect)", new: "",
+	},
+	{
+		name: "reboot-waits-on-for-the-longest-log", breaks: Liveness, script: "TestLongestLogAnswersAndDies",
+		file: "engine/shard/inquiry.go",
+		old:  "case q.waived(node) && q.cannotWin(node):", new: "case false:",
+	},
+	{
 		name: "reboot-ignores-the-operator", breaks: Liveness, script: "TestOperatorEndsTheWait",
 		file: "engine/core/doubt.go",
 		old:  "l.shards.Waived = c.doubt.waived", new: "_ = l",

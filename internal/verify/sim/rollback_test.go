@@ -98,7 +98,7 @@ func TestHolderAnswersAndIsGone(t *testing.T) {
 		s.cut(lagging, holder, 5*timeout.Longest)
 		s.startAll()
 		s.until("it has had every word", func() bool {
-			return victim.process == nil || len(victim.process.core.Replica(0).WaitsFor()) == 0
+			return victim.process == nil || !victim.process.core.Replica(0).Asks()
 		})
 		holder.stop(killed)
 		s.waitsForHolder(wr, holder)
@@ -126,7 +126,7 @@ func TestDiskGoesBackOnAVote(t *testing.T) {
 		s.cut(lagging, winner, 10*time.Second)
 		s.startAll()
 		s.until("it has had every word", func() bool {
-			return victim.process == nil || len(victim.process.core.Replica(0).WaitsFor()) == 0
+			return victim.process == nil || !victim.process.core.Replica(0).Asks()
 		})
 		winner.stop(killed)
 		s.runFor(10 * time.Second)
