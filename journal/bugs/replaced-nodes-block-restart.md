@@ -1,6 +1,6 @@
 # replaced-nodes-block-restart
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of maps, after 1.0.0.
 
@@ -13,6 +13,10 @@ So nothing is ever served again, and the way out, `node remove`, needs the catal
 drained nodes. Without the time the disk is never trusted (standing.go:122), so no catalog member runs (catalog/seat.go:97),
 and admin/look.go:60 calls no node empty while a shard lacks an owner.
 
-**Fix.** None has been tried yet.
+**Fix.** The balancer marks a node in the map as gone once it holds nothing, and has been silent for `--replace-after` or is drained and silent. Cluster time does not count such nodes.
+We could have left out every silent node that holds nothing, with no mark. But one that is only cut off looks the same, and a minority of clocks could then set the time.
+The catalog [no longer waits for the time](moved-nodes-block-cold-start.md), so the mark can also be made after the stop, and in a cluster that 1.0.0 has left in this state.
 
-**Test.** `test/known/replaced-nodes-block-restart`, which is expected to fail.
+**Cost.** An edit of the map when a node goes or returns. If half of all nodes died without being marked, the start waits for `--replace-after`. 1.0.0 ignores the mark.
+
+**Test.** `TestNodesThatAreGoneDoNotBlockAStartOfAll` in `internal/control/admin`, and `TestOnlyASilentNodeThatHoldsNothingIsGone` in `internal/control/balancer`.

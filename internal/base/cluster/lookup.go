@@ -35,3 +35,12 @@ func (m *Map) Placed() map[NodeID]bool {
 	}
 	return placed
 }
+
+// Present returns the nodes that are not gone, as one of them sees it: it runs, whatever the map says.
+func (m *Map) Present(self NodeID) []Node {
+	gone := func(n Node) bool { return n.Gone && n.ID != self }
+	if !slices.ContainsFunc(m.Nodes, gone) {
+		return m.Nodes
+	}
+	return slices.DeleteFunc(slices.Clone(m.Nodes), gone)
+}

@@ -21,6 +21,8 @@ type Node struct {
 	PeerAddr   string `json:"peer_addr"`
 	// Draining nodes are given no replicas, and lose those they have.
 	Draining bool `json:"draining,omitempty"`
+	// Gone nodes hold nothing, and have been silent for so long that nobody waits for them. The balancer says so, and takes it back.
+	Gone bool `json:"gone,omitempty"`
 	// FoundingDisk is the disk that the node founded the cluster with, or zero
 	// if it joined later. Only that disk may create replicas out of nothing.
 	FoundingDisk DiskID `json:"founding_disk,omitempty"`

@@ -72,3 +72,17 @@ func TestHalfTheNodesHaveNewAddressesAfterAStopOfAll(t *testing.T) {
 	}
 	r.await("n1", func(t *assert.CollectT, s admin.Status, _ map[string]admin.Node) { require.Equal(t, 6, s.NodesReady) })
 }
+
+func TestNodesThatAreGoneDoNotBlockAStartOfAll(t *testing.T) {
+	t.Parallel()
+	r := start(t, 6)
+	r.succeeds("n1", "node drain n4 n5 n6", "drained")
+	r.awaitWhole("n1", "n2", "n3")
+	for _, node := range r.Nodes() {
+		node.Kill()
+	}
+	for _, node := range r.Nodes()[:3] {
+		require.NoError(t, node.Restart())
+	}
+	r.awaitWhole("n1", "n2", "n3")
+}

@@ -43,6 +43,8 @@ type decision struct {
 	unpin   []uint32
 	// overtake has the shards that have acted on a later placement than the map's, from a catalog that was given up, and its revision.
 	overtake map[uint32]uint64
+	// gone has the nodes that have gone, or come back.
+	gone map[cluster.NodeID]bool
 	// seats is nil if they stay as they are.
 	seats []cluster.NodeID
 	// unfinished is true if something is under way that should soon end.
@@ -50,7 +52,7 @@ type decision struct {
 }
 
 func (d decision) empty() bool {
-	return len(d.changes)+len(d.unpin)+len(d.overtake) == 0 && d.seats == nil
+	return len(d.changes)+len(d.unpin)+len(d.overtake)+len(d.gone) == 0 && d.seats == nil
 }
 
 func (d decision) apply(s *catalog.State) {
@@ -62,6 +64,11 @@ func (d decision) apply(s *catalog.State) {
 	}
 	for _, shard := range d.unpin {
 		delete(s.Pins, shard)
+	}
+	for i, n := range s.Nodes {
+		if gone, changed := d.gone[n.ID]; changed {
+			s.Nodes[i].Gone = gone
+		}
 	}
 	if d.seats != nil {
 		s.Seats = d.seats
@@ -97,6 +104,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 	}
 	d.changes = placement.Next(view)
 	d.unpin = j.expiredPins(now, state)
+	d.gone = j.goneOrBack(now, seen)
 	d.seats = nextSeats(state, nodes, seen, voters)
 	unseated, learning := without(voters, state.Seats...), without(state.Seats, voters...)
 	d.unfinished = d.unfinished || len(unseated) > 0 || slices.ContainsFunc(learning, seen.Answered)
@@ -155,6 +163,19 @@ func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Surve
 		nodes = append(nodes, placement.Node{ID: n.ID, Zone: n.Zone, Status: status})
 	}
 	return nodes
+}
+
+// goneOrBack keeps dead nodes that stay listed from counting towards the majority that cluster time needs.
+func (j *judge) goneOrBack(now time.Time, seen *survey.Survey) map[cluster.NodeID]bool {
+	changed, needed := map[cluster.NodeID]bool{}, seen.Needed()
+	for _, n := range seen.Map.Nodes {
+		since, silent := j.silentSince[n.ID]
+		gone := silent && needed[n.ID] == 0 && (n.Gone || n.Draining || now.Sub(since) >= j.cfg.ReplaceAfter)
+		if gone != n.Gone {
+			changed[n.ID] = gone
+		}
+	}
+	return changed
 }
 
 func (j *judge) logReplacements(nodes []placement.Node, state *catalog.State) {

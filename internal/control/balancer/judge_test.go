@@ -206,3 +206,23 @@ func TestPlacementOfACatalogThatWasGivenUpIsOvertaken(t *testing.T) {
 	w.judge.decide(w.now, w.State, seen, w.Seats).apply(w.State)
 	require.Greater(t, w.Placements[7].Revision, seen.Shards[7].Revision)
 }
+
+func TestOnlyASilentNodeThatHoldsNothingIsGone(t *testing.T) {
+	w := newWorld(3)
+	w.Nodes = append(w.Nodes, cluster.Node{ID: 4}, cluster.Node{ID: 5, Draining: true})
+	w.dead = []cluster.NodeID{3, 4, 5}
+	presentAfter := func(d time.Duration) int {
+		w.now = w.now.Add(d)
+		w.judge.decide(w.now, w.State, w.survey(), w.Seats).apply(w.State)
+		return len(w.Present(1))
+	}
+	require.Equal(t, 4, presentAfter(0))
+	require.Equal(t, 3, presentAfter(time.Minute))
+	require.False(t, w.Nodes[2].Gone)
+	require.Len(t, w.Present(4), 4)
+
+	w.judge = newJudge(w.judge.cfg)
+	require.Equal(t, 3, presentAfter(0))
+	w.dead = nil
+	require.Equal(t, 5, presentAfter(0))
+}

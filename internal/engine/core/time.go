@@ -19,9 +19,10 @@ const (
 )
 
 func (c *Core) adjustClock() {
-	c.clock.Adjust(c.layout.Nodes)
+	nodes := c.layout.Present(c.config.Self)
+	c.clock.Adjust(nodes)
 	c.now = c.clock.Now()
-	c.clock.ToAsk(c.config.Self, c.layout.Nodes, c.peers.Suspect)
+	c.clock.ToAsk(c.config.Self, nodes, c.peers.Suspect)
 }
 
 // submitInTime is submit for calls that have just arrived. While the node has lost the time they wait, though not for long.
