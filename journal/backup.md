@@ -55,12 +55,13 @@ The fence is in the log and the summary, and so in every later snapshot and back
 | The destination loses what later cuts rest on | Each cut is confirmed, and the rest is read back now and then ([the bug](bugs/follow-says-saved-onto-nothing.md)) |
 | A run is interrupted, and the cluster opens with a cut that was not meant | The wait for the fence comes before the opening |
 | Another cluster has taken over the addresses | Every request names the cluster |
+| The old cluster still serves | A restore [looks for it](bugs/old-cluster-serves-after-restore.md), and an operator can retire it |
 | A cut spans a recovery | Entries are kept by generation, and a new one starts at the present time |
 | A later write of the same client makes a lost id look superseded, so `NOT_APPLIED` | Our first design had this. But its follow-ups may have applied, so `LOST` comes first in the table |
 | A recovered shard acknowledges from its one disk | It serves only when its majority is as large as a whole shard's |
 | The survivor is chosen while logs still change | It is chosen again once every node knows of the new generation |
 
-A recovery keeps the survivor's whole log, though its end may never have committed. Dropping that end would lose acknowledged writes that it *has*. Keeping it can apply a write that
+A recovery gives up what the survivor proposed as the owner and knows that it never answered. Otherwise it keeps the whole log, though its end may never have committed. Dropping that end would lose acknowledged writes that it *has*. Keeping it can apply a write that
 the lost replicas refused later. [No choice is free of both](bugs/recovery-applies-a-refused-write.md), so the verb lists those writes, and a flag drops them.
 
 A recovery also needs an answer from every node, where the nodes of the shard would usually do. The shard may have moved on, and only its new nodes would know.
@@ -68,7 +69,7 @@ A recovery also needs an answer from every node, where the nodes of the shard wo
 ## How it is tested
 
 `test/backup_test.go` and its neighbours kill and freeze real nodes, and the verbs themselves, under the standard load. They then retry every write of the old cluster against the new one, and
-compare its records with the sum of those that it says it has. One test follows a cluster through kills, moves, a disk that is put back and a forced recovery, restores four times of it, and kills each restore and all its nodes part way. The simulator plays the engine's part, with the same ids going to both clusters. It catches eleven planted bugs, each within 100 seeds:
+compare its records with the sum of those that it says it has. One test follows a cluster through kills, moves, a disk that is put back and a forced recovery, restores four times of it, and kills each restore and all its nodes part way. The simulator plays the engine's part, with the same ids going to both clusters. It catches twelve planted bugs, each within 300 seeds:
 
     go test ./internal/verify/sim -run TestDisasterSeeds -seeds 12000     # 4,000 seeds
     go test ./internal/verify/sim -run 'TestPlantedBugs/(restore-|fence-|lost-id|recovery-)' -planted

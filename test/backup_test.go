@@ -55,7 +55,8 @@ type verb struct {
 func begin(t *testing.T, env []string, args ...string) *verb {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	v := &verb{t: t, cmd: exec.CommandContext(ctx, binary, args...)}
-	v.cmd.Env, v.cmd.Stdout, v.cmd.Stderr = append(os.Environ(), env...), v, v
+	// Most tests compare a restored cluster with its source, which runs on.
+	v.cmd.Env, v.cmd.Stdout, v.cmd.Stderr = slices.Concat(os.Environ(), []string{"WAYBILL_BESIDE_OLD=true"}, env), v, v
 	require.NoError(t, v.cmd.Start())
 	t.Cleanup(func() {
 		cancel()

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,14 +125,83 @@ func TestRecoveryTakesNodesAtNewAddresses(t *testing.T) {
 	require.Equal(t, "4000", c.record(survivor, "parcel").Counters["cod_cents"])
 }
 
-// An owner logs a write that never commits, and the other two refuse its id before their disks are lost.
+func TestRecoveryGivesUpWhatItsOwnerNeverAnswered(t *testing.T) {
+	c, owner, id := refuseBehindAnOwnersBack(t, false)
+	listed := fmt.Sprintf(`never answered it: client "scanner", seq %d, key "parcel"`, id.Seq)
+	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds(), listed)
+	require.Equal(t, "LOST", c.settle(owner, outcomePath(id), nil).Cause)
+	require.Equal(t, "4000", c.record(owner, "parcel").Counters["cod_cents"])
+}
+
 func TestRecoveryListsTheWritesInDoubtAndCanDropThem(t *testing.T) {
+	c, owner, id := refuseBehindAnOwnersBack(t, true)
+	listed := fmt.Sprintf(`in doubt: client "scanner", seq %d, key "parcel"`, id.Seq)
+	require.Contains(t, begin(t, nil, "shard", "recover", c.addr()).succeeds(), listed)
+	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", "--drop-in-doubt", c.addr()).succeeds(), listed)
+	require.Equal(t, "LOST", c.settle(owner, outcomePath(id), nil).Cause)
+	require.Equal(t, "4000", c.record(owner, "parcel").Counters["cod_cents"])
+}
+
+// An owner's log does not say that its last write has committed, and yet that was acknowledged.
+func TestRecoveryKeepsWhatItsOwnerAnsweredLast(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow})
 	owner, others := c.roles("parcel")
+	others[0].Kill() // So the owner's own disk has the write.
+	c.collect(owner, "parcel")
+	owner.Kill()
+	c.loseDisks(others)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	require.Equal(t, "4000", c.record(owner, "parcel").Counters["cod_cents"])
+}
+
+func TestDisksThatARecoveryGaveUpDoNotServeAgain(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	survivor, others := c.Node("n1"), c.Nodes()[1:]
+	others[0].Kill()
+	c.collect(survivor, "parcel")
+	others[1].Kill()
+	for _, node := range others {
+		require.NoError(t, os.Rename(node.Dir, node.Dir+".old"))
+	}
+	c.loseDisks(others)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	c.collect(survivor, "parcel")
+
+	c.destroy()
+	for _, node := range others {
+		require.NoError(t, errors.Join(node.Wipe(), os.Rename(node.Dir+".old", node.Dir), node.Restart()))
+	}
+	for _, node := range others {
+		require.Eventually(t, func() bool {
+			state := readiness(node)
+			return strings.Contains(state, "n1") || try(node, "/v1/record?key=parcel", nil).Status == http.StatusOK
+		}, patience, 50*time.Millisecond)
+		require.Equal(t, http.StatusServiceUnavailable, try(node, "/v1/record?key=parcel", nil).Status)
+	}
+}
+
+// loseDisks starts all nodes again, some of them on empty disks.
+func (c cluster) loseDisks(of []*devcluster.Node) {
+	c.destroy()
+	for _, node := range of {
+		require.NoError(c.t, node.Wipe())
+	}
+	for _, node := range c.Nodes() {
+		require.NoError(c.t, node.Restart())
+	}
+	require.Eventually(c.t, func() bool { return len(c.whereabouts().Addrs) == len(c.Nodes()) }, patience, 50*time.Millisecond)
+}
+
+// An owner logs a write that never commits, and the other two refuse its id before their disks are lost.
+func refuseBehindAnOwnersBack(t *testing.T, reboots bool) (c cluster, owner *devcluster.Node, id write) {
+	effort.SkipUnlessThorough(t)
+	c, reboot := startRebootableWith(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	owner, others := c.roles("parcel")
 	c.collect(owner, "parcel")
 	clusterID := c.whereabouts().Cluster
-	id := write{Client: "scanner", Seq: c.now(owner), Key: "parcel"}
+	id = write{Client: "scanner", Seq: c.now(owner), Key: "parcel"}
 	refused := id
 	refused.Ops = []op{add(4000)}
 	for _, node := range others {
@@ -151,18 +221,9 @@ func TestRecoveryListsTheWritesInDoubtAndCanDropThem(t *testing.T) {
 		require.NoError(t, node.Restart())
 	}
 	require.Equal(t, "NOT_APPLIED", c.settle(others[0], "/v1/cancel", id).Outcome)
-	c.destroy()
-	for _, node := range others {
-		require.NoError(t, node.Wipe())
+	if reboots {
+		reboot(owner)
 	}
-	for _, node := range c.Nodes() {
-		require.NoError(t, node.Restart())
-	}
-	require.Eventually(t, func() bool { return len(c.whereabouts().Addrs) == 3 }, patience, 50*time.Millisecond)
-
-	listed := fmt.Sprintf(`in doubt: client "scanner", seq %d, key "parcel"`, id.Seq)
-	require.Contains(t, begin(t, nil, "shard", "recover", c.addr()).succeeds(), listed)
-	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", "--drop-in-doubt", c.addr()).succeeds(), listed)
-	require.Equal(t, "LOST", c.settle(owner, outcomePath(id), nil).Cause)
-	require.Equal(t, "4000", c.record(owner, "parcel").Counters["cod_cents"])
+	c.loseDisks(others)
+	return c, owner, id
 }

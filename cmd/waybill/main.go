@@ -89,6 +89,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newSalvageCommand(),
+		newRetireCommand(),
 		newExportCommand(),
 	)
 	addGroup(root, "Check its promises:",

@@ -16,7 +16,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore --from DIR|s3://BUCKET/PREFIX [--at TIME]",
 		Short: "Fill an empty cluster from a backup",
 		Long: "Restore fills an empty cluster with as many shards as the backup, and returns when it serves.\n" +
-			"No client may use the old cluster after that. If it is interrupted, run it again.\n\n" + s3Help,
+			"The old cluster must be stopped or retired, and stay so. If it is interrupted, run it again.\n\n" + s3Help,
 		Args: exactArgs(0),
 	}
 	config := backup.RestoreConfig{Client: adminClient(cmd), Say: sayTo(cmd)}
@@ -25,7 +25,11 @@ func newRestoreCommand() *cobra.Command {
 	at := flags.String("at", "", "the `time` to go back to, such as 2027-01-05T17:30:00Z (default the latest cut)")
 	flags.StringVar(&config.Cluster, "cluster", "", "the `id` of the cluster to restore, if there are backups of several")
 	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for the log since the last full copy (default the system's)")
+	// This lets a rehearsal, or a look at an earlier time, run beside the live cluster. It is off because an id that goes to both
+	// clusters can apply in both. Give it if no client will write to the restored one: journal/switches.md.
+	beside := flags.Bool("beside-old", false, "go on although the old cluster runs, as no client will write to the restored one")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		config.Replaces = !*beside
 		if config.From, err = bucket.Open(*from); err != nil {
 			return usageError(cmd, fmt.Errorf("--from: %w", err))
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 	"github.com/parcelwise/waybill/internal/storage/rundir"
 )
 
@@ -22,7 +23,17 @@ func openMark(config Config, disk cluster.DiskID) (*rundir.Mark, error) {
 		return nil, fmt.Errorf("--run-dir: %w", err)
 	}
 	config.Logger.Warn("every restart of this node will wait for all its peers, as a reboot does: give --run-dir", "error", err)
-	return new(rundir.Mark), nil
+	return rundir.Unkept(), nil
+}
+
+// openLeads does without the machine's memory if that is full. A forced recovery then has more writes in doubt.
+func (n *Node) openLeads(shards int) []identity.Lead {
+	leads, err := n.mark.Leads(shards)
+	if err != nil {
+		n.config.Logger.Warn("no room in --run-dir", "error", err)
+		return make([]identity.Lead, shards)
+	}
+	return leads
 }
 
 // serveDoWithout takes an operator's leave to go on without a node's word. It names

@@ -16,6 +16,7 @@ const (
 	// AuditedFormat is the first that 1.0.0 cannot read. It adds:
 	//   - to heartbeats, how far their clock readings can be trusted, and to the shared log, notes of the time;
 	//   - to a shard's summary, the lineage that it was restored or recovered from;
+	//   - to the map, whether the cluster is retired;
 	//   - to every packet its format, and whether something tells against its sender's disk;
 	//   - to the answer to a replica in doubt, which replica gives it, and who its group's members are.
 	AuditedFormat Format = 4

@@ -63,4 +63,6 @@ type Map struct {
 	Generations []uint64 `json:"generations,omitempty"`
 	// Restore is set from when the cluster begins to be filled from a backup.
 	Restore *Restore `json:"restore,omitempty"`
+	// Retired closes the cluster to clients, as another takes its place.
+	Retired bool `json:"retired,omitempty"`
 }

@@ -67,6 +67,8 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route("POST", "catalog/rebuild", h.rebuild)
 	route("GET", "whereabouts", h.whereabouts)
 	route("POST", "backup/saved", h.saved)
+	route("POST", "retire", h.retire)
+	route("GET", "uptake", h.uptake)
 	route("POST", "restore/check", h.restoreStep(h.checkRestore))
 	route("POST", "restore/issue", h.restoreStep(h.issue))
 	route("POST", "restore/fence", h.restoreStep(h.proposeFence))

@@ -13,6 +13,7 @@ type Whereabouts struct {
 	Revision uint64           `json:"revision"`
 	Settings cluster.Settings `json:"settings"`
 	Restore  *cluster.Restore `json:"restore,omitempty"`
+	Retired  bool             `json:"retired,omitempty"`
 	Format   cluster.Format   `json:"format,omitempty"`
 	// Now is the latest cluster time that any node reported.
 	Now uint64 `json:"now"`
@@ -41,7 +42,7 @@ type ShardWhereabouts struct {
 func (h *handler) whereabouts(*http.Request) (any, error) {
 	state, seen := h.look()
 	w := Whereabouts{
-		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore, Format: state.Formats.InUse,
+		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Format: state.Formats.InUse,
 		Revision: state.Revision, Now: seen.Now(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
 	}
 	for _, n := range state.Nodes {

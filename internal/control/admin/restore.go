@@ -76,6 +76,8 @@ func (h *handler) checkRestore(r *http.Request, req *RestoreRequest) (any, error
 
 func (o *Origin) fits(s *catalog.State) error {
 	switch {
+	case s.Retired:
+		return refuse(http.StatusConflict, "this cluster is retired: restore into a new one")
 	case o.Format > s.Formats.InUse:
 		return refuse(http.StatusConflict, "the backup has format %d, and this cluster only %d: restore it into a cluster of a later version", o.Format, s.Formats.InUse)
 	case o.Format < cluster.OldestFormat:

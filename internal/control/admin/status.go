@@ -62,6 +62,8 @@ type Status struct {
 
 	// Restoring is true from when a restore begins until its fence has passed.
 	Restoring bool `json:"restoring,omitempty"`
+	// Retired is true if an operator has closed the cluster.
+	Retired bool `json:"retired,omitempty"`
 	// LastCut is the cluster time of the latest backup, to within half a minute.
 	LastCut uint64 `json:"last_cut,omitempty"`
 }
@@ -96,7 +98,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(),
 		Nodes: len(state.Nodes), NodesUp: len(seen.Reports), Shards: state.Shards,
 		Catalog: sumUpCatalog(state, seen, health), Format: state.Formats.InUse,
-		Restoring: state.Fenced(seen.Now()), LastCut: state.LastCut,
+		Restoring: state.Fenced(seen.Now()), Retired: state.Retired, LastCut: state.LastCut,
 	}
 	status.Readable, _ = readable(seen)
 	for _, report := range seen.Reports {
@@ -129,7 +131,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		status.Problems = append(status.Problems, state.DescribeWaits(waits))
 	}
 	switch {
-	case status.ShardsOwned < status.Shards || status.Restoring:
+	case status.ShardsOwned < status.Shards || status.Restoring || status.Retired:
 		status.Health = Unavailable
 	case len(status.Problems) > 0:
 		status.Health = Degraded
@@ -164,6 +166,9 @@ func (s *Status) problems() (list []string) {
 		if count > 0 {
 			list = append(list, fmt.Sprintf("%d of %d %s", count, of, what))
 		}
+	}
+	if s.Retired {
+		list = append(list, "the cluster is retired: see `waybill retire --help`")
 	}
 	if s.Restoring {
 		list = append(list, "the cluster is being restored: if `waybill restore` has stopped, run it again")

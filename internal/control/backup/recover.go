@@ -30,7 +30,7 @@ type Loss struct {
 	Survivor string
 	// Time is the latest shard time that the survivor has. Writes from then on may be missing.
 	Time uint64
-	// Unsure has the writes that a survivor has, and that none knows to have committed.
+	// Unsure has the writes that the survivor has, and that none knows to have committed.
 	Unsure []shard.UnsureWrite
 
 	node       cluster.NodeID

@@ -28,6 +28,8 @@ type RestoreConfig struct {
 	Say     func(string)
 	// ClockAhead is added to this machine's clock, for tests.
 	ClockAhead time.Duration
+	// Replaces is set if clients are to come, so that the old cluster must not serve.
+	Replaces bool
 }
 
 type restorer struct {
@@ -68,6 +70,9 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	// Opening cannot be undone, so the long wait comes before it.
 	if err := r.awaitFence(ctx); err != nil {
 		return summary, err
+	}
+	if err := r.checkOldIsGone(ctx); err != nil { // It may have come back meanwhile.
+		return summary, fmt.Errorf("%w\nThe cluster stays closed until a restore ends", err)
 	}
 	if err := r.step(ctx, "open", nil, new(admin.Edited)); err != nil {
 		return summary, err
@@ -127,6 +132,9 @@ func (r *restorer) check(ctx context.Context) (err error) {
 		r.origin.Generation = max(r.origin.Generation, c.Generation)
 	}
 	if err := r.step(ctx, "check", nil, new(struct{})); err != nil {
+		return err
+	}
+	if err := r.checkOldIsGone(ctx); err != nil {
 		return err
 	}
 	r.Say(fmt.Sprintf("restoring %v as of %s", r.plan.Series, archive.Describe(r.plan.Time)))

@@ -243,6 +243,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	if !complete {
 		return false, nil
 	}
+	m.Addrs = nodeAddrs(t.cluster.view())
 	last, err := t.series.Commit(ctx, m, needs)
 	if errors.Is(err, archive.ErrBroken) {
 		t.mu.Lock()

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,7 +33,7 @@ func (r *remote) look(ctx context.Context) error {
 	if before := r.view(); before != nil && before.Cluster != seen.Cluster {
 		return final{fmt.Errorf("the nodes' addresses now lead to cluster %s, and no longer to %s", seen.Cluster, before.Cluster)}
 	}
-	r.learn(slices.Concat(slices.Collect(maps.Values(seen.Addrs)), seen.Silent))
+	r.learn(nodeAddrs(seen))
 	if isPartial(seen) {
 		seen = r.askOthers(ctx, asked, seen)
 	}

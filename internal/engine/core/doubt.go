@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // A start is proven if the disk lives up to the mark that its machine has kept: see package identity.
@@ -49,6 +50,13 @@ func (c *Core) beginRun(end uint64) error {
 	}
 	if err := id.Begin(config.Nonce, end); err != nil {
 		return err
+	}
+	if config.Leads == nil {
+		config.Leads = make([]identity.Lead, c.layout.Shards)
+	} else if id.Doubted() {
+		for i := range config.Leads {
+			config.Leads[i].Forget()
+		}
 	}
 	c.keep(kept, config.Nonce)
 	if err := config.SaveIdentity(*id); err != nil {

@@ -111,7 +111,7 @@ func (o *Owner) Submit(c *call.Call) {
 	case o.heldTooLong():
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the owner has too much work in progress"))
 	case !o.Serves():
-		o.answer(t, api.Refusal(api.Cause_RESTORING, "the shard is being restored or recovered, and does not serve yet"))
+		o.answer(t, api.Refusal(api.Cause_RESTORING, "the shard is being restored or recovered, and does not serve yet; or its cluster is retired"))
 	case kind == call.Read:
 		o.readOnArrival(t)
 	case logs(c):

@@ -15,6 +15,9 @@ func (h host) Apply(entries []raftlog.Entry) {
 
 func (h host) apply(e *raftlog.Entry) {
 	h.state.Applied = e.EntryID
+	if h.raft.Leads() && e.Term == h.raft.Term() {
+		h.roster.env.Leads[h.state.Shard].Note(e.Term, e.Index)
+	}
 	var err error
 	switch {
 	case e.ChangesMembers():

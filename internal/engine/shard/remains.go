@@ -16,12 +16,14 @@ type Remains struct {
 	// Group is as of the entry at the index Applied.
 	Group   membership.Group
 	Applied uint64
-	// Last is the end of its log, and Time the latest shard time in it.
+	// Last is the end of its log, and Time the latest shard time that a recovery would keep of it.
 	Last raftlog.EntryID
 	Time uint64
 	// AppliedTime is the shard time as of Applied, and Unsure has the clients' writes after that.
 	AppliedTime uint64
 	Unsure      []UnsureWrite
+	// Led means that it led in the term of Last, and knows how far that committed.
+	Led bool
 	// Damaged means that its store has lost a part of it.
 	Damaged bool
 }
@@ -32,6 +34,8 @@ type UnsureWrite struct {
 	Index       uint64
 	Client, Key string
 	Seq         uint64
+	// Unanswered means that the replica proposed it, and never saw it commit. No recovery keeps it.
+	Unanswered bool
 }
 
 // Remains describes the replica.
@@ -41,28 +45,48 @@ func (r *Replica) Remains() Remains {
 		Shard: s.Shard, Replica: s.Replica, Group: s.Group, Applied: s.Applied.Index,
 		Last: r.raft.Last(), Time: s.Times.Time, AppliedTime: s.Times.Time, Damaged: r.Lost(),
 	}
+	through, led := r.mayHaveVouched()
+	remains.Led = led
 	for _, e := range r.Log().Unapplied() {
 		if !hasWrites(e) {
 			continue
 		}
 		reader := entry.Read(e.Data)
-		remains.Time = reader.Times.Time
+		if e.Index <= through {
+			remains.Time = reader.Times.Time
+		}
 		for w := new(entry.Write); reader.Next(w); {
 			if w.Seq != 0 && len(w.Answer) > 0 {
-				remains.Unsure = append(remains.Unsure, UnsureWrite{Index: e.Index, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq})
+				remains.Unsure = append(remains.Unsure, UnsureWrite{
+					Index: e.Index, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq, Unanswered: e.Index > through,
+				})
 			}
 		}
 	}
 	return remains
 }
 
+// mayHaveVouched returns the last index that may have been acknowledged on the strength of this replica's copy.
+//
+// A follower can't rule out any of its log. But the leader of the last entry's term knows how far it answered. A later
+// leader could have committed more, yet only without this replica, which has no entry of a later term. It could as well have refused those ids.
+func (r *Replica) mayHaveVouched() (index uint64, led bool) {
+	last := r.raft.Last()
+	// A leader may answer before its own disk has the entry. If it then lost that, a follower is the better witness.
+	if index, led = r.roster.env.Leads[r.state.Shard].Applied(last.Term); led && index <= last.Index {
+		return index, true
+	}
+	return last.Index, false
+}
+
 func hasWrites(e raftlog.Entry) bool { return !e.ChangesMembers() && len(e.Data) > 0 }
 
-// Tail returns the entries of writes that are not applied, as a later generation takes them. Any may have been acknowledged, so it keeps all.
+// Tail returns the entries of writes that are not applied, as a later generation takes them. It keeps all that the replica may have vouched for.
 func (r *Replica) Tail(generation uint64) (tail [][]byte) {
 	unsure := record.Tail{Lineage: r.roster.lineage(generation)}
+	through, _ := r.mayHaveVouched()
 	for _, e := range r.Log().Unapplied() {
-		if hasWrites(e) {
+		if hasWrites(e) && e.Index <= through {
 			tail = append(tail, unsure.Rewrite(e.Data))
 		}
 	}
@@ -79,7 +103,7 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 	best = -1
 	for i, r := range all {
 		// An earlier generation's log may be longer, and is still of an earlier time.
-		if !r.Damaged && r.Replica.Generation() == newest && (best < 0 || all[best].Last.Before(r.Last)) {
+		if !r.Damaged && r.Replica.Generation() == newest && (best < 0 || r.isBetter(all[best])) {
 			best = i
 		}
 	}
@@ -97,6 +121,14 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 		}
 	}
 	return best, !latest.Group.HasMajority(present)
+}
+
+func (r Remains) isBetter(other Remains) bool {
+	// The leader of a term knows more of it than a follower does, even one with a longer log.
+	if r.Last.Term == other.Last.Term && r.Led != other.Led {
+		return r.Led
+	}
+	return other.Last.Before(r.Last)
 }
 
 // Surest returns the sound replica of best's generation that has applied most. All that it has applied was committed.

@@ -37,15 +37,22 @@ func prepare(folder string) error {
 func tidy(folder string) {
 	entries, _ := os.ReadDir(folder)
 	for _, e := range entries {
-		info, err := e.Info()
-		if err != nil || !strings.HasPrefix(e.Name(), markPrefix) || time.Since(info.ModTime()) < keptWithoutDirectory {
+		ours := strings.HasPrefix(e.Name(), markPrefix) || strings.HasPrefix(e.Name(), placePrefix)
+		if info, err := e.Info(); err != nil || !ours || time.Since(info.ModTime()) < keptWithoutDirectory {
 			continue
 		}
-		path := filepath.Join(folder, e.Name())
-		if content, _ := os.ReadFile(path); len(content) > markSize {
-			if _, err := os.Stat(string(content[markSize:])); errors.Is(err, fs.ErrNotExist) {
-				_ = os.Remove(path)
-			}
+		if path := filepath.Join(folder, e.Name()); isOrphan(path) {
+			_ = os.Remove(path)
 		}
 	}
+}
+
+// isOrphan takes a mark, or a link to one.
+func isOrphan(path string) bool {
+	content, err := os.ReadFile(path)
+	if len(content) > markSize {
+		dir, _, _ := strings.Cut(string(content[markSize:]), "\x00")
+		_, err = os.Stat(dir)
+	}
+	return errors.Is(err, fs.ErrNotExist)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc64"
+	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -17,14 +18,27 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
-// Mark is the start of its file, and the path of the node's directory is the rest.
-// A zero Mark works too, and lasts as long as the process.
-type Mark struct{ disk, count, nonce, position, next atomic.Uint64 }
+// Mark is one disk's file. That has the words, then the path of the node's directory up to a zero, and then the leads.
+type Mark struct {
+	*words
+	of cluster.DiskID
+	// path is empty if there is no file.
+	path    string
+	leadsAt int
+}
+
+type words struct{ disk, count, nonce, position, next atomic.Uint64 }
 
 const (
-	markSize   = int(unsafe.Sizeof(Mark{}))
+	markSize   = int(unsafe.Sizeof(words{}))
+	leadSize   = int(unsafe.Sizeof(identity.Lead{}))
 	markPrefix = "mark-"
 )
+
+func prefixOf(disk cluster.DiskID) string { return fmt.Sprintf("%s%x-", markPrefix, uint64(disk)) }
+
+// Unkept returns a mark that lasts only as long as the process.
+func Unkept() *Mark { return &Mark{words: new(words)} }
 
 // Open maps the mark of the disk at a path, for as long as the process runs. The caller has the
 // directory's lock. The name has the path, as a copy that runs on the same machine has the same disk id.
@@ -36,8 +50,9 @@ func Open(folder, dir string, disk cluster.DiskID) (*Mark, error) {
 	if err = errors.Join(err, prepare(folder)); err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%s%x-%x", markPrefix, uint64(disk), crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)))
-	file, err := os.OpenFile(filepath.Join(folder, name), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	name := fmt.Sprintf("%s%x", prefixOf(disk), crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)))
+	m := &Mark{of: disk, path: filepath.Join(folder, name), leadsAt: ((markSize+len(dir))/leadSize + 1) * leadSize}
+	file, err := os.OpenFile(m.path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +66,33 @@ func Open(folder, dir string, disk cluster.DiskID) (*Mark, error) {
 		return nil, err
 	}
 	tidy(folder)
-	return (*Mark)(unsafe.Pointer(&memory[0])), nil
+	m.words = (*words)(unsafe.Pointer(&memory[0]))
+	return m, nil
+}
+
+// Leads maps one for each shard, for as long as the process runs.
+func (m *Mark) Leads(shards int) ([]identity.Lead, error) {
+	if m.path == "" {
+		return make([]identity.Lead, shards), nil
+	}
+	file, err := os.OpenFile(m.path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	end, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	size := m.leadsAt + shards*leadSize
+	if _, err := file.Write(make([]byte, max(0, size-int(end)))); err != nil { // This too claims the pages.
+		return nil, err
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	return unsafe.Slice((*identity.Lead)(unsafe.Pointer(&memory[m.leadsAt])), shards), nil
 }
 
 // Kept returns what Keep was last given, by this process or an earlier one.

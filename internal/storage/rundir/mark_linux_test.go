@@ -35,6 +35,40 @@ func TestMarkIsOfOneDiskAtOnePath(t *testing.T) {
 	require.Zero(t, other.Kept())
 }
 
+func TestLeadsOutlastTheProcess(t *testing.T) {
+	folder, dir := inMemory(t), t.TempDir()
+	leads, err := open(t, folder, dir).Leads(2000)
+	require.NoError(t, err)
+	leads[0].Note(1<<63-1, 1)
+	leads[1999].Note(3, 40)
+	tidy(folder)
+
+	leads, err = open(t, folder, dir).Leads(2000)
+	require.NoError(t, err)
+	index, known := leads[1999].Applied(3)
+	require.True(t, known)
+	require.EqualValues(t, 40, index)
+	_, known = leads[1999].Applied(4)
+	require.False(t, known)
+	names, err := filepath.Glob(filepath.Join(folder, markPrefix+"*"))
+	require.NoError(t, err)
+	require.False(t, isOrphan(names[0]), "the leads are no part of the path")
+}
+
+func TestOnlyTheLastDiskRanAsANode(t *testing.T) {
+	folder := inMemory(t)
+	old := open(t, folder, t.TempDir())
+	require.False(t, old.RanLast("cluster", "n1"))
+	require.NoError(t, old.RunAs("cluster", "n1"))
+	other, err := Open(folder, t.TempDir(), 0x70)
+	require.NoError(t, err)
+	require.NoError(t, other.RunAs("cluster", "n2"))
+	require.NoError(t, other.RunAs("another", "n1"))
+	require.True(t, old.RanLast("cluster", "n1"))
+	require.NoError(t, other.RunAs("cluster", "n1"))
+	require.False(t, old.RanLast("cluster", "n1"))
+}
+
 func TestFolderMustBeInMemory(t *testing.T) {
 	_, err := Open("/proc", t.TempDir(), 7)
 	require.ErrorContains(t, err, "not in memory")
@@ -60,7 +94,7 @@ func TestMarksOfDirectoriesLongGoneAreDeleted(t *testing.T) {
 }
 
 func BenchmarkKeep(b *testing.B) {
-	mark, kept := new(Mark), identity.Kept{Mark: identity.Mark{Disk: 7}}
+	mark, kept := Unkept(), identity.Kept{Mark: identity.Mark{Disk: 7}}
 	for b.Loop() {
 		kept.Mark.Position++
 		mark.Keep(kept)

@@ -49,6 +49,8 @@ type Manifest struct {
 	Format   cluster.Format   `json:"format"`
 	Cluster  string           `json:"cluster"`
 	Settings cluster.Settings `json:"settings"`
+	// Addrs are where the nodes were, for a restore to look for them. Backups of 1.0.0 have none.
+	Addrs []string `json:"addrs,omitempty"`
 	// Cut is a shard time. The cut holds the entries with a time up to it.
 	Cut    uint64 `json:"cut"`
 	Parent string `json:"parent,omitempty"`

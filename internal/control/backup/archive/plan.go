@@ -20,6 +20,8 @@ type Plan struct {
 	// Images is indexed by shard.
 	Images []*Image
 	Log    []string
+	// Addrs are where the nodes were at that time, or at the series' end.
+	Addrs []string
 }
 
 // errNotHeld means that a series is sound, and does not have the time that was asked for.
@@ -65,6 +67,7 @@ func (s Series) Plan(ctx context.Context, cuts []Cut, time uint64) (*Plan, error
 	if needs < newest.KeptFrom {
 		return nil, errNotHeld
 	}
+	p.Addrs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Manifest.Addrs, newest.Addrs))))
 	slices.Reverse(logs)
 	p.Log = slices.DeleteFunc(slices.Concat(logs...), func(name string) bool { return stampOf(name) < needs })
 	return p, nil

@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+)
+
+// A cluster that another is to replace is retired. That is in each node's map, so unlike a stop it outlasts a restart.
+
+// RetireRequest closes a cluster to clients, or opens it again.
+type RetireRequest struct {
+	// Cluster guards against a wrong address, which may well be the successor's.
+	Cluster string `json:"cluster"`
+	Retired bool   `json:"retired"`
+}
+
+// Uptake says which nodes have yet to act on a revision of the map.
+type Uptake struct {
+	// Behind have an earlier one, and Busy have calls in progress.
+	Silent, Behind, Busy []string
+}
+
+func (h *handler) retire(r *http.Request) (any, error) {
+	var req RetireRequest
+	if err := decode(r, &req); err != nil {
+		return nil, err
+	}
+	return h.edit(r, func(s *catalog.State) error {
+		switch {
+		case req.Cluster != s.ID:
+			return refuse(http.StatusConflict, "this is cluster %s, and not %s", s.ID, req.Cluster)
+		case s.Formats.InUse < cluster.AuditedFormat:
+			return refuse(http.StatusConflict, "nodes of 1.0.0 would go on serving: run `waybill upgrade finalize` first, or stop the cluster")
+		}
+		s.Retired = req.Retired
+		return nil
+	})
+}
+
+func (h *handler) uptake(r *http.Request) (any, error) {
+	revision, err := strconv.ParseUint(r.FormValue("revision"), 10, 64)
+	if err != nil {
+		return nil, refuse(http.StatusBadRequest, "bad revision: %v", err)
+	}
+	state, seen := h.look()
+	if state.Revision < revision {
+		return nil, refuse(http.StatusServiceUnavailable, "this node does not have the latest map yet")
+	}
+	return Uptake{
+		Silent: nodesWhere(state, seen, func(report cluster.Report) bool { return report.Node == 0 }),
+		Behind: nodesWhere(state, seen, func(report cluster.Report) bool { return report.Node != 0 && report.Revision < revision }),
+		Busy:   nodesWhere(state, seen, func(report cluster.Report) bool { return report.Node != 0 && !report.Idle }),
+	}, nil
+}
+
+// Retire returns once no node acknowledges anything more. If the request opens the cluster again, it returns once they know.
+func (c *Client) Retire(ctx context.Context, req RetireRequest) error {
+	var edited Edited
+	if err := c.submit(ctx, "POST", "retire", req, &edited); err != nil {
+		return err
+	}
+	return c.await(ctx, func() (string, bool, error) {
+		var u Uptake
+		if err := c.call(ctx, "GET", fmt.Sprint("uptake?revision=", edited.Revision), nil, &u); err != nil {
+			return "", false, err
+		}
+		waiting := u.Behind
+		if req.Retired {
+			waiting = slices.Concat(waiting, u.Busy)
+		}
+		switch {
+		case len(waiting) > 0:
+			slices.Sort(waiting)
+			return "waiting for " + strings.Join(slices.Compact(waiting), ", "), false, nil
+		case req.Retired && len(u.Silent) > 0:
+			return "", false, final{fmt.Errorf("the nodes that answer serve no more, but there is no word from %s. "+
+				"See that those are stopped, or run this again when they are back", strings.Join(u.Silent, ", "))}
+		}
+		return "", true, nil
+	})
+}

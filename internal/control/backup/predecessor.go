@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/admin"
+)
+
+// A restored cluster refuses for good the ids that it lacks. That is a lie while the old one can still apply
+// them, so a restore looks for it first. Silence proves nothing: journal/bugs/old-cluster-serves-after-restore.md.
+
+// nodeAddrs returns the client addresses of all a cluster's nodes.
+func nodeAddrs(view *admin.Whereabouts) []string {
+	addrs := slices.Concat(slices.Collect(maps.Values(view.Addrs)), view.Silent)
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+// checkOldIsGone fails if a node of the cluster that was backed up answers, and is not retired.
+func (r *restorer) checkOldIsGone(ctx context.Context) error {
+	if !r.Replaces {
+		return nil
+	}
+	ours := nodeAddrs(r.cluster.view())
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(256)
+	for _, addr := range r.plan.Addrs {
+		if !slices.Contains(ours, addr) {
+			group.Go(func() error { return r.checkOldNode(ctx, addr) })
+		}
+	}
+	return group.Wait()
+}
+
+func (r *restorer) checkOldNode(ctx context.Context, addr string) error {
+	const advice = "If this restore is to replace it, stop it or run `waybill retire %s` there. If no client will write to the restored one, give --beside-old"
+	old := r.plan.Manifest.Cluster
+	var view admin.Whereabouts
+	err := r.cluster.callNode(ctx, r.cluster.scheme+addr, "GET", "whereabouts", timeout.Longest, nil, &view)
+	switch {
+	case err == nil && view.Cluster == old && !view.Retired:
+		return fmt.Errorf("the old cluster still runs at %s, and could apply writes that the restored one refuses. "+advice, addr, old)
+	case hasOtherKeys(err):
+		return fmt.Errorf("the old cluster may still run at %s, which has other keys (%v). "+
+			"Stop it, or give --beside-old if it is retired or no client will write to the restored one", addr, err)
+	}
+	return nil
+}
+
+func hasOtherKeys(err error) bool {
+	refusal, refused := errors.AsType[*admin.Error](err)
+	return refused && (refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden) ||
+		errors.As(err, new(*tls.CertificateVerificationError))
+}

@@ -1,0 +1,80 @@
+package test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+var replacing = []string{"WAYBILL_BESIDE_OLD=false"}
+
+func TestARestoreTakesThePlaceOnlyOfAClusterThatServesNoMore(t *testing.T) {
+	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: shortWindow})
+	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
+	node, id, archive := old.Node("n1"), old.whereabouts().Cluster, t.TempDir()
+	old.fill(1)
+	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+	begin(t, replacing, "restore", "--from", archive, fresh.addr()).fails("the old cluster still runs")
+	require.Nil(t, fresh.whereabouts().Restore)
+
+	old.fill(1)
+	late := write{Client: "late", Seq: old.now(node), Key: "parcel/0", Ops: []op{add(1)}}
+	begin(t, nil, "retire", id, fresh.addr()).fails("and not " + id)
+	begin(t, nil, "retire", id, old.addr()).succeeds()
+	// A last backup has all that it ever acknowledged.
+	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+	begin(t, replacing, "restore", "--from", archive, fresh.addr()).succeeds()
+	require.Equal(t, "8000", fresh.record(fresh.Node("n1"), "parcel/0").Counters["cod_cents"])
+	require.Equal(t, "NOT_APPLIED", fresh.write(fresh.Node("n1"), late).Outcome)
+
+	node.Kill()
+	require.NoError(t, node.Restart())
+	require.Eventually(t, func() bool {
+		answer := try(node, "/v1/write", late)
+		require.Equal(t, "UNKNOWN", answer.Outcome)
+		return strings.Contains(answer.Reason, "retired")
+	}, patience, 20*time.Millisecond)
+	require.Equal(t, http.StatusServiceUnavailable, try(node, "/v1/record?key=parcel/0", nil).Status)
+	require.Eventually(t, func() bool { return strings.Contains(readiness(node), "retired") }, patience, 20*time.Millisecond)
+
+	begin(t, nil, "retire", id, "--undo", old.addr()).succeeds()
+	require.Equal(t, "8000", old.record(node, "parcel/0").Counters["cod_cents"])
+}
+
+func TestARestoreStaysClosedIfTheOldClusterComesBack(t *testing.T) {
+	// This window's fence is 8 s away.
+	old := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: 105 * time.Second})
+	fresh, archive := old.another(devcluster.Config{Nodes: 1, Shards: 1}), t.TempDir()
+	old.fill(1)
+	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+	old.destroy()
+	restore := begin(t, replacing, "restore", "--from", archive, fresh.addr())
+	restore.says("restoring ")
+	// It needs the new cluster for each step, so it can't end before the old one is back.
+	fresh.freeze(fresh.Node("n1"))
+	old.restart(old.Node("n1"))
+	fresh.Node("n1").Kill()
+	require.NoError(t, fresh.Node("n1").Restart())
+	restore.fails("the old cluster still runs")
+	if r := fresh.whereabouts().Restore; r != nil {
+		require.Zero(t, r.Fence)
+	}
+}
+
+func TestRetiringNamesTheNodesThatMayNotKnow(t *testing.T) {
+	c := start(t, devcluster.Config{Shards: 2})
+	id := c.whereabouts().Cluster
+	c.Node("n3").Kill()
+	begin(t, nil, "retire", id, c.addr()).fails("no word from n3")
+	require.NoError(t, c.Node("n3").Restart())
+	require.Eventually(t, func() bool { return len(c.whereabouts().Addrs) == 3 }, patience, 50*time.Millisecond)
+	begin(t, nil, "retire", id, c.addr()).succeeds()
+	for _, node := range c.Nodes() {
+		require.Equal(t, "UNKNOWN", try(node, "/v1/write", write{Client: "late", Seq: c.now(node), Key: "parcel", Ops: []op{add(1)}}).Outcome)
+	}
+}
