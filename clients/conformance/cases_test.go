@@ -69,6 +69,7 @@ var ruleCases = []testCase{
 	{"stuck-node", time.Hour, stuckNode},
 	{"many-feeds", time.Hour, manyFeeds},
 	{"outbox-dead-shard", time.Hour, outboxDeadShard},
+	{"outbox-after-an-outage", time.Hour, outboxAfterAnOutage},
 	{"renewal-hangs", time.Hour, renewalHangs},
 	{"token-in-a-file", time.Hour, tokenInAFile},
 	{"never-in-the-clear", time.Hour, neverInTheClear},
@@ -158,6 +159,12 @@ func leaveUnknown(t *testing.T, r *rig, at moment, event string) writeID {
 	d := r.start(hasty)
 	defer d.kill()
 	defer r.network.setOnline(true)
+	// On a crowded machine a cold program's first handshake can take all of its time, and no write would leave.
+	for range 5 {
+		if warm, _ := d.ask("get", object{"key": parcel}); warm.Error == "" {
+			break
+		}
+	}
 	r.network.trap(at, func() { r.network.setOnline(false) })
 	before := r.network.asked.Load()
 	got := d.write(parcel, collect(event)...)

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -168,6 +169,19 @@ func outboxDeadShard(t *testing.T, r *rig) {
 	require.NoError(t, r.cluster.Node(victims[0]).Restart())
 	requireApplied(t, d.wait(last), collected(3)...)
 	r.requireStored(parcel, "first", "second", "third")
+}
+
+// outboxAfterAnOutage answers each resend of a write that has applied as nodes do while its age is in doubt.
+func outboxAfterAnOutage(t *testing.T, r *rig) {
+	r.network.trap(answered, func() {
+		r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set(api.ShardHeader, fmt.Sprint(api.ShardOf(parcel, shards)))
+			return answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"RESTORING"}`)(w, r)
+		})
+	})
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	requireApplied(t, d.wait(d.put(parcel, "in flight")), collected(1)...)
 }
 
 // renewalHangs makes the token's file a pipe that nobody writes, until the outbox has noticed.
