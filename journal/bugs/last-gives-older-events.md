@@ -1,6 +1,6 @@
 # last-gives-older-events
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the protocols, after 1.0.0.
 
@@ -11,6 +11,8 @@ ends at 512 KiB, and for `last` it is the NEWEST events that are cut off. Go's L
 **Cause**, by the lines of 1.0.0. internal/engine/owner/history.go:36 picks the first position by count alone, and storage/store/history.go:108 cuts the page at its new end.
 client/feed.go:12, client.py:80, client.ts:97 and Client.java:84 return that one page.
 
-**Fix.** None has been tried yet.
+**Fix.** All four libraries read on by the page's cursor, until they have as many events as were asked for, or the last.
 
-**Test.** `test/known/last-gives-older-events`, which is expected to fail.
+**Cost.** A request for each further page. Over plain HTTP, a page for `last` still ends at its size, with `next`.
+
+**Test.** `newest-of-large-events` in `clients/conformance`.
