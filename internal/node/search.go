@@ -30,5 +30,5 @@ func mostAreSearching(seen *survey.Survey) bool {
 			searching++
 		}
 	}
-	return 2*searching > len(seen.Map.Nodes)
+	return 2*searching > len(seen.Map.Present(0))
 }

@@ -36,7 +36,7 @@ func (m *Map) Placed() map[NodeID]bool {
 	return placed
 }
 
-// Present returns the nodes that are not gone, as one of them sees it: it runs, whatever the map says.
+// Present returns the nodes that are not gone, and self in any case, as it runs. Self may be 0.
 func (m *Map) Present(self NodeID) []Node {
 	gone := func(n Node) bool { return n.Gone && n.ID != self }
 	if !slices.ContainsFunc(m.Nodes, gone) {
