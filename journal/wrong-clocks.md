@@ -16,7 +16,7 @@ The horizon can't wait for proof, as ids are stamped with cluster time. It need 
 a retry gets what a look-up would: its result, or `NOT_APPLIED`, `NEVER_ARRIVED`. If it may just as well be 1.2 windows old, neither that nor `EXPIRED` is safe, and it gets `UNKNOWN`. A look-up still answers.
 We first gave the result there too, and the drill rightly called that a broken promise.
 
-A gap of over 2 s between two rounds may be a leap, and a wall clock that gains that much may mean a suspension. The node then holds new calls, and finds the time as if it had just started.
+A gap of over 2 s between two rounds, or shorter ones that add up to that while no majority is heard, may be a leap, and a wall clock that gains that much may mean a suspension. The node then holds new calls, and finds the time as if it had just started.
 That takes a heartbeat, or less. `CLOCK_BOOTTIME` would tell a suspension from a step, but not the pause of a virtual machine, so it is not used.
 
 A node no longer jumps to every logged time. It does so only for over 3 s, if most wall clocks agree or the shard would refuse most ids, and counts that as a gap.
@@ -45,6 +45,7 @@ Whatever part of the gap most wall clocks deny by then stays denied, across rest
 - **Slow clocks at a start of all.** No disk knows how long the outage was, so time resumes from where it stopped. A client that went on counting is ahead by that much.
 - **A restore when every clock is slow,** the operator's too. Nothing that is left knows when the old cluster stopped.
 - **A tie.** With one of three down, neither of the others can tell whose clocks are wrong if each one's two agree. They take the earliest time that has not surely passed, so a slow one can hold the time back until the third returns.
+  A node that starts beside only one other, and whose wall clock is later, can't tell whether that one slept. If a second wall clock agrees with its own before it has heard a majority of running nodes, the time jumps, as over a gap.
 - **A cut-off minority that holds a shard's majority** can't tell that from the others' death, and goes on. If its clocks are slewed, that shard's time gains. It erases and expires nothing by that,
   unless they gain over a seventh, which Linux lets no time daemon do. If the shard gains half a window, all nodes follow it, as over a gap.
 

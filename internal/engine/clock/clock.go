@@ -70,8 +70,10 @@ type Clock struct {
 	logged uint64
 	// proven is a cluster time that has been reached, whatever a minority's clocks do.
 	proven int64
-	gap    Gap
-	doubt  Doubt
+	// unchecked sums the long gaps between rounds, since a majority was last heard.
+	unchecked time.Duration
+	gap       Gap
+	doubt     Doubt
 	// saved is from when the node was last sure, in this run or an earlier one.
 	saved Saved
 
@@ -103,9 +105,13 @@ func Upset(mono, wall time.Duration) bool { return max(mono, wall) > maxUnchecke
 // Tick moves to a new round, at which the node's clocks show this.
 func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	passed, walled := mono-c.mono, time.Duration(wall-c.wall)*time.Microsecond
-	if c.lostAt < 0 || c.known && Upset(passed, walled) {
+	if surely(passed) == 0 {
+		c.unchecked += passed
+	}
+	if c.lostAt < 0 || c.known && Upset(c.unchecked, walled) {
 		c.lose(mono)
-		c.leapt, c.slept = c.leapt || passed > maxUnchecked, c.slept || walled-passed > tolerance*time.Microsecond
+		c.leapt, c.slept = c.leapt || c.unchecked > maxUnchecked, c.slept || walled-passed > tolerance*time.Microsecond
+		c.unchecked = 0
 	}
 	c.mono, c.wall = mono, wall
 	if c.sure {

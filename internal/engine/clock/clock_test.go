@@ -147,9 +147,17 @@ func TestRestartTakesNoMinoritysTimeAgainstMostWallClocks(t *testing.T) {
 		r := starting(clock.Saved{})
 		r.hear(5, noon, peer)
 		require.Zero(t, r.time())
-		r.hear(5, noon, peer, wall(noon), wall(noon))
+		r.listen(time.Second, 5, noon, peer, wall(noon), wall(noon))
 		require.Equal(t, noon, r.time())
 	}
+}
+
+// The other that started has since taken the running node's time, but only its first reading was fresh.
+func TestAnOldReadingDoesNotOutvoteARunningNode(t *testing.T) {
+	r, running := starting(clock.Saved{}), timed(noon, noon)
+	r.hear(3, noon+hour, running, wall(noon+hour))
+	r.listen(time.Second, 3, noon+hour, running)
+	require.InDelta(t, 0, r.time()-noon, 10_000)
 }
 
 func TestSteppedWallClocksMoveTimeByOnePercentAtMost(t *testing.T) {
@@ -255,6 +263,15 @@ func TestLateReadingsDoNotStartTheTimeEarly(t *testing.T) {
 	require.Equal(t, noon, r.time())
 }
 
+func TestSmallLeapsAddUpWhileNobodyIsHeard(t *testing.T) {
+	r := running()
+	for _, stale := range []bool{false, true} {
+		r.mono += 1500 * time.Millisecond
+		r.hear(3, noon)
+		require.Equal(t, stale, r.Now().Stale)
+	}
+}
+
 func TestLateReadingsBearOutAPause(t *testing.T) {
 	r := running()
 	r.mono += time.Minute
@@ -282,7 +299,7 @@ func TestAGapIsBelievedAsFarAsTheClocksStillInsist(t *testing.T) {
 }
 
 func TestCaveatsReadBack(t *testing.T) {
-	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Witnessed: noon, Gap: clock.Gap{Length: 9, End: 11, Skipped: true}}
+	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Witnessed: noon, Gap: clock.Gap{Length: 9, End: 11, Skipped: 3}}
 	r := codec.NewReader(want.Append(nil))
 	require.Equal(t, want, clock.ReadCaveats(&r))
 }

@@ -24,8 +24,8 @@ type Gap struct {
 	Length, End int64
 	// Tied means that the wall clocks disagreed on its length, so it may be too short.
 	Tied bool
-	// Skipped means that it grew under running nodes. Ids that they had stamped did not age by it.
-	Skipped bool
+	// Skipped is the part that running nodes jumped over. Ids that they had stamped did not age by it.
+	Skipped int64
 }
 
 // Doubt says, in µs, how much of cluster time may not have passed.
@@ -34,7 +34,7 @@ type Doubt struct {
 	Unproven, Refuted uint64
 	// Recent is the lead, and the whole gap until the cluster has run for a window since.
 	Recent uint64
-	// Skipped is the gap's part of that, if running nodes jumped over it.
+	// Skipped is the gap's, for as long.
 	Skipped uint64
 }
 
@@ -46,10 +46,9 @@ func (d Doubt) with(lead uint64) Doubt {
 // Aged returns the time up to which ids have surely aged, and the part of a shard's time up to which they
 // may have. One from before a gap has had its window once the cluster has run for that long.
 func (n Now) Aged(shardTime uint64) (surely, perhaps uint64) {
-	if n.Skipped != 0 {
-		return n.Cluster - min(n.Cluster, n.Recent), shardTime - min(shardTime, n.Skipped)
-	}
-	return n.Cluster - min(n.Cluster, n.Unproven, n.Recent), n.Unrefuted(shardTime)
+	// The time may have been a little behind when it stopped, and ids did not age by that part of the gap.
+	younger := min(max(n.Unproven, tolerance)+n.Skipped, n.Recent)
+	return n.Cluster - min(n.Cluster, younger), shardTime - min(shardTime, max(n.Refuted, n.Skipped))
 }
 
 // Passed returns the time by which outcomes may be dropped. They outlast any gap by a window.
@@ -76,6 +75,9 @@ func (c *Clock) lead() uint64 { return uint64(c.time() - c.proven) }
 // prove takes what a majority has reached. A node that is a little behind that catches up, as writes stamped by the others would wait for it.
 func (c *Clock) prove(heard *hearing) {
 	reached := c.panel(append(heard.reached, c.time())).low
+	if reached != unbounded.low {
+		c.unchecked = 0
+	}
 	if now := c.time(); c.sure && reached > now && reached <= now+tolerance {
 		c.offset += reached - now
 	}
@@ -84,9 +86,9 @@ func (c *Clock) prove(heard *hearing) {
 
 // skipTo jumps over time that nobody witnessed.
 func (c *Clock) skipTo(offset int64) {
-	c.offset = offset
+	c.offset, c.gap.Skipped = offset, c.gap.Skipped+offset-c.offset
 	c.gap.Length, c.gap.End = c.gap.Length+c.time()-c.proven, c.time()
-	c.proven, c.gap.Skipped = c.time(), true
+	c.proven = c.time()
 }
 
 // weighGap works out how much of the gap is still in doubt. The clocks get a while
@@ -109,11 +111,9 @@ func (c *Clock) weighGap(heard *hearing) {
 
 	switch {
 	case ran < (c.window + c.window/15).Microseconds():
-		if c.doubt.Recent = uint64(c.gap.Length); c.gap.Skipped {
-			c.doubt.Skipped = c.doubt.Recent
-		}
+		c.doubt.Recent, c.doubt.Skipped = uint64(c.gap.Length), uint64(c.gap.Skipped)
 	case unproven > tolerance:
-		c.gap.Length = unproven
+		c.gap.Length, c.gap.Skipped = unproven, 0
 	default:
 		c.gap = Gap{Tied: c.gap.Tied}
 	}

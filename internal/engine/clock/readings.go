@@ -48,8 +48,8 @@ type Caveats struct {
 
 // Append appends the caveats' encoding to buf.
 func (c *Caveats) Append(buf []byte) []byte {
-	buf = codec.AppendBool(codec.AppendBool(codec.AppendBool(buf, c.Unsure), c.Gap.Tied), c.Gap.Skipped)
-	for _, n := range [...]uint64{uint64(c.Nodes), c.Lead, c.Witnessed, uint64(c.Gap.Length), uint64(c.Gap.End)} {
+	buf = codec.AppendBool(codec.AppendBool(buf, c.Unsure), c.Gap.Tied)
+	for _, n := range [...]uint64{uint64(c.Nodes), c.Lead, c.Witnessed, uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Skipped)} {
 		buf = codec.AppendUint(buf, n)
 	}
 	return buf
@@ -57,9 +57,9 @@ func (c *Caveats) Append(buf []byte) []byte {
 
 // ReadCaveats reads what Append wrote.
 func ReadCaveats(r *codec.Reader) (c Caveats) {
-	c.Unsure, c.Gap.Tied, c.Gap.Skipped = r.Bool(), r.Bool(), r.Bool()
+	c.Unsure, c.Gap.Tied = r.Bool(), r.Bool()
 	c.Nodes, c.Lead, c.Witnessed = int(cluster.NodeID(r.Uint())), r.Uint(), r.Uint()
-	c.Gap.Length, c.Gap.End = int64(r.Uint()), int64(r.Uint())
+	c.Gap.Length, c.Gap.End, c.Gap.Skipped = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	return c
 }
 

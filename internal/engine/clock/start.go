@@ -81,15 +81,20 @@ func (c *Clock) follow(s sample) {
 // takeFromFew takes the time of a minority, as far as the others' wall clocks let it stand.
 // Those few may have slept through an outage, or have run fast for want of a majority.
 func (c *Clock) takeFromFew(heard *hearing) {
-	c.follow(middle(heard.sure))
-	c.known, c.sure = true, true
+	few := middle(heard.sure)
 	votes := append(offsetsOf(heard.sure), c.ownWall())
 	for _, s := range heard.all {
-		if !s.isSure() {
+		// One that had no time a moment ago may have taken theirs since.
+		if !s.isSure() && c.within(s.at, timeout.Contact/2) {
 			votes = append(votes, s.wall)
 		}
 	}
 	median := medianBounds(votes, heard.nodes)
+	if median.low > few.cluster+tolerance && c.Lost() < timeout.Contact {
+		return
+	}
+	c.follow(few)
+	c.known, c.sure = true, true
 	switch low, proven := median.low, c.proven-c.mono.Microseconds(); {
 	case low > c.offset+tolerance:
 		c.skipTo(low)

@@ -84,8 +84,8 @@ func (w *world) noteTime(p *process, before uint64) {
 	if first {
 		w.logf("%v takes the time to be true time %+v, with the doubts %+v", p.machine, ahead, now.Doubt)
 	}
-	// A peer's time is never ahead of the frontier, so only a cold start can jump.
-	if first && jump > time.Minute && w.shape.nodes > 1 && !slices.ContainsFunc(w.machines, p.startsBeside) {
+	// A peer's time is never ahead of the frontier, so only a cold start can jump, or the end of a tie, which takes most wall clocks.
+	if first && jump > time.Minute && now.Skipped == 0 && w.shape.nodes > 1 && !slices.ContainsFunc(w.machines, p.startsBeside) {
 		w.violate(FullWindow, "%v has trusted its own wall clock alone", p.machine)
 	}
 	if first && min(jump, ahead) > time.Minute && !w.mostWereAhead(p.machine.layout.Nodes) {

@@ -105,7 +105,10 @@ func (m *machine) suspend(d time.Duration, mended bool) {
 	m.wrongClock, m.asleep, w.time.stepped = true, true, w.time.stepped || !mended
 	m.runAt(0)
 	p.pause(d)
-	p.atEnd = append(p.atEnd, m.resume)
+	p.atEnd = append(p.atEnd, func() {
+		w.time.stepped = w.time.stepped || m.asleep // Its wall clock stays behind.
+		m.resume()
+	})
 	p.after(d, func() {
 		m.resume()
 		if mended {

@@ -34,6 +34,9 @@ func TestOwnersClockIsSlewed(t *testing.T) {
 		owner, follower, _ := s.cast()
 		owner.slew(1 + 1./12)
 		s.keepsTimeUnderWrites(follower, 20*time.Second)
+		if ahead := int64(owner.process.clusterTime()) - s.trueTime(); ahead > 600_000 {
+			s.violate(FullWindow, "the owner has strayed by %d µs", ahead)
+		}
 	})
 }
 
@@ -99,8 +102,7 @@ func TestOnlyRunningNodeIsSuspended(t *testing.T) {
 				sleeper.suspend(30*time.Second, mended)
 				s.runFor(30 * time.Second)
 				s.startAll()
-				s.runFor(time.Second)
-				s.keepsTrueTime(3 * time.Second)
+				s.keepsTrueTime(4 * time.Second)
 			})
 		})
 	}
