@@ -76,6 +76,10 @@ func (w *world) mayWait(key string) bool {
 	return w.ledgerOf(key).record(key).expiresAt() != 0 && w.deadlinesInDoubt()
 }
 
+func (w *world) followUpsMayWait() bool {
+	return slices.ContainsFunc(w.keys, w.mayWait) || w.shape.feeds > 0 && slices.ContainsFunc(feedKeys, w.mayWait)
+}
+
 func (w *world) checkErased(m *machine, l *ledger, key string) {
 	head, err := m.disk.store.Head(l.shard, key)
 	must(err)

@@ -244,7 +244,7 @@ func (w *world) checkCut() {
 
 // undelivered demands that every follow-up is done, that its slot is then given up, and that owners count the refused.
 func (w *world) undelivered() error {
-	if slices.ContainsFunc(w.keys, w.mayWait) || w.shape.feeds > 0 && slices.ContainsFunc(feedKeys, w.mayWait) {
+	if w.followUpsMayWait() {
 		return nil
 	}
 	for _, l := range w.ledgers {

@@ -171,6 +171,8 @@ func (c *client) hear(wr *write, request *api.Request, response *api.Response) {
 	case !slices.Contains(c.open, wr), answer.Cause == api.Cause_MALFORMED: // It waits for the upgrade.
 	case answer.Outcome == api.Outcome_EXPIRED && request.GetOutcome() == nil:
 		wr.toldExpired = true
+	case answer.Cause == api.Cause_RESTORING && c.world.deadlinesInDoubt() && wr.request.Seq+uint64(c.world.shape.window.Microseconds()) < response.Now:
+		wr.toldExpired = true // It will be, after longer than a run lasts. A look-up answers now.
 	case answer.Cause == api.Cause_CLOCK_AHEAD && wr.request.Seq > response.Now+uint64(farAhead.Microseconds()):
 		// Neither a retry nor a cancel can settle it for a long while.
 		c.close(wr)

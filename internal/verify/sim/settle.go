@@ -99,7 +99,10 @@ func (w *world) unrest() error {
 		}
 	}
 	for _, c := range w.clients {
-		if len(c.open) > 0 && !w.deadlinesInDoubt() {
+		waits := func(wr *write) bool {
+			return w.mayWait(wr.request.Key) || len(wr.request.Then) > 0 && w.followUpsMayWait()
+		}
+		if len(c.open) > 0 && !slices.ContainsFunc(c.open, waits) {
 			return fmt.Errorf("%v has no outcome", c.open[0])
 		}
 	}
