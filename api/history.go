@@ -16,12 +16,19 @@ type Cursor struct {
 	Lineage uint64
 	// Position is that of the next event.
 	Position uint64
+	// EmptyAt stands in for an incarnation: it is a moment in the shard's log at which the history had no event.
+	// Clusters in the format of 1.0.0 leave it out.
+	EmptyAt uint64
 }
 
 const cursorLayout = "%x-%x-%d"
 
 func (c Cursor) String() string {
-	return fmt.Sprintf(cursorLayout, c.Incarnation, c.Lineage, c.Position)
+	text := fmt.Sprintf(cursorLayout, c.Incarnation, c.Lineage, c.Position)
+	if c.Incarnation == 0 && c.EmptyAt != 0 {
+		return fmt.Sprintf("%s-%x", text, c.EmptyAt)
+	}
+	return text
 }
 
 // Start returns where the request begins, and false if its cursor is malformed. Position 0 is the first that is kept.
@@ -29,8 +36,9 @@ func (r *HistoryRequest) Start() (start Cursor, ok bool) {
 	if !r.resumes() {
 		return Cursor{Position: r.GetFrom()}, true
 	}
-	_, err := fmt.Sscanf(r.Cursor, cursorLayout, &start.Incarnation, &start.Lineage, &start.Position)
-	return start, err == nil && start.String() == r.Cursor
+	// The last part may be missing. Whatever else is wrong shows in the comparison.
+	_, _ = fmt.Sscanf(r.Cursor, cursorLayout+"-%x", &start.Incarnation, &start.Lineage, &start.Position, &start.EmptyAt)
+	return start, start.String() == r.Cursor
 }
 
 func (r *HistoryRequest) resumes() bool { return r.GetCursor() != "" && r.Cursor != NewCursor }

@@ -18,6 +18,9 @@ router, as it does when it resigns. Answering on the spot would save a round tri
 Through admission they go at its pace. At first the last of 10,000 readers of **one** history had its event after half a second. Admission allows each read the largest
 page that it could get, so 85 went at a time, and each batch waited for its confirmation. A woken read now asks only for the events that woke it, and 780 go at a time.
 
+A read that may wait is first admitted with no allowance for a page, as most find nothing. If it has events, it goes back to the router and is admitted again.
+The owner usually sees that on arrival, so it costs no second confirmation.
+
 An empty answer needs no second confirmation. It was true when the read was confirmed, and that is within the call.
 
 Four other things had counted on calls being short, and each now leaves waiting reads out: the router's search for an owner whose answer is overdue,
@@ -47,6 +50,20 @@ We had taken a forced recovery for a restore, and that was wrong in two ways. Bo
 - A recovery keeps entries that may never have committed. A reader may have seen other events at their positions. So the recovery rewrites
   the heads in those entries, to say that only what came before them is inherited (`record/tail.go`). A planted bug without that is caught by the fifth seed.
 - The length was the latest restore's, also for a cursor from before an earlier one. The head now names the lineage that it inherited from, and any other gets no position.
+
+### Before the first event
+
+An empty history has no head to keep an incarnation in. In 1.0.0 its cursor [matched any later history](bugs/first-cursor-skips.md).
+
+| Option | |
+|---|---|
+| The reader makes an empty history | A token that may only read makes records, and fills disks. |
+| A bounded table of the names that readers watch | Whoever fills it costs the others their places. An owner must have loaded it before it erases anything. |
+| The time of the last end, in one of a few thousand places | In a shard whose parcels expire all day, a quiet feed is refused within minutes. |
+| **A note of each end, kept as a completion record** | Exact, for as long as outcomes are kept. Readers store nothing, and an erasure reads nothing. |
+
+The cursor names the shard's moment: its time, or its highest seq if that is later. A note's seq is above both. A reader that asks every 2 s is answered from
+the owner's memory of recent records, and any other by one search of the store. An idle shard's time stands still, so it is logged first if it is a fifteenth of a window behind.
 
 ## Trimming
 
@@ -81,7 +98,7 @@ An HTTP reader costs about 45 KiB, for its connection and the garbage that may p
 
 ## What the simulator found
 
-Its ledger assumed that each write appends one event, so feeds got a model of their own, which keeps every version. Sixteen planted bugs are caught.
+Its ledger assumed that each write appends one event, so feeds got a model of their own, which keeps every version. The bugs in `planted_feeds_test.go` are caught.
 
 The first 15,000 seeds had four failures. Three were the check's: its probe waited for an event in a record that expired before the reader came back.
 The fourth was a livelock in routing, older than feeds. A forwarded write that is sent again after a loss could fill its section of the packet. What

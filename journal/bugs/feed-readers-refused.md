@@ -1,6 +1,6 @@
 # feed-readers-refused
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of reads, after 1.0.0.
 
@@ -8,9 +8,10 @@
 whatever the memory, and whichever nodes the readers came by. So with 6,000 readers of one feed at each of three nodes,
 further waiting reads of that shard (or of any other on its lane) are refused as OVERLOADED.
 
-**Cause**, by the lines of 1.0.0. a second, undocumented limit. internal/base/limit/limit.go:115 fixes WaitingReads at 16,384 a lane (checked at owner/readers.go:39), and node/node.go:103 scales only CallMemory.
-The documented limit is the port's (server/quota.go:120), which does not count forwarded readers; so a small owner may also hold more than its memory allows.
+**Cause.** The owners had a limit of their own, fixed at 16,384 for each lane. Only the port's limit followed `--memory`.
 
-**Fix.** None has been tried yet.
+**Fix.** The owners' limit is the node's, whatever the lanes, and follows its memory: four times the port's, since a read costs its owner far less than a connection does. That is about 105,000 by default.
 
-**Test.** `test/known/feed-readers-refused`, which is expected to fail.
+**Cost.** A node with under 320 MiB holds fewer at its owners than before. An owner does not know a forwarded read's token, so one token can still reach the limit through 26 nodes or more.
+
+**Test.** `TestTheBoundOnWaitingReadsIsTheNodes` in `owner`.

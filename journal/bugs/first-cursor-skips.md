@@ -1,6 +1,6 @@
 # first-cursor-skips
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the protocols, after 1.0.0.
 
@@ -8,8 +8,12 @@
 feed is deleted (or expires), and a new one gets a fourth. The saved cursor then reads on in the new history with no word
 of the three, where any later cursor gets REPLACED.
 
-**Cause**, by the lines of 1.0.0. internal/engine/owner/history.go:21 and :29: an empty history has incarnation 0, which matches any later one.
+**Cause.** An empty history has no incarnation, and a cursor without one matched any later history.
 
-**Fix.** None has been tried yet.
+**Fix.** Such a cursor names the moment at which the history was empty, and the end of every history leaves a note. The read is refused if there is one for its history since.
+A read with `cursor=new` gets that cursor at once, and waits only with it. [The design](../feeds.md#before-the-first-event) has the other options.
 
-**Test.** `test/known/first-cursor-skips`, which is expected to fail.
+**Cost.** About 40 bytes for each history that ends, for as long as outcomes are kept. A cursor that has not been renewed for so long may be refused though nothing was missed.
+The new cursor needs format 4. The notes do not: to 1.0.0 they are completion records.
+
+**Test.** `history_empty_test.go` in `owner`. The simulator's model of feeds now counts each field's ends, and has three planted bugs for that.

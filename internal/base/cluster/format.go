@@ -17,6 +17,7 @@ const (
 	//   - to heartbeats, how far their clock readings can be trusted, and to the shared log, notes of the time;
 	//   - to a shard's summary, the lineage that it was restored or recovered from;
 	//   - to the map, whether the cluster is retired;
+	//   - to a cursor from before the first event, the moment at which its history was empty;
 	//   - to every packet its format, and whether something tells against its sender's disk;
 	//   - to the answer to a replica in doubt, which replica gives it, and who its group's members are.
 	AuditedFormat Format = 4

@@ -74,7 +74,7 @@ const (
 	// RefusedFollowUps bounds a shard's list of those that could not apply. The next such one waits at its source.
 	RefusedFollowUps
 
-	// WaitingReads bounds the reads that wait for an event at one lane's owners. More are refused.
+	// WaitingReads bounds the reads that wait for an event at a node's owners, through whichever nodes they came. More are refused.
 	WaitingReads
 
 	// Count is the number of limits.
@@ -112,7 +112,7 @@ var limits = [Count]struct {
 	QueueMemory:      {"queue_memory", 1 << 20},
 	DeliveryBytes:    {"delivery_bytes", 64 << 10},
 	RefusedFollowUps: {"refused_follow_ups", 1024},
-	WaitingReads:     {"waiting_reads", 16 << 10},
+	WaitingReads:     {"waiting_reads", 100 << 10},
 }
 
 func (n Name) String() string { return limits[n].name }

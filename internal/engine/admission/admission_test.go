@@ -337,3 +337,28 @@ func TestALookUpOfAnOldIDGoesAheadOfNoWrite(t *testing.T) {
 	}
 	r.Equal([]*call.Call{waiting, lookUp}, r.order[1:])
 }
+
+// An outbox that was offline sends such a write, or its cancel.
+func TestALateRetryPutsNoFloodOfReadsAheadOfWrites(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	r.limits.table.Set(limit.OwnerCalls, 2)
+	for range 10 {
+		r.offer(0, page)
+	}
+	r.round(time.Millisecond)
+	r.offer(0, write(epoch-uint64(10*time.Minute.Microseconds())))
+	r.round(time.Millisecond)
+	flood := func(d time.Duration) {
+		for range d / (10 * time.Millisecond) {
+			for r.waiting < 80 {
+				r.offer(0, page)
+			}
+			r.finishAll()
+			r.round(10 * time.Millisecond)
+		}
+	}
+	flood(time.Second)
+	fresh := r.offer(0, write(r.now.Cluster))
+	flood(time.Second)
+	r.True(slices.Contains(r.order, fresh))
+}

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"slices"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -78,18 +77,9 @@ func (q *Queue) rank(c *call.Call) (_ uint64, hasSeq bool) {
 	}
 	// A read has no seq to keep its place by, so it must get in at its first attempt. A delivery
 	// counts as one: ranked by the age of its follow-ups, a backlog of them would shut out all clients.
-	if q.oldest != 0 {
-		return min(q.now.Cluster, q.oldest+uint64(timeout.InProgress.Microseconds())), false
+	// It goes by writes alone. Reads that handed on one late retry's rank would stay ahead of all writes.
+	if q.oldestWrite != 0 {
+		return min(q.now.Cluster, q.oldestWrite+uint64(timeout.InProgress.Microseconds())), false
 	}
 	return q.now.Cluster, false
-}
-
-// standing returns the rank that later reads go by. A read's own was borrowed when it came, and moves on as it waits.
-// Otherwise reads that each waited for over timeout.InProgress would hand on ranks ever further in the past, and shut out all writes.
-func (w *waiter) standing(now time.Duration) uint64 {
-	if w.hasSeq {
-		return w.rank
-	}
-	arrived := w.until + timeout.ToFinish - timeout.Call
-	return w.rank + uint64(max(0, now-arrived).Microseconds())
 }

@@ -42,9 +42,10 @@ type Queue struct {
 	// stalled is the part of inProgress that is in stalled shards, as last counted.
 	stalled int
 	// oldest is the rank of the oldest call that the last round had no room for, or 0.
+	// oldestWrite is the same for writes, as far as they are near the front.
 	// behindSince is since when calls have always been queueing, here or in the sockets, or 0.
-	oldest      uint64
-	behindSince time.Duration
+	oldest, oldestWrite uint64
+	behindSince         time.Duration
 	// long means that enough waits to keep the node busy, whatever else comes.
 	long bool
 
@@ -225,18 +226,20 @@ func (q *Queue) admitOldest(s *Shard) call.Charge {
 // survey finds the oldest call that is left, and whether the queue is long enough. One or two hot shards don't make it so.
 func (q *Queue) survey() {
 	enough, spread := q.limits.enoughWaiting(), 0
-	q.oldest = 0
+	q.oldest, q.oldestWrite = 0, 0
 	for _, s := range q.listed {
 		if !q.setsAside(s) {
 			spread += min(s.work, enough/hotShards+1)
 		}
 		if len(s.waiting) > 0 && !q.setsAside(s) {
-			rank := s.waiting[0].standing(q.now.Mono)
-			q.oldest = min(cmp.Or(q.oldest, rank), rank)
+			q.oldest, q.oldestWrite = older(q.oldest, s.waiting[0].rank), older(q.oldestWrite, s.waiting.oldestWrite(0))
 		}
 	}
 	q.long = spread >= enough
 }
+
+// older takes 0 for no rank.
+func older(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // expire refuses the calls that could no longer be answered in time. They have
 // waited long enough to be sent again at once, and will then be the oldest.

@@ -63,6 +63,18 @@ func (ws waiters) replaceTop(w waiter) {
 	ws.rise(i, w)
 }
 
+// oldestWrite returns the rank of the oldest write from i down, or 0. It looks only
+// near the top: where so many reads are ahead of the writes, the next need not be.
+func (ws waiters) oldestWrite(i int) uint64 {
+	switch {
+	case i >= min(len(ws), 2*batch-1):
+		return 0
+	case ws[i].hasSeq:
+		return ws[i].rank
+	}
+	return older(ws.oldestWrite(2*i+1), ws.oldestWrite(2*i+2))
+}
+
 func (ws waiters) restore() {
 	for i, w := range ws {
 		ws.rise(i, w)

@@ -141,10 +141,15 @@ func (c *Core) Gathers() bool { return c.round.overloaded && c.round.unread }
 func (c *Core) runLanes() error {
 	r := &c.round
 	r.busy = r.busy[:0]
+	waitingReads := 0
 	for _, l := range c.lanes {
+		waitingReads += l.shards.Owners.WaitingReads
 		if r.beat || r.changed || l.hasWork() {
 			r.busy = append(r.busy, l)
 		}
+	}
+	for _, l := range r.busy {
+		l.shards.Owners.WaitingElsewhere = waitingReads - l.shards.Owners.WaitingReads
 	}
 	c.host.Parallel(len(r.busy), func(i int) { r.busy[i].run() })
 

@@ -33,6 +33,7 @@ type batchState struct {
 	size    int
 	data    []byte
 	changes []change
+	losses  []historyLoss
 	answers []answer
 	// kept is where the next bytes of those two go. It is in the room, or else the last of borrowed.
 	kept     []byte

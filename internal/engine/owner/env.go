@@ -40,15 +40,18 @@ type Env struct {
 	Overloaded bool
 	// Closed means that the cluster is being restored.
 	Closed bool
-	Stats  Stats
+	// NotesEnds means that all nodes note the ends of histories, so that a cursor may rely on it.
+	NotesEnds bool
+	// WaitingReads counts the reads that wait for events at these owners, and WaitingElsewhere those at the node's others.
+	WaitingReads, WaitingElsewhere int
+	Stats                          Stats
 
 	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
 	pendingSize int
 	waiting     []*Owner
 	// early is in order of seq.
-	early        []earlyWrite
-	created      created
-	waitingReads int
+	early   []earlyWrite
+	created created
 
 	ownerships uint64
 	warmUps    int
@@ -69,6 +72,7 @@ type Env struct {
 	// privateKey and privateHead are scratch space too.
 	privateKey  followup.Key
 	privateHead []byte
+	note        once.Note
 	then        [api.MaxFollowUps][]byte
 }
 
@@ -78,6 +82,8 @@ type Stats struct {
 	Duplicates uint64
 	HeadLoads  uint64
 	Finds      uint64
+	// ReadersVisited counts the waiting reads that commits have looked at.
+	ReadersVisited uint64
 
 	FollowUpsQueued, FollowUpsApplied uint64
 }

@@ -70,6 +70,8 @@ func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies b
 		decided.Key, decided.Head, decided.Events = h.key, o.change(h, effect), effect.Events
 	} else if len(h.latest) > 0 {
 		emptied = effect
+	} else {
+		o.noteEnds(h, effect)
 	}
 	return true, emptied
 }

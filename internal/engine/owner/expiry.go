@@ -54,11 +54,11 @@ func deadlineInDoubt() *api.Answer {
 // eraseIfExpired logs the erasure of a record whose time is up.
 func (o *Owner) eraseIfExpired(h *head) {
 	if o.hasExpired(h.latest) {
-		o.erase(h, &record.Effect{})
+		o.erase(h, record.Erasure(h.latest))
 	}
 }
 
-// erase takes the effect of a write that has left no field, or an empty one.
+// erase takes the effect of a write that has left no field, or that of an expiry.
 func (o *Owner) erase(h *head, effect *record.Effect) {
 	o.change(h, effect)
 	o.add(&entry.Write{Key: h.key})

@@ -69,7 +69,7 @@ func (tg *target) advanceMark(t *task, d *api.Delivery, mark followup.Mark) (_ f
 		if theirs = theirs.Next(number, d.Terms[i]); !isNext {
 			continue
 		}
-		if !tg.takeFollowUp(t, d.FollowUps[i:]) {
+		if !tg.takeFollowUp(t, d.Source, d.FollowUps[i:]) {
 			return mark, false
 		}
 		mark = theirs
@@ -98,7 +98,7 @@ func (tg *target) awaitMark(t *task, source uint32) (known bool) {
 }
 
 // takeFollowUp logs the effect of the first of these, or its refusal. If it cannot, the task waits or is answered.
-func (tg *target) takeFollowUp(t *task, encoded [][]byte) (done bool) {
+func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done bool) {
 	o := tg.owner
 	var queued api.Plain
 	if !tg.decode(encoded[0], &queued) {
@@ -119,7 +119,13 @@ func (tg *target) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 	}
 	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times().Time, o.applied.Lineage)
 	if err != nil {
-		return tg.refuse(t, encoded[0], err)
+		if done = tg.refuse(t, encoded[0], err); done {
+			o.noteFollowUp(source, queued.Client, queued.Seq)
+		}
+		return done
+	}
+	if len(effect.Events) > 0 {
+		o.noteFollowUp(source, queued.Client, queued.Seq)
 	}
 	if len(effect.Patch) > 0 {
 		o.add(&entry.Write{
@@ -128,6 +134,8 @@ func (tg *target) takeFollowUp(t *task, encoded [][]byte) (done bool) {
 		})
 	} else if len(head.latest) > 0 {
 		o.erase(head, effect)
+	} else {
+		o.noteEnds(head, effect)
 	}
 	o.env.Stats.FollowUpsApplied++
 	return true

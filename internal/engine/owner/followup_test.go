@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/owner"
@@ -77,4 +78,29 @@ func TestAFollowUpIsNotTakenForACompletionRecord(t *testing.T) {
 	retry := r.send(w)
 	require.EqualValues(t, 1, r.settled(retry).total())
 	require.NotNil(t, delivery.response.GetDelivered())
+}
+
+func TestAFollowUpsIDIsNotCalledUnappliedUnderItsKey(t *testing.T) {
+	for how, op := range map[string]client.Op{"in an event": client.Append("ledger", "$40"), "in the list of the refused": client.Append("bags", "x")} {
+		t.Run(how, func(t *testing.T) {
+			source, target := newRig(t), newRig(t)
+			sent := source.catchDeliveries(2)
+			source.owner = owner.New(source.env, 1, source.applied)
+			target.catchDeliveries(1)
+			w := source.withFollowUp(addOne("scanner", start, 0), 0)
+			w.Then[0].Ops = []client.Op{client.Add("bags", 1), op}
+			source.settled(source.send(w))
+			delivery := target.submit(&api.Request{Request: &api.Request_Delivery{Delivery: (*sent)[0]}})
+			require.NotNil(t, target.settled(delivery).response.GetDelivered())
+
+			require.Equal(t, api.Cause_ID_REUSED, target.settled(target.cancel(start)).answer().GetCause())
+			target.settled(target.write(start+2, 0))
+			require.Equal(t, api.Cause_ID_REUSED, target.settled(target.lookUp(start)).answer().GetCause())
+			target.applied.Private = true
+			target.failOver(0)
+			target.wait(keep)
+			require.Equal(t, api.Cause_ID_REUSED, target.settled(target.lookUp(start)).answer().GetCause())
+			require.Equal(t, api.Cause_SUPERSEDED, target.settled(target.lookUp(start+1)).answer().GetCause())
+		})
+	}
 }

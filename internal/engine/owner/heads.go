@@ -40,7 +40,6 @@ type change struct {
 	id call.KeyID
 	// before is set in an entry's first change to each head.
 	before    []byte
-	loss      loss
 	creates   bool
 	hasEvents bool
 }
@@ -132,13 +131,18 @@ func (o *Owner) appliedHead(h *head) []byte {
 	return h.latest
 }
 
-// change gives a head an effect, or an erasure's empty one, in the open entry. It returns what to log:
+// change gives a head an effect, or an erasure's, in the open entry. It returns what to log:
 // the patch only if the head is large, since a store reads a whole head from one place.
 func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 	open := o.open()
-	c := change{id: h.id, loss: lossOf(effect), creates: len(h.latest) == 0, hasEvents: len(effect.Events) > 0}
-	if c.loss == replaced {
-		o.noteEnds(h.latest, effect)
+	c := change{id: h.id, creates: len(h.latest) == 0, hasEvents: len(effect.Events) > 0}
+	if effect.Ended != nil {
+		o.noteEnds(h, effect)
+	}
+	for _, event := range effect.Events {
+		if before := event.DropsBefore(); before != 0 && before != entry.All {
+			open.lose(historyID{h.id, string(event.Field)}, trimmed)
+		}
 	}
 	if h.entry != open.number {
 		h.entry, c.before = open.number, open.keep(h.latest)
@@ -170,17 +174,18 @@ func (o *Owner) applyChanges(e *batch) {
 			}
 		}
 	}
-	if o.paging == nil && o.readers.keys == nil && o.warming.overtaken == nil {
-		return
+	for _, l := range e.losses {
+		if p := o.paging[l.id]; p != nil {
+			p.changes[l.loss]++
+		}
 	}
-	for _, c := range e.changes {
-		if c.loss != intact && o.paging[c.id] != nil {
-			o.paging[c.id].changes[c.loss]++
+	if o.HasReaders() {
+		o.wake(e)
+	}
+	if o.warming.overtaken != nil {
+		for _, c := range e.changes {
+			o.warming.overtake(c.id, o.env.Limits)
 		}
-		if (c.hasEvents || c.loss != intact) && o.readers.keys[c.id] > 0 {
-			o.wake(c.id)
-		}
-		o.warming.overtake(c.id, o.env.Limits)
 	}
 }
 

@@ -15,16 +15,39 @@ import (
 // A position means one event only within an incarnation of its history and a lineage of its
 // shard, so a cursor names all three. A history gets its incarnation when a reader first wants one.
 
+// historyID names a history of one of the shard's records.
+type historyID struct {
+	key   call.KeyID
+	field string
+}
+
+func historyOf(c *call.Call) historyID { return historyID{c.Brief().KeyID, c.History().Field} }
+
+// sight is a history as a read has found it. If it was empty and a cursor can say so, emptyAt is that moment.
+type sight struct {
+	record.History
+	emptyAt uint64
+}
+
 func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
-	history := record.HistoryOf(o.appliedHead(h), request.Field, o.applied.Lineage)
+	history := sight{History: record.HistoryOf(o.appliedHead(h), request.Field, o.applied.Lineage)}
 	start, _ := request.Start()
 	if start.Incarnation != 0 && start.Incarnation != history.Incarnation {
 		o.refuseReplaced(t, start)
 		return
 	}
-	if refusal := o.checkStart(start, history); refusal != nil {
+	if start.EmptyAt != 0 && start.Lineage == o.applied.Lineage && !o.noneEnded(t, start) {
+		return
+	}
+	if refusal := o.checkStart(start, history.History); refusal != nil {
 		o.answer(t, refusal)
 		return
+	}
+	if request.Cursor != "" && history.Length == 0 && (o.env.NotesEnds || start.EmptyAt != 0) {
+		if !o.hasRecentMoment(t) {
+			return
+		}
+		history.emptyAt = o.moment()
 	}
 	if request.Cursor != "" && history.Length > 0 && history.Incarnation == 0 {
 		o.incarnate(t, request, h)
@@ -36,9 +59,11 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
 		first = max(first, history.Length+1-min(count, history.Length))
 	}
 	switch {
+	case first <= history.Length && t.call.LacksPage():
+		o.readmit(o.tasks.finish(t))
 	case first <= history.Length:
 		o.readPage(t, history, first, min(history.Length, first+count-1))
-	case request.Cursor == api.NewCursor && history.Incarnation != 0:
+	case request.Cursor == api.NewCursor && (history.Incarnation != 0 || history.emptyAt != 0):
 		// It waits only with a cursor of this history, which notices if that goes meanwhile. Whoever asks again has one.
 		o.reply(t, o.page(request, history, first, nil))
 	case o.env.Now.Mono < t.call.WaitsUntil():
@@ -46,6 +71,17 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
 	default:
 		o.reply(t, o.page(request, history, first, nil))
 	}
+}
+
+// hasEventsFor spares most reads that need not wait a confirmation, which would only show that they must be admitted again.
+func (o *Owner) hasEventsFor(c *call.Call) bool {
+	h, ok := o.headOf(c.Brief().Key(), c.Brief().KeyID)
+	if !ok {
+		return false
+	}
+	history := record.HistoryOf(o.appliedHead(h), c.History().Field, o.applied.Lineage)
+	start, _ := c.History().Start()
+	return cmp.Or(start.Position, history.First) <= history.Length
 }
 
 // checkStart refuses a read that would skip events, or take others for those that it has seen.
@@ -59,6 +95,8 @@ func (o *Owner) checkStart(start api.Cursor, history record.History) (refusal *a
 		}
 		refusal = api.Refusal(api.Cause_REWOUND, fmt.Sprintf("the shard was restored or recovered, and events after position %d may be other ones than before", sure))
 		refusal.Position = sure
+	case start.EmptyAt != 0 && start.Lineage != o.applied.Lineage:
+		refusal = api.Refusal(api.Cause_REWOUND, "the shard was restored or recovered, and events that came after this cursor may be lost")
 	case start.Position != 0 && start.Position < history.First:
 		refusal = api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the history was trimmed, and its first position is now %d", history.First))
 		refusal.Position = history.First
@@ -79,7 +117,7 @@ func (o *Owner) incarnate(t *task, request *api.HistoryRequest, h *head) {
 	open.reads = append(open.reads, t)
 }
 
-func (o *Owner) readPage(t *task, history record.History, first, last uint64) {
+func (o *Owner) readPage(t *task, history sight, first, last uint64) {
 	request := t.call.History()
 	key, field := request.Key, request.Field
 	var events []*api.Event
@@ -91,7 +129,7 @@ func (o *Owner) readPage(t *task, history record.History, first, last uint64) {
 		}
 		return err
 	}
-	lost := o.watchLosses(t.call.Brief().KeyID)
+	lost := o.watchLosses(historyOf(t.call))
 	o.load(read, func() {
 		switch loss := lost(); {
 		case loss == replaced || loss == trimmed && missing != nil:
@@ -105,18 +143,18 @@ func (o *Owner) readPage(t *task, history record.History, first, last uint64) {
 	})
 }
 
-func (o *Owner) page(request *api.HistoryRequest, history record.History, first uint64, events []*api.Event) *api.Response {
+func (o *Owner) page(request *api.HistoryRequest, history sight, first uint64, events []*api.Event) *api.Response {
 	page, next := &api.HistoryPage{Events: events}, first+uint64(len(events))
 	if next <= history.Length {
 		page.Next = next
 	}
 	if request.Cursor != "" {
-		page.Cursor = api.Cursor{Incarnation: history.Incarnation, Lineage: o.applied.Lineage, Position: next}.String()
+		page.Cursor = api.Cursor{Incarnation: history.Incarnation, Lineage: o.applied.Lineage, Position: next, EmptyAt: history.emptyAt}.String()
 	}
 	return &api.Response{Response: &api.Response_History{History: page}}
 }
 
-// loss is the worst that a change does to a record's events.
+// loss is the worst that a change does to a history's events.
 type loss uint8
 
 const (
@@ -126,32 +164,23 @@ const (
 	replaced
 )
 
-func lossOf(effect *record.Effect) (worst loss) {
-	if len(effect.Patch) == 0 {
-		return replaced
-	}
-	for _, event := range effect.Events {
-		switch event.DropsBefore() {
-		case 0:
-		case entry.All:
-			return replaced
-		default:
-			worst = trimmed
-		}
-	}
-	return worst
+type historyLoss struct {
+	id   historyID
+	loss loss
 }
 
-// paging counts the pages of a record that are being read from the store, and the changes that have been applied meanwhile.
+func (e *batch) lose(id historyID, what loss) { e.losses = append(e.losses, historyLoss{id, what}) }
+
+// paging counts the pages of a history that are being read from the store, and the changes that have been applied meanwhile.
 type paging struct {
 	pages   int
 	changes [replaced + 1]int
 }
 
-// watchLosses returns a function to be called once, which reports the record's worst loss since.
-func (o *Owner) watchLosses(key call.KeyID) (lost func() loss) {
+// watchLosses returns a function to be called once, which reports the history's worst loss since.
+func (o *Owner) watchLosses(key historyID) (lost func() loss) {
 	if o.paging == nil {
-		o.paging = make(map[call.KeyID]*paging)
+		o.paging = make(map[historyID]*paging)
 	}
 	p := o.paging[key]
 	if p == nil {

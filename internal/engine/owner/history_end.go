@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -18,13 +19,20 @@ func endPrefix(buf []byte, incarnation, lineage uint64) []byte {
 	return codec.AppendFixed(codec.AppendFixed(append(buf, record.OpaqueMark), incarnation), lineage)
 }
 
-// noteEnds is for a head that is about to lose histories. It leaves the entry open for the change.
-func (o *Owner) noteEnds(head []byte, effect *record.Effect) {
+// noteEnds is for an effect that is about to be logged. It leaves the entry open for that.
+func (o *Owner) noteEnds(h *head, effect *record.Effect) {
 	joining := o.pending.joining
 	o.pending.joining = true
-	for _, ended := range record.Ended(head, effect) {
-		noted := codec.AppendFixed(endPrefix(o.env.privateHead, ended.Incarnation, o.applied.Lineage), ended.Length)
-		o.logPrivate(followup.EndKey(ended.Incarnation), noted)
+	for _, ended := range effect.Ended {
+		// A reader from before its first event may have missed it altogether: see history_empty.go.
+		end := once.EndOf(h.key, ended.Field)
+		seq, number := o.note(end, 0)
+		o.recent.Add(noteID(end), seq, number, once.Noted, &o.env.Records)
+		o.open().lose(historyID{h.id, ended.Field}, replaced)
+		if ended.Incarnation != 0 {
+			noted := codec.AppendFixed(endPrefix(o.env.privateHead, ended.Incarnation, o.applied.Lineage), ended.Length)
+			o.logPrivate(followup.EndKey(ended.Incarnation), noted)
+		}
 	}
 	o.pending.joining = joining
 }

@@ -61,7 +61,7 @@ type Owner struct {
 	unconfirmed batches
 
 	// These three watch for changes. Each has a map that is nil while it does not.
-	paging  map[call.KeyID]*paging
+	paging  map[historyID]*paging
 	readers readers
 	warming warming
 
@@ -90,6 +90,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		shard:     shard,
 		applied:   applied,
 		recent:    once.NewRecent(applied.Highest),
+		pending:   pending{highest: applied.Highest},
 		ownership: env.ownerships,
 		loading:   make(map[call.KeyID][]*task),
 		held:      make(map[once.ClientKey][]*task),
@@ -116,6 +117,8 @@ func (o *Owner) Submit(c *call.Call) {
 		o.readOnArrival(t)
 	case logs(c):
 		o.decide(t)
+	case c.LacksPage() && o.hasEventsFor(c):
+		o.readmit(o.tasks.finish(t))
 	default:
 		o.awaitConfirmation(t)
 	}

@@ -20,6 +20,8 @@ type pending struct {
 	// applied is the number of the last applied entry.
 	applied uint64
 	size    int
+	// highest is the highest seq in the shard's log.
+	highest uint64
 	// heldBack is set while an entry waits for room on a link.
 	heldBack bool
 	// joining is set while the open entry must stay open.
@@ -45,7 +47,7 @@ func (o *Owner) add(w *entry.Write) uint64 {
 	p, open := &o.pending, o.open()
 	before := len(open.data)
 	open.data = entry.AppendWrite(open.data, w)
-	open.highest = max(open.highest, w.Seq)
+	open.highest, p.highest = max(open.highest, w.Seq), max(p.highest, w.Seq)
 	if !p.joining {
 		o.closeIfFull(open)
 	}

@@ -146,7 +146,12 @@ func (o *Owner) lookUp(t *task) {
 		open.reads = append(open.reads, t)
 	default:
 		o.query(t.query(applied), func(found state.Found) {
-			o.answer(t, once.LookUp(seq, found, applied, o.applied.Times.KeptFrom))
+			answer := func() { o.answer(t, once.LookUp(seq, found, applied, o.applied.Times.KeptFrom)) }
+			if found.Record != nil {
+				answer()
+			} else {
+				o.unlessFollowedUp(t, answer)
+			}
 		})
 	}
 }

@@ -8,97 +8,160 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/call"
-	"github.com/parcelwise/waybill/internal/model/record"
+	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
-// A read that waits for an event is no task, so it holds no place in admission. When its history
-// changes it goes back to the router, as it would if the owner resigned, and is admitted again.
+// A read that waits for an event is no task, so it holds no place in admission. When its event
+// comes it goes back to the router, as it would if the owner resigned, and is admitted again.
 // So ten thousand readers of one event are served at the pace of any other calls.
 //
 // If its time runs out first, it is told what was true when it was confirmed.
+//
+// Admission does not see what a commit costs. So an entry visits only the readers of the
+// histories that it changes, once each at most, and only if one of them has something to learn.
 
 type reader struct {
+	// call is nil once the read waits no more. It leaves the lists later.
 	call  *call.Call
-	key   call.KeyID
-	field string
 	until time.Duration
-	seen  record.History
+	seen  sight
 	first uint64
+	among *audience
+}
+
+// audience is the reads that wait on one history.
+type audience struct {
+	id historyID
+	readerList
+	// None waits for a position below first.
+	first uint64
+	// length and ended are what the entry that is being applied does to the history.
+	length uint64
+	ended  bool
+}
+
+// readerList is in order of arrival. Count leaves out those that wait no more.
+type readerList struct {
+	list  []*reader
+	count int
+}
+
+func (l *readerList) add(r *reader) {
+	if len(l.list) > 2*l.count {
+		l.tidy()
+	}
+	l.list, l.count = append(l.list, r), l.count+1
+}
+
+func (l *readerList) tidy() {
+	l.list = slices.DeleteFunc(l.list, func(r *reader) bool { return r.call == nil })
 }
 
 type readers struct {
-	// waiting is in order of arrival, and keys counts them.
-	waiting []reader
-	keys    map[call.KeyID]int
+	readerList
+	// audiences is by record, and then by field.
+	audiences map[call.KeyID]map[string]*audience
 	// No read's time is up before soonest.
 	soonest time.Duration
 	woken   []*call.Call
 }
 
-func (o *Owner) awaitEvent(t *task, seen record.History, first uint64) {
-	if o.env.Limits.Reached(limit.WaitingReads, o.env.waitingReads) {
-		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "too many reads are waiting for events"))
+func (o *Owner) awaitEvent(t *task, seen sight, first uint64) {
+	if o.env.Limits.Reached(limit.WaitingReads, o.env.WaitingReads+o.env.WaitingElsewhere) {
+		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "too many reads are waiting for events at the owner's node"))
 		return
 	}
 	c, rs := o.tasks.finish(t), &o.readers
 	o.tasks.served += c.Charge().Work
-	if rs.keys == nil {
-		rs.keys = make(map[call.KeyID]int)
-	}
-	key := c.Brief().KeyID
-	rs.waiting = append(rs.waiting, reader{c, key, c.History().Field, c.WaitsUntil(), seen, first})
-	rs.keys[key]++
-	rs.soonest = min(rs.soonest, c.WaitsUntil())
-	o.env.waitingReads++
+	a := rs.audienceOf(historyOf(c))
+	r := &reader{c, c.WaitsUntil(), seen, first, a}
+	rs.add(r)
+	a.add(r)
+	a.first, rs.soonest = min(a.first, first), min(rs.soonest, r.until)
+	o.env.WaitingReads++
 }
 
-// release drops the waiting reads that take has taken.
-func (o *Owner) release(take func(*reader) bool) {
+func (rs *readers) audienceOf(id historyID) *audience {
+	if rs.audiences == nil {
+		rs.audiences = make(map[call.KeyID]map[string]*audience)
+	}
+	if rs.audiences[id.key] == nil {
+		rs.audiences[id.key] = make(map[string]*audience)
+	}
+	fields := rs.audiences[id.key]
+	if fields[id.field] == nil {
+		fields[id.field] = &audience{id: id, first: math.MaxUint64}
+	}
+	return fields[id.field]
+}
+
+// release ends a read's wait, and returns its call.
+func (o *Owner) release(r *reader) *call.Call {
+	c, a, rs := r.call, r.among, &o.readers
+	r.call = nil
+	o.env.WaitingReads--
+	if a.count--; a.count == 0 {
+		fields := rs.audiences[a.id.key]
+		if delete(fields, a.id.field); len(fields) == 0 {
+			delete(rs.audiences, a.id.key)
+		}
+	}
+	if rs.count--; rs.count == 0 {
+		rs.list, rs.audiences = nil, nil
+	}
+	return c
+}
+
+// wake follows an applied entry.
+func (o *Owner) wake(e *batch) {
 	rs := &o.readers
-	kept := rs.waiting[:0]
-	for i := range rs.waiting {
-		r := &rs.waiting[i]
-		if !take(r) {
-			kept = append(kept, *r)
-			continue
-		}
-		o.env.waitingReads--
-		if rs.keys[r.key]--; rs.keys[r.key] == 0 {
-			delete(rs.keys, r.key)
+	var changed []*audience
+	for _, l := range e.losses {
+		if a := rs.audiences[l.id.key][l.id.field]; a != nil && l.loss == replaced {
+			a.ended, changed = true, append(changed, a)
 		}
 	}
-	rs.waiting = slices.Delete(rs.waiting, len(kept), len(rs.waiting))
-	if len(kept) == 0 {
-		rs.waiting, rs.keys = nil, nil
+	if slices.ContainsFunc(e.changes, func(c change) bool { return c.hasEvents && rs.audiences[c.id] != nil }) {
+		var write entry.Write
+		for r := entry.Read(e.data); r.Next(&write); {
+			fields := rs.audiences[call.IDOf(string(write.Key))]
+			for _, event := range write.Events {
+				if a := fields[string(event.Field)]; a != nil && event.Position >= a.first {
+					a.length, changed = max(a.length, event.Position), append(changed, a)
+				}
+			}
+		}
+	}
+	for _, a := range changed {
+		if a.ended || a.length != 0 {
+			o.wakeAudience(a)
+		}
 	}
 }
 
-// wake follows an applied change to a record. If the cache has lost its head, all its readers look for themselves.
-func (o *Owner) wake(key call.KeyID) {
-	var field string
-	var now record.History
-	var known bool
-	o.release(func(r *reader) bool {
-		if r.key != key {
-			return false
+func (o *Owner) wakeAudience(a *audience) {
+	o.env.Stats.ReadersVisited += uint64(len(a.list))
+	a.first = math.MaxUint64
+	for _, r := range a.list {
+		switch {
+		case r.call == nil:
+		case a.ended:
+			o.readers.woken = append(o.readers.woken, o.release(r))
+		case r.first <= a.length:
+			r.call.Narrow(a.length - r.first + 1)
+			o.readmit(o.release(r))
+		default:
+			a.first = min(a.first, r.first)
 		}
-		if r.field != field {
-			var h *head
-			if h, known = o.head(r.call.Request().Key()); known {
-				now = record.HistoryOf(o.appliedHead(h), r.field, o.applied.Lineage)
-			}
-			field = r.field
-		}
-		if known && now.Length == r.seen.Length && now.Incarnation == r.seen.Incarnation {
-			return false
-		}
-		if known && now.Length >= r.first && now.Incarnation == r.seen.Incarnation {
-			// Admission must allow for the largest page that each could get.
-			r.call.Narrow(now.Length - r.first + 1)
-		}
-		o.readers.woken = append(o.readers.woken, r.call)
-		return true
-	})
+	}
+	a.tidy()
+	a.length, a.ended = 0, false
+}
+
+// readmit is for a read that may wait, and has events. Admission must first allow for the largest page that it could get.
+func (o *Owner) readmit(c *call.Call) {
+	c.AllowPage()
+	o.readers.woken = append(o.readers.woken, c)
 }
 
 // TakeWoken returns the reads that have something new to read. They must be submitted again.
@@ -109,15 +172,16 @@ func (o *Owner) TakeWoken() []*call.Call {
 }
 
 func (o *Owner) takeReaders() []*call.Call {
-	o.release(func(r *reader) bool {
-		o.readers.woken = append(o.readers.woken, r.call)
-		return true
-	})
+	for _, r := range o.readers.list {
+		if r.call != nil {
+			o.readers.woken = append(o.readers.woken, o.release(r))
+		}
+	}
 	return o.TakeWoken()
 }
 
 // HasReaders reports whether any read is waiting, so that Poll has work.
-func (o *Owner) HasReaders() bool { return len(o.readers.waiting) > 0 }
+func (o *Owner) HasReaders() bool { return o.readers.count > 0 }
 
 // Poll answers the reads whose time is up.
 func (o *Owner) Poll() {
@@ -126,14 +190,16 @@ func (o *Owner) Poll() {
 		return
 	}
 	rs.soonest = math.MaxInt64
-	o.release(func(r *reader) bool {
-		if now.Mono < r.until {
+	for _, r := range rs.list {
+		switch {
+		case r.call == nil:
+		case now.Mono < r.until:
 			rs.soonest = min(rs.soonest, r.until)
-			return false
+		default:
+			response := o.page(r.call.History(), r.seen, r.first, nil)
+			response.Now = now.Cluster
+			o.release(r).Reply(response)
 		}
-		response := o.page(r.call.History(), r.seen, r.first, nil)
-		response.Now = now.Cluster
-		r.call.Reply(response)
-		return true
-	})
+	}
+	rs.tidy()
 }

@@ -22,6 +22,12 @@ type task struct {
 
 	// heldUntil is set while a write waits for its predecessor, or for the time to reach its seq.
 	heldUntil time.Duration
+
+	// notFollowedUp is set once a cancel's id is known not to be a follow-up's.
+	notFollowedUp bool
+	// loggedTime and emptyAt are for a read with a cursor from before the first event: see history_empty.go.
+	loggedTime bool
+	emptyAt    uint64
 }
 
 func (t *task) answered() bool { return t.call == nil }

@@ -37,6 +37,13 @@ func (o *Owner) judge(t *task) {
 		if !known {
 			return
 		}
+		if brief.Kind == call.Cancel && found.Record == nil && !t.notFollowedUp {
+			o.unlessFollowedUp(t, func() {
+				t.notFollowedUp = true
+				o.decide(t)
+			})
+			return
+		}
 	}
 
 	switch verdict := o.env.Policy.Judge(attempt, times, found); verdict {

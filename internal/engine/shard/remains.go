@@ -56,7 +56,7 @@ func (r *Replica) Remains() Remains {
 			remains.Time = reader.Times.Time
 		}
 		for w := new(entry.Write); reader.Next(w); {
-			if w.Seq != 0 && len(w.Answer) > 0 {
+			if w.Seq != 0 && w.Completes() && !w.IsNote() {
 				remains.Unsure = append(remains.Unsure, UnsureWrite{
 					Index: e.Index, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq, Unanswered: e.Index > through,
 				})

@@ -29,7 +29,8 @@ type Call struct {
 	Replier Replier
 
 	// Forwarded marks a call from another node. It is never forwarded again.
-	Forwarded bool
+	Forwarded  bool
+	allowsPage bool
 	// Deadline is on the node's monotonic clock.
 	Deadline time.Duration
 

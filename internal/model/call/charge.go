@@ -45,10 +45,19 @@ func (c *Call) Narrow(events uint64) {
 	}
 }
 
-// Charge returns the call's charge, which only Narrow changes.
+// LacksPage reports whether the call is a read that may wait, and whose charge allows for no events.
+// Most such reads find none, and thousands are asked again each second.
+func (c *Call) LacksPage() bool { return c.Waits() && !c.allowsPage }
+
+// AllowPage raises the charge of such a read. Nothing may be counting that.
+func (c *Call) AllowPage() { c.allowsPage, c.charge = true, Charge{} }
+
+// Charge returns the call's charge, which only Narrow and AllowPage change.
 func (c *Call) Charge() Charge {
 	if c.charge.Work == 0 {
-		c.charge = chargeOf(c.request)
+		if c.charge = chargeOf(c.request); c.LacksPage() {
+			c.charge.Bytes = memoryPerWork
+		}
 	}
 	return c.charge
 }

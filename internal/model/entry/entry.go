@@ -62,7 +62,10 @@ func (w *Write) Erases() bool { return len(w.Client) == 0 && len(w.Head) == 0 &&
 // it bears the id of its write only for the sake of its events.
 func (w *Write) Completes() bool { return len(w.Answer) > 0 }
 
-// PrivateMark starts the key of a record that a shard keeps for itself. No client can name one, as it is not UTF-8.
+// IsNote reports whether w is the owner's own, and only has the form of a completion record: see once.Note.
+func (w *Write) IsNote() bool { return IsPrivate(w.Client) }
+
+// PrivateMark starts the key of a record that a shard keeps for itself, and the client of a note. No client can name one, as it is not UTF-8.
 const PrivateMark = 0xff
 
 // IsPrivate reports whether key starts with PrivateMark.

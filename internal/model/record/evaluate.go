@@ -20,8 +20,8 @@ type Effect struct {
 	Events []entry.Event
 	// Answer is an encoded api.Answer, with a result for each operation.
 	Answer []byte
-	// deleted has the histories with an incarnation that the write has deleted, as they then were.
-	deleted []History
+	// Ended has the histories that the write has deleted.
+	Ended []Ended
 	// firstAt is the offset among the head's fields of the first that the write has used.
 	firstAt int
 }
@@ -62,7 +62,7 @@ func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, er
 	}
 	e.old, e.fields, e.events = fieldsOf(head), e.fields[:0], e.events[:0]
 	e.next, e.had, e.added, e.effect.firstAt = 0, -1, 0, 0
-	e.effect.deleted = nil
+	e.effect.Ended = nil
 	e.answer.begin()
 	expiresAt, expires, deletes := ExpiresAt(head), false, false
 	op := &e.op
@@ -92,7 +92,7 @@ func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, er
 		if expires {
 			return nil, errNoRecord
 		}
-		e.effect = Effect{Answer: e.answer, deleted: e.effect.deleted}
+		e.effect = Effect{Answer: e.answer, Ended: e.effect.Ended}
 		return &e.effect, nil
 	}
 	e.patch = AppendExpiry(e.patch[:0], ExpiresAt(head), expiresAt)
@@ -173,9 +173,7 @@ func (e *Evaluator) delete(op *operation.Op) {
 		// No write may have two events at one position.
 		e.events = slices.DeleteFunc(e.events, func(event entry.Event) bool { return bytes.Equal(event.Field, op.Field) })
 		e.events = append(e.events, entry.Drop(f.name, entry.All))
-	}
-	if f.notes.incarnation != 0 {
-		e.effect.deleted = append(e.effect.deleted, f.history(f.notes.lineage))
+		e.effect.Ended = append(e.effect.Ended, f.ended())
 	}
 	*f = field{name: f.name}
 	e.answer.addNumber(resultExisted, protowire.EncodeBool(existed))

@@ -63,18 +63,23 @@ func (f field) history(lineage uint64) History {
 	return History{First: n.trimmed + 1, Length: uint64(f.number), Incarnation: n.incarnation, Inherited: n.inherited, Parent: n.parent}
 }
 
-// Ended returns those of a head's histories that have an incarnation, and that an effect deletes or erases.
-func Ended(head []byte, effect *Effect) (ended []History) {
-	// A write may have appended to one first, so the head has the lengths only for an erasure by time.
-	if len(effect.Patch) > 0 || effect.deleted != nil {
-		return effect.deleted
-	}
+// Ended is a history as it was when it went. The write that deleted it may have appended to it first.
+type Ended struct {
+	Field               string
+	Length, Incarnation uint64
+}
+
+func (f *field) ended() Ended { return Ended{string(f.name), uint64(f.number), f.notes.incarnation} }
+
+// Erasure returns the effect of a record's expiry.
+func Erasure(head []byte) *Effect {
+	effect := new(Effect)
 	for r := codec.NewReader(fieldsOf(head)); r.More(); {
-		if f := readField(&r); f.notes.incarnation != 0 {
-			ended = append(ended, f.history(f.notes.lineage))
+		if f := readField(&r); f.kind == history {
+			effect.Ended = append(effect.Ended, f.ended())
 		}
 	}
-	return ended
+	return effect
 }
 
 // Incarnate returns the patch that gives one of a head's histories its incarnation.

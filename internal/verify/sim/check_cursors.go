@@ -13,6 +13,52 @@ type lineage struct {
 	id    uint64
 }
 
+func cursorOf(page *api.HistoryPage) api.Cursor {
+	cursor, _ := (&api.HistoryRequest{Cursor: page.GetCursor()}).Start()
+	return cursor
+}
+
+// firstCursor is a cursor from before a history's first event.
+type firstCursor struct {
+	field   string
+	emptyAt uint64
+}
+
+// endCounts bounds how many histories a field had lost when such a cursor was given, as more than one version may fit an empty page.
+type endCounts struct{ least, most int }
+
+func (w *world) noteFirstCursor(a *attempt, page *api.HistoryPage, fitting []version) {
+	if emptyAt := cursorOf(page).EmptyAt; emptyAt != 0 {
+		field, cursors := a.request.GetHistory().Field, w.feed(a.request.Key()).firstCursors
+		ends := endCounts{fitting[0].ends[field], fitting[len(fitting)-1].ends[field]}
+		if known, again := cursors[firstCursor{field, emptyAt}]; again {
+			ends = endCounts{max(ends.least, known.least), min(ends.most, known.most)}
+		}
+		cursors[firstCursor{field, emptyAt}] = ends
+	}
+}
+
+// cursorsPast is what the ledger knows of a read's cursor.
+type cursorsPast struct {
+	rewound bool
+	// These are for a firstCursor. It is forgotten if the shard need keep nothing from its time.
+	ends      endCounts
+	forgotten bool
+	// needsMoment is set if the cluster has always had the format for one.
+	needsMoment bool
+}
+
+func (w *world) pastOf(l *ledger, a *attempt) cursorsPast {
+	request := a.request.GetHistory()
+	start, _ := request.Start()
+	return cursorsPast{
+		rewound:     (start.Incarnation != 0 || start.EmptyAt != 0) && w.lineages[lineage{l.shard, start.Lineage}] != l,
+		ends:        w.feed(a.request.Key()).firstCursors[firstCursor{request.GetField(), start.EmptyAt}],
+		forgotten:   start.EmptyAt < l.last.times.KeptFrom,
+		needsMoment: !w.shape.upgrades,
+	}
+}
+
 // lastOf returns the events of an incarnation, as far as it has come in this ledger.
 func (l *ledger) lastOf(request *api.HistoryRequest, incarnation uint64) []*api.Event {
 	if f := l.feeds[request.Key]; f != nil {
@@ -41,8 +87,8 @@ func (l *ledger) deletedAt(request *api.HistoryRequest, incarnation uint64) int 
 
 // checkCursor demands that no two generations share a lineage, and that a reader who has lost its place is told the truth.
 func (w *world) checkCursor(l *ledger, a *attempt, response *api.Response) {
-	if text := response.GetHistory().GetCursor(); text != "" {
-		given, _ := (&api.HistoryRequest{Cursor: text}).Start()
+	if response.GetHistory().GetCursor() != "" {
+		given := cursorOf(response.GetHistory())
 		if was := w.lineages[lineage{l.shard, given.Lineage}]; was != nil && was != l {
 			w.violate(TrueCursors, "the %v gets a cursor of an earlier generation's lineage", a)
 		}
@@ -53,6 +99,13 @@ func (w *world) checkCursor(l *ledger, a *attempt, response *api.Response) {
 		return
 	}
 	start, _ := request.Start()
+	if start.Incarnation == 0 {
+		if answer.Position != 0 {
+			w.violate(TrueCursors, "the %v gets %v, and has seen no history", a, answer)
+		}
+		w.reach(FirstCursorRefused)
+		return
+	}
 	was, position := w.lineages[lineage{l.shard, start.Lineage}], int(answer.Position)
 	seen, kept := was.lastOf(request, start.Incarnation), l.lastOf(request, start.Incarnation)
 	if answer.Cause == api.Cause_REPLACED {

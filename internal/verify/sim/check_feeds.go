@@ -20,6 +20,8 @@ type feed struct {
 	incarnations map[string][]uint64
 	// emptied is set from a write that leaves no field until the erasure that must follow it.
 	emptied bool
+	// firstCursors has those that were given before a first event.
+	firstCursors map[firstCursor]endCounts
 }
 
 type version struct {
@@ -30,6 +32,8 @@ type version struct {
 	expiresAt uint64
 	// deleted has what the write behind this version deleted, with the events that it had appended first.
 	deleted []feedField
+	// ends counts the histories that each field has lost so far.
+	ends map[string]int
 }
 
 // feedField is a history if it has events, and otherwise a state.
@@ -45,7 +49,7 @@ func isFeed(key string) bool { return slices.Contains(feedKeys, key) }
 func (w *world) feed(key string) *feed {
 	l := w.ledgerOf(key)
 	if l.feeds[key] == nil {
-		l.feeds[key] = &feed{versions: []version{{}}, incarnations: make(map[string][]uint64)}
+		l.feeds[key] = &feed{versions: []version{{}}, incarnations: make(map[string][]uint64), firstCursors: make(map[firstCursor]endCounts)}
 	}
 	return l.feeds[key]
 }
@@ -58,7 +62,9 @@ func (v version) expired(now uint64) bool { return v.expiresAt != 0 && v.expires
 func (w *world) nextVersion(key string) version {
 	latest := w.feed(key).latest()
 	next := version{position: w.ledgerOf(key).written, at: w.now, fields: make(map[string]feedField), expiresAt: latest.expiresAt}
+	next.ends = make(map[string]int)
 	maps.Copy(next.fields, latest.fields)
+	maps.Copy(next.ends, latest.ends)
 	return next
 }
 
@@ -98,6 +104,9 @@ func (w *world) applyToVersion(v *version, op *api.Op, request *api.WriteRequest
 	case op.GetDelete() != nil:
 		delete(v.fields, name)
 		v.deleted = append(v.deleted, field)
+		if isHistory {
+			v.ends[name]++
+		}
 		return &api.Result{Result: &api.Result_Existed{Existed: existed}}
 	case op.GetTrim() != nil && !existed:
 		return &api.Result{Result: &api.Result_First{First: 1}}
@@ -136,6 +145,11 @@ func (w *world) recordOnFeed(l *ledger, e *loggedEntry, logged *entry.Write) {
 	next := w.nextVersion(key)
 	if logged.Erases() {
 		w.checkErasedOnTime(key, next.expiresAt, e)
+		for name, field := range next.fields {
+			if field.events != nil {
+				next.ends[name]++
+			}
+		}
 		next.fields, next.expiresAt = nil, 0
 	}
 	for _, name := range feedFields {
@@ -167,15 +181,18 @@ func (w *world) checkFeedRead(a *attempt, response *api.Response) {
 	}
 	l, versions := w.ledgerOf(a.request.Key()), w.feed(a.request.Key()).versions
 	w.checkCursor(l, a, response)
-	start, _ := cmp.Or(a.request.GetHistory(), &api.HistoryRequest{}).Start()
-	rewound := start.Incarnation != 0 && w.lineages[lineage{l.shard, start.Lineage}] != l
+	past := w.pastOf(l, a)
+	var fitting []version
 	for i, v := range versions {
 		superseded := i+1 < len(versions) && versions[i+1].position <= a.floor
-		if superseded || v.expired(w.unrefuted(a.shardTime)) || !v.shows(a, rewound, response) {
-			continue
+		if !superseded && !v.expired(w.unrefuted(a.shardTime)) && v.shows(a, past, response) {
+			fitting = append(fitting, v)
 		}
-		l.shown = max(l.shown, v.position)
-		w.reachByFeedRead(a, v, response)
+	}
+	if len(fitting) > 0 {
+		l.shown = max(l.shown, fitting[0].position)
+		w.reachByFeedRead(a, fitting[0], response)
+		w.noteFirstCursor(a, response.GetHistory(), fitting)
 		return
 	}
 	w.violate(StrongReads, "the %v of %v gets %v, which fits no version since the %d changes that clients knew of", a, a.request.Request, response.Response, a.floor)
@@ -189,7 +206,7 @@ func (w *world) reachByFeedRead(a *attempt, v version, response *api.Response) {
 	case cause == api.Cause_REPLACED && v.fields[request.Field].events != nil:
 		w.reach(CursorReplaced)
 	case page == nil || request.Wait() == 0:
-	case len(page.Events) == 0 && request.Cursor == api.NewCursor && v.fields[request.Field].events != nil:
+	case len(page.Events) == 0 && request.Cursor == api.NewCursor && (v.fields[request.Field].events != nil || cursorOf(page).EmptyAt != 0):
 		// It is to wait with the cursor that it has been given, which notices if the history goes.
 	case len(page.Events) == 0:
 		w.reach(ReaderTimedOut)
@@ -203,7 +220,7 @@ func (w *world) reachByFeedRead(a *attempt, v version, response *api.Response) {
 }
 
 // shows reports whether the response to a read fits the version.
-func (v version) shows(a *attempt, rewound bool, response *api.Response) bool {
+func (v version) shows(a *attempt, past cursorsPast, response *api.Response) bool {
 	request := a.request.GetHistory() // It is nil for a read of the record.
 	if len(v.fields) == 0 && request.Wait() == 0 && request.GetCursor() == "" {
 		return response.GetNotFound() != nil
@@ -217,8 +234,12 @@ func (v version) shows(a *attempt, rewound bool, response *api.Response) bool {
 	switch {
 	case start.Incarnation != 0 && start.Incarnation != field.incarnation:
 		return answer.GetCause() == api.Cause_REPLACED
-	case rewound:
+	case past.rewound:
 		return answer.GetCause() == api.Cause_REWOUND
+	case start.EmptyAt != 0 && answer.GetCause() == api.Cause_REPLACED:
+		return v.ends[request.Field] > past.ends.least || past.forgotten
+	case start.EmptyAt != 0 && v.ends[request.Field] > past.ends.most:
+		return false
 	case from <= field.trimmed:
 		return answer.GetCause() == api.Cause_TRIMMED && int(answer.Position) == field.trimmed+1
 	case page == nil:
@@ -238,8 +259,11 @@ func (v version) shows(a *attempt, rewound bool, response *api.Response) bool {
 		if field.events != nil && field.incarnation == 0 {
 			return false
 		}
-		given, _ := (&api.HistoryRequest{Cursor: page.Cursor}).Start()
-		want.Cursor = api.Cursor{Incarnation: field.incarnation, Lineage: given.Lineage, Position: uint64(from + len(want.Events))}.String()
+		given := cursorOf(page)
+		if field.events == nil && given.EmptyAt == 0 && (start.EmptyAt != 0 || past.needsMoment) {
+			return false
+		}
+		want.Cursor = api.Cursor{Incarnation: field.incarnation, Lineage: given.Lineage, Position: uint64(from + len(want.Events)), EmptyAt: given.EmptyAt}.String()
 	}
 	return page.EqualVT(want)
 }

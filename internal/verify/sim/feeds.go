@@ -13,17 +13,18 @@ var feedLimits = [limit.Count][]int{limit.WaitingReads: {1, 2}}
 
 // What only FeedSeeds reach.
 const (
-	ReaderWoken    Mark = "a read got an event that it had waited for"
-	ReaderTimedOut Mark = "a read waited in vain"
-	ReadTrimmed    Mark = "a read began below the first event kept"
-	CursorReplaced Mark = "a cursor's history had been replaced by another"
-	EndTold        Mark = "a reader was told where its history had ended"
-	RecordEmptied  Mark = "a record lost its last field"
-	LateTrim       Mark = "a long history was trimmed"
+	ReaderWoken        Mark = "a read got an event that it had waited for"
+	ReaderTimedOut     Mark = "a read waited in vain"
+	ReadTrimmed        Mark = "a read began below the first event kept"
+	CursorReplaced     Mark = "a cursor's history had been replaced by another"
+	FirstCursorRefused Mark = "a cursor from before the first event was refused"
+	EndTold            Mark = "a reader was told where its history had ended"
+	RecordEmptied      Mark = "a record lost its last field"
+	LateTrim           Mark = "a long history was trimmed"
 )
 
 // FeedMarks lists them.
-var FeedMarks = append(limitMarks(&feedLimits), ReaderWoken, ReaderTimedOut, ReadTrimmed, CursorReplaced, EndTold, RecordEmptied, LateTrim)
+var FeedMarks = append(limitMarks(&feedLimits), ReaderWoken, ReaderTimedOut, ReadTrimmed, CursorReplaced, FirstCursorRefused, EndTold, RecordEmptied, LateTrim)
 
 // A feed's record has a history in historyField, and anything at all in otherField.
 const otherField = "o"

@@ -166,6 +166,8 @@ func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 	for reader := entry.Read(e.data); reader.Next(&logged); {
 		w.checkFormatLogged(l, &logged)
 		switch {
+		case logged.IsNote():
+			// Reads and look-ups show whether these are right.
 		case entry.IsPrivate(logged.Key):
 			w.recordPrivate(l, e, &logged)
 		case len(logged.Client) == 0 && isFeed(string(logged.Key)):

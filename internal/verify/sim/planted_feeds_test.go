@@ -36,7 +36,7 @@ var plantedFeedBugs = []plantedBug{
 	{
 		name: "delete-races-a-page", breaks: StrongReads, seeds: FeedSeeds,
 		file: "engine/owner/history.go",
-		old:  "\t\tcase entry.All:\n\t\t\treturn replaced", new: "\t\tcase entry.All:\n\t\t\tworst = trimmed",
+		old:  "loss == replaced || loss == trimmed && missing != nil", new: "loss != intact && missing != nil",
 	},
 	{
 		name: "trim-beyond-the-end", breaks: RightResults, seeds: FeedSeeds,
@@ -55,8 +55,8 @@ var plantedFeedBugs = []plantedBug{
 	},
 	{
 		name: "reader-not-woken", breaks: ReadersWoken, seeds: FeedSeeds,
-		file: "engine/owner/heads.go",
-		old:  "c.hasEvents || c.loss != intact", new: "c.loss != intact",
+		file: "engine/owner/readers.go",
+		old:  "event.Position >= a.first", new: "event.Position > a.first",
 	},
 	{
 		name: "reader-lost-in-a-failover", breaks: OneReply, seeds: FeedSeeds,
@@ -85,8 +85,23 @@ var plantedFeedBugs = []plantedBug{
 	},
 	{
 		name: "end-of-a-history-not-noted", breaks: TrueCursors, seeds: FeedSeeds,
-		file: "engine/owner/heads.go",
-		old:  "o.noteEnds(h.latest, effect)", new: "",
+		file: "engine/owner/history_end.go",
+		old:  "o.logPrivate(followup.EndKey(ended.Incarnation), noted)", new: "_ = noted",
+	},
+	{
+		name: "first-cursor-skips-a-history", breaks: StrongReads, seeds: FeedSeeds,
+		file: "engine/owner/history.go",
+		old:  " && !o.noneEnded(t, start) {", new: " && false {",
+	},
+	{
+		name: "first-cursor-trusts-memory", breaks: StrongReads, seeds: FeedSeeds,
+		file: "engine/owner/history_empty.go",
+		old:  "!inMemory && o.recent.Covers(since+1)", new: "!inMemory",
+	},
+	{
+		name: "first-cursor-refused-for-an-earlier-end", breaks: StrongReads, seeds: FeedSeeds,
+		file: "engine/owner/notes.go",
+		old:  "max(o.applied.Times.Time, o.applied.Highest)", new: "o.applied.Times.Time",
 	},
 	{
 		name: "tail-taken-for-what-readers-saw", breaks: TrueCursors, seeds: RecoveredFollowUpSeeds,

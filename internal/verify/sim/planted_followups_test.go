@@ -86,7 +86,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "refused-follow-up-dropped", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_target.go",
-		old:  "return tg.refuse(t, encoded[0], err)", new: "return true",
+		old:  "done = tg.refuse(t, encoded[0], err);", new: "done = true;",
 	},
 	{
 		name: "more-cleared-than-was-read", breaks: RefusedKept, seeds: FollowUpSeeds,

@@ -102,12 +102,12 @@ func (w *world) checkPending(m *machine, replica *shard.Replica) {
 			continue
 		}
 		for r := entry.Read(e.Data); r.Next(&write); {
-			if len(write.Client) > 0 && 2*(size-last) >= bound {
+			if len(write.Client) > 0 && !write.IsNote() && 2*(size-last) >= bound {
 				w.violate(Bounded, "%v has logged a write with %d bytes pending", m, size)
 			}
 			encoded := len(entry.AppendWrite(nil, &write))
 			switch size += encoded; {
-			case entry.IsPrivate(write.Key) && write.Key[1] == followup.EndKey(0)[1]:
+			case write.IsNote(), entry.IsPrivate(write.Key) && write.Key[1] == followup.EndKey(0)[1]:
 				last += encoded
 			case write.Erases():
 				last, erased = last-erased+encoded, encoded

@@ -64,7 +64,8 @@ func (w *world) checkFormatSent(from, to *machine, request *api.Request) {
 }
 
 func (w *world) checkFormatLogged(l *ledger, logged *entry.Write) {
-	if !w.isUpgrading() {
+	// To every release, a note is a completion record like any other.
+	if !w.isUpgrading() || logged.IsNote() {
 		return
 	}
 	wr := w.writes[writeID{client: string(logged.Client), seq: logged.Seq}]

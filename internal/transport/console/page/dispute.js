@@ -32,6 +32,7 @@ async function describeOutcome(key, client, seq) {
   if (!client || !seq) return html("p", { class: "warn" }, "A request id is a client and a seq. Give both.");
   const answer = await get("/v1/outcome", { key, client, seq });
   const { outcome = "UNKNOWN", results = [] } = answer.body;
+  if (answer.body.cause === "ID_REUSED") return html("p", { id: "outcome" }, `By a follow-up: ${reasonOf(answer)}`);
   if (outcome === "INVALID" || answer.status === 0) {
     const advice = answer.status === 403 ? ". Only an admin, or a write token in the client's own name, may look up its ids." : "";
     return html("p", { id: "outcome", class: "warn" }, `The id was not looked up: ${reasonOf(answer)}${advice}`);
