@@ -59,8 +59,12 @@ func write(seq uint64) *api.Request {
 var page = &api.Request{Request: &api.Request_History{History: &api.HistoryRequest{}}}
 
 func (r *rig) offer(shard int, request *api.Request) *call.Call {
+	return r.offerAs(0, shard, request)
+}
+
+func (r *rig) offerAs(sender call.Sender, shard int, request *api.Request) *call.Call {
 	c := call.New(request, r)
-	c.Deadline = r.now.Mono + timeout.Call
+	c.Sender, c.Deadline = sender, r.now.Mono+timeout.Call
 	if r.allowance.Offer(r.shards[shard], c) {
 		r.take(shard, c)
 	}
@@ -286,9 +290,9 @@ func TestWithdrawnCallsKeepTheirOrder(t *testing.T) {
 func TestWaitersComeOutInOrder(t *testing.T) {
 	var s Shard
 	for i := range uint64(1000) {
-		s.push(waiter{rank: i * 7919 % 300})
+		s.push(waiter{rank: i * 7919 % 300}, 0, 0)
 	}
-	for last := s.pop(); len(s.waiting) > 0; {
+	for last := s.pop(); len(s.lines) > 0; {
 		next := s.pop()
 		require.True(t, last.before(&next))
 		last = next
@@ -299,7 +303,7 @@ func TestWaitersComeOutInOrder(t *testing.T) {
 func BenchmarkLongQueue(b *testing.B) {
 	var s Shard
 	for rank := uint64(0); b.Loop(); rank++ {
-		if s.push(waiter{rank: rank + rank*7919%1000}); len(s.waiting) > 50_000 {
+		if s.push(waiter{rank: rank + rank*7919%1000}, 0, 0); len(s.unnamed.waiting) > 50_000 {
 			s.pop()
 		}
 	}

@@ -32,19 +32,30 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 		a.admitted += charge.Work
 		return true
 	}
-	if s.work >= q.capacity/2 || q.waiting+a.waiting >= q.capacity {
+	if capacity := q.capacityFor(s, c); s.work >= capacity/2 || q.waiting+a.waiting >= capacity {
 		a.refused++
 		q.limits.table.Hit(limit.CallMemory)
 		q.refuse(c, "too many requests are waiting for this owner", q.Pressure().Delay)
 		return false
 	}
 	rank, hasSeq := q.rank(c)
-	s.push(waiter{rank: rank, hasSeq: hasSeq, until: c.Deadline - timeout.ToFinish, charge: charge, call: c})
+	s.push(waiter{rank: rank, hasSeq: hasSeq, until: c.Deadline - timeout.ToFinish, charge: charge, call: c}, c.Sender, q.floors.of(c.Sender))
 	a.waiting += charge.Work
 	if !s.listed {
 		s.listed, a.listed = true, append(a.listed, s)
 	}
 	return false
+}
+
+// capacityFor keeps a quarter more for senders that have little waiting, as one other could fill the rest through many nodes.
+func (q *Queue) capacityFor(s *Shard, c *call.Call) int {
+	if c.Sender == 0 || c.Charge().Work > batch {
+		return q.capacity
+	}
+	if l := s.lineOf(c.Sender); l != nil && l.work >= batch {
+		return q.capacity
+	}
+	return q.capacity + q.capacity/4
 }
 
 // Progress takes an owner's word on what it has in progress, and on the work that it has finished since its last.
@@ -61,7 +72,7 @@ func (a *Allowance) Progress(s *Shard, inProgress call.Charge, finished int) {
 func (a *Allowance) Withdraw(s *Shard) []*call.Call {
 	calls := slices.Clone(s.TakeGranted())
 	a.waiting -= s.work
-	for len(s.waiting) > 0 {
+	for len(s.lines) > 0 {
 		calls = append(calls, s.pop().call)
 	}
 	return calls

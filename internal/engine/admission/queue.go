@@ -35,6 +35,7 @@ type Queue struct {
 	// listed has the shards that may have calls waiting, and ready is scratch space for those that may admit them.
 	listed []*Shard
 	ready  oldestFirst
+	floors floors
 
 	congested  bool
 	waiting    int
@@ -152,12 +153,12 @@ func (q *Queue) setsAside(s *Shard) bool {
 	return q.stalled >= q.limits.table.Of(limit.FirstInProgress) && s.stalled(q.now.Mono)
 }
 
-func (q *Queue) isReady(s *Shard) bool { return len(s.waiting) > 0 && q.takes(s) }
+func (q *Queue) isReady(s *Shard) bool { return len(s.lines) > 0 && q.takes(s) }
 
 // grant admits the oldest calls, and returns the room that is left.
 func (q *Queue) grant(room call.Charge, granted func(*Shard)) call.Charge {
 	q.listed = slices.DeleteFunc(q.listed, func(s *Shard) bool {
-		s.listed = len(s.waiting) > 0
+		s.listed = len(s.lines) > 0
 		return !s.listed
 	})
 	q.ready = q.ready[:0]
@@ -207,13 +208,16 @@ func (q *Queue) feedHotShards(kept call.Charge) {
 }
 
 func (q *Queue) admitOldest(s *Shard) call.Charge {
-	w := s.pop()
+	l := s.lines[0]
+	w := s.take(l)
 	// A client that resends on a timer has several copies waiting. They have one rank, and go in as one.
-	for len(s.waiting) > 0 && s.waiting[0].rank == w.rank && w.call.IsCopy(s.waiting[0].call) {
-		other := s.pop()
+	for len(l.waiting) > 0 && l.waiting[0].rank == w.rank && w.call.IsCopy(l.waiting[0].call) {
+		other := s.take(l)
 		q.waiting -= other.charge.Work
 		w.call.Join(other.call)
 	}
+	q.floors.raise(l, w.charge.Work, q.now.Cluster)
+	s.settle(l)
 	s.granted = append(s.granted, w.call)
 	s.begin(w.charge, q.now.Mono)
 	q.waiting -= w.charge.Work
@@ -231,8 +235,8 @@ func (q *Queue) survey() {
 		if !q.setsAside(s) {
 			spread += min(s.work, enough/hotShards+1)
 		}
-		if len(s.waiting) > 0 && !q.setsAside(s) {
-			q.oldest, q.oldestWrite = older(q.oldest, s.waiting[0].rank), older(q.oldestWrite, s.waiting.oldestWrite(0))
+		if len(s.lines) > 0 && !q.setsAside(s) {
+			q.oldest, q.oldestWrite = older(q.oldest, s.lines[0].rank()), older(q.oldestWrite, s.lines.oldestWrite())
 		}
 	}
 	q.long = spread >= enough
@@ -245,18 +249,10 @@ func older(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 // waited long enough to be sent again at once, and will then be the oldest.
 func (q *Queue) expire() {
 	for _, s := range q.listed {
-		before := len(s.waiting)
-		s.waiting = slices.DeleteFunc(s.waiting, func(w waiter) bool {
-			if q.now.Mono < w.until {
-				return false
-			}
-			s.work, q.waiting = s.work-w.charge.Work, q.waiting-w.charge.Work
+		for _, w := range s.takeOverdue(q.now.Mono) {
+			q.waiting -= w.charge.Work
 			q.refusals++
 			q.refuse(w.call, "the request has waited too long for the owner", 0)
-			return true
-		})
-		if len(s.waiting) < before {
-			s.waiting.restore()
 		}
 	}
 }

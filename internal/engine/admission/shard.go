@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -11,7 +13,10 @@ import (
 type Shard struct {
 	ID uint32
 
-	waiting waiters
+	// lines has those in which calls wait.
+	lines   lines
+	named   map[call.Sender]*line
+	unnamed line
 	// work is that of the calls that wait.
 	work     int
 	arrivals uint64
@@ -25,84 +30,87 @@ type Shard struct {
 	movedAt time.Duration
 }
 
-// waiter has all that the queue needs to know of a call, whose own memory goes cold.
-type waiter struct {
-	// rank is a cluster time. Arrival breaks ties, so that a client's calls keep their order.
-	rank, arrival uint64
-	hasSeq        bool
-	// until is the last moment at which admitting it is worth while.
-	until  time.Duration
-	charge call.Charge
-	call   *call.Call
-}
-
-func (w *waiter) before(other *waiter) bool {
-	return w.rank < other.rank || w.rank == other.rank && w.arrival < other.arrival
-}
-
-// waiters is a heap, with the oldest on top. Package container/heap would allocate for each call, and take twice as long.
-type waiters []waiter
-
-// rise puts w at i, or above it.
-func (ws waiters) rise(i int, w waiter) {
-	for ; i > 0 && w.before(&ws[(i-1)/2]); i = (i - 1) / 2 {
-		ws[i] = ws[(i-1)/2]
+// lineOf returns the line of a sender that has calls waiting, or nil.
+func (s *Shard) lineOf(sender call.Sender) *line {
+	if sender == 0 && len(s.unnamed.waiting) > 0 {
+		return &s.unnamed
 	}
-	ws[i] = w
+	return s.named[sender]
 }
 
-// replaceTop moves the gap down to a leaf first, as w is among the youngest.
-func (ws waiters) replaceTop(w waiter) {
-	i := 0
-	for child := 1; child < len(ws); i, child = child, 2*child+1 {
-		if child+1 < len(ws) && ws[child+1].before(&ws[child]) {
-			child++
-		}
-		ws[i] = ws[child]
-	}
-	ws.rise(i, w)
-}
-
-// oldestWrite returns the rank of the oldest write from i down, or 0. It looks only
-// near the top: where so many reads are ahead of the writes, the next need not be.
-func (ws waiters) oldestWrite(i int) uint64 {
-	switch {
-	case i >= min(len(ws), 2*batch-1):
-		return 0
-	case ws[i].hasSeq:
-		return ws[i].rank
-	}
-	return older(ws.oldestWrite(2*i+1), ws.oldestWrite(2*i+2))
-}
-
-func (ws waiters) restore() {
-	for i, w := range ws {
-		ws.rise(i, w)
-	}
-}
-
-func (s *Shard) push(w waiter) {
+// push adds a call to its sender's line. If that is new, it starts at floor.
+func (s *Shard) push(w waiter, sender call.Sender, floor uint64) {
 	w.arrival = s.arrivals
 	s.arrivals++
-	s.waiting, s.work = append(s.waiting, w), s.work+w.charge.Work
-	s.waiting.rise(len(s.waiting)-1, w)
+	s.work += w.charge.Work
+	if l := s.lineOf(sender); l != nil {
+		l.push(w)
+		heap.Fix(&s.lines, l.index)
+		return
+	}
+	l := &s.unnamed
+	if sender != 0 {
+		if s.named == nil {
+			s.named = map[call.Sender]*line{}
+		}
+		l = &line{sender: sender, floor: floor}
+		s.named[sender] = l
+	}
+	l.turn = w.arrival
+	l.push(w)
+	heap.Push(&s.lines, l)
 }
 
-func (s *Shard) pop() waiter {
-	end := len(s.waiting) - 1
-	top, last := s.waiting[0], s.waiting[end]
-	s.waiting[end] = waiter{}
-	s.waiting, s.work = s.waiting[:end], s.work-top.charge.Work
-	if end > 0 {
-		s.waiting.replaceTop(last)
-	} else if cap(s.waiting) > batch {
-		s.waiting = nil
+// take removes the oldest call of a line. Then the line must be settled.
+func (s *Shard) take(l *line) waiter {
+	w := l.waiting.pop()
+	s.work, l.work = s.work-w.charge.Work, l.work-w.charge.Work
+	return w
+}
+
+// settle finds a line its place again, behind those of the same rank.
+func (s *Shard) settle(l *line) {
+	if len(l.waiting) > 0 {
+		l.turn = s.arrivals
+		s.arrivals++
+		heap.Fix(&s.lines, l.index)
+		return
 	}
-	return top
+	heap.Remove(&s.lines, l.index)
+	delete(s.named, l.sender)
+	if len(s.lines) == 0 && cap(s.lines) > batch {
+		s.lines, s.named = nil, nil
+	}
+}
+
+// pop removes the call whose turn it is.
+func (s *Shard) pop() waiter {
+	l := s.lines[0]
+	defer s.settle(l)
+	return s.take(l)
+}
+
+// takeOverdue removes the calls that are no longer worth admitting, and returns them.
+func (s *Shard) takeOverdue(now time.Duration) (overdue []waiter) {
+	for _, l := range slices.Clone(s.lines) {
+		before := len(overdue)
+		l.waiting = slices.DeleteFunc(l.waiting, func(w waiter) bool {
+			if now < w.until {
+				return false
+			}
+			overdue, s.work, l.work = append(overdue, w), s.work-w.charge.Work, l.work-w.charge.Work
+			return true
+		})
+		if len(overdue) > before {
+			l.waiting.restore()
+			s.settle(l)
+		}
+	}
+	return overdue
 }
 
 // Holds reports whether the shard has calls that its owner has not been given.
-func (s *Shard) Holds() bool { return len(s.waiting)+len(s.granted) > 0 }
+func (s *Shard) Holds() bool { return len(s.lines)+len(s.granted) > 0 }
 
 // TakeGranted returns the calls that the queue has admitted. The list is good until the next round.
 func (s *Shard) TakeGranted() []*call.Call {
@@ -123,12 +131,12 @@ func (s *Shard) stalled(now time.Duration) bool {
 	return s.inProgress.Work > 0 && now-s.movedAt > timeout.InProgress
 }
 
-// oldestFirst is a heap of shards, by their oldest calls.
+// oldestFirst is a heap of shards, by their first lines.
 type oldestFirst []*Shard
 
 func (ss oldestFirst) Len() int           { return len(ss) }
 func (ss oldestFirst) Swap(i, j int)      { ss[i], ss[j] = ss[j], ss[i] }
-func (ss oldestFirst) Less(i, j int) bool { return ss[i].waiting[0].rank < ss[j].waiting[0].rank }
+func (ss oldestFirst) Less(i, j int) bool { return ss[i].lines[0].rank() < ss[j].lines[0].rank() }
 func (ss *oldestFirst) Push(s any)        { *ss = append(*ss, s.(*Shard)) }
 
 func (ss *oldestFirst) Pop() any {

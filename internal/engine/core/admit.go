@@ -30,6 +30,9 @@ func (c *Core) arrive(next *call.Call) {
 		next.Refuse(api.Cause_MALFORMED, "the cluster has no such shard")
 		return
 	}
+	if c.layout.Formats.InUse < cluster.AuditedFormat {
+		next.Sender = 0 // It could not be forwarded, and direct calls must not fare differently.
+	}
 	next.Deadline = c.now.Mono + timeout.Call
 	l := c.laneOf(shard)
 	l.calls = append(l.calls, arrival{slot: c.slots[shard], call: next})

@@ -74,7 +74,7 @@ func (r *Router) sendFlight(f *flight) {
 	} else {
 		body = f.call.AppendRequest(body)
 	}
-	r.sendBody(f.to, f.kind, r.env.FirstID+f.number, body)
+	r.sendBody(f.to, wire.Message{Kind: f.kind, ID: r.env.FirstID + f.number, Body: body, Sender: uint32(f.call.Sender)})
 }
 
 // Replied takes the reply to a forwarded call.

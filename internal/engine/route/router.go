@@ -216,11 +216,11 @@ func (r *Router) addHint(e *api.Encoded) {
 }
 
 // sendBody takes body as the scratch space for the next.
-func (r *Router) sendBody(to cluster.NodeID, kind wire.Kind, id uint64, body []byte) {
+func (r *Router) sendBody(to cluster.NodeID, m wire.Message) {
 	const maxScratch = 64 << 10
-	r.send(to, wire.Message{Kind: kind, ID: id, Body: body})
-	if cap(body) <= maxScratch {
-		r.env.scratch = body
+	r.send(to, m)
+	if cap(m.Body) <= maxScratch {
+		r.env.scratch = m.Body
 	}
 }
 

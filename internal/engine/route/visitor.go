@@ -90,7 +90,7 @@ func linkFull() *api.Response {
 }
 
 func (v *visitor) send(response []byte) {
-	v.router.sendBody(v.from, wire.Reply, v.id, response)
+	v.router.sendBody(v.from, wire.Message{Kind: wire.Reply, ID: v.id, Body: response})
 	v.leave()
 }
 

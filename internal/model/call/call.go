@@ -31,6 +31,8 @@ type Call struct {
 	// Forwarded marks a call from another node. It is never forwarded again.
 	Forwarded  bool
 	allowsPage bool
+	// Sender is who asks.
+	Sender Sender
 	// Deadline is on the node's monotonic clock.
 	Deadline time.Duration
 

@@ -53,7 +53,7 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 		s.charge = writeCharge(len(message), 1)
 	}
 	b.text = text
-	s.Replier, s.Forwarded, s.Deadline = replier, false, 0
+	s.Replier, s.Forwarded, s.Sender, s.Deadline = replier, false, 0, 0
 	s.tag, s.request, s.encoded = p.Tag, nil, append(room, message...)
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // connectionsPerClient is few enough that one client's requests and answers
@@ -34,6 +35,7 @@ const (
 // gains nothing by opening more. Without tokens it is nil, and each connection
 // counts as a client.
 type account struct {
+	sender call.Sender
 	// open is the work of its open calls.
 	open        atomic.Int64
 	chores      *rate.Limiter
@@ -54,7 +56,7 @@ func (as *accounts) join(grant *token.Grant) *account {
 	defer as.mu.Unlock()
 	a, chores := as.byName[grant.Name], grant.Clients*choresPerClient
 	if a == nil {
-		a = &account{chores: rate.NewLimiter(rate.Limit(chores), chores), buffered: as.buffered.part()}
+		a = &account{sender: call.SenderOf(grant.Name), chores: rate.NewLimiter(rate.Limit(chores), chores), buffered: as.buffered.part()}
 		as.byName[grant.Name] = a
 	}
 	if int(a.connections.Load()) >= grant.Clients*connectionsPerClient {
@@ -123,6 +125,14 @@ func (p *pass) openWork() int64 {
 		return 0
 	}
 	return p.account.open.Load() / int64(p.grant.Clients)
+}
+
+// sender returns the name under which the pass's calls take their turns at owners.
+func (p *pass) sender() call.Sender {
+	if p.account == nil {
+		return 0
+	}
+	return p.account.sender
 }
 
 func (a *account) countOpen(work int64) {

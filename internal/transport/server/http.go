@@ -149,6 +149,7 @@ func (d *door) awaitEvent(ctx context.Context, p *pass, history *api.HistoryRequ
 func (d *door) ask(p *pass, request *api.Request) *api.Response {
 	c := &httpCall{quota: d.quota, account: p.account, reply: make(chan *api.Response, 1)}
 	c.call.Reset(request, c)
+	c.call.Sender = p.sender()
 	c.count(1)
 	d.backend.Submit(&c.call)
 

@@ -132,7 +132,7 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 	if brief.IsWrite() {
 		c.original = st.copies.note(message, brief.Seq, time.Duration(server.window.Load()), now)
 	}
-	c.load = loadOf(&c.call.Call)
+	c.load, c.call.Sender = loadOf(&c.call.Call), st.pass.sender()
 	st.countOpen(c.load, 1)
 	return true
 }

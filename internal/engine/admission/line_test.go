@@ -1,0 +1,74 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+const honest call.Sender = 1000
+
+func TestHostileSendersShutOutNobody(t *testing.T) {
+	backdated := func(*rig) *api.Request { return write(epoch - 600e6) }
+	for name, attack := range map[string]struct {
+		senders, shards, each int
+		request               func(*rig) *api.Request
+	}{
+		"backdated writes":        {1, 1, 100, backdated},
+		"one for each shard":      {1, 100, 1, backdated},
+		"many names":              {200, 1, 5, backdated},
+		"a minute's worth":        {1, 1, 5000, func(r *rig) *api.Request { return write(r.now.Cluster) }},
+		"a minute's worth, reads": {1, 1, 5000, func(*rig) *api.Request { return page }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, attack.shards, 1<<30)
+			r.limits.table.Set(limit.RoundWork, 4)
+			step := func() {
+				r.allowance.room = call.Charge{}
+				for sender := range call.Sender(attack.senders) {
+					for shard, s := range r.shards {
+						for l := s.lineOf(sender + 1); l == nil || len(l.waiting) < attack.each; l = s.lineOf(sender + 1) {
+							r.offerAs(sender+1, shard, attack.request(r))
+						}
+					}
+				}
+				r.finishAll()
+				r.round(10 * time.Millisecond)
+			}
+			for range 100 {
+				step()
+			}
+			for _, request := range []func() *api.Request{func() *api.Request { return write(r.now.Cluster) }, func() *api.Request { return page }} {
+				r.allowance.room = call.Charge{}
+				for c, began := r.offerAs(honest, 0, request()), r.now.Mono; !slices.Contains(r.order, c); step() {
+					r.Less(r.now.Mono-began, 2*maxHeadStart)
+				}
+			}
+		})
+	}
+}
+
+func TestAFullQueueHasRoomForANewcomer(t *testing.T) {
+	r := newRig(t, 1, 32<<20)
+	for r.refused == 0 {
+		r.offerAs(1, 0, write(epoch-600e6))
+	}
+	r.offerAs(honest, 0, write(epoch))
+	r.Equal(1, r.refused)
+}
+
+func TestSendersThatAskForLittleGoOldestFirst(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	request := write(epoch - 3e6)
+	fresh, retried, next := r.offerAs(1, 0, write(epoch-1)), r.offerAs(2, 0, request.CloneVT()), r.offerAs(2, 0, write(epoch-2))
+	r.offerAs(2, 0, request)
+	delivery := r.offer(0, write(epoch-3))
+	r.round(time.Millisecond)
+	r.Equal([]*call.Call{retried, delivery, next, fresh}, r.order)
+	r.Equal(1, retried.Copies())
+	r.Zero(r.waiting + r.shards[0].work + len(r.shards[0].named))
+}

@@ -1,0 +1,10 @@
+package call
+
+import "github.com/cespare/xxhash/v2"
+
+// Sender stands for the name in a token. It is the same on every node, and serves only to share
+// things out fairly, so two names may have one. Zero is for a call that showed no token.
+type Sender uint32
+
+// SenderOf returns the Sender of a name.
+func SenderOf(name string) Sender { return max(Sender(xxhash.Sum64String(name)), 1) }
