@@ -1,6 +1,6 @@
 # one-token-stops-follow-ups
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of access, after 1.0.0.
 
@@ -12,6 +12,12 @@ and its next write gets UNKNOWN, QUEUE_FULL at every retry. That lasts after the
 **Cause**, by the lines of 1.0.0. the list and the queue are shared by all clients with no share for each: owner/followup_target.go:168-172 (`refuse` stops the whole line when the list is full),
 followup/queue.go:130-136 (`HasRoom` is by target only), owner/followup_source.go:32-40.
 
-**Fix.** None has been tried yet.
+**Fix.** A follow-up that cannot apply no longer waits for room. Beyond the ring of 1,024 the list goes on in places of its own, until it is empty again (`followup/format.go`). None is dropped, and it is cleared in steps.
+A share of the list for each name would not have done: a line between two shards is in order, so whatever waits in it holds up all names.
 
-**Test.** `test/known/one-token-stops-follow-ups`, which is expected to fail.
+A name could still keep a source's queue full, by writing faster than it drains. So there is a reserve of an eighth more, of which one name may have a 128th of what is left (`followup/queue.go`). The name is the client's up to its slash, which a token vouches for.
+
+**Cost.** The longer list needs format 4: until `upgrade finalize` a full one holds its sources up as before. Only the disk bounds it, as it does histories. A queue may have 18 MiB.
+The reserve is for small follow-ups. Some hundreds of hostile names could use it up, for as long as they write faster than the queue drains.
+
+**Test.** `TestRefusedFollowUpsHoldUpNoOthers` and `TestNamesThatFillTheQueueLeaveRoomForOthers` in `internal/engine/owner`. The simulator's seeds with follow-ups shrink the ring to 1 or 3, and so go beyond it.

@@ -1,6 +1,6 @@
 # unread-answers
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of access, after 1.0.0.
 
@@ -11,6 +11,10 @@ read of one event of 1 KiB is refused for as long as they go on (25 s here).
 **Cause**, by the lines of 1.0.0. internal/transport/server/buffers.go:15 gives each name half of the node's count, so two fill it, and then
 outbox.go:51 refuses every answer over 256 bytes to everybody. The script uses one node with --memory 512MiB.
 
-**Fix.** None has been tried yet.
+**Fix.** Once five eighths of that memory are taken, a name may hold only an eighth of what is still free. Enough names would use up that too, so ten times a second the streams of the names that hold the most are closed, until a quarter is free (`server/buffers.go`).
+Without tokens, each stream or request counts as a name.
 
-**Test.** `test/known/unread-answers`, which is expected to fail.
+**Cost.** Large requests and answers are refused a little sooner, and a node whose buffers are three quarters full closes streams. Requests over HTTP and gRPC are held to the same shares, but only their time-outs end them:
+some dozens of hostile names could still keep out large pages that way, and about a hundred all but the smallest.
+
+**Test.** `TestUnreadAnswersLeaveRoomForANewcomer` in `internal/transport/server`, with up to 1,000 names.

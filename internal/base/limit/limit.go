@@ -65,13 +65,14 @@ const (
 	FetchShards
 	Fetches
 
-	// QueueBytes bounds the follow-ups that a shard has queued. A write with more is refused.
+	// QueueBytes bounds the follow-ups that a shard has queued. A write with more is refused, unless its name has few of them.
 	QueueBytes
 	// QueueMemory bounds those that one lane's owners keep in memory. Others are read from the store.
 	QueueMemory
 	// DeliveryBytes closes a delivery. Later follow-ups wait for its answer.
 	DeliveryBytes
-	// RefusedFollowUps bounds a shard's list of those that could not apply. The next such one waits at its source.
+	// RefusedFollowUps bounds the ring that has a shard's list of those that could not apply. More
+	// get places of their own. In a format without those, the next such one waits at its source.
 	RefusedFollowUps
 
 	// WaitingReads bounds the reads that wait for an event at a node's owners, through whichever nodes they came. More are refused.

@@ -23,6 +23,8 @@ const (
 	// refusedPlaces is the size of the ring that holds the refused, and so at least
 	// limit.RefusedFollowUps. It is part of the format.
 	refusedPlaces = 1 << 10
+	// MaxSpilled is how many places there are beyond the ring. No disk holds so many.
+	MaxSpilled = 1<<32 - refusedPlaces
 	// endPlaces bounds the ends of feeds that a shard keeps. It is part of the format too.
 	endPlaces = 4093
 )
@@ -53,8 +55,13 @@ func MarkKey(source uint32) Key { return keyOf(kindMark, source) }
 // ReceiptKey is where a source keeps its receipt from a target.
 func ReceiptKey(target uint32) Key { return keyOf(kindReceipt, target) }
 
-// RefusedKey is where the refused follow-up at a position is, until it is cleared.
-func RefusedKey(position uint64) Key { return keyOf(kindRefused, uint32(position%refusedPlaces)) }
+// RefusedKey is where the refused follow-up at a position is, until it is cleared. Spill is the State's.
+func RefusedKey(position, spill uint64) Key {
+	if spill != 0 && position >= spill {
+		return keyOf(kindRefused, uint32(refusedPlaces+position-spill))
+	}
+	return keyOf(kindRefused, uint32(position%refusedPlaces))
+}
 
 // EndKey is where the last position of a feed is, once that incarnation is gone.
 func EndKey(incarnation uint64) Key { return keyOf(kindEnd, uint32(incarnation%endPlaces)) }
@@ -67,12 +74,19 @@ type State struct {
 	Slots uint32
 	// The list of refused follow-ups has the positions above Cleared, up to Refused.
 	Cleared, Refused uint64
+	// Spill is the first position that found the ring full, or 0. It and all later ones have places beyond
+	// the ring, until the list is empty again. It needs cluster.AuditedFormat.
+	Spill uint64
 }
 
 // Append appends the state's head to buf.
 func (s State) Append(buf []byte) []byte {
 	buf = codec.AppendFixed(append(buf, record.OpaqueMark), s.Last)
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buf, s.Slots), s.Cleared), s.Refused)
+	buf = codec.AppendUint(codec.AppendUint(codec.AppendUint(buf, s.Slots), s.Cleared), s.Refused)
+	if s.Spill != 0 {
+		buf = codec.AppendUint(buf, s.Spill)
+	}
+	return buf
 }
 
 // ReadState reads what Append wrote, or a head that was never written.
@@ -82,6 +96,9 @@ func ReadState(head []byte) (State, error) {
 	}
 	r := codec.NewReader(head[1:])
 	s := State{Last: r.Fixed(), Slots: uint32(r.Uint()), Cleared: r.Uint(), Refused: r.Uint()}
+	if r.More() {
+		s.Spill = r.Uint()
+	}
 	return s, r.Err()
 }
 

@@ -4,22 +4,36 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // overhead is what a follow-up counts for besides its bytes, so that bounds on bytes bound counts too.
 const overhead = 192
+
+// reservePart is how much of what is left in the reserve one sender may have: see HasRoom.
+const reservePart = 128
 
 // Item is a queued follow-up.
 type Item struct {
 	Number, Term uint64
 	Slot         uint32
 	Size         uint32
+	// Sender is the name that its write was made under.
+	Sender call.Sender
 	// Data is an encoded api.QueuedFollowUp, or nil if only the slot has it.
 	Data []byte
 }
 
 func (i *Item) weight() int { return int(i.Size) + overhead }
+
+// SenderOf returns the name that an encoded api.QueuedFollowUp was made under.
+func SenderOf(data []byte) call.Sender {
+	var queued api.Plain
+	queued.BeginQueued(data) // It reads the client, whatever follows.
+	return call.SenderOfClient(queued.Client)
+}
 
 // line is what waits for one target, in order.
 type line struct {
@@ -62,6 +76,8 @@ type Queue struct {
 
 	lines         map[uint32]*line
 	count, weight int
+	// bySender has the parts of weight that are not 0.
+	bySender map[call.Sender]int
 	// last is the highest number given, and committed the highest that may be sent.
 	last, committed uint64
 	uncommitted     []uncommitted
@@ -92,7 +108,7 @@ type Found struct {
 func NewQueue(limits *limit.Table, memory *Memory, host Host, state State, found []Found, isNew bool) *Queue {
 	q := &Queue{
 		limits: limits, memory: memory, host: host, marks: map[uint32]Mark{}, allMarks: isNew,
-		lines: map[uint32]*line{}, last: state.Last, slots: state.Slots,
+		lines: map[uint32]*line{}, bySender: map[call.Sender]int{}, last: state.Last, slots: state.Slots,
 	}
 	slices.SortFunc(found, func(a, b Found) int { return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.Slot, a.Slot)) })
 	for _, f := range found {
@@ -127,18 +143,21 @@ func (q *Queue) Oldest() (oldest uint64) {
 
 // HasRoom reports whether a write may have a follow-up for target. Each target may
 // take as much as is still free, so one that is away leaves room for the others.
-func (q *Queue) HasRoom(target uint32) bool {
+//
+// One sender could keep that full. So an eighth more is reserved for those that would have very little queued, with size added.
+func (q *Queue) HasRoom(target uint32, sender call.Sender, size int) bool {
 	taken := q.weight
 	if l := q.lines[target]; l != nil {
 		taken += l.weight
 	}
-	return !q.limits.Reached(limit.QueueBytes, taken)
+	left := q.limits.Of(limit.QueueBytes)*9/8 - taken
+	return !q.limits.Reached(limit.QueueBytes, taken) || q.bySender[sender]+size+overhead <= left/reservePart
 }
 
 // Add queues a follow-up whose write is logged at a shard time, in a term. The caller must log it in the
 // item's slot, in the same entry, and the state too if Slots has changed. The queue may keep data.
 func (q *Queue) Add(target uint32, data []byte, time, term uint64) Item {
-	item := Item{Number: max(q.last+1, time), Term: term, Slot: q.takeSlot(), Size: uint32(len(data))}
+	item := Item{Number: max(q.last+1, time), Term: term, Slot: q.takeSlot(), Size: uint32(len(data)), Sender: SenderOf(data)}
 	if l := q.lines[target]; (l == nil || !l.failing) && !q.limits.Reached(limit.QueueMemory, int(*q.memory)) {
 		item.Data = data
 		*q.memory += Memory(len(data))
@@ -169,6 +188,7 @@ func (q *Queue) push(target uint32, item Item) {
 	l := q.line(target)
 	l.items, l.weight = append(l.items, item), l.weight+item.weight()
 	q.count, q.weight, q.last = q.count+1, q.weight+item.weight(), max(q.last, item.Number)
+	q.bySender[item.Sender] += item.weight()
 	q.uncommitted = append(q.uncommitted, uncommitted{item.Number, l})
 }
 
@@ -186,6 +206,9 @@ func (q *Queue) Commit(number uint64) {
 func (q *Queue) shift(l *line) (slot uint32) {
 	item := &l.items[0]
 	q.count, q.weight, l.weight = q.count-1, q.weight-item.weight(), l.weight-item.weight()
+	if q.bySender[item.Sender] -= item.weight(); q.bySender[item.Sender] == 0 {
+		delete(q.bySender, item.Sender)
+	}
 	q.forget(item)
 	l.items = l.items[1:]
 	return item.Slot

@@ -38,6 +38,8 @@ type Env struct {
 	Congested bool
 	// Overloaded means that calls are queueing for admission.
 	Overloaded bool
+	// MaySpill means that the format lets a list of refused follow-ups grow beyond its ring.
+	MaySpill bool
 	// Closed means that the cluster is being restored.
 	Closed bool
 	// NotesEnds means that all nodes note the ends of histories, so that a cursor may rely on it.

@@ -15,7 +15,7 @@ import (
 // a target (followup_target.go), and a list of the refused (followup_refused.go).
 // The list also has what a forced recovery has cost (followup_reconcile.go).
 
-// slotsAtOnce bounds the slots that one job reads, and that one tick sweeps.
+// slotsAtOnce bounds the slots that one job reads, that one tick sweeps, and the refused that one step clears.
 const slotsAtOnce = 256
 
 // followUps is what an owner knows of its shard's private records, pending entries included.
@@ -52,7 +52,7 @@ func (o *Owner) FollowUps() (counts cluster.FollowUps) {
 
 func (f *followUps) state() followup.State {
 	queue := f.source.queue
-	return followup.State{Last: queue.Last(), Slots: queue.Slots(), Cleared: f.refused.cleared, Refused: f.refused.last}
+	return followup.State{Last: queue.Last(), Slots: queue.Slots(), Cleared: f.refused.cleared, Refused: f.refused.last, Spill: f.refused.spill}
 }
 
 // awaitFollowUps reports whether the private records are known. If not, t is decided again when they are.
@@ -92,7 +92,7 @@ func (o *Owner) loadSlots(kept followup.State, found []followup.Found) {
 			if err != nil {
 				return err
 			}
-			item := followup.Item{Number: slot.Number, Term: slot.Term, Slot: index, Size: uint32(len(slot.Data))}
+			item := followup.Item{Number: slot.Number, Term: slot.Term, Slot: index, Size: uint32(len(slot.Data)), Sender: followup.SenderOf(slot.Data)}
 			found = append(found, followup.Found{Item: item, Target: slot.Target})
 		}
 		return nil
@@ -102,7 +102,7 @@ func (o *Owner) loadSlots(kept followup.State, found []followup.Found) {
 func (o *Owner) startFollowUps(kept followup.State, found []followup.Found) {
 	f := o.followUps
 	f.target.marks = map[uint32]followup.Mark{}
-	f.refused.cleared, f.refused.last = kept.Cleared, kept.Refused
+	f.refused.cleared, f.refused.last, f.refused.spill = kept.Cleared, kept.Refused, kept.Spill
 	f.source.queue = followup.NewQueue(o.env.Limits, &o.env.queueMemory, &f.source, kept, found, f.target.allMarks)
 	f.source.sweepAt = o.env.Now.Mono + sweepSlotsPeriod
 	f.source.send()

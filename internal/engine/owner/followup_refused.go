@@ -14,6 +14,8 @@ type refusedList struct {
 	owner *Owner
 	// It has the positions above cleared, up to last.
 	cleared, last uint64
+	// spill is followup.State's.
+	spill uint64
 }
 
 func (l *refusedList) len() int { return int(l.last - l.cleared) }
@@ -24,8 +26,17 @@ func refusedOf(encoded []byte, reason string) *api.RefusedFollowUp {
 	return &api.RefusedFollowUp{Reason: reason, Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp}
 }
 
-func (l *refusedList) isFull() bool {
+func (l *refusedList) ringIsFull() bool {
 	return l.owner.env.Limits.Reached(limit.RefusedFollowUps, l.len())
+}
+
+// isFull is hardly ever true once the list may spill. A follow-up that waited for room would hold up all
+// behind it, and any client can make such. It takes no more of the disk here than if it had applied.
+func (l *refusedList) isFull() bool {
+	if l.spill != 0 {
+		return l.last+1-l.spill >= followup.MaxSpilled
+	}
+	return !l.owner.env.MaySpill && l.ringIsFull()
 }
 
 func (l *refusedList) fullAnswer() *api.Answer {
@@ -36,23 +47,29 @@ func (l *refusedList) fullAnswer() *api.Answer {
 // add lists one more. The caller must log the state in the same entry.
 func (l *refusedList) add(refused *api.RefusedFollowUp) {
 	o := l.owner
+	if l.spill == 0 && l.ringIsFull() {
+		l.spill = l.last + 1
+	}
 	l.last++
 	refused.Position, refused.Time = l.last, o.times().Time
-	o.logPrivate(followup.RefusedKey(refused.Position), followup.AppendRefused(o.env.privateHead, refused))
+	o.logPrivate(followup.RefusedKey(refused.Position, l.spill), followup.AppendRefused(o.env.privateHead, refused))
 }
 
 // clear drops the list up to a position. To do so twice is harmless, as positions are not used again.
 func (l *refusedList) clear(t *task, through uint64) {
 	o := l.owner
-	switch {
-	case !o.HasRoom():
-		o.awaitRoom(t)
-		return
-	case l.cleared < min(through, l.last):
+	for through = min(through, l.last); l.cleared < through; {
+		if !o.HasRoom() {
+			o.awaitRoom(t)
+			return
+		}
 		o.inOneEntry(func() {
-			for l.cleared < min(through, l.last) {
+			for range min(through-l.cleared, slotsAtOnce) {
 				l.cleared++
-				o.logBlank(followup.RefusedKey(l.cleared))
+				o.logBlank(followup.RefusedKey(l.cleared, l.spill))
+			}
+			if l.len() == 0 {
+				l.spill = 0
 			}
 			o.logFollowUpState()
 		})
@@ -71,7 +88,7 @@ func (o *Owner) listRefused(t *task, from uint64) {
 				break
 			}
 			var refused *api.RefusedFollowUp
-			refused, err = readPrivate(store, o.shard, followup.RefusedKey(position), followup.ReadRefused)
+			refused, err = readPrivate(store, o.shard, followup.RefusedKey(position, kept.Spill), followup.ReadRefused)
 			// It may have been cleared since the state was read.
 			if refused.GetPosition() == position {
 				page.Refused, size = append(page.Refused, refused), size+refused.SizeVT()

@@ -30,8 +30,10 @@ type source struct {
 
 // mayQueue reports whether a fresh write's follow-ups can be queued now. If not, the task is answered.
 func (s *source) mayQueue(t *task, then [][]byte) bool {
+	sender, size := call.SenderOfClient(t.call.Brief().Client()), 0
 	for _, f := range then {
-		if target := s.targetOf(f); !s.queue.HasRoom(target) {
+		size += len(f)
+		if target := s.targetOf(f); !s.queue.HasRoom(target, sender, size) {
 			s.owner.answer(t, api.Refusal(api.Cause_QUEUE_FULL, fmt.Sprintf("too many follow-ups are waiting for shard %d", target)))
 			return false
 		}

@@ -1,9 +1,22 @@
 package server
 
-import "sync/atomic"
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+)
 
-// buffers counts the bytes that are held in large requests that are still arriving, and in answers that are not yet sent.
-// Only the client can free those. So each token's name has a count within the node's, and can't take what the others need.
+// Bytes are held in large requests that are still arriving, and in answers that are not yet sent. Only the client
+// can free those. So each token's name has a count within the node's, and can't take what the others need:
+//
+//   - While the node has plenty, a name may hold half of the node's limit.
+//   - After that, it may hold a small part of what is still free.
+//   - Enough names could use up even that. So those that hold the most lose their streams, until a quarter is free.
+
+// scarcePart is that small part.
+const scarcePart = 8
+
+// buffers counts such bytes.
 type buffers struct {
 	atomic.Int64
 	limit int64
@@ -14,20 +27,51 @@ type buffers struct {
 // part returns a new count, which may have half of b.
 func (b *buffers) part() *buffers { return &buffers{limit: b.limit / 2, node: b} }
 
-// take counts more bytes, or fewer if they are negative, and reports whether the limits hold.
+// take counts more bytes in a part, or fewer if they are negative, and reports whether the limits hold.
 func (b *buffers) take(bytes int64) (fits bool) {
-	fitsNode := b.node == nil || b.node.take(bytes)
-	return b.Add(bytes) <= b.limit && fitsNode
+	b.node.Add(bytes)
+	b.Add(bytes)
+	return b.hasRoom(0)
 }
 
-func (b *buffers) full() bool { return b.Load() > b.limit || b.node != nil && b.node.full() }
+// hasRoom reports whether a part may take so many more bytes.
+func (b *buffers) hasRoom(bytes int64) bool {
+	held, free := b.Load(), b.node.limit-b.node.Load()
+	return held <= b.limit && (free >= b.node.limit*3/8 || held+bytes <= free/scarcePart)
+}
 
-func (b *buffers) ample() bool { return b.Load() < b.limit/2 && (b.node == nil || b.node.ample()) }
+func (b *buffers) ample() bool { return b.Load() < b.limit/2 && b.node.Load() < b.node.limit/2 }
 
-// buffersOf returns the count that a client's bytes go to.
+// buffersOf returns the count that a client's bytes go to. Without tokens, each stream or request has its own.
 func (s *Server) buffersOf(p *pass) *buffers {
 	if p.account == nil {
-		return &s.buffered
+		return s.buffered.part()
 	}
 	return p.account.buffered
+}
+
+// dropHoarders frees a quarter of the node's buffers, as far as streams hold them.
+func (s *Server) dropHoarders() {
+	excess := s.buffered.Load() - s.buffered.limit*3/4
+	if excess <= 0 {
+		return
+	}
+	type holder struct {
+		stream      *stream
+		own, ofName int64
+	}
+	var holders []holder
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for st := range s.streams {
+		if own := st.in.counted.Load() + st.out.unsent.Load(); own > freeInboxSize {
+			holders = append(holders, holder{st, own, st.out.buffered.Load()})
+		}
+	}
+	slices.SortFunc(holders, func(a, b holder) int { return cmp.Or(cmp.Compare(b.ofName, a.ofName), cmp.Compare(b.own, a.own)) })
+	for i := 0; i < len(holders) && excess > 0; i++ {
+		s.metrics.dropped(droppedNoMemory)
+		holders[i].stream.carrier.hangUp()
+		excess -= holders[i].own
+	}
 }

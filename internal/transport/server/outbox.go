@@ -47,7 +47,7 @@ type outbox struct {
 
 // add queues an encoded response with its GatherMicros, unless it is large and there is no room. It never waits for I/O.
 func (o *outbox) add(response []byte, gatherMicros uint32) (fits bool) {
-	if len(response) > smallResponseSize && (o.unsent.Load() > maxUnsent || o.buffered.full()) {
+	if len(response) > smallResponseSize && (o.unsent.Load() > maxUnsent || !o.buffered.hasRoom(int64(len(response)))) {
 		return false
 	}
 	o.extend(len(response)+maxFraming, func(frames []byte) []byte {

@@ -236,6 +236,7 @@ func (s *Server) keepHouse() {
 		select {
 		case now := <-watch.C:
 			s.eachStream(func(st *stream) { st.watch(now) })
+			s.dropHoarders()
 			s.accounts.sweep()
 		case <-s.stopped:
 			return

@@ -60,7 +60,7 @@ func (st *stream) start(server *Server, pass *pass, early []byte, by carrier) {
 	st.server, st.pass, st.quota, st.carrier = server, *pass, server.pumps, by
 	st.in.start(server.buffersOf(pass), early)
 	st.copies.vacancies = &server.vacancies
-	st.out.buffered, st.out.writer, st.out.frames = server.buffersOf(pass), by, st.out.room[:0]
+	st.out.buffered, st.out.writer, st.out.frames = st.in.buffered, by, st.out.room[:0]
 }
 
 // hotStream is about how many bytes of a stream an ordinary request or response touches. It serves only to prefetch them.
@@ -120,7 +120,7 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 	}
 	server, brief := st.server, c.call.Brief()
 	refusal := server.calls.refusal(c.call.Waits(), st.mine())
-	if refusal == nil && c.call.History() != nil && st.out.buffered.full() {
+	if refusal == nil && c.call.History() != nil && !st.out.buffered.hasRoom(0) {
 		refusal = overloaded(tooManyAnswers) // Its page would be read only to be thrown away.
 	}
 	if refusal != nil {

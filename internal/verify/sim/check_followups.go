@@ -64,7 +64,7 @@ func (w *world) recordPrivate(l *ledger, e *loggedEntry, logged *entry.Write) {
 	switch kind := logged.Key[1]; kind {
 	case followup.SlotKey(0)[1]:
 		w.recordSlot(l, e, logged)
-	case followup.RefusedKey(0)[1]:
+	case followup.RefusedKey(0, 0)[1]:
 		w.recordRefused(l, e, logged)
 	}
 }
@@ -200,8 +200,12 @@ func (w *world) checkRefusedKept(m *machine) {
 		if m.process.core.Replica(l.shard) == nil {
 			continue
 		}
+		head, err := m.disk.store.Head(l.shard, followup.StateKey().String())
+		must(err)
+		kept, err := followup.ReadState(head)
+		must(err)
 		for position := l.books.mayClear + 1; position <= len(l.books.refused); position++ {
-			head, err := m.disk.store.Head(l.shard, followup.RefusedKey(uint64(position)).String())
+			head, err := m.disk.store.Head(l.shard, followup.RefusedKey(uint64(position), kept.Spill).String())
 			must(err)
 			refused, err := followup.ReadRefused(head)
 			must(err)

@@ -91,7 +91,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "more-cleared-than-was-read", breaks: RefusedKept, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_refused.go",
-		old:  "for l.cleared < min(through, l.last) {", new: "for l.cleared < l.last {",
+		old:  "for through = min(through, l.last);", new: "for through = l.last;",
 	},
 	{
 		name: "follow-ups-left-out-of-the-fingerprint", breaks: AnswersAgree, seeds: FollowUpSeeds,

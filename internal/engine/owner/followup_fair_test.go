@@ -1,0 +1,75 @@
+package owner_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+func TestNamesThatFillTheQueueLeaveRoomForOthers(t *testing.T) {
+	r := newRig(t)
+	r.catchDeliveries(2)
+	large := []*api.Op{{Op: &api.Op_Append{Append: &api.Append{Field: "h", Event: strings.Repeat("x", 60<<10)}}}}
+	// Each write has an identity of its own, as an outbox's has.
+	tags := 0
+	fill := func(name string, ops []*api.Op) {
+		for outcome := api.Outcome_APPLIED; outcome == api.Outcome_APPLIED; tags++ {
+			w := r.withFollowUp(addOne(fmt.Sprint(name, "/", tags), start, 0), 1)
+			w.Then[0].Ops = ops
+			outcome = r.settled(r.send(w)).answer().Outcome
+		}
+	}
+	for i := range 100 {
+		fill(fmt.Sprint("thief-", i), large)
+		fill(fmt.Sprint("thief-", i), addOne("", 0, 0).Ops)
+	}
+	for _, client := range []string{"scanner/1", "scanner/2"} {
+		require.Equal(t, api.Outcome_APPLIED, r.settled(r.send(r.withFollowUp(addOne(client, start, 0), 1))).answer().Outcome)
+	}
+}
+
+func TestRefusedFollowUpsHoldUpNoOthers(t *testing.T) {
+	r := newRig(t)
+	sent := r.catchDeliveries(1)
+	r.env.MaySpill = true
+	ask := func(request *api.Request) *api.Response { return r.settled(r.submit(request)).response }
+	operate := func(request *api.RefusedRequest) *api.RefusedPage {
+		return ask(&api.Request{Request: &api.Request_Refused{Refused: request}}).GetRefused()
+	}
+	seq := uint64(start - 1e6)
+	refuse := func(count int) {
+		for range count {
+			seq++
+			w := addOne("thief", seq, 0)
+			w.Then = []*api.FollowUp{{Key: "nobody", Ops: []*api.Op{{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: 1}}}}}}
+			r.settled(r.send(w))
+			d := (*sent)[len(*sent)-1]
+			require.NotNil(t, ask(&api.Request{Request: &api.Request_Delivery{Delivery: d}}).GetDelivered())
+			r.acknowledge(d)
+		}
+	}
+	requireListed := func(first, last uint64) {
+		for from := uint64(1); from != 0; {
+			page := operate(&api.RefusedRequest{From: from})
+			for _, refused := range page.Refused {
+				require.Equal(t, []uint64{first, start - 1e6 + first}, []uint64{refused.Position, refused.Seq})
+				first++
+			}
+			from = page.Next
+		}
+		require.Equal(t, last+1, first)
+	}
+
+	refuse(2500)
+	requireListed(1, 2500)
+	r.applied.Private = true
+	r.failOver(0)
+	operate(&api.RefusedRequest{ClearThrough: 2000})
+	requireListed(2001, 2500)
+	operate(&api.RefusedRequest{ClearThrough: 2500})
+	requireListed(2501, 2500)
+}

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// deaf is the carrier of a client that reads nothing.
+type deaf struct{ hungUp bool }
+
+func (*deaf) wake()            {}
+func (d *deaf) hangUp()        { d.hungUp = true }
+func (*deaf) delivered() int64 { return 0 }
+
+func TestUnreadAnswersLeaveRoomForANewcomer(t *testing.T) {
+	page := make([]byte, api.MaxPageSize)
+	for _, names := range []int{0, 2, 30, 1000} {
+		t.Run(fmt.Sprint(names, " names"), func(t *testing.T) {
+			s := &Server{streams: map[*stream]struct{}{}}
+			s.buffered.limit = 25 << 20
+			s.metrics = newMetrics(prometheus.NewRegistry(), s)
+			connect := func(p *pass) *stream {
+				st := newStream(s, p, nil, &deaf{})
+				s.streams[st] = struct{}{}
+				return st
+			}
+			named := func() *pass {
+				if names == 0 {
+					return &pass{} // The cluster has no tokens.
+				}
+				return &pass{account: &account{buffered: s.buffered.part()}}
+			}
+			for range max(names, 2) {
+				p := named()
+				for range connectionsPerClient {
+					st := connect(p)
+					for _, size := range []int{len(page), 32 << 10, 5 << 10} {
+						for st.out.add(page[:size], 0) {
+						}
+					}
+				}
+			}
+			require.LessOrEqual(t, s.buffered.Load(), s.buffered.limit)
+			if names > 2 || names == 0 {
+				s.dropHoarders()
+			}
+			for st := range s.streams {
+				if st.carrier.(*deaf).hungUp {
+					st.out.close()
+				}
+			}
+			require.True(t, connect(named()).out.add(page, 0))
+		})
+	}
+}
+
+func TestCallsBearTheirTokensName(t *testing.T) {
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
+		senders := make(chan call.Sender, 1)
+		r := start(func(c *call.Call) {
+			senders <- c.Sender
+			apply(c)
+		})
+		for _, name := range []string{"a", "b"} {
+			r.as(i, name).dial(writeAs(name, 1, "k")).receiveAnswer()
+			require.Equal(t, call.SenderOf(name), <-senders)
+			r.dialRPC().write(r.as(i, name).bearing(), writeAs(name, 2, "k").GetWrite())
+			require.Equal(t, call.SenderOf(name), <-senders)
+		}
+	})
+}
