@@ -62,7 +62,7 @@ The new test then **crashed the node**. A stream that had closed could still com
 
 **Any web page could write** to a cluster without TLS, through its operator's browser. Package `origin` now refuses what the browser says comes from another site. A page can also point its own
 DNS name at the node, so HTTP/JSON is served only under addresses, names without a dot, and the node's own names. The port for peers had the same hole, and refuses any request with an `Origin`.
-A page that rebinds its name can still read a node's report there. The tests had no attacker but a Go client.
+A page that rebinds its name could still read a node's report there, [until after 1.0.0](bugs/page-reads-the-peers-port.md). The tests had no attacker but a Go client.
 
 **A token from a fast clock survived its revocation.** Nodes take a token that is dated up to five minutes ahead, and a revocation covered those dated up to now. The options:
 

@@ -108,6 +108,18 @@ A client with a token is held by its name, not by its connection. Its streams sh
 is why it may have 16 connections. Pings and refusals never reach the gate, so they have a ration of their own.
 Without tokens there are no names, and each connection counts as a client.
 
+## Three limits that we have left out
+
+**HTTP/2's pings, after a good token.** One token's 16 connections got 640,000 a second answered, by a node with `GOMAXPROCS=2`. Another client's median write went from 1.5 to 4.8 ms, and its longest from 54 to 95 ms.
+That is one run of 8 s each, on a shared machine. Pings hold no memory and take no place in any queue, and the connections are counted against the name. Revoking the token does not close them.
+Many tokens would cost more in proportion, which we have not measured.
+
+**Strangers' handshakes on the catalog's ports.** These are for nodes alone, and the operator's page says to let nobody else through. A stranger who gets there is refused for want of a certificate, and can only
+use processors of the catalog's own process. No write waits for the catalog, nor does a revocation. We have not measured such a flood.
+
+**Revoking one node's certificate.** A node is trusted with everything: whoever has its key can already read and change all data, and change the list that would shut it out. Such a list would take back nothing for sure.
+Replacing the keys does, needs no restart, and is tested on the operator's page. It costs a new `ca.pem` for every client.
+
 ## Replacing the keys
 
 etcd reads its authorities only when it starts. It runs in a child process, so the node restarts that.

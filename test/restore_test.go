@@ -232,6 +232,28 @@ func TestOnlyAdminsCopyData(t *testing.T) {
 	require.Equal(t, `{"key":"parcel/1","counters":{"cod_cents":"4000"}}`, strings.TrimSpace(as(fresh, token.Admin, "export").succeeds()))
 }
 
+func TestRevokedTokensStaySoAfterARestore(t *testing.T) {
+	old := start(t, devcluster.Config{Secure: true, Window: shortWindow})
+	fresh := old.another(devcluster.Config{Secure: true, Shards: 8})
+	archive := t.TempDir()
+	as := func(c cluster, name string, args ...string) *verb {
+		issued, err := c.Token(name, token.Admin, 1)
+		require.NoError(t, err)
+		return begin(t, []string{"WAYBILL_TOKEN=" + issued}, append(args, "--ca", filepath.Join(c.KeysDir(), "ca.pem"), c.addr())...)
+	}
+	as(old, "operator", "token", "revoke", "early").succeeds()
+	as(old, "operator", "backup", "--to", archive).succeeds()
+	at := time.Now().UTC().Format(time.RFC3339Nano)
+	as(old, "operator", "token", "revoke", "late").succeeds()
+	as(old, "operator", "backup", "--to", archive).succeeds()
+
+	as(fresh, "operator", "restore", "--from", archive, "--at", at).succeeds()
+	// A revocation covers the next five minutes too, and goes by name and date.
+	as(fresh, "early", "export").fails("revoked")
+	as(fresh, "late", "export").fails("revoked")
+	as(fresh, "other", "export").succeeds()
+}
+
 // TestBackupPage runs the commands of the page as they stand, but on free ports.
 func TestBackupPage(t *testing.T) {
 	t.Parallel()

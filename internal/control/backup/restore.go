@@ -13,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+	"github.com/parcelwise/waybill/internal/control/revocation"
 )
 
 // RestoreConfig says what to restore, and into which cluster.
@@ -37,6 +38,9 @@ type restorer struct {
 	cluster *remote
 	plan    *archive.Plan
 	origin  admin.Origin
+	// revoked has all that the old cluster is known to have revoked, up to the time revokedAt. That is 0 if nothing is known.
+	revoked   revocation.Entries
+	revokedAt uint64
 	// fence is 0 until all shards are whole.
 	fence uint64
 	spool *spool
@@ -63,6 +67,9 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	}
 	defer r.spool.file.Close()
 
+	if err := r.revokeAgain(ctx); err != nil {
+		return Summary{}, fmt.Errorf("revoking the tokens that the old cluster had revoked: %w", err)
+	}
 	if err := r.fill(ctx); err != nil {
 		return Summary{}, err
 	}
@@ -108,6 +115,9 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if err := admin.CheckNotRestored(r.cluster.view().Restore); err != nil {
+		return err
+	}
+	if err := r.findRevoked(ctx, series); err != nil {
 		return err
 	}
 	if r.plan, err = archive.Choose(ctx, series, r.At); err != nil {

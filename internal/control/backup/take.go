@@ -20,6 +20,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/control/revocation"
 )
 
 // Config says what to back up, and how.
@@ -53,6 +54,9 @@ type taker struct {
 	cluster *remote
 	series  archive.Series
 	meter   *meter
+	// revoked is the list in the last manifest, unless the cluster is tokenless. Only the cuts use these.
+	revoked   revocation.Entries
+	tokenless bool
 
 	mu       sync.Mutex
 	limiters map[cluster.NodeID]*rate.Limiter
@@ -244,6 +248,10 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	m.Addrs = nodeAddrs(t.cluster.view())
+	var err error
+	if m.Revoked, err = t.revocations(ctx); err != nil {
+		return false, fmt.Errorf("reading the list of revoked tokens: %w", err)
+	}
 	last, err := t.series.Commit(ctx, m, needs)
 	if errors.Is(err, archive.ErrBroken) {
 		t.mu.Lock()

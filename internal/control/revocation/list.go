@@ -36,6 +36,16 @@ var ErrFull = errors.New("the list of revoked names is full: replace the key tha
 // Entries gives, for each name, the second since 1970 up to which its tokens are revoked.
 type Entries map[string]int64
 
+// With returns a new list, which has the later time for each name of either.
+func (e Entries) With(other Entries) Entries {
+	both := Entries{}
+	maps.Copy(both, e)
+	for name, until := range other {
+		both[name] = max(both[name], until)
+	}
+	return both
+}
+
 // version is never changed once shared.
 type version struct {
 	entries Entries

@@ -44,9 +44,10 @@ func isPrivate(name string) bool {
 }
 
 // NoPages is for a port that serves no page of its own. A browser names the origin of whatever may change something.
+// To a page that has rebound its name it names none for a GET, but it gives every request a language, which no node does.
 func NoPages(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Origin") != "" {
+		if r.Header.Get("Origin") != "" || r.Header["Accept-Language"] != nil {
 			http.Error(w, "this port is for other nodes", http.StatusForbidden)
 			return
 		}

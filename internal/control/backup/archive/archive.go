@@ -32,6 +32,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/control/revocation"
 )
 
 // version is that of the layout, the manifests and the runs. The manifest's Format is the latest of any image or entry up to it.
@@ -62,6 +63,8 @@ type Manifest struct {
 	Log []string `json:"log"`
 	// Cursors are where each shard's log goes on.
 	Cursors []feed.Cursor `json:"cursors"`
+	// Revoked is the cluster's list of revoked tokens. It is nil without tokens, and in a backup of 1.0.0.
+	Revoked revocation.Entries `json:"revoked,omitzero"`
 }
 
 // Image is a snapshot of one shard.
@@ -214,6 +217,17 @@ func (s Series) Cuts(ctx context.Context) (cuts []Cut, err error) {
 	}
 	slices.SortFunc(cuts, func(a, b Cut) int { return cmp.Compare(a.Name, b.Name) })
 	return slices.Compact(cuts), nil
+}
+
+// Latest returns the series' last manifest that is sound, or nil.
+func (s Series) Latest(ctx context.Context) (*Manifest, error) {
+	cuts, err := s.Cuts(ctx)
+	for _, c := range slices.Backward(cuts) {
+		if m, err := s.manifest(ctx, c.Name); !errors.Is(err, ErrBroken) {
+			return m, err
+		}
+	}
+	return nil, err
 }
 
 // AllSeries returns the series in a bucket, in order of name.
