@@ -140,6 +140,7 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 	if a.call = new(call.Space); sent.Tag%2 == 0 || !a.call.TakePlain(api.AppendMessage(nil, sent), a) {
 		a.call.Reset(sent, a)
 	}
+	a.call.Sender = call.SenderOfClient(a.call.Brief().Client())
 	p.input.Calls = append(p.input.Calls, &a.call.Call)
 	p.wake()
 	return a
