@@ -72,8 +72,10 @@ type Clock struct {
 	proven int64
 	// unchecked sums the long gaps between rounds, since a majority was last heard.
 	unchecked time.Duration
-	gap       Gap
-	doubt     Doubt
+	// stumbledAt is the end of the latest such gap. Until steadyAt, the samples may be from before it.
+	stumbledAt, steadyAt time.Duration
+	gap                  Gap
+	doubt                Doubt
 	// saved is from when the node was last sure, in this run or an earlier one.
 	saved Saved
 
@@ -107,6 +109,7 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	passed, walled := mono-c.mono, time.Duration(wall-c.wall)*time.Microsecond
 	if surely(passed) == 0 {
 		c.unchecked += passed
+		c.stumble(mono)
 	}
 	if c.lostAt < 0 || c.known && Upset(c.unchecked, walled) {
 		c.lose(mono)

@@ -272,6 +272,17 @@ func TestSmallLeapsAddUpWhileNobodyIsHeard(t *testing.T) {
 	}
 }
 
+func TestASmallLeapAtAStartMovesNoTime(t *testing.T) {
+	const leap = 1_500_000
+	r := starting(clock.Saved{})
+	r.hear(5, noon, wall(noon), wall(noon))
+	r.mono += leap * time.Microsecond
+	r.hear(5, noon)
+	require.Zero(t, r.time())
+	r.listen(5*time.Second, 5, noon, wall(noon-leap), wall(noon-leap), wall(noon-leap))
+	require.Equal(t, noon-leap, r.time())
+}
+
 func TestLateReadingsBearOutAPause(t *testing.T) {
 	r := running()
 	r.mono += time.Minute

@@ -112,7 +112,7 @@ func (c *Clock) weighGap(heard *hearing) {
 	switch {
 	case ran < (c.window + c.window/15).Microseconds():
 		c.doubt.Recent, c.doubt.Skipped = uint64(c.gap.Length), uint64(c.gap.Skipped)
-	case unproven > tolerance:
+	case unproven > hearsay:
 		c.gap.Length, c.gap.Skipped = unproven, 0
 	default:
 		c.gap = Gap{Tied: c.gap.Tied}

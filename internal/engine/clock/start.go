@@ -15,13 +15,26 @@ func (c *Clock) lose(mono time.Duration) {
 	}
 	c.sure = false
 	c.lostAt, c.minorityAt, c.contentAt = mono, mono, mono
+	c.steadyAt = 0
 	clear(c.samples)
+}
+
+// stumble follows a long gap between rounds. If that was a small leap, it has put every sample ahead,
+// so no time is taken from them until they are renewed. A node whose rounds are always long can't wait for that.
+func (c *Clock) stumble(mono time.Duration) {
+	if !c.sure && len(c.samples) > 0 && (c.stumbledAt == 0 || c.mono-c.stumbledAt > sampleLife) {
+		c.steadyAt = mono + fresh
+	}
+	c.stumbledAt = mono
 }
 
 // find makes the node sure of a time, if it has heard enough.
 func (c *Clock) find(heard *hearing) {
 	if !heard.median.exist() {
 		c.minorityAt = c.mono
+	}
+	if c.mono < c.steadyAt {
+		return
 	}
 	// Those that are unsure count here. If most clocks were stepped or paused together, they still agree.
 	var times []int64
