@@ -111,7 +111,7 @@ Without tokens there are no names, and each connection counts as a client.
 ## Three limits that we have left out
 
 **HTTP/2's pings, after a good token.** One token's 16 connections got 640,000 a second answered, by a node with `GOMAXPROCS=2`. Another client's median write went from 1.5 to 4.8 ms, and its longest from 54 to 95 ms.
-That is one run of 8 s each, on a shared machine. Pings hold no memory and take no place in any queue, and the connections are counted against the name. Revoking the token does not close them.
+That is one run of 8 s each, on a shared machine. Pings hold no memory and take no place in any queue, and the connections are counted against the name. Revoking the token does not close them at once.
 Many tokens would cost more in proportion, which we have not measured.
 
 **Strangers' handshakes on the catalog's ports.** These are for nodes alone, and the operator's page says to let nobody else through. A stranger who gets there is refused for want of a certificate, and can only

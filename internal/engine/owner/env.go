@@ -8,6 +8,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -51,6 +52,8 @@ type Env struct {
 	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
 	pendingSize int
 	waiting     []*Owner
+	// waitingBySender has the parts of WaitingReads that are not 0.
+	waitingBySender map[call.Sender]int
 	// early is in order of seq.
 	early   []earlyWrite
 	created created

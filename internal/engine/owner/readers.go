@@ -66,8 +66,29 @@ type readers struct {
 	woken   []*call.Call
 }
 
+// readersPart is how much of what is left in the reserve one sender may have on a lane: see mayWait.
+const readersPart = 256
+
+// mayWait reports whether there is a place for one more read. One token could take them
+// all through several nodes, so an eighth more is reserved for senders that have few.
+func (env *Env) mayWait(sender call.Sender) bool {
+	taken := env.WaitingReads + env.WaitingElsewhere
+	left := env.Limits.Of(limit.WaitingReads)*9/8 - taken
+	return !env.Limits.Reached(limit.WaitingReads, taken) || sender != 0 && env.waitingBySender[sender]*readersPart < left
+}
+
+func (env *Env) countWaiting(sender call.Sender, change int) {
+	env.WaitingReads += change
+	if env.waitingBySender == nil {
+		env.waitingBySender = map[call.Sender]int{}
+	}
+	if env.waitingBySender[sender] += change; env.waitingBySender[sender] == 0 {
+		delete(env.waitingBySender, sender)
+	}
+}
+
 func (o *Owner) awaitEvent(t *task, seen sight, first uint64) {
-	if o.env.Limits.Reached(limit.WaitingReads, o.env.WaitingReads+o.env.WaitingElsewhere) {
+	if !o.env.mayWait(t.call.Sender) {
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "too many reads are waiting for events at the owner's node"))
 		return
 	}
@@ -78,7 +99,7 @@ func (o *Owner) awaitEvent(t *task, seen sight, first uint64) {
 	rs.add(r)
 	a.add(r)
 	a.first, rs.soonest = min(a.first, first), min(rs.soonest, r.until)
-	o.env.WaitingReads++
+	o.env.countWaiting(c.Sender, 1)
 }
 
 func (rs *readers) audienceOf(id historyID) *audience {
@@ -99,7 +120,7 @@ func (rs *readers) audienceOf(id historyID) *audience {
 func (o *Owner) release(r *reader) *call.Call {
 	c, a, rs := r.call, r.among, &o.readers
 	r.call = nil
-	o.env.WaitingReads--
+	o.env.countWaiting(c.Sender, -1)
 	if a.count--; a.count == 0 {
 		fields := rs.audiences[a.id.key]
 		if delete(fields, a.id.field); len(fields) == 0 {

@@ -10,6 +10,8 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 func (r *rig) await(field string, from uint64) *attempt {
@@ -71,6 +73,24 @@ func TestTheBoundOnWaitingReadsIsTheNodes(t *testing.T) {
 	r.env.WaitingElsewhere = 9
 	require.Nil(t, r.settled(r.await("events", 1)).response)
 	require.Equal(t, api.Cause_OVERLOADED, r.settled(r.await("events", 1)).answer().GetCause())
+}
+
+func TestNamesThatTakeAllPlacesLeaveOneForANewReader(t *testing.T) {
+	r := newRig(t)
+	waits := func(sender call.Sender) bool {
+		request := &api.HistoryRequest{Key: "hub", Field: "events", From: 1}
+		request.SetWait(time.Minute)
+		a := &attempt{t: t}
+		c := call.New(&api.Request{Request: &api.Request_History{History: request}}, a)
+		c.Sender, c.Deadline = sender, r.now.Mono+timeout.Call
+		r.owner.Submit(c)
+		return r.settled(a).response == nil
+	}
+	for sender := range call.Sender(500) {
+		for waits(sender + 1) {
+		}
+	}
+	require.True(t, waits(1000))
 }
 
 func TestAPageIsNotReadAgainForAnotherHistorysEnd(t *testing.T) {

@@ -60,6 +60,14 @@ func TestUnreadAnswersLeaveRoomForANewcomer(t *testing.T) {
 	}
 }
 
+func TestANameWithFewCallsMayWaitAtAFullPort(t *testing.T) {
+	calls, busy := &openWork{capacity: 4096}, &pass{account: new(account)}
+	calls.waiting.Store(calls.capacity / waitingWork)
+	busy.account.open.Store(100)
+	require.NotNil(t, calls.refusal(busy, true, 100))
+	require.Nil(t, calls.refusal(&pass{account: new(account)}, true, 0))
+}
+
 func TestCallsBearTheirTokensName(t *testing.T) {
 	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
 		senders := make(chan call.Sender, 1)

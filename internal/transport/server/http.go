@@ -111,7 +111,7 @@ func (d *door) lead(ctx context.Context, p *pass, k kind, read func() (*api.Requ
 
 	request, refusal := readIfAllowed(p, k, read)
 	if refusal == nil {
-		refusal = d.calls.refusal(request.GetHistory().GetWaitMillis() != 0, p.openWork())
+		refusal = d.calls.refusal(p, request.GetHistory().GetWaitMillis() != 0, p.openWork())
 	}
 	if refusal != nil {
 		return d.stamp(refusal.Response())

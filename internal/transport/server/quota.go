@@ -20,6 +20,7 @@ const (
 	httpWork = 8
 	// waitingWork is how much of the capacity there must be for each read that waits. It leaves an HTTP request 80 KiB of the node's memory.
 	waitingWork = 4
+	fewCalls    = 8
 )
 
 // openWork counts the work of the calls that await their replies.
@@ -111,16 +112,25 @@ func (o *openWork) limit() int64 {
 }
 
 // refusal returns the answer to a new call, if a client with so much work open may make none.
-func (o *openWork) refusal(waits bool, mine int64) *api.Answer {
+func (o *openWork) refusal(p *pass, waits bool, mine int64) *api.Answer {
 	switch {
 	case o.closed.Load():
 		return api.Refusal(api.Cause_NOT_SERVING, "this node is stopping: retry the same id on another")
 	case mine >= maxPerClient:
 		return overloaded("this client has too many requests open")
-	case waits && o.waiting.Load() >= o.capacity/waitingWork:
+	case waits && o.waiting.Load() >= o.placesToWait(p):
 		return api.Refusal(api.Cause_OVERLOADED, "this node has too many reads that wait for events")
 	}
 	return nil
+}
+
+// placesToWait keeps an eighth more for names that have few calls open, as a handful of others could take the rest.
+func (o *openWork) placesToWait(p *pass) int64 {
+	places := o.capacity / waitingWork
+	if p.account != nil && p.account.open.Load() < fewCalls {
+		places += places / 8
+	}
+	return places
 }
 
 func overloaded(why string) *api.Answer {

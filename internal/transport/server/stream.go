@@ -119,7 +119,7 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 		return false
 	}
 	server, brief := st.server, c.call.Brief()
-	refusal := server.calls.refusal(c.call.Waits(), st.mine())
+	refusal := server.calls.refusal(&st.pass, c.call.Waits(), st.mine())
 	if refusal == nil && c.call.History() != nil && !st.out.buffered.hasRoom(0) {
 		refusal = overloaded(tooManyAnswers) // Its page would be read only to be thrown away.
 	}
