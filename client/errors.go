@@ -26,7 +26,7 @@ var (
 var (
 	ErrQueueFull = session.ErrQueueFull
 	ErrClosed    = session.ErrClosed
-	// ErrEarlierNotSent keeps a write from overtaking an asynchronous one to its key that ended in ErrNotSent.
+	// ErrEarlierNotSent keeps a write from overtaking one to its key that ended in ErrNotSent.
 	ErrEarlierNotSent = session.ErrEarlierNotSent
 	// ErrClockAhead ends the writes that got their ids before cluster time stepped back, and
 	// later ones to their shards, until it has caught up. To go on without their order, Dial again.

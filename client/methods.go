@@ -12,6 +12,8 @@ import (
 //
 // If the window closes meanwhile, as when the device sleeps, Write looks the
 // outcome up. So it returns ErrExpired only once outcomes are no longer kept.
+//
+// If ctx ends before the write is sent, the later writes to its key end in ErrNotSent too.
 func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, error) {
 	return c.awaitReceipt(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops}))
 }
@@ -146,6 +148,6 @@ func (c *Client) awaitReceipt(ctx context.Context, r *request) (Receipt, error) 
 }
 
 func (c *Client) submitWrite(ctx context.Context, r *request, done func(Receipt, error)) error {
-	r.written, r.call.Chained = done, r.call.Kind == session.Write
+	r.written = done
 	return c.driver.submit(ctx, r)
 }

@@ -42,7 +42,7 @@ func newRequest(kind session.Kind, s SavedWrite) *request {
 		r.ops.Copy(op)
 	}
 	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, r.ops.Ops())
-	r.call.Write.Then = cloneAll(s.Then)
+	r.call.Write.Then, r.call.Chained = cloneAll(s.Then), kind == session.Write
 	r.receipt.ID = s.ID
 	return r
 }

@@ -49,7 +49,7 @@ func (d *dialer) renew(ctx context.Context, refused string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if strings.ContainsFunc(token, unicode.IsControl) {
+	if token = strings.TrimSpace(token); strings.ContainsFunc(token, unicode.IsControl) {
 		return "", errors.New("it has a line break or another control character in it")
 	}
 	d.token = token

@@ -29,7 +29,7 @@ A write's deadline passes offline, the network returns, and the next write to th
 | Close the key until the caller has heard | The natural place to issue it again, its callback, would be refused. |
 | **Fail the later asynchronous writes to its key, with callbacks in order** | A write that another goroutine issues at that very moment can still go first. |
 
-A blocking write fails with an earlier asynchronous one, but fails no others: those that wait together have no order. A program that needs an exact order gives its writes one context, or one that never ends.
+In 1.0.0 blocking writes were left out. Calls have an order whatever their kind, so now they are not. A program that needs an exact order gives its writes one context, or one that never ends.
 
 ## The longer life of a sample broke recovery from an outage
 

@@ -80,9 +80,7 @@ var nodesOf = map[string]int{"outbox-dead-shard": 5}
 
 // expectedFailures has the cases that one of our libraries is known to fail, and why.
 var expectedFailures = map[string]string{
-	"go/unsent-keeps-order": "a blocking write that ends unsent ends none behind it",
-	"go/time-steps-back":    "the shard of a write from the future takes no other until its time",
-	"go/token-in-a-file":    "a token is not trimmed",
+	"go/time-steps-back": "the shard of a write from the future takes no other until its time",
 }
 
 func runCases(t *testing.T, language, driver string) {

@@ -11,7 +11,7 @@ ended with ErrEarlierNotSent, and applies first.
 
 **Cause.** Only `WriteAsync` put its write in the chain of those that end together.
 
-**Fix.** Every asynchronous write ends the later ones to its key, and every write is ended so, a blocking one too.
+**Fix.** Every write that ends unsent ends the later ones to its key, a blocking one too.
 
 **Cost.** A blocking write can now end in `ErrEarlierNotSent`.
 
