@@ -26,6 +26,7 @@ type Config struct {
 	// Addrs lists some nodes, as "host:port" or as URLs. The client starts at a
 	// random one and learns the others from it. "https://" turns TLS on. It keeps to the cluster
 	// that it first reaches, until most of these addresses lead to another, as after a restore.
+	// If they are nodes' own, and not gateways or other names, most of the nodes' addresses must do so too.
 	Addrs []string
 
 	// Direct has the client hold the shard map and connect to each owner, which saves nearly every request a hop

@@ -48,6 +48,7 @@ type RefusedError struct {
 	Reason  string
 	// Position is the first that is kept, with TRIMMED, or the last that is sure to be what it was, with REWOUND.
 	// With REPLACED it is where the history ended, or 0 if that is not known.
+	// With LOST, from a look-up, it is the seq of a later write of that client which the shard has, or 0.
 	Position uint64
 }
 

@@ -52,7 +52,8 @@ func (c *Client) readPage(ctx context.Context, history *api.HistoryRequest) (*ap
 }
 
 // A page is of no use until all of it has come, and the answers to writes wait behind it. So a consumer
-// begins with a small one, and makes it pageStep times larger or smaller until it takes between quickPage and slowPage.
+// begins with a small one, and makes it pageStep times larger or smaller until it takes between quickPage and slowPage
+// more than the quickest did, which is taken for the round trip.
 const (
 	firstPage, pageStep = 16, 4
 	quickPage, slowPage = time.Second, 5 * time.Second
@@ -63,8 +64,9 @@ const (
 // To act on each event exactly once, save a page's Cursor in the same transaction as
 // what was done about its events, and after a restart pass that to [Client.Consume].
 type Consumer struct {
-	client *Client
-	next   *api.HistoryRequest
+	client   *Client
+	next     *api.HistoryRequest
+	quickest time.Duration
 }
 
 // Consume follows a history from a page's Cursor, or if that is "", from the first event that is kept.
@@ -80,7 +82,7 @@ func (c *Client) ConsumeFrom(key, field string, position uint64) *Consumer {
 func (c *Client) consume(first *api.HistoryRequest) *Consumer {
 	first.Limit = firstPage
 	first.SetWait(api.MaxWait)
-	return &Consumer{client: c, next: first}
+	return &Consumer{client: c, next: first, quickest: slowPage}
 }
 
 // Next waits for at least one event, through any failover or outage, until ctx ends. The
@@ -103,7 +105,11 @@ func (c *Consumer) Next(ctx context.Context) (*api.HistoryPage, error) {
 
 // resize follows a read, which gave no page if it failed.
 func (c *Consumer) resize(page *api.HistoryPage, took time.Duration) {
-	switch got := uint32(len(page.GetEvents())); {
+	got := uint32(len(page.GetEvents()))
+	if got > 0 {
+		c.quickest = min(c.quickest, took)
+	}
+	switch took -= c.quickest; {
 	case page == nil || got > 0 && took > slowPage:
 		c.next.Limit = max(cmp.Or(got, c.next.Limit)/pageStep, 1)
 	case got == c.next.Limit && took < quickPage:

@@ -21,7 +21,7 @@ func (f *fakeCluster) killAll() {
 }
 
 func TestANodeOfAnotherClusterGetsNoRequest(t *testing.T) {
-	for name, addrs := range map[string][]string{"learnt": {"n0:7400"}, "one of three given": {"n0:7400", "n1:7400", "n2:7400"}} {
+	for name, addrs := range map[string][]string{"learnt": {"n0:7400"}, "the only one given": {"n1:7400"}, "one of three given": {"n0:7400", "n1:7400", "n2:7400"}} {
 		t.Run(name, func(t *testing.T) {
 			inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
 				config.Addrs = addrs

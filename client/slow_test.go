@@ -123,3 +123,11 @@ func TestAConsumerFitsItsPagesToItsLink(t *testing.T) {
 		})
 	}
 }
+
+func TestALongRoundTripKeepsNoPageSmall(t *testing.T) {
+	consumer := new(Client).Consume(key, "log", "")
+	for range 3 {
+		consumer.resize(&api.HistoryPage{Events: make([]*api.Event, consumer.next.Limit)}, 1500*time.Millisecond)
+	}
+	require.EqualValues(t, api.MaxPageEvents, consumer.next.Limit)
+}

@@ -53,7 +53,7 @@ func (d *delivery) obtainAnswer() error {
 			return err
 		}
 		// Only a lost future of this file can have used the write's identity since.
-		if answer.Cause == api.Cause_SUPERSEDED && d.entry.Tag != "" {
+		if answer.Cause == api.Cause_SUPERSEDED && d.entry.Identity != "" {
 			later, err := d.recall(d.entry.Write.ID)
 			if err != nil {
 				return err
@@ -76,8 +76,8 @@ func (d *delivery) obtainAnswer() error {
 // takeID gives the entry an id only when its shard serves, and once that id is on disk.
 func (d *delivery) takeID() (err error) {
 	numbered := d.entry
-	numbered.Tag = cmp.Or(numbered.Tag, newTag())
-	if numbered.Write.ID, err = d.chooseID(numbered.Tag); err != nil {
+	numbered.Identity = cmp.Or(numbered.Identity, newIdentity(d.config.Client.Name))
+	if numbered.Write.ID, err = d.chooseID(numbered.Identity); err != nil {
 		return err
 	}
 	if err := d.file.update(d.number, numbered); err != nil {

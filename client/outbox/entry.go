@@ -51,14 +51,14 @@ type entry struct {
 	// Write has no Client and no Seq until it is numbered.
 	Write client.SavedWrite `json:"write"`
 	Note  []byte            `json:"note,omitempty"`
-	// Tag makes the write's identity. Those that version 1.0 queued have none until they are numbered.
-	Tag string `json:"tag,omitempty"`
+	// Identity is the write's own. Those that version 1.0 queued have none until they are numbered.
+	Identity string `json:"identity,omitempty"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
 }
 
-func newEntry(w Write) entry {
-	return entry{Write: client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops, Then: w.Then}, Note: w.Note, Tag: newTag()}
+func newEntry(w Write, name string) entry {
+	return entry{Write: client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops, Then: w.Then}, Note: w.Note, Identity: newIdentity(name)}
 }
 
 func (e entry) result(number uint64) (Result, error) {
@@ -92,5 +92,5 @@ func answerOf(receipt client.Receipt, err error) (*api.Answer, error) {
 	if !ok || errors.Is(err, client.ErrUnknown) {
 		return nil, err
 	}
-	return &api.Answer{Outcome: refusal.Outcome, Cause: refusal.Cause, Reason: refusal.Reason}, nil
+	return &api.Answer{Outcome: refusal.Outcome, Cause: refusal.Cause, Reason: refusal.Reason, Position: refusal.Position}, nil
 }

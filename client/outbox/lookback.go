@@ -17,15 +17,15 @@ import (
 // outcomes for so long, and then falls just short of a day, which is the default.
 const firstReach = 188 * time.Hour
 
-func newTag() string { return rand.Text()[:session.SuffixSize] }
+func newIdentity(name string) string { return name + "/" + rand.Text()[:session.SuffixSize] }
 
 // chooseID returns the id under which the write was decided, or else a new one. Its look-up also shows that
 // the token may write and the shard serves: an id that was made without that could expire unsent,
 // or be given up by a forced recovery.
-func (d *delivery) chooseID(tag string) (client.ID, error) {
+func (d *delivery) chooseID(identity string) (client.ID, error) {
 	newID := func() (client.ID, error) {
 		id, err := d.client.NewID(d.life, d.entry.Write.ID.Key)
-		id.Client = d.config.Client.Name + "/" + tag
+		id.Client = identity
 		return id, err
 	}
 	now, err := newID()
@@ -39,6 +39,10 @@ func (d *delivery) chooseID(tag string) (client.ID, error) {
 		switch {
 		case err != nil:
 			return client.ID{}, err
+		case found.Cause == api.Cause_LOST && found.Position != 0:
+			// Below a recovery's fence nothing is SUPERSEDED, so the owner names the record.
+			since.Seq = found.Position
+			return since, nil
 		case found.Outcome == api.Outcome_EXPIRED && reach == 0:
 			return client.ID{}, errorOf(found)
 		case found.Outcome == api.Outcome_EXPIRED:

@@ -1,7 +1,9 @@
 package outbox_test
 
 import (
+	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -30,6 +32,7 @@ func TestFilesThatGoBackInTimeApplyNothingTwice(t *testing.T) {
 	first, second := requireTotal(t, box, 1, 4000), requireTotal(t, box, 2, 8000)
 	require.NoError(t, box.Close())
 
+	restored.Client.Name = "spare"
 	box = open(t, restored)
 	require.Equal(t, first.ID, requireTotal(t, box, 1, 4000).ID)
 	require.Equal(t, second.ID, requireTotal(t, box, 2, 8000).ID)
@@ -44,4 +47,33 @@ func TestAnOutboxOfVersion1Opens(t *testing.T) {
 	requireTotal(t, box, 1, 4000)
 	requireTotal(t, box, 2, 8000)
 	requireTotal(t, box, collect(t, box, "parcel"), 12000)
+}
+
+func TestARecoveryDoesNotHideAWriteFromFilesThatWentBack(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, devcluster.Config{Nodes: 3})
+	config := configFor(t, cluster.Node("n1").Address())
+	offline := config
+	offline.Client.Dialer = noNetwork
+	box := open(t, offline)
+	collect(t, box, "parcel")
+	require.NoError(t, box.Close())
+	restored := backUp(t, config)
+
+	for _, node := range cluster.Nodes()[1:] {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.Dir))
+		require.NoError(t, node.Restart())
+	}
+	require.Eventually(t, func() bool {
+		output, _ := exec.Command(binary, "shard", "recover", "--accept-loss", "--addr", cluster.Node("n1").URL()).CombinedOutput()
+		t.Logf("%s", output)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := dial(t, config.Client).Route(ctx, "parcel")
+		return err == nil
+	}, patience, 100*time.Millisecond)
+
+	sent := requireTotal(t, open(t, config), 1, 4000)
+	require.Equal(t, sent.ID, requireTotal(t, open(t, restored), 1, 4000).ID)
 }

@@ -99,7 +99,7 @@ func (o *Outbox) Put(write Write) (number uint64, err error) {
 	if err := write.check(); err != nil {
 		return 0, err
 	}
-	number, err = o.file.add(newEntry(write))
+	number, err = o.file.add(newEntry(write, o.config.Client.Name))
 	select {
 	case o.queued <- struct{}{}:
 	default:

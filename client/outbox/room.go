@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"github.com/parcelwise/waybill/client/outbox/internal/mirror"
 )
 
 // Sending a write makes the log longer, and it gets shorter only by a rewrite, for which one file is there twice.
@@ -44,16 +46,29 @@ func (f *file) makeRoomFor(batch []*commit, why error) error {
 		}
 	}
 	room, r := &f.log.Room, f.recordOf(batch)
-	held := room.Size()
-	room.Shrink(0)
-	if f.log.Size() > f.queue.stored+stepOverhead {
-		f.rewrite()
-	}
 	if len(r.Steps) == 0 {
-		_ = room.Hold(held) // If others have taken it meanwhile, the next commit finds out.
+		if f.log.Size() > f.queue.stored+spareBytes {
+			f.rewriteInRoom()
+		}
 		return nil
 	}
-	err := f.append(r)
-	_ = room.Hold(f.queue.stored)
-	return err
+	// Whatever has filled the disk takes all that is left free, so no more is given up than is needed at once.
+	length := 0
+	for _, s := range r.Steps {
+		length += len(s.Entry) + stepOverhead
+	}
+	bite, kept := mirror.AppendSize(length), f.roomFor(r)
+	if room.Size()-bite < max(kept, f.queue.stored+mirror.AppendSize(0)) && f.log.Size() > f.queue.stored+stepOverhead {
+		f.rewriteInRoom()
+	}
+	room.Shrink(max(room.Size()-bite, kept))
+	return f.append(r)
+}
+
+// rewriteInRoom takes back the room that it has used, and what it has freed.
+func (f *file) rewriteInRoom() {
+	room := &f.log.Room
+	room.Shrink(room.Size() - f.queue.stored - mirror.AppendSize(0))
+	f.rewrite()
+	_ = room.Hold(f.queue.stored + headroom(f.queue.largest)) // On a full disk it gets only a part.
 }

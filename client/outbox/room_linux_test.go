@@ -6,9 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/client"
@@ -40,6 +43,25 @@ func TestAnOutboxThatHasFilledItsDiskCanEmpty(t *testing.T) {
 	require.Greater(t, queued, 100)
 	// Another program takes whatever is left.
 	require.True(t, errors.Is(os.WriteFile(filepath.Join(dir, "photos"), make([]byte, 3<<20), 0o600), syscall.ENOSPC))
+
+	// It goes on taking whatever comes free, while more Puts are refused.
+	photos, err := os.OpenFile(filepath.Join(dir, "photos"), os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	var stop atomic.Bool
+	var taking sync.WaitGroup
+	taking.Go(func() {
+		for !stop.Load() {
+			_, _ = photos.Write(make([]byte, 4096))
+		}
+	})
+	box = open(t, offline)
+	for range 100 {
+		_, err := box.Put(outbox.Write{Key: "late", Ops: []client.Op{client.Append("history", strings.Repeat("x", 60_000))}})
+		assert.ErrorIs(t, err, outbox.ErrFull)
+	}
+	stop.Store(true)
+	taking.Wait()
+	require.NoError(t, errors.Join(photos.Close(), box.Close()))
 
 	box = open(t, config)
 	for number := range uint64(queued) {

@@ -15,11 +15,12 @@ const manyHints, shardsPerHint = 16, 128
 
 // node is an address that the client may dial.
 type node struct {
-	addr    string
-	zone    string
-	seed    bool   // from Config.Addrs, and so kept even if no map lists it
-	listed  bool   // in the latest map
-	cluster string // that it last said it was of
+	addr      string
+	zone      string
+	seed      bool   // from Config.Addrs, and so kept even if no map lists it
+	listed    bool   // in the latest map
+	wasListed bool   // in any map
+	cluster   string // that it last said it was of
 
 	link       *Link
 	dialling   bool
@@ -74,7 +75,7 @@ func (m *clusterMap) takeNodes(addresses []*api.NodeAddress) (orphans []*Link) {
 	m.byID.Clear()
 	for _, address := range addresses {
 		n := m.nodeAt(address.Address)
-		n.listed, n.zone = true, address.Zone
+		n.listed, n.wasListed, n.zone = true, true, address.Zone
 		if m.direct {
 			m.byID.Put(address.Id, n)
 		}

@@ -3,8 +3,7 @@ package session
 // recognize reports whether d has reached a node of the client's cluster. An address may have
 // gone to another cluster since the client learnt it, and a write that landed there would be lost.
 //
-// The first node to answer says which cluster that is. It changes only when most of the addresses that the program
-// gave lead to one other, as they do after a restore: that is the operator's word, where one reused machine is not.
+// The first node to answer says which cluster that is, until another has taken its place, as after a restore.
 func (s *Session) recognize(d *Dial) bool {
 	m := &s.cluster
 	d.node.cluster = d.Cluster
@@ -12,7 +11,7 @@ func (s *Session) recognize(d *Dial) bool {
 	case d.Cluster == "" || d.Cluster == m.id:
 		return true
 	case m.id == "":
-	case m.mostSeedsAreOf(d.Cluster):
+	case m.hasGoneTo(d.Cluster):
 		s.links.cancelDials()
 		for len(s.links.open) > 0 {
 			s.closeLink(s.links.open[0])
@@ -27,14 +26,22 @@ func (s *Session) recognize(d *Dial) bool {
 	return true
 }
 
-func (m *clusterMap) mostSeedsAreOf(cluster string) bool {
-	lead := 0
-	for _, n := range m.nodes {
-		if n.seed && n.cluster == cluster {
-			lead++
-		} else if n.seed {
-			lead--
+// hasGoneTo reports whether most of the addresses that the program gave lead to a cluster. That is the operator's word
+// if they are gateways or other names. A node's own address may only have been reused, so then most nodes must have gone too.
+func (m *clusterMap) hasGoneTo(cluster string) bool {
+	var seeds, goneSeeds, goneNames, listed, goneListed int
+	count := func(total *int, counts bool) {
+		if counts {
+			*total++
 		}
 	}
-	return lead > 0
+	for _, n := range m.nodes {
+		gone := n.cluster == cluster
+		count(&seeds, n.seed)
+		count(&goneSeeds, n.seed && gone)
+		count(&goneNames, n.seed && gone && !n.wasListed)
+		count(&listed, n.listed)
+		count(&goneListed, n.listed && gone)
+	}
+	return 2*goneNames > seeds || 2*goneSeeds > seeds && 2*goneListed > listed
 }

@@ -32,6 +32,9 @@ func newHistoryCommand() *cobra.Command {
 		Example: "  waybill history parcel/1Z9 history\n  waybill history feed/delivered events --last 20 --follow",
 		Args:    exactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("last") && (h.last < 1 || h.last > api.MaxPageEvents) {
+				return usageError(cmd, fmt.Errorf("--last must be from 1 to %d", api.MaxPageEvents))
+			}
 			return h.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), args[0], args[1])
 		},
 	}
@@ -51,14 +54,36 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 	}
 	defer c.Close()
 
-	from, count, err := h.span(ctx, c, key, field)
-	if err != nil {
-		return readFailure(key, err)
+	from, left := h.from, cmp.Or(h.limit, math.MaxUint64)
+	show := func(page *api.HistoryPage) error {
+		if len(page.GetEvents()) == 0 && from <= 1 {
+			fmt.Fprintf(hints, "%q has no events in %q. `waybill get` lists its fields.\n", key, field)
+		}
+		for _, event := range page.GetEvents()[:min(left, uint64(len(page.GetEvents())))] {
+			if err := h.print(out, event); err != nil {
+				return err
+			}
+			from, left = event.Position+1, left-1
+		}
+		return nil
 	}
-	left, consumer := cmp.Or(h.limit, math.MaxUint64), c.ConsumeFrom(key, field, from)
-	if !h.follow {
-		left = min(left, count)
+	if h.last > 0 {
+		ctx, cancel := context.WithTimeout(ctx, h.timeout)
+		page, err := c.Last(ctx, key, field, h.last)
+		cancel()
+		if err != nil && !(h.follow && errors.Is(err, client.ErrNotFound)) {
+			return readFailure(key, err)
+		}
+		if !h.follow {
+			return show(page)
+		}
+		if len(page.GetEvents()) > 0 {
+			if err := show(page); err != nil {
+				return err
+			}
+		}
 	}
+	consumer := c.ConsumeFrom(key, field, from)
 	for left > 0 {
 		var page *api.HistoryPage
 		if h.follow {
@@ -74,44 +99,14 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 		if err != nil {
 			return readFailure(key, err)
 		}
-		if len(page.Events) == 0 && from <= 1 {
-			fmt.Fprintf(hints, "%q has no events in %q. `waybill get` lists its fields.\n", key, field)
-		}
-		for _, event := range page.Events[:min(left, uint64(len(page.Events)))] {
-			if err := h.print(out, event); err != nil {
-				return err
-			}
-			left--
+		if err := show(page); err != nil {
+			return err
 		}
 		if from = page.Next; from == 0 && !h.follow {
 			break
 		}
 	}
 	return nil
-}
-
-// span returns the first position to print, or 0 for the first that is kept, and how many events there are to print from there.
-func (h *historyCommand) span(ctx context.Context, c *client.Client, key, field string) (from, count uint64, err error) {
-	if h.last <= 0 {
-		return h.from, math.MaxUint64, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, h.timeout)
-	defer cancel()
-	// The newest events may not fit in one page, so this only finds where they end.
-	page, err := c.Last(ctx, key, field, 1)
-	switch {
-	case errors.Is(err, client.ErrNotFound), err == nil && len(page.Events) == 0:
-		return 0, uint64(h.last), nil
-	case err != nil:
-		return 0, 0, err
-	}
-	end := page.Events[0].Position + 1
-	from = end - min(uint64(h.last), end-1)
-	_, err = c.History(ctx, key, field, from, 1)
-	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && refusal.Cause == api.Cause_TRIMMED {
-		from, err = refusal.Position, nil
-	}
-	return from, end - min(from, end), err
 }
 
 func (h *historyCommand) print(out io.Writer, event *api.Event) error {

@@ -9,8 +9,9 @@ position, and then reads again from there to the end. On a history that is being
 
 **Cause.** The verb kept only the first position of the newest events, and read from there to the end.
 
-**Fix.** It finds where the history ends, and prints up to there.
+**Fix.** It prints what `Last` gave, and refuses a count that is not from 1 to 1,000.
+The first fix read the end and the events apart, and an independent test of it found that a trim in between made it print too few.
 
-**Cost.** One more small read.
+**Cost.** None.
 
 **Test.** `cmd/waybill/testdata/script/truth.txtar`.

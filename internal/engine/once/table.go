@@ -185,7 +185,12 @@ func LookUp(seq uint64, found state.Found, t entry.Times, keptFrom uint64) *api.
 	case found.Record != nil:
 		return call.DecodeAnswer(found.Record.Answer)
 	case seq < t.Lost:
-		return Lost.Answer()
+		// An outbox whose files went back in time must learn of a later record, which SUPERSEDED would tell it of.
+		answer := Lost.Answer()
+		if found.Latest > seq {
+			answer.Position = found.Latest
+		}
+		return answer
 	case found.Latest > seq:
 		return Superseded.Answer()
 	case seq < t.Fence:

@@ -124,7 +124,8 @@ func change(path string, flags int, do func(*os.File) error) error {
 }
 
 func syncDir(path string) error {
-	dir, err := os.Open(filepath.Dir(path))
+	parent, _ := filepath.Split(path)
+	dir, err := os.Open(parent)
 	if err != nil {
 		return err
 	}

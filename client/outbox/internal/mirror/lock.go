@@ -13,24 +13,32 @@ var errOpen = errors.New("it is already open, perhaps in another process")
 // resolve returns where the two files really are. A rename over a symbolic link
 // would leave the real file behind, with writes that are sent again when it is next opened.
 func resolve(given string) (real, second string, err error) {
-	if real, err = filepath.Abs(given); err != nil {
-		return "", "", err
+	// Nothing here may clean a path, which cancels ".." before the link in front of it is followed.
+	if real = given; !filepath.IsAbs(given) {
+		current, err := os.Getwd()
+		if err != nil {
+			return "", "", err
+		}
+		real = current + string(filepath.Separator) + given
 	}
 	beside := real + ".copy"
 	// The file need not exist, so its last links are followed by hand.
 	const maxLinks = 40
 	for range maxLinks {
-		dir, err := filepath.EvalSymlinks(filepath.Dir(real))
-		if err != nil {
+		dir, name := filepath.Split(real)
+		if name == "" {
+			return "", "", errors.New("the path names no file")
+		}
+		if dir, err = filepath.EvalSymlinks(dir); err != nil {
 			return "", "", err
 		}
-		real = filepath.Join(dir, filepath.Base(real))
+		real = filepath.Join(dir, name)
 		target, err := os.Readlink(real)
 		if err != nil {
 			break
 		}
 		if real = target; !filepath.IsAbs(target) {
-			real = filepath.Join(dir, target)
+			real = dir + string(filepath.Separator) + target
 		}
 	}
 	// Version 1.0 kept the copy beside the link.

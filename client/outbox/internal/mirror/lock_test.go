@@ -64,3 +64,16 @@ func TestFilesThatWereEmptiedOrRemovedAreNoNewLog(t *testing.T) {
 	_, _, err = Open(paths[0])
 	require.ErrorIs(t, err, ErrDamaged)
 }
+
+func TestAPathMeansWhatItDoesToTheKernel(t *testing.T) {
+	dir, link := t.TempDir(), filepath.Join(t.TempDir(), "current")
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "release"), 0o700))
+	require.NoError(t, os.Symlink(filepath.Join(dir, "release"), link))
+	t.Chdir(link)
+	l, _, err := Open("../log")
+	require.NoError(t, err)
+	require.NoError(t, l.Close())
+	require.FileExists(t, pathsIn(dir)[0])
+	_, _, err = Open("")
+	require.ErrorContains(t, err, "names no file")
+}

@@ -52,6 +52,7 @@ func Open(path string) (*Log, [][]byte, error) {
 		return nil, nil, errors.Join(err, l.Close())
 	}
 	l.markUsed()
+	l.Room.measure()
 	return l, records, nil
 }
 

@@ -12,37 +12,38 @@ type Room struct {
 	size int
 }
 
-// Size returns how many bytes are known to be held.
+func (r *Room) measure() {
+	if info, err := os.Stat(r.path); err == nil {
+		r.size = int(info.Size())
+	}
+}
+
+// Size returns how many bytes are held.
 func (r *Room) Size() int { return r.size }
 
-// Hold makes sure of at least so many bytes. If it fails, it takes none.
+// Hold makes sure of at least so many bytes. If it fails, it keeps what it got.
 func (r *Room) Hold(size int) error {
 	if size <= r.size {
 		return nil
 	}
-	file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return errors.Join(err, file.Close())
+	r.measure()
+	for zeros, n := make([]byte, growth), 0; r.size < size && err == nil; r.size += n {
+		n, err = file.Write(zeros)
 	}
-	r.size = int(info.Size())
-	end, zeros := r.size, make([]byte, growth)
-	for ; end < size && err == nil; end += growth {
-		_, err = file.WriteAt(zeros, int64(end))
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		r.Shrink(r.size)
-		return err
-	}
-	r.size = end
-	return nil
+	return errors.Join(err, file.Close())
 }
 
 // Shrink gives back all but so many bytes.
 func (r *Room) Shrink(size int) {
-	r.size = min(r.size, size)
-	_ = os.Truncate(r.path, int64(r.size)) // If that fails, more is held than need be.
+	if size < r.size {
+		_ = os.Truncate(r.path, int64(max(size, 0))) // If that fails, more is held than need be.
+		r.measure()
+	}
 }
+
+// AppendSize returns the most that appending a record of this length takes of the disk.
+func AppendSize(length int) int { return 2 * (headerSize + length + growth + 4<<10) }
