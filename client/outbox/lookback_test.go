@@ -60,9 +60,14 @@ func TestARecoveryDoesNotHideAWriteFromFilesThatWentBack(t *testing.T) {
 	require.NoError(t, box.Close())
 	restored := backUp(t, config)
 
+	// With n2 away, the write needs n1, which is to survive.
+	cluster.Node("n2").Kill()
+	sent := requireTotal(t, open(t, config), 1, 4000)
 	for _, node := range cluster.Nodes()[1:] {
 		node.Kill()
 		require.NoError(t, os.RemoveAll(node.Dir))
+	}
+	for _, node := range cluster.Nodes()[1:] {
 		require.NoError(t, node.Restart())
 	}
 	require.Eventually(t, func() bool {
@@ -74,6 +79,5 @@ func TestARecoveryDoesNotHideAWriteFromFilesThatWentBack(t *testing.T) {
 		return err == nil
 	}, patience, 100*time.Millisecond)
 
-	sent := requireTotal(t, open(t, config), 1, 4000)
 	require.Equal(t, sent.ID, requireTotal(t, open(t, restored), 1, 4000).ID)
 }
