@@ -61,7 +61,7 @@ The fence is in the log and the summary, and so in every later snapshot and back
 | A recovered shard acknowledges from its one disk | It serves only when its majority is as large as a whole shard's |
 | The survivor is chosen while logs still change | It is chosen again once every node knows of the new generation |
 
-A recovery gives up what the survivor proposed as the owner and knows that it never answered. Otherwise it keeps the whole log, though its end may never have committed. Dropping that end would lose acknowledged writes that it *has*. Keeping it can apply a write that
+A recovery keeps the survivor's whole log, though its end may never have committed. Dropping that end would lose acknowledged writes that it *has*. Keeping it can apply a write that
 the lost replicas refused later. [No choice is free of both](bugs/recovery-applies-a-refused-write.md), so the verb lists those writes, and a flag drops them.
 
 A recovery also needs an answer from every node, where the nodes of the shard would usually do. The shard may have moved on, and only its new nodes would know.

@@ -18,20 +18,16 @@ import (
 
 // startRebootable gives a cluster a run folder of its own. Reboot kills a node, and takes away what its machine's memory had.
 func startRebootable(t *testing.T) (c cluster, reboot func(*devcluster.Node)) {
-	return startRebootableWith(t, devcluster.Config{})
-}
-
-func startRebootableWith(t *testing.T, config devcluster.Config) (c cluster, reboot func(*devcluster.Node)) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs a folder in memory")
 	}
 	memory, err := os.MkdirTemp("/dev/shm", "waybill-test-")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(memory) })
-	config.Customize = func(_ int, spec *devcluster.Spec) {
+	c = start(t, devcluster.Config{Customize: func(_ int, spec *devcluster.Spec) {
 		spec.Flags = append(spec.Flags, "--run-dir", filepath.Join(memory, spec.Name))
-	}
-	return start(t, config), func(node *devcluster.Node) {
+	}})
+	return c, func(node *devcluster.Node) {
 		node.Kill()
 		require.NoError(t, os.RemoveAll(filepath.Join(memory, node.Name)))
 	}

@@ -125,16 +125,16 @@ func TestRecoveryTakesNodesAtNewAddresses(t *testing.T) {
 	require.Equal(t, "4000", c.record(survivor, "parcel").Counters["cod_cents"])
 }
 
-func TestRecoveryGivesUpWhatItsOwnerNeverAnswered(t *testing.T) {
-	c, owner, id := refuseBehindAnOwnersBack(t, false)
-	listed := fmt.Sprintf(`never answered it: client "scanner", seq %d, key "parcel"`, id.Seq)
+// The owner never answered its last write. For all that it knows, the lost disks did.
+func TestRecoveryKeepsTheWritesInDoubtUnlessToldNotTo(t *testing.T) {
+	c, owner, id := refuseBehindAnOwnersBack(t)
+	listed := fmt.Sprintf(`in doubt: client "scanner", seq %d, key "parcel"`, id.Seq)
 	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds(), listed)
-	require.Equal(t, "LOST", c.settle(owner, outcomePath(id), nil).Cause)
-	require.Equal(t, "4000", c.record(owner, "parcel").Counters["cod_cents"])
+	require.Equal(t, "8000", c.record(owner, "parcel").Counters["cod_cents"])
 }
 
 func TestRecoveryListsTheWritesInDoubtAndCanDropThem(t *testing.T) {
-	c, owner, id := refuseBehindAnOwnersBack(t, true)
+	c, owner, id := refuseBehindAnOwnersBack(t)
 	listed := fmt.Sprintf(`in doubt: client "scanner", seq %d, key "parcel"`, id.Seq)
 	require.Contains(t, begin(t, nil, "shard", "recover", c.addr()).succeeds(), listed)
 	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", "--drop-in-doubt", c.addr()).succeeds(), listed)
@@ -151,7 +151,7 @@ func TestRecoveryKeepsWhatItsOwnerAnsweredLast(t *testing.T) {
 	c.collect(owner, "parcel")
 	owner.Kill()
 	c.loseDisks(others)
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	require.NotContains(t, begin(t, nil, "shard", "recover", "--accept-loss", "--drop-in-doubt", c.addr()).succeeds(), "in doubt")
 	require.Equal(t, "4000", c.record(owner, "parcel").Counters["cod_cents"])
 }
 
@@ -195,9 +195,9 @@ func (c cluster) loseDisks(of []*devcluster.Node) {
 }
 
 // An owner logs a write that never commits, and the other two refuse its id before their disks are lost.
-func refuseBehindAnOwnersBack(t *testing.T, reboots bool) (c cluster, owner *devcluster.Node, id write) {
+func refuseBehindAnOwnersBack(t *testing.T) (c cluster, owner *devcluster.Node, id write) {
 	effort.SkipUnlessThorough(t)
-	c, reboot := startRebootableWith(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	c = start(t, devcluster.Config{Shards: 1, Window: shortWindow})
 	owner, others := c.roles("parcel")
 	c.collect(owner, "parcel")
 	clusterID := c.whereabouts().Cluster
@@ -221,9 +221,6 @@ func refuseBehindAnOwnersBack(t *testing.T, reboots bool) (c cluster, owner *dev
 		require.NoError(t, node.Restart())
 	}
 	require.Equal(t, "NOT_APPLIED", c.settle(others[0], "/v1/cancel", id).Outcome)
-	if reboots {
-		reboot(owner)
-	}
 	c.loseDisks(others)
 	return c, owner, id
 }

@@ -86,12 +86,8 @@ func printDoubts(w io.Writer, losses []backup.Loss, inDoubt backup.InDoubt) {
 	count := 0
 	for _, loss := range losses {
 		for _, d := range loss.Unsure {
-			fate := "given up, as its owner never answered it"
-			if !d.Unanswered {
-				fate = "in doubt"
-				count++
-			}
-			fmt.Fprintf(w, "shard %d: %s: client %q, seq %d, key %q\n", loss.Shard, fate, d.Client, d.Seq, d.Key)
+			count++
+			fmt.Fprintf(w, "shard %d: in doubt: client %q, seq %d, key %q\n", loss.Shard, d.Client, d.Seq, d.Key)
 		}
 	}
 	switch {

@@ -39,11 +39,15 @@ func (t *transfer) revive() error {
 	if canFence, err := ask(t.ctx(), t.node, (*core.Core).CanFence); !canFence {
 		return errors.Join(errors.New("the nodes' clocks disagree, so the lost ids can't be fenced: mend them, or start more nodes"), err)
 	}
+	through := uint64(shard.WholeLog)
+	if t.query(feed.DropAfter) != "" {
+		through = t.number(feed.DropAfter)
+	}
 	var tail [][]byte
 	survivor := func(c *core.Core) *shard.Replica {
 		replica := c.Survivor(id, generation)
-		if replica != nil && t.query(feed.DropInDoubt) == "" {
-			tail = replica.Tail(generation)
+		if replica != nil {
+			tail = replica.Tail(generation, through)
 		}
 		return replica
 	}

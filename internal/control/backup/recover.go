@@ -35,6 +35,8 @@ type Loss struct {
 
 	node       cluster.NodeID
 	generation uint64
+	// committed is the last index that is not in doubt.
+	committed uint64
 }
 
 // InDoubt is what a recovery does with the writes in doubt. Nothing that is left can tell which is right.
@@ -108,10 +110,11 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 		loss := Loss{Shard: uint32(i), generation: view.Shards[i].Generation}
 		best, lost := shard.Survivor(all, loss.generation)
 		if best >= 0 {
-			surest := all[shard.Surest(all, best)]
-			loss.Unsure = slices.DeleteFunc(all[best].Unsure, func(d shard.UnsureWrite) bool { return d.Index <= surest.Applied })
+			surest, committed := shard.Surest(all, best)
+			loss.committed = committed
+			loss.Unsure = slices.DeleteFunc(all[best].Unsure, func(d shard.UnsureWrite) bool { return d.Index <= committed })
 			if loss.node, loss.Time = all[best].Replica.Node(), all[best].Time; inDoubt == Drop {
-				loss.node, loss.Time = surest.Replica.Node(), surest.AppliedTime
+				loss.node, loss.Time = all[surest].Replica.Node(), all[surest].AppliedTime
 			}
 			loss.Survivor = view.Names[loss.node]
 		}
@@ -224,7 +227,7 @@ func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, say
 			query := shardQuery(loss.Shard)
 			query.Set("generation", fmt.Sprint(issued.Generation))
 			if inDoubt == Drop {
-				query.Set(feed.DropInDoubt, "true")
+				query.Set(feed.DropAfter, fmt.Sprint(loss.committed))
 			}
 			req := request{node: loss.node, method: "POST", path: feed.RevivePath, query: query, patience: timeout.Stuck}
 			err := r.stream(ctx, req, func(in io.Reader) error {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/engine/membership"
@@ -16,14 +17,14 @@ type Remains struct {
 	// Group is as of the entry at the index Applied.
 	Group   membership.Group
 	Applied uint64
-	// Last is the end of its log, and Time the latest shard time that a recovery would keep of it.
+	// Last is the end of its log, and Time the latest shard time in it.
 	Last raftlog.EntryID
 	Time uint64
 	// AppliedTime is the shard time as of Applied, and Unsure has the clients' writes after that.
 	AppliedTime uint64
 	Unsure      []UnsureWrite
-	// Led means that it led in the term of Last, and knows how far that committed.
-	Led bool
+	// Led is the last entry that its node both proposed and saw commit, if it remembers. Applied, and even Last, may be before that.
+	Led raftlog.EntryID
 	// Damaged means that its store has lost a part of it.
 	Damaged bool
 }
@@ -34,8 +35,6 @@ type UnsureWrite struct {
 	Index       uint64
 	Client, Key string
 	Seq         uint64
-	// Unanswered means that the replica proposed it, and never saw it commit. No recovery keeps it.
-	Unanswered bool
 }
 
 // Remains describes the replica.
@@ -45,46 +44,30 @@ func (r *Replica) Remains() Remains {
 		Shard: s.Shard, Replica: s.Replica, Group: s.Group, Applied: s.Applied.Index,
 		Last: r.raft.Last(), Time: s.Times.Time, AppliedTime: s.Times.Time, Damaged: r.Lost(),
 	}
-	through, led := r.mayHaveVouched()
-	remains.Led = led
+	remains.Led.Term, remains.Led.Index = r.roster.env.Leads[s.Shard].Last()
 	for _, e := range r.Log().Unapplied() {
 		if !hasWrites(e) {
 			continue
 		}
 		reader := entry.Read(e.Data)
-		if e.Index <= through {
-			remains.Time = reader.Times.Time
-		}
+		remains.Time = reader.Times.Time
 		for w := new(entry.Write); reader.Next(w); {
 			if w.Seq != 0 && w.Completes() && !w.IsNote() {
-				remains.Unsure = append(remains.Unsure, UnsureWrite{
-					Index: e.Index, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq, Unanswered: e.Index > through,
-				})
+				remains.Unsure = append(remains.Unsure, UnsureWrite{Index: e.Index, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq})
 			}
 		}
 	}
 	return remains
 }
 
-// mayHaveVouched returns the last index that may have been acknowledged on the strength of this replica's copy.
-//
-// A follower can't rule out any of its log. But the leader of the last entry's term knows how far it answered. A later
-// leader could have committed more, yet only without this replica, which has no entry of a later term. It could as well have refused those ids.
-func (r *Replica) mayHaveVouched() (index uint64, led bool) {
-	last := r.raft.Last()
-	// A leader may answer before its own disk has the entry. If it then lost that, a follower is the better witness.
-	if index, led = r.roster.env.Leads[r.state.Shard].Applied(last.Term); led && index <= last.Index {
-		return index, true
-	}
-	return last.Index, false
-}
-
 func hasWrites(e raftlog.Entry) bool { return !e.ChangesMembers() && len(e.Data) > 0 }
 
-// Tail returns the entries of writes that are not applied, as a later generation takes them. It keeps all that the replica may have vouched for.
-func (r *Replica) Tail(generation uint64) (tail [][]byte) {
+// WholeLog has Tail keep every entry, as any may have been acknowledged.
+const WholeLog = math.MaxUint64
+
+// Tail returns the entries of writes that are not applied, up to an index, as a later generation takes them.
+func (r *Replica) Tail(generation, through uint64) (tail [][]byte) {
 	unsure := record.Tail{Lineage: r.roster.lineage(generation)}
-	through, _ := r.mayHaveVouched()
 	for _, e := range r.Log().Unapplied() {
 		if hasWrites(e) && e.Index <= through {
 			tail = append(tail, unsure.Rewrite(e.Data))
@@ -103,7 +86,7 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 	best = -1
 	for i, r := range all {
 		// An earlier generation's log may be longer, and is still of an earlier time.
-		if !r.Damaged && r.Replica.Generation() == newest && (best < 0 || r.isBetter(all[best])) {
+		if !r.Damaged && r.Replica.Generation() == newest && (best < 0 || all[best].Last.Before(r.Last)) {
 			best = i
 		}
 	}
@@ -123,21 +106,24 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 	return best, !latest.Group.HasMajority(present)
 }
 
-func (r Remains) isBetter(other Remains) bool {
-	// The leader of a term knows more of it than a follower does, even one with a longer log.
-	if r.Last.Term == other.Last.Term && r.Led != other.Led {
-		return r.Led
-	}
-	return other.Last.Before(r.Last)
-}
-
-// Surest returns the sound replica of best's generation that has applied most. All that it has applied was committed.
-func Surest(all []Remains, best int) (surest int) {
+// Surest returns the sound replica of best's generation whose log is known to have committed furthest, and how far.
+func Surest(all []Remains, best int) (surest int, committed uint64) {
 	surest = best
 	for i, r := range all {
-		if !r.Damaged && r.Replica.Generation() == all[best].Replica.Generation() && r.Applied > all[surest].Applied {
+		if !r.Damaged && r.Replica.Generation() == all[best].Replica.Generation() && r.committed(all) > all[surest].committed(all) {
 			surest = i
 		}
 	}
-	return surest
+	return surest, all[surest].committed(all)
+}
+
+// committed takes the word of every former leader. A log that ends in its term, or in a later one, agrees with all that it committed.
+func (r Remains) committed(all []Remains) uint64 {
+	index := r.Applied
+	for _, other := range all {
+		if led := other.Led; membership.FirstTerm(r.Replica.Generation()) <= led.Term && led.Term <= r.Last.Term {
+			index = max(index, min(led.Index, r.Last.Index))
+		}
+	}
+	return index
 }

@@ -55,14 +55,14 @@ var plantedDisasterBugs = []plantedBug{
 		old:  "tail = append(tail, unsure.Rewrite(e.Data))", new: "_ = unsure.Rewrite(e.Data)",
 	},
 	{
-		name: "recovery-keeps-what-its-owner-never-answered", breaks: TrueRefusals, seeds: DisasterSeeds,
+		name: "recovery-doubts-nothing-of-an-owners", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/shard/remains.go",
-		old:  "hasWrites(e) && e.Index <= through", new: "hasWrites(e) && through > 0",
+		old:  "min(led.Index, r.Last.Index)", new: "r.Last.Index",
 	},
 	{
 		name: "recovery-from-any-survivor", breaks: NothingLost, seeds: DisasterSeeds,
 		file: "engine/shard/remains.go",
-		old:  "(best < 0 || r.isBetter(all[best]))", new: "best < 0",
+		old:  "(best < 0 || all[best].Last.Before(r.Last))", new: "best < 0",
 	},
 	{
 		name: "recovery-serves-from-one-disk", breaks: SyncedOnMajority, seeds: DisasterSeeds,

@@ -65,8 +65,6 @@ type loggedEntry struct {
 	deciders []membership.Group
 	// onMajority is set once it has been found on the disks of a majority of one of them.
 	onMajority bool
-	// orphan is set if it was committed by a later leader than its own.
-	orphan bool
 }
 
 // recorded is a completion record.
@@ -149,7 +147,6 @@ func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 	}
 	w.noteGroup(m, replica)
 	e := &loggedEntry{index: id.Index, term: id.Term, data: slices.Clone(data), times: entry.Read(data).Times}
-	e.orphan = l.leaders[e.term].process != m.process || m.process.core.Replica(l.shard).Log().Hard.Term != e.term
 	// Raft counts votes by the last change that it has applied, which may be one behind the entry's place.
 	for _, era := range l.groups[max(0, len(l.groups)-2):] {
 		e.deciders = append(e.deciders, era.group)

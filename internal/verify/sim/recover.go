@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -112,53 +111,35 @@ func (w *world) recoverLost() {
 			w.violate(Liveness, "shard %d has no survivor", id)
 		}
 		m, was := w.machine(all[best].Replica.Node()), w.ledgers[id]
+		w.checkNotInDoubt(was, all, best)
 		survivor := m.process.core.Survivor(id, generation)
 		c := copyOf(m, survivor)
-		c.entries = survivor.Tail(generation)
-		held, refused := w.heldBySurvivors(was), w.refusedBehindItsBack(m, was)
+		c.entries = survivor.Tail(generation, shard.WholeLog)
+		held := w.heldBySurvivors(was)
 		w.refound(m, c, was, generation, true)
 		for _, wr := range held {
 			if wr.recorded == nil {
 				w.violate(NothingLost, "the recovery has lost %v, which a survivor had", wr)
 			}
 		}
-		for _, wr := range refused {
-			if wr.recorded != nil && wr.recorded.answer.Outcome == api.Outcome_APPLIED {
-				w.violate(TrueRefusals, "the recovery applies %v, which was refused, and which its survivor had never answered", wr)
-			}
-		}
 	}
 }
 
-// refusedBehindItsBack returns the refused writes, if m owned the shard in the last term of its log, and has run ever since.
-func (w *world) refusedBehindItsBack(m *machine, l *ledger) (refused []*write) {
-	r := m.process.core.Replica(l.shard)
-	if term := r.Log().Last().Term; l.leaders[term].process != m.process || r.Summary().Applied.Term != term {
-		return nil
+// checkNotInDoubt demands that the entries which a recovery would not list as in doubt have all committed.
+func (w *world) checkNotInDoubt(l *ledger, all []shard.Remains, best int) {
+	surest, committed := shard.Surest(all, best)
+	if l.disowns(all[surest].Replica) {
+		return
 	}
-	for _, id := range l.ids {
-		if wr := w.writes[id]; wr.final.GetOutcome() == api.Outcome_NOT_APPLIED {
-			refused = append(refused, wr)
+	for _, e := range w.machine(all[surest].Replica.Node()).process.core.Replica(l.shard).Log().Unapplied() {
+		if known := l.entries[e.Index]; e.Index <= committed && (e.Index > l.last.index || known != nil && known.term != e.Term) {
+			w.violate(TrueRefusals, "a recovery takes entry %d of shard %d for committed, which it is not", e.Index, l.shard)
 		}
 	}
-	return refused
 }
 
 // heldBySurvivors returns the answered writes that are in the log or the store of any replica that is left.
-// It leaves out one that a survivor only proposed, and that the lost disks then committed in a term of which nothing is left.
-// The survivors can't tell that from one that was refused.
 func (w *world) heldBySurvivors(l *ledger) (held []*write) {
-	var last raftlog.EntryID
-	for _, m := range w.machines {
-		if r := m.process.core.Replica(l.shard); r != nil && last.Before(r.Log().Last()) {
-			last = r.Log().Last()
-		}
-	}
-	proposer := l.leaders[last.Term]
-	proposerIsLeft := slices.ContainsFunc(w.machines, func(m *machine) bool {
-		r := m.process.core.Replica(l.shard)
-		return r != nil && r.Summary().Replica == proposer.replica
-	})
 	for _, id := range l.ids {
 		wr := w.writes[id]
 		e := raftlog.EntryID{Index: wr.recorded.entry.index, Term: wr.recorded.entry.term}
@@ -166,8 +147,7 @@ func (w *world) heldBySurvivors(l *ledger) (held []*write) {
 			r := m.process.core.Replica(l.shard)
 			return r != nil && !l.disowns(r.Summary().Replica) && (r.Summary().Applied.Index >= e.Index || r.Log().Contains(e))
 		}
-		onlyProposed := proposerIsLeft && e.Term == last.Term && wr.recorded.entry.orphan
-		if wr.final != nil && !onlyProposed && slices.ContainsFunc(w.machines, holds) {
+		if wr.final != nil && slices.ContainsFunc(w.machines, holds) {
 			held = append(held, wr)
 		}
 	}

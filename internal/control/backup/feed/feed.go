@@ -25,8 +25,8 @@ const (
 	RemainsPath = Prefix + "remains"
 	// RevivePath founds a generation from the node's own replica. Its answer is whole if that is done.
 	RevivePath = Prefix + "revive"
-	// DropInDoubt in its query leaves out the entries that the replica has not applied.
-	DropInDoubt = "drop-in-doubt"
+	// DropAfter in its query is an index. The replica's later entries are then left out.
+	DropAfter = "drop-after"
 )
 
 // Held is all of a node's replicas, as of a revision of the map.
