@@ -116,6 +116,8 @@ Revisions order the maps of one **charter**, which is one etcd cluster, and no o
 | Keep ours while its catalog works | Not enough: it is down at every start of all. And after a rebuild behind a cut, both work for ever. |
 | **Take only a catalog that is in use, and leave a working one only for more nodes** | Chosen, with descent to decide how much proof it takes: [the table](../docs/operators/operations.md#rival-maps). |
 
+The disks that a recovery gave up are the exception: they may be most nodes. So one that waits for a peer's word [takes a map with a later generation](bugs/old-disks-block-recovery.md).
+
 So a node may now go *back* to a lower revision. It then starts again, and the balancer overtakes any placement that a shard took from the catalog that was given up.
 A charter lists those that it descends from. 1.0.0 ignores that list and drops it, so without one the leap is taken to have been made once.
 

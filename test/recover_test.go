@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -180,6 +181,14 @@ func TestDisksThatARecoveryGaveUpDoNotServeAgain(t *testing.T) {
 		}, patience, 50*time.Millisecond)
 		require.Equal(t, http.StatusServiceUnavailable, try(node, "/v1/record?key=parcel", nil).Status)
 	}
+
+	// They are most of the nodes, and have a catalog that works. The survivor is alone, and its catalog is down.
+	require.NoError(t, survivor.Restart())
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(others, func(node *devcluster.Node) bool { return strings.Contains(readiness(node), "do-without") })
+	}, patience, 50*time.Millisecond)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	require.Equal(t, "8000", c.record(others[0], "parcel").Counters["cod_cents"])
 }
 
 // loseDisks starts all nodes again, some of them on empty disks.

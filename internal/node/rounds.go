@@ -29,6 +29,8 @@ type status struct {
 	room                int
 	// inDoubt is set while records wait long for the clocks to bear out an outage.
 	inDoubt bool
+	// waits is set while replicas wait for a peer's word on the disk.
+	waits bool
 }
 
 func (n *Node) mono() time.Duration { return time.Since(n.started) }
@@ -82,7 +84,7 @@ func (n *Node) runRounds() {
 func (n *Node) publishStatus() {
 	pressure := n.core.Pressure()
 	was := *n.status.Load()
-	is := status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow()}
+	is := status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow(), waits: n.core.Waits()}
 	if is.ready == nil && !n.store.Checked() && !n.searchExcused.Load() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking

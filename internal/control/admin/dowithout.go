@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
@@ -38,6 +39,9 @@ func (h *handler) doWithout(r *http.Request) (any, error) {
 			return nil, refuse(http.StatusNotFound, "there is no node %q", name)
 		}
 	}
+	if err := checkNoneKnowsMore(state, seen, req.Nodes); err != nil {
+		return nil, err
+	}
 	found := []Waiting{}
 	var calls errgroup.Group
 	calls.SetLimit(64)
@@ -58,6 +62,19 @@ func (h *handler) doWithout(r *http.Request) (any, error) {
 		}
 	}
 	return found, calls.Wait()
+}
+
+// checkNoneKnowsMore refuses to do without a node that runs on a later map. That may have a recovery, which has given the waiting disks up.
+func checkNoneKnowsMore(state *catalog.State, seen *survey.Survey, absent []string) error {
+	for _, node := range state.Nodes {
+		report := seen.Reports[node.ID]
+		for _, w := range report.Waits {
+			if name := state.NameOf(w.For); slices.Contains(absent, name) && seen.Reports[w.For].Revision > report.Revision {
+				return refuse(http.StatusConflict, "%s runs, and has a later map than %s, which should take it in a moment. If %[1]s is on a wrong disk, stop it first", name, node.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // allWaits puts the nodes' waits together.

@@ -4,6 +4,7 @@ package catalog
 // any node can make a new one, also on an old map or on a copy of the cluster. Nor is it enough that a
 // charter was made from our very map, as a copy's may be. So a node changes charters only for a catalog
 // that is seen to be in use, and leaves one that works only to follow most nodes.
+// The exception is a disk that a recovery gave up. It may well be one of a majority, as their loss is what a recovery is for.
 
 import (
 	"context"
@@ -90,6 +91,9 @@ func (c *Catalog) weigh(ctx context.Context, ours, theirs *State, oursWorks, the
 		return errors.New("it does not have this node")
 	case !whole && theirs.undoes(ours):
 		return errors.New("it is from before a rebuild, a recovery, a restore or an upgrade")
+	case ours.hasEarlierGeneration(theirs) && c.cfg.Waits != nil && c.cfg.Waits():
+		// A node that serves has no reason to doubt its disk, and takes such a map for a rehearsal's.
+		return ctx.Err()
 	case !whole && !theirsWorks:
 		return errors.New("it lacks edits that ours has, and its catalog is down")
 	}
@@ -160,13 +164,18 @@ func (s *State) forkFrom(other *State) (revision uint64, forked bool) {
 
 // undoes reports whether s is from before something that can't be taken back.
 func (s *State) undoes(ours *State) bool {
-	for shard := range uint32(ours.Shards) {
-		if s.Generation(shard) < ours.Generation(shard) {
+	at, forked := ours.forkFrom(s)
+	return s.hasEarlierGeneration(ours) || forked && s.Revision < at || s.Formats.Required < ours.Formats.Required
+}
+
+// hasEarlierGeneration reports whether s is from before a recovery or a restore that another map has.
+func (s *State) hasEarlierGeneration(other *State) bool {
+	for shard := range uint32(other.Shards) {
+		if s.Generation(shard) < other.Generation(shard) {
 			return true
 		}
 	}
-	at, forked := ours.forkFrom(s)
-	return forked && s.Revision < at || s.Formats.Required < ours.Formats.Required
+	return false
 }
 
 // offer is a map, and where it came from.

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -187,6 +188,27 @@ func TestNodeWhoseEditsARebuildMissedFollowsMostNodes(t *testing.T) {
 	awaitCharter(charter, nodes[1])
 	start(nodes[0])
 	awaitCharter(charter, nodes...)
+}
+
+func TestMostNodesGiveWayToARecoveryOnlyIfTheyDoubtTheirDisks(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	nodes := found(t, 3)
+	awaitRevision(nodes[0].touch(), nodes...)
+	stop(nodes[1:]...)
+	require.NoError(t, nodes[0].Rebuild(t.Context()))
+	nodes[0].change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
+	recovered := nodes[0].State()
+	nodes[0].stop()
+
+	var waits atomic.Bool
+	nodes[1].cfg.Waits, nodes[2].cfg.Waits = waits.Load, waits.Load
+	start(nodes[1:]...)
+	nodes[1].touch()
+	require.Error(t, nodes[1].consider(t.Context(), recovered))
+	waits.Store(true)
+	require.NoError(t, nodes[1].consider(t.Context(), recovered))
+	awaitCharter(recovered.Charter.ID, nodes[1:]...)
 }
 
 func TestWhatARivalMapKeepsAndUndoes(t *testing.T) {

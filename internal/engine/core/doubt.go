@@ -106,6 +106,9 @@ func (c *Core) liftDoubt() {
 	})
 }
 
+// Waits reports whether the node has lately waited for any peer's word.
+func (c *Core) Waits() bool { return c.doubt.waiting != nil }
+
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {
 	if !c.doubt.open || !c.hasWaited() {
