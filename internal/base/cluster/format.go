@@ -18,7 +18,7 @@ const (
 	//   - to a shard's list of refused follow-ups, places beyond its ring;
 	//   - to a forwarded call, who sent it;
 	//   - to a shard's summary, the lineage that it was restored or recovered from;
-	//   - to the map, whether the cluster is retired;
+	//   - to the map and to every packet, whether the cluster is retired;
 	//   - to a cursor from before the first event, the moment at which its history was empty;
 	//   - to every packet its format, and whether something tells against its sender's disk;
 	//   - to the answer to a replica in doubt, which replica gives it, and who its group's members are.

@@ -175,7 +175,7 @@ func (c *Core) sendPackets() {
 	for _, node := range slices.Compact(to) {
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
 		heartbeat.Clock = c.clock.Read()
-		heartbeat.Format = c.layout.Formats.InUse
+		heartbeat.Format, heartbeat.Retired = c.layout.Formats.InUse, c.layout.Retired
 		packet := wire.Pack(node, &heartbeat, c.outboxes)
 		c.peers.Sent(node, len(packet))
 		c.host.Send(node, packet)

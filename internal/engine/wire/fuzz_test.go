@@ -60,7 +60,7 @@ func FuzzPacket(f *testing.F) {
 		m.Shard = uint32(shard)
 		sent := liveness.Heartbeat{Sent: 1, Watching: true, Pace: liveness.Pace{Taken: uint64(shard % 2)}}
 		if shard%3 == 0 {
-			sent.Format, sent.Suspect = cluster.AuditedFormat, true
+			sent.Format, sent.Suspect, sent.Retired = cluster.AuditedFormat, true, shard%2 == 0
 		}
 		packet := pack(&sent, []wire.Message{m, m})
 		heartbeat, messages, err := unpack(packet)

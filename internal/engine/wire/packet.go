@@ -22,6 +22,7 @@ const (
 	takenNote = Sections + iota
 	suspectNote
 	clockNote
+	retiredNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -132,6 +133,9 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Suspect {
 		buf = append(buf, suspectNote)
 	}
+	if h.Retired {
+		buf = append(buf, retiredNote)
+	}
 	if caveats := &h.Clock.Caveats; *caveats != (clock.Caveats{}) {
 		buf = caveats.Append(append(buf, clockNote))
 	}
@@ -183,6 +187,8 @@ func Unpack(data []byte) (Packet, error) {
 			h.Pace.Taken = r.Uint()
 		case part == suspectNote:
 			h.Suspect = true
+		case part == retiredNote:
+			h.Retired = true
 		case part == clockNote:
 			h.Clock.Caveats = clock.ReadCaveats(&r)
 		default:
