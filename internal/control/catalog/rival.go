@@ -91,7 +91,7 @@ func (c *Catalog) weigh(ctx context.Context, ours, theirs *State, oursWorks, the
 		return errors.New("it does not have this node")
 	case !whole && theirs.undoes(ours):
 		return errors.New("it is from before a rebuild, a recovery, a restore or an upgrade")
-	case ours.hasEarlierGeneration(theirs) && c.cfg.Waits != nil && c.cfg.Waits():
+	case ours.hasEarlierGeneration(theirs) && c.keepsPlace(ours, theirs) && c.cfg.Waits != nil && c.cfg.Waits():
 		// A node that serves has no reason to doubt its disk, and takes such a map for a rehearsal's.
 		return ctx.Err()
 	case !whole && !theirsWorks:
