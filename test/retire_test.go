@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 var replacing = []string{"WAYBILL_BESIDE_OLD=false"}
@@ -77,4 +79,18 @@ func TestRetiringNamesTheNodesThatMayNotKnow(t *testing.T) {
 	for _, node := range c.Nodes() {
 		require.Equal(t, "UNKNOWN", try(node, "/v1/write", write{Client: "late", Seq: c.now(node), Key: "parcel", Ops: []op{add(1)}}).Outcome)
 	}
+}
+
+func TestARetiredClusterCanBeRecoveredForItsLastBackup(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	c.collect(c.Node("n1"), "parcel")
+	begin(t, nil, "retire", c.whereabouts().Cluster, c.addr()).succeeds()
+	status, err := (&admin.Client{Addr: c.Node("n1").Listen}).Status(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, strings.Join(status.Problems, "; "), "recovered")
+
+	c.loseDisks(c.Nodes()[1:])
+	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds(), "stays retired")
+	begin(t, nil, "backup", "--to", t.TempDir(), c.addr()).succeeds()
 }

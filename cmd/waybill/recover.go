@@ -57,8 +57,12 @@ func newShardRecoverCommand() *cobra.Command {
 		if err := backup.Recover(cmd.Context(), client, inDoubt, sayTo(cmd)); err != nil {
 			return err
 		}
-		fmt.Fprintln(out, "all shards serve")
 		lost, err := backup.Reconcile(cmd.Context(), client, sayTo(cmd))
+		if errors.Is(err, backup.ErrRetired) {
+			fmt.Fprintln(out, "all shards are whole, and the cluster stays retired. If you open it, run this again to list the follow-ups that were lost")
+			return nil
+		}
+		fmt.Fprintln(out, "all shards serve")
 		if err != nil {
 			return fmt.Errorf("%w\nSome follow-ups that were lost may not be listed yet: run this again", err)
 		}

@@ -12,5 +12,6 @@
 If the whole destination goes back in time, receipt and all, it is a sound older backup, and only its times tell.
 
 **Cost.** One more write and one deletion at the destination for each cut. Backups of 1.0.0 have no receipt, and 1.0.0 ignores it.
+A copy of a live destination that takes `saved` after `cuts` looks just like one that has lost its last manifests, as an independent test found. So it is refused too, and needs `--at`; the guide gives the order to copy in.
 
 **Test.** `TestTheLossOfTheLastManifestShows` in `archive`.

@@ -174,7 +174,7 @@ func (s *Status) problems() (list []string) {
 		list = append(list, "the cluster is being restored: if `waybill restore` has stopped, run it again")
 	}
 	add(s.Shards-s.ShardsOwned, s.Shards, "shards can't be read or written")
-	if !s.Restoring {
+	if !s.Restoring && !s.Retired {
 		add(s.ShardsFenced, s.Shards, "shards were recovered, and wait for their replicas or their fence")
 	}
 	add(s.ShardsDegraded, s.Shards, "shards are short of a replica")

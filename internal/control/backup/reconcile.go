@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -14,6 +15,9 @@ type LostFollowUps struct {
 	Effects, Writes, InDoubt int
 }
 
+// ErrRetired means that the shards answer no calls, and so can't compare their follow-ups.
+var ErrRetired = errors.New("the cluster is retired")
+
 // Reconcile follows Recover. It has the recovered shards and all others compare their follow-ups, which
 // a pair does by itself only with its next delivery. So when it returns, the shards' lists are whole.
 func Reconcile(ctx context.Context, client *admin.Client, say func(string)) (lost LostFollowUps, _ error) {
@@ -25,6 +29,9 @@ func Reconcile(ctx context.Context, client *admin.Client, say func(string)) (los
 	view := r.view()
 	if view.Format < cluster.FollowUpFormat {
 		return lost, nil
+	}
+	if view.Retired {
+		return lost, ErrRetired
 	}
 	defer showProgress(say, func() string { return "the shards are comparing their follow-ups" })()
 	_, used, err := r.client.AllRefused(ctx, len(view.Shards))
