@@ -147,9 +147,9 @@ func TestRecoveryListsTheWritesInDoubtAndCanDropThem(t *testing.T) {
 func TestRecoveryKeepsWhatItsOwnerAnsweredLast(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	c.Node("n3").Kill() // So the owner's own disk has the write.
+	c.collect(c.Node("n1"), "parcel")
 	owner, others := c.roles("parcel")
-	others[0].Kill() // So the owner's own disk has the write.
-	c.collect(owner, "parcel")
 	owner.Kill()
 	c.loseDisks(others)
 	require.NotContains(t, begin(t, nil, "shard", "recover", "--accept-loss", "--drop-in-doubt", c.addr()).succeeds(), "in doubt")
@@ -168,6 +168,7 @@ func TestDisksThatARecoveryGaveUpDoNotServeAgain(t *testing.T) {
 	}
 	c.loseDisks(others)
 	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	others[0].Kill() // So the survivor's disk has this write too.
 	c.collect(survivor, "parcel")
 
 	c.destroy()
