@@ -152,7 +152,9 @@ func TestRecoveryKeepsWhatItsOwnerAnsweredLast(t *testing.T) {
 	owner, others := c.roles("parcel")
 	owner.Kill()
 	c.loseDisks(others)
-	require.NotContains(t, begin(t, nil, "shard", "recover", "--accept-loss", "--drop-in-doubt", c.addr()).succeeds(), "in doubt")
+	said := begin(t, nil, "shard", "recover", "--accept-loss", "--drop-in-doubt", c.addr()).succeeds()
+	require.NotContains(t, said, "in doubt")
+	require.NotContains(t, said, "has no write")
 	require.Equal(t, "4000", c.record(owner, "parcel").Counters["cod_cents"])
 }
 

@@ -112,10 +112,10 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 		if best >= 0 {
 			surest, committed := shard.Surest(all, best)
 			loss.committed = committed
-			loss.Unsure = slices.DeleteFunc(all[best].Unsure, func(d shard.UnsureWrite) bool { return d.Index <= committed })
 			if loss.node, loss.Time = all[best].Replica.Node(), all[best].Time; inDoubt == Drop {
-				loss.node, loss.Time = all[surest].Replica.Node(), all[surest].AppliedTime
+				loss.node, loss.Time = all[surest].Replica.Node(), all[surest].TimeAt(committed)
 			}
+			loss.Unsure = slices.DeleteFunc(all[best].Unsure, func(d shard.UnsureWrite) bool { return d.Index <= committed })
 			loss.Survivor = view.Names[loss.node]
 		}
 		// The nodes answer one after another, and a shard that has an owner may be on the move between them.

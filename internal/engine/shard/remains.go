@@ -32,7 +32,7 @@ type Remains struct {
 // An UnsureWrite is one that a replica has logged, and does not know to have committed.
 // It may have been acknowledged, or a later owner may have dropped it and refused its id.
 type UnsureWrite struct {
-	Index       uint64
+	Index, Time uint64
 	Client, Key string
 	Seq         uint64
 }
@@ -53,7 +53,7 @@ func (r *Replica) Remains() Remains {
 		remains.Time = reader.Times.Time
 		for w := new(entry.Write); reader.Next(w); {
 			if w.Seq != 0 && w.Completes() && !w.IsNote() {
-				remains.Unsure = append(remains.Unsure, UnsureWrite{Index: e.Index, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq})
+				remains.Unsure = append(remains.Unsure, UnsureWrite{Index: e.Index, Time: remains.Time, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq})
 			}
 		}
 	}
@@ -115,6 +115,17 @@ func Surest(all []Remains, best int) (surest int, committed uint64) {
 		}
 	}
 	return surest, all[surest].committed(all)
+}
+
+// TimeAt returns the shard time of its latest write up to an index that is not before Applied.
+func (r Remains) TimeAt(index uint64) uint64 {
+	time := r.AppliedTime
+	for _, w := range r.Unsure {
+		if w.Index <= index {
+			time = w.Time
+		}
+	}
+	return time
 }
 
 // committed takes the word of every former leader. A log that ends in its term, or in a later one, agrees with all that it committed.
