@@ -132,7 +132,10 @@ func (w *world) checkNotInDoubt(l *ledger, all []shard.Remains, best int) {
 		return
 	}
 	for _, e := range w.machine(all[surest].Replica.Node()).process.core.Replica(l.shard).Log().Unapplied() {
-		if known := l.entries[e.Index]; e.Index <= committed && (e.Index > l.last.index || known != nil && known.term != e.Term) {
+		if e.Index > committed || e.ChangesMembers() || len(e.Data) == 0 {
+			continue // The ledger has only the entries that go into a store.
+		}
+		if known := l.entries[e.Index]; known == nil || known.term != e.Term {
 			w.violate(TrueRefusals, "a recovery takes entry %d of shard %d for committed, which it is not", e.Index, l.shard)
 		}
 	}
