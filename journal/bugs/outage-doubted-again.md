@@ -11,4 +11,4 @@ A write to a record that has just expired then gets `UNKNOWN`, `RESTORING` for o
 
 **Fix.** None has been tried. A gap that most wall clocks have borne out after its wait could stay believed.
 
-**Test.** None but that seed.
+**Test.** `test/known/outage-doubted-again` plays that seed, and is expected to fail.

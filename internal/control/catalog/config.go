@@ -100,7 +100,7 @@ func (c *Config) check() error {
 	if c.Settings.Shards < 1 || c.Settings.Replicas < 1 {
 		return errors.New("--shards and --replicas must be at least 1")
 	}
-	return cluster.CheckWindow(c.Settings.Window)
+	return nil
 }
 
 // hints returns the addresses that the flags name.

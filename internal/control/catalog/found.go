@@ -167,6 +167,10 @@ func (c *Catalog) serveFound(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *Catalog) foundHere(ctx context.Context) (Founding, error) {
+	// A cluster that 1.0.0 founded with such a window must still start, so the flag alone is not refused.
+	if err := cluster.CheckWindow(c.cfg.Settings.Window); err != nil {
+		return Founding{}, refusal{err}
+	}
 	c.chartering.Lock()
 	defer c.chartering.Unlock()
 	var rolls [2][]hello

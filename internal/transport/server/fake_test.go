@@ -258,11 +258,16 @@ func (p *peer) read() (*api.Response, error) {
 	return response, response.UnmarshalVT(message)
 }
 
+// receive skips word that a large frame is still arriving, which only a slow machine sees.
 func (p *peer) receive() *api.Response {
 	p.t.Helper()
-	response, err := p.read()
-	require.NoError(p.t, err)
-	return response
+	for {
+		response, err := p.read()
+		require.NoError(p.t, err)
+		if response.Tag != 0 || response.Response != nil {
+			return response
+		}
+	}
 }
 
 // receiveAnswer skips notices.

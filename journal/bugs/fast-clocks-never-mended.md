@@ -1,0 +1,13 @@
+# fast-clocks-never-mended
+
+**State.** Open.
+
+**Found by** an independent test of clocks, after 1.0.0.
+
+**How it showed.** It is what is left of [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). If all nodes start with most wall clocks fast, and those are not mended within an eighth of their error or 10 minutes, records and ids expire early.
+
+**Cause.** Nothing tells that from a real outage of that length, which must end with no operator.
+
+**Fix.** The wait mended the rest. [Wrong clocks](../wrong-clocks.md) shows why no more is possible.
+
+**Test.** `test/known/fast-clocks-never-mended`, which is expected to fail.
