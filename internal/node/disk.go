@@ -6,65 +6,87 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/storage/directory"
 )
 
 // disk is the file system as the node's directory, log and store use it. It watches their reads, which
 // may hang while syncs go on. Only single reads tell: a job of many may be long on a sound disk.
 type disk struct {
 	vfs.FS
-	reads *reads
+	reads   *reads
+	sectors *sectors
 }
 
-func newDisk(files vfs.FS) disk { return disk{files, &reads{}} }
+// newDisk is for the node's directory at root.
+func newDisk(files vfs.FS, root string) disk {
+	return disk{files, &reads{}, &sectors{diskAnswers: func() bool { return directory.DiskAnswers(files, root) }}}
+}
 
 // Open implements vfs.FS. It may have to read the directory.
 func (d disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	defer d.reads.begin().Add(-1)
-	return d.watch(d.FS.Open(name, options...))
+	file, err := d.FS.Open(name, options...)
+	return d.watch(name, file, err)
 }
 
 // OpenReadWrite implements vfs.FS.
 func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return d.watch(d.FS.OpenReadWrite(name, category, options...))
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	return d.watch(name, file, err)
 }
 
 // Create implements vfs.FS.
 func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.watch(d.FS.Create(name, category))
+	file, err := d.FS.Create(name, category)
+	return d.watch(name, file, err)
 }
 
 // Unwrap implements vfs.FS.
 func (d disk) Unwrap() vfs.FS { return d.FS }
 
-func (d disk) watch(file vfs.File, err error) (vfs.File, error) {
+// List implements vfs.FS. A folder has sectors too.
+func (d disk) List(dir string) (names []string, err error) {
+	defer d.reads.begin().Add(-1)
+	err = d.sectors.read(dir, func() (err error) {
+		names, err = d.FS.List(dir)
+		return err
+	})
+	return names, err
+}
+
+func (d disk) watch(name string, file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return watchedFile{file, d.reads}, nil
+	return watchedFile{file, name, d.reads, d.sectors}, nil
 }
 
-// watchedFile asks twice for what the disk cannot return, since a bad sector may cost the node all its data.
 type watchedFile struct {
 	vfs.File
-	reads *reads
+	name    string
+	reads   *reads
+	sectors *sectors
 }
 
-func (f watchedFile) Read(p []byte) (int, error) {
+func (f watchedFile) Read(p []byte) (n int, err error) {
 	defer f.reads.begin().Add(-1)
-	if n, err := f.File.Read(p); n > 0 || !durable.BadSector(err) {
-		return n, err
-	}
-	return f.File.Read(p)
+	err = f.sectors.read(f.name, func() (err error) {
+		if n, err = f.File.Read(p); n > 0 {
+			return nil // The next read meets the error again.
+		}
+		return err
+	})
+	return n, err
 }
 
-func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+func (f watchedFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	defer f.reads.begin().Add(-1)
-	if n, err := f.File.ReadAt(p, offset); !durable.BadSector(err) {
-		return n, err
-	}
-	return f.File.ReadAt(p, offset)
+	err = f.sectors.read(f.name, func() (err error) {
+		n, err = f.File.ReadAt(p, offset)
+		return err
+	})
+	return n, err
 }
 
 // Prefetch may wait for the disk too.

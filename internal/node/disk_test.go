@@ -1,7 +1,6 @@
 package node
 
 import (
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +19,7 @@ func fileOn(t *testing.T, read func(offset int64) error) (disk, vfs.File) {
 			return read(op.Offset)
 		}
 		return nil
-	})))
+	})), "")
 	file, err := d.Create("file", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.Write([]byte("ab"))
@@ -53,19 +52,4 @@ func TestOneHungReadShowsAmongManyThatEnd(t *testing.T) {
 		require.LessOrEqual(t, longestIn(time.Minute), quick)
 		time.Sleep(quick)
 	})
-}
-
-func TestReadThatFailsOnceIsNoBadSector(t *testing.T) {
-	failures := 1
-	_, file := fileOn(t, func(int64) error {
-		if failures--; failures >= 0 {
-			return syscall.EIO
-		}
-		return nil
-	})
-	_, err := file.ReadAt(make([]byte, 2), 0)
-	require.NoError(t, err)
-	failures = 2
-	_, err = file.ReadAt(make([]byte, 2), 0)
-	require.ErrorIs(t, err, syscall.EIO)
 }

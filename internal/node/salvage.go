@@ -41,7 +41,7 @@ func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged,
 	if err != nil {
 		return got, err
 	}
-	files := newDisk(vfs.Default)
+	files := newDisk(vfs.Default, filepath.Dir(folder))
 	dir, err := directory.Open(directory.Config{FS: files, Root: filepath.Dir(folder), Logger: logger})
 	if err != nil {
 		return got, err

@@ -36,6 +36,9 @@ type doubt struct {
 // doubtDisk is for a log whose end is damaged. The node may have acknowledged what it
 // has lost, so it goes on as an old copy does. That is saved first, as the evidence is about to go.
 func (config *Config) doubtDisk(reason error) error {
+	if config.Map.Replicas == 1 {
+		return reason // No peer can make up for the loss, so only an operator may accept it.
+	}
 	config.Logger.Warn(DoubtWarning, "reason", reason)
 	config.Identity.InDoubt = true
 	return config.SaveIdentity(*config.Identity)

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
@@ -197,7 +197,7 @@ func TestUnreadableIdentitySetsTheDataAside(t *testing.T) {
 	require.NoError(t, first.Bind("A"))
 	config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileRead && filepath.Base(op.Path) == identityName {
-			return syscall.EIO
+			return durable.ErrBadSector
 		}
 		return nil
 	}))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/wal"
@@ -17,7 +18,7 @@ const maxSetAside = 16
 
 // Distrusts reports whether an error means that the data has lost or changed what it once held.
 func Distrusts(err error) bool {
-	return errors.Is(err, identity.ErrStale) || errors.Is(err, wal.ErrDamaged) || errors.Is(err, state.ErrDamaged)
+	return errors.Is(err, identity.ErrStale) || errors.Is(err, wal.ErrDamaged) || errors.Is(err, state.ErrDamaged) || durable.BadSector(err)
 }
 
 // Disown has the next Open set the data aside. It can't be moved now, as the failed run may still be writing to it.

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -133,7 +133,7 @@ func TestUnreadableSectorCostsOnlyItsShards(t *testing.T) {
 	for _, meet := range []func(*Store) error{(*Store).Scrub, readAll} {
 		failing := errorfs.Wrap(disk.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, name) && size/3 < op.Offset && op.Offset < size/3+size/20 {
-				return syscall.EIO
+				return durable.ErrBadSector
 			}
 			return nil
 		}))
@@ -156,7 +156,7 @@ func TestUnreadableFileIsHarmlessOrDamage(t *testing.T) {
 			disk := errorfs.Wrap(original.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				hit := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt && bad[0] <= op.Offset && op.Offset < bad[1]
 				if hit && strings.HasSuffix(op.Path, name) {
-					return syscall.EIO
+					return durable.ErrBadSector
 				}
 				return nil
 			}))

@@ -40,7 +40,7 @@
 // A sector is written whole or not at all, and a write that was synced stays.
 // Until the sync, the sectors of a write may reach the disk in any order. All else
 // is damage: flipped bits, files cut short or missing, writes in the wrong place.
-// A sector that the disk cannot return counts as garbled (unreadable.go).
+// A sector that the disk cannot return is damage, unless it has only stale bytes (unreadable.go).
 //
 // # Invariants
 //
@@ -66,10 +66,11 @@
 //
 //	what it finds                             what it means            what Open does
 //	a later batch, or a gap in the files      synced data is lost      ErrDamaged
+//	a page that cannot be read                any amount may be        ErrDamaged
 //	a garbled sector, or no file beyond       it may be                Config.Doubt, and goes on
 //	only sound sectors                        nothing synced is lost   goes on
 //
-// The middle case keeps the data, because a power cut might garble a sector on every
+// A doubt keeps the data, because a power cut might garble a sector on every
 // node at once. The caller must then learn from its peers what it may have acknowledged.
 //
 // One loss leaves no trace: a disk that undoes the last synced batch, by giving back

@@ -57,6 +57,9 @@ func (l *Log) recover(r *recovery, doubt func(error) error) error {
 		return damaged("the log starts at position %d, and not at %d", segments[0].start, l.dir.start)
 	}
 	if r.doubt != nil {
+		if slices.ContainsFunc(segments, (*segment).hasBadPage) {
+			return damaged("a page cannot be read, and the log may go on beyond position %d", r.end)
+		}
 		if doubt == nil {
 			return r.doubt
 		}

@@ -1,7 +1,8 @@
 package wal
 
-// A page that the disk cannot return reads as garbage. It then means what any garbled
-// page does: nothing among stale bytes, a doubt at the log's end, and damage elsewhere.
+// A page that the disk cannot return reads as garbage. That means nothing among stale bytes, and
+// damage elsewhere. At the log's end it is no mere doubt: the page may hide any number of synced
+// batches, with the headers that would prove it, and it may yet be read. So Open never cuts it off.
 
 const (
 	// pageSize is the least that the kernel reads from a disk.
@@ -25,6 +26,13 @@ func (s *segment) readAround(p []byte, offset int64) error {
 		p, offset = p[size:], offset+size
 	}
 	return nil
+}
+
+func (s *segment) hasBadPage() bool {
+	for range s.badPages.Range {
+		return true
+	}
+	return false
 }
 
 // garble keeps a page bad though a later read of it succeeds. Recovery reads the log's end
