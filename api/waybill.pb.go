@@ -111,7 +111,7 @@ const (
 	Cause_NOT_SERVING Cause = 15
 	// A look-up found the id neither recorded nor shut out.
 	Cause_STILL_OPEN Cause = 16
-	// The shard is being restored or recovered. No other node will do better.
+	// The shard is being restored or recovered, or time that passed in an outage is not yet believed. No other node will do better.
 	Cause_RESTORING Cause = 17
 	// Too many follow-ups wait for a shard that this write has one for. No other node will do better.
 	Cause_QUEUE_FULL Cause = 18

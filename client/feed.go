@@ -79,6 +79,12 @@ func (c *Client) ConsumeFrom(key, field string, position uint64) *Consumer {
 	return c.consume(&api.HistoryRequest{Key: key, Field: field, From: position, Cursor: api.NewCursor})
 }
 
+// ConsumeLast follows a history from its newest events, up to count of them.
+func (c *Client) ConsumeLast(key, field string, count int) *Consumer {
+	first := &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents)), Cursor: api.NewCursor}
+	return &Consumer{client: c, next: first, quickest: slowPage}
+}
+
 func (c *Client) consume(first *api.HistoryRequest) *Consumer {
 	first.Limit = firstPage
 	first.SetWait(api.MaxWait)
@@ -92,7 +98,11 @@ func (c *Consumer) Next(ctx context.Context) (*api.HistoryPage, error) {
 	for {
 		began := time.Now()
 		page, err := c.client.readPage(ctx, c.next)
-		c.resize(page, time.Since(began))
+		if c.next.Last == 0 {
+			c.resize(page, time.Since(began))
+		} else if err == nil {
+			c.next.Last, c.next.Limit = 0, firstPage
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -90,6 +90,7 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
 
 ## Bugs
 
+- [Bugs since 1.0.0](bugs/README.md): one page for each, open or fixed
 - [Bugs found by the simulator and by drills](bugs.md)
 - [One all-clear](all-clear.md): what a replica must be to count, for `settled`, `/readyz` and `status`
 - [Last copies, cold copies and untrue reports](last-copies.md): one bad bit on each node founded a new cluster

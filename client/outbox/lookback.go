@@ -3,6 +3,7 @@ package outbox
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -91,4 +92,22 @@ func (d *delivery) lookUp(id client.ID) (*api.Answer, error) {
 
 func neverSent(found *api.Answer) bool {
 	return found.Cause == api.Cause_NEVER_ARRIVED || found.Cause == api.Cause_STILL_OPEN
+}
+
+// checkNames refuses files with writes that were queued under another name, where a token must cover that.
+// They would be refused for ever, and every later write to their shards would wait behind them.
+func checkNames(f *file, config client.Config) error {
+	if config.Token == "" && config.RenewToken == nil {
+		return nil
+	}
+	var other string
+	err := f.eachUnsettled(0, func(_ uint64, e entry) {
+		if name := e.Identity[:max(len(e.Identity)-1-session.SuffixSize, 0)]; name != "" && name != config.Name {
+			other = name
+		}
+	})
+	if other != "" {
+		return fmt.Errorf("outbox: it has writes that were queued under the name %q: open it with that name and its token until they are settled", other)
+	}
+	return err
 }

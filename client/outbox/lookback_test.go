@@ -81,3 +81,14 @@ func TestARecoveryDoesNotHideAWriteFromFilesThatWentBack(t *testing.T) {
 
 	require.Equal(t, sent.ID, requireTotal(t, open(t, restored), 1, 4000).ID)
 }
+
+func TestAnOutboxTakesNoWritesBehindThoseThatItsTokenCannotSend(t *testing.T) {
+	config := configFor(t, "localhost:1")
+	config.Client.Dialer, config.Client.Token = noNetwork, "scanner-17's"
+	box := open(t, config)
+	collect(t, box, "parcel")
+	require.NoError(t, box.Close())
+	config.Client.Name, config.Client.Token = "scanner-18", "scanner-18's"
+	_, err := outbox.Open(config)
+	require.ErrorContains(t, err, `under the name "scanner-17"`)
+}

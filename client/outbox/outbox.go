@@ -73,7 +73,10 @@ func Open(config Config) (*Outbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)
 	}
-	c, err := client.New(config.Client)
+	var c *client.Client
+	if err = checkNames(file, config.Client); err == nil {
+		c, err = client.New(config.Client)
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.close())
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -12,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/client"
 )
 
 type historyCommand struct {
@@ -63,27 +61,23 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 			if err := h.print(out, event); err != nil {
 				return err
 			}
-			from, left = event.Position+1, left-1
+			left--
 		}
 		return nil
 	}
-	if h.last > 0 {
+	consumer := c.ConsumeFrom(key, field, from)
+	switch {
+	case h.last > 0 && h.follow:
+		consumer = c.ConsumeLast(key, field, h.last)
+	case h.last > 0:
 		ctx, cancel := context.WithTimeout(ctx, h.timeout)
+		defer cancel()
 		page, err := c.Last(ctx, key, field, h.last)
-		cancel()
-		if err != nil && !(h.follow && errors.Is(err, client.ErrNotFound)) {
+		if err != nil {
 			return readFailure(key, err)
 		}
-		if !h.follow {
-			return show(page)
-		}
-		if len(page.GetEvents()) > 0 {
-			if err := show(page); err != nil {
-				return err
-			}
-		}
+		return show(page)
 	}
-	consumer := c.ConsumeFrom(key, field, from)
 	for left > 0 {
 		var page *api.HistoryPage
 		if h.follow {

@@ -1,0 +1,189 @@
+# Bugs since 1.0.0
+
+One page for each: who found it, how it showed, its cause, the fix with its cost, and the test. [The README](../../README.md#known-issues) has the open ones in a user's words.
+Older bugs are in [the journal's index](../README.md#bugs).
+
+## Open
+
+- [fast-clocks-never-mended](fast-clocks-never-mended.md)
+- [id-reused-on-another-shard](id-reused-on-another-shard.md)
+- [late-node](late-node.md)
+- [old-outbox-backup](old-outbox-backup.md)
+- [outage-doubted-again](outage-doubted-again.md)
+- [outage-recovery-too-slow](outage-recovery-too-slow.md)
+- [outbox-room-leaks](outbox-room-leaks.md)
+- [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
+- [overload-loses-goodput](overload-loses-goodput.md)
+- [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
+- [slow-link](slow-link.md)
+- [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
+- [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
+- [sweep-misses-limits](sweep-misses-limits.md)
+- [token-dated-ahead](token-dated-ahead.md)
+
+## Fixed in part
+
+- [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
+- [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
+- [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, where no fix is possible.
+- [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
+- [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, with one exception for `/readyz`.
+- [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too. Nothing then knows when the old cluster stopped.
+- [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
+
+## Fixed
+
+- [all-at-once-deadlocks](all-at-once-deadlocks.md)
+- [applied-write-exits-1](applied-write-exits-1.md)
+- [applied-write-reported-invalid](applied-write-reported-invalid.md)
+- [backdated-ids-starve](backdated-ids-starve.md)
+- [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
+- [blocked-log-stops-node](blocked-log-stops-node.md)
+- [busy-shard-never-refills](busy-shard-never-refills.md)
+- [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
+- [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
+- [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
+- [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md)
+- [console-misreports-disputes](console-misreports-disputes.md)
+- [consume-from-skips](consume-from-skips.md)
+- [consumer-keeps-small-pages](consumer-keeps-small-pages.md)
+- [consumer-slow-link](consumer-slow-link.md)
+- [copy-map-takes-over](copy-map-takes-over.md)
+- [copy-restored-in-place](copy-restored-in-place.md)
+- [cut-is-of-no-moment](cut-is-of-no-moment.md)
+- [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
+- [dead-shard-starves-resends](dead-shard-starves-resends.md)
+- [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
+- [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
+- [emptied-outbox-opens](emptied-outbox-opens.md)
+- [emptied-sqlite-outbox-opens](emptied-sqlite-outbox-opens.md)
+- [empty-disk-vouches](empty-disk-vouches.md)
+- [empty-start-erases-witness](empty-start-erases-witness.md)
+- [expiry-of-long-histories](expiry-of-long-histories.md)
+- [export-gives-up-at-second-failover](export-gives-up-at-second-failover.md)
+- [export-misnames-the-deadline](export-misnames-the-deadline.md)
+- [failed-put-applies](failed-put-applies.md)
+- [feed-ends-too-early](feed-ends-too-early.md)
+- [feed-readers-refused](feed-readers-refused.md)
+- [feeds-starve-writes](feeds-starve-writes.md)
+- [first-cursor-skips](first-cursor-skips.md)
+- [follow-never-cuts-again](follow-never-cuts-again.md)
+- [follow-resumes-on-damage](follow-resumes-on-damage.md)
+- [follow-says-saved-onto-nothing](follow-says-saved-onto-nothing.md)
+- [follow-stuck-after-an-undone-recovery](follow-stuck-after-an-undone-recovery.md)
+- [follow-up-id-looks-unapplied](follow-up-id-looks-unapplied.md)
+- [follow-up-write-overtaken](follow-up-write-overtaken.md)
+- [foreign-json-taken-for-an-answer](foreign-json-taken-for-an-answer.md)
+- [founders-spelt-otherwise](founders-spelt-otherwise.md)
+- [full-disk-wedges-outbox](full-disk-wedges-outbox.md)
+- [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
+- [gateway-waits-its-turn](gateway-waits-its-turn.md)
+- [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
+- [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
+- [healthy-while-fenced](healthy-while-fenced.md)
+- [idle-readers](idle-readers.md)
+- [interrupted-restore-opens](interrupted-restore-opens.md)
+- [java-changes-broken-text](java-changes-broken-text.md)
+- [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
+- [java-large-write-hangs](java-large-write-hangs.md)
+- [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
+- [laggard-ends-second-copy](laggard-ends-second-copy.md)
+- [lapsed-token-drops-after](lapsed-token-drops-after.md)
+- [lapsed-token-expires-queued-write](lapsed-token-expires-queued-write.md)
+- [large-write-slow-link](large-write-slow-link.md)
+- [last-follow-changes-history](last-follow-changes-history.md)
+- [last-gives-older-events](last-gives-older-events.md)
+- [last-manifest-lost-unseen](last-manifest-lost-unseen.md)
+- [last-prints-more](last-prints-more.md)
+- [last-prints-too-few](last-prints-too-few.md)
+- [late-retry-starves-writes](late-retry-starves-writes.md)
+- [learned-address-other-cluster](learned-address-other-cluster.md)
+- [learner-says-nothing](learner-says-nothing.md)
+- [linked-outbox-left-behind](linked-outbox-left-behind.md)
+- [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
+- [lost-renewal-hangs](lost-renewal-hangs.md)
+- [many-retries-overtaken](many-retries-overtaken.md)
+- [many-trimmed-histories](many-trimmed-histories.md)
+- [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
+- [moved-shard-comes-back](moved-shard-comes-back.md)
+- [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
+- [old-disks-block-recovery](old-disks-block-recovery.md)
+- [old-lookup-starves-writes](old-lookup-starves-writes.md)
+- [old-map-trusts-two-clocks](old-map-trusts-two-clocks.md)
+- [old-program-leaves-a-dead-entry](old-program-leaves-a-dead-entry.md)
+- [older-owner-drops-a-field](older-owner-drops-a-field.md)
+- [one-clock-leaps](one-clock-leaps.md)
+- [one-context-reorders](one-context-reorders.md)
+- [one-slewing-clock](one-slewing-clock.md)
+- [one-suspended-node](one-suspended-node.md)
+- [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
+- [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
+- [outbox-counter-unchecked](outbox-counter-unchecked.md)
+- [outbox-gives-its-room-away](outbox-gives-its-room-away.md)
+- [outbox-lock-lost-by-a-read](outbox-lock-lost-by-a-read.md)
+- [outbox-locks-lost](outbox-locks-lost.md)
+- [outbox-path-through-a-link](outbox-path-through-a-link.md)
+- [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
+- [outbox-write-superseded](outbox-write-superseded.md)
+- [page-read-again-for-another-history](page-read-again-for-another-history.md)
+- [page-reads-the-peers-port](page-reads-the-peers-port.md)
+- [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
+- [python-fork-crosses-answers](python-fork-crosses-answers.md)
+- [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
+- [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
+- [ready-before-catalog-member](ready-before-catalog-member.md)
+- [ready-while-far-behind](ready-while-far-behind.md)
+- [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
+- [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
+- [recovery-elsewhere-refused](recovery-elsewhere-refused.md)
+- [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
+- [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
+- [rehearsed-copy](rehearsed-copy.md)
+- [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
+- [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
+- [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
+- [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
+- [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
+- [restored-outbox-after-recovery](restored-outbox-after-recovery.md)
+- [restored-outbox-under-another-name](restored-outbox-under-another-name.md)
+- [resumed-node-sets-the-time](resumed-node-sets-the-time.md)
+- [retired-majority-serves-again](retired-majority-serves-again.md)
+- [reused-seed-takes-clients](reused-seed-takes-clients.md)
+- [rewound-without-a-position](rewound-without-a-position.md)
+- [rolled-back-volume](rolled-back-volume.md)
+- [salvaged-table-stays](salvaged-table-stays.md)
+- [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
+- [same-size-patch-is-lost](same-size-patch-is-lost.md)
+- [scrub-reads-the-cache](scrub-reads-the-cache.md)
+- [set-aside-data-cannot-come-back](set-aside-data-cannot-come-back.md)
+- [set-aside-disk-vouches](set-aside-disk-vouches.md)
+- [settled-with-a-lost-disk](settled-with-a-lost-disk.md)
+- [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
+- [sleep-stamps-stale-id](sleep-stamps-stale-id.md)
+- [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
+- [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
+- [sound-backup-mixes-two-histories](sound-backup-mixes-two-histories.md)
+- [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
+- [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
+- [stalled-reads-keep-owner](stalled-reads-keep-owner.md)
+- [store-steps-that-multiply](store-steps-that-multiply.md)
+- [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
+- [stranger-ends-last-copy](stranger-ends-last-copy.md)
+- [swapped-addresses](swapped-addresses.md)
+- [threads-write-out-of-order](threads-write-out-of-order.md)
+- [tls-setting-ignored-for-http-url](tls-setting-ignored-for-http-url.md)
+- [token-with-newline-ends-client](token-with-newline-ends-client.md)
+- [tokens-on-slow-clocks](tokens-on-slow-clocks.md)
+- [two-kinds-in-one-op](two-kinds-in-one-op.md)
+- [two-names-one-outbox](two-names-one-outbox.md)
+- [typescript-retry-keeps-callers-id](typescript-retry-keeps-callers-id.md)
+- [typescript-silent-node-costs-40s](typescript-silent-node-costs-40s.md)
+- [unchecked-input](unchecked-input.md)
+- [unread-answers](unread-answers.md)
+- [unreadable-block-never-mended](unreadable-block-never-mended.md)
+- [unreadable-folder-never-mended](unreadable-folder-never-mended.md)
+- [unreadable-tail-loses-writes](unreadable-tail-loses-writes.md)
+- [unsynced-id-applies-twice](unsynced-id-applies-twice.md)
+- [verify-races-pruning](verify-races-pruning.md)
+- [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
+- [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
