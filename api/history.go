@@ -21,14 +21,19 @@ type Cursor struct {
 	EmptyAt uint64
 }
 
-const cursorLayout = "%x-%x-%d"
+// The Go library of 1.0.0 refuses to send a cursor of any other layout. So EmptyAt takes the
+// incarnation's place, with emptyMark set. Both are times in µs, which leave that bit free.
+const (
+	cursorLayout = "%x-%x-%d"
+	emptyMark    = 1 << 63
+)
 
 func (c Cursor) String() string {
-	text := fmt.Sprintf(cursorLayout, c.Incarnation, c.Lineage, c.Position)
-	if c.Incarnation == 0 && c.EmptyAt != 0 {
-		return fmt.Sprintf("%s-%x", text, c.EmptyAt)
+	history := c.Incarnation
+	if history == 0 && c.EmptyAt != 0 {
+		history = c.EmptyAt | emptyMark
 	}
-	return text
+	return fmt.Sprintf(cursorLayout, history, c.Lineage, c.Position)
 }
 
 // Start returns where the request begins, and false if its cursor is malformed. Position 0 is the first that is kept.
@@ -36,9 +41,11 @@ func (r *HistoryRequest) Start() (start Cursor, ok bool) {
 	if !r.resumes() {
 		return Cursor{Position: r.GetFrom()}, true
 	}
-	// The last part may be missing. Whatever else is wrong shows in the comparison.
-	_, _ = fmt.Sscanf(r.Cursor, cursorLayout+"-%x", &start.Incarnation, &start.Lineage, &start.Position, &start.EmptyAt)
-	return start, start.String() == r.Cursor
+	_, err := fmt.Sscanf(r.Cursor, cursorLayout, &start.Incarnation, &start.Lineage, &start.Position)
+	if start.Incarnation&emptyMark != 0 {
+		start.Incarnation, start.EmptyAt = 0, start.Incarnation&^emptyMark
+	}
+	return start, err == nil && start.String() == r.Cursor
 }
 
 func (r *HistoryRequest) resumes() bool { return r.GetCursor() != "" && r.Cursor != NewCursor }

@@ -64,6 +64,7 @@ An empty history has no head to keep an incarnation in. In 1.0.0 its cursor [mat
 
 The cursor names the shard's moment: its time, or its highest seq if that is later. A note's seq is above both. A reader that asks every 2 s is answered from
 the owner's memory of recent records, and any other by one search of the store. An idle shard's time stands still, so it is logged first if it is a fifteenth of a window behind.
+The moment stands in the incarnation's place, with the top bit set, as the Go library of 1.0.0 [sends no cursor of another layout](bugs/released-consumer-fails-on-empty-feed.md).
 
 ## Trimming
 

@@ -16,4 +16,4 @@ Putting the write's key into each event would have cost bytes for ever, and left
 **Cost.** About 40 bytes for each such follow-up, for as long as outcomes are kept. In a shard that has had to do with follow-ups, one more read of the store for such a look-up or cancel.
 Follow-ups that 1.0.0 delivered have no note, so the wrong answer remains for them until their outcomes are no longer kept.
 
-**Test.** `TestAFollowUpsIDIsNotCalledUnappliedUnderItsKey` in `owner`.
+**Test.** `TestAFollowUpsIDIsNotCalledUnappliedUnderItsKey` in `owner`. The simulator checks that each such follow-up has its note in the same entry, and has two planted bugs for that. Its clients make no such look-up.

@@ -106,5 +106,5 @@ func TestAFirstCursorKeepsItsOldFormUntilAllNodesNoteEnds(t *testing.T) {
 	cursor := r.follow(api.NewCursor, 0).response.GetHistory().GetCursor()
 	require.Equal(t, "0-0-1", cursor)
 	r.env.NotesEnds = true
-	require.Regexp(t, "^0-0-1-.", r.follow(cursor, 0).response.GetHistory().GetCursor())
+	require.Regexp(t, "^8[0-9a-f]{15}-0-1$", r.follow(cursor, 0).response.GetHistory().GetCursor())
 }

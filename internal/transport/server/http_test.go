@@ -176,6 +176,21 @@ func TestPagesOfTheNode(t *testing.T) {
 	require.Equal(t, 200, r.fetch("/livez", "").status)
 }
 
+func TestOnlyWritesCountAsReusingAnID(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, transport{}, func(c *call.Call) { c.Refuse(api.Cause_ID_REUSED, "why") })
+	const series = `waybill_refusals_total{cause="ID_REUSED"} `
+
+	require.Equal(t, 422, r.fetch("/v1/outcome?key=k&client=c&seq=1799070000123456", "").status)
+	require.Equal(t, 422, r.fetch("/v1/cancel", `{"key":"k","client":"c","seq":1799070000123456}`).status)
+	metrics := r.fetch("/metrics", "").body
+	require.Contains(t, metrics, series+"0")
+	require.Contains(t, metrics, `waybill_answers_total{kind="outcome",outcome="INVALID"} 1`)
+
+	require.Equal(t, 422, r.fetch("/v1/write", goodWrite).status)
+	require.Contains(t, r.fetch("/metrics", "").body, series+"1")
+}
+
 func TestStartingNodeGivesNoTimeOfItsOwn(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, transport{}, func(c *call.Call) { c.Refuse(api.Cause_NOT_SERVING, "starting") })

@@ -93,7 +93,7 @@ func newMetrics(registry *prometheus.Registry, s *Server) *metrics {
 	gauge("client_work_limit", "The open work that there is room for.", s.calls.limit)
 
 	m := &metrics{
-		causes: counters("refusals_total", "Answers other than APPLIED, by cause.", "cause"),
+		causes: counters("refusals_total", "Answers other than APPLIED, by cause. ID_REUSED counts only writes.", "cause"),
 		drops:  counters("client_dropped_total", "Connections that the node hung up on.", "reason"),
 	}
 	// A series that appears with its first event would hide that event from rate().
@@ -131,7 +131,8 @@ func (m *metrics) count(k kind, outcome api.Outcome, cause api.Cause) {
 	if uint(outcome) < uint(len(m.answers[k])) {
 		m.answers[k][outcome].Inc()
 	}
-	if cause != api.Cause_CAUSE_UNSPECIFIED {
+	// Only a write can reuse an id. A look-up or a cancel gets that cause for a follow-up's, which is no reason for an alert.
+	if cause != api.Cause_CAUSE_UNSPECIFIED && (cause != api.Cause_ID_REUSED || k == kindWrite) {
 		m.causes.WithLabelValues(cause.String()).Inc()
 	}
 }

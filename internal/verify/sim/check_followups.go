@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
@@ -130,7 +132,23 @@ func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client st
 	case seq < e.times.Horizon:
 		w.reach(FollowUpLate)
 	}
+	if source != l {
+		w.checkNoted(e, f)
+	}
 	f.done, source.books.owed[l.shard] = e, source.books.owed[l.shard][1:]
+}
+
+// checkNoted demands that the entry which shows a write's id in another shard also has a note of it, where a look-up will search.
+func (w *world) checkNoted(e *loggedEntry, f *followUp) {
+	request := f.of.request
+	note := once.FollowUpOf([]byte(request.Client), request.Seq)
+	var logged entry.Write
+	for reader := entry.Read(e.data); reader.Next(&logged); {
+		if bytes.Equal(logged.Client, note[:]) && logged.Seq > request.Seq {
+			return
+		}
+	}
+	w.violate(TrueRefusals, "%v is done with no note, so a look-up under its key would call its write unapplied", f)
 }
 
 func (w *world) recordFollowUp(l *ledger, e *loggedEntry, logged *entry.Write) {

@@ -164,7 +164,7 @@ func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 		w.checkFormatLogged(l, &logged)
 		switch {
 		case logged.IsNote():
-			// Reads and look-ups show whether these are right.
+			// Reads show whether those of histories' ends are right, and checkNoted seeks those of follow-ups.
 		case entry.IsPrivate(logged.Key):
 			w.recordPrivate(l, e, &logged)
 		case len(logged.Client) == 0 && isFeed(string(logged.Key)):

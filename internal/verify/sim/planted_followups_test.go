@@ -89,6 +89,16 @@ var plantedFollowUpBugs = []plantedBug{
 		old:  "done = tg.refuse(t, encoded[0], err);", new: "done = true;",
 	},
 	{
+		name: "follow-up-not-noted", breaks: TrueRefusals, seeds: FollowUpSeeds,
+		file: "engine/owner/followup_target.go",
+		old:  "if len(effect.Events) > 0 {", new: "if false {",
+	},
+	{
+		name: "refused-follow-up-not-noted", breaks: TrueRefusals, seeds: FollowUpSeeds,
+		file: "engine/owner/followup_target.go",
+		old:  "err); done {", new: "err); false {",
+	},
+	{
 		name: "more-cleared-than-was-read", breaks: RefusedKept, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_refused.go",
 		old:  "for through = min(through, l.last);", new: "for through = l.last;",
