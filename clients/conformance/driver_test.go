@@ -101,6 +101,16 @@ func (r *rig) tryStart(settings object) (*driver, reply) {
 	return d, opened
 }
 
+// stop returns once all of the program's threads have stopped. The signal alone waits for one of them to get a core, while the others go on.
+func (d *driver) stop() {
+	_ = syscall.Kill(-d.pid, syscall.SIGSTOP)
+	for {
+		if _, err := syscall.Wait4(d.pid, nil, syscall.WUNTRACED, nil); err != syscall.EINTR {
+			return
+		}
+	}
+}
+
 func (d *driver) send(verb string, command object) {
 	command["do"] = verb
 	_ = json.NewEncoder(d.commands).Encode(command) // If the program has ended, receive says so.

@@ -65,7 +65,7 @@ func outboxSleeps(t *testing.T, r *rig) {
 				return
 			}
 			if _, again := slept.LoadOrStore(path, true); !again {
-				_ = syscall.Kill(-d.pid, syscall.SIGSTOP)
+				d.stop()
 				woken.Store(time.Now().Add(away).UnixMicro())
 				time.AfterFunc(away, func() { _ = syscall.Kill(-d.pid, syscall.SIGCONT) })
 			}
