@@ -145,6 +145,8 @@ paths:
     get:
       operationId: getTime
       summary: Get the cluster's time, from which a client makes `seq`.
+      parameters:
+        - {name: key, in: query, description: "The answer names this key's shard in `Waybill-Shard`, without waiting for its owner.", schema: {type: string}}
       responses:
         "200":
           description: The time.

@@ -121,10 +121,15 @@ func (f *file) append(r record) error {
 	if len(r.Steps) == 0 {
 		return nil
 	}
-	if err := f.log.Room.Hold(f.roomFor(r)); err != nil {
-		return err
+	held := f.log.Room.Size()
+	err := f.log.Room.Hold(f.roomFor(r))
+	if err == nil {
+		err = save(r, f.log.Append)
 	}
-	if err := save(r, f.log.Append); err != nil {
+	if err != nil {
+		if r.Last > f.queue.last { // Its new writes are refused, and smaller ones may still fit.
+			f.log.Room.Shrink(held)
+		}
 		return err
 	}
 	f.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,6 +58,24 @@ func outboxSecondProgram(t *testing.T, r *rig) {
 	d.do("close", object{})
 	requireApplied(t, r.start(settings).wait(3), collected(3)...)
 	r.requireStored(parcel, events...)
+}
+
+// outboxBehindALink goes up from a folder that it entered through a link. It also makes an outbox through a link, which a library may refuse.
+func outboxBehindALink(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	queueOffline(r, settings, 1)
+	inner, link := filepath.Join(filepath.Dir(path), "inner"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Mkdir(inner, 0o700))
+	require.NoError(t, os.Symlink(inner, link))
+	require.Equal(t, 2, r.start(object{"outbox": link + "/../outbox"}).put(parcel, "2"))
+
+	r.start(object{"outbox": link + "/../new"})
+	require.FileExists(t, filepath.Join(filepath.Dir(path), "new"))
+
+	require.NoError(t, os.Symlink("link/../target", link+"-to-nothing"))
+	if _, opened := r.tryStart(object{"outbox": link + "-to-nothing"}); opened.Error == "" {
+		require.FileExists(t, filepath.Join(filepath.Dir(path), "target"))
+	}
 }
 
 func outboxEmptied(t *testing.T, r *rig) {
@@ -141,15 +160,34 @@ func outboxUnsyncedID(t *testing.T, r *rig) {
 	r.requireStored(parcel, events...)
 }
 
-// outboxFullDisk queues writes until the disk takes no more. They must all go out.
-func outboxFullDisk(t *testing.T, r *rig) {
+// onSmallDisk starts an outbox offline, with 1,200 KiB to itself.
+func onSmallDisk(t *testing.T, r *rig) *driver {
 	settings, path := withOutbox(t)
 	r.prefix = fmt.Sprintf(`unshare -rm sh -c 'mount -t tmpfs -o size=1200k none "$0" && exec "$@"' %q`, filepath.Dir(path))
 	if shell(t, ".", r.prefix+" true && echo works || true") == "" {
 		t.Skip("this needs a namespace with a small disk")
 	}
 	r.network.setOnline(false)
-	d := r.start(settings)
+	return r.start(settings)
+}
+
+// outboxRefusedPut queues more large writes than there is room for. The last must leave its room to small ones.
+func outboxRefusedPut(t *testing.T, r *rig) {
+	d := onSmallDisk(t, r)
+	large := slices.Repeat([]object{appendEvent("history", strings.Repeat("x", 60_000))}, 4)
+	var put reply
+	for _, ops := range [][]object{large[:2], large, large} {
+		put, _ = d.ask("put", object{"key": parcel, "ops": ops, "note": ""})
+	}
+	require.NotEmpty(t, put.Error)
+	for range 50 {
+		d.put(parcel, "small")
+	}
+}
+
+// outboxFullDisk queues writes until the disk takes no more. They must all go out.
+func outboxFullDisk(t *testing.T, r *rig) {
+	d := onSmallDisk(t, r)
 	var events []string
 	for {
 		event := fmt.Sprint(len(events), strings.Repeat(".", 1000))

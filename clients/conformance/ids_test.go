@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -108,4 +110,45 @@ func outboxRestored(t *testing.T, r *rig) {
 	require.Equal(t, original.ID, again.ID)
 	requireApplied(t, d.wait(d.put(parcel, "new")), collected(4)...)
 	r.requireStored(parcel, "first", "second", "not in the backup", "new")
+}
+
+// restoreAfterSending leaves an outbox with one write queued that has since applied, and returns that write's result.
+func restoreAfterSending(t *testing.T, r *rig) (settings object, original reply) {
+	settings, path := withOutbox(t)
+	queueOffline(r, settings, 1)
+	_, restore := saveFolder(t, path)
+	r.network.setOnline(true)
+	d := r.start(settings)
+	original = d.wait(1)
+	d.kill()
+	restore()
+	return settings, original
+}
+
+// outboxRestoredElsewhere opens the backup on a device with another name, which has been given the first one's token.
+func outboxRestoredElsewhere(t *testing.T, r *rig) {
+	settings, original := restoreAfterSending(t, r)
+	settings["name"] = "spare"
+	again := r.start(settings).wait(1)
+	requireApplied(t, again, collected(1)...)
+	require.Equal(t, original.ID, again.ID)
+	r.requireStored(parcel, "1")
+}
+
+// outboxRestoredAfterRecovery answers look-ups as a shard does whose forced recovery has kept the write.
+func outboxRestoredAfterRecovery(t *testing.T, r *rig) {
+	settings, original := restoreAfterSending(t, r)
+	fence := fmt.Sprint(time.Now().UnixMicro())
+	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, r *http.Request) bool {
+		seq, position := r.URL.Query().Get("seq"), "0" // All have as many digits.
+		if r.URL.Path != "/v1/outcome" || seq >= fence || seq == original.ID.Seq {
+			return false
+		}
+		if seq < original.ID.Seq {
+			position = original.ID.Seq
+		}
+		return answerWith(http.StatusGone, fmt.Sprintf(`{"outcome":"EXPIRED","cause":"LOST","position":%q,"now":"%d"}`, position, time.Now().UnixMicro()))(w, r)
+	})
+	requireApplied(t, r.start(settings).wait(1), collected(1)...)
+	r.requireStored(parcel, "1")
 }

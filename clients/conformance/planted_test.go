@@ -18,8 +18,14 @@ var plantedBugs = []struct {
 	{
 		// A write's own identity would make up for the id, so that goes too.
 		"id-not-saved-before-the-send", "delivery.py",
-		map[string]string{"self._save(number, entry)  # No copy": "pass  #", "entry.setdefault('tag', new_tag())": "new_tag()"},
+		map[string]string{"self._save(number, entry)  # No copy": "pass  #", `entry.setdefault("client", self.new_identity())`: "self.new_identity()"},
 		"outbox-killed", "Not equal",
+	},
+	{
+		// It can't make up for an id whose write has yet to apply.
+		"only-the-id-not-saved", "delivery.py",
+		map[string]string{"self._save(number, entry)  # No copy": "pass  #"},
+		"outbox-time-steps-back", `[]string{"from the future", "after it"}`,
 	},
 	{
 		"expired-write-issued-again", "delivery.py",

@@ -184,6 +184,51 @@ func outboxAfterAnOutage(t *testing.T, r *rig) {
 	requireApplied(t, d.wait(d.put(parcel, "in flight")), collected(1)...)
 }
 
+// outboxManyStuckKeys refuses all that needs the owner of one shard. A node would hold each for seconds, so they must not be made for every key.
+func outboxManyStuckKeys(t *testing.T, r *rig) {
+	stuck := api.ShardOf(parcel, shards)
+	var asked sync.Map
+	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, r *http.Request) bool {
+		key := r.URL.Query().Get("key")
+		if key == "" || r.URL.Path == "/v1/time" || api.ShardOf(key, shards) != stuck {
+			return false
+		}
+		asked.Store(key, true)
+		w.Header().Set(api.ShardHeader, fmt.Sprint(stuck))
+		return answerWith(http.StatusServiceUnavailable, noOwner)(w, r)
+	})
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	var keys []string
+	for n := 0; len(keys) < 3; n++ {
+		if key := fmt.Sprint("parcel/", n); api.ShardOf(key, shards) == stuck {
+			keys = append(keys, key)
+			d.put(key, "stuck")
+		}
+	}
+	requireApplied(t, d.wait(d.put(keyBeside(parcel), "elsewhere")), collected(1)...)
+	for _, key := range keys[1:] {
+		_, was := asked.Load(key)
+		require.False(t, was, "%s was asked of a shard that was known to be stuck", key)
+	}
+}
+
+// refusalUnheard lets the token lapse as a large write leaves, and hangs up on each copy, as a node does before a slow link has carried it.
+func refusalUnheard(t *testing.T, r *rig) {
+	r.issueToken(2)
+	r.network.trap(leaving, func() {
+		r.network.meddleWith(math.MaxInt64, http.MethodPost, func(_ http.ResponseWriter, request *http.Request) bool {
+			if request.Header.Get("Authorization") == "Bearer "+r.token {
+				panic(http.ErrAbortHandler)
+			}
+			return false
+		})
+		r.network.change(func() { r.network.lapsed = r.token })
+		r.network.setOnline(true)
+	})
+	requireApplied(t, r.start(nil).write(parcel, collect(strings.Repeat("x", api.MaxEventSize))...), collected(1)...)
+}
+
 // renewalHangs makes the token's file a pipe that nobody writes, until the outbox has noticed.
 func renewalHangs(t *testing.T, r *rig) {
 	require.NoError(t, os.Remove(r.tokenFile))

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"log"
+	"math"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -125,6 +126,27 @@ func garbledOnTheWay(t *testing.T, r *rig) {
 	garble(1)
 	requireApplied(t, d.wait(d.put(parcel, "sound")), collected(3)...)
 	r.requireStored(parcel, "direct", "queued", "sound")
+}
+
+// refusalUnconfirmed garbles a sound write, and then keeps the copy that would confirm its refusal from any answer.
+func refusalUnconfirmed(t *testing.T, r *rig) {
+	var copies atomic.Int64
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != "/v1/write" {
+			return false
+		}
+		switch copies.Add(1) {
+		case 1:
+			r.Body = http.NoBody
+		case 2:
+			return answerWith(http.StatusForbidden, `{"outcome":"INVALID","cause":"FORBIDDEN"}`)(w, r)
+		}
+		return false
+	})
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	requireApplied(t, d.wait(d.put(parcel, "sound")), collected(1)...)
+	r.requireStored(parcel, "sound")
 }
 
 // badArguments may be refused by the library or by a node, and must not be taken for something else.

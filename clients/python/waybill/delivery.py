@@ -2,6 +2,7 @@
 
 from dataclasses import asdict
 from typing import Callable
+from urllib.parse import urlencode
 
 from . import settle
 from .checks import MAX_SEQ, MIN_SEQ
@@ -30,6 +31,14 @@ class Courier:
         self._name, self._transport, self._save = name, transport, save
         self._reach = _FIRST_REACH
 
+    def new_identity(self) -> str:
+        """A write keeps it from its put on, as its file may be opened under another name."""
+        return f"{self._name}/{new_tag()}"
+
+    def shard_of(self, key: str) -> int | None:
+        """Any node says so at once, where it would hold a look-up for a shard that is stuck."""
+        return self._transport.call("/v1/time?" + urlencode({"key": key}), None, _patience()).shard
+
     def deliver(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> None:
         """Returns once the result is on disk, or may_go has said no to the write's shard."""
         while "id" in entry or self._stamp(number, entry, may_go):
@@ -40,7 +49,7 @@ class Courier:
                 entry["outcome"] = asdict(outcome) | {"kind": type(outcome).__name__}
                 self._save(number, entry)
                 return
-            if id.client == f"{self._name}/{entry.get('tag')}":
+            if id.client == entry.get("client"):
                 entry["floor"] = id.seq + 1
             del entry["id"]
             self._save(number, entry)
@@ -56,14 +65,14 @@ class Courier:
 
     def _stamp(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> bool:
         clock, key, floor = self._transport.clock, entry["write"]["key"], entry.get("floor", MIN_SEQ)
-        client = f"{self._name}/{entry.setdefault('tag', new_tag())}"
+        client = entry.setdefault("client", self.new_identity())
         allowed = FRESH
         while True:
             since, found, asked = self._look_back(client, key, floor)
             if not may_go(found.shard):
                 return False
             if not _never_sent(found):  # The file has gone back in time, or is a copy.
-                entry["id"] = asdict(self._recall(client, key, since))
+                entry["id"] = asdict(WriteID(client, named, key) if (named := _named(found)) else self._recall(client, key, since))
                 self._save(number, entry)
                 return True
             # The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
@@ -84,6 +93,8 @@ class Courier:
         while True:
             since, asked = max(floor, self._transport.clock.now() - reach), uptime()
             found = settle.look_up(self._transport, WriteID(client, since, key), _patience())
+            if _named(found):
+                return since, found, asked
             if found.outcome != "EXPIRED":
                 self._reach = self._reach if lost else reach  # A forced recovery limits only its own shard.
                 return since, found, asked
@@ -106,6 +117,11 @@ class Courier:
             else:
                 return WriteID(client, middle, key)
         return WriteID(client, low, key)
+
+
+def _named(found: Response) -> int:
+    """Below a forced recovery's fence nothing is SUPERSEDED, so LOST names the seq of a later record. 0 if it has none."""
+    return int(found.body.get("position", 0)) if found.cause == "LOST" else 0
 
 
 def _never_sent(found: Response) -> bool:

@@ -5,7 +5,7 @@ import os
 import sqlite3
 from pathlib import Path
 
-from .errors import Damaged, Locked
+from .errors import Damaged, Locked, OutboxFull
 
 _SMALLEST_DATABASE = 512
 _ROOM_STEP = 4 << 10
@@ -59,14 +59,24 @@ class Room:
     def __init__(self, path: str):
         self._path = path + "-room"
 
+    def size(self) -> int:
+        return os.path.getsize(self._path) if os.path.exists(self._path) else 0
+
+    def cut_to(self, size: int) -> None:
+        with contextlib.suppress(OSError):
+            if self.size() > size:
+                os.truncate(self._path, size)
+
     def keep(self, size: int, *, at_most: bool = False) -> None:
-        with open(self._path, "ab") as file:
-            if at_most and file.tell() > size + 2 * _ROOM_STEP:
-                file.truncate(size)
-            while file.tell() < size:
-                file.write(os.urandom(_ROOM_STEP))  # Zeros may take no room.
+        if at_most and self.size() > size + 2 * _ROOM_STEP:
+            self.cut_to(size)
+        try:
+            with open(self._path, "ab") as file:
+                while file.tell() < size:
+                    file.write(os.urandom(_ROOM_STEP))  # Zeros may take no room.
+        except OSError as error:
+            raise OutboxFull(f"the disk lacks the room to send another write: {error}") from error
 
     def give(self, size: int) -> None:
         """Frees so much and a quarter of the rest. All at once might go to another program."""
-        with contextlib.suppress(OSError):
-            os.truncate(self._path, max(os.path.getsize(self._path) - size, 0) * 3 // 4)
+        self.cut_to(max(self.size() - size, 0) * 3 // 4)

@@ -16,7 +16,6 @@ from .ops import FollowUp, Op, content
 from .outcomes import Outcome, WriteID
 from .queue import Queue
 from .turns import Turns
-from .writer import new_tag
 
 # The client waits out the network by itself. Pauses grow only for a refusal, and for the disk.
 _FIRST_PAUSE, _MAX_PAUSE = 0.25, 30.0
@@ -59,7 +58,7 @@ class Outbox:
 
         If it raises anything but InDoubt, it has queued nothing.
         """
-        entry = {"write": content(key, ops, then), "note": text(note), "tag": new_tag()}
+        entry = {"write": content(key, ops, then), "note": text(note), "client": self._courier.new_identity()}
         self._check_process()
         with self._puts.join() as place:
             self._puts.wait(place, float("inf"))
@@ -157,6 +156,8 @@ class Outbox:
         while rows := self._unsettled(number, last):
             [(number, entry)] = rows
             key = entry["write"]["key"]
+            if stuck and key not in self._shards and (shard := self._courier.shard_of(key)) in stuck:
+                self._shards[key] = shard
             if self._shards.get(key) in stuck:
                 continue
             try:

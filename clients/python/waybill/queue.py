@@ -110,11 +110,15 @@ class Queue:
                 raise OutboxFull(f"the outbox holds {most} writes")
             # Rows that grow split their pages, so they may come to take twice as many.
             used = (self._value("PRAGMA page_count") - self._value("PRAGMA freelist_count")) * self._value("PRAGMA page_size")
+            kept, row = self._room.size(), (number, text, _checksum(number, 0, text))
             try:
                 self._room.keep(_COMMIT_ROOM + used + 2 * len(text) + _WRITE_ROOM * count, at_most=count == 1)
-            except OSError as error:
-                raise OutboxFull(f"the disk lacks the room to send another write: {error}") from error
-            self._change(("INSERT INTO writes VALUES (?, 0, ?, ?)", (number, text, _checksum(number, 0, text))), last=number, count=count)
+                self._change(("INSERT INTO writes VALUES (?, 0, ?, ?)", row), last=number, count=count)
+            except InDoubt:
+                raise
+            except Exception:
+                self._room.cut_to(kept)  # Smaller writes may still fit.
+                raise
             return number
 
     def update(self, number: int, entry: dict) -> None:

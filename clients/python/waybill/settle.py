@@ -1,5 +1,6 @@
 """What each answer about an id means. These raise Unavailable while its outcome is unknown."""
 
+import contextlib
 from dataclasses import asdict
 from urllib.parse import urlencode
 
@@ -25,13 +26,11 @@ def send(transport: Transport, id: WriteID, write: dict, patience: Patience) -> 
     cancelled = cancel(transport, id, patience)
     if not isinstance(cancelled, NotApplied) or cancelled.cause == "CONDITION_FAILED":
         return cancelled
-    # The way to the nodes is sound now. If the write is understood too, then the way was at fault.
-    try:
-        if isinstance(_post(transport, "/v1/write", id, write, patience), NotApplied):
-            return NotApplied(id, "NEVER_ARRIVED", f"the write was refused on its way: {outcome.reason}")
-    except Unavailable:
-        pass
-    return outcome
+    # The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
+    with contextlib.suppress(Unavailable):
+        if isinstance(_post(transport, "/v1/write", id, write, patience), Invalid):
+            return outcome
+    return NotApplied(id, "NEVER_ARRIVED", f"the write was refused on its way: {outcome.reason}")
 
 
 def cancel(transport: Transport, id: WriteID, patience: Patience) -> Outcome:

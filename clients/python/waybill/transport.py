@@ -20,6 +20,7 @@ _TRY_ELSEWHERE = ("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE")
 # A node holds a read of a quiet feed for so many seconds, and a connection with it. Once a node has
 # refused a connection, only so many feeds are read that way, and the others are asked each second.
 _FEED_WAIT, _MAX_HELD = 10, 8
+_LARGE = 8 << 10
 
 
 @dataclass(frozen=True)
@@ -35,7 +36,7 @@ class Transport:
         self._link, self._token = Link(nodes, tls), token
         self.clock = ClusterClock()
         self.monitor = Monitor()
-        self._crowded, self._held = False, 0
+        self._crowded, self._held, self._cut_off = False, 0, False
 
     def call(self, path: str, body: dict | None, patience: Patience, wait: float = 0) -> Response:
         """Returns a node's response that no retry would change. The node may hold the request for wait seconds."""
@@ -45,7 +46,7 @@ class Transport:
         last = _unknown("TIMED_OUT", "no time was left, or the client is closed")
         while uptime() < patience.deadline and not self.monitor.closed:
             visit, token, sent = self._link.visit, self._token.value, uptime()
-            last = self._attempt(visit, path, token, data, patience.deadline, wait)
+            last = self._ask(visit, path, token, data, patience.deadline, wait)
             if last.cause == "UNAUTHENTICATED" and self._token.renewal and not renewed:
                 self._token.renew(token, self.monitor, patience.deadline)
                 renewed = True
@@ -104,6 +105,18 @@ class Transport:
     def close(self) -> None:
         self.monitor.close()
         self._link.close()
+
+    def _ask(self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float) -> Response:
+        """A node that refuses a request by its head hangs up, and a sender may never hear why. So after a large one is cut off, a small one goes first."""
+        if len(data) <= _LARGE:
+            return self._attempt(visit, path, token, data, deadline, wait)
+        if self._cut_off:
+            small = self._attempt(visit, "/v1/time", token, b"", deadline, 0)
+            if small.outcome == "UNKNOWN" or small.cause == "UNAUTHENTICATED":
+                return small
+        response = self._attempt(visit, path, token, data, deadline, wait)
+        self._cut_off = response.cause == "UNREACHABLE"
+        return response
 
     def _attempt(self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float) -> Response:
         try:

@@ -20,6 +20,8 @@ const firstReach = 8n * 24n * 3600n * 1_000_000n;
 
 const later = (a: bigint, b: bigint) => (a > b ? a : b);
 const neverSent = ({ body }: Response) => body.cause === "NEVER_ARRIVED" || body.cause === "STILL_OPEN";
+/** Below a forced recovery's fence nothing is SUPERSEDED, so LOST names the seq of a later record. 0 if it has none. */
+const named = ({ body }: Response) => (body.cause === "LOST" ? BigInt(body.position ?? 0) : 0n);
 
 export class Courier {
   #reach = firstReach;
@@ -29,6 +31,16 @@ export class Courier {
     readonly transport: Transport,
     readonly save: (entry: Entry) => void,
   ) {}
+
+  /** A write keeps it from its put on, as its file may be opened under another name. */
+  newIdentity(): string {
+    return `${this.name}/${newTag()}`;
+  }
+
+  /** Any node says so at once, where it would hold a look-up for a shard that is stuck. */
+  async shardOf(key: string): Promise<number | undefined> {
+    return (await this.transport.call(`/v1/time?${new URLSearchParams({ key })}`, undefined, this.#patience())).shard;
+  }
 
   /** Returns once the result is on disk, or mayGo has said no to the write's shard. */
   async deliver(entry: Entry, mayGo: (shard?: number) => boolean): Promise<void> {
@@ -40,7 +52,7 @@ export class Courier {
         entry.outcome = answer;
         return this.save(entry);
       }
-      if (id.client === `${this.name}/${entry.tag}`) {
+      if (id.client === entry.client) {
         entry.floor = String(BigInt(id.seq) + 1n);
       }
       delete entry.id;
@@ -62,7 +74,7 @@ export class Courier {
   }
 
   async #stamp(entry: Entry, mayGo: (shard?: number) => boolean): Promise<boolean> {
-    const [client, floor] = [`${this.name}/${(entry.tag ??= newTag())}`, BigInt(entry.floor ?? minSeq)];
+    const [client, floor] = [(entry.client ??= this.newIdentity()), BigInt(entry.floor ?? minSeq)];
     const idAt = (seq: bigint) => ({ client, seq: String(seq), key: entry.write.key });
     // The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
     for (let allowed = freshFor; ; allowed *= 2) {
@@ -71,7 +83,7 @@ export class Courier {
         return false;
       }
       if (!neverSent(found)) { // The file has gone back in time, or is a copy.
-        entry.id = await this.#recall(idAt, since);
+        entry.id = named(found) ? idAt(named(found)) : await this.#recall(idAt, since);
         this.save(entry);
         return true;
       }
@@ -95,6 +107,9 @@ export class Courier {
     for (let [reach, lost] = [this.#reach, false]; ; reach /= 2n) {
       const [since, asked] = [later(floor, this.transport.clock.now() - reach), uptime()];
       const found = await settle.lookUp(this.transport, idAt(since), this.#patience());
+      if (named(found)) {
+        return { since, found, asked };
+      }
       if (found.body.outcome !== "EXPIRED") {
         this.#reach = lost ? this.#reach : reach; // A forced recovery limits only its own shard.
         return { since, found, asked };

@@ -2,22 +2,25 @@
 
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
-import { basename, dirname, join, resolve } from "node:path";
+import { basename, dirname, isAbsolute, join, sep } from "node:path";
 import Database from "better-sqlite3";
 
-import { Damaged, Locked } from "./errors.js";
+import { Damaged, Locked, OutboxFull } from "./errors.js";
 
 const smallestDatabase = 512;
 const roomStep = 4 << 10;
 
-/** Follows links, also to a file that is yet to be made. */
+/** Follows links, also to a file that is yet to be made. Node's own functions would cancel ".." before following the link in front of it. */
 export function realPath(path: string): string {
   if (fs.existsSync(path)) {
-    return fs.realpathSync(path);
+    return fs.realpathSync.native(path);
   }
-  const folder = fs.realpathSync(dirname(path));
-  const isLink = fs.lstatSync(path, { throwIfNoEntry: false })?.isSymbolicLink();
-  return isLink ? realPath(resolve(folder, fs.readlinkSync(path))) : join(folder, basename(path));
+  const folder = fs.realpathSync.native(dirname(path));
+  if (!fs.lstatSync(path, { throwIfNoEntry: false })?.isSymbolicLink()) {
+    return join(folder, basename(path));
+  }
+  const target = fs.readlinkSync(path);
+  return realPath(isAbsolute(target) ? target : folder + sep + target);
 }
 
 /** SQLite's lock is one that every system has. It is on a file of its own, as a process loses it by reading that file. */
@@ -73,24 +76,32 @@ export class Room {
   }
 
   keep(size: number, atMost: boolean): void {
-    if (atMost && this.#size() > size + 2 * roomStep) {
-      fs.truncateSync(this.#path, size);
+    if (atMost && this.size() > size + 2 * roomStep) {
+      this.cutTo(size);
     }
-    while (this.#size() < size) {
-      fs.appendFileSync(this.#path, randomBytes(roomStep)); // Zeros may take no room.
+    try {
+      while (this.size() < size) {
+        fs.appendFileSync(this.#path, randomBytes(roomStep)); // Zeros may take no room.
+      }
+    } catch (error) {
+      throw new OutboxFull(`the disk lacks the room to send another write: ${error}`);
     }
   }
 
   /** Frees so much and a quarter of the rest. All at once might go to another program. */
   give(size: number): void {
+    this.cutTo(Math.floor(Math.max(this.size() - size, 0) * 0.75));
+  }
+
+  cutTo(size: number): void {
     try {
-      fs.truncateSync(this.#path, Math.floor(Math.max(this.#size() - size, 0) * 0.75));
+      fs.truncateSync(this.#path, Math.min(size, this.size()));
     } catch {
       // Then there is none to give.
     }
   }
 
-  #size(): number {
+  size(): number {
     return fs.statSync(this.#path, { throwIfNoEntry: false })?.size ?? 0;
   }
 }

@@ -11,7 +11,6 @@ import { content, type FollowUp, type Op } from "./ops.js";
 import type { Outcome } from "./outcomes.js";
 import { Queue, type Entry } from "./queue.js";
 import { pause } from "./signals.js";
-import { newTag } from "./writer.js";
 
 export { Damaged, InDoubt, Locked, OutboxFull } from "./errors.js";
 
@@ -59,7 +58,7 @@ export class Outbox {
    * If it throws anything but InDoubt, it has queued nothing.
    */
   put(key: string, ops: readonly Op[], { note = "", followUps }: { note?: string; followUps?: readonly FollowUp[] } = {}): number {
-    const entry = { write: content(key, ops, followUps), note: text(note), tag: newTag() };
+    const entry = { write: content(key, ops, followUps), note: text(note), client: this.#courier.newIdentity() };
     try {
       return this.#queue.add(entry, this.#maxWrites);
     } finally {
@@ -148,6 +147,12 @@ export class Outbox {
     const after = (number: number): Entry | undefined => this.#queue.select("settled = 0 AND number > ? AND number <= ?", [number, last])[0];
     for (let entry = after(0); entry; entry = after(entry.number)) {
       const { key } = entry.write;
+      if (stuck.size > 0 && !this.#shards.has(key)) {
+        const shard = await this.#courier.shardOf(key);
+        if (stuck.has(shard)) {
+          this.#shards.set(key, shard!);
+        }
+      }
       if (stuck.has(this.#shards.get(key))) {
         await setImmediate(); // A long queue must not hold up the program.
         continue;

@@ -12,8 +12,8 @@ export interface Entry {
   number: number;
   write: Content;
   note: string;
-  /** Makes the write's own identity. Those that 1.0.0 queued have none yet. */
-  tag?: string;
+  /** The write's own identity. Those that 1.0.0 queued have none yet. */
+  client?: string;
   /** The least seq that its identity has left. */
   floor?: string;
   id?: WriteID;
@@ -99,12 +99,16 @@ export class Queue {
     const text = JSON.stringify({ number, ...unnumbered });
     // Rows that grow split their pages, so they may come to take twice as many.
     const used = this.#using(() => (this.#value("PRAGMA page_count") - this.#value("PRAGMA freelist_count")) * this.#value("PRAGMA page_size"));
+    const kept = this.#room.size();
     try {
       this.#room.keep(commitRoom + used + 2 * Buffer.byteLength(text) + writeRoom * count, count === 1);
+      this.#using(() => this.#change({ last: number, count }, ["INSERT INTO writes VALUES (?, 0, ?, ?)", number, text, checksum(number, 0, text)]));
     } catch (error) {
-      throw new OutboxFull(`the disk lacks the room to send another write: ${error}`);
+      if (!(error instanceof InDoubt)) {
+        this.#room.cutTo(kept); // Smaller writes may still fit.
+      }
+      throw error;
     }
-    this.#using(() => this.#change({ last: number, count }, ["INSERT INTO writes VALUES (?, 0, ?, ?)", number, text, checksum(number, 0, text)]));
     return number;
   }
 

@@ -30,9 +30,9 @@ export async function send(transport: Transport, id: WriteID, write: Content, pa
   if (cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED") {
     return cancelled;
   }
-  // The way to the nodes is sound now. If the write is understood too, then the way was at fault.
-  const again = await post(transport, "/v1/write", id, write, patience).catch(() => answer);
-  if (again.outcome === "NOT_APPLIED") {
+  // The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
+  const again = await post(transport, "/v1/write", id, write, patience).catch(unknown(id));
+  if (again.outcome !== "INVALID") {
     return { outcome: "NOT_APPLIED", id, cause: "NEVER_ARRIVED", reason: `the write was refused on its way: ${answer.reason}` };
   }
   return answer;

@@ -17,6 +17,7 @@ const tryElsewhere = ["NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE"];
 // refused a connection, only so many feeds are read that way, and the others are asked each second.
 const feedWait = 10_000;
 const maxHeld = 8;
+const large = 8 << 10;
 
 export interface TransportOptions {
   /** URLs, such as https://10.0.0.1:7400. */
@@ -44,6 +45,7 @@ export class Transport {
   readonly #token: Token;
   #crowded = false;
   #held = 0;
+  #cutOff = false;
 
   constructor({ nodes, tls, token, renewToken }: TransportOptions) {
     this.#link = new Link(nodes, tls);
@@ -93,7 +95,7 @@ export class Transport {
     let last = unknown("TIMED_OUT", "the call was aborted, or the client is closed");
     while (!signal.aborted) {
       const [visit, token, sent] = [this.#link.visit, this.#token.value, uptime()];
-      last = await this.#attempt(path, token, data, signal, wait);
+      last = await this.#ask(path, token, data, signal, wait);
       const { outcome, cause } = last.body;
       if (cause === "UNAUTHENTICATED" && this.#token.renewal && !renewed) {
         await this.#token.renew(token, signal);
@@ -127,6 +129,22 @@ export class Transport {
       }
     }
     throw new Unavailable(last.body.cause ?? "", last.body.reason ?? "", last.shard);
+  }
+
+  /** A node that refuses a request by its head hangs up, and a sender may never hear why. So after a large one is cut off, a small one goes first. */
+  async #ask(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number): Promise<Response> {
+    if (!data || data.length <= large) {
+      return this.#attempt(path, token, data, signal, wait);
+    }
+    if (this.#cutOff) {
+      const small = await this.#attempt("/v1/time", token, undefined, signal, 0);
+      if (small.body.outcome === "UNKNOWN" || small.body.cause === "UNAUTHENTICATED") {
+        return small;
+      }
+    }
+    const response = await this.#attempt(path, token, data, signal, wait);
+    this.#cutOff = response.body.cause === "UNREACHABLE";
+    return response;
   }
 
   async #attempt(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number): Promise<Response> {

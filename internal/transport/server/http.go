@@ -92,11 +92,17 @@ func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.R
 	}
 	return d.lead(r.Context(), p, e.kind, func() (*api.Request, int, *api.Answer) {
 		request, size, refusal := d.read(w, r, p, e)
-		if shards := d.shards.Load(); refusal == nil && shards != 0 {
-			w.Header().Set(api.ShardHeader, fmt.Sprint(api.ShardOf(request.Key(), int(shards))))
+		if refusal == nil {
+			d.nameShard(w, request.Key())
 		}
 		return request, size, refusal
 	})
+}
+
+func (s *Server) nameShard(w http.ResponseWriter, key string) {
+	if shards := s.shards.Load(); shards != 0 {
+		w.Header().Set(api.ShardHeader, fmt.Sprint(api.ShardOf(key, int(shards))))
+	}
 }
 
 // lead takes a request to the backend, and waits for the
@@ -223,7 +229,10 @@ func (s *Server) awaitTime() uint64 {
 	return 0
 }
 
-func (s *Server) serveTime(w http.ResponseWriter, _ *http.Request) {
+func (s *Server) serveTime(w http.ResponseWriter, r *http.Request) {
+	if key := r.URL.Query().Get("key"); key != "" { // Any other request about a key waits for its owner.
+		s.nameShard(w, key)
+	}
 	if now := s.backend.Now(); now != 0 {
 		writeJSON(w, http.StatusOK, &api.Time{Now: now})
 		return

@@ -90,4 +90,5 @@ func TestLargestWriteAndAnswerGetThroughASlowLink(t *testing.T) {
 func TestAnswerNamesTheShard(t *testing.T) {
 	r := startRig(t, transport{}, func(c *call.Call) { reply(c, api.Refusal(api.Cause_NO_OWNER, "").Response()) })
 	require.Equal(t, fmt.Sprint(api.ShardOf("k", testShards)), r.fetch("/v1/record?key=k", "").header.Get(api.ShardHeader))
+	require.Equal(t, fmt.Sprint(api.ShardOf("k", testShards)), r.fetch("/v1/time?key=k", "").header.Get(api.ShardHeader))
 }

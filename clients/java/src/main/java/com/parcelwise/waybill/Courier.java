@@ -39,6 +39,16 @@ final class Courier {
         this.saver = saver;
     }
 
+    /** A write keeps it from its put on, as its file may be opened under another name. */
+    String newIdentity() {
+        return name + "/" + Writer.newTag();
+    }
+
+    /** Any node says so at once, where it would hold a look-up for a shard that is stuck. */
+    Integer shardOf(String key) throws Unavailable {
+        return transport.call("/v1/time?key=" + Transport.escape(key), null, patience(), 0).shard;
+    }
+
     /** Returns once the result is on disk, or the gate has said no to the write's shard. */
     void deliver(Entry entry, Gate gate) throws IOException {
         while (entry.id != null || stamp(entry, gate)) {
@@ -49,7 +59,7 @@ final class Courier {
                 saver.save(entry);
                 return;
             }
-            if (entry.id.client.equals(name + "/" + entry.tag)) {
+            if (entry.id.client.equals(entry.client)) {
                 entry.floor = entry.id.seq + 1;
             }
             saveId(entry, null);
@@ -70,8 +80,8 @@ final class Courier {
     }
 
     private boolean stamp(Entry entry, Gate gate) throws IOException {
-        if (entry.tag.isEmpty()) {
-            entry.tag = Writer.newTag();
+        if (entry.client.isEmpty()) {
+            entry.client = newIdentity();
         }
         // The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
         for (long allowed = ClusterClock.FRESH_FOR; ; allowed *= 2) {
@@ -80,7 +90,7 @@ final class Courier {
                 return false;
             }
             if (!neverSent(look.found)) { // The file has gone back in time, or is a copy.
-                saveId(entry, recall(entry, look.since));
+                saveId(entry, named(look.found) != 0 ? idAt(entry, named(look.found)) : recall(entry, look.since));
                 return true;
             }
             if (look.asked.age() < allowed) {
@@ -105,6 +115,9 @@ final class Courier {
             look.since = id.seq;
             look.asked = new Moment();
             look.found = Settle.lookUp(transport, id, patience());
+            if (named(look.found) != 0) {
+                return look;
+            }
             if (!look.found.outcome.equals("EXPIRED")) {
                 reach = lost ? reach : back; // A forced recovery limits only its own shard.
                 return look;
@@ -133,12 +146,17 @@ final class Courier {
     }
 
     private WriteId idAt(Entry entry, long seq) {
-        return new WriteId(name + "/" + entry.tag, Math.max(seq, Math.max(entry.floor, Checks.MIN_SEQ)), entry.write.key);
+        return new WriteId(entry.client, Math.max(seq, Math.max(entry.floor, Checks.MIN_SEQ)), entry.write.key);
     }
 
     private void saveId(Entry entry, WriteId id) throws IOException {
         entry.id = id;
         saver.save(entry);
+    }
+
+    /** Below a forced recovery's fence nothing is SUPERSEDED, so LOST names the seq of a later record. 0 if it has none. */
+    private static long named(Response found) {
+        return found.cause.equals("LOST") ? Json.number(found.body, "position") : 0;
     }
 
     private static boolean neverSent(Response found) {

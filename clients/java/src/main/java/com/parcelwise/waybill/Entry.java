@@ -9,8 +9,8 @@ final class Entry {
     long number;
     Write write;
     String note;
-    /** Makes the write's own identity. It is empty in those that 1.0.0 queued. */
-    String tag;
+    /** The write's own identity. It is empty in those that 1.0.0 queued. */
+    String client;
     /** The least seq that its identity has left, or 0. */
     long floor;
     /** Null until it is about to be sent. */
@@ -20,7 +20,7 @@ final class Entry {
 
     String encode() throws IOException {
         try {
-            JSONObject json = new JSONObject().put("write", new JSONObject(write.json)).put("note", note).put("tag", tag);
+            JSONObject json = new JSONObject().put("write", new JSONObject(write.json)).put("note", note).put("client", client);
             json.putOpt("floor", floor == 0 ? null : Long.toString(floor)).putOpt("id", id == null ? null : id.addTo(new JSONObject()));
             return json.putOpt("answer", outcome == null ? null : outcome.answer()).toString();
         } catch (JSONException e) {
@@ -35,7 +35,7 @@ final class Entry {
             entry.number = number;
             entry.write = new Write(write.getString("key"), write.toString());
             entry.note = json.optString("note");
-            entry.tag = json.optString("tag");
+            entry.client = json.optString("client");
             entry.floor = Json.number(json, "floor");
             entry.id = json.has("id") ? WriteId.from(json.getJSONObject("id")) : null;
             entry.outcome = json.has("answer") ? Outcome.from(entry.id, json.getJSONObject("answer")) : null;

@@ -103,7 +103,7 @@ public final class Outbox implements Closeable {
         Entry entry = new Entry();
         entry.write = write;
         entry.note = note == null ? "" : Checks.text(note);
-        entry.tag = Writer.newTag();
+        entry.client = courier.newIdentity();
         puts.lock();
         try {
             synchronized (this) {
@@ -211,6 +211,12 @@ public final class Outbox implements Closeable {
         String unsettledAfter = "settled = 0 AND number <= " + last() + " AND number > ";
         for (Entry entry = first(unsettledAfter + 0); entry != null; entry = first(unsettledAfter + entry.number)) {
             String key = entry.write.key;
+            if (!stuck.isEmpty() && !shards.containsKey(key)) {
+                Integer shard = courier.shardOf(key);
+                if (stuck.containsKey(shard)) {
+                    shards.put(key, shard);
+                }
+            }
             if (stuck.containsKey(shards.get(key))) {
                 continue;
             }

@@ -2,6 +2,7 @@ package com.parcelwise.waybill;
 
 import java.io.File;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /** An outbox's file, locked against other processes, and made whole if it is new. The platform gives the connections. */
@@ -59,6 +60,11 @@ public class OutboxFile implements Storage {
     /** SQLite takes an empty file for a new one. So a new one is made whole, and an empty one is damage. */
     private static void makeIfMissing(File file, Opener opener) throws IOException {
         if (!file.exists()) {
+            // Older Androids can't read a link, and the rename would put a second outbox in its place.
+            String[] beside = file.getParentFile().list();
+            if (beside != null && Arrays.asList(beside).contains(file.getName())) {
+                throw new IOException(file + " is a link to nothing: open the outbox by its own name first");
+            }
             for (String stale : new String[] {"-new", "-new-journal", "-journal"}) {
                 new File(file + stale).delete();
             }

@@ -95,12 +95,16 @@ final class Queue {
         String text = entry.encode();
         // Rows that grow split their pages, so they may come to take twice as many.
         long used = (number("PRAGMA page_count") - number("PRAGMA freelist_count")) * number("PRAGMA page_size");
+        long kept = room.size();
         try {
             room.keep(COMMIT_ROOM + used + 2 * text.getBytes(UTF_8).length + WRITE_ROOM * next.count, next.count == 1);
+            change(next, () -> run("INSERT INTO writes VALUES (" + next.last + ", 0, ?, ?)", text, checksum(next.last + " 0 " + text)));
         } catch (IOException e) {
-            throw new Full("the disk lacks the room to send another write: " + e);
+            if (!(e instanceof InDoubt)) {
+                room.cutTo(kept); // Smaller writes may still fit.
+            }
+            throw e;
         }
-        change(next, () -> run("INSERT INTO writes VALUES (" + next.last + ", 0, ?, ?)", text, checksum(next.last + " 0 " + text)));
         return next.last;
     }
 

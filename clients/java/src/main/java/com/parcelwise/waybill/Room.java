@@ -15,23 +15,33 @@ final class Room {
         file = new File(outbox + "-room");
     }
 
-    void keep(long size, boolean atMost) throws IOException {
+    long size() {
+        return file.length();
+    }
+
+    void keep(long size, boolean atMost) throws Outbox.Full {
+        if (atMost && size() > size + 2 * STEP) {
+            cutTo(size);
+        }
         try (RandomAccessFile room = new RandomAccessFile(file, "rw")) {
-            if (atMost && room.length() > size + 2 * STEP) {
-                room.setLength(size);
-            }
             for (room.seek(room.length()); room.length() < size; ) {
                 byte[] step = new byte[STEP];
                 new Random().nextBytes(step); // Zeros may take no room.
                 room.write(step);
             }
+        } catch (IOException e) {
+            throw new Outbox.Full("the disk lacks the room to send another write: " + e);
         }
     }
 
     /** Frees so much and a quarter of the rest. All at once might go to another program. */
     void give(long size) {
+        cutTo(Math.max(size() - size, 0) * 3 / 4);
+    }
+
+    void cutTo(long size) {
         try (RandomAccessFile room = new RandomAccessFile(file, "rw")) {
-            room.setLength(Math.max(room.length() - size, 0) * 3 / 4);
+            room.setLength(Math.min(size, room.length()));
         } catch (IOException e) {
             // Then there is none to give.
         }

@@ -24,12 +24,12 @@ final class Settle {
         if (cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED")) {
             return cancelled;
         }
-        // The way to the nodes is sound now. If the write is understood too, then the way was at fault.
+        // The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
+        Outcome shutOut = new Outcome(Kind.NOT_APPLIED, id, "NEVER_ARRIVED", "the write was refused on its way: " + outcome.reason);
         try {
-            boolean understood = post(transport, "/v1/write", id, write.json, patience).kind == Kind.NOT_APPLIED;
-            return understood ? new Outcome(Kind.NOT_APPLIED, id, "NEVER_ARRIVED", "the write was refused on its way: " + outcome.reason) : outcome;
+            return post(transport, "/v1/write", id, write.json, patience).kind == Kind.INVALID ? outcome : shutOut;
         } catch (Unavailable e) {
-            return outcome;
+            return shutOut;
         }
     }
 

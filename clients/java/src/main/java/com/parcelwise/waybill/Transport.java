@@ -25,7 +25,7 @@ final class Transport {
     final Monitor monitor = new Monitor();
     private final Link link;
     private final Token token;
-    private volatile boolean crowded;
+    private volatile boolean crowded, cutOff;
     private int held;
 
     Transport(Config config) {
@@ -42,13 +42,7 @@ final class Transport {
         for (Moment sent = new Moment(); sent.uptime < patience.deadline && !monitor.stopped(); sent = new Moment()) {
             long visit = link.visit;
             String shown = token.value;
-            try {
-                Connection.Reply reply = link.exchange(visit, path, shown, data, patience.deadline, wait);
-                last = Response.from(path, reply);
-                link.hear(visit, reply.headers.get("waybill-cluster"));
-            } catch (IOException e) {
-                last = new Response("UNREACHABLE", e.toString());
-            }
+            last = ask(visit, path, shown, data, patience.deadline, wait);
             if (last.cause.equals("UNAUTHENTICATED") && token.renewal != null && !renewed) {
                 token.renew(shown, monitor, patience.deadline);
                 renewed = true;
@@ -124,6 +118,33 @@ final class Transport {
     void close() {
         monitor.close();
         link.dropIdle();
+    }
+
+    /** A node that refuses a request by its head hangs up, and a sender may never hear why. So after a large one is cut off, a small one goes first. */
+    private Response ask(long visit, String path, String shown, byte[] data, long deadline, int wait) {
+        if (data.length <= Connection.PIECE) {
+            return attempt(visit, path, shown, data, deadline, wait);
+        }
+        if (cutOff) {
+            Response small = attempt(visit, "/v1/time", shown, new byte[0], deadline, 0);
+            if (small.outcome.equals("UNKNOWN") || small.cause.equals("UNAUTHENTICATED")) {
+                return small;
+            }
+        }
+        Response response = attempt(visit, path, shown, data, deadline, wait);
+        cutOff = response.cause.equals("UNREACHABLE");
+        return response;
+    }
+
+    private Response attempt(long visit, String path, String shown, byte[] data, long deadline, int wait) {
+        try {
+            Connection.Reply reply = link.exchange(visit, path, shown, data, deadline, wait);
+            Response response = Response.from(path, reply);
+            link.hear(visit, reply.headers.get("waybill-cluster"));
+            return response;
+        } catch (IOException e) {
+            return new Response("UNREACHABLE", e.toString());
+        }
     }
 
     static String escape(String text) {
