@@ -21,7 +21,6 @@ import (
 // Mark is one disk's file. That has the words, then the path of the node's directory up to a zero, and then the leads.
 type Mark struct {
 	*words
-	of cluster.DiskID
 	// path is empty if there is no file.
 	path    string
 	leadsAt int
@@ -34,8 +33,6 @@ const (
 	leadSize   = int(unsafe.Sizeof(identity.Lead{}))
 	markPrefix = "mark-"
 )
-
-func prefixOf(disk cluster.DiskID) string { return fmt.Sprintf("%s%x-", markPrefix, uint64(disk)) }
 
 // Unkept returns a mark that lasts only as long as the process.
 func Unkept() *Mark { return &Mark{words: new(words)} }
@@ -50,8 +47,8 @@ func Open(folder, dir string, disk cluster.DiskID) (*Mark, error) {
 	if err = errors.Join(err, prepare(folder)); err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%s%x", prefixOf(disk), crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)))
-	m := &Mark{of: disk, path: filepath.Join(folder, name), leadsAt: ((markSize+len(dir))/leadSize + 1) * leadSize}
+	name := fmt.Sprintf("%s%x-%x", markPrefix, uint64(disk), crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)))
+	m := &Mark{path: filepath.Join(folder, name), leadsAt: ((markSize+len(dir))/leadSize + 1) * leadSize}
 	file, err := os.OpenFile(m.path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err

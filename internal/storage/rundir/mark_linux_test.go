@@ -69,6 +69,14 @@ func TestOnlyTheLastDiskRanAsANode(t *testing.T) {
 	require.False(t, old.RanLast("cluster", "n1"))
 }
 
+func TestDirectoryDidNotRunLastIfItsCopyHas(t *testing.T) {
+	folder, dir := inMemory(t), t.TempDir()
+	require.NoError(t, open(t, folder, dir).RunAs("cluster", "n1"))
+	require.True(t, open(t, folder, dir).RanLast("cluster", "n1"))
+	require.NoError(t, open(t, folder, t.TempDir()).RunAs("cluster", "n1"))
+	require.False(t, open(t, folder, dir).RanLast("cluster", "n1"))
+}
+
 func TestFolderMustBeInMemory(t *testing.T) {
 	_, err := Open("/proc", t.TempDir(), 7)
 	require.ErrorContains(t, err, "not in memory")

@@ -7,11 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
 // A mark shows that a disk has lost nothing, but not that the cluster still counts on it. If another disk has
-// run as the same node since, a forced recovery may have given this one up. So a link names each node's latest mark.
+// run as the same node since, a forced recovery may have given this one up. If a copy at another path has, this one is old.
+// So a link names each node's latest mark.
 
 const placePrefix = "node-"
 
@@ -20,13 +20,13 @@ func (m *Mark) place(clusterID, node string) string {
 	return filepath.Join(filepath.Dir(m.path), fmt.Sprintf("%s%x", placePrefix, sum[:16]))
 }
 
-// RanLast reports whether this disk is known to be the last that ran as a node on this machine.
+// RanLast reports whether this directory is known to be the last that ran as a node on this machine.
 func (m *Mark) RanLast(clusterID, node string) bool {
 	if m.path == "" {
 		return false
 	}
 	latest, err := os.Readlink(m.place(clusterID, node))
-	return err == nil && strings.HasPrefix(latest, prefixOf(m.of))
+	return err == nil && latest == filepath.Base(m.path)
 }
 
 // RunAs makes it so. The answer of RanLast must be on the disk by then.
