@@ -105,6 +105,7 @@ Most of that price can be saved. A process restarts far more often than a machin
 | A mark in memory is proof enough | The directory may be copied to another machine, run there, and be started again on the first. So peers log a new boot before they answer it, and keep the marks of earlier disks. |
 | The mark goes in any folder | One on a disk may be old after a loss of power, and so prove an old disk. |
 | A peer's mark always condemns | The peer may be a copy that has run with other copies. |
+| A disk in doubt heeds any suspect peer | That too may be such a copy, whose log would then win. [Its marks must rule that out](bugs/moved-node-and-old-disk-wait-for-ever.md). |
 
 ## What it costs
 
@@ -120,6 +121,8 @@ Most of that price can be saved. A process restarts far more often than a machin
 - A shard with one voter, and a virtual machine that is put back with its memory.
 - A directory that returns to a machine which still has its mark, after more than four other disks, or among peers that were all away while it ran elsewhere.
 - A rehearsed copy that keeps its inodes, if its original has not run since it was made. It passes every mark, and can still condemn sound nodes.
+- A wait that needs an operator: a disk has gone back beyond a restart, and its only witness is a copy that has started twice or more since that disk last saw it. A rehearsed copy looks the same.
+- A wait that `finalize` ends: a suspect disk whose shard's other members were replaced while it was away.
 - An excused voter may hide a move, if a member was away throughout it, another's disk is gone since, and a second move has only just been ordered.
 
 No real machine was rebooted for this, and neither systemd nor Kubernetes was run: the tests delete the folder.

@@ -45,16 +45,25 @@ func (w *witness) see(mark identity.Mark) {
 func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
 	stale = t.identity.Check(h.Witnessed)
 	passed := h.Mark.SameBoot(p.witnessed) || h.Cleared == p.against(h.Mark)
-	madeUp := passed && !h.Suspect && h.Witnessed.Boot.Count < t.identity.Mended
+	credible := passed && (!h.Suspect || t.rulesOutRehearsal(p, h))
+	madeUp := credible && h.Witnessed.Boot.Count < t.identity.Mended
 	if p.accuses = stale != nil && !madeUp; !p.accuses {
 		return true, nil
 	}
 	seconded := slices.ContainsFunc(t.peers, func(other *peer) bool { return other != p && other.accuses })
-	if seconded || !h.Suspect && (passed || t.identity.InDoubt) {
+	if seconded || !h.Suspect && (passed || t.identity.InDoubt) || credible && !t.identity.Doubted() {
 		return false, stale
 	}
-	// Two that are both suspect would ignore each other for ever. Their replicas' doubt covers what either has lost.
-	return t.identity.InDoubt, nil
+	// A suspect peer needs our replicas' word, and would wait for ever if we ignored it or
+	// gave up our disk. Their doubt covers what either of us has lost.
+	return t.identity.InDoubt || credible, nil
+}
+
+// rulesOutRehearsal reports whether a peer can't have its mark of us from a run among copies.
+// That would have added a boot to the copy of our disk, and one to its own before the present one.
+func (t *Table) rulesOutRehearsal(p *peer, h *Heartbeat) bool {
+	seen := p.against(h.Mark)
+	return t.identity.Remembers(h.Witnessed.Boot) || seen.Disk == h.Mark.Disk && h.Mark.Boot.Count <= seen.Boot.Count+1
 }
 
 // AppendMarks appends the marks that changed since the last call, or all of them.

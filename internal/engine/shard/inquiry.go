@@ -79,8 +79,34 @@ func (q inquiry) verdict() verdict {
 		return verdict{enough: true, excused: len(gone) > 0}
 	case q.group.HasMajority(func(m membership.Member) bool { return q.spoke(m) || ours(m) }):
 		return verdict{awaited: gone}
+	case q.overtaken():
+		absent = slices.DeleteFunc(q.allNodes(), func(node cluster.NodeID) bool {
+			_, heard := q.words[node]
+			return heard || !q.needsWordOf(node)
+		})
+		return verdict{enough: len(absent) == 0, excused: true, awaited: absent}
 	}
 	return verdict{} // Only a forced recovery can help.
+}
+
+// overtaken reports whether the shard has gone on among members that terse words can't name, while most
+// of the replica's own are gone. Any node may be one of them, so all are asked. One of them may
+// also have lost its disk, which would not show, so nothing may tell against ours.
+func (q inquiry) overtaken() bool {
+	left := func(m membership.Member) bool { return m.ID == q.state.Replica || q.spoke(m) || !q.forgot(m) }
+	for _, w := range q.words {
+		if w.terse && !w.Holds && q.state.Applied.Before(w.Last) {
+			return !q.env.Suspect && !q.group.HasMajority(left)
+		}
+	}
+	return false
+}
+
+func (q inquiry) allNodes() (nodes []cluster.NodeID) {
+	for _, node := range q.env.Map.Nodes {
+		nodes = append(nodes, node.ID)
+	}
+	return nodes
 }
 
 // spoke goes by the replica, and not by its node: an empty disk knows nothing of what the lost one held.

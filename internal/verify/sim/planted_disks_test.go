@@ -41,7 +41,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-votes-twice", breaks: OneOwner, script: "TestDiskGoesBackOnAVote",
 		file: "engine/shard/inquiry.go",
-		old:  "if term = max(term, w.Term); last", new: "if last",
+		old:  "if term = max(term, w.Term); last", new: "if _ = w; last",
 	},
 	{
 		name: "reboot-follows-an-older-leader", breaks: SameEntries, script: "TestDiskGoesBackToAnOwnerThatWasPaused",
@@ -107,6 +107,21 @@ var plantedDiskBugs = []plantedBug{
 		name: "any-witness-believed", breaks: HealthyDisks, script: "TestRehearsedCopyCondemnsNobody",
 		file: "engine/liveness/witness.go",
 		old:  "if seconded ||", new: "if true || seconded ||",
+	},
+	{
+		name: "moved-witness-ignored", breaks: Liveness, script: "TestDiskGoesBackAndItsWitnessIsACopy",
+		file: "engine/liveness/witness.go",
+		old:  " || t.rulesOutRehearsal(p, h)", new: "",
+	},
+	{
+		name: "reboot-waits-for-replaced-peers", breaks: Liveness, script: "TestRebootAfterBothPeersWereReplacedInTheOldFormat",
+		file: "engine/shard/inquiry.go",
+		old:  "case q.overtaken():", new: "case false:",
+	},
+	{
+		name: "reboot-asks-only-the-placement", breaks: SameEntries, script: "TestDiskGoesBackToReplacedPeersInTheOldFormat",
+		file: "engine/shard/inquiry.go",
+		old:  "enough: len(absent) == 0,", new: "enough: true,",
 	},
 	{
 		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestWitnessReturnsAfterTheDiskIsMended",

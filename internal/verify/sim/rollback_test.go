@@ -75,15 +75,93 @@ func TestDiskGoesBackWhileItsMachineStaysUp(t *testing.T) {
 	})
 }
 
+// The one witness against the old disk is suspect itself, as its directory was moved.
+func TestDiskGoesBackAndItsWitnessIsACopy(t *testing.T) {
+	tell(t, 3, func(s script) {
+		victim, holder, lagging := s.cast()
+		lagging.stop(killed)
+		s.runFor(time.Second)
+		victim.backUp()
+		wr := s.apply(victim)
+		s.runFor(3 * time.Second)
+		s.apply(victim) // The holder logs its marks with this.
+		s.cutPower()
+		s.runFor(time.Second)
+		s.putBack(victim)
+		holder.disk.copies++
+		s.startAll()
+		s.rest()
+		s.replays(lagging, wr)
+	})
+}
+
+// useOldFormat takes the cluster back to before its upgrade was finalized.
+func (s script) useOldFormat() {
+	s.edit(func(layout *cluster.Map) {
+		layout.Formats = cluster.Formats{Required: cluster.FeedFormat, InUse: cluster.FeedFormat}
+	})
+	s.runFor(15 * time.Second)
+}
+
+// replacePeers moves a stopped node's shard to two other nodes, and wipes the two that it leaves.
+func (s script) replacePeers(stays *machine, leave, join []*machine) {
+	s.place(0, join[0].id, join[1].id, stays.id)
+	for _, m := range leave {
+		s.until("the replica is deleted", func() bool { return m.process.core.Replica(0) == nil })
+	}
+	for _, m := range leave {
+		s.wipe(m)
+		m.start()
+	}
+}
+
+func TestRebootAfterBothPeersWereReplacedInTheOldFormat(t *testing.T) {
+	tell(t, 6, func(s script) {
+		s.useOldFormat()
+		owner, first, rebooted := s.cast()
+		rebooted.stop(powerCut)
+		s.replacePeers(rebooted, []*machine{owner, first}, s.others())
+		rebooted.start()
+		s.await(mendTime, rebooted.process.core.Ready)
+		s.finalizeUpgrade()
+	})
+}
+
+// The one holder is neither among the members that the old disk knows, nor in the placement.
+func TestDiskGoesBackToReplacedPeersInTheOldFormat(t *testing.T) {
+	shape := calmShape(6)
+	shape.window = 3 * time.Minute
+	tellOn(t, shape, func(s script) {
+		s.useOldFormat()
+		owner, first, victim := s.cast()
+		join := s.others()
+		holder, lagging, next := join[0], join[1], join[2]
+		victim.stop(powerCut)
+		victim.backUp()
+		s.replacePeers(victim, []*machine{owner, first}, join)
+		victim.start()
+		s.await(mendTime, victim.process.core.Ready)
+		lagging.stop(killed)
+		wr := s.apply(holder)
+		holder.stop(killed)
+		victim.stop(powerCut)
+		s.place(0, lagging.id, next.id, victim.id)
+		victim.layout = s.layout()
+		lagging.start()
+		s.runFor(time.Second)
+		s.forgetMarks(victim)
+		s.putBack(victim)
+		s.after(25*time.Second, s.finalizeUpgrade)
+		s.waitsForHolder(wr, holder)
+	})
+}
+
 // Until an upgrade is finalized, the answers have only a term and an entry.
 func TestDiskGoesBackInTheOldFormat(t *testing.T) {
 	shape := calmShape(3)
 	shape.window = 2 * time.Minute // The retry comes after the upgrade, which waits for a map that may be late.
 	tellOn(t, shape, func(s script) {
-		s.edit(func(layout *cluster.Map) {
-			layout.Formats = cluster.Formats{Required: cluster.FeedFormat, InUse: cluster.FeedFormat}
-		})
-		s.runFor(15 * time.Second)
+		s.useOldFormat()
 		wr, _, holder, _ := s.leaveOneHolder(powerCut)
 		s.after(25*time.Second, s.finalizeUpgrade)
 		s.waitsForHolder(wr, holder)

@@ -58,14 +58,7 @@ func (w *world) spoilTail(m *machine) {
 		rewrite(d.files, tail.name, func(data []byte) []byte { return data[:pick(w.dice, at, tail.offset)] })
 	case 1:
 		w.logf("%v loses its files from %s on", m, tail.name)
-		names, err := d.files.List(d.files.PathDir(tail.name))
-		must(err)
-		for _, name := range slices.Sorted(slices.Values(names)) {
-			if path := d.files.PathJoin(d.files.PathDir(tail.name), name); path >= tail.name && strings.HasSuffix(name, ".log") {
-				must(d.files.Remove(path))
-			}
-		}
-		must(durable.SyncOn(d.files, d.files.PathDir(tail.name)))
+		d.loseLastFiles()
 	default:
 		w.logf("%v has a bit flipped in %s at %d", m, tail.name, at)
 		rewrite(d.files, tail.name, func(data []byte) []byte {
@@ -73,6 +66,19 @@ func (w *world) spoilTail(m *machine) {
 			return data
 		})
 	}
+}
+
+// loseLastFiles removes the file that the log was last synced to, and all later ones.
+func (d *disk) loseLastFiles() {
+	tail := d.tail
+	names, err := d.files.List(d.files.PathDir(tail.name))
+	must(err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if path := d.files.PathJoin(d.files.PathDir(tail.name), name); path >= tail.name && strings.HasSuffix(name, ".log") {
+			must(d.files.Remove(path))
+		}
+	}
+	must(durable.SyncOn(d.files, d.files.PathDir(tail.name)))
 }
 
 // blankLoneTail has a write commit on a bare majority of a cluster at rest, and all nodes stop at once.

@@ -1,0 +1,16 @@
+# moved-node-and-old-disk-wait-for-ever
+
+**State.** Fixed, but for the case under Cost.
+
+**Found by** an independent test of the [new rule for restarts](../old-disks.md#the-rule), before its release.
+
+**How it showed.** n2's volume was rolled back at a reboot, and its only witness n1 was moved with `cp -a`. All nodes ran, and no shard served.
+
+**Cause.** A copy is suspect, so its mark condemned nobody by itself, and the unproven n2 ignored its packets. n1 stayed suspect for want of n2's word.
+
+**Fix.** The reason to distrust a copy is that it may have run among other copies. That adds a boot to both disks. So a suspect peer is believed if its mark is of a boot that we remember, or if it has had no run but the present one since we saw it (`liveness/witness.go`). A disk in doubt then heeds it and keeps its data, as the peer needs its word. A disk that passed for proven is set aside.
+To heed every suspect peer would have let a rehearsal's log win once the others had rebooted.
+
+**Cost.** If the disk has gone back beyond a restart, and the copy has started twice or more since that disk saw it, the marks are those of a rehearsal. Unless another node has a mark against it, both still wait, and [an operator must say which is bad](../../docs/operators/operations.md#after-a-reboot).
+
+**Test.** `TestDiskGoesBackAndItsWitnessIsACopy` in `internal/verify/sim`, and `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`.
