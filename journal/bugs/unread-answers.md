@@ -15,6 +15,6 @@ outbox.go:51 refuses every answer over 256 bytes to everybody. The script uses o
 Without tokens, each stream or request counts as a name.
 
 **Cost.** Large requests and answers are refused a little sooner, and a node whose buffers are three quarters full closes streams. Requests over HTTP and gRPC are held to the same shares, but only their time-outs end them:
-some dozens of hostile names could still keep out large pages that way, and about a hundred all but the smallest.
+six hostile names can hold three quarters that way ([slow-stream-closed-for-others](slow-stream-closed-for-others.md)) and keep out the largest pages, and about a hundred all but the smallest.
 
 **Test.** `TestUnreadAnswersLeaveRoomForANewcomer` in `internal/transport/server`, with up to 1,000 names.

@@ -11,7 +11,8 @@ import (
 //
 //   - While the node has plenty, a name may hold half of the node's limit.
 //   - After that, it may hold a small part of what is still free.
-//   - Enough names could use up even that. So those that hold the most lose their streams, until a quarter is free.
+//   - Enough names could use up even that. So those that hold the most lose their streams, until a quarter is free
+//     of what streams can have. What HTTP and gRPC hold can't be taken back, and is no reason to close a stream.
 
 // scarcePart is that small part.
 const scarcePart = 8
@@ -50,10 +51,10 @@ func (s *Server) buffersOf(p *pass) *buffers {
 	return p.account.buffered
 }
 
-// dropHoarders frees a quarter of the node's buffers, as far as streams hold them.
+// dropHoarders leaves the streams three quarters of what they hold and what is free.
 func (s *Server) dropHoarders() {
-	excess := s.buffered.Load() - s.buffered.limit*3/4
-	if excess <= 0 {
+	free := s.buffered.limit - s.buffered.Load()
+	if free >= s.buffered.limit/4 {
 		return
 	}
 	type holder struct {
@@ -61,13 +62,15 @@ func (s *Server) dropHoarders() {
 		own, ofName int64
 	}
 	var holders []holder
+	var held int64
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for st := range s.streams {
 		if own := st.in.counted.Load() + st.out.unsent.Load(); own > freeInboxSize {
-			holders = append(holders, holder{st, own, st.out.buffered.Load()})
+			holders, held = append(holders, holder{st, own, st.out.buffered.Load()}), held+own
 		}
 	}
+	excess := held - (held+free)*3/4
 	slices.SortFunc(holders, func(a, b holder) int { return cmp.Or(cmp.Compare(b.ofName, a.ofName), cmp.Compare(b.own, a.own)) })
 	for i := 0; i < len(holders) && excess > 0; i++ {
 		s.metrics.dropped(droppedNoMemory)

@@ -60,6 +60,32 @@ func TestUnreadAnswersLeaveRoomForANewcomer(t *testing.T) {
 	}
 }
 
+func TestNoStreamIsClosedForWhatRequestsHold(t *testing.T) {
+	s := &Server{streams: map[*stream]struct{}{}}
+	s.buffered.limit = 25 << 20
+	s.metrics = newMetrics(prometheus.NewRegistry(), s)
+	s.buffered.part().take(20 << 20)
+	hold := func(size int) *deaf {
+		carrier := &deaf{}
+		st := newStream(s, &pass{}, nil, carrier)
+		s.streams[st] = struct{}{}
+		require.True(t, st.out.add(make([]byte, size), 0))
+		return carrier
+	}
+	small := hold(40 << 10)
+	s.dropHoarders()
+	require.False(t, small.hungUp)
+
+	// Streams that take most of the rest are closed all the same.
+	largest := hold(500 << 10)
+	for range 36 {
+		hold(100 << 10)
+	}
+	s.dropHoarders()
+	require.True(t, largest.hungUp)
+	require.False(t, small.hungUp)
+}
+
 func TestANameWithFewCallsMayWaitAtAFullPort(t *testing.T) {
 	calls, busy := &openWork{capacity: 4096}, &pass{account: new(account)}
 	calls.waiting.Store(calls.capacity / waitingWork)
