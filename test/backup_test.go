@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,7 +35,7 @@ const shortWindow = 30 * time.Second
 
 // another starts a second cluster for a test.
 func (c cluster) another(config devcluster.Config) cluster {
-	config.Dir, config.Binary = c.t.TempDir(), binary
+	config.Dir, config.Binary = cmp.Or(config.Dir, c.t.TempDir()), binary
 	running, err := devcluster.Start(c.t.Context(), config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, running.Close()) })

@@ -234,7 +234,10 @@ func TestOnlyAdminsCopyData(t *testing.T) {
 
 func TestRevokedTokensStaySoAfterARestore(t *testing.T) {
 	old := start(t, devcluster.Config{Secure: true, Window: shortWindow})
-	fresh := old.another(devcluster.Config{Secure: true, Shards: 8})
+	rekeyed := old.another(devcluster.Config{Secure: true, Nodes: 1, Shards: 8})
+	dir := t.TempDir()
+	require.NoError(t, exec.Command("cp", "-pR", old.KeysDir(), dir).Run())
+	fresh := old.another(devcluster.Config{Secure: true, Shards: 8, Dir: dir})
 	archive := t.TempDir()
 	as := func(c cluster, name string, args ...string) *verb {
 		issued, err := c.Token(name, token.Admin, 1)
@@ -247,7 +250,12 @@ func TestRevokedTokensStaySoAfterARestore(t *testing.T) {
 	as(old, "operator", "token", "revoke", "late").succeeds()
 	as(old, "operator", "backup", "--to", archive).succeeds()
 
-	as(fresh, "operator", "restore", "--from", archive, "--at", at).succeeds()
+	withOldKeys := as(fresh, "late", "restore", "--from", archive, "--at", at)
+	as(rekeyed, "late", "restore", "--from", archive, "--at", at).succeeds()
+	as(rekeyed, "early", "export").succeeds()
+	as(rekeyed, "late", "export").succeeds()
+
+	withOldKeys.succeeds()
 	// A revocation covers the next five minutes too, and goes by name and date.
 	as(fresh, "early", "export").fails("revoked")
 	as(fresh, "late", "export").fails("revoked")

@@ -201,6 +201,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 			Keys: credentials.TokenKeys, Revocations: n.Revocations().List,
 			ClusterTime: n.Now, Walls: n.Walls, Witnessed: n.Witnessed,
 		}
+		extra.Handle(admin.TokenKeysPath, admin.TokenKeys(config.Tokens))
 	}
 	extra.Handle(admin.RevocationsPath, admin.Revocations(n.Revocations(), config.Tokens))
 	front := server.New(config)

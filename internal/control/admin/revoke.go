@@ -14,6 +14,9 @@ import (
 // RevocationsPath is where the handler of Revocations expects to be mounted.
 const RevocationsPath = Prefix + "revocations"
 
+// TokenKeysPath is the same for TokenKeys.
+const TokenKeysPath = Prefix + "token-keys"
+
 // RevokeRequest revokes the tokens of a name that were issued up to a time.
 type RevokeRequest struct {
 	Name string `json:"name"`
@@ -47,6 +50,11 @@ func Revocations(spreader *revocation.Spreader, tokens *token.Checker) http.Hand
 			Respond(w, nil, refuse(http.StatusMethodNotAllowed, "use GET or POST"))
 		}
 	})
+}
+
+// TokenKeys serves the public keys whose tokens the node takes. By them a restore tells whether a list of revoked tokens concerns it.
+func TokenKeys(tokens *token.Checker) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { Respond(w, tokens.Keys(), nil) })
 }
 
 func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (Revoked, error) {

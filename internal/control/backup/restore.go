@@ -41,6 +41,10 @@ type restorer struct {
 	// revoked has all that the old cluster is known to have revoked, up to the time revokedAt. That is 0 if nothing is known.
 	revoked   revocation.Entries
 	revokedAt uint64
+	// oldKeys are the keys of those tokens, if they are known.
+	oldKeys []string
+	// revokeLast is what would revoke the restore's own token.
+	revokeLast revocation.Entries
 	// fence is 0 until all shards are whole.
 	fence uint64
 	spool *spool
@@ -84,7 +88,7 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	if err := r.step(ctx, "open", nil, new(admin.Edited)); err != nil {
 		return summary, err
 	}
-	if err := r.awaitService(ctx); err != nil {
+	if err := errors.Join(r.awaitService(ctx), r.revoke(ctx, r.revokeLast)); err != nil {
 		return summary, fmt.Errorf("the cluster is restored and open, but: %w", err)
 	}
 	return summary, nil

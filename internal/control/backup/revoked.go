@@ -4,39 +4,65 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/revocation"
 )
 
-// A restored cluster often has the old one's keys, and would take the tokens that the old one had revoked. So each manifest has that list.
+// A restored cluster often has the old one's keys, and would take the tokens that the old one had revoked. So each manifest has that list, and the keys that it is for.
 
 // revocations returns the cluster's list, or nil if it has no tokens.
 func (r *remote) revocations(ctx context.Context) (entries revocation.Entries, _ error) {
 	_, err := r.callAny(ctx, "GET", "revocations", timeout.Longest, nil, &entries)
-	if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.Status == http.StatusConflict {
+	if refusedWith(err, http.StatusConflict) {
 		return nil, nil
 	}
 	return entries.With(nil), err
 }
 
-// revocations returns the list for the next manifest. It keeps what it had, as the node that it asks may be behind.
-func (t *taker) revocations(ctx context.Context) (revocation.Entries, error) {
-	if t.tokenless {
+// tokenKeys returns the keys that the cluster takes tokens of, or none if the node is of 1.0.0.
+func (r *remote) tokenKeys(ctx context.Context) (keys []string, _ error) {
+	_, err := r.callAny(ctx, "GET", "token-keys", timeout.Longest, nil, &keys)
+	if refusedWith(err, http.StatusNotFound) {
 		return nil, nil
+	}
+	return keys, err
+}
+
+func refusedWith(err error, status int) bool {
+	refusal, ok := errors.AsType[*admin.Error](err)
+	return ok && refusal.Status == status
+}
+
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// readRevoked is for the next manifest. It keeps what it had, as the node that it asks may be behind.
+func (t *taker) readRevoked(ctx context.Context) error {
+	if t.tokenless {
+		return nil
 	}
 	entries, err := t.cluster.revocations(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if t.tokenless = entries == nil; !t.tokenless {
-		t.revoked = t.revoked.With(entries)
+	if t.tokenless = entries == nil; t.tokenless {
+		return nil
 	}
-	return t.revoked, nil
+	if t.revoked = t.revoked.With(entries); len(t.revoked) == 0 {
+		return nil
+	}
+	keys, err := t.cluster.tokenKeys(ctx)
+	t.tokenKeys = union(t.tokenKeys, keys)
+	return err
 }
 
 // findRevoked reads the latest list of each series. To go back to a time undoes no revocation.
@@ -48,6 +74,7 @@ func (r *restorer) findRevoked(ctx context.Context, series []archive.Series) err
 		}
 		if m != nil && m.Revoked != nil {
 			r.revoked, r.revokedAt = r.revoked.With(m.Revoked), max(r.revokedAt, m.Cut)
+			r.oldKeys = union(r.oldKeys, m.TokenKeys)
 		}
 	}
 	return nil
@@ -56,27 +83,65 @@ func (r *restorer) findRevoked(ctx context.Context, series []archive.Series) err
 // revokeAgain comes before the cluster has any data. It says what it cannot know.
 func (r *restorer) revokeAgain(ctx context.Context) error {
 	var has revocation.Entries
+	var keys []string
 	err := r.cluster.persist(ctx, func() (err error) {
-		has, err = r.cluster.revocations(ctx)
+		if has, err = r.cluster.revocations(ctx); has != nil && err == nil {
+			keys, err = r.cluster.tokenKeys(ctx)
+		}
 		return err
 	})
 	if err != nil || has == nil {
 		return err
 	}
-	for name, until := range r.revoked {
-		if has[name] >= until {
-			continue
-		}
-		request := admin.RevokeRequest{Name: name, Until: time.Unix(until, 0)}
-		if err := r.cluster.persist(ctx, func() error { return r.cluster.call(ctx, "revocations", request, new(admin.Revoked)) }); err != nil {
-			return err
-		}
+	isOld := func(key string) bool { return slices.Contains(r.oldKeys, key) }
+	if len(keys) > 0 && len(r.oldKeys) > 0 && !slices.ContainsFunc(keys, isOld) {
+		r.Say("this cluster has none of the old one's token keys, so the list of revoked tokens is not carried over")
+		return nil
+	}
+
+	news := maps.Clone(r.revoked)
+	maps.DeleteFunc(news, func(name string, until int64) bool { return has[name] >= until })
+	if own, err := token.Peek(r.Client.Token); err == nil && news[own.Name] >= own.Issued.Unix() {
+		r.Say(fmt.Sprintf("the old cluster had revoked the tokens of %q. This restore has one, which it revokes as its last step", own.Name))
+		r.revokeLast, news[own.Name] = revocation.Entries{own.Name: news[own.Name]}, own.Issued.Unix()-1
+	}
+	if err := r.revoke(ctx, news); err != nil {
+		return err
 	}
 	const advice = "If this cluster has the old token keys, those work again until you run `waybill token revoke` here"
 	if r.revokedAt == 0 {
 		r.Say("the backup does not say which tokens were revoked. " + advice)
 	} else {
-		r.Say(fmt.Sprintf("revoked names carried over: %d. The backup knows of no tokens that were revoked after %s. %s", len(r.revoked), archive.Describe(r.revokedAt), advice))
+		r.Say(fmt.Sprintf("revoked names in the backup: %d. It knows of no tokens that were revoked after %s. %s", len(r.revoked), archive.Describe(r.revokedAt), advice))
+	}
+	return nil
+}
+
+// revoke carries over as much as the cluster takes, and says what is left. No list may keep the data from being restored.
+func (r *restorer) revoke(ctx context.Context, entries revocation.Entries) error {
+	send := func(request admin.RevokeRequest) error {
+		return r.cluster.persist(ctx, func() error { return r.cluster.call(ctx, "revocations", request, new(admin.Revoked)) })
+	}
+	leftOut := 0
+	for i, name := range slices.Sorted(maps.Keys(entries)) {
+		r.show(func() string { return fmt.Sprintf("revoked %d of %d names again", i, len(entries)) })
+		until := time.Unix(entries[name], 0)
+		err := send(admin.RevokeRequest{Name: name, Until: until})
+		if refusedWith(err, http.StatusBadRequest) {
+			// The old cluster's clocks were ahead of these. Without a date, it covers all the tokens that work here.
+			if err = send(admin.RevokeRequest{Name: name}); err == nil {
+				r.Say(fmt.Sprintf("%q was revoked up to %s, which is in the future here. Its tokens that work now are revoked: if it has any that are dated later, revoke it again at that time",
+					name, until.UTC().Format(time.RFC3339)))
+			}
+		}
+		if refusedWith(err, http.StatusConflict) {
+			leftOut++
+		} else if err != nil {
+			return fmt.Errorf("revoking %q: %w", name, err)
+		}
+	}
+	if leftOut > 0 {
+		r.Say(fmt.Sprintf("%d names are NOT revoked here, as %v", leftOut, revocation.ErrFull))
 	}
 	return nil
 }

@@ -54,8 +54,9 @@ type taker struct {
 	cluster *remote
 	series  archive.Series
 	meter   *meter
-	// revoked is the list in the last manifest, unless the cluster is tokenless. Only the cuts use these.
+	// revoked and tokenKeys are those of the last manifest, unless the cluster is tokenless. Only the cuts use these.
 	revoked   revocation.Entries
+	tokenKeys []string
 	tokenless bool
 
 	mu       sync.Mutex
@@ -248,10 +249,10 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	m.Addrs = nodeAddrs(t.cluster.view())
-	var err error
-	if m.Revoked, err = t.revocations(ctx); err != nil {
+	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading the list of revoked tokens: %w", err)
 	}
+	m.Revoked, m.TokenKeys = t.revoked, t.tokenKeys
 	last, err := t.series.Commit(ctx, m, needs)
 	if errors.Is(err, archive.ErrBroken) {
 		t.mu.Lock()

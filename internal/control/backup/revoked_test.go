@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/control/revocation"
+)
+
+// revoking is a restore into a node that serves only what concerns tokens.
+type revoking struct {
+	*restorer
+	list *revocation.List
+	key  string
+	said strings.Builder
+}
+
+func newRevoking(t *testing.T, issued time.Time, has revocation.Entries) *revoking {
+	public, secret, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	own, err := token.Issue(secret, token.Claims{Name: "operator", Role: token.Admin, Issued: issued, Expires: issued.Add(time.Hour)})
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "revocations")
+	require.NoError(t, sealed.WriteJSON(path, has))
+	r := &revoking{list: revocation.Open(path, slog.Default()), key: base64.StdEncoding.EncodeToString(public)}
+
+	tokens := &token.Checker{Keys: func() []ed25519.PublicKey { return []ed25519.PublicKey{public} }}
+	mux := http.NewServeMux()
+	mux.Handle(admin.RevocationsPath, admin.Revocations(&revocation.Spreader{List: r.list, Others: func() []cluster.Node { return nil }}, tokens))
+	mux.Handle(admin.TokenKeysPath, admin.TokenKeys(tokens))
+	node := httptest.NewTLSServer(mux)
+	t.Cleanup(node.Close)
+	client := admin.Client{Addr: node.URL, HTTP: node.Client(), Token: own}
+	r.restorer = &restorer{
+		RestoreConfig: RestoreConfig{Client: &client, Say: func(line string) { r.said.WriteString(line) }},
+		cluster:       &remote{client: client, addrs: []string{node.URL}},
+	}
+	return r
+}
+
+func TestARevocationThatIsDatedAheadStopsNoRestore(t *testing.T) {
+	now := time.Now()
+	r := newRevoking(t, now, nil)
+	r.revoked = revocation.Entries{"lost": now.AddDate(0, 0, 1).Unix()}
+	require.NoError(t, r.revokeAgain(t.Context()))
+	require.True(t, r.list.Revoked("lost", now.Add(token.MaxAhead)))
+	require.Contains(t, r.said.String(), "in the future")
+}
+
+func TestAFullListOfRevocationsStopsNoRestore(t *testing.T) {
+	now, full := time.Now(), revocation.Entries{}
+	for i := range revocation.MaxNames {
+		full[fmt.Sprint(i)] = now.Unix()
+	}
+	r := newRevoking(t, now, full)
+	r.revoked = revocation.Entries{"lost": now.Unix()}
+	require.NoError(t, r.revokeAgain(t.Context()))
+	require.Contains(t, r.said.String(), "1 names are NOT revoked")
+}
+
+func TestRevocationsAreCarriedOverUnlessAllKeysAreNew(t *testing.T) {
+	now := time.Now()
+	for _, old := range []string{"unknown", "another", "also this"} {
+		r := newRevoking(t, now, nil)
+		r.revoked = revocation.Entries{"lost": now.Unix()}
+		r.oldKeys = map[string][]string{"another": {"x"}, "also this": {"x", r.key}}[old]
+		require.NoError(t, r.revokeAgain(t.Context()))
+		require.Equal(t, old != "another", r.list.Revoked("lost", now), old)
+	}
+}
+
+func TestARestoreRevokesItsOwnTokenLast(t *testing.T) {
+	now := time.Now()
+	r := newRevoking(t, now, nil)
+	r.revoked = revocation.Entries{"operator": now.AddDate(0, 0, 1).Unix()}
+	require.NoError(t, r.revokeAgain(t.Context()))
+	require.True(t, r.list.Revoked("operator", now.Add(-time.Second)))
+	require.False(t, r.list.Revoked("operator", now))
+	require.NoError(t, r.revoke(t.Context(), r.revokeLast))
+	require.True(t, r.list.Revoked("operator", now))
+}
