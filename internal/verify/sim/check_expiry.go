@@ -76,8 +76,10 @@ func (w *world) mayWait(key string) bool {
 	return w.ledgerOf(key).record(key).expiresAt() != 0 && w.deadlinesInDoubt()
 }
 
-func (w *world) followUpsMayWait() bool {
-	return slices.ContainsFunc(w.keys, w.mayWait) || w.shape.feeds > 0 && slices.ContainsFunc(feedKeys, w.mayWait)
+// linesMayWait reports whether follow-ups for a shard may have to wait, as one for such a key holds up those behind it.
+func (w *world) linesMayWait(target *ledger) bool {
+	waits := func(key string) bool { return w.ledgerOf(key) == target && w.mayWait(key) }
+	return slices.ContainsFunc(w.keys, waits) || w.shape.feeds > 0 && slices.ContainsFunc(feedKeys, waits)
 }
 
 func (w *world) checkErased(m *machine, l *ledger, key string) {

@@ -266,17 +266,20 @@ func (w *world) checkCut() {
 
 // undelivered demands that every follow-up is done, that its slot is then given up, and that owners count the refused.
 func (w *world) undelivered() error {
-	if w.followUpsMayWait() {
-		return nil
-	}
 	for _, l := range w.ledgers {
 		for _, target := range w.ledgers {
-			if owed := l.books.owed[target.shard]; len(owed) > 0 {
+			if owed := l.books.owed[target.shard]; len(owed) > 0 && !w.linesMayWait(target) {
 				return fmt.Errorf("%v is not done", owed[0])
 			}
 		}
-		if len(l.books.slots) > 0 {
-			return fmt.Errorf("shard %d still has %d slots in use", l.shard, len(l.books.slots))
+		inUse := 0
+		for _, f := range l.books.slots {
+			if !w.linesMayWait(w.ledgerOf(f.then.Key)) {
+				inUse++
+			}
+		}
+		if inUse > 0 {
+			return fmt.Errorf("shard %d still has %d slots in use", l.shard, inUse)
 		}
 		listed := len(l.books.refused) - l.books.cleared
 		if m := w.owner(l.shard); m != nil && m.process.core.Replica(l.shard).FollowUps().Refused != listed {

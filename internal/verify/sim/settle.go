@@ -100,7 +100,7 @@ func (w *world) unrest() error {
 	}
 	for _, c := range w.clients {
 		waits := func(wr *write) bool {
-			return w.mayWait(wr.request.Key) || len(wr.request.Then) > 0 && w.followUpsMayWait()
+			return w.mayWait(wr.request.Key) || len(wr.request.Then) > 0 && slices.ContainsFunc(w.ledgers, w.linesMayWait)
 		}
 		if len(c.open) > 0 && !slices.ContainsFunc(c.open, waits) {
 			return fmt.Errorf("%v has no outcome", c.open[0])
