@@ -22,6 +22,8 @@ type Item struct {
 	Size         uint32
 	// Sender is the name that its write was made under.
 	Sender call.Sender
+	// reserved is set if it counts against the reserve.
+	reserved bool
 	// Data is an encoded api.QueuedFollowUp, or nil if only the slot has it.
 	Data []byte
 }
@@ -78,6 +80,8 @@ type Queue struct {
 	count, weight int
 	// bySender has the parts of weight that are not 0.
 	bySender map[call.Sender]int
+	// reserved is the part of weight that is in the reserve.
+	reserved int
 	// last is the highest number given, and committed the highest that may be sent.
 	last, committed uint64
 	uncommitted     []uncommitted
@@ -145,13 +149,20 @@ func (q *Queue) Oldest() (oldest uint64) {
 // take as much as is still free, so one that is away leaves room for the others.
 //
 // One sender could keep that full. So an eighth more is reserved for those that would have very little queued, with size added.
+// It has a count of its own, as the lines of other targets may grow after this one is full.
 func (q *Queue) HasRoom(target uint32, sender call.Sender, size int) bool {
-	taken := q.weight
+	left := q.reserve() - max(q.reserved, q.weight-q.limits.Of(limit.QueueBytes))
+	return !q.limits.Reached(limit.QueueBytes, q.taken(target)) || q.bySender[sender]+size+overhead <= left/reservePart
+}
+
+func (q *Queue) reserve() int { return q.limits.Of(limit.QueueBytes) / 8 }
+
+// taken counts a target's own line twice.
+func (q *Queue) taken(target uint32) int {
 	if l := q.lines[target]; l != nil {
-		taken += l.weight
+		return q.weight + l.weight
 	}
-	left := q.limits.Of(limit.QueueBytes)*9/8 - taken
-	return !q.limits.Reached(limit.QueueBytes, taken) || q.bySender[sender]+size+overhead <= left/reservePart
+	return q.weight
 }
 
 // Add queues a follow-up whose write is logged at a shard time, in a term. The caller must log it in the
@@ -185,6 +196,11 @@ func (q *Queue) line(target uint32) *line {
 }
 
 func (q *Queue) push(target uint32, item Item) {
+	// A sender with much queued is here only with the rest of a write that had room.
+	item.reserved = q.taken(target) >= q.limits.Of(limit.QueueBytes) && q.bySender[item.Sender] <= q.reserve()/reservePart
+	if item.reserved {
+		q.reserved += item.weight()
+	}
 	l := q.line(target)
 	l.items, l.weight = append(l.items, item), l.weight+item.weight()
 	q.count, q.weight, q.last = q.count+1, q.weight+item.weight(), max(q.last, item.Number)
@@ -208,6 +224,9 @@ func (q *Queue) shift(l *line) (slot uint32) {
 	q.count, q.weight, l.weight = q.count-1, q.weight-item.weight(), l.weight-item.weight()
 	if q.bySender[item.Sender] -= item.weight(); q.bySender[item.Sender] == 0 {
 		delete(q.bySender, item.Sender)
+	}
+	if item.reserved {
+		q.reserved -= item.weight()
 	}
 	q.forget(item)
 	l.items = l.items[1:]

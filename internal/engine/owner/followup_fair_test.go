@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/limit"
 )
 
 func TestNamesThatFillTheQueueLeaveRoomForOthers(t *testing.T) {
@@ -29,6 +30,36 @@ func TestNamesThatFillTheQueueLeaveRoomForOthers(t *testing.T) {
 	}
 	for _, client := range []string{"scanner/1", "scanner/2"} {
 		require.Equal(t, api.Outcome_APPLIED, r.settled(r.send(r.withFollowUp(addOne(client, start, 0), 1))).answer().Outcome)
+	}
+}
+
+func TestOneNameLeavesTheReserveHoweverManyTargetsAreAway(t *testing.T) {
+	const shards, queueBytes = 8, 1 << 20
+	r := newRig(t)
+	sent := r.catchDeliveries(shards)
+	r.env.Limits.Set(limit.QueueBytes, queueBytes)
+	large := []*api.Op{{Op: &api.Op_Append{Append: &api.Append{Field: "h", Event: strings.Repeat("x", 8<<10)}}}}
+	tags := 0
+	applies := func(name string, target uint32, ops []*api.Op) bool {
+		tags++
+		w := r.withFollowUp(addOne(fmt.Sprint(name, "/", tags), start, 0), target)
+		w.Then[0].Ops = ops
+		return r.settled(r.send(w)).answer().Outcome == api.Outcome_APPLIED
+	}
+	// The second round finds the reserve given back.
+	for range 2 {
+		for target := uint32(1); target < shards; target++ {
+			for applies("thief", target, large) {
+			}
+		}
+		names := 0
+		for ; applies(fmt.Sprint("scanner-", names), 1, addOne("", 0, 0).Ops); names++ {
+			require.Less(t, names, queueBytes/8/192, "the reserve has a bound")
+		}
+		require.Greater(t, names, 100)
+		for ; len(*sent) > 0; *sent = (*sent)[1:] {
+			r.acknowledge((*sent)[0])
+		}
 	}
 }
 
