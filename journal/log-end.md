@@ -27,7 +27,7 @@ None of the losers was built. The first is planted in the simulator as a bug, `t
 What follows a garbled sector was a second choice. Other damage makes a node set its data aside. But a disk that breaks its promise in a power cut may do so on
 every node at once, and then no copy would be left. So the node keeps its data and starts *in doubt*, as [an old copy](old-disks.md) does: each replica asks all its peers how far
 they got, and helps no older log to win. The doubt is saved before the log is touched, or a second crash would forget it.
-That holds neither for a node without peers nor for [an end that cannot be read](bugs/unreadable-tail-loses-writes.md).
+That holds neither for a node without peers nor for [an end that cannot be read](bugs/unreadable-tail-loses-writes.md). And [a majority with garbled ends](bugs/garbled-ends-lose-a-write.md) waits for an operator.
 
 ## Siblings
 

@@ -21,7 +21,7 @@ const (
 	//   - to the map and to every packet, whether the cluster is retired;
 	//   - to a cursor from before the first event, the moment at which its history was empty;
 	//   - to every packet its format, and whether something tells against its sender's disk;
-	//   - to the answer to a replica in doubt, which replica gives it, and who its group's members are.
+	//   - to the answer to a replica in doubt, which replica gives it, who its group's members are, and whether its log was cut.
 	AuditedFormat Format = 4
 	// NewestFormat is the last that this program reads and writes.
 	NewestFormat = AuditedFormat

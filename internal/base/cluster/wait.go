@@ -20,7 +20,7 @@ func (m *Map) DescribeWaits(waits []Wait) string {
 		parts = append(parts, fmt.Sprintf("%s for %s", describeWaiting(w.Shards), m.NameOf(w.For)))
 	}
 	return fmt.Sprintf("after a reboot or on an old disk, %s, which may hold writes that no other node has. "+
-		"Start %s on its own disk, or if that is gone for good, run `waybill node do-without %s --accept-loss`",
+		"Start %s on its own disk, or if that is gone for good or damaged too, run `waybill node do-without %s --accept-loss`",
 		strings.Join(parts, ", and "), strings.Join(names, " and "), strings.Join(names, " "))
 }
 

@@ -41,6 +41,7 @@ func (config *Config) doubtDisk(reason error) error {
 	}
 	config.Logger.Warn(DoubtWarning, "reason", reason)
 	config.Identity.InDoubt = true
+	config.Identity.Cut = true
 	return config.SaveIdentity(*config.Identity)
 }
 
@@ -101,7 +102,7 @@ func (c *Core) liftDoubt() {
 	}
 	id.Clear()
 	for _, l := range c.lanes {
-		l.shards.Doubted, l.shards.Suspect = false, false
+		l.shards.Doubted, l.shards.Suspect, l.shards.Cut = false, false, false
 	}
 	cleared := *id
 	c.afterSync(func() {

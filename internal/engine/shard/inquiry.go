@@ -72,9 +72,12 @@ func (q inquiry) verdict() verdict {
 	sound := func(m membership.Member) bool {
 		return q.spoke(m) || q.waived(m.ID.Node()) || ours(m) && !q.env.Suspect
 	}
+	cut := q.cutWithUs()
 	switch {
 	case len(absent) > 0:
 		return verdict{awaited: absent}
+	case len(cut) > 0:
+		return verdict{awaited: cut}
 	case len(gone) == 0 || q.group.HasMajority(sound):
 		return verdict{enough: true, excused: len(gone) > 0}
 	case q.group.HasMajority(func(m membership.Member) bool { return q.spoke(m) || ours(m) }):
@@ -105,6 +108,23 @@ func (q inquiry) overtaken() bool {
 func (q inquiry) allNodes() (nodes []cluster.NodeID) {
 	for _, node := range q.env.Map.Nodes {
 		nodes = append(nodes, node.ID)
+	}
+	return nodes
+}
+
+// cutWithUs returns the other voters whose logs were cut, if ours was too and together we are a majority.
+// A write may then have been in those ends alone, and no word makes up for that.
+func (q inquiry) cutWithUs() (nodes []cluster.NodeID) {
+	cut := func(m membership.Member) bool {
+		return m.Votes() && q.spoke(m) && q.words[m.ID.Node()].Cut && q.needsWordOf(m.ID.Node())
+	}
+	if !q.env.Cut || !q.group.HasMajority(func(m membership.Member) bool { return cut(m) || m.ID == q.state.Replica }) {
+		return nil
+	}
+	for _, m := range q.group.Members {
+		if cut(m) {
+			nodes = append(nodes, m.ID.Node())
+		}
 	}
 	return nodes
 }
