@@ -117,6 +117,9 @@ Revisions order the maps of one **charter**, which is one etcd cluster, and no o
 | **Take only a catalog that is in use, and leave a working one only for more nodes** | Chosen, with descent to decide how much proof it takes: [the table](../docs/operators/operations.md#rival-maps). |
 
 The disks that a recovery gave up are the exception: they may be most nodes. So one that waits for a peer's word [takes a map with a later generation](bugs/old-disks-block-recovery.md).
+Nor do numbers count against a [retirement](bugs/rebuild-and-retirement-undone.md), or keep a machine that [a recovery has replaced](bugs/old-machines-never-hear-of-recovery.md).
+What tells those from a rehearsal is that a node of our own map has *crossed over*: it runs on the other map, at the address that we know. None does on a copy that has moved off.
+Where numbers do count, both sides [must count the same nodes](bugs/two-catalogs-for-good.md), and break a tie the same way.
 
 So a node may now go *back* to a lower revision. It then starts again, and the balancer overtakes any placement that a shard took from the catalog that was given up.
 A charter lists those that it descends from. 1.0.0 ignores that list and drops it, so without one the leap is taken to have been made once.
@@ -124,9 +127,10 @@ A charter lists those that it descends from. 1.0.0 ignores that list and drops i
 A copy that runs at the same addresses, on a network of its own, keeps the charter. Against that, a copied disk does not pass its map on until it is vouched for, or for 20 s; a map that has never known one of our nodes is refused;
 and a node asks the catalog before it takes a map from a peer, if it has a seat or the map takes its place away.
 
-What it costs: nodes take about 2 s longer to follow a rebuild or a move of all addresses, as each first finds its old catalog down. A node whose edits a rebuild has missed waits for most of the others to follow it.
+What it costs: nodes take about 2 s longer to follow a rebuild or a move of all addresses, as each first finds its old catalog down. A node whose edits a rebuild has missed waits for most of the others to follow it, if the rebuild has missed a node or has a recovery.
 
 What is left: a copy that has run at the same addresses and made more edits than the original still wins, if its files keep their inodes and it returns while the catalog is down. Nodes of 1.0.0 take any map, until they are upgraded.
+A node that only the losing catalog knew keeps its map, and must be joined again by hand. Each side asks at most 15 nodes of a map, so in a larger cluster a near tie may be seen differently.
 
 ## Mistakes on the way
 

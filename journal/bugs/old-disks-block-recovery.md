@@ -14,7 +14,7 @@ So they never learnt that they were superseded.
 Its replicas are then superseded and wait for nobody, so the advice goes away. And `node do-without` refuses while the named node runs on a later map than one that waits for it.
 
 A node that serves still keeps its map. For all that it knows the other is a rehearsal's, and to take it would give up the real cluster's replicas. So old machines that never rebooted
-[go on serving](old-disks-serve-after-recovery.md), also once the survivor is back.
+[go on serving](old-disks-serve-after-recovery.md), also once the survivor is back, unless they [find their successors](old-machines-never-hear-of-recovery.md) at other addresses.
 
 **Cost.** If a rehearsal has recovered a copy of the cluster at the very same addresses, and a disk of that copy is put into the real cluster, nodes that reboot and wait for it take its map. They can't tell that from this case.
 

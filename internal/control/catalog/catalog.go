@@ -9,7 +9,7 @@
 //	spread.go  maps travel from node to node       edit.go    changing the map
 //	seat.go    running and repairing a member      lead.go    electing the one balancer
 //	move.go    nodes at new addresses              rebuild.go a new etcd from the map
-//	rival.go   which of two catalogs to follow
+//	rival.go   which of two catalogs to follow     poll.go    which of them the others follow
 package catalog
 
 import (

@@ -3,22 +3,19 @@ package catalog
 // Rival maps. One charter's etcd puts its maps in order, but a revision says nothing across charters:
 // any node can make a new one, also on an old map or on a copy of the cluster. Nor is it enough that a
 // charter was made from our very map, as a copy's may be. So a node changes charters only for a catalog
-// that is seen to be in use, and leaves one that works only to follow most nodes.
-// The exception is a disk that a recovery gave up. It may well be one of a majority, as their loss is what a recovery is for.
+// that is seen to be in use, and leaves one that works only to follow more nodes.
+// But nodes that an operator gave up may well be a majority, as their loss is what a rebuild is for.
+// So numbers don't count against a retirement or a recovery that was made without them.
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
-
-// witnesses bounds the nodes that are asked which charter they follow.
-const witnesses = 15
 
 // consider takes a map that another node has passed on, or says why not.
 func (c *Catalog) consider(ctx context.Context, s *State) error {
@@ -83,32 +80,39 @@ func (c *Catalog) considerRival(ctx context.Context, s *State) error {
 // weigh returns nil if the node is to give up its map for one of another charter.
 func (c *Catalog) weigh(ctx context.Context, ours, theirs *State, oursWorks, theirsWorks bool) error {
 	_, listed := c.self(theirs)
-	whole := theirs.includes(ours)
+	whole, stays, recovered := theirs.includes(ours), c.keepsPlace(ours, theirs), ours.hasEarlierGeneration(theirs)
+	retired := theirs.Retired && !ours.Retired && !ours.includes(theirs)
+	poll := sync.OnceValue(func() tally { return c.poll(ctx, ours, theirs) })
 	switch {
-	case !c.keepsPlace(ours, theirs) && !c.Displaced() && (listed || !whole || !theirsWorks):
-		return errors.New("it does not have this node at its address")
-	case !listed && !whole:
-		return errors.New("it does not have this node")
 	case !whole && theirs.undoes(ours):
-		return errors.New("it is from before a rebuild, a recovery, a restore or an upgrade")
-	case ours.hasEarlierGeneration(theirs) && c.keepsPlace(ours, theirs) && c.cfg.Waits != nil && c.cfg.Waits():
+		return errors.New("it is from before a rebuild, a recovery, a restore, a retirement or an upgrade")
+	case theirsWorks && (retired && stays || (retired || recovered) && c.hasSuccessor(ctx, theirs)) && poll().crossed:
+		return ctx.Err()
+	case recovered && stays && c.cfg.Waits != nil && c.cfg.Waits():
 		// A node that serves has no reason to doubt its disk, and takes such a map for a rehearsal's.
 		return ctx.Err()
 	case !whole && !theirsWorks:
 		return errors.New("it lacks edits that ours has, and its catalog is down")
+	case !stays && !c.Displaced() && (listed || !theirsWorks):
+		return errors.New("it does not have this node at its address")
+	case !listed && !whole && !(recovered && oursWorks && poll().crossed):
+		return errors.New("it does not have this node")
 	}
-	if !whole || !theirsWorks {
-		if followers, asked := c.followers(ctx, theirs); 2*followers[theirs.Charter.ID] <= asked {
-			return errors.New("most of its nodes do not run on it")
-		}
-	}
-	if oursWorks {
-		followers, _ := c.followers(ctx, ours)
-		if staying := followers[ours.Charter.ID]; staying > 0 && staying >= followers[theirs.Charter.ID] {
-			return errors.New("our own catalog works")
-		}
+	// A catalog that stays down may be gone for good. So edits that a rebuild has missed are given up, if no node or replica goes with them.
+	harmless := whole || !oursWorks && !recovered && theirs.hasNodesOf(ours) && c.Check(ctx) != nil && poll().crossed
+	switch {
+	case !(theirsWorks && (oursWorks || harmless)) && !poll().most:
+		return errors.New("most of its nodes do not run on it")
+	case (oursWorks || !harmless) && !poll().wins:
+		return errors.New("it does not have more nodes than ours")
 	}
 	return ctx.Err()
+}
+
+// hasSuccessor reports whether another node runs on s under the name of this one, which has not moved.
+func (c *Catalog) hasSuccessor(ctx context.Context, s *State) bool {
+	node, listed := c.self(s)
+	return listed && !c.Displaced() && node.ClientAddr != c.cfg.Advertise && c.charterOf(ctx, node) == s.Charter.ID
 }
 
 // keepsPlace reports whether the next map has this node under the same number, and at the address where it runs.
@@ -118,29 +122,12 @@ func (c *Catalog) keepsPlace(ours, next *State) bool {
 	return listed && is.ID == was.ID && is.ClientAddr == c.cfg.Advertise
 }
 
-// followers asks the other nodes that s relies on, at its addresses, and counts them by their charters.
-func (c *Catalog) followers(ctx context.Context, s *State) (count map[string]int, asked int) {
-	placed := s.Placed()
-	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool {
-		return n.Name == c.cfg.Name || !placed[n.ID] && !s.Seated(n.ID)
+// hasNodesOf reports whether s has every node of another map, at the same address.
+func (s *State) hasNodesOf(other *State) bool {
+	return !slices.ContainsFunc(other.Nodes, func(n cluster.Node) bool {
+		same, _ := s.Node(n.ID)
+		return same.ClientAddr != n.ClientAddr
 	})
-	answers := make([]hello, min(len(nodes), witnesses))
-	var calls sync.WaitGroup
-	for i := range answers {
-		calls.Go(func() {
-			var h hello
-			node := nodes[i*len(nodes)/len(answers)]
-			if c.callJSON(ctx, http.MethodGet, node.ClientAddr, "/catalog/hello", &h) == nil && h.Name == node.Name && !h.Displaced {
-				answers[i] = h
-			}
-		})
-	}
-	calls.Wait()
-	count = map[string]int{}
-	for _, h := range answers {
-		count[h.Charter]++
-	}
-	return count, len(answers)
 }
 
 // includes reports whether s has every edit of another map.
@@ -165,7 +152,8 @@ func (s *State) forkFrom(other *State) (revision uint64, forked bool) {
 // undoes reports whether s is from before something that can't be taken back.
 func (s *State) undoes(ours *State) bool {
 	at, forked := ours.forkFrom(s)
-	return s.hasEarlierGeneration(ours) || forked && s.Revision < at || s.Formats.Required < ours.Formats.Required
+	return s.hasEarlierGeneration(ours) || forked && s.Revision < at ||
+		ours.Retired && !s.Retired || s.Formats.Required < ours.Formats.Required
 }
 
 // hasEarlierGeneration reports whether s is from before a recovery or a restore that another map has.

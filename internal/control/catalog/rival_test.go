@@ -211,6 +211,109 @@ func TestMostNodesGiveWayToARecoveryOnlyIfTheyDoubtTheirDisks(t *testing.T) {
 	awaitCharter(recovered.Charter.ID, nodes[1:]...)
 }
 
+// rebuiltWithout returns a stopped cluster whose last node has rebuilt the catalog, while the first two have gone on with theirs.
+func rebuiltWithout(t *testing.T) (old []*testNode, survivor *testNode) {
+	nodes := found(t, 3)
+	old, survivor = nodes[:2], nodes[2]
+	awaitRevision(survivor.touch(), nodes...)
+	survivor.stop()
+	awaitRevision(old[0].touch(), old...)
+	stop(old...)
+	start(survivor)
+	require.NoError(t, survivor.Rebuild(t.Context()))
+	survivor.touch()
+	survivor.stop()
+	return old, survivor
+}
+
+// meet starts the old nodes, and the others again once the old catalog works. Those have all their own catalog's edits.
+func meet(old []*testNode, others ...*testNode) {
+	awaitRevision(others[0].touch(), others...)
+	stop(others...)
+	start(old...)
+	old[0].touch()
+	for _, n := range others {
+		start(n)
+	}
+}
+
+func TestOldMachinesGiveWayToTheirSuccessorsAfterARecovery(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	old, survivor := rebuiltWithout(t)
+	start(survivor)
+	successors := []*testNode{join(survivor, "n1"), join(survivor, "n2")}
+	survivor.change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
+	recovered := survivor.State()
+	meet(old, append(successors, survivor)...)
+	awaitCharter(recovered.Charter.ID, old...)
+	require.True(t, old[0].Displaced())
+}
+
+func TestRecoveryOnACopyThatHasMovedOffDisplacesNobody(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	nodes := found(t, 3)
+	awaitRevision(nodes[0].touch(), nodes...)
+	stop(nodes...)
+	copies := []*testNode{copyOf(nodes[0]), copyOf(nodes[1]), copyOf(nodes[2])}
+	refound(copies...)
+	start(copies...)
+	copies[0].change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
+	start(nodes...)
+	for _, n := range nodes {
+		require.Error(t, n.consider(t.Context(), copies[0].State()))
+	}
+}
+
+func TestMostNodesGiveWayToARetirement(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	old, survivor := rebuiltWithout(t)
+	start(survivor)
+	survivor.change(func(s *State) { s.Retired = true })
+	charter := survivor.State().Charter.ID
+	meet(old, survivor)
+	awaitCharter(charter, old[0], old[1], survivor)
+}
+
+func TestNodesThatJoinedARebuiltCatalogAreCounted(t *testing.T) {
+	for name, joiners := range map[string][]string{"as many": {"n4"}, "more": {"n4", "n5"}} {
+		t.Run(name, func(t *testing.T) {
+			effort.SkipUnlessThorough(t)
+			t.Parallel()
+			old, survivor := rebuiltWithout(t)
+			start(survivor)
+			charter, others := survivor.State().Charter.ID, []*testNode{}
+			for _, name := range joiners {
+				others = append(others, join(survivor, name))
+			}
+			// The survivor starts last, as it would give way alone.
+			meet(old, append(others, survivor)...)
+			awaitCharter(charter, old[0], old[1], survivor)
+		})
+	}
+}
+
+func TestNodeLeavesNobodyBehindWhileItsCatalogStarts(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	old, survivor := rebuiltWithout(t)
+	start(survivor)
+	n4, n5 := join(survivor, "n4"), join(survivor, "n5")
+	survivor.cfg.Trusted = make(chan struct{})
+	meet(old, n4, n5, survivor)
+	require.Error(t, survivor.consider(t.Context(), old[0].State()))
+}
+
+func TestNodeOfADeadCatalogFollowsARebuildThatMissedAnEdit(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	old, survivor := rebuiltWithout(t)
+	start(survivor, old[0])
+	awaitCharter(survivor.State().Charter.ID, old[0])
+}
+
 func TestWhatARivalMapKeepsAndUndoes(t *testing.T) {
 	state := func(charter string, began, revision uint64, earlier map[string]uint64) *State {
 		s := &State{Charter: Charter{ID: charter, Revision: began, Earlier: earlier}}
@@ -226,6 +329,9 @@ func TestWhatARivalMapKeepsAndUndoes(t *testing.T) {
 		require.False(t, at(6).includes(rebuilt))
 		require.True(t, at(4).undoes(rebuilt))
 		require.False(t, at(5).undoes(rebuilt))
+		retired := rebuilt.draft()
+		retired.Retired = true
+		require.True(t, at(6).undoes(retired))
 		rebuilt.NewGeneration([]uint32{0}, 0)
 		require.True(t, at(6).undoes(rebuilt))
 	}
