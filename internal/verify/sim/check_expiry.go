@@ -61,9 +61,9 @@ func (w *world) unerased() error {
 	return nil
 }
 
-// deadlinesInDoubt reports whether a jump of cluster time, by stepped clocks, has left them so for longer than a run lasts.
+// deadlinesInDoubt reports whether a jump of cluster time, by most wall clocks, has left them so for longer than a run lasts.
 func (w *world) deadlinesInDoubt() bool {
-	return w.time.stepped && slices.ContainsFunc(w.machines, func(m *machine) bool {
+	return w.time.mostOff && slices.ContainsFunc(w.machines, func(m *machine) bool {
 		return m.process != nil && m.process.core.Now().Unproven > uint64(mendTime.Microseconds())
 	})
 }

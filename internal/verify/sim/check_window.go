@@ -163,8 +163,13 @@ func (w *world) checkErasedOnTime(key string, deadline uint64, e *loggedEntry) {
 	}
 }
 
-// unrefuted returns the part of a shard's time by which a record must have expired.
-func (w *world) unrefuted(shardTime uint64) uint64 { return shardTime - min(shardTime, w.time.refuted) }
+// unrefuted returns the part of a shard's time by which a record must have expired. The nodes' word counts only if most wall clocks were wrong.
+func (w *world) unrefuted(shardTime uint64) uint64 {
+	if !w.time.mostOff {
+		return shardTime
+	}
+	return shardTime - min(shardTime, w.time.refuted)
+}
 
 // tooOld reports whether an id is 1.2 windows old on every node's clock, with a second to spare for nodes yet to start.
 func (w *world) tooOld(wr *write) bool {
