@@ -22,6 +22,7 @@ That takes a heartbeat, or less. `CLOCK_BOOTTIME` would tell a suspension from a
 A node no longer jumps to every logged time. It does so only for over 3 s, if most wall clocks agree or the shard would refuse most ids, and counts that as a gap.
 
 In a cluster of over nine nodes, where not all hear all, the majority that bears a running node out is of those that it hears, and at least five. A start still needs most of all.
+So does [a leap](bugs/five-clocks-leap.md), unless those five, but for the node itself, are sure of the time.
 
 ## Time that nobody witnessed
 
@@ -54,7 +55,8 @@ Whatever part of the gap most wall clocks deny by then stays denied, across rest
 - After an outage of all nodes, a record whose deadline, or an id whose end, lies within the gap's length before now answers `UNKNOWN` until the delay is over. A write to such a record holds up its client's later ones to that shard, and a follow-up those behind it.
 - When running nodes jump, as at the end of a tie, the ids that they stamped have not aged. For a window, ids get their outcomes where `EXPIRED` may be owed.
 - While under half of the nodes are heard, the same holds for the last eighth of that time.
-- A node that is paused for 2 s serves again only once a peer that is sure of the time, or a majority, is heard.
+- A node that is paused for 2 s serves again only once a peer that is sure of the time, or a majority, is heard. In a cluster of up to nine, a few that were
+  [paused together](bugs/paused-pair-never-serves-again.md) go on after a second, if their pauses add up to a thirtieth of the window at most. If it was a leap, their time is ahead by it until they hear the others. It counts as lead.
 - After a start on fast clocks that are then mended, new records outlive their time by what is left of the error.
 - Heartbeats are up to 20 bytes longer while their sender has doubts, and the log takes a dozen bytes a second. Both need format 4. Before `finalize`, a start of all has no gap, and a starting node can't tell a peer's doubts or the size of its map.
 

@@ -72,6 +72,8 @@ type Clock struct {
 	proven int64
 	// unchecked sums the long gaps between rounds, since a majority was last heard.
 	unchecked time.Duration
+	// paused is the part of the lead, in µs, that came of such gaps and cost the node the time.
+	paused int64
 	// stumbledAt is the end of the latest such gap. Until steadyAt, the samples may be from before it.
 	stumbledAt, steadyAt time.Duration
 	gap                  Gap
@@ -114,7 +116,7 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	if c.lostAt < 0 || c.known && Upset(c.unchecked, walled) {
 		c.lose(mono)
 		c.leapt, c.slept = c.leapt || c.unchecked > maxUnchecked, c.slept || walled-passed > tolerance*time.Microsecond
-		c.unchecked = 0
+		c.paused, c.unchecked = c.paused+c.unchecked.Microseconds(), 0
 	}
 	c.mono, c.wall = mono, wall
 	if c.sure {

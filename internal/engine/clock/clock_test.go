@@ -1,6 +1,7 @@
 package clock_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -291,6 +292,56 @@ func TestLateReadingsBearOutAPause(t *testing.T) {
 	r.Observe(2, timed(0, noon+uint64(r.mono.Microseconds())), time.Minute)
 	r.Adjust(nodes(3))
 	require.Equal(t, noon, r.time())
+}
+
+// lost is the reading of a peer that has lost the time, and whose clocks show noon.
+func lost() clock.Reading {
+	r := timed(noon, noon)
+	r.Unsure = true
+	return r
+}
+
+func TestAPanelThatLeaptTogetherProvesNothing(t *testing.T) {
+	for _, leap := range []time.Duration{3 * time.Second, 24 * time.Hour} {
+		for _, test := range []struct {
+			size  int
+			peers []clock.Reading
+			sure  bool
+		}{
+			{11, slices.Repeat([]clock.Reading{lost()}, 4), false},
+			{11, slices.Repeat([]clock.Reading{lost()}, 5), true},
+			{1000, slices.Repeat([]clock.Reading{lost()}, 20), false},
+			{1000, slices.Repeat([]clock.Reading{timed(noon, noon)}, 4), true},
+		} {
+			r := running()
+			r.mono += leap
+			r.listen(20*time.Second, test.size, noon, test.peers...)
+			require.Equal(t, test.sure, r.Now().Sure(), "with %d of %d", 1+len(test.peers), test.size)
+			require.Equal(t, test.sure, r.Now().Passed() > noon+second)
+		}
+	}
+}
+
+func TestAFewGoOnAfterShortPausesButDestroyNothingByThem(t *testing.T) {
+	const pause = 12 * time.Second
+	r := running()
+	goesOn := func() bool {
+		r.mono += pause
+		r.listen(2*time.Second, 5, noon, lost())
+		return r.time() == noon
+	}
+	for range 2 {
+		// Its lead from being cut off does not count.
+		r.listen(10*time.Minute, 5, noon, timed(noon, noon))
+		before := r.Now().Unproven
+		require.True(t, goesOn())
+		require.Greater(t, r.Now().Unproven, before+uint64(pause.Microseconds()))
+	}
+	require.False(t, goesOn(), "the pauses add up to more than half the grace")
+
+	r.hear(5, noon, timed(noon, noon), timed(noon, noon))
+	require.Zero(t, r.Now().Unproven)
+	require.True(t, goesOn())
 }
 
 func TestAGapIsBelievedAsFarAsTheClocksStillInsist(t *testing.T) {

@@ -74,7 +74,7 @@ func (c *Clock) lead() uint64 { return uint64(c.time() - c.proven) }
 
 // prove takes what a majority has reached. A node that is a little behind that catches up, as writes stamped by the others would wait for it.
 func (c *Clock) prove(heard *hearing) {
-	reached := c.panel(append(heard.reached, c.time())).low
+	reached := c.bearOut(c.time(), heard.reached, heard.vouched).low
 	if reached != unbounded.low {
 		c.unchecked = 0
 	}
@@ -82,6 +82,7 @@ func (c *Clock) prove(heard *hearing) {
 		c.offset += reached - now
 	}
 	c.proven = min(max(c.proven, reached), c.time())
+	c.paused = min(c.paused, int64(c.lead()))
 }
 
 // skipTo jumps over time that nobody witnessed.

@@ -88,6 +88,8 @@ type sample struct {
 	// reached is its latest cluster time, however late that came. Our own clock has no part in it.
 	reached   int64
 	reachedAt time.Duration
+	// vouched means that it was sure of that time.
+	vouched bool
 }
 
 // Observe takes a peer's reading, which is at most so old. An age of 0 is not known.
@@ -96,7 +98,7 @@ func (c *Clock) Observe(peer cluster.NodeID, r Reading, age time.Duration) {
 		return
 	}
 	s, mono := c.samples[peer], c.mono.Microseconds()
-	s.reached, s.reachedAt = int64(r.Cluster), c.mono
+	s.reached, s.reachedAt, s.vouched = int64(r.Cluster), c.mono, r.isSure()
 	if age < c.maxAge() && (c.sure || age <= c.Lost()) {
 		c.Logged(r.Logged)
 		s.at, s.Reading, s.wall, s.cluster = c.mono, r, int64(r.Wall)-mono, int64(r.Cluster)-mono
@@ -119,8 +121,8 @@ func (c *Clock) within(at, life time.Duration) bool { return at != 0 && c.mono-a
 type hearing struct {
 	// all are the members' samples, and sure those with a time that they stand by, earliest first.
 	all, sure []sample
-	// walls has the offsets of their wall clocks and of ours, and reached the times of all that have one.
-	walls, reached []int64
+	// walls has the offsets of their wall clocks and of ours, reached the times of all that have one, and vouched of those that are sure.
+	walls, reached, vouched []int64
 	// nodes is the size of the largest map that anyone has. Ours may be from before the cluster grew.
 	nodes int
 	// median is that of so many wall clocks.
@@ -139,6 +141,9 @@ func (c *Clock) hear(nodes []cluster.Node) *hearing {
 		if s.reached != 0 {
 			h.reached = append(h.reached, s.reached)
 		}
+		if s.vouched {
+			h.vouched = append(h.vouched, s.reached)
+		}
 		if c.within(s.reachedAt, sampleLife/2) {
 			recent++
 		}
@@ -155,7 +160,7 @@ func (c *Clock) hear(nodes []cluster.Node) *hearing {
 	return h
 }
 
-func (s *sample) isSure() bool { return s.Cluster != 0 && !s.Unsure }
+func (r *Reading) isSure() bool { return r.Cluster != 0 && !r.Unsure }
 
 func (c *Clock) ownWall() int64 { return int64(c.wall) - c.mono.Microseconds() }
 
@@ -219,6 +224,18 @@ func medianBounds(heard []int64, all int) bounds {
 // panel returns the bounds of the median of all nodes, or in a large cluster of those that are heard, if they are not too few.
 func (c *Clock) panel(heard []int64) bounds {
 	return medianBounds(heard, max(len(heard), min(c.nodes, panelSize)))
+}
+
+// bearOut is panel for the node's own time and its peers', of which some are sure. Peers that have lost the
+// time may have leapt with this node, so they bear out its leap only as part of a majority of all.
+func (c *Clock) bearOut(own int64, peers, sure []int64) bounds {
+	if c.sure || !c.leapt {
+		return c.panel(append(peers, own))
+	}
+	if ofAll := medianBounds(append(peers, own), c.nodes); ofAll.exist() {
+		return ofAll
+	}
+	return c.panel(append(sure, own))
 }
 
 func (b bounds) exist() bool { return b != unbounded }

@@ -43,10 +43,11 @@ func (c *Clock) find(heard *hearing) {
 			times = append(times, s.cluster)
 		}
 	}
+	agreed := c.panel(times)
 	if c.known {
+		agreed = c.bearOut(c.offset, slices.Clone(times), offsetsOf(heard.sure))
 		times = append(times, c.offset)
 	}
-	agreed := c.panel(times)
 
 	switch {
 	case c.known && !c.slept && c.lead() <= tolerance:
@@ -67,10 +68,16 @@ func (c *Clock) find(heard *hearing) {
 		c.takeFromFew(heard)
 	case heard.median.exist() && (len(heard.walls) >= heard.nodes || c.hasWaited(heard.median)):
 		c.takeFromWalls(heard)
-	case !heard.median.exist() && c.known && !c.leapt && c.Lost() >= timeout.Contact && len(times) > 1 && slices.Max(times)-slices.Min(times) <= tolerance:
-		// A few that were stepped together go on without a majority. At worst they slept, and are behind.
+	case !heard.median.exist() && c.known && c.mayGoOn() && c.Lost() >= timeout.Contact && len(times) > 1 && slices.Max(times)-slices.Min(times) <= tolerance:
+		// A few that were stepped or paused together go on without a majority. At worst they slept, and are behind, or leapt by their lead.
 		c.sure = true
 	}
+}
+
+// mayGoOn reports whether a few could do no harm with the node's time. Their pause may have been a leap, which would stay in
+// their shards' logs, so it must be within half the window's grace. In a large cluster they might go on to fill a panel, and prove it.
+func (c *Clock) mayGoOn() bool {
+	return !c.leapt || c.nodes <= panelSize && c.paused <= (c.window/30).Microseconds()
 }
 
 func isTied(s sample) bool { return s.Gap.Tied }

@@ -82,6 +82,24 @@ func TestCutOffOwnersClocksGoWrongTogether(t *testing.T) {
 	}
 }
 
+// The two that are left of five hold the shard's majority.
+func TestLastOwnersArePausedTogether(t *testing.T) {
+	shape := calmShape(5)
+	shape.window = 2 * time.Minute
+	tellOn(t, shape, func(s script) {
+		owner, first, second := s.cast()
+		for _, m := range append(s.others(), second) {
+			m.stop(killed)
+		}
+		s.runFor(4 * time.Second)
+		owner.process.pause(3 * time.Second)
+		first.process.pause(3 * time.Second)
+		s.runFor(5 * time.Second)
+		s.appliesWithin(owner, 3*time.Second)
+		s.startAll()
+	})
+}
+
 func TestOneOfTwoIsSuspended(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, sleeper, absent := s.cast()
