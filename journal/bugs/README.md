@@ -24,12 +24,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Fixed in part
 
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
+- [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, where no fix is possible.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, with one exception for `/readyz`.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too. Nothing then knows when the old cluster stopped.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
+- [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md). Fixed, but for the case under Cost.
 
 ## Fixed
 
@@ -52,6 +54,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-restored-in-place](copy-restored-in-place.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
+- [dead-shard-slows-sqlite-outbox](dead-shard-slows-sqlite-outbox.md)
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
@@ -72,11 +75,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [follow-says-saved-onto-nothing](follow-says-saved-onto-nothing.md)
 - [follow-stuck-after-an-undone-recovery](follow-stuck-after-an-undone-recovery.md)
 - [follow-up-id-looks-unapplied](follow-up-id-looks-unapplied.md)
+- [follow-up-look-up-raises-alert](follow-up-look-up-raises-alert.md)
 - [follow-up-write-overtaken](follow-up-write-overtaken.md)
 - [foreign-json-taken-for-an-answer](foreign-json-taken-for-an-answer.md)
 - [founders-spelt-otherwise](founders-spelt-otherwise.md)
 - [full-disk-wedges-outbox](full-disk-wedges-outbox.md)
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
+- [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
@@ -90,6 +95,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
 - [lapsed-token-drops-after](lapsed-token-drops-after.md)
 - [lapsed-token-expires-queued-write](lapsed-token-expires-queued-write.md)
+- [large-write-never-renews-token](large-write-never-renews-token.md)
 - [large-write-slow-link](large-write-slow-link.md)
 - [last-follow-changes-history](last-follow-changes-history.md)
 - [last-gives-older-events](last-gives-older-events.md)
@@ -107,8 +113,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
+- [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
 - [old-disks-block-recovery](old-disks-block-recovery.md)
+- [old-disks-refuse-recovered-map](old-disks-refuse-recovered-map.md)
 - [old-lookup-starves-writes](old-lookup-starves-writes.md)
+- [old-machines-never-hear-of-recovery](old-machines-never-hear-of-recovery.md)
 - [old-map-trusts-two-clocks](old-map-trusts-two-clocks.md)
 - [old-program-leaves-a-dead-entry](old-program-leaves-a-dead-entry.md)
 - [older-owner-drops-a-field](older-owner-drops-a-field.md)
@@ -128,27 +137,35 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
+- [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
 - [ready-before-catalog-member](ready-before-catalog-member.md)
 - [ready-while-far-behind](ready-while-far-behind.md)
+- [rebuild-and-retirement-undone](rebuild-and-retirement-undone.md)
+- [rebuilt-catalog-never-followed](rebuilt-catalog-never-followed.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
 - [recovery-elsewhere-refused](recovery-elsewhere-refused.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
+- [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
 - [rehearsed-copy](rehearsed-copy.md)
+- [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
+- [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
 - [restored-outbox-after-recovery](restored-outbox-after-recovery.md)
+- [restored-outbox-applies-again](restored-outbox-applies-again.md)
 - [restored-outbox-under-another-name](restored-outbox-under-another-name.md)
 - [resumed-node-sets-the-time](resumed-node-sets-the-time.md)
 - [retired-majority-serves-again](retired-majority-serves-again.md)
 - [reused-seed-takes-clients](reused-seed-takes-clients.md)
+- [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
 - [rewound-without-a-position](rewound-without-a-position.md)
 - [rolled-back-volume](rolled-back-volume.md)
 - [salvaged-table-stays](salvaged-table-stays.md)
@@ -159,10 +176,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [set-aside-disk-vouches](set-aside-disk-vouches.md)
 - [settled-with-a-lost-disk](settled-with-a-lost-disk.md)
 - [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
+- [sleep-case-stops-too-late](sleep-case-stops-too-late.md)
 - [sleep-stamps-stale-id](sleep-stamps-stale-id.md)
 - [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
+- [slow-stream-closed-for-others](slow-stream-closed-for-others.md)
 - [sound-backup-mixes-two-histories](sound-backup-mixes-two-histories.md)
+- [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
 - [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
 - [stalled-reads-keep-owner](stalled-reads-keep-owner.md)
@@ -174,11 +194,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [tls-setting-ignored-for-http-url](tls-setting-ignored-for-http-url.md)
 - [token-with-newline-ends-client](token-with-newline-ends-client.md)
 - [tokens-on-slow-clocks](tokens-on-slow-clocks.md)
+- [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
+- [two-targets-take-the-reserve](two-targets-take-the-reserve.md)
 - [typescript-retry-keeps-callers-id](typescript-retry-keeps-callers-id.md)
 - [typescript-silent-node-costs-40s](typescript-silent-node-costs-40s.md)
 - [unchecked-input](unchecked-input.md)
+- [unconfirmed-refusal-called-invalid](unconfirmed-refusal-called-invalid.md)
 - [unread-answers](unread-answers.md)
 - [unreadable-block-never-mended](unreadable-block-never-mended.md)
 - [unreadable-folder-never-mended](unreadable-folder-never-mended.md)
