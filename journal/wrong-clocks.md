@@ -10,7 +10,7 @@ erased records with it. The package `engine/clock` has the rules, and `sim/wrong
 |---|---|---|
 | Cluster time | The monotonic clock, steered by 1%, and put back to the majority's if it strays by 0.5 s | `now`, a shard's time and horizon, new deadlines |
 | What has surely passed | The latest time that a majority has read, and seven eighths of the short steps since; less any gap | `EXPIRED`, erasures, dropping outcomes, a token's end |
-| What has surely not | The later of cluster time and most wall clocks; unknown while those are tied | A recovery's fence |
+| What has surely not | The later of cluster time and most wall clocks, plus [what it was ahead of them](bugs/recovery-on-mended-clocks.md) before a start; unknown while those are tied | A recovery's fence |
 
 The horizon can't wait for proof, as ids are stamped with cluster time. It need not: to shut an id out destroys nothing. While the id may still be young,
 a retry gets what a look-up would: its result, or `NOT_APPLIED`, `NEVER_ARRIVED`. If it may just as well be 1.2 windows old, neither that nor `EXPIRED` is safe, and it gets `UNKNOWN`. A look-up still answers.
@@ -52,7 +52,7 @@ Whatever part of the gap most wall clocks deny by then stays denied, across rest
 
 ## The price
 
-- After an outage of all nodes, a record whose deadline, or an id whose end, lies within the gap's length before now answers `UNKNOWN` until the delay is over. A write to such a record holds up its client's later ones to that shard, and a follow-up those behind it.
+- After an outage of all nodes, a record whose deadline, or an id whose end, lies within the gap's length before now answers `UNKNOWN` until the delay is over, [unless its owner set that deadline since](bugs/new-record-waits-for-old-outage.md). A write to such a record holds up its client's later ones to that shard, and a follow-up those behind it.
 - When running nodes jump, as at the end of a tie, the ids that they stamped have not aged. For a window, ids get their outcomes where `EXPIRED` may be owed.
 - While under half of the nodes are heard, the same holds for the last eighth of that time.
 - A node that is paused for 2 s serves again only once a peer that is sure of the time, or a majority, is heard. In a cluster of up to nine, a few that were

@@ -37,7 +37,7 @@ func (n *Node) Now() uint64 { return n.timeBy(func(s *status) uint64 { return s.
 // Walls returns what most of the nodes' wall clocks show, or 0 while that is unknown.
 func (n *Node) Walls() uint64 { return n.timeBy(func(s *status) uint64 { return s.wallsOffset }) }
 
-// Witnessed returns a time that has surely passed, or 0. It never goes back, and does not wait for cluster time.
+// Witnessed returns a time that has surely passed, or 0. It does not wait for cluster time.
 func (n *Node) Witnessed() uint64 { return n.witnessed.Load() }
 
 // timeBy gives no time to whoever runs between a jump of the clocks and the round that notices it.

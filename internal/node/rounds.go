@@ -62,7 +62,7 @@ func (n *Node) runRounds() {
 			return
 		}
 		n.publishStatus()
-		n.witnessed.Store(max(n.witnessed.Load(), n.core.Witnessed()))
+		n.witnessed.Store(n.core.Witnessed())
 		n.roundMono.Store(int64(in.Mono))
 		n.roundWall.Store(int64(in.Wall))
 		took = n.mono() - in.Mono

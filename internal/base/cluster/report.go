@@ -23,7 +23,9 @@ type Report struct {
 	// Suspended is true while a drill keeps its catalog member down.
 	Suspended bool `json:"suspended,omitempty"`
 	// Now is its cluster time, and Revision that of the map that it acts on.
-	Now      uint64 `json:"now"`
+	Now uint64 `json:"now"`
+	// Ahead is how far that is ahead of most wall clocks, in µs.
+	Ahead    uint64 `json:"ahead,omitempty"`
 	Revision uint64 `json:"revision"`
 	// Idle is true if no owner here has anything in progress.
 	Idle bool `json:"idle"`

@@ -17,6 +17,17 @@ const maxClocksBehind = 5 * time.Minute
 
 func (r *restorer) now() time.Time { return time.Now().Add(r.ClockAhead) }
 
+// maxOldAhead is the most that it waits for an old cluster's time that is not seen to have been fast. Its wall clocks may have been slow instead, by years.
+const maxOldAhead = time.Hour
+
+// oldTime returns a time that the old cluster had not reached when this machine's clock showed now.
+func (r *restorer) oldTime(now time.Time) time.Time {
+	if time.UnixMicro(int64(r.lastCut)).After(now) {
+		return now.Add(r.wasAhead)
+	}
+	return now.Add(min(r.wasAhead, maxOldAhead))
+}
+
 // behind returns how long it is until the cluster's time reaches a moment.
 func behind(view *admin.Whereabouts, moment time.Time) time.Duration {
 	return moment.Sub(time.UnixMicro(int64(view.Now)))
@@ -30,7 +41,7 @@ func checkClocks(view *admin.Whereabouts, now time.Time) error {
 	return nil
 }
 
-// awaitClocks returns once the cluster's time has passed this moment.
+// awaitClocks returns once the cluster's time has passed this moment, also as the old cluster would have told it.
 func (r *restorer) awaitClocks(ctx context.Context, moment time.Time) error {
 	return r.cluster.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
 		if err := checkClocks(view, moment); err != nil {
@@ -38,9 +49,12 @@ func (r *restorer) awaitClocks(ctx context.Context, moment time.Time) error {
 		} else if view.Now == 0 {
 			return false, errors.New("no node knows the time")
 		}
-		wait := behind(view, moment)
+		wait, what := behind(view, r.oldTime(moment)), "this machine's clock"
+		if r.wasAhead > 0 {
+			what = "the old one's, which was ahead of its clocks"
+		}
 		r.show(func() string {
-			return fmt.Sprintf("the cluster's time is behind this machine's clock: waiting %v for it", max(wait, 0).Round(time.Second))
+			return fmt.Sprintf("the cluster's time is behind %s: waiting %v for it", what, max(wait, 0).Round(time.Second))
 		})
 		return wait <= 0, nil
 	})

@@ -45,6 +45,9 @@ type restorer struct {
 	oldKeys []string
 	// revokeLast is what would revoke the restore's own token.
 	revokeLast revocation.Entries
+	// lastCut is the old cluster's latest, at which its time was so far ahead of its wall clocks.
+	lastCut  uint64
+	wasAhead time.Duration
 	// fence is 0 until all shards are whole.
 	fence uint64
 	spool *spool
@@ -121,7 +124,7 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 	if err := admin.CheckNotRestored(r.cluster.view().Restore); err != nil {
 		return err
 	}
-	if err := r.findRevoked(ctx, series); err != nil {
+	if err := r.readLatest(ctx, series); err != nil {
 		return err
 	}
 	if r.plan, err = archive.Choose(ctx, series, r.At); err != nil {

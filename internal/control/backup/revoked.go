@@ -65,12 +65,15 @@ func (t *taker) readRevoked(ctx context.Context) error {
 	return err
 }
 
-// findRevoked reads the latest list of each series. To go back to a time undoes no revocation.
-func (r *restorer) findRevoked(ctx context.Context, series []archive.Series) error {
+// readLatest reads the latest manifest of each series. To go back to a time undoes no revocation, and nothing that the clocks did.
+func (r *restorer) readLatest(ctx context.Context, series []archive.Series) error {
 	for _, s := range series {
 		m, err := s.Latest(ctx)
 		if err != nil {
 			return err
+		}
+		if m != nil && m.Cut > r.lastCut {
+			r.lastCut, r.wasAhead = m.Cut, time.Duration(m.Ahead)*time.Microsecond
 		}
 		if m != nil && m.Revoked != nil {
 			r.revoked, r.revokedAt = r.revoked.With(m.Revoked), max(r.revokedAt, m.Cut)

@@ -248,7 +248,8 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	if !complete {
 		return false, nil
 	}
-	m.Addrs = nodeAddrs(t.cluster.view())
+	view := t.cluster.view()
+	m.Addrs, m.Ahead = nodeAddrs(view), view.Ahead
 	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading the list of revoked tokens: %w", err)
 	}

@@ -93,11 +93,16 @@ func (s *Survey) Answered(id cluster.NodeID) bool {
 }
 
 // Now returns the median of the cluster times that nodes reported, or 0 if none knew it.
-func (s *Survey) Now() uint64 {
+func (s *Survey) Now() uint64 { return s.median(func(r cluster.Report) uint64 { return r.Now }) }
+
+// Ahead returns the median of how far they found that time ahead of their wall clocks.
+func (s *Survey) Ahead() uint64 { return s.median(func(r cluster.Report) uint64 { return r.Ahead }) }
+
+func (s *Survey) median(of func(cluster.Report) uint64) uint64 {
 	var times []uint64
 	for _, report := range s.Reports {
 		if report.Now != 0 {
-			times = append(times, report.Now)
+			times = append(times, of(report))
 		}
 	}
 	if len(times) == 0 {

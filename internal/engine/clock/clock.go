@@ -78,8 +78,14 @@ type Clock struct {
 	stumbledAt, steadyAt time.Duration
 	gap                  Gap
 	doubt                Doubt
+	witnessed            uint64
 	// saved is from when the node was last sure, in this run or an earlier one.
 	saved Saved
+	// missed is a time that others may have reached while the node did not know it. That is still to be worked out while wasAway is set.
+	missed  uint64
+	wasAway bool
+	// ahead is Saved's, from when most wall clocks were last heard.
+	ahead uint64
 
 	samples map[cluster.NodeID]sample
 	// walls is the offset of the median wall clock, or the nearest to ours that it may be.
@@ -97,7 +103,7 @@ type Clock struct {
 // New returns a clock that does not know the time yet.
 func New(window time.Duration, saved Saved) *Clock {
 	return &Clock{
-		window: window, logged: saved.Reached, saved: saved,
+		window: window, logged: saved.Reached, saved: saved, witnessed: saved.Witnessed, ahead: saved.Ahead,
 		lostAt: -1, samples: make(map[cluster.NodeID]sample),
 	}
 }
@@ -121,7 +127,15 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	c.mono, c.wall = mono, wall
 	if c.sure {
 		c.proven = min(c.proven+surely(passed), c.time())
-		c.last = Now{Cluster: uint64(c.time()), Doubt: c.doubt.with(c.lead())}
+		c.publish()
+	}
+}
+
+func (c *Clock) publish() {
+	c.last = Now{Cluster: uint64(c.time()), Doubt: c.doubt.with(c.lead())}
+	c.witnessed = max(c.witnessed, c.last.Cluster-min(c.last.Cluster, c.last.Unproven))
+	if c.last.Refuted != 0 {
+		c.witnessed = min(c.witnessed, c.last.Unrefuted(c.last.Cluster))
 	}
 }
 
@@ -141,11 +155,6 @@ func (c *Clock) Walls() uint64 {
 		return 0
 	}
 	return uint64(c.mono.Microseconds() + c.walls)
-}
-
-// Latest returns a time that has surely not passed, as a fence needs. There is none while the clocks are tied.
-func (c *Clock) Latest() (_ uint64, ok bool) {
-	return max(c.last.Cluster, c.Walls()), c.sure && !c.gap.Tied
 }
 
 // Lost returns for how long the node has not been sure of the time.
@@ -181,7 +190,8 @@ func (c *Clock) Adjust(nodes []cluster.Node) {
 	c.keepUpWithLogs(heard.median)
 	c.weighGap(heard)
 	c.walls = heard.median.nearest(c.offset)
-	c.last = Now{Cluster: uint64(c.time()), Doubt: c.doubt.with(c.lead())}
+	c.weighAhead(heard)
+	c.publish()
 	if c.asking = abs(lowerMedian(heard.walls)-c.offset) > hearsay; !c.asking {
 		c.contentAt = c.mono
 	}

@@ -360,6 +360,53 @@ func TestAGapIsBelievedAsFarAsTheClocksStillInsist(t *testing.T) {
 	require.InDelta(t, noon+hour+uint64(r.mono.Microseconds()), r.Save().Witnessed, 1e6)
 }
 
+func TestWitnessedGoesBackOnlyByARefutedGap(t *testing.T) {
+	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+	r.listen(time.Minute, 1, noon+400*second)
+	require.InDelta(t, noon+460*second, r.Witnessed(), 2e6)
+
+	r.mono += 3 * time.Second
+	r.hear(3, noon+400*second)
+	require.True(t, r.Now().Stale)
+	require.InDelta(t, noon+460*second, r.Witnessed(), 2e6)
+
+	r.listen(7*time.Second, 1, noon+400*second)
+	r.listen(time.Second, 1, noon-hour)
+	require.InDelta(t, noon+71*second, r.Witnessed(), 2e6)
+}
+
+// restarted returns the clock of the node's next run.
+func (r *rig) restarted(t *testing.T) *rig {
+	var saved clock.Saved
+	require.NoError(t, saved.Replay(r.Save().Append(nil)))
+	return starting(saved)
+}
+
+func TestAFenceCoversTheTimeAwayOnMendedClocks(t *testing.T) {
+	for _, away := range []uint64{60 * second, 2 * hour} {
+		r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+		r.listen(time.Second, 1, noon+hour)
+		r.listen(time.Second, 1, noon)
+		r.listen(5*time.Second, 3, noon) // It is cut off before it stops.
+		for range 2 {
+			r = r.restarted(t)
+			r.listen(time.Second, 1, noon+away)
+			latest, ok := r.Latest()
+			require.True(t, ok)
+			require.InDelta(t, noon+hour+away, latest, 2e6)
+		}
+	}
+}
+
+func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
+	r := running()
+	r.listen(time.Second, 1, noon-hour)
+	r = r.restarted(t)
+	r.listen(time.Second, 1, noon+60*second)
+	latest, _ := r.Latest()
+	require.InDelta(t, noon+60*second, latest, 2e6)
+}
+
 func TestCaveatsReadBack(t *testing.T) {
 	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Witnessed: noon, Gap: clock.Gap{Length: 9, End: 11, Skipped: 3}}
 	r := codec.NewReader(want.Append(nil))

@@ -14,8 +14,8 @@ import (
 const (
 	// slewing is the part of its time that a monotonic clock may gain. Linux lets a time daemon add a tenth.
 	slewing = 8
-	// Ids and records wait for this part of a gap, in case it is refuted, but for maxTrial at most. A write that waits with them keeps its id, in the default window.
-	trial, maxTrial = 8, 10 * time.Minute
+	// Ids and records wait for this part of a gap, in case it is refuted, but for MaxTrial at most. A write that waits with them keeps its id, in the default window.
+	trial, MaxTrial = 8, 10 * time.Minute
 )
 
 // Gap is a stretch of cluster time that no running node witnessed.
@@ -36,6 +36,8 @@ type Doubt struct {
 	Recent uint64
 	// Skipped is the gap's, for as long.
 	Skipped uint64
+	// Waiting is the part of Unproven that is the gap's, and Resumed is where the gap ends.
+	Waiting, Resumed uint64
 }
 
 func (d Doubt) with(lead uint64) Doubt {
@@ -60,6 +62,14 @@ func (n Now) Unrefuted(shardTime uint64) uint64 { return shardTime - min(shardTi
 // Due returns the part of a shard's time by which records may be erased. It has passed, as nearly as owners agree.
 func (n Now) Due(shardTime uint64) uint64 {
 	return min(n.Unrefuted(shardTime), n.Cluster+tolerance-min(n.Cluster, n.Unproven))
+}
+
+// DueSince is Due for a deadline that was set at a shard's time. No gap before that has shortened the record's life.
+func (n Now) DueSince(set, shardTime uint64) uint64 {
+	if set >= n.Resumed {
+		n.Unproven -= n.Waiting
+	}
+	return n.Due(shardTime)
 }
 
 // surely returns how much of the time between two rounds has passed, in µs. A long one may have been a leap.
@@ -102,13 +112,13 @@ func (c *Clock) weighGap(heard *hearing) {
 	walls, ran := c.panel(heard.walls), c.proven-c.gap.End
 	beyond := func(wall int64) int64 { return min(max(c.offset-wall, 0), c.gap.Length) }
 	unproven := c.gap.Length
-	if walls.exist() && ran >= min(c.gap.Length/trial, maxTrial.Microseconds()) {
+	if walls.exist() && ran >= min(c.gap.Length/trial, MaxTrial.Microseconds()) {
 		unproven = beyond(walls.low)
 	}
 	if walls.exist() && beyond(walls.high) > tolerance {
 		c.doubt.Refuted = uint64(beyond(walls.high))
 	}
-	c.doubt.Unproven = uint64(unproven)
+	c.doubt.Unproven, c.doubt.Waiting, c.doubt.Resumed = uint64(unproven), uint64(unproven), uint64(c.gap.End)
 
 	switch {
 	case ran < (c.window + c.window/15).Microseconds():
@@ -124,6 +134,8 @@ func (c *Clock) weighGap(heard *hearing) {
 type Saved struct {
 	// Reached is a time that the cluster has had. Witnessed is one that has surely passed, or 0 if none is known.
 	Reached, Witnessed uint64
+	// Ahead is how far the cluster's time may have been ahead of most wall clocks, if that is more than they usually differ.
+	Ahead uint64
 }
 
 // Save returns what to keep.
@@ -131,26 +143,29 @@ func (c *Clock) Save() Saved {
 	if !c.sure {
 		return c.saved
 	}
-	return Saved{Reached: uint64(c.proven), Witnessed: uint64(c.proven - c.gap.Length)}
+	return Saved{Reached: uint64(c.proven), Witnessed: uint64(c.proven - c.gap.Length), Ahead: c.ahead}
 }
 
 // Witnessed returns a time that has surely passed, even if the node does not know the present one. It may be 0.
-func (c *Clock) Witnessed() uint64 {
-	if !c.sure {
-		return c.saved.Witnessed
-	}
-	return c.last.Cluster - min(c.last.Cluster, c.last.Unproven)
-}
+// It goes back only by a gap that was believed, and that most wall clocks now deny.
+func (c *Clock) Witnessed() uint64 { return c.witnessed }
 
 // Append appends the encoding to buf.
 func (s Saved) Append(buf []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(buf, s.Reached), s.Reached-s.Witnessed)
+	buf = codec.AppendUint(codec.AppendUint(buf, s.Reached), s.Reached-s.Witnessed)
+	if s.Ahead != 0 {
+		buf = codec.AppendUint(buf, s.Ahead)
+	}
+	return buf
 }
 
 // Replay takes in what Append wrote later.
 func (s *Saved) Replay(data []byte) error {
 	r := codec.NewReader(data)
 	s.Reached = r.Uint()
-	s.Witnessed = s.Reached - r.Uint()
+	s.Witnessed, s.Ahead = s.Reached-r.Uint(), 0
+	if r.More() {
+		s.Ahead = r.Uint()
+	}
 	return r.Err()
 }

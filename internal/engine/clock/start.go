@@ -13,7 +13,7 @@ func (c *Clock) lose(mono time.Duration) {
 		c.saved, c.leapt, c.slept = c.Save(), false, false
 		c.Logged(c.saved.Reached)
 	}
-	c.sure = false
+	c.sure, c.wasAway = false, true
 	c.lostAt, c.minorityAt, c.contentAt = mono, mono, mono
 	c.steadyAt = 0
 	clear(c.samples)

@@ -34,7 +34,7 @@ func (c *Core) Report() cluster.Report {
 	report := cluster.Report{Node: c.config.Self, Disk: c.config.Identity.Disk, Ready: c.Ready() == nil, Formats: c.layout.Formats}
 	report.Revision, report.Idle = c.layout.Revision, true
 	if c.now.Sure() {
-		report.Now = c.now.Cluster
+		report.Now, report.Ahead = c.now.Cluster, c.clock.Ahead()
 	}
 	report.Slow, report.Waits = c.Slow(), c.waits()
 	for _, l := range c.lanes {

@@ -25,8 +25,11 @@ type patrol struct {
 }
 
 // hasExpired reports whether a record's deadline has surely passed.
-func (o *Owner) hasExpired(head []byte) bool {
-	return record.Marked(head) && record.Expired(head, o.due())
+func (o *Owner) hasExpired(key, head []byte) bool {
+	if !record.Marked(head) {
+		return false
+	}
+	return record.Expired(head, o.due()) || len(o.witnessed) > 0 && o.livedOut(state.Deadline{At: record.ExpiresAt(head), Key: string(key)})
 }
 
 func (o *Owner) due() uint64 { return o.env.Now.Due(o.times().Time) }
@@ -53,7 +56,7 @@ func deadlineInDoubt() *api.Answer {
 
 // eraseIfExpired logs the erasure of a record whose time is up.
 func (o *Owner) eraseIfExpired(h *head) {
-	if o.hasExpired(h.latest) {
+	if o.hasExpired(h.key, h.latest) {
 		o.erase(h, record.Erasure(h.latest))
 	}
 }
@@ -72,7 +75,14 @@ func (o *Owner) patrolDeadlines() {
 		return
 	}
 	p.reading = true
-	after, now := p.after, o.due()
+	if o.env.Now.Waiting == 0 {
+		o.witnessed = nil
+	}
+	after, surely := p.after, o.due()
+	now := surely
+	if len(o.witnessed) > 0 {
+		now = o.env.Now.Unrefuted(o.times().Time)
+	}
 	var due []state.Deadline
 	read := func(store state.Reader) (err error) {
 		due, err = store.Due(o.shard, after, now, page)
@@ -85,6 +95,9 @@ func (o *Owner) patrolDeadlines() {
 		}
 		// The store's list is as old as its last checkpoint, so only the head can tell.
 		for _, d := range due {
+			if d.At > surely && !o.livedOut(d) {
+				continue
+			}
 			if head, ok := o.head(d.Key); ok {
 				o.eraseIfExpired(head)
 			} else {

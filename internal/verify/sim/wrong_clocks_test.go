@@ -199,6 +199,25 @@ func TestOrdinaryOutageEndsByItself(t *testing.T) {
 	})
 }
 
+func TestADeadlineSetAfterAnOutageDoesNotWaitForIt(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		s.cutPower()
+		s.runFor(10 * time.Minute)
+		s.startAll()
+		s.rest()
+		s.runFor(10 * time.Second)
+		s.applyFor(owner, 2*time.Second)
+		s.runFor(2500 * time.Millisecond)
+		s.NotNil(s.read(owner).GetNotFound())
+
+		// One that nobody asks for goes too.
+		s.applyFor(owner, 2*time.Second)
+		s.runFor(20 * time.Second)
+		s.Zero(s.ledgerOf(s.keys[0]).record(s.keys[0]).expiresAt())
+	})
+}
+
 // The last node tells the time for a while, and can log no entry.
 func TestStartOnSlowClocksResumesFromTheLastTimeTold(t *testing.T) {
 	tell(t, 3, func(s script) {

@@ -55,6 +55,8 @@ type Manifest struct {
 	// Cut is a shard time. The cut holds the entries with a time up to it.
 	Cut    uint64 `json:"cut"`
 	Parent string `json:"parent,omitempty"`
+	// Ahead is how far the cluster's time was ahead of its wall clocks, in µs. Backups of 1.0.0 don't say.
+	Ahead uint64 `json:"ahead,omitempty"`
 	// KeptFrom is the stamp before which objects may have been dropped.
 	KeptFrom uint64 `json:"kept_from,omitempty"`
 
