@@ -7,7 +7,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
+- [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [late-node](late-node.md)
+- [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [outage-doubted-again](outage-doubted-again.md)
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
@@ -25,10 +27,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost.
+- [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md). Fixed, but for the cases below. It came with the wait after an outage, and is not in 1.0.0.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, where no fix is possible.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, with one exception for `/readyz`.
+- [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed, but for the cases below.
+- [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed, but for the cases below.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too. Nothing then knows when the old cluster stopped.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md). Fixed, but for the case under Cost.
@@ -70,6 +75,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [feed-readers-refused](feed-readers-refused.md)
 - [feeds-starve-writes](feeds-starve-writes.md)
 - [first-cursor-skips](first-cursor-skips.md)
+- [five-clocks-leap](five-clocks-leap.md)
 - [follow-never-cuts-again](follow-never-cuts-again.md)
 - [follow-resumes-on-damage](follow-resumes-on-damage.md)
 - [follow-says-saved-onto-nothing](follow-says-saved-onto-nothing.md)
@@ -110,6 +116,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
+- [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
@@ -137,6 +144,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
+- [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
@@ -181,6 +189,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
 - [slow-stream-closed-for-others](slow-stream-closed-for-others.md)
+- [small-node-never-restores](small-node-never-restores.md)
 - [sound-backup-mixes-two-histories](sound-backup-mixes-two-histories.md)
 - [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
