@@ -61,7 +61,7 @@ func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged,
 			return id, err
 		}
 		whole, err := copyLog(files, paths, checkpoint.ReplayFrom)
-		if got.LogCut = !whole; err != nil {
+		if got.LogCut = !whole || paths.WasCut; err != nil {
 			return id, err
 		} else if got.LogCut && !acceptLoss {
 			return id, ErrLogCut

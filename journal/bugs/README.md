@@ -5,11 +5,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
+- [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
+- [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [late-node](late-node.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
+- [old-catalog-member-votes](old-catalog-member-votes.md)
+- [old-machines-displace-successors](old-machines-displace-successors.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [outage-doubted-again](outage-doubted-again.md)
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
@@ -17,6 +21,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
+- [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
 - [slow-link](slow-link.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
@@ -156,6 +161,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
 - [recovery-elsewhere-refused](recovery-elsewhere-refused.md)
+- [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
@@ -176,6 +182,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
 - [rewound-without-a-position](rewound-without-a-position.md)
 - [rolled-back-volume](rolled-back-volume.md)
+- [salvage-forgets-the-cut](salvage-forgets-the-cut.md)
 - [salvaged-table-stays](salvaged-table-stays.md)
 - [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)

@@ -58,7 +58,11 @@ func Losses(ctx context.Context, client *admin.Client, inDoubt InDoubt) ([]Loss,
 	defer r.close()
 	for began := time.Now(); ; {
 		losses, err := r.losses(ctx, inDoubt)
-		if err == nil || isFinal(err) || time.Since(began) > 2*timeout.Longest {
+		patience := 2 * timeout.Longest
+		if errors.Is(err, errOldMap) {
+			patience = mapPatience
+		}
+		if err == nil || isFinal(err) || time.Since(began) > patience {
 			return losses, err
 		}
 		if err := errors.Join(sleep.For(ctx, retryPause), r.look(ctx)); err != nil {
@@ -66,6 +70,11 @@ func Losses(ctx context.Context, client *admin.Client, inDoubt InDoubt) ([]Loss,
 		}
 	}
 }
+
+// mapPatience is for a node that answers, and so will get the map. After a rebuild, it first makes sure more than once that its old catalog is dead.
+const mapPatience = time.Minute
+
+var errOldMap = errors.New("does not have the latest map yet")
 
 // ErrMoving means that all nodes are accounted for, but some can't answer until the catalog has their new addresses.
 var ErrMoving = errors.New("are at new addresses, which no catalog has recorded. --accept-loss first rebuilds it, as does `waybill catalog rebuild`")
@@ -139,7 +148,7 @@ func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([]
 				return fmt.Errorf("%s: %w", name, err)
 			}
 			if held.Revision < view.Revision {
-				return fmt.Errorf("%s does not have the latest map yet", name)
+				return fmt.Errorf("%s %w", name, errOldMap)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -37,7 +37,10 @@ func checksum(format int, content []byte) uint32 {
 
 // loadIdentity puts the disk in doubt if the file is a copy of the one that was saved.
 func (d *Directory) loadIdentity() (*identity.Identity, error) {
-	path := d.path(dataName, identityName)
+	return d.loadIdentityFrom(d.path(dataName, identityName))
+}
+
+func (d *Directory) loadIdentityFrom(path string) (*identity.Identity, error) {
 	file, err := d.fs.Open(path)
 	if err != nil {
 		return nil, err

@@ -20,6 +20,16 @@ type Salvage struct {
 	OldLog, OldCatalog string
 	// Store is a copy. Log and Catalog don't exist yet.
 	Store, Log, Catalog string
+	// WasCut means that the node had cut a garbled end off the old log, whose bytes no longer show that.
+	WasCut bool
+}
+
+// wasCut goes by the identity that was set aside. If that can't be read, nothing is known.
+func (d *Directory) wasCut(folder string) bool {
+	return slices.ContainsFunc([]string{identityName, identityName + disowned}, func(name string) bool {
+		id, err := d.loadIdentityFrom(d.path(folder, name))
+		return err == nil && id.Cut
+	})
 }
 
 // BringBack makes a copy of set-aside data the node's own, once mend has made it fit to open, and
@@ -54,6 +64,7 @@ func (d *Directory) BringBack(name string, mend func(Salvage) (identity.Identity
 	id, err := mend(Salvage{
 		OldLog: d.path(name, logName), OldCatalog: d.path(name, catalogName),
 		Store: d.path(workName, storeName), Log: d.path(workName, logName), Catalog: d.path(workName, catalogName),
+		WasCut: d.wasCut(name),
 	})
 	if err != nil {
 		return err

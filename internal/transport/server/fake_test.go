@@ -264,7 +264,7 @@ func (p *peer) receive() *api.Response {
 	for {
 		response, err := p.read()
 		require.NoError(p.t, err)
-		if response.Tag != 0 || response.Response != nil {
+		if response.Tag != 0 || response.Response != nil || response.RetryAfterMicros == 0 {
 			return response
 		}
 	}
