@@ -72,6 +72,6 @@ A page that rebinds its name could still read a node's report there, [until afte
 | Remember the latest date seen for each name | More state to spread, and a token that was never shown escapes. |
 | **Revoke up to the latest date that a node would take** | Every token that works at that moment is dead. A new one in the next five minutes needs `--replace`. |
 
-The time also came from the operator's own clock, so a slow one spared recent tokens. It is now the cluster's.
+That missed tokens from a clock that was faster still, [until after 1.0.0](bugs/token-dated-ahead.md). The time also came from the operator's own clock, so a slow one spared recent tokens. It is now the cluster's.
 
 **An admin could not look up a scanner's write**, so the console could not settle a dispute. That was by design, and a test held it so. But a look-up changes nothing, and an admin can read the history anyway.

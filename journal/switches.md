@@ -18,7 +18,7 @@ The switches that are left trade one good thing for another, and only their user
 | `restore --beside-old` | A rehearsal beside the live cluster | An id could apply in both | [The bug](bugs/old-cluster-serves-after-restore.md) |
 | `node do-without --accept-loss` | Rebooted nodes serve without a dead peer | Writes may be lost if a disk has gone back | [Old disks](old-disks.md#the-rule) |
 | `salvage --accept-loss` | Set-aside data comes back though its log is cut | Writes may be lost | [Last copies](last-copies.md#bringing-it-back) |
-| `token issue --replace` | A new token right after a revocation | None should escape one by accident | [Bugs at the port](port-bugs.md#tokens-and-origins) |
+| `token issue --replace` | A new token after a revocation | None should escape one by accident | [Bugs at the port](port-bugs.md#tokens-and-origins) |
 | `GOGC`, `GOMEMLIMIT` | Nothing that we could measure | The node keeps to `--memory` by itself | [Storms](storms.md#memory-that-would-not-level-off) |
 | `GODEBUG=schedtrace=0` | One line less on standard error | A small node then takes a fifth more CPU | [Small machines](small-machines.md#the-runtimes-monitor) |
 | Building with cgo | The race detector | The release is one static file, at no cost that we could measure | [The console](console.md#without-cgo) |

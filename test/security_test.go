@@ -34,6 +34,7 @@ func TestRefusals(t *testing.T) {
 	run("too small a role", secured.refusesSmallRoles)
 	run("a retry whose token was revoked", secured.refusesRevokedRetry)
 	run("a revoked token from an issuer whose clock is fast", secured.revokesTokensDatedAhead)
+	run("a revoked token whose date had not come", secured.revokesTokensThatDoNotWorkYet)
 	run("a stream whose token lapses", secured.endsLapsedStreams)
 }
 
@@ -164,6 +165,20 @@ func (c secured) revokesTokensDatedAhead() {
 	_, err := c.operator(c.Node("n2")).Revoke(c.t.Context(), admin.RevokeRequest{Name: "scanner-8"})
 	require.NoError(c.t, err)
 	c.requireRefused(401, "revoked", c.ask(n1, ahead, "/v1/time", nil))
+}
+
+// A token from a clock that is over five minutes fast does not work yet when its name is revoked.
+func (c secured) revokesTokensThatDoNotWorkYet() {
+	n1 := c.Node("n1")
+	revoked, err := c.operator(n1).Revoke(c.t.Context(), admin.RevokeRequest{Name: "scanner-18"})
+	require.NoError(c.t, err)
+	claims := issued("scanner-18", token.Write, 0)
+	claims.Issued = revoked.Until.Add(time.Second)
+	stolen := c.sign(c.KeysDir(), claims)
+	claims.Follows = claims.Issued
+	replacement := c.sign(c.KeysDir(), claims)
+	require.Eventually(c.t, func() bool { return c.ask(n1, replacement, "/v1/time", nil).Status == 200 }, time.Minute, 100*time.Millisecond)
+	c.requireRefused(401, "revoked", c.ask(n1, stolen, "/v1/time", nil))
 }
 
 func (c secured) dial(config client.Config) *client.Client {

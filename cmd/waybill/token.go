@@ -3,8 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -35,10 +33,8 @@ func newTokenIssueCommand() *cobra.Command {
 	roleName := flags.String("role", "", "read, write or admin; each allows what the one before does")
 	lifetime := flags.Duration("for", 30*24*time.Hour, "how long the token lasts")
 	clients := flags.Int("clients", 1, "how many clients share the token, as behind a gateway; it multiplies a client's limits")
-	// A revocation also covers tokens dated up to five minutes ahead, so only this gives a name a new token at
-	// once. It is off so that no token escapes a revocation by accident. Give it when
-	// you replace a stolen token: journal/port-bugs.md.
-	replace := flags.Bool("replace", false, "date the token five minutes ahead, so that it escapes a revocation made in the last five")
+	// It is off so that no token escapes a revocation by accident: journal/bugs/token-dated-ahead.md.
+	replace := flags.Bool("replace", false, "let the name have tokens again after a revocation; the keys' directory remembers it for renewals")
 	dir := flags.String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")
 	completeWords(cmd, "role", "read", "write", "admin")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -50,13 +46,22 @@ func newTokenIssueCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%w\n`waybill certs` makes the keys, and --keys says where they are", err)
 		}
-		now := time.Now()
+		claims := token.Claims{Name: args[0], Role: role, Issued: time.Now(), Clients: *clients}
 		if *replace {
-			now = now.Add(token.MaxAhead)
+			claims.Issued = claims.Issued.Add(token.MaxAhead)
+			claims.Follows = claims.Issued
+		} else if claims.Follows, err = pki.LastReplaced(*dir, claims.Name); err != nil {
+			return err
 		}
-		text, err := token.Issue(key, token.Claims{Name: args[0], Role: role, Issued: now, Expires: now.Add(*lifetime), Clients: *clients})
+		claims.Expires = claims.Issued.Add(*lifetime)
+		text, err := token.Issue(key, claims)
 		if err != nil {
 			return usageError(cmd, err)
+		}
+		if *replace {
+			if err := pki.NoteReplaced(*dir, claims.Name, claims.Follows); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "later tokens for this name need --replace too, as this one could not be noted: %v\n", err)
+			}
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), text)
 		return err
@@ -69,8 +74,8 @@ func newTokenRevokeCommand() *cobra.Command {
 		Use:   "revoke NAME",
 		Short: "Revoke the tokens that a name has now, on every node",
 		Long: "Revoke ends every token that NAME has been issued so far, also on open connections.\n" +
-			"An issuer's clock may be five minutes fast, so that includes tokens dated in the next five:\n" +
-			"`token issue --replace` makes one that works at once. It does not need the catalog.",
+			"An issuer's clock may be wrong, so that holds whatever their dates, and the name's next token\n" +
+			"needs `token issue --replace`. It does not need the catalog.",
 		Args: exactArgs(1),
 	}
 	client := adminClient(cmd)
@@ -89,8 +94,8 @@ func newTokenRevokeCommand() *cobra.Command {
 		} else {
 			fmt.Fprintf(cmd.OutOrStdout(), "revoked; not confirmed by %s, which will learn it from the others\n", strings.Join(answer.Missed, ", "))
 		}
-		if time.Until(answer.Until) > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "until %s a new token for this name needs `token issue --replace`\n", answer.Until.UTC().Format(time.RFC3339))
+		if until.IsZero() {
+			fmt.Fprintln(cmd.OutOrStdout(), "the next token for this name needs `token issue --replace`")
 		}
 		return nil
 	}
@@ -98,8 +103,12 @@ func newTokenRevokeCommand() *cobra.Command {
 }
 
 func printRevocations(out io.Writer, entries revocation.Entries) {
-	fmt.Fprintln(out, "NAME\tISSUED UNTIL")
-	for _, name := range slices.Sorted(maps.Keys(entries)) {
-		fmt.Fprintf(out, "%s\t%s\n", name, time.Unix(entries[name], 0).UTC().Format(time.RFC3339))
+	fmt.Fprintln(out, "NAME\tISSUED UNTIL\tLATER ONES")
+	for _, r := range entries.Revocations() {
+		later := "work"
+		if r.AnyDate {
+			later = "work after a --replace"
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\n", r.Name, r.Until.UTC().Format(time.RFC3339), later)
 	}
 }

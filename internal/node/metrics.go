@@ -144,7 +144,7 @@ func (n *Node) collectCluster(m metricSink) {
 	m.gauge("backup_age_seconds", "Time since the last cut that a backup has told of, or since 1970 if there is none.", (now-min(cut, now))/1e6)
 	if credentials := n.config.Credentials; credentials != nil {
 		m.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate ends.", uint64(credentials.Expires().Unix()))
-		m.gauge("revoked_names", "Names on the list of revoked tokens.", uint64(len(n.revocations.List.Entries())))
+		m.gauge("revoked_names", "Names on the list of revoked tokens.", uint64(n.revocations.List.Entries().Names()))
 	}
 }
 

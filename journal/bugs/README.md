@@ -22,11 +22,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
+- [replacement-dated-ahead](replacement-dated-ahead.md)
 - [slow-link](slow-link.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
-- [token-dated-ahead](token-dated-ahead.md)
 
 ## Fixed in part
 
@@ -41,6 +41,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed, but for the cases below.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too. Nothing then knows when the old cluster stopped.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
+- [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
 - [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md). Fixed, but for the case under Cost.
 
 ## Fixed

@@ -26,7 +26,7 @@ type Checker struct {
 type Revocations interface {
 	// Known is false until the node has asked what it missed while it was away.
 	Known() bool
-	Revoked(name string, issued time.Time) bool
+	Revoked(Claims) bool
 }
 
 // Grant is a token whose signature was good.
@@ -86,8 +86,8 @@ func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
 		return unauthenticated("the token expired at %s", g.Expires.UTC().Format(time.RFC3339))
 	case early:
 		return unauthenticated("the token was issued in the future, by the cluster's clocks")
-	case c.Revocations.Revoked(g.Name, g.Issued):
-		return unauthenticated("the token has been revoked")
+	case c.Revocations.Revoked(g.Claims):
+		return unauthenticated("the token has been revoked, and a new one for its name may need `token issue --replace`")
 	case !slices.ContainsFunc(c.Keys(), func(key ed25519.PublicKey) bool { return string(key) == string(g.signer) }):
 		return unauthenticated("the key that signed the token has been retired")
 	}

@@ -61,13 +61,17 @@ type Claims struct {
 	// Clients is how many clients share the name, as behind a gateway. A node's
 	// limits on one client are multiplied by it. Zero means one.
 	Clients int
+	// Follows is when the name was last given a token in place of revoked ones, if ever. Renewals
+	// keep it, so no clock can carry them past a later revocation, as it can their time of issue.
+	Follows time.Time
 }
 
 // payload is Claims as a JWT has them.
 type payload struct {
 	jwt.RegisteredClaims
-	Role    string `json:"role"`
-	Clients int    `json:"clients,omitempty"`
+	Role    string           `json:"role"`
+	Clients int              `json:"clients,omitempty"`
+	Follows *jwt.NumericDate `json:"follows,omitempty"`
 }
 
 // CheckName says why a token can't have a name, or returns nil.
@@ -96,7 +100,7 @@ func Issue(key ed25519.PrivateKey, c Claims) (string, error) {
 	if err := c.check(); err != nil {
 		return "", err
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, payload{
+	p := payload{
 		RegisteredClaims: jwt.RegisteredClaims{
 			Subject:   c.Name,
 			Audience:  jwt.ClaimStrings{audience},
@@ -105,7 +109,11 @@ func Issue(key ed25519.PrivateKey, c Claims) (string, error) {
 		},
 		Role:    c.Role.String(),
 		Clients: c.Clients,
-	}).SignedString(key)
+	}
+	if !c.Follows.IsZero() {
+		p.Follows = jwt.NewNumericDate(c.Follows)
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, p).SignedString(key)
 }
 
 func (p *payload) claims() (Claims, error) {
@@ -117,6 +125,9 @@ func (p *payload) claims() (Claims, error) {
 		return Claims{}, err
 	}
 	c := Claims{Name: p.Subject, Role: role, Issued: p.IssuedAt.Time, Expires: p.ExpiresAt.Time, Clients: cmp.Or(p.Clients, 1)}
+	if p.Follows != nil {
+		c.Follows = p.Follows.Time
+	}
 	return c, c.check()
 }
 

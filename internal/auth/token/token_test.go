@@ -28,8 +28,8 @@ type node struct {
 	revoked  string
 }
 
-func (n *node) Known() bool                           { return !n.starting }
-func (n *node) Revoked(name string, _ time.Time) bool { return name == n.revoked }
+func (n *node) Known() bool           { return !n.starting }
+func (n *node) Revoked(c Claims) bool { return c.Name == n.revoked }
 
 func newChecker() (*Checker, *node) {
 	retiring, _, _ := ed25519.GenerateKey(nil)

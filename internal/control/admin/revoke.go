@@ -17,12 +17,8 @@ const RevocationsPath = Prefix + "revocations"
 // TokenKeysPath is the same for TokenKeys.
 const TokenKeysPath = Prefix + "token-keys"
 
-// RevokeRequest revokes the tokens of a name that were issued up to a time.
-type RevokeRequest struct {
-	Name string `json:"name"`
-	// Until is by default the latest date that a token in use can have.
-	Until time.Time `json:"until,omitzero"`
-}
+// RevokeRequest revokes the tokens of a name. With no time, it ends all that the name has.
+type RevokeRequest = revocation.Revocation
 
 // Revoked answers a RevokeRequest.
 type Revoked struct {
@@ -58,7 +54,7 @@ func TokenKeys(tokens *token.Checker) http.Handler {
 }
 
 func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (Revoked, error) {
-	request := RevokeRequest{Until: latest}
+	var request RevokeRequest
 	err := json.NewDecoder(r.Body).Decode(&request)
 	if err == nil {
 		err = token.CheckName(request.Name)
@@ -66,11 +62,14 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 	if err != nil {
 		return Revoked{}, refuse(http.StatusBadRequest, "%v", err)
 	}
+	if request.Until.IsZero() {
+		request.Until, request.AnyDate = latest, true
+	}
 	// Nothing undoes a revocation, so one in the future would lock the name out until then.
 	if request.Until.After(latest) {
 		return Revoked{}, refuse(http.StatusBadRequest, "%s is in the future, by the cluster's clocks", request.Until.Format(time.RFC3339))
 	}
-	missed, err := spreader.Revoke(r.Context(), request.Name, request.Until)
+	missed, err := spreader.Revoke(r.Context(), request)
 	if errors.Is(err, revocation.ErrFull) {
 		err = refuse(http.StatusConflict, "%v", err)
 	}

@@ -91,7 +91,7 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	if err := r.step(ctx, "open", nil, new(admin.Edited)); err != nil {
 		return summary, err
 	}
-	if err := errors.Join(r.awaitService(ctx), r.revoke(ctx, r.revokeLast)); err != nil {
+	if err := errors.Join(r.awaitService(ctx), r.revoke(ctx, r.revokeLast.Revocations())); err != nil {
 		return summary, fmt.Errorf("the cluster is restored and open, but: %w", err)
 	}
 	return summary, nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -102,11 +101,18 @@ func (r *restorer) revokeAgain(ctx context.Context) error {
 		return nil
 	}
 
-	news := maps.Clone(r.revoked)
-	maps.DeleteFunc(news, func(name string, until int64) bool { return has[name] >= until })
-	if own, err := token.Peek(r.Client.Token); err == nil && news[own.Name] >= own.Issued.Unix() {
-		r.Say(fmt.Sprintf("the old cluster had revoked the tokens of %q. This restore has one, which it revokes as its last step", own.Name))
-		r.revokeLast, news[own.Name] = revocation.Entries{own.Name: news[own.Name]}, own.Issued.Unix()-1
+	var news []revocation.Revocation
+	own, _ := token.Peek(r.Client.Token) // The cluster has just taken it.
+	for _, old := range r.revoked.Revocations() {
+		if has.Has(old) {
+			continue
+		}
+		if old.Entries().Ends(own) {
+			r.Say(fmt.Sprintf("the old cluster had revoked the tokens of %q. This restore has one, which it revokes as its last step", own.Name))
+			r.revokeLast = r.revokeLast.With(old.Entries())
+			old = revocation.Revocation{Name: own.Name, Until: time.Unix(min(old.Until.Unix(), own.Issued.Unix()-1), 0)}
+		}
+		news = append(news, old)
 	}
 	if err := r.revoke(ctx, news); err != nil {
 		return err
@@ -115,21 +121,21 @@ func (r *restorer) revokeAgain(ctx context.Context) error {
 	if r.revokedAt == 0 {
 		r.Say("the backup does not say which tokens were revoked. " + advice)
 	} else {
-		r.Say(fmt.Sprintf("revoked names in the backup: %d. It knows of no tokens that were revoked after %s. %s", len(r.revoked), archive.Describe(r.revokedAt), advice))
+		r.Say(fmt.Sprintf("revoked names in the backup: %d. It knows of no tokens that were revoked after %s. %s", r.revoked.Names(), archive.Describe(r.revokedAt), advice))
 	}
 	return nil
 }
 
 // revoke carries over as much as the cluster takes, and says what is left. No list may keep the data from being restored.
-func (r *restorer) revoke(ctx context.Context, entries revocation.Entries) error {
+func (r *restorer) revoke(ctx context.Context, entries []revocation.Revocation) error {
 	send := func(request admin.RevokeRequest) error {
 		return r.cluster.persist(ctx, func() error { return r.cluster.call(ctx, "revocations", request, new(admin.Revoked)) })
 	}
 	leftOut := 0
-	for i, name := range slices.Sorted(maps.Keys(entries)) {
+	for i, entry := range entries {
 		r.show(func() string { return fmt.Sprintf("revoked %d of %d names again", i, len(entries)) })
-		until := time.Unix(entries[name], 0)
-		err := send(admin.RevokeRequest{Name: name, Until: until})
+		name, until := entry.Name, entry.Until
+		err := send(entry)
 		if refusedWith(err, http.StatusBadRequest) {
 			// The old cluster's clocks were ahead of these. Without a date, it covers all the tokens that work here.
 			if err = send(admin.RevokeRequest{Name: name}); err == nil {

@@ -57,7 +57,7 @@ func TestARevocationThatIsDatedAheadStopsNoRestore(t *testing.T) {
 	r := newRevoking(t, now, nil)
 	r.revoked = revocation.Entries{"lost": now.AddDate(0, 0, 1).Unix()}
 	require.NoError(t, r.revokeAgain(t.Context()))
-	require.True(t, r.list.Revoked("lost", now.Add(token.MaxAhead)))
+	require.True(t, r.list.Revoked(token.Claims{Name: "lost", Issued: now.Add(token.MaxAhead)}))
 	require.Contains(t, r.said.String(), "in the future")
 }
 
@@ -79,7 +79,7 @@ func TestRevocationsAreCarriedOverUnlessAllKeysAreNew(t *testing.T) {
 		r.revoked = revocation.Entries{"lost": now.Unix()}
 		r.oldKeys = map[string][]string{"another": {"x"}, "also this": {"x", r.key}}[old]
 		require.NoError(t, r.revokeAgain(t.Context()))
-		require.Equal(t, old != "another", r.list.Revoked("lost", now), old)
+		require.Equal(t, old != "another", r.list.Revoked(token.Claims{Name: "lost", Issued: now}), old)
 	}
 }
 
@@ -88,8 +88,22 @@ func TestARestoreRevokesItsOwnTokenLast(t *testing.T) {
 	r := newRevoking(t, now, nil)
 	r.revoked = revocation.Entries{"operator": now.AddDate(0, 0, 1).Unix()}
 	require.NoError(t, r.revokeAgain(t.Context()))
-	require.True(t, r.list.Revoked("operator", now.Add(-time.Second)))
-	require.False(t, r.list.Revoked("operator", now))
-	require.NoError(t, r.revoke(t.Context(), r.revokeLast))
-	require.True(t, r.list.Revoked("operator", now))
+	require.True(t, r.list.Revoked(token.Claims{Name: "operator", Issued: now.Add(-time.Second)}))
+	require.False(t, r.list.Revoked(token.Claims{Name: "operator", Issued: now}))
+	require.NoError(t, r.revoke(t.Context(), r.revokeLast.Revocations()))
+	require.True(t, r.list.Revoked(token.Claims{Name: "operator", Issued: now}))
+}
+
+func TestARestoreCarriesOverARevocationOfEveryDate(t *testing.T) {
+	now := time.Now()
+	r := newRevoking(t, now, nil)
+	for _, name := range []string{"lost", "operator"} {
+		r.revoked = r.revoked.With(revocation.Revocation{Name: name, Until: now.Add(-time.Hour), AnyDate: true}.Entries())
+	}
+	require.NoError(t, r.revokeAgain(t.Context()))
+	require.True(t, r.list.Revoked(token.Claims{Name: "lost", Issued: now}))
+	require.False(t, r.list.Revoked(token.Claims{Name: "lost", Issued: now, Follows: now}))
+	require.False(t, r.list.Revoked(token.Claims{Name: "operator", Issued: now}))
+	require.NoError(t, r.revoke(t.Context(), r.revokeLast.Revocations()))
+	require.Equal(t, r.revoked, r.list.Entries())
 }

@@ -33,19 +33,6 @@ const (
 // ErrFull means that the list can't take another name.
 var ErrFull = errors.New("the list of revoked names is full: replace the key that signs tokens instead")
 
-// Entries gives, for each name, the second since 1970 up to which its tokens are revoked.
-type Entries map[string]int64
-
-// With returns a new list, which has the later time for each name of either.
-func (e Entries) With(other Entries) Entries {
-	both := Entries{}
-	maps.Copy(both, e)
-	for name, until := range other {
-		both[name] = max(both[name], until)
-	}
-	return both
-}
-
 // version is never changed once shared.
 type version struct {
 	entries Entries
@@ -86,11 +73,8 @@ func newVersion(entries Entries) *version {
 // Known reports whether the node has asked others for what it missed while it was away.
 func (l *List) Known() bool { return l.known.Load() }
 
-// Revoked reports whether a name's token that was issued at the given time is revoked.
-func (l *List) Revoked(name string, issued time.Time) bool {
-	until, listed := l.current.Load().entries[name]
-	return listed && issued.Unix() <= until
-}
+// Revoked reports whether a token is revoked.
+func (l *List) Revoked(c token.Claims) bool { return l.Entries().Ends(c) }
 
 // Entries returns the list, which the caller must not change.
 func (l *List) Entries() Entries { return l.current.Load().entries }
@@ -106,14 +90,20 @@ func (l *List) merge(news Entries, limit int, now time.Time) error {
 	maps.DeleteFunc(entries, func(_ string, until int64) bool { return until < oldest })
 
 	var full error
-	for name, until := range news {
-		before, listed := entries[name]
+	names := entries.Names()
+	for _, r := range news.Revocations() {
+		_, listed := entries[r.Name]
 		switch {
-		case until < oldest:
-		case !listed && len(entries) >= limit:
+		case r.Until.Unix() < oldest:
+			continue
+		case !listed && names >= limit:
 			full = ErrFull
-		default:
-			entries[name] = max(before, until)
+			continue
+		case !listed:
+			names++
+		}
+		for key, until := range r.Entries() {
+			entries[key] = max(entries[key], until)
 		}
 	}
 	if !maps.Equal(entries, l.Entries()) {

@@ -29,9 +29,9 @@ func TestOrderDoesNotMatter(t *testing.T) {
 		for _, news := range steps {
 			require.NoError(t, list.merge(news, MaxNames, now))
 		}
-		require.True(t, list.Revoked("a", now))
-		require.False(t, list.Revoked("a", now.Add(time.Second)))
-		require.False(t, list.Revoked("c", now))
+		require.True(t, list.Revoked(token.Claims{Name: "a", Issued: now}))
+		require.False(t, list.Revoked(token.Claims{Name: "a", Issued: now.Add(time.Second)}))
+		require.False(t, list.Revoked(token.Claims{Name: "c", Issued: now}))
 	}
 	require.Equal(t, one.current.Load(), other.current.Load())
 	require.Equal(t, one.current.Load(), open(one.path).current.Load())
@@ -52,14 +52,23 @@ func TestTheListIsBounded(t *testing.T) {
 	require.Equal(t, Entries{"new": later.Unix()}, l.Entries())
 }
 
+func TestANameCountsOnceHoweverItIsRevoked(t *testing.T) {
+	now, l := time.Now(), newList(t)
+	for _, name := range []string{"a", "b", "a"} {
+		require.NoError(t, l.merge(Revocation{Name: name, Until: now, AnyDate: true}.Entries(), 2, now))
+	}
+	require.ErrorIs(t, l.merge(Revocation{Name: "c", Until: now, AnyDate: true}.Entries(), 2, now), ErrFull)
+	require.Len(t, l.Entries().Revocations(), 2)
+}
+
 func TestAFailedSaveIsReportedAndMadeUp(t *testing.T) {
 	now, dir := time.Now(), filepath.Join(t.TempDir(), "missing")
 	l := open(filepath.Join(dir, "revocations"))
 	require.Error(t, l.merge(Entries{"a": now.Unix()}, MaxNames, now))
-	require.True(t, l.Revoked("a", now))
+	require.True(t, l.Revoked(token.Claims{Name: "a", Issued: now}))
 	require.NoError(t, os.Mkdir(dir, 0o700))
 	require.NoError(t, l.save())
-	require.True(t, open(l.path).Revoked("a", now))
+	require.True(t, open(l.path).Revoked(token.Claims{Name: "a", Issued: now}))
 }
 
 func TestANodeThatWasLeftOutLearns(t *testing.T) {
@@ -73,13 +82,13 @@ func TestANodeThatWasLeftOutLearns(t *testing.T) {
 		return []cluster.Node{{PeerAddr: server.Listener.Addr().String()}}
 	}}
 
-	_, err := knowing.Revoke(t.Context(), "before", now)
+	_, err := knowing.Revoke(t.Context(), Revocation{Name: "before", Until: now})
 	require.NoError(t, err)
 	require.False(t, left.List.Known())
 	left.CatchUp(t.Context())
 	require.True(t, left.List.Known())
 
-	_, err = knowing.Revoke(t.Context(), "after", now)
+	_, err = knowing.Revoke(t.Context(), Revocation{Name: "after", Until: now})
 	require.NoError(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan struct{})
@@ -96,8 +105,8 @@ func TestAFastClockForgetsNoRevocation(t *testing.T) {
 	then := time.Now().Add(-2 * token.MaxLifetime)
 	for _, clusterTime := range []uint64{0, uint64(then.UnixMicro())} {
 		s := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }, ClusterTime: func() uint64 { return clusterTime }}
-		_, err := s.Revoke(t.Context(), "stolen", then)
+		_, err := s.Revoke(t.Context(), Revocation{Name: "stolen", Until: then})
 		require.NoError(t, err)
-		require.True(t, s.List.Revoked("stolen", then))
+		require.True(t, s.List.Revoked(token.Claims{Name: "stolen", Issued: then}))
 	}
 }

@@ -116,8 +116,8 @@ func (s *Spreader) pull(ctx context.Context, count int) {
 }
 
 // Revoke adds an entry on every node, and returns those that did not confirm that it is on their disk.
-func (s *Spreader) Revoke(ctx context.Context, name string, until time.Time) (missed []string, err error) {
-	news := Entries{name: until.Unix()}
+func (s *Spreader) Revoke(ctx context.Context, r Revocation) (missed []string, err error) {
+	news := r.Entries()
 	if err := s.List.merge(news, MaxNames, s.now()); err != nil {
 		return nil, err
 	}

@@ -29,8 +29,8 @@ type issuer struct {
 	revoked atomic.Bool
 }
 
-func (*issuer) Known() bool                      { return true }
-func (i *issuer) Revoked(string, time.Time) bool { return i.revoked.Load() }
+func (*issuer) Known() bool                 { return true }
+func (i *issuer) Revoked(token.Claims) bool { return i.revoked.Load() }
 
 // eachGuarded runs a test on a server with TLS and tokens, both polled and pumped.
 func eachGuarded(t *testing.T, test func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer)) {

@@ -1,0 +1,80 @@
+package revocation
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/auth/token"
+)
+
+// Entries gives, for each name, the second since 1970 up to which its tokens are revoked.
+//
+// A token's time of issue is only its issuer's word. So a name may have a second entry, under the name and
+// anyDate, which ends each token that does not follow that second. Nodes of 1.0.0 pass it on as one more name.
+type Entries map[string]int64
+
+// anyDate is in no token's name.
+const anyDate = "/"
+
+// Revocation is what Entries say of one name.
+type Revocation struct {
+	Name string `json:"name"`
+	// Until ends the tokens that were issued up to then.
+	Until time.Time `json:"until,omitzero"`
+	// AnyDate also ends those that are dated later, unless they follow a later time.
+	AnyDate bool `json:"any_date,omitempty"`
+}
+
+// Entries returns the list of r alone.
+func (r Revocation) Entries() Entries {
+	if r.AnyDate {
+		return Entries{r.Name: r.Until.Unix(), r.Name + anyDate: r.Until.Unix()}
+	}
+	return Entries{r.Name: r.Until.Unix()}
+}
+
+// Revocations returns the fewest that make up the list, by name.
+func (e Entries) Revocations() (all []Revocation) {
+	for _, key := range slices.Sorted(maps.Keys(e)) {
+		if name, whole := strings.CutSuffix(key, anyDate); whole || e[key] > e[key+anyDate] {
+			all = append(all, Revocation{Name: name, Until: time.Unix(e[key], 0), AnyDate: whole})
+		}
+	}
+	return all
+}
+
+// Has reports whether r would add nothing.
+func (e Entries) Has(r Revocation) bool {
+	return e[r.Name] >= r.Until.Unix() && (!r.AnyDate || e[r.Name+anyDate] >= r.Until.Unix())
+}
+
+// Ends reports whether a token is revoked.
+func (e Entries) Ends(c token.Claims) bool {
+	until, listed := e[c.Name]
+	since, whole := e[c.Name+anyDate]
+	return listed && c.Issued.Unix() <= until || whole && c.Follows.Unix() <= since
+}
+
+// Names counts the names.
+func (e Entries) Names() (count int) {
+	for key := range e {
+		if isName(key) {
+			count++
+		}
+	}
+	return count
+}
+
+func isName(key string) bool { return !strings.HasSuffix(key, anyDate) }
+
+// With returns a new list, which has the later time for each name of either.
+func (e Entries) With(other Entries) Entries {
+	both := Entries{}
+	maps.Copy(both, e)
+	for name, until := range other {
+		both[name] = max(both[name], until)
+	}
+	return both
+}
