@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/transport/pace"
@@ -56,10 +57,40 @@ func newSnapshotLimits(memory int64) snapshotLimits {
 	}
 }
 
-func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool, done func(bool)) {
+// snapshotStream implements core.Stream.
+type snapshotStream struct {
+	// wanted ends when the stream is abandoned, and leisure also once it is urgent.
+	wanted, leisure context.Context
+	abandon, hurry  context.CancelFunc
+}
+
+func newSnapshotStream(ctx context.Context) *snapshotStream {
+	s := new(snapshotStream)
+	s.wanted, s.abandon = context.WithCancel(ctx)
+	s.leisure, s.hurry = context.WithCancel(s.wanted)
+	return s
+}
+
+func (s *snapshotStream) Hurry()   { s.hurry() }
+func (s *snapshotStream) Abandon() { s.abandon() }
+
+// takePlace waits among the ordinary streams, until this one is urgent.
+func (s *snapshotStream) takePlace(limits *snapshotLimits) (leave func(), err error) {
+	if leave, err = takePlace(s.leisure, limits.streaming); s.leisure.Err() != nil && err != nil {
+		return takePlace(s.wanted, limits.urgent)
+	}
+	return leave, err
+}
+
+func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool, done func(bool)) core.Stream {
 	n := h.node
+	stream := newSnapshotStream(n.failed)
+	if urgent {
+		stream.Hurry()
+	}
 	h.working.Go(func() {
-		err := errors.Join(h.sendSnapshot(to, summary, snapshot, urgent), snapshot.Close())
+		defer stream.Abandon()
+		err := errors.Join(h.sendSnapshot(stream, to, summary, snapshot), snapshot.Close())
 		if errors.Is(err, state.ErrDamaged) || errors.Is(err, state.ErrBadBlock) {
 			n.fail(err)
 		} else if err != nil {
@@ -67,14 +98,12 @@ func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 		}
 		n.inbox.addDone(func() { done(err == nil) })
 	})
+	return stream
 }
 
-func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool) error {
-	ctx, places := h.node.failed, h.snapshots.streaming
-	if urgent {
-		places = h.snapshots.urgent
-	}
-	doneStreaming, err := takePlace(ctx, places)
+func (h *host) sendSnapshot(stream *snapshotStream, to cluster.NodeID, summary state.Summary, snapshot state.Snapshot) error {
+	ctx := stream.wanted
+	doneStreaming, err := stream.takePlace(&h.snapshots)
 	if err != nil {
 		return err
 	}
@@ -89,10 +118,7 @@ func (h *host) sendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 	if err := awaitProceed(conn); err != nil {
 		return err
 	}
-	var w io.Writer = conn
-	if !urgent {
-		w = &paced{ctx: ctx, w: conn, budget: &h.node.background, since: time.Now()}
-	}
+	w := &paced{ctx: ctx, leisure: stream.leisure, w: conn, budget: &h.node.background, since: time.Now()}
 	header := binary.LittleEndian.AppendUint32(nil, uint32(len(summary.Data)))
 	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(summary.Data))
 	if _, err := w.Write(append(header, summary.Data...)); err != nil {
@@ -174,15 +200,19 @@ func readSummary(r io.Reader) (shard.Summary, error) {
 
 // paced charges the time between writes, in which a snapshot is read and merged, to the node's budget.
 type paced struct {
-	ctx    context.Context
-	w      io.Writer
-	budget *pace.Budget
+	// The charging ends with leisure, and the writing with ctx.
+	ctx, leisure context.Context
+	w            io.Writer
+	budget       *pace.Budget
 	// since is when the work on the next bytes began.
 	since time.Time
 }
 
 func (p *paced) Write(data []byte) (int, error) {
-	if err := p.budget.Spend(p.ctx, time.Since(p.since)); err != nil {
+	if p.leisure.Err() == nil {
+		_ = p.budget.Spend(p.leisure, time.Since(p.since)) // It fails only if that ends.
+	}
+	if err := p.ctx.Err(); err != nil {
 		return 0, err
 	}
 	defer func() { p.since = time.Now() }()

@@ -211,6 +211,7 @@ func (n *benchNode) Parallel(count int, work func(int)) {
 	}
 }
 
-func (n *benchNode) SendSnapshot(cluster.NodeID, state.Summary, state.Snapshot, bool, func(bool)) {
+func (n *benchNode) SendSnapshot(cluster.NodeID, state.Summary, state.Snapshot, bool, func(bool)) Stream {
 	n.Fatal("no replica should need a snapshot")
+	return nil
 }

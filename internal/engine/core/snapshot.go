@@ -5,7 +5,9 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -29,6 +31,8 @@ type snapshots struct {
 	// urgent and other count those on their way.
 	urgent, other int
 	sent          uint64
+	// streams last from a snapshot's export until it is installed, or has failed.
+	streams []*stream
 	// repairs last from a snapshot's export until its member has caught up from the log.
 	repairs []*repair
 }
@@ -37,6 +41,13 @@ type snapshots struct {
 type rankedWish struct {
 	shard.SnapshotWish
 	spare int
+}
+
+type stream struct {
+	Stream
+	wish shard.SnapshotWish
+	// contactAt is when its receiver was last in contact.
+	contactAt time.Duration
 }
 
 // A repair is a snapshot that counts what is sent of it.
@@ -60,6 +71,7 @@ func (s *snapshots) add(wishes []shard.SnapshotWish) {
 func (c *Core) sendSnapshots() {
 	s := &c.snapshots
 	if c.round.beat {
+		c.tendStreams()
 		for i := range s.wishes {
 			s.wishes[i].spare = s.wishes[i].Spare()
 		}
@@ -72,6 +84,21 @@ func (c *Core) sendSnapshots() {
 			c.sendSnapshot(next, summary)
 		} else {
 			next.Done(0)
+		}
+	}
+}
+
+// tendStreams follows what has changed since each stream began. Places for streams are few, and one whose
+// receiver is away would keep its own for long: after a cut, until TCP next tries, which is ever more rarely.
+func (c *Core) tendStreams() {
+	for _, s := range c.snapshots.streams {
+		if c.peers.InContact(s.wish.To.Node()) {
+			s.contactAt = c.now.Mono
+		}
+		if c.now.Mono-s.contactAt >= timeout.Abandon {
+			s.Abandon()
+		} else if s.wish.Spare() < 0 {
+			s.Hurry()
 		}
 	}
 }
@@ -100,8 +127,11 @@ func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 	*sending++
 	r := &repair{Snapshot: c.config.Store.Export(summary.Shard), wish: w.SnapshotWish, shard: summary.Shard, index: summary.Applied.Index}
 	s.repairs = append(s.repairs, r)
-	c.host.SendSnapshot(w.To.Node(), summary.Encode(), r, w.urgent(), func(installed bool) {
+	out := &stream{wish: w.SnapshotWish, contactAt: c.now.Mono}
+	s.streams = append(s.streams, out)
+	out.Stream = c.host.SendSnapshot(w.To.Node(), summary.Encode(), r, w.urgent(), func(installed bool) {
 		*sending--
+		s.streams = slices.DeleteFunc(s.streams, func(other *stream) bool { return other == out })
 		r.installed = installed
 		if installed {
 			s.sent++

@@ -100,17 +100,42 @@ func (p *process) Sync() {
 // Synced implements core.Host. It knows of a sync for a while before a round is told.
 func (p *process) Synced() uint64 { return p.synced }
 
-// SendSnapshot implements core.Host. A snapshot may arrive long after its
-// sender has given up on it, or has died.
-func (p *process) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, _ bool, done func(bool)) {
-	w, receiver := p.world, p.world.machine(to)
-	finished := false
-	finish := func(installed bool) {
-		if !finished {
-			finished = true
-			p.after(w.delay(), func() { p.between(func() { done(installed) }) })
+// stream implements core.Stream.
+type stream struct {
+	process          *process
+	urgent, finished bool
+	done             func(installed bool)
+}
+
+func (s *stream) Hurry()   { s.urgent = true }
+func (s *stream) Abandon() { s.finish(false) }
+
+func (s *stream) finish(installed bool) {
+	if p := s.process; !s.finished {
+		s.finished = true
+		p.after(p.world.delay(), func() { p.between(func() { s.done(installed) }) })
+	}
+}
+
+// SendSnapshot implements core.Host.
+func (p *process) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool, done func(bool)) core.Stream {
+	s := &stream{process: p, urgent: urgent, done: done}
+	var try func()
+	try = func() {
+		if holds := p.machine.holdsStream; holds == nil || !holds(s) {
+			s.send(to, summary, snapshot)
+		} else if !s.finished {
+			p.after(10*time.Millisecond, try)
 		}
 	}
+	try()
+	return s
+}
+
+// send may deliver a snapshot long after its sender has given up on it, or has died.
+func (s *stream) send(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot) {
+	p, finish := s.process, s.finish
+	w, receiver := p.world, p.world.machine(to)
 	fails := func() bool {
 		cut := w.network.isCut(p.machine, receiver) || w.network.isCut(receiver, p.machine)
 		return cut || !w.calm && w.dice.chance(w.shape.snapshotFailure/2)

@@ -243,14 +243,16 @@ func (n *chargedNode) Load(read func() error, done func()) {
 }
 
 // SendSnapshot implements core.Host. Both ends pay for its bytes, in the background.
-func (n *chargedNode) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, urgent bool, done func(bool)) {
+func (n *chargedNode) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot state.Snapshot, _ bool, done func(bool)) core.Stream {
+	s := &stream{process: n.process, done: done}
 	bytes := n.stored[summary.Shard]
 	work := n.costs.ofBytes(bytes) / 3
 	n.cpu.run(backgroundThread, work, func() {
 		n.sendingUntil = max(n.sendingUntil, n.world.now) + n.costs.toTransfer(bytes)
 		n.run.nodes[to].cpu.run(backgroundThread, work, func() {})
-		n.after(n.sendingUntil-n.world.now+work, func() { n.process.SendSnapshot(to, summary, snapshot, urgent, done) })
+		n.after(n.sendingUntil-n.world.now+work, func() { s.send(to, summary, snapshot) })
 	})
+	return s
 }
 
 // memory returns about how much the node holds for work that waits.

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// awaitSnapshot brings a follower back that has missed the log, and returns the snapshot that it is sent. That gets nowhere while held.
+func (s script) awaitSnapshot(held func(*stream) bool) (first *stream) {
+	owner, follower, _ := s.cast()
+	follower.stop(killed)
+	for range 4 {
+		s.apply(owner)
+		s.runFor(11 * time.Second)
+	}
+	owner.holdsStream = func(next *stream) bool {
+		if first == nil {
+			first = next
+		}
+		return next == first && held(next)
+	}
+	follower.start()
+	s.until("a snapshot is on its way", func() bool { return first != nil })
+	return first
+}
+
+// TCP sleeps long after a cut has healed, and the stream would keep its place.
+func TestSnapshotDoesNotOutlastACut(t *testing.T) {
+	tellOn(t, keepingNoLog(), func(s script) {
+		owner, follower, _ := s.cast()
+		stream := s.awaitSnapshot(func(*stream) bool { return true })
+		s.isolate(follower, timeout.Longest)
+		s.runFor(timeout.Longest)
+		s.True(stream.finished)
+		s.Less(s.timeToCatchUp(follower), 5*time.Second)
+		owner.holdsStream = nil
+	})
+}
+
+func TestSnapshotOutlastsAHiccup(t *testing.T) {
+	tellOn(t, keepingNoLog(), func(s script) {
+		owner, follower, _ := s.cast()
+		stream := s.awaitSnapshot(func(*stream) bool { return true })
+		follower.process.pause(2 * time.Second)
+		s.runFor(5 * time.Second)
+		follower.stall(5 * time.Second)
+		s.runFor(5 * time.Second)
+		s.False(stream.finished)
+		owner.holdsStream = nil
+	})
+}
+
+func TestSnapshotIsHurriedOnceAMajorityNeedsIt(t *testing.T) {
+	tellOn(t, keepingNoLog(), func(s script) {
+		owner, _, other := s.cast()
+		stream := s.awaitSnapshot(func(waiting *stream) bool { return !waiting.urgent })
+		s.runFor(time.Second)
+		s.False(stream.urgent)
+		other.stop(killed)
+		s.apply(owner)
+		s.True(stream.urgent)
+		owner.holdsStream = nil
+		other.start()
+	})
+}
