@@ -36,7 +36,7 @@ type Config struct {
 	Direct bool
 
 	// MaxInFlight bounds the requests that are sent and unanswered. The default is 256.
-	// The client keeps fewer in flight while a node says that it is behind.
+	// The client sends fewer to a node that says that it is behind.
 	MaxInFlight int
 
 	// MaxQueued bounds the requests that wait behind those. One more is

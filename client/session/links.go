@@ -15,8 +15,11 @@ type Link struct {
 	provenTo time.Duration // set by each final answer
 	closed   bool
 	out      callList // the attempts that it owes an answer, in the order of their sending
-	probe    probe
-	flow     flow
+	// placeless counts those of them that the throttle does not.
+	placeless int
+	throttle  throttle
+	probe     probe
+	flow      flow
 }
 
 // Dial is a connection that is being opened.
@@ -141,6 +144,9 @@ func (s *Session) closeLink(link *Link) {
 	s.links.close(link)
 	for link.out.first != nil {
 		s.sendAt(link.out.first, s.now)
+	}
+	for held := &link.throttle.held; held.first() != nil; {
+		s.sendAt(held.first(), s.now)
 	}
 }
 

@@ -43,7 +43,7 @@ var (
 type pace struct {
 	mean, deviation time.Duration // of the time to an answer, smoothed as in TCP
 	measuredAt      time.Duration
-	roundTrip       time.Duration // of the latest ping, or of any quicker answer since
+	roundTrip       time.Duration // of the latest ping that did not queue, or of any quicker answer since
 	lossy           int           // answers until the last loss is forgotten
 	// silences counts the connections given up since the last answer. Each doubles the
 	// patience of later ones, since it may be the link that is slow.
@@ -147,11 +147,14 @@ func (s *Session) takeStatus(link *Link, r *api.Response) {
 	if notice := r.GetAnswer(); notice != nil {
 		s.noteTrouble(link, notice)
 		s.pace.mean = max(s.pace.mean, micros(r.RetryAfterMicros))
-		s.window.cut(s.now)
+		s.cut(link)
 	}
 	// A tap may send pings under tags of its own.
 	if pingedAt := time.Duration(r.Tag &^ pingTag); r.GetPong() != nil && pingedAt >= link.openedAt && pingedAt <= p.pingedAt {
-		s.pace.roundTrip = s.now - pingedAt
+		// A ping's time in an overloaded node's queue would only make us slow to leave a dead one. A live one sends notices.
+		if r.RetryAfterMicros == 0 {
+			s.pace.roundTrip = s.now - pingedAt
+		}
 		s.resendLost(link, pingedAt, r.GetPong().Open)
 	}
 	if since := max(link.owedSince(), p.answeredAt); since != never && s.now-since > stuckTime<<min(p.silences, s.pace.silences) {

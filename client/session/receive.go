@@ -24,6 +24,7 @@ func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 	} else if w, open := s.calls.byNumber.Get(r.Tag >> attemptBits); open {
 		s.takeAnswer(w, link, r)
 	}
+	s.release(link)
 	s.wakeAt(link.probeAt(&s.pace))
 	s.run()
 }
@@ -77,6 +78,7 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 		if latest && !w.awaitsEvent() {
 			s.pace.measure(askedAt, s.now)
 		}
+		link.throttle.answered(s.now - askedAt)
 		s.stamper.follow(r.Now, s.now)
 		s.noteService(w, link)
 		s.resolve(w, r)

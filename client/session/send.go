@@ -25,6 +25,9 @@ func (w *Call) detach() {
 	switch {
 	case w.link != nil:
 		w.link.out.remove(w)
+		if !w.takesPlace() {
+			w.link.placeless--
+		}
 	case w.heap != nil:
 		w.heap.remove(w)
 	}
@@ -76,6 +79,9 @@ func (s *Session) send(w *Call) bool {
 	case w.Kind != Cancel && w.earlier != nil && w.earlier.link != link:
 		// By another way it might arrive first, be refused for that, and go to the back.
 		w.behind = true
+	case s.throttled(link) && w.takesPlace():
+		link.throttle.held.add(w, 0)
+		s.wakeAt(link.throttle.cutAt + regrowth)
 	case link.conn.Full(), w.Kind == Retry && s.links.out()-s.calls.waiting[active] >= s.window.size(s.now):
 		s.sendAt(w, s.now+shortPause)
 	case w.unstamped() && !s.stamp(w):
@@ -136,6 +142,9 @@ func (s *Session) transmit(w *Call, link *Link) {
 	w.Request.Tag = w.tag()
 	w.link, w.sentAt = link, s.now
 	link.out.push(w)
+	if !w.takesPlace() {
+		link.placeless++
+	}
 	link.probe.asked(s.now)
 	s.wakeAt(link.probeAt(&s.pace))
 	s.dispatch(w, link)

@@ -149,6 +149,9 @@ func (s *Session) run() {
 		s.probeLinks()
 		s.refreshIfDue()
 		s.unstall()
+		for _, link := range s.links.open {
+			s.release(link)
+		}
 	}
 	for s.sendNext() {
 	}

@@ -10,39 +10,6 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-func notice() *api.Response {
-	r := api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response()
-	r.RetryAfterMicros = 1e6
-	return r
-}
-
-func TestANoticeKeepsNewCallsInTheClient(t *testing.T) {
-	s, host := hubInAnOutage(t)
-	now := time.Second
-	link := s.Dialled(now, host.dial, host, 0)
-	s.Received(now, link, notice())
-	s.Received(now, link, notice())
-	for i := range 200 {
-		w := new(Call)
-		w.Init(Write, "", 0, 0, fmt.Sprint("later", i), nil)
-		require.NoError(t, s.Submit(now, w))
-	}
-	require.Equal(t, 128, s.calls.inFlight(), "notices that come together halve it once")
-	s.Tick(now + regrowth/2)
-	require.Equal(t, 256, s.calls.inFlight())
-}
-
-func TestAWindowNeverShuts(t *testing.T) {
-	for most, least := range map[int]int{1: 1, 4: 4, 16: 8, 256: 64} {
-		w := newWindow(most)
-		require.Equal(t, most, w.size(0))
-		for now := time.Duration(0); now < time.Minute; now += time.Second {
-			w.cut(now)
-		}
-		require.Equal(t, least, w.size(w.cutAt))
-	}
-}
-
 func TestAWriteDoesNotOvertakeItsPredecessorByAnotherNode(t *testing.T) {
 	s, host := hubInAnOutage(t)
 	now := time.Second

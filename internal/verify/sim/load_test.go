@@ -29,6 +29,7 @@ var (
 	sweep = flag.Uint64("sweep", 0, "how many seeds to run under load, from -first on")
 	full  = flag.Bool("benchmark", false, "give -seed the benchmark's three nodes at their full rate, which takes minutes and up to 30 GiB")
 	only  = flag.String("only", "", "sweep only the seeds whose scenarios match this")
+	draws = flag.Uint64("draws", 0, "play the share of the sweep that matches -only so many times more, with other dice")
 	// These keep a sweep that does not pass from getting worse. They excuse no broken promise.
 	missesWithRoom = flag.Int("misses-with-room", 0, "how many of the sweep's runs with room may miss a limit")
 	missesWithout  = flag.Int("misses-without", 0, "how many of the others may")
@@ -152,7 +153,7 @@ func TestAShareOfTheSweep(t *testing.T) {
 			scenarios = append(scenarios, s)
 		}
 	}
-	for _, o := range playAll(scenarios[:min(len(scenarios), sweepShare)]) {
+	for _, o := range playAll(withDraws(scenarios[:min(len(scenarios), sweepShare)])) {
 		assert.True(t, o.passed(), "%v", o)
 		// Loads are shares of capacity, so the limits alone would not notice if that fell.
 		assert.Greater(t, o.figures.Capacity, 1500.0, "%v", o)
@@ -161,6 +162,21 @@ func TestAShareOfTheSweep(t *testing.T) {
 			assert.True(t, o.figures.Room, "%v", o)
 		}
 	}
+}
+
+// withDraws shows whether scenarios pass by luck. Any change to the engine throws their dice anew, as these seeds do.
+func withDraws(scenarios []Scenario) []Scenario {
+	all := scenarios
+	for _, s := range scenarios {
+		if !regexp.MustCompile(*only).MatchString(s.String()) {
+			continue
+		}
+		for range *draws {
+			s.seed += 100_000
+			all = append(all, s)
+		}
+	}
+	return all
 }
 
 func TestLoadReplaysExactly(t *testing.T) {
