@@ -10,7 +10,7 @@ erased records with it. The package `engine/clock` has the rules, and `sim/wrong
 |---|---|---|
 | Cluster time | The monotonic clock, steered by 1%, and put back to the majority's if it strays by 0.5 s | `now`, a shard's time and horizon, new deadlines |
 | What has surely passed | The latest time that a majority has read, and seven eighths of the short steps since; less any gap | `EXPIRED`, erasures, dropping outcomes, a token's end |
-| What has surely not | The later of cluster time and most wall clocks, plus [what it was ahead of them](bugs/recovery-on-mended-clocks.md) before a start; unknown while those are tied | A recovery's fence |
+| What has surely not | The later of cluster time and most wall clocks, plus [what it was ahead of them](bugs/recovery-on-mended-clocks.md) before a start; unknown while those are tied, or if they went back meanwhile | A recovery's fence |
 
 The horizon can't wait for proof, as ids are stamped with cluster time. It need not: to shut an id out destroys nothing. While the id may still be young,
 a retry gets what a look-up would: its result, or `NOT_APPLIED`, `NEVER_ARRIVED`. If it may just as well be 1.2 windows old, neither that nor `EXPIRED` is safe, and it gets `UNKNOWN`. A look-up still answers.
@@ -44,7 +44,7 @@ Whatever part of the gap most wall clocks deny by then stays denied, across rest
   The first must erase a record with 12 hours to live with no operator, so the second does too. Only the delay can be chosen.
   The same goes for `EXPIRED`, unless every long outage were followed by a whole window of `UNKNOWN`.
 - **Slow clocks at a start of all.** No disk knows how long the outage was, so time resumes from where it stopped. A client that went on counting is ahead by that much.
-- **A restore when every clock is slow,** the operator's too. Nothing that is left knows when the old cluster stopped.
+- **A fence, if every clock has gone back unseen,** and by less than the survivor's absence or the backup's age. Nothing that is left [knows how far the lost nodes got](bugs/recovery-on-mended-clocks.md), so the operator has to say.
 - **A tie.** With one of three down, neither of the others can tell whose clocks are wrong if each one's two agree. They take the earliest time that has not surely passed, so a slow one can hold the time back until the third returns.
   A node that starts beside only one other, and whose wall clock is later, can't tell whether that one slept. If a second wall clock agrees with its own before it has heard a majority of running nodes, the time jumps, as over a gap.
 - **A cut-off minority that holds a shard's majority** can't tell that from the others' death, and goes on. If its clocks are slewed, that shard's time gains. It erases and expires nothing by that,

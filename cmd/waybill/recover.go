@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,8 @@ func newShardRecoverCommand() *cobra.Command {
 	// This keeps a write that was refused from turning out applied. It is off because most writes in doubt were acknowledged.
 	// Give it if the survivor was cut off while the lost disks went on: journal/bugs/recovery-applies-a-refused-write.md.
 	drop := cmd.Flags().Bool("drop-in-doubt", false, "also give up the writes that no survivor knows to have committed")
+	var wasAhead *time.Duration
+	wasAheadFlag(cmd, &wasAhead)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		out, inDoubt := cmd.OutOrStdout(), backup.InDoubt(*drop)
 		losses, err := backup.Losses(cmd.Context(), client, inDoubt)
@@ -54,7 +57,7 @@ func newShardRecoverCommand() *cobra.Command {
 		if !*accept {
 			return nil
 		}
-		if err := backup.Recover(cmd.Context(), client, inDoubt, sayTo(cmd)); err != nil {
+		if err := backup.Recover(cmd.Context(), client, inDoubt, wasAhead, sayTo(cmd)); err != nil {
 			return err
 		}
 		lost, err := backup.Reconcile(cmd.Context(), client, sayTo(cmd))
@@ -73,6 +76,17 @@ func newShardRecoverCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// wasAheadFlag adds what a fence needs to know of clocks that were mended unseen: journal/bugs/recovery-on-mended-clocks.md.
+func wasAheadFlag(cmd *cobra.Command, wasAhead **time.Duration) {
+	cmd.Flags().Func("was-ahead", "if the nodes' clocks were fast, and have been mended, the `duration` that they were off by at most", func(text string) error {
+		d, err := time.ParseDuration(text)
+		if *wasAhead = &d; d < 0 {
+			return errors.New("give 0s for clocks that were slow")
+		}
+		return err
+	})
 }
 
 func printLoss(w io.Writer, loss backup.Loss) {

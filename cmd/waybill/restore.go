@@ -28,6 +28,7 @@ func newRestoreCommand() *cobra.Command {
 	// This lets a rehearsal, or a look at an earlier time, run beside the live cluster. It is off because an id that goes to both
 	// clusters can apply in both. Give it if no client will write to the restored one: journal/switches.md.
 	beside := flags.Bool("beside-old", false, "go on although the old cluster runs, as no client will write to the restored one")
+	wasAheadFlag(cmd, &config.WasAhead)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		config.Replaces = !*beside
 		if config.From, err = bucket.Open(*from); err != nil {

@@ -4,10 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -36,8 +40,9 @@ func (t *transfer) revive() error {
 	if err != nil {
 		return err
 	}
-	if canFence, err := ask(t.ctx(), t.node, (*core.Core).CanFence); !canFence {
-		return errors.Join(errors.New("the nodes' clocks disagree, so the lost ids can't be fenced: mend them, or start more nodes"), err)
+	wasAhead, err := t.checkFence()
+	if err != nil {
+		return err
 	}
 	through := uint64(shard.WholeLog)
 	if t.query(feed.DropAfter) != "" {
@@ -65,13 +70,25 @@ func (t *transfer) revive() error {
 			return data, nil
 		})
 		if err == nil {
-			err = t.found(id, func(c *core.Core, reply func(bool)) { c.Recover(summary, generation, staged, reply) })
+			err = t.found(id, func(c *core.Core, reply func(bool)) { c.Recover(summary, generation, wasAhead, staged, reply) })
 		}
 		if err != nil {
 			return err
 		}
 		return out.End()
 	})
+}
+
+// checkFence fails unless the lost ids can be fenced. It returns what the operator has said of the clocks, if anything.
+func (t *transfer) checkFence() (wasAhead *time.Duration, _ error) {
+	if t.query(feed.WasAhead) != "" {
+		wasAhead = new(time.Duration(t.number(feed.WasAhead)))
+	}
+	refusal, err := ask(t.ctx(), t.node, func(c *core.Core) error { return c.CheckFence(wasAhead) })
+	if errors.Is(refusal, clock.ErrStepped) {
+		return nil, &admin.Error{Status: http.StatusConflict, Message: refusal.Error() + ". " + feed.AskWasAhead}
+	}
+	return wasAhead, errors.Join(refusal, err)
 }
 
 // restage copies a snapshot within the store. Out gets signs of life meanwhile.

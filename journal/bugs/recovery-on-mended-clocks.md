@@ -1,6 +1,6 @@
 # recovery-on-mended-clocks
 
-**State.** Fixed, but for the cases below.
+**State.** Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
@@ -9,12 +9,17 @@ After `shard recover`, a cancelled write applied, and an acknowledged one got an
 
 **Cause.** The time resumed from the survivor's log, which was later than the wall clocks. So the time that it was away was not counted, and the fence was too early.
 
-**Fix.** A node's note of the time says how far that was ahead of most wall clocks. After a start, a fence is at least that far ahead of them (`clock/latest.go`).
+**Fix.** A node's note of the time says how far that was ahead of most wall clocks. A fence is at least that far ahead of them, until the node has met the owners of all its shards again (`clock/latest.go`).
+The first fix guessed whether such clocks had been mended or spoilt, and could guess wrong. Now the recovery refuses, and asks for `--was-ahead`, in the two cases that it can't settle:
+the wall clocks have gone back by over 3 s while the survivor was away, or the fence would be over 5 minutes ahead, as it also is after slow clocks were mended.
 
-**Left.** The survivor must have seen the mended clocks. And once the wall clocks have passed its log, only as much counts as a gap explains: the rest may be
-slow clocks that were mended, and would close the shard for as long as they were slow. So a cluster that was founded on fast clocks, or mended them after the wait and a window, is covered only if the survivor was away for less than the error.
+**What can't be fixed.** Take a survivor that stops at noon by all clocks, and is booted at 12:10 by them. In one cluster they were right. In another they were an hour fast, were mended meanwhile,
+and the lost nodes went on to 13:10. The disk and every clock that is left are the same in both, for any error, so no fence is safe in all. The same holds if the others made a start on fast clocks meanwhile.
+A survivor whose machine stayed up could ask its boot clock. That is not done, as it would only make the flag needed less often.
 
-**Cost.** Such a recovery waits for as long as the survivor was away, and at most for the error. It needs format 4.
+**Cost.** Such a recovery waits for as long as the survivor was away, and at most for the error. One on clocks that are all slow is refused, where it was unsafe.
+Before format 4 nothing is noted, so only clocks that are behind the survivor's log are noticed. A survivor that runs 1.0.0 ignores the flag.
 
-**Test.** `TestAFenceCoversTheTimeAwayOnMendedClocks` and `TestSlowClocksThatWereMendedDoNotPutAFenceAhead` in `internal/engine/clock`.
-The case on real processes passed 14 runs of 15. In the other, the node that was asked gave no answer at all after the recovery. Its logs were not kept, and the cause is not known.
+**Test.** `TestAFenceCoversTheTimeAwayOnMendedClocks`, `TestClocksThatWentBackWhileTheNodeWasAwayLeaveItNoFence` and `TestSlowClocksThatWereMendedDoNotPutAFenceAhead` in `internal/engine/clock`,
+and `TestClocksThatWentBackUnseenFenceNothing` in `internal/verify/sim`. `test/known/recovery-on-mended-clocks` shows the rest, and is expected to fail.
+With the first fix, one run of 15 on real processes got no answer at all after the recovery. Its logs were not kept, and the cause is not known.

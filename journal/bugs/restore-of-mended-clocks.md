@@ -1,6 +1,6 @@
 # restore-of-mended-clocks
 
-**State.** Fixed, but for the cases below.
+**State.** Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
@@ -8,10 +8,11 @@
 
 **Cause.** The fence went by the cut and by wall clocks, and the old cluster's time had passed both.
 
-**Fix.** A manifest says how far the time was ahead of most wall clocks. A restore waits until the new cluster's time is that far ahead of the operator's clock.
+**Fix.** A manifest says how far the time was ahead of most wall clocks. A restore waits until the new cluster's time is that far ahead of its own wall clocks and of the operator's.
+It refuses, and asks for `--was-ahead`, if those have gone back by over 3 s since the last cut, or if they have passed the cut and the manifest says over an hour: the old clocks may have been slow, by years.
 
-**Left.** A backup can't know of clocks that were mended after its last cut, or with `--follow` in the 30 s before it. Once the operator's clock has passed the last cut, at most an hour counts: the old clocks may have been slow, by years.
+**What can't be fixed.** Clocks that were mended after the last cut (or with `--follow` in the 30 s before it), and have since passed it again. The backup and all clocks are then as if they had always been right, [as in a recovery](recovery-on-mended-clocks.md).
 
 **Cost.** Such a restore waits for up to the error. If that is over half a window, the time jumps to the cut, and the wait is no longer than the cut's age.
 
-**Test.** `TestARestoreWaitsForATimeThatWasAheadOfItsClocks` in `internal/control/backup`.
+**Test.** `TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells` in `internal/control/backup`. `test/known/restore-of-mended-clocks` shows the rest, and is expected to fail.

@@ -1,6 +1,6 @@
 # restore-on-slow-clocks
 
-**State.** Fixed, unless the operator's clock is slow too. Nothing then knows when the old cluster stopped.
+**State.** Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -10,8 +10,8 @@ promised, and a write that the old cluster answered NOT_APPLIED ("none ever will
 
 **Cause**, by the lines of 1.0.0. The fence is reckoned from the new cluster's clocks alone (control/admin/restore.go:191).
 
-**Fix.** The verb asks for its fence only once the cluster's time has passed its own machine's clock, and refuses if that is over 5 minutes away. That time is now the median of the nodes' reports. It was the latest, so one leap could have closed a cluster for a day, or stamped a backup ahead. [The design](../wrong-clocks.md) has the rest.
+**Fix.** The verb asks for its fence only once the cluster's time has passed its own machine's clock, and refuses if that is over 5 minutes away. That time is now the median of the nodes' reports. It was the latest, so one leap could have closed a cluster for a day, or stamped a backup ahead. If all clocks are behind the last cut, it [refuses too](restore-of-mended-clocks.md). [The design](../wrong-clocks.md) has the rest.
 
 **Cost.** An operator's fast clock delays a restore, or has to be mended first.
 
-**Test.** `TestARestoreWaitsForSlowClocks` in `test`, and `TestOneNodesTimeIsNotTheClusters` in `internal/control/survey`.
+**Test.** `TestARestoreWaitsForSlowClocks` in `test`, and `TestOneNodesTimeIsNotTheClusters` in `internal/control/survey`. `test/known/restore-on-slow-clocks` shows the rest, and is expected to fail.

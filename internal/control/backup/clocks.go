@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 )
 
 // A restore's fence needs a time that the old cluster never reached. The new one's
@@ -17,15 +18,34 @@ const maxClocksBehind = 5 * time.Minute
 
 func (r *restorer) now() time.Time { return time.Now().Add(r.ClockAhead) }
 
-// maxOldAhead is the most that it waits for an old cluster's time that is not seen to have been fast. Its wall clocks may have been slow instead, by years.
-const maxOldAhead = time.Hour
+const (
+	// maxOldAhead is the most that it waits for an old cluster's time that is not seen to have been fast. Its wall clocks may have been slow instead, by years.
+	maxOldAhead = time.Hour
+	// clocksDiffer is more than sound clocks do.
+	clocksDiffer = 3 * time.Second
+)
 
-// oldTime returns a time that the old cluster had not reached when this machine's clock showed now.
-func (r *restorer) oldTime(now time.Time) time.Time {
-	if time.UnixMicro(int64(r.lastCut)).After(now) {
-		return now.Add(r.wasAhead)
+// latestClock returns what this machine's clock or most of the nodes' show, whichever is later.
+func latestClock(view *admin.Whereabouts, now time.Time) time.Time {
+	if walls := time.UnixMicro(int64(view.Now) - int64(view.Ahead)); walls.After(now) {
+		return walls
 	}
-	return now.Add(min(r.wasAhead, maxOldAhead))
+	return now
+}
+
+// settleAhead decides how far the old cluster's time was ahead of the clocks. The backup's
+// word holds unless they have been stepped since. Where that shows, only the operator can say.
+func (r *restorer) settleAhead(now time.Time) error {
+	switch toCut := time.UnixMicro(int64(r.lastCut)).Sub(now); {
+	case r.WasAhead != nil:
+		r.wasAhead = *r.WasAhead
+	case toCut > r.wasAhead+clocksDiffer:
+		return fmt.Errorf("the clocks have gone back by %v or more since the backup's last cut, so the old cluster's ids can't be fenced. %s",
+			(toCut - r.wasAhead).Round(time.Second), feed.AskWasAhead)
+	case toCut <= 0 && r.wasAhead > maxOldAhead:
+		return fmt.Errorf("the old cluster's time was %v ahead of its clocks, and nothing tells which was right. %s", r.wasAhead.Round(time.Second), feed.AskWasAhead)
+	}
+	return nil
 }
 
 // behind returns how long it is until the cluster's time reaches a moment.
@@ -49,7 +69,7 @@ func (r *restorer) awaitClocks(ctx context.Context, moment time.Time) error {
 		} else if view.Now == 0 {
 			return false, errors.New("no node knows the time")
 		}
-		wait, what := behind(view, r.oldTime(moment)), "this machine's clock"
+		wait, what := behind(view, moment.Add(r.wasAhead)), "this machine's clock"
 		if r.wasAhead > 0 {
 			what = "the old one's, which was ahead of its clocks"
 		}

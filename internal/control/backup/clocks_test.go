@@ -7,16 +7,28 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestARestoreWaitsForATimeThatWasAheadOfItsClocks(t *testing.T) {
+func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
+	const asks, day = -1, 24 * time.Hour
 	now := time.UnixMicro(1_800_000_000_000_000)
 	for _, test := range []struct{ cut, ahead, want time.Duration }{
 		{-time.Minute, 0, 0},
 		{9 * time.Minute, 10 * time.Minute, 10 * time.Minute},
 		{-time.Minute, 10 * time.Minute, 10 * time.Minute},
-		{23 * time.Hour, 24 * time.Hour, 24 * time.Hour},
-		{-time.Minute, 24 * time.Hour, maxOldAhead},
+		{23 * time.Hour, day, day},
+		{-time.Minute, day, asks},
+		{time.Minute, 0, asks},
+		{time.Hour, time.Minute, asks},
 	} {
 		r := restorer{lastCut: uint64(now.Add(test.cut).UnixMicro()), wasAhead: test.ahead}
-		require.Equal(t, test.want, r.oldTime(now).Sub(now))
+		if err := r.settleAhead(now); test.want == asks {
+			require.ErrorContains(t, err, "--was-ahead")
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, test.want, r.wasAhead)
+		}
+
+		r.WasAhead = new(2 * day)
+		require.NoError(t, r.settleAhead(now))
+		require.Equal(t, 2*day, r.wasAhead)
 	}
 }

@@ -162,8 +162,8 @@ func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([]
 }
 
 // Recover revives each lost shard that has a survivor, and returns when they serve.
-// If it is interrupted, calling it again goes on from there.
-func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, say func(string)) error {
+// If it is interrupted, calling it again goes on from there. WasAhead is as in RestoreConfig.
+func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhead *time.Duration, say func(string)) error {
 	r, err := connect(ctx, client)
 	if err != nil {
 		return err
@@ -192,7 +192,7 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, say fun
 		}
 		waiting.Store(int64(count))
 		if toCopy.Store(int64(len(losses))); len(losses) > 0 {
-			if err = r.revive(ctx, losses, inDoubt, say, &toCopy); err != nil && !isFinal(err) {
+			if err = r.revive(ctx, losses, inDoubt, wasAhead, say, &toCopy); err != nil && !isFinal(err) {
 				say("trying again: " + err.Error())
 			}
 			return false, err
@@ -205,7 +205,7 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, say fun
 }
 
 // revive chooses the survivors only once every node knows of the new generation, as their logs then stand still.
-func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, say func(string), left *atomic.Int64) error {
+func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, wasAhead *time.Duration, say func(string), left *atomic.Int64) error {
 	if err := r.mendCatalog(ctx, say); err != nil {
 		return err
 	}
@@ -237,6 +237,9 @@ func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, say
 			query.Set("generation", fmt.Sprint(issued.Generation))
 			if inDoubt == Drop {
 				query.Set(feed.DropAfter, fmt.Sprint(loss.committed))
+			}
+			if wasAhead != nil {
+				query.Set(feed.WasAhead, fmt.Sprint(wasAhead.Nanoseconds()))
 			}
 			req := request{node: loss.node, method: "POST", path: feed.RevivePath, query: query, patience: timeout.Stuck}
 			err := r.stream(ctx, req, func(in io.Reader) error {

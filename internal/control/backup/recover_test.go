@@ -60,7 +60,7 @@ func TestRecoveryWaitsForANodeThatLagsBehindTheMap(t *testing.T) {
 	node := &laggingNode{}
 	server := httptest.NewServer(node)
 	defer server.Close()
-	require.NoError(t, Recover(t.Context(), &admin.Client{Addr: server.URL}, Keep, func(string) {}))
+	require.NoError(t, Recover(t.Context(), &admin.Client{Addr: server.URL}, Keep, nil, func(string) {}))
 	require.True(t, node.lagged && node.revived)
 	require.EqualValues(t, 1, node.generation)
 }

@@ -29,6 +29,8 @@ type RestoreConfig struct {
 	Say     func(string)
 	// ClockAhead is added to this machine's clock, for tests.
 	ClockAhead time.Duration
+	// WasAhead, if not nil, is the operator's word for how far the lost time was ahead of the clocks as they are now.
+	WasAhead *time.Duration
 	// Replaces is set if clients are to come, so that the old cluster must not serve.
 	Replaces bool
 }
@@ -127,6 +129,9 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 	if err := r.readLatest(ctx, series); err != nil {
 		return err
 	}
+	if err := r.settleAhead(latestClock(r.cluster.view(), r.now())); err != nil {
+		return err
+	}
 	if r.plan, err = archive.Choose(ctx, series, r.At); err != nil {
 		return err
 	}
@@ -215,7 +220,7 @@ const clientsLag = time.Second
 
 // awaitFence asks for a fence, and returns once it has passed.
 func (r *restorer) awaitFence(ctx context.Context) error {
-	if err := r.awaitClocks(ctx, r.now()); err != nil {
+	if err := r.awaitClocks(ctx, latestClock(r.cluster.view(), r.now())); err != nil {
 		return err
 	}
 	var proposed admin.Proposed

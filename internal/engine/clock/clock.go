@@ -81,8 +81,8 @@ type Clock struct {
 	witnessed            uint64
 	// saved is from when the node was last sure, in this run or an earlier one.
 	saved Saved
-	// missed is a time that others may have reached while the node did not know it. That is still to be worked out while wasAway is set.
-	missed  uint64
+	// missed is the offset that others may have gone on with while the node was away, or 0. That is still to be worked out while wasAway is set.
+	missed  int64
 	wasAway bool
 	// ahead is Saved's, from when most wall clocks were last heard.
 	ahead uint64

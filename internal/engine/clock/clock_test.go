@@ -382,20 +382,50 @@ func (r *rig) restarted(t *testing.T) *rig {
 	return starting(saved)
 }
 
+// fence returns the latest time as of the start, or 0 if that needs an operator's word.
+func (r *rig) fence(t *testing.T, wasAhead *time.Duration) uint64 {
+	latest, err := r.Latest(wasAhead)
+	if err != nil {
+		require.ErrorIs(t, err, clock.ErrStepped)
+		return 0
+	}
+	return latest - uint64(r.mono.Microseconds())
+}
+
 func TestAFenceCoversTheTimeAwayOnMendedClocks(t *testing.T) {
-	for _, away := range []uint64{60 * second, 2 * hour} {
-		r := starting(clock.Saved{Reached: noon, Witnessed: noon})
-		r.listen(time.Second, 1, noon+hour)
-		r.listen(time.Second, 1, noon)
-		r.listen(5*time.Second, 3, noon) // It is cut off before it stops.
-		for range 2 {
-			r = r.restarted(t)
-			r.listen(time.Second, 1, noon+away)
-			latest, ok := r.Latest()
-			require.True(t, ok)
-			require.InDelta(t, noon+hour+away, latest, 2e6)
+	for name, saved := range map[string]clock.Saved{"founded": {}, "started": {Reached: noon, Witnessed: noon}} {
+		for _, test := range []struct {
+			fast, away uint64
+			asks       bool
+		}{{hour, 60 * second, false}, {60 * second, hour, false}, {hour, 2 * hour, true}} {
+			r := starting(saved)
+			r.listen(time.Second, 1, noon+test.fast)
+			r.listen(time.Second, 1, noon)
+			r.listen(5*time.Second, 3, noon) // It is cut off before it stops.
+			for range 2 {
+				r = r.restarted(t)
+				r.listen(time.Second, 1, noon+test.away)
+				if test.asks {
+					require.Zero(t, r.fence(t, nil), name)
+					require.Equal(t, noon+test.away+hour, r.fence(t, new(time.Hour)), name)
+				} else {
+					require.InDelta(t, noon+test.fast+test.away, r.fence(t, nil), 2e6, name)
+				}
+			}
 		}
 	}
+}
+
+func TestClocksThatWentBackWhileTheNodeWasAwayLeaveItNoFence(t *testing.T) {
+	r := running()
+	for _, walls := range []uint64{noon - 10*second, noon + hour} {
+		r = r.restarted(t)
+		r.listen(time.Second, 1, walls)
+		require.Zero(t, r.fence(t, nil))
+	}
+	require.Equal(t, noon+hour+60*second, r.fence(t, new(time.Minute)))
+	r.Rejoined()
+	require.Equal(t, noon+hour, r.fence(t, nil))
 }
 
 func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
@@ -403,8 +433,8 @@ func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
 	r.listen(time.Second, 1, noon-hour)
 	r = r.restarted(t)
 	r.listen(time.Second, 1, noon+60*second)
-	latest, _ := r.Latest()
-	require.InDelta(t, noon+60*second, latest, 2e6)
+	require.Zero(t, r.fence(t, nil))
+	require.Equal(t, noon+60*second, r.fence(t, new(time.Duration)))
 }
 
 func TestCaveatsReadBack(t *testing.T) {

@@ -1,38 +1,69 @@
 package clock
 
+import (
+	"errors"
+	"time"
+)
+
 // Cluster time stays ahead of mended wall clocks for a hundred times their error. A start of all then resumes from
 // a log, and does not count the time that this log's node was away. Nodes that are lost went on, and a fence must cover them.
+//
+// So a node that was away takes the others to be as far ahead of the wall clocks as it last was itself, until it has met them again.
+// That holds unless those clocks were stepped meanwhile. Where that shows, only an operator can say by how much.
 
-// Latest returns a time that has surely not passed, as a fence needs. There is none while the clocks are tied.
-func (c *Clock) Latest() (_ uint64, ok bool) {
-	return max(c.last.Cluster, c.Walls(), c.missed), c.sure && !c.gap.Tied
+const (
+	// maxMissed is the longest that a shard is closed on that reckoning. The clocks may have been slow instead, by years, and been mended.
+	maxMissed = 5 * time.Minute
+	// anyTime is what others may have reached if the wall clocks have gone back, as nothing then measures the time away.
+	anyTime = 1 << 62
+)
+
+var (
+	// ErrTied lasts until the clocks are mended, or more of them are heard.
+	ErrTied = errors.New("the nodes' clocks disagree, so the lost ids can't be fenced: mend them, or start more nodes")
+	// ErrStepped lasts until an operator gives their word.
+	ErrStepped = errors.New("the nodes' clocks are wrong, or were once, so the survivor can't tell how far the time of the lost nodes had got")
+)
+
+// Latest returns a time that has surely not passed, as a fence needs.
+// WasAhead, if not nil, is an operator's word for how far any node's time has been ahead of the wall clocks as they are now.
+func (c *Clock) Latest(wasAhead *time.Duration) (uint64, error) {
+	if !c.sure || c.gap.Tied || c.wasAway {
+		return 0, ErrTied
+	}
+	own, missed := max(c.offset, c.walls), c.missed
+	if wasAhead != nil {
+		missed = c.walls + wasAhead.Microseconds()
+	} else if missed-own > maxMissed.Microseconds() {
+		return 0, ErrStepped
+	}
+	return uint64(c.mono.Microseconds() + max(own, missed)), nil
 }
 
-// Ahead returns how far that is ahead of most wall clocks, in µs, or 0 if it is no more than they usually differ.
-func (c *Clock) Ahead() uint64 { return c.ahead }
+// Rejoined says that the node has heard from the owners of all its shards, so none of them has a time that it has missed.
+func (c *Clock) Rejoined() { c.missed = 0 }
+
+// Ahead returns how far cluster time is ahead of most wall clocks, in µs, or 0 if it is no more than they usually differ.
+func (c *Clock) Ahead() uint64 { return unusual(c.offset - c.walls) }
+
+func unusual(ahead int64) uint64 {
+	if ahead <= tolerance {
+		return 0
+	}
+	return uint64(ahead)
+}
 
 func (c *Clock) weighAhead(heard *hearing) {
 	median := c.panel(heard.walls)
-	if !median.exist() {
+	if !median.exist() || c.gap.Tied {
 		return
 	}
-	walls := uint64(c.mono.Microseconds() + median.nearest(c.offset))
+	c.walls = median.nearest(c.offset)
 	if c.wasAway {
-		c.allowForAbsence(walls)
+		c.missed = c.walls + int64(c.ahead)
+		if c.mono.Microseconds()+c.missed+maxStray < int64(c.logged) {
+			c.missed = anyTime
+		}
 	}
-	c.wasAway, c.ahead = false, 0
-	if latest := max(uint64(c.time()), c.missed); latest > walls+tolerance {
-		c.ahead = latest - walls
-	}
-}
-
-func (c *Clock) allowForAbsence(walls uint64) {
-	ahead := c.saved.Ahead
-	if walls+uint64(maxStray) >= c.saved.Reached {
-		// The wall clocks may have been slow, by any amount, and been mended since. Only a gap can have made the time itself fast.
-		ahead = min(ahead, c.saved.Reached-c.saved.Witnessed)
-	}
-	if ahead != 0 {
-		c.missed = max(c.missed, walls+ahead)
-	}
+	c.wasAway, c.ahead = false, unusual(max(c.offset, c.missed)-c.walls)
 }

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/once"
@@ -48,9 +50,10 @@ func (c *Core) Survivor(shard uint32, generation uint64) *shard.Replica {
 }
 
 // Recover is refound for a survivor's data. The lost replicas may have decided any id up to now.
-func (c *Core) Recover(summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
-	latest, ok := c.clock.Latest()
-	if !ok {
+// WasAhead, if not nil, is an operator's word for how far their time was ahead of the wall clocks.
+func (c *Core) Recover(summary shard.Summary, generation uint64, wasAhead *time.Duration, data state.Staged, reply func(installed bool)) {
+	latest, err := c.clock.Latest(wasAhead)
+	if err != nil {
 		c.decline(replacement{summary: summary, data: data, reply: reply}, false)
 		return
 	}

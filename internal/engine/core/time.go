@@ -20,6 +20,9 @@ const (
 
 func (c *Core) adjustClock() {
 	nodes := c.layout.Present(c.config.Self)
+	if c.Ready() == nil {
+		c.clock.Rejoined()
+	}
 	c.clock.Adjust(nodes)
 	c.now = c.clock.Now()
 	c.clock.ToAsk(c.config.Self, nodes, c.peers.Suspect)
@@ -80,8 +83,8 @@ func (c *Core) Walls() uint64 { return c.clock.Walls() }
 // Witnessed returns a time that has surely passed, or 0.
 func (c *Core) Witnessed() uint64 { return c.clock.Witnessed() }
 
-// CanFence reports whether the node knows a time that has surely not passed.
-func (c *Core) CanFence() bool {
-	_, ok := c.clock.Latest()
-	return ok
+// CheckFence returns nil if the node knows a time that has surely not passed. WasAhead is as for Recover.
+func (c *Core) CheckFence(wasAhead *time.Duration) error {
+	_, err := c.clock.Latest(wasAhead)
+	return err
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -155,9 +154,7 @@ func (w *world) refound(m *machine, c copied, was *ledger, generation uint64, re
 	maps.Copy(l.leaders, w.ledgers[l.shard].leaders)
 	w.ledgers[l.shard] = l
 	w.rewind(l, was, append(kept, c.entries...))
-	found := (*core.Core).Restore
 	if recovers {
-		found = (*core.Core).Recover
 		w.resettle(l, was)
 	}
 	l.last = &loggedEntry{index: c.summary.Applied.Index, times: c.summary.Times}
@@ -167,10 +164,13 @@ func (w *world) refound(m *machine, c copied, was *ledger, generation uint64, re
 	p, installed := m.process, false
 	var try func()
 	try = func() {
-		if recovers && !p.core.CanFence() {
+		switch reply := func(ok bool) { installed = ok }; {
+		case !recovers:
+			p.core.Restore(c.summary, generation, staged, reply)
+		case p.core.CheckFence(nil) == nil:
+			p.core.Recover(c.summary, generation, nil, staged, reply)
+		default:
 			p.after(20*time.Millisecond, func() { p.between(try) })
-		} else {
-			found(p.core, c.summary, generation, staged, func(ok bool) { installed = ok })
 		}
 	}
 	p.between(try)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 )
 
 // These are the stories of journal/wrong-clocks.md.
@@ -138,15 +139,37 @@ func TestTiedClocksFenceNothingUntilTheyAreSettled(t *testing.T) {
 		third.start()
 		s.runFor(timeout.Longest + time.Second)
 		s.True(slow.process.core.Now().Sure())
-		s.False(slow.process.core.CanFence() || right.process.core.CanFence())
+		s.ErrorIs(slow.process.core.CheckFence(nil), clock.ErrTied)
+		s.ErrorIs(right.process.core.CheckFence(nil), clock.ErrTied)
 		s.awaitOwner()
 		wr := s.apply(right)
 		s.startAll()
 		s.runFor(time.Second)
 		s.keepsTrueTime(3 * time.Second)
-		s.True(slow.process.core.CanFence())
+		s.NoError(slow.process.core.CheckFence(nil))
 		s.runFor(20 * time.Second)
 		s.replays(right, wr)
+	})
+}
+
+// The clocks go back while a follower is away. It can't fence what the others did meanwhile, until it has met them again.
+func TestClocksThatWentBackUnseenFenceNothing(t *testing.T) {
+	tell(t, 5, func(s script) {
+		owner, first, second := s.cast()
+		second.stop(powerCut)
+		s.runFor(10 * time.Second)
+		s.cutPower()
+		for _, m := range s.machines {
+			if m.setClock(-time.Hour); m != owner && m != first {
+				m.start()
+			}
+		}
+		s.runFor(10 * time.Second)
+		s.ErrorIs(second.process.core.CheckFence(nil), clock.ErrStepped)
+		s.startAll()
+		s.rest()
+		s.runFor(time.Second)
+		s.NoError(second.process.core.CheckFence(nil))
 	})
 }
 

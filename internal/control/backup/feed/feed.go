@@ -27,7 +27,12 @@ const (
 	RevivePath = Prefix + "revive"
 	// DropAfter in its query is an index. The replica's later entries are then left out.
 	DropAfter = "drop-after"
+	// WasAhead in its query is the operator's word for how far the lost time was ahead of the wall clocks, in nanoseconds.
+	WasAhead = "was-ahead"
 )
+
+// AskWasAhead ends the refusal of a recovery or a restore that needs that word.
+const AskWasAhead = "Set all clocks right, and run this again with --was-ahead: the most that they were ever fast, or 0s if they were only slow"
 
 // Held is all of a node's replicas, as of a revision of the map.
 type Held struct {
