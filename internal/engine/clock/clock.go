@@ -9,6 +9,7 @@
 //
 //   - A median is that of all the nodes, and not of those that happen to be heard. It is only
 //     known to lie between two bounds, and only they may set or move the time (readings.go).
+//     Where not all hear all, a panel stands for them, as far as a roll call bears it out (roll.go).
 //   - A node that starts, or whose clocks may have leapt or stood still, serves nobody until others bear its time out (start.go).
 //   - Nothing is erased or expired by cluster time itself, but only by the part of it that has surely passed (doubt.go).
 package clock
@@ -72,8 +73,9 @@ type Clock struct {
 	proven int64
 	// unchecked sums the long gaps between rounds, since a majority was last heard.
 	unchecked time.Duration
-	// paused is the part of the lead, in µs, that came of such gaps and cost the node the time.
-	paused int64
+	// paused is the part of the lead, in µs, that came of such gaps and cost the node the time, and that no client has borne out.
+	// pausedBefore is what that was when the node was last sure. Clients may have been told that time, so their word does not cover it.
+	paused, pausedBefore int64
 	// stumbledAt is the end of the latest such gap. Until steadyAt, the samples may be from before it.
 	stumbledAt, steadyAt time.Duration
 	gap                  Gap
@@ -88,6 +90,7 @@ type Clock struct {
 	ahead uint64
 
 	samples map[cluster.NodeID]sample
+	roll    rollCall
 	// walls is the offset of the median wall clock, or the nearest to ours that it may be.
 	walls int64
 	// nodes is how many the cluster has, and minorityAt when no majority of them was last heard.
@@ -192,7 +195,7 @@ func (c *Clock) Adjust(nodes []cluster.Node) {
 	c.walls = heard.median.nearest(c.offset)
 	c.weighAhead(heard)
 	c.publish()
-	if c.asking = abs(lowerMedian(heard.walls)-c.offset) > hearsay; !c.asking {
+	if c.asking = abs(lowerMedian(heard.walls)-c.offset) > hearsay || c.rollStalled(rollOverdue); !c.asking {
 		c.contentAt = c.mono
 	}
 }

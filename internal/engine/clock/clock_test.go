@@ -1,6 +1,7 @@
 package clock_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ func nodes(n int) (all []cluster.Node) {
 type rig struct {
 	*clock.Clock
 	mono time.Duration
+	// mostAnswer has a large cluster's roll bear out that it is noon.
+	mostAnswer bool
 }
 
 func starting(saved clock.Saved) *rig { return &rig{Clock: clock.New(window, saved)} }
@@ -60,6 +63,10 @@ func (r *rig) hear(size int, own uint64, peers ...clock.Reading) {
 			reading.Cluster += passed
 		}
 		r.Observe(cluster.NodeID(2+i), reading, time.Millisecond)
+	}
+	r.CallRoll(1, nodes(size))
+	if r.mostAnswer {
+		r.TakeRoll(clock.Roll{Borne: int64(noon + passed - second/2)})
 	}
 	r.Adjust(nodes(size))
 }
@@ -248,6 +255,7 @@ func TestOnlyAFewOfManyStartingNodesAskAllTheOthers(t *testing.T) {
 
 func TestANodeOfALargeClusterHearsAPanel(t *testing.T) {
 	r, peer := running(), timed(noon, noon)
+	r.mostAnswer = true
 	r.listen(10*time.Second, 1000, noon, peer, peer)
 	require.InDelta(t, 9, len(r.asks(1, 1000)), 1)
 	require.Greater(t, r.Now().Recent, second)
@@ -304,9 +312,9 @@ func lost() clock.Reading {
 func TestAPanelThatLeaptTogetherProvesNothing(t *testing.T) {
 	for _, leap := range []time.Duration{3 * time.Second, 24 * time.Hour} {
 		for _, test := range []struct {
-			size  int
-			peers []clock.Reading
-			sure  bool
+			size   int
+			peers  []clock.Reading
+			proves bool
 		}{
 			{11, slices.Repeat([]clock.Reading{lost()}, 4), false},
 			{11, slices.Repeat([]clock.Reading{lost()}, 5), true},
@@ -314,10 +322,10 @@ func TestAPanelThatLeaptTogetherProvesNothing(t *testing.T) {
 			{1000, slices.Repeat([]clock.Reading{timed(noon, noon)}, 4), true},
 		} {
 			r := running()
-			r.mono += leap
+			r.mono, r.mostAnswer = r.mono+leap, !test.peers[0].Unsure
 			r.listen(20*time.Second, test.size, noon, test.peers...)
-			require.Equal(t, test.sure, r.Now().Sure(), "with %d of %d", 1+len(test.peers), test.size)
-			require.Equal(t, test.sure, r.Now().Passed() > noon+second)
+			require.Equal(t, test.proves || leap <= window/30, r.Now().Sure(), "with %d of %d", 1+len(test.peers), test.size)
+			require.Equal(t, test.proves, r.Now().Passed() > noon+21*second)
 		}
 	}
 }
@@ -338,10 +346,63 @@ func TestAFewGoOnAfterShortPausesButDestroyNothingByThem(t *testing.T) {
 		require.Greater(t, r.Now().Unproven, before+uint64(pause.Microseconds()))
 	}
 	require.False(t, goesOn(), "the pauses add up to more than half the grace")
+	r.Stamped(r.Now().Cluster + 2*second)
+	r.listen(2*time.Second, 5, noon, lost())
+	require.Zero(t, r.time(), "a client that was told the earlier ones does not vouch for them")
 
 	r.hear(5, noon, timed(noon, noon), timed(noon, noon))
 	require.Zero(t, r.Now().Unproven)
 	require.True(t, goesOn())
+}
+
+func TestOnlyAClientThatCountedThroughALongPauseLetsAFewGoOn(t *testing.T) {
+	for _, size := range []int{5, 11} {
+		r := running()
+		r.mono += time.Hour
+		for _, seq := range []uint64{0, noon + 5*second, noon + 2*hour, math.MaxUint64, noon + hour} {
+			r.listen(2*time.Second, size, noon, lost())
+			require.Zero(t, r.time())
+			r.Stamped(seq)
+			r.hear(size, noon, lost())
+		}
+		require.Equal(t, noon, r.time())
+		require.Greater(t, r.Now().Unproven, hour)
+	}
+}
+
+// Each node hears only nine others, which fill its panel.
+func TestARollCallReachesMostOfALargeCluster(t *testing.T) {
+	const size = 40
+	var all []*rig
+	for range size {
+		all = append(all, running())
+	}
+	run := func(linked int) (mostUnproven uint64) {
+		for range 10 * time.Second / step {
+			for i, r := range all[:linked] {
+				r.mono += step
+				r.Tick(r.mono, noon+uint64(r.mono.Microseconds()))
+				r.CallRoll(cluster.NodeID(i+1), nodes(size))
+			}
+			for i, r := range all[:linked] {
+				for k := 1; k <= 9; k++ {
+					peer := (i + k) % linked
+					r.Observe(cluster.NodeID(peer+1), all[peer].Read(), time.Millisecond)
+					roll := all[peer].RollFor(cluster.NodeID(i + 1))
+					encoded := codec.NewReader(roll.Append(nil))
+					r.TakeRoll(clock.ReadRoll(&encoded))
+				}
+				r.Adjust(nodes(size))
+				mostUnproven = max(mostUnproven, r.Now().Unproven)
+			}
+		}
+		return mostUnproven
+	}
+	require.Less(t, run(size), second/10)
+	require.Less(t, run(size/2+1), second/10)
+	require.Empty(t, all[0].asks(1, size))
+	require.Greater(t, run(size/2), second)
+	require.NotEmpty(t, all[0].asks(1, size))
 }
 
 func TestAGapIsBelievedAsFarAsTheClocksStillInsist(t *testing.T) {

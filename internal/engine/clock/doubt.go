@@ -84,9 +84,13 @@ func (c *Clock) lead() uint64 { return uint64(c.time() - c.proven) }
 
 // prove takes what a majority has reached. A node that is a little behind that catches up, as writes stamped by the others would wait for it.
 func (c *Clock) prove(heard *hearing) {
-	reached := c.bearOut(c.time(), heard.reached, heard.vouched).low
-	if reached != unbounded.low {
+	times := append(heard.reached, c.time())
+	reached := c.panel(times).low
+	if reached != unbounded.low && !c.rollStalled(2*rollOverdue) {
 		c.unchecked = 0
+	}
+	if c.roll.on {
+		reached = max(min(reached, c.roll.Borne+rollSlack), medianBounds(times, c.nodes).low)
 	}
 	if now := c.time(); c.sure && reached > now && reached <= now+tolerance {
 		c.offset += reached - now

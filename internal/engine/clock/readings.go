@@ -88,8 +88,6 @@ type sample struct {
 	// reached is its latest cluster time, however late that came. Our own clock has no part in it.
 	reached   int64
 	reachedAt time.Duration
-	// vouched means that it was sure of that time.
-	vouched bool
 }
 
 // Observe takes a peer's reading, which is at most so old. An age of 0 is not known.
@@ -98,7 +96,7 @@ func (c *Clock) Observe(peer cluster.NodeID, r Reading, age time.Duration) {
 		return
 	}
 	s, mono := c.samples[peer], c.mono.Microseconds()
-	s.reached, s.reachedAt, s.vouched = int64(r.Cluster), c.mono, r.isSure()
+	s.reached, s.reachedAt = int64(r.Cluster), c.mono
 	if age < c.maxAge() && (c.sure || age <= c.Lost()) {
 		c.Logged(r.Logged)
 		s.at, s.Reading, s.wall, s.cluster = c.mono, r, int64(r.Wall)-mono, int64(r.Cluster)-mono
@@ -121,8 +119,8 @@ func (c *Clock) within(at, life time.Duration) bool { return at != 0 && c.mono-a
 type hearing struct {
 	// all are the members' samples, and sure those with a time that they stand by, earliest first.
 	all, sure []sample
-	// walls has the offsets of their wall clocks and of ours, reached the times of all that have one, and vouched of those that are sure.
-	walls, reached, vouched []int64
+	// walls has the offsets of their wall clocks and of ours, and reached the times of all that have one.
+	walls, reached []int64
 	// nodes is the size of the largest map that anyone has. Ours may be from before the cluster grew.
 	nodes int
 	// median is that of so many wall clocks.
@@ -140,9 +138,6 @@ func (c *Clock) hear(nodes []cluster.Node) *hearing {
 		s := c.samples[node.ID]
 		if s.reached != 0 {
 			h.reached = append(h.reached, s.reached)
-		}
-		if s.vouched {
-			h.vouched = append(h.vouched, s.reached)
 		}
 		if c.within(s.reachedAt, sampleLife/2) {
 			recent++

@@ -10,7 +10,7 @@ import (
 // lose has the node find the time anew, as at its start. Its samples were measured against the clock that is in doubt.
 func (c *Clock) lose(mono time.Duration) {
 	if c.sure {
-		c.saved, c.leapt, c.slept = c.Save(), false, false
+		c.saved, c.leapt, c.slept, c.pausedBefore = c.Save(), false, false, c.paused
 		c.Logged(c.saved.Reached)
 	}
 	c.sure, c.wasAway = false, true
@@ -75,9 +75,13 @@ func (c *Clock) find(heard *hearing) {
 }
 
 // mayGoOn reports whether a few could do no harm with the node's time. Their pause may have been a leap, which would stay in
-// their shards' logs, so it must be within half the window's grace. In a large cluster they might go on to fill a panel, and prove it.
-func (c *Clock) mayGoOn() bool {
-	return !c.leapt || c.nodes <= panelSize && c.paused <= (c.window/30).Microseconds()
+// their shards' logs, so it must be within half the window's grace.
+func (c *Clock) mayGoOn() bool { return !c.leapt || c.paused <= (c.window/30).Microseconds() }
+
+// Stamped notes the seq of a call that comes while the node has lost the time. Its client has counted through
+// the pause on a clock of its own, and has not been told of a leap. That lets a few go on, but proves nothing.
+func (c *Clock) Stamped(seq uint64) {
+	c.paused = min(c.paused, c.pausedBefore+abs(c.time()-int64(min(seq, anyTime))))
 }
 
 func isTied(s sample) bool { return s.Gap.Tied }

@@ -174,7 +174,7 @@ func (c *Core) sendPackets() {
 	slices.Sort(to)
 	for _, node := range slices.Compact(to) {
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
-		heartbeat.Clock = c.clock.Read()
+		heartbeat.Clock, heartbeat.Roll = c.clock.Read(), c.clock.RollFor(node)
 		heartbeat.Format, heartbeat.Retired = c.layout.Formats.InUse, c.layout.Retired
 		packet := wire.Pack(node, &heartbeat, c.outboxes)
 		c.peers.Sent(node, len(packet))

@@ -23,6 +23,9 @@ func (c *Core) adjustClock() {
 	if c.Ready() == nil {
 		c.clock.Rejoined()
 	}
+	if c.layout.Formats.InUse >= cluster.AuditedFormat {
+		c.clock.CallRoll(c.config.Self, nodes)
+	}
 	c.clock.Adjust(nodes)
 	c.now = c.clock.Now()
 	c.clock.ToAsk(c.config.Self, nodes, c.peers.Suspect)

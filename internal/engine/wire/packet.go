@@ -23,6 +23,7 @@ const (
 	suspectNote
 	clockNote
 	retiredNote
+	rollNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -139,6 +140,9 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if caveats := &h.Clock.Caveats; *caveats != (clock.Caveats{}) {
 		buf = caveats.Append(append(buf, clockNote))
 	}
+	if h.Roll.Called != 0 {
+		buf = h.Roll.Append(append(buf, rollNote))
+	}
 	return buf
 }
 
@@ -191,6 +195,8 @@ func Unpack(data []byte) (Packet, error) {
 			h.Retired = true
 		case part == clockNote:
 			h.Clock.Caveats = clock.ReadCaveats(&r)
+		case part == rollNote:
+			h.Roll = clock.ReadRoll(&r)
 		default:
 			r.Fail()
 		}

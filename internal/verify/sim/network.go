@@ -7,7 +7,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
-const maxNodes = 9
+const maxNodes = 11
 
 // network is the links between machines, by the ids of sender and receiver.
 type network [maxNodes + 1][maxNodes + 1]link

@@ -19,7 +19,7 @@ func (s script) appliesWithin(m *machine, limit time.Duration) {
 
 // ownerDiesDuringAMove sends the shard to three nodes that do not get it for a long while.
 func ownerDiesDuringAMove(t *testing.T, limit time.Duration, holdUp func(script, *machine)) {
-	shape := calmShape(maxNodes)
+	shape := calmShape(9)
 	tellOn(t, shape, func(s script) {
 		owner, _, _ := s.cast()
 		others := s.others()

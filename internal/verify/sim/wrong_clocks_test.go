@@ -83,22 +83,68 @@ func TestCutOffOwnersClocksGoWrongTogether(t *testing.T) {
 	}
 }
 
+// Five of eleven are enough for a panel.
+func TestCutOffPanelsClocksGoWrongTogether(t *testing.T) {
+	for name, spoil := range map[string]func(script, *machine){
+		"slew": func(_ script, m *machine) { m.slew(1.1) },
+		"small leaps": func(s script, m *machine) {
+			for i := range time.Duration(20) {
+				s.after(i*time.Second, func() { m.leap(time.Second/4, false) })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 11, func(s script) {
+				owner, first, second := s.cast()
+				s.applyFor(owner, 42*time.Second)
+				for _, m := range append(s.others()[:3], owner, first) {
+					spoil(s, m)
+					for _, other := range append(s.others()[3:], second) {
+						s.cut(other, m, 40*time.Second)
+						s.cut(m, other, 40*time.Second)
+					}
+				}
+				s.runFor(39500 * time.Millisecond)
+				s.Nil(s.read(owner).GetNotFound())
+			})
+		})
+	}
+}
+
 // The two that are left of five hold the shard's majority.
 func TestLastOwnersArePausedTogether(t *testing.T) {
-	shape := calmShape(5)
-	shape.window = 2 * time.Minute
-	tellOn(t, shape, func(s script) {
-		owner, first, second := s.cast()
-		for _, m := range append(s.others(), second) {
-			m.stop(killed)
-		}
-		s.runFor(4 * time.Second)
-		owner.process.pause(3 * time.Second)
-		first.process.pause(3 * time.Second)
-		s.runFor(5 * time.Second)
-		s.appliesWithin(owner, 3*time.Second)
-		s.startAll()
-	})
+	for name, nodes := range map[string]int{"small": 5, "large": 11} {
+		t.Run(name, func(t *testing.T) {
+			shape := calmShape(nodes)
+			shape.window = 2 * time.Minute
+			tellOn(t, shape, func(s script) {
+				owner, first, second := s.cast()
+				for _, m := range append(s.others(), second) {
+					m.stop(killed)
+				}
+				s.runFor(4 * time.Second)
+				for _, pause := range []time.Duration{3 * time.Second, time.Minute} {
+					owner.process.pause(pause)
+					first.process.pause(pause)
+					s.runFor(pause + 2*time.Second)
+					s.Equal(pause < time.Minute, owner.process.core.Now().Sure(), "a long one needs a client's word")
+					s.appliesOnTrueTime(owner, 7*time.Second)
+				}
+				s.startAll()
+			})
+		})
+	}
+}
+
+// appliesOnTrueTime demands that the write of a client that has kept the time is applied soon.
+func (s script) appliesOnTrueTime(m *machine, limit time.Duration) {
+	c := s.newClient()
+	c.offset = epoch
+	wr := c.draft(s.keys[0])
+	for end := s.now + limit; wr.recorded == nil; s.runFor(200 * time.Millisecond) {
+		s.Less(s.now, end)
+		s.submitWrite(m, wr)
+	}
 }
 
 func TestOneOfTwoIsSuspended(t *testing.T) {
