@@ -40,8 +40,8 @@ func (t *transfer) sendRecords() error {
 	prefix := []byte(t.query("prefix"))
 	return t.withSnapshot(id, source(id), func(summary shard.Summary, snapshot state.Snapshot) error {
 		out := t.stream()
-		due := now.Due(summary.Times.Time)
 		err := t.node.store.Scan(snapshot, t.query("after"), func(key, head []byte) error {
+			due := now.Due(record.DeadlineSetAt(head), summary.Times.Time)
 			if !bytes.HasPrefix(key, prefix) || entry.IsPrivate(key) || record.Expired(head, due) {
 				// An empty message for each keeps a search for a rare prefix paced, and its reader patient.
 				return out.Message(nil)

@@ -16,6 +16,7 @@ const (
 	// AuditedFormat is the first that 1.0.0 cannot read. It adds:
 	//   - to heartbeats, how far their clock readings can be trusted and a large cluster's roll call, and to the shared log, notes of the time;
 	//   - to a shard's list of refused follow-ups, places beyond its ring;
+	//   - to a record's deadline, when it was set;
 	//   - to a forwarded call, who sent it;
 	//   - to a shard's summary, the lineage that it was restored or recovered from;
 	//   - to the map and to every packet, whether the cluster is retired;

@@ -80,7 +80,8 @@ type Clock struct {
 	stumbledAt, steadyAt time.Duration
 	gap                  Gap
 	doubt                Doubt
-	witnessed            uint64
+	// believed is Saved's.
+	believed uint64
 	// saved is from when the node was last sure, in this run or an earlier one.
 	saved Saved
 	// missed is the offset that others may have gone on with while the node was away, or 0. That is still to be worked out while wasAway is set.
@@ -106,7 +107,7 @@ type Clock struct {
 // New returns a clock that does not know the time yet.
 func New(window time.Duration, saved Saved) *Clock {
 	return &Clock{
-		window: window, logged: saved.Reached, saved: saved, witnessed: saved.Witnessed, ahead: saved.Ahead,
+		window: window, logged: saved.Reached, saved: saved, believed: max(saved.Believed, saved.Witnessed), ahead: saved.Ahead,
 		lostAt: -1, samples: make(map[cluster.NodeID]sample),
 	}
 }
@@ -136,10 +137,7 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 
 func (c *Clock) publish() {
 	c.last = Now{Cluster: uint64(c.time()), Doubt: c.doubt.with(c.lead())}
-	c.witnessed = max(c.witnessed, c.last.Cluster-min(c.last.Cluster, c.last.Unproven))
-	if c.last.Refuted != 0 {
-		c.witnessed = min(c.witnessed, c.last.Unrefuted(c.last.Cluster))
-	}
+	c.believed = max(c.believed, c.last.Cluster-min(c.last.Cluster, c.last.Unproven))
 }
 
 // Now returns the present moment.

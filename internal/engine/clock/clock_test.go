@@ -421,19 +421,40 @@ func TestAGapIsBelievedAsFarAsTheClocksStillInsist(t *testing.T) {
 	require.InDelta(t, noon+hour+uint64(r.mono.Microseconds()), r.Save().Witnessed, 1e6)
 }
 
-func TestWitnessedGoesBackOnlyByARefutedGap(t *testing.T) {
+func TestWitnessedNeverGoesBack(t *testing.T) {
 	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
-	r.listen(time.Minute, 1, noon+400*second)
-	require.InDelta(t, noon+460*second, r.Witnessed(), 2e6)
+	r.listen(40*time.Second, 1, noon+400*second)
+	require.InDelta(t, noon+40*second, r.Witnessed(), 2e6)
+	r.listen(20*time.Second, 1, noon+400*second)
+	seen := r.Witnessed()
+	require.InDelta(t, noon+460*second, seen, 2e6)
 
-	r.mono += 3 * time.Second
-	r.hear(3, noon+400*second)
-	require.True(t, r.Now().Stale)
-	require.InDelta(t, noon+460*second, r.Witnessed(), 2e6)
-
-	r.listen(7*time.Second, 1, noon+400*second)
 	r.listen(time.Second, 1, noon-hour)
-	require.InDelta(t, noon+71*second, r.Witnessed(), 2e6)
+	require.GreaterOrEqual(t, r.Witnessed(), seen)
+	require.GreaterOrEqual(t, r.restarted(t).Witnessed(), seen)
+
+	late := starting(clock.Saved{})
+	late.hear(2, noon-hour, r.Read())
+	require.GreaterOrEqual(t, late.Witnessed(), seen)
+}
+
+func TestAGapThatWasBelievedWaitsNoMore(t *testing.T) {
+	const outage = 80 * second
+	right, slow := wall(noon+outage), wall(noon-hour)
+	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+	r.listen(12*time.Second, 5, noon+outage, slow, slow, right, right)
+	require.Zero(t, r.Now().Waiting)
+	r.listen(5*time.Second, 5, noon+outage, slow, slow, right)
+	require.Zero(t, r.Now().Waiting, "the clocks that are left are tied")
+	r.listen(5*time.Second, 5, noon+outage)
+	require.Zero(t, r.Now().Waiting, "too few are heard")
+
+	r = r.restarted(t)
+	r.listen(step, 1, noon+outage+30*second)
+	require.Less(t, r.Now().Waiting, 12*second, "only the second outage is in doubt")
+	r.listen(2*time.Second, 1, noon+outage+30*second)
+	require.Zero(t, r.Now().Waiting)
+	require.Greater(t, r.Now().Recent, outage)
 }
 
 // restarted returns the clock of the node's next run.
@@ -499,7 +520,7 @@ func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
 }
 
 func TestCaveatsReadBack(t *testing.T) {
-	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Witnessed: noon, Gap: clock.Gap{Length: 9, End: 11, Skipped: 3}}
+	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2, Skipped: 3}}
 	r := codec.NewReader(want.Append(nil))
 	require.Equal(t, want, clock.ReadCaveats(&r))
 }

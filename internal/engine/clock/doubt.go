@@ -14,14 +14,16 @@ import (
 const (
 	// slewing is the part of its time that a monotonic clock may gain. Linux lets a time daemon add a tenth.
 	slewing = 8
-	// Ids and records wait for this part of a gap, in case it is refuted, but for MaxTrial at most. A write that waits with them keeps its id, in the default window.
-	trial, MaxTrial = 8, 10 * time.Minute
+	// Ids and records wait for this part of a gap, in case it is refuted, but for maxTrial at most. A write that waits with them keeps its id, in the default window.
+	trial, maxTrial = 8, 10 * time.Minute
 )
 
 // Gap is a stretch of cluster time that no running node witnessed.
 type Gap struct {
 	// Length is in µs, and End is the cluster time at which it last grew.
 	Length, End int64
+	// Believed is the part that most wall clocks bore out after its wait. Only their denial puts that in doubt again.
+	Believed int64
 	// Tied means that the wall clocks disagreed on its length, so it may be too short.
 	Tied bool
 	// Skipped is the part that running nodes jumped over. Ids that they had stamped did not age by it.
@@ -59,17 +61,13 @@ func (n Now) Passed() uint64 { return n.Cluster - min(n.Cluster, max(n.Unproven,
 // Unrefuted returns the part of a shard's time that may have passed.
 func (n Now) Unrefuted(shardTime uint64) uint64 { return shardTime - min(shardTime, n.Refuted) }
 
-// Due returns the part of a shard's time by which records may be erased. It has passed, as nearly as owners agree.
-func (n Now) Due(shardTime uint64) uint64 {
-	return min(n.Unrefuted(shardTime), n.Cluster+tolerance-min(n.Cluster, n.Unproven))
-}
-
-// DueSince is Due for a deadline that was set at a shard's time. No gap before that has shortened the record's life.
-func (n Now) DueSince(set, shardTime uint64) uint64 {
+// Due returns the part of a shard's time by which a record may be erased. It has passed, as nearly as owners agree.
+// Set is the shard's time when the deadline was set, or 0 if that is not known. No gap before then has shortened the record's life.
+func (n Now) Due(set, shardTime uint64) uint64 {
 	if set >= n.Resumed {
 		n.Unproven -= n.Waiting
 	}
-	return n.Due(shardTime)
+	return min(n.Unrefuted(shardTime), n.Cluster+tolerance-min(n.Cluster, n.Unproven))
 }
 
 // surely returns how much of the time between two rounds has passed, in µs. A long one may have been a leap.
@@ -115,20 +113,21 @@ func (c *Clock) weighGap(heard *hearing) {
 	}
 	walls, ran := c.panel(heard.walls), c.proven-c.gap.End
 	beyond := func(wall int64) int64 { return min(max(c.offset-wall, 0), c.gap.Length) }
-	unproven := c.gap.Length
-	if walls.exist() && ran >= min(c.gap.Length/trial, MaxTrial.Microseconds()) {
-		unproven = beyond(walls.low)
+	if walls.exist() && ran >= min((c.gap.Length-c.gap.Believed)/trial, maxTrial.Microseconds()) {
+		c.gap.Believed = max(c.gap.Believed, c.gap.Length-beyond(walls.low))
 	}
 	if walls.exist() && beyond(walls.high) > tolerance {
 		c.doubt.Refuted = uint64(beyond(walls.high))
+		c.gap.Believed = min(c.gap.Believed, c.gap.Length-beyond(walls.high))
 	}
+	unproven := c.gap.Length - c.gap.Believed
 	c.doubt.Unproven, c.doubt.Waiting, c.doubt.Resumed = uint64(unproven), uint64(unproven), uint64(c.gap.End)
 
 	switch {
 	case ran < (c.window + c.window/15).Microseconds():
 		c.doubt.Recent, c.doubt.Skipped = uint64(c.gap.Length), uint64(c.gap.Skipped)
 	case unproven > hearsay:
-		c.gap.Length, c.gap.Skipped = unproven, 0
+		c.gap.Length, c.gap.Believed, c.gap.Skipped = unproven, 0, 0
 	default:
 		c.gap = Gap{Tied: c.gap.Tied}
 	}
@@ -138,6 +137,8 @@ func (c *Clock) weighGap(heard *hearing) {
 type Saved struct {
 	// Reached is a time that the cluster has had. Witnessed is one that has surely passed, or 0 if none is known.
 	Reached, Witnessed uint64
+	// Believed is the latest time that was ever taken to have passed, in a gap or not.
+	Believed uint64
 	// Ahead is how far the cluster's time may have been ahead of most wall clocks, if that is more than they usually differ.
 	Ahead uint64
 }
@@ -147,29 +148,24 @@ func (c *Clock) Save() Saved {
 	if !c.sure {
 		return c.saved
 	}
-	return Saved{Reached: uint64(c.proven), Witnessed: uint64(c.proven - c.gap.Length), Ahead: c.ahead}
+	return Saved{Reached: uint64(c.proven), Witnessed: uint64(c.proven - c.gap.Length), Believed: c.believed, Ahead: c.ahead}
 }
 
-// Witnessed returns a time that has surely passed, even if the node does not know the present one. It may be 0.
-// It goes back only by a gap that was believed, and that most wall clocks now deny.
-func (c *Clock) Witnessed() uint64 { return c.witnessed }
+// Witnessed returns the latest time that was ever taken to have passed, even if the node does not know the present one. It may be 0.
+// It never goes back, not even by a gap that was believed and is now denied: that may as well be clocks that were stepped back.
+func (c *Clock) Witnessed() uint64 { return c.believed }
 
 // Append appends the encoding to buf.
 func (s Saved) Append(buf []byte) []byte {
 	buf = codec.AppendUint(codec.AppendUint(buf, s.Reached), s.Reached-s.Witnessed)
-	if s.Ahead != 0 {
-		buf = codec.AppendUint(buf, s.Ahead)
-	}
-	return buf
+	return codec.AppendUint(codec.AppendUint(buf, s.Ahead), max(s.Believed, s.Witnessed)-s.Witnessed)
 }
 
 // Replay takes in what Append wrote later.
 func (s *Saved) Replay(data []byte) error {
 	r := codec.NewReader(data)
 	s.Reached = r.Uint()
-	s.Witnessed, s.Ahead = s.Reached-r.Uint(), 0
-	if r.More() {
-		s.Ahead = r.Uint()
-	}
+	s.Witnessed, s.Ahead = s.Reached-r.Uint(), r.Uint()
+	s.Believed = s.Witnessed + r.Uint()
 	return r.Err()
 }

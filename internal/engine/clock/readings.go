@@ -41,6 +41,8 @@ type Caveats struct {
 	// Lead is how far its cluster time may be ahead, in milliseconds, if that is more than between any two heartbeats.
 	Lead uint64
 	Gap  Gap
+	// Believed is Saved's. It comes from a node that has a gap, or is not sure of the time.
+	Believed uint64
 	// These come from a node that is not sure of the time. Nodes is how many are in its map.
 	Nodes     int
 	Witnessed uint64
@@ -49,7 +51,7 @@ type Caveats struct {
 // Append appends the caveats' encoding to buf.
 func (c *Caveats) Append(buf []byte) []byte {
 	buf = codec.AppendBool(codec.AppendBool(buf, c.Unsure), c.Gap.Tied)
-	for _, n := range [...]uint64{uint64(c.Nodes), c.Lead, c.Witnessed, uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Skipped)} {
+	for _, n := range [...]uint64{uint64(c.Nodes), c.Lead, c.Witnessed, c.Believed, uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Skipped), uint64(c.Gap.Believed)} {
 		buf = codec.AppendUint(buf, n)
 	}
 	return buf
@@ -58,8 +60,8 @@ func (c *Caveats) Append(buf []byte) []byte {
 // ReadCaveats reads what Append wrote.
 func ReadCaveats(r *codec.Reader) (c Caveats) {
 	c.Unsure, c.Gap.Tied = r.Bool(), r.Bool()
-	c.Nodes, c.Lead, c.Witnessed = int(cluster.NodeID(r.Uint())), r.Uint(), r.Uint()
-	c.Gap.Length, c.Gap.End, c.Gap.Skipped = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
+	c.Nodes, c.Lead, c.Witnessed, c.Believed = int(cluster.NodeID(r.Uint())), r.Uint(), r.Uint(), r.Uint()
+	c.Gap.Length, c.Gap.End, c.Gap.Skipped, c.Gap.Believed = int64(r.Uint()), int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	return c
 }
 
@@ -70,10 +72,13 @@ func (c *Clock) Read() Reading {
 		r.Cluster = uint64(c.time())
 	}
 	if !c.sure {
-		r.Caveats = Caveats{Unsure: c.known, Nodes: c.nodes, Witnessed: c.saved.Witnessed}
+		r.Caveats = Caveats{Unsure: c.known, Nodes: c.nodes, Witnessed: c.saved.Witnessed, Believed: c.believed}
 		return r
 	}
-	if r.Gap = c.gap; c.lead() > usualLead {
+	if r.Gap = c.gap; c.gap.Length != 0 {
+		r.Believed = c.believed
+	}
+	if c.lead() > usualLead {
 		r.Lead = c.lead() / 1000
 	}
 	return r

@@ -98,7 +98,7 @@ func (c *Clock) adopt(s sample) {
 
 // follow takes a peer's time, and its doubts with it.
 func (c *Clock) follow(s sample) {
-	c.offset, c.gap = s.cluster, s.Gap
+	c.offset, c.gap, c.believed = s.cluster, s.Gap, max(c.believed, s.Believed)
 	c.proven = c.time() - int64(s.Lead)*1000
 }
 
@@ -140,10 +140,11 @@ func (c *Clock) takeFromWalls(heard *hearing) {
 
 	witnessed := c.saved.Witnessed
 	for _, s := range heard.all {
-		witnessed = max(witnessed, s.Witnessed)
+		witnessed, c.believed = max(witnessed, s.Witnessed), max(c.believed, s.Believed)
 	}
 	if witnessed != 0 && int64(witnessed) < c.proven {
 		c.gap.Length, c.gap.End = c.proven-int64(witnessed), c.proven
+		c.gap.Believed = min(max(int64(c.believed)-int64(witnessed), 0), c.gap.Length)
 	}
 }
 

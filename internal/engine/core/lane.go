@@ -105,6 +105,7 @@ func (l *lane) takeConditions() {
 	l.shards.Map, l.routes.Map = c.layout, c.layout
 	l.shards.Owners.Closed = c.layout.Restoring() || c.layout.Retired
 	l.shards.Owners.NotesEnds = c.layout.Formats.InUse >= cluster.AuditedFormat
+	l.shards.Owners.DateDeadlines(c.layout.Formats.InUse >= cluster.AuditedFormat)
 	l.shards.Owners.MaySpill = c.layout.Formats.InUse >= cluster.AuditedFormat
 	l.shards.Caution = c.standing.caution
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving

@@ -81,6 +81,9 @@ type Env struct {
 	then        [api.MaxFollowUps][]byte
 }
 
+// DateDeadlines says whether the format lets a head tell when its deadline was set.
+func (env *Env) DateDeadlines(dates bool) { env.evaluator.Dates = dates }
+
 // Stats count what owners have done.
 type Stats struct {
 	Decided    uint64

@@ -15,24 +15,27 @@ import (
 // record, or when its patrol finds it. Only an erasure makes a record read as gone.
 // It cannot be undone, so it waits for as long as that time is in doubt, and so do the record's calls.
 
-const patrolPeriod = 5 * time.Second
+const (
+	patrolPeriod = 5 * time.Second
+	// lookBack is more than a deadline takes to reach the store's list.
+	lookBack = 30 * time.Second
+)
 
 // patrol walks through the deadlines that have passed, a page at a time.
 type patrol struct {
 	next    time.Duration
 	after   state.Deadline
 	reading bool
+	// reached is the time up to which the last whole walk went.
+	reached uint64
 }
 
 // hasExpired reports whether a record's deadline has surely passed.
-func (o *Owner) hasExpired(key, head []byte) bool {
-	if !record.Marked(head) {
-		return false
-	}
-	return record.Expired(head, o.due()) || len(o.witnessed) > 0 && o.livedOut(state.Deadline{At: record.ExpiresAt(head), Key: string(key)})
+func (o *Owner) hasExpired(head []byte) bool {
+	return record.Marked(head) && record.Expired(head, o.due(record.DeadlineSetAt(head)))
 }
 
-func (o *Owner) due() uint64 { return o.env.Now.Due(o.times().Time) }
+func (o *Owner) due(set uint64) uint64 { return o.env.Now.Due(set, o.times().Time) }
 
 // mayHaveExpired also holds if only a time that is in doubt says so.
 func (o *Owner) mayHaveExpired(head []byte) bool {
@@ -56,7 +59,7 @@ func deadlineInDoubt() *api.Answer {
 
 // eraseIfExpired logs the erasure of a record whose time is up.
 func (o *Owner) eraseIfExpired(h *head) {
-	if o.hasExpired(h.key, h.latest) {
+	if o.hasExpired(h.latest) {
 		o.erase(h, record.Erasure(h.latest))
 	}
 }
@@ -75,13 +78,12 @@ func (o *Owner) patrolDeadlines() {
 		return
 	}
 	p.reading = true
-	if o.env.Now.Waiting == 0 {
-		o.witnessed = nil
-	}
-	after, surely := p.after, o.due()
-	now := surely
-	if len(o.witnessed) > 0 {
-		now = o.env.Now.Unrefuted(o.times().Time)
+	// While an outage is in doubt, so are the deadlines after surely, unless they were set since. Only a
+	// head tells that, and most will be old, so those that earlier walks have read are left out.
+	after, surely, now := p.after, o.due(0), o.due(o.env.Now.Resumed)
+	lately := max(o.env.Now.Resumed, p.reached-min(p.reached, uint64(lookBack.Microseconds())))
+	if after.At > surely && after.At < lately {
+		after = state.Deadline{At: lately}
 	}
 	var due []state.Deadline
 	read := func(store state.Reader) (err error) {
@@ -89,13 +91,14 @@ func (o *Owner) patrolDeadlines() {
 		return err
 	}
 	o.load(read, func() {
-		*p = patrol{next: o.env.Now.Mono + patrolPeriod}
 		if o.env.Limits.Reached(limit.PatrolRecords, len(due)) {
-			*p = patrol{after: due[page-1]}
+			*p = patrol{after: due[page-1], reached: p.reached}
+		} else {
+			*p = patrol{next: o.env.Now.Mono + patrolPeriod, reached: now}
 		}
 		// The store's list is as old as its last checkpoint, so only the head can tell.
 		for _, d := range due {
-			if d.At > surely && !o.livedOut(d) {
+			if d.At > surely && d.At < lately {
 				continue
 			}
 			if head, ok := o.head(d.Key); ok {

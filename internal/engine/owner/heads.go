@@ -153,7 +153,6 @@ func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 		o.env.noteCreated(h.id)
 	}
 
-	deadline := record.ExpiresAt(h.latest)
 	if o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest)) {
 		h.latest, logged = effect.ApplyTo(h.latest), effect.Patch
 	} else {
@@ -162,7 +161,6 @@ func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 	}
 	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)
 	o.applied.Expiring = o.applied.Expiring || record.Marked(logged)
-	o.witness(h, deadline)
 	return logged
 }
 

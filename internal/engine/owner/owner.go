@@ -77,8 +77,6 @@ type Owner struct {
 	inheritedUntil uint64
 
 	patrol patrol
-	// witnessed has the deadlines that were set while an outage was in doubt, and the shard's time then.
-	witnessed map[state.Deadline]uint64
 	// followUps is nil while the shard has had nothing to do with any.
 	followUps *followUps
 }

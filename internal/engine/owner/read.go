@@ -117,7 +117,7 @@ func (o *Owner) readRecord(t *task) {
 		return
 	}
 	switch applied := o.appliedHead(head); {
-	case o.hasExpired(head.key, applied):
+	case o.hasExpired(applied):
 		// Only this owner's clock says so, until the erasure has committed.
 		o.eraseIfExpired(head)
 		open := o.open()

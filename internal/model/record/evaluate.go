@@ -29,8 +29,11 @@ type Effect struct {
 // ApplyTo is Apply for the head that the effect was worked out on.
 func (e *Effect) ApplyTo(head []byte) []byte { return apply(head, e.Patch, e.firstAt) }
 
-// Evaluator works out effects. It only holds scratch space, for one goroutine.
+// Evaluator works out effects. It holds scratch space, for one goroutine.
 type Evaluator struct {
+	// Dates means that the format lets a head say when its deadline was set.
+	Dates bool
+
 	// old has the head's fields, and next is the offset of the one after the last that was found.
 	old  []byte
 	next int
@@ -64,7 +67,7 @@ func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, er
 	e.next, e.had, e.added, e.effect.firstAt = 0, -1, 0, 0
 	e.effect.Ended = nil
 	e.answer.begin()
-	expiresAt, expires, deletes := ExpiresAt(head), false, false
+	ttl, expires, deletes := uint64(0), false, false
 	op := &e.op
 	for r := codec.NewReader(ops); r.More(); {
 		var err error
@@ -81,8 +84,8 @@ func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, er
 			e.delete(op)
 			deletes = true
 		case operation.Expire:
-			expiresAt, expires = deadline(op.TTLSeconds, now), true
-			e.answer.addNumber(resultExpiresAt, expiresAt)
+			ttl, expires = op.TTLSeconds, true
+			e.answer.addNumber(resultExpiresAt, deadline(ttl, now))
 		}
 		if err != nil {
 			return nil, err
@@ -95,7 +98,14 @@ func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, er
 		e.effect = Effect{Answer: e.answer, Ended: e.effect.Ended}
 		return &e.effect, nil
 	}
-	e.patch = AppendExpiry(e.patch[:0], ExpiresAt(head), expiresAt)
+	switch {
+	case !expires:
+		e.patch = keepExpiry(e.patch[:0], head)
+	case e.Dates && ttl != 0:
+		e.patch = appendDated(e.patch[:0], deadline(ttl, now), ttl)
+	default:
+		e.patch = AppendExpiry(e.patch[:0], ExpiresAt(head), deadline(ttl, now))
+	}
 	e.patch = appendFields(append(e.patch, patchMark), e.fields)
 	if deletes {
 		e.patch = without(Under(e.patch, head), e.fields)

@@ -9,20 +9,25 @@ import (
 // The head of a record with a time to live starts with expiryMark and the
 // deadline. The write that clears a deadline leaves the mark with a deadline of
 // 0, which tells the store to forget the old one. Other heads pay nothing.
+//
+// After datedMark, the deadline is followed by the seconds that were given to live, and so tells when it was set.
 const (
-	expiryMark = byte(history) + 1
-	expirySize = 1 + 8
+	expiryMark, datedMark = byte(history) + 1, byte(notedHistory) + 1
+	expirySize, datedSize = 1 + 8, 1 + 8 + 4
 )
 
 var errNoRecord = errors.New("there is no record to give a time to live")
 
 // Marked reports whether the write that made head may have set or cleared a deadline.
-func Marked(head []byte) bool { return len(head) >= expirySize && head[0] == expiryMark }
+func Marked(head []byte) bool { return expirySpan(head) != 0 }
 
 // expirySpan returns how many bytes at the start of head are its mark and deadline.
 func expirySpan(head []byte) int {
-	if Marked(head) {
+	switch {
+	case len(head) >= expirySize && head[0] == expiryMark:
 		return expirySize
+	case len(head) >= datedSize && head[0] == datedMark:
+		return datedSize
 	}
 	return 0
 }
@@ -41,12 +46,32 @@ func Expired(head []byte, now uint64) bool {
 	return at != 0 && at <= now
 }
 
+// DeadlineSetAt returns the shard time at which a record's deadline was set, or 0 if its head does not tell.
+func DeadlineSetAt(head []byte) uint64 {
+	if expirySpan(head) != datedSize {
+		return 0
+	}
+	return ExpiresAt(head) - deadline(uint64(binary.LittleEndian.Uint32(head[expirySize:])), 0)
+}
+
 // AppendExpiry starts a head that replaces one with the deadline was.
 func AppendExpiry(buf []byte, was, is uint64) []byte {
 	if was == 0 && is == 0 {
 		return buf
 	}
 	return binary.LittleEndian.AppendUint64(append(buf, expiryMark), is)
+}
+
+func appendDated(buf []byte, is, ttlSeconds uint64) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(append(buf, datedMark), is), uint32(ttlSeconds))
+}
+
+// keepExpiry starts a head that has the deadline of the one that it replaces.
+func keepExpiry(buf, head []byte) []byte {
+	if ExpiresAt(head) == 0 {
+		return buf
+	}
+	return append(buf, head[:expirySpan(head)]...)
 }
 
 func deadline(ttlSeconds, now uint64) uint64 {

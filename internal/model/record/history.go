@@ -86,6 +86,6 @@ func Erasure(head []byte) *Effect {
 func Incarnate(head []byte, name string, incarnation, lineage uint64) []byte {
 	f := decodeField(head, codec.View(name))
 	f.notes.incarnation, f.notes.lineage = incarnation, lineage
-	patch := AppendExpiry(nil, ExpiresAt(head), ExpiresAt(head))
+	patch := keepExpiry(nil, head)
 	return f.appendNoted(append(patch, patchMark))
 }

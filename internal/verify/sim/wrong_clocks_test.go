@@ -270,7 +270,7 @@ func TestOrdinaryOutageEndsByItself(t *testing.T) {
 
 func TestADeadlineSetAfterAnOutageDoesNotWaitForIt(t *testing.T) {
 	tell(t, 3, func(s script) {
-		owner, _, _ := s.cast()
+		owner, follower, _ := s.cast()
 		s.cutPower()
 		s.runFor(10 * time.Minute)
 		s.startAll()
@@ -279,6 +279,14 @@ func TestADeadlineSetAfterAnOutageDoesNotWaitForIt(t *testing.T) {
 		s.applyFor(owner, 2*time.Second)
 		s.runFor(2500 * time.Millisecond)
 		s.NotNil(s.read(owner).GetNotFound())
+
+		// So does one whose shard has changed owner.
+		s.applyFor(owner, 5*time.Second)
+		owner.stop(killed)
+		s.runFor(5500 * time.Millisecond)
+		s.NotNil(s.read(follower).GetNotFound())
+		owner.start()
+		s.rest()
 
 		// One that nobody asks for goes too.
 		s.applyFor(owner, 2*time.Second)
