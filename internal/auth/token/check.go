@@ -82,6 +82,9 @@ func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
 	case (expired || early) && !c.KnowsTime():
 		// Only this node says so, and another node may take the token.
 		return api.Refusal(api.Cause_NOT_SERVING, "this node is starting, and can't yet tell whether the token's times are good")
+	case expired && earlier.Before(g.Expires):
+		return unauthenticated("the token expired at %s by cluster time, which is %v ahead of the nodes' clocks: a new one must last longer than that",
+			g.Expires.UTC().Format(time.RFC3339), readOr(c.Witnessed, now).Sub(earlier).Round(time.Second))
 	case expired:
 		return unauthenticated("the token expired at %s", g.Expires.UTC().Format(time.RFC3339))
 	case early:

@@ -3,8 +3,10 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 )
 
 func expireOp(seconds uint32) *api.Op {
@@ -43,43 +45,76 @@ func (w *world) recordErasure(l *ledger, e *loggedEntry, key string) {
 	l.records[key] = &model{began: l.written, earlier: old}
 }
 
+// deadline returns a record's, or 0, and the shard's time when it was set.
+func (w *world) deadline(key string) (at, set uint64) {
+	if isFeed(key) {
+		v := w.feed(key).latest()
+		return v.expiresAt, v.expirySet
+	}
+	if m := w.ledgerOf(key).record(key); len(m.events) > 0 {
+		return m.expiresAt(), m.events[len(m.events)-1].expirySet
+	}
+	return 0, 0
+}
+
 // unerased demands that the records with a deadline go, though nobody asks for them.
 func (w *world) unerased() error {
-	if w.deadlinesInDoubt() {
-		return nil
-	}
-	for _, key := range w.keys {
-		if w.ledgerOf(key).record(key).expiresAt() != 0 {
-			return fmt.Errorf("%s has not been erased", key)
-		}
-	}
-	for _, key := range feedKeys {
-		if w.feed(key).latest().expiresAt != 0 {
+	for _, key := range slices.Concat(w.keys, feedKeys) {
+		if at, _ := w.deadline(key); at != 0 && !w.mayWait(key) && !w.mayLiveOn(key) {
 			return fmt.Errorf("%s has not been erased", key)
 		}
 	}
 	return nil
 }
 
-// deadlinesInDoubt reports whether a jump of cluster time, by most wall clocks, has left them so for longer than a run lasts.
-func (w *world) deadlinesInDoubt() bool {
-	return w.time.mostOff && slices.ContainsFunc(w.machines, func(m *machine) bool {
-		return m.process != nil && m.process.core.Now().Unproven > uint64(mendTime.Microseconds())
-	})
-}
-
-// mayWait reports whether writes to a key may have to wait for that.
-func (w *world) mayWait(key string) bool {
-	if isFeed(key) {
-		return w.feed(key).latest().expiresAt != 0 && w.deadlinesInDoubt()
+// ownersTime returns what the owner of a key makes of the time, or nothing.
+func (w *world) ownersTime(key string) clock.Now {
+	if m := w.owner(w.ledgerOf(key).shard); m != nil {
+		return m.process.core.Now()
 	}
-	return w.ledgerOf(key).record(key).expiresAt() != 0 && w.deadlinesInDoubt()
+	return clock.Now{}
 }
 
-// linesMayWait reports whether follow-ups for a shard may have to wait, as one for such a key holds up those behind it.
-func (w *world) linesMayWait(target *ledger) bool {
-	waits := func(key string) bool { return w.ledgerOf(key) == target && w.mayWait(key) }
-	return slices.ContainsFunc(w.keys, waits) || w.shape.feeds > 0 && slices.ContainsFunc(feedKeys, waits)
+// endedByJump reports whether the life of a record or an id began before a jump that most wall clocks caused, and has ended since.
+// It then waits, for longer than a run lasts. The owner's word must bear that out, but is never enough.
+func (w *world) endedByJump(key string, began, end uint64) bool {
+	now := w.ownersTime(key)
+	return w.time.jumped > mendTime && w.now < w.time.resumedAt+min(w.time.jumped/8, 10*time.Minute) &&
+		began < w.time.resumed && end <= now.Unrefuted(w.frontier()) && now.Unproven-now.Refuted > uint64(mendTime.Microseconds())
+}
+
+// mayWait reports whether calls for a record may have to wait for that.
+func (w *world) mayWait(key string) bool {
+	at, set := w.deadline(key)
+	if w.shape.upgrades {
+		set = 0 // The older format does not keep it.
+	}
+	return at != 0 && w.endedByJump(key, set, at)
+}
+
+// mayLiveOn reports whether most wall clocks have taken back such a jump, and are far from a record's deadline.
+func (w *world) mayLiveOn(key string) bool {
+	at, _ := w.deadline(key)
+	far := func(m *machine) bool { return at > m.wall()+uint64(mendTime.Microseconds()) }
+	return w.time.jumped > mendTime && w.ownersTime(key).Refuted != 0 && w.most(w.layout().Nodes, far)
+}
+
+// lineMayWait reports whether a shard's follow-ups for another may have to wait, as the first is for such a record.
+func (w *world) lineMayWait(source *ledger, target uint32) bool {
+	owed := source.books.owed[target]
+	return len(owed) > 0 && w.mayWait(owed[0].then.Key)
+}
+
+// heldUp reports whether an open write may have to wait: for its record, for its client's earlier one to the shard, or for room in such a line.
+func (w *world) heldUp(c *client, wr *write) bool {
+	source := w.ledgerOf(wr.request.Key)
+	return slices.ContainsFunc(c.open, func(first *write) bool {
+		if w.ledgerOf(first.request.Key) != source || first.request.Seq > wr.request.Seq {
+			return false
+		}
+		waits := func(then *api.FollowUp) bool { return w.lineMayWait(source, w.ledgerOf(then.Key).shard) }
+		return w.mayWait(first.request.Key) || first.foundQueueFull && slices.ContainsFunc(first.request.Then, waits)
+	})
 }
 
 func (w *world) checkErased(m *machine, l *ledger, key string) {

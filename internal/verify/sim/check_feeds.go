@@ -26,10 +26,10 @@ type feed struct {
 
 type version struct {
 	// position is the ledger's when it came about, and at the simulator's time.
-	position  int
-	at        time.Duration
-	fields    map[string]feedField
-	expiresAt uint64
+	position             int
+	at                   time.Duration
+	fields               map[string]feedField
+	expiresAt, expirySet uint64
 	// deleted has what the write behind this version deleted, with the events that it had appended first.
 	deleted []feedField
 	// ends counts the histories that each field has lost so far.
@@ -62,6 +62,7 @@ func (v version) expired(now uint64) bool { return v.expiresAt != 0 && v.expires
 func (w *world) nextVersion(key string) version {
 	latest := w.feed(key).latest()
 	next := version{position: w.ledgerOf(key).written, at: w.now, fields: make(map[string]feedField), expiresAt: latest.expiresAt}
+	next.expirySet = latest.expirySet
 	next.ends = make(map[string]int)
 	maps.Copy(next.fields, latest.fields)
 	maps.Copy(next.ends, latest.ends)
@@ -97,7 +98,7 @@ func (w *world) applyToVersion(v *version, op *api.Op, request *api.WriteRequest
 	result := &api.Result{}
 	switch {
 	case op.GetExpire() != nil:
-		if v.expiresAt = 0; op.GetExpire().TtlSeconds > 0 {
+		if v.expiresAt, v.expirySet = 0, now; op.GetExpire().TtlSeconds > 0 {
 			v.expiresAt = now + uint64(op.GetExpire().TtlSeconds)*1e6
 		}
 		return &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: v.expiresAt}}

@@ -268,13 +268,13 @@ func (w *world) checkCut() {
 func (w *world) undelivered() error {
 	for _, l := range w.ledgers {
 		for _, target := range w.ledgers {
-			if owed := l.books.owed[target.shard]; len(owed) > 0 && !w.linesMayWait(target) {
+			if owed := l.books.owed[target.shard]; len(owed) > 0 && !w.lineMayWait(l, target.shard) {
 				return fmt.Errorf("%v is not done", owed[0])
 			}
 		}
 		inUse := 0
 		for _, f := range l.books.slots {
-			if !w.linesMayWait(w.ledgerOf(f.then.Key)) {
+			if f.done != nil || !w.lineMayWait(l, w.ledgerOf(f.then.Key).shard) {
 				inUse++
 			}
 		}

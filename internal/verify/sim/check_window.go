@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 )
 
 // The window is measured here in true time, from an id's first send. It is promised for ids that were stamped with
@@ -19,6 +21,9 @@ type timeline struct {
 	highest uint64
 	// jumped sums the jumps forward that most wall clocks caused.
 	jumped time.Duration
+	// resumed is the cluster time after the latest of them or of the starts of all, which was at resumedAt.
+	resumed   uint64
+	resumedAt time.Duration
 	// stepped is set once any wall clock has been stepped, and the others once over half have been ahead, or off either way.
 	stepped, mostAhead, mostOff bool
 	// unseen is set after one of those jumps that the nodes could not tell: most disks had never held the time, as in the older format.
@@ -76,6 +81,9 @@ func (w *world) noteTime(p *process, before uint64) {
 		p.machine.timelessAt = w.now
 		return
 	}
+	if errors.Is(p.core.CheckFence(nil), clock.ErrTied) {
+		p.machine.tiedAt = w.now
+	}
 	p.knowsTime, w.time.refuted = true, max(w.time.refuted, now.Refuted)
 	w.time.mostAhead = w.time.mostAhead || w.mostWereAhead(p.core.Map().Nodes)
 	w.time.mostOff = w.time.mostOff || w.most(p.core.Map().Nodes, func(m *machine) bool { return m.wasOff })
@@ -85,7 +93,8 @@ func (w *world) noteTime(p *process, before uint64) {
 		w.logf("%v takes the time to be true time %+v, with the doubts %+v", p.machine, ahead, now.Doubt)
 	}
 	// A peer's time is never ahead of the frontier, so only a cold start can jump, or the end of a tie, which takes most wall clocks.
-	if first && jump > time.Minute && now.Skipped == 0 && w.shape.nodes > 1 && !slices.ContainsFunc(w.machines, p.startsBeside) {
+	together := first && (w.shape.nodes == 1 || slices.ContainsFunc(w.machines, p.startsBeside))
+	if first && jump > time.Minute && !together && !w.endsTie(p) {
 		w.violate(FullWindow, "%v has trusted its own wall clock alone", p.machine)
 	}
 	if first && min(jump, ahead) > time.Minute && !w.mostWereAhead(p.machine.layout.Nodes) {
@@ -94,11 +103,21 @@ func (w *world) noteTime(p *process, before uint64) {
 	if !w.time.mostAhead && ahead > w.mayBeAhead() {
 		w.violate(FullWindow, "a minority of the clocks has put the time of %v ahead by %v", p.machine, ahead)
 	}
+	if together || w.time.mostOff && jump > time.Second/10 {
+		w.time.resumed, w.time.resumedAt = max(w.time.resumed, now.Cluster), w.now
+	}
 	if w.time.mostOff && jump > time.Second/10 {
 		w.time.jumped += jump
 		blank := func(m *machine) bool { return m.process != nil && !m.process.savedTime }
 		w.time.unseen = w.time.unseen || w.shape.upgrades || w.most(p.core.Map().Nodes, blank)
 	}
+}
+
+// endsTie reports whether a node has joined others whose clocks were tied, and most wall clocks have reached its time.
+func (w *world) endsTie(p *process) bool {
+	tied := func(m *machine) bool { return m != p.machine && m.tiedAt != 0 && m.tiedAt >= p.started }
+	reached := func(m *machine) bool { return m.wall()+uint64(w.ownersDiffer().Microseconds()) >= p.clusterTime() }
+	return slices.ContainsFunc(w.machines, tied) && w.most(p.core.Map().Nodes, reached)
 }
 
 // mayBeAhead returns how far a node's time may be ahead while most clocks are right. A wrong monotonic clock may

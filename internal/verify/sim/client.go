@@ -171,7 +171,7 @@ func (c *client) hear(wr *write, request *api.Request, response *api.Response) {
 	case !slices.Contains(c.open, wr), answer.Cause == api.Cause_MALFORMED: // It waits for the upgrade.
 	case answer.Outcome == api.Outcome_EXPIRED && request.GetOutcome() == nil:
 		wr.toldExpired = true
-	case answer.Cause == api.Cause_RESTORING && c.world.deadlinesInDoubt() && wr.request.Seq+uint64(c.world.shape.window.Microseconds()) < response.Now:
+	case answer.Cause == api.Cause_RESTORING && c.world.endedByJump(wr.request.Key, wr.request.Seq, wr.request.Seq+uint64(c.world.shape.window.Microseconds())):
 		wr.toldExpired = true // It will be, after longer than a run lasts. A look-up answers now.
 	case answer.Cause == api.Cause_CLOCK_AHEAD && wr.request.Seq > response.Now+uint64(farAhead.Microseconds()):
 		// Neither a retry nor a cancel can settle it for a long while.
@@ -179,6 +179,8 @@ func (c *client) hear(wr *write, request *api.Request, response *api.Response) {
 		for _, later := range c.open {
 			later.orphaned = later.orphaned || later.request.After == wr.request.Seq
 		}
+	case answer.Outcome == api.Outcome_UNKNOWN && answer.Cause == api.Cause_QUEUE_FULL:
+		wr.foundQueueFull = true
 	case answer.Outcome != api.Outcome_UNKNOWN:
 		c.close(wr)
 		c.world.haunt(wr)

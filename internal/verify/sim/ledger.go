@@ -87,9 +87,10 @@ type model struct {
 type change struct {
 	write *write
 	// state is the record's after the write, if moved says that it has one.
-	state     string
-	moved     bool
-	expiresAt uint64
+	state string
+	moved bool
+	// expirySet is the shard's time when that deadline was set.
+	expiresAt, expirySet uint64
 }
 
 func newLedger(shard uint32, founders membership.Group) *ledger {
@@ -245,9 +246,10 @@ func (w *world) checkOrder(l *ledger, e *loggedEntry, wr *write, answer *api.Ans
 
 // evaluate applies a write that draft made, unless its condition fails.
 func (m *model) evaluate(wr *write, now uint64) *api.Answer {
-	next := change{write: wr, expiresAt: m.expiresAt()}
+	next := change{write: wr}
 	if n := len(m.events); n > 0 {
-		next.state, next.moved = m.events[n-1].state, m.events[n-1].moved
+		next = m.events[n-1]
+		next.write = wr
 	}
 	count := len(m.events) + 1
 	results := []*api.Result{
@@ -264,7 +266,7 @@ func (m *model) evaluate(wr *write, now uint64) *api.Answer {
 			results = append(results, &api.Result{Result: &api.Result_State{State: move.To}})
 		}
 		if expire := op.GetExpire(); expire != nil {
-			next.expiresAt = 0
+			next.expiresAt, next.expirySet = 0, now
 			if expire.TtlSeconds > 0 {
 				next.expiresAt = now + uint64(expire.TtlSeconds)*1e6
 			}

@@ -99,11 +99,10 @@ func (w *world) unrest() error {
 		}
 	}
 	for _, c := range w.clients {
-		waits := func(wr *write) bool {
-			return w.mayWait(wr.request.Key) || len(wr.request.Then) > 0 && slices.ContainsFunc(w.ledgers, w.linesMayWait)
-		}
-		if len(c.open) > 0 && !slices.ContainsFunc(c.open, waits) {
-			return fmt.Errorf("%v has no outcome", c.open[0])
+		for _, wr := range c.open {
+			if !w.heldUp(c, wr) {
+				return fmt.Errorf("%v has no outcome", wr)
+			}
 		}
 	}
 	return nil
