@@ -22,7 +22,7 @@ That takes a heartbeat, or less. `CLOCK_BOOTTIME` would tell a suspension from a
 A node no longer jumps to every logged time. It does so only for over 3 s, if most wall clocks agree or the shard would refuse most ids, and counts that as a gap.
 
 In a cluster of over nine nodes, where not all hear all, the majority that bears a running node out is of those that it hears, and at least five. A start still needs most of all.
-So does [a leap](bugs/five-clocks-leap.md), unless those five, but for the node itself, are sure of the time.
+Five can be cut off and go wrong together, so they prove no more than a second beyond what [a roll call](bugs/five-clocks-leap.md) of all nodes has borne out.
 
 ## Time that nobody witnessed
 
@@ -36,7 +36,7 @@ Each node logs the time once a second. At a start of all, the stretch from there
 | **Count it, but destroy nothing by it yet** | Only ids and records that it would expire wait. |
 
 They wait for an eighth of the gap, and 10 minutes at most, so an outage of 80 s stays within the 10 s that are promised. No outcome is dropped until the cluster has run for a window.
-Whatever part of the gap most wall clocks deny by then stays denied, across restarts, until the 1% has steered it away.
+Whatever part of the gap most wall clocks deny by then stays denied, across restarts, until the 1% has steered it away. What they have borne out [stays believed](bugs/outage-doubted-again.md) unless they deny it, and for tokens even then.
 
 ## What can't be done
 
@@ -45,6 +45,7 @@ Whatever part of the gap most wall clocks deny by then stays denied, across rest
   The same goes for `EXPIRED`, unless every long outage were followed by a whole window of `UNKNOWN`.
 - **Slow clocks at a start of all.** No disk knows how long the outage was, so time resumes from where it stopped. A client that went on counting is ahead by that much.
 - **A fence, if every clock has gone back unseen,** and by less than the survivor's absence or the backup's age. Nothing that is left [knows how far the lost nodes got](bugs/recovery-on-mended-clocks.md), so the operator has to say.
+- **New tokens after fast clocks were believed.** They are [the same as expired ones](bugs/late-mended-clocks-refuse-new-tokens.md) after clocks were stepped back.
 - **A tie.** With one of three down, neither of the others can tell whose clocks are wrong if each one's two agree. They take the earliest time that has not surely passed, so a slow one can hold the time back until the third returns.
   A node that starts beside only one other, and whose wall clock is later, can't tell whether that one slept. If a second wall clock agrees with its own before it has heard a majority of running nodes, the time jumps, as over a gap.
 - **A cut-off minority that holds a shard's majority** can't tell that from the others' death, and goes on. If its clocks are slewed, that shard's time gains. It erases and expires nothing by that,
@@ -52,15 +53,16 @@ Whatever part of the gap most wall clocks deny by then stays denied, across rest
 
 ## The price
 
-- After an outage of all nodes, a record whose deadline, or an id whose end, lies within the gap's length before now answers `UNKNOWN` until the delay is over, [unless its owner set that deadline since](bugs/new-record-waits-for-old-outage.md). A write to such a record holds up its client's later ones to that shard, and a follow-up those behind it.
+- After an outage of all nodes, a record whose deadline, or an id whose end, lies within the gap's length before now answers `UNKNOWN` until the delay is over, [unless that deadline was set since the latest start of all](bugs/new-record-waits-for-old-outage.md). A write to such a record holds up its client's later ones to that shard, and a follow-up those behind it.
 - When running nodes jump, as at the end of a tie, the ids that they stamped have not aged. For a window, ids get their outcomes where `EXPIRED` may be owed.
 - While under half of the nodes are heard, the same holds for the last eighth of that time.
-- A node that is paused for 2 s serves again only once a peer that is sure of the time, or a majority, is heard. In a cluster of up to nine, a few that were
-  [paused together](bugs/paused-pair-never-serves-again.md) go on after a second, if their pauses add up to a thirtieth of the window at most. If it was a leap, their time is ahead by it until they hear the others. It counts as lead.
+- A node that is paused for 2 s serves again only once a peer that is sure of the time, or a majority, is heard. A few that were
+  [paused together](bugs/paused-pair-never-serves-again.md) go on after a second, if their pauses add up to a thirtieth of the window at most, or [a client bears them out](bugs/long-pause-stops-a-minority.md). If it was a leap, their time is ahead by it until they hear the others. It counts as lead.
 - After a start on fast clocks that are then mended, new records outlive their time by what is left of the error.
-- Heartbeats are up to 20 bytes longer while their sender has doubts, and the log takes a dozen bytes a second. Both need format 4. Before `finalize`, a start of all has no gap, and a starting node can't tell a peer's doubts or the size of its map.
+- Heartbeats are up to 35 bytes longer while their sender has doubts, and the log takes a dozen bytes a second. Both need format 4. Before `finalize`, a start of all has no gap, and a starting node can't tell a peer's doubts or the size of its map.
 
 ## Why the tests missed it
 
 The simulator's monotonic clocks only drifted, by 0.5%, and its check measured the window against the fastest node, less every jump at a start. Every third seed now gives a minority
 clocks that slew, leap and sleep. The check goes by the sound nodes and by true time, and excuses a jump only if most wall clocks were wrong, and have had their time to be mended.
+After such a jump it excuses the wait of a record or an id that began before it and has ended, and of the writes and follow-ups in line behind that one, and no other.

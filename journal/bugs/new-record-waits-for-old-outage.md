@@ -1,6 +1,6 @@
 # new-record-waits-for-old-outage
 
-**State.** Fixed, but for the cases below. It came with the wait after an outage, and is not in 1.0.0.
+**State.** Fixed, unless all nodes start once more during the wait. It came with the wait after an outage, and is not in 1.0.0.
 
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
@@ -8,11 +8,11 @@
 
 **Cause.** The gap was taken off every deadline, also off one whose whole life came after it.
 
-**Fix.** While a gap is in doubt, an owner remembers the deadlines that it sets, and those wait only for later gaps.
+**Fix.** A head says when its deadline was set, and waits only for a gap that ends later. The first fix had the owner remember that, which did not outlast a change of owner, or 4,096 records.
+A second start of all [does not repeat a wait that was over](outage-doubted-again.md).
 
-**Left.** A head does not say when its deadline was set. So such a record still waits if its shard has changed owner since, or has over 4,096 of them at a time, and an export may list it until it is erased.
-A second start of all within a window of the first repeats the wait, as the disk does not say that the gap was believed. None of these gives a wrong answer.
+**What is left.** A node keeps one gap, so a second outage during the wait is merged with the first, and the wait begins anew. A deadline that was set between the two then waits as well. No answer is wrong. To keep a list of gaps has not been tried.
 
-**Cost.** Up to 4,096 keys a shard in memory, during the wait.
+**Cost.** In format 4, a record with a deadline is 4 bytes longer, in the store and in each write's entry. During the wait, the patrol reads the head of each record that comes due, several times.
 
-**Test.** `TestADeadlineSetAfterAnOutageDoesNotWaitForIt` in `internal/verify/sim`.
+**Test.** `TestADeadlineSetAfterAnOutageDoesNotWaitForIt` in `internal/verify/sim`, and `TestAHeadKeepsWhenItsDeadlineWasSet` in `internal/model/record`. `test/known/new-record-waits-for-old-outage` shows the rest, and is expected to fail.

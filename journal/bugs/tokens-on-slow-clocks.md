@@ -9,7 +9,7 @@ writes again, also through the node whose clock is right, although cluster time 
 
 **Cause**, by the lines of 1.0.0. A token's end is held against the wall clocks, which can step back.
 
-**Fix.** A token is also refused once its end lies in the time that [has surely passed](../wrong-clocks.md), which no wall clock takes back, [but for a recent outage](mended-clocks-refuse-new-tokens.md). Revocations are forgotten only by that time too, so a start on fast clocks does not drop them at once.
+**Fix.** A token is also refused once its end lies in the time that [has surely passed](../wrong-clocks.md), which no wall clock takes back. Revocations are forgotten only by that time too, so a start on fast clocks does not drop them at once.
 
 **Cost.** Before `finalize`, or where 1.0.0 once started on fast clocks, tokens end by a cluster time that is ahead.
 

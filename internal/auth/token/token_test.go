@@ -93,6 +93,7 @@ func TestAnExpiredTokenStaysSoOnSlowClocks(t *testing.T) {
 		checker.ClusterTime = func() uint64 { return cluster }
 		_, refusal := checker.Check(text, now)
 		require.Equal(t, want, refusal.GetCause())
+		require.Equal(t, cluster != 0, strings.Contains(refusal.Reason, "1h0m0s ahead"))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -107,4 +108,22 @@ func TestPatchesAddUpInAnyGrouping(t *testing.T) {
 		patches = slices.Replace(patches, i, i+2, record.Under(patches[i+1], patches[i]))
 	}
 	require.Equal(t, head, record.Under(patches[0], base))
+}
+
+func TestAHeadKeepsWhenItsDeadlineWasSet(t *testing.T) {
+	const set, expires = 7_000_000, 67_000_000
+	var head []byte
+	write := func(dates bool, now uint64, ops ...*api.Op) []uint64 {
+		effect, err := (&record.Evaluator{Dates: dates}).Evaluate(head, operation.Pack(nil, ops...), now, 0)
+		require.NoError(t, err)
+		head = effect.ApplyTo(head)
+		require.EqualValues(t, 1, record.Read(head).Counters["bags"])
+		return []uint64{record.DeadlineSetAt(head), record.ExpiresAt(head)}
+	}
+	require.Equal(t, []uint64{0, expires}, write(false, set, client.Add("bags", 1), client.ExpireAfter(time.Minute)))
+	require.Equal(t, []uint64{set, expires}, write(true, set, client.ExpireAfter(time.Minute)))
+	require.Equal(t, []uint64{set, expires}, write(true, 2*set, client.Append("h", "loaded")))
+	head = record.Apply(head, record.Incarnate(head, "h", 1, 0))
+	require.Equal(t, []uint64{set, expires}, write(true, 2*set, client.Delete("h")))
+	require.Equal(t, []uint64{0, 0}, write(true, 2*set, client.KeepForever()))
 }
