@@ -116,21 +116,32 @@ Revisions order the maps of one **charter**, which is one etcd cluster, and no o
 | Keep ours while its catalog works | Not enough: it is down at every start of all. And after a rebuild behind a cut, both work for ever. |
 | **Take only a catalog that is in use, and leave a working one only for more nodes** | Chosen, with descent to decide how much proof it takes: [the table](../docs/operators/operations.md#rival-maps). |
 
-The disks that a recovery gave up are the exception: they may be most nodes. So one that waits for a peer's word [takes a map with a later generation](bugs/old-disks-block-recovery.md).
-Nor do numbers count against a [retirement](bugs/rebuild-and-retirement-undone.md), or keep a machine that [a recovery has replaced](bugs/old-machines-never-hear-of-recovery.md).
-What tells those from a rehearsal is that a node of our own map has *crossed over*: it runs on the other map, at the address that we know. None does on a copy that has moved off.
-Where numbers do count, both sides [must count the same nodes](bugs/two-catalogs-for-good.md), and break a tie the same way.
+The disks that a recovery gave up are the exception: they may be most nodes. So numbers don't count against a [recovery](bugs/old-machines-never-hear-of-recovery.md) or a [retirement](bugs/rebuild-and-retirement-undone.md).
+Where they do count, both sides [must count the same nodes](bugs/two-catalogs-for-good.md), and break a tie the same way.
+
+The hard part is to tell a real recovery from a rehearsed one. Two rounds of fixes tried it by circumstance: whether the node waited for a peer, whether it had a successor, whether both catalogs worked. Each left a case out, or let one in.
+Maps and addresses can be the same in both. **Disks can't**: a copy that has run has made other runs than its original, and peers keep [marks](old-disks.md) of those. So a node shows its disk's history with its map (`catalog/vet.go`), and there are three kinds of peer:
+
+| The peer's disk | Its word |
+|---|---|
+| fails our mark of it | counts for nothing, and its map is not even read |
+| passes, and votes in a shard of ours: a *fellow* | is enough for a recovery or a retirement |
+| any other, such as one that a rehearsal added | is one among many |
+
+The choice is a pure function of what a node has seen (`catalog/choice.go`). `choice_test.go` plays each story that a tester has found, and 4,000 generated ones, in a model with no processes. In all of them no real disk takes a rehearsal's map,
+no recovery or retirement is taken back, nothing else costs a node its place, and nodes come to rest. The model takes one choice at a time, so it has no races.
 
 So a node may now go *back* to a lower revision. It then starts again, and the balancer overtakes any placement that a shard took from the catalog that was given up.
 A charter lists those that it descends from. 1.0.0 ignores that list and drops it, so without one the leap is taken to have been made once.
 
-A copy that runs at the same addresses, on a network of its own, keeps the charter. Against that, a copied disk does not pass its map on until it is vouched for, or for 20 s; a map that has never known one of our nodes is refused;
+A copy that runs at the same addresses, on a network of its own, keeps the charter. Its disks fail their peers' marks. For nodes that have none, a map from disk is not passed on until that disk is vouched for, or for 20 s; a map that has never known one of our nodes is refused;
 and a node asks the catalog before it takes a map from a peer, if it has a seat or the map takes its place away.
 
-What it costs: nodes take about 2 s longer to follow a rebuild or a move of all addresses, as each first finds its old catalog down. A node whose edits a rebuild has missed waits for most of the others to follow it, if the rebuild has missed a node or has a recovery.
+What it costs: nodes take about 2 s longer to follow a rebuild or a move of all addresses, as each first finds its old catalog down. The node that rebuilt tells all the others: while they came on it by chance, that took up to 10 s.
+A node whose edits a rebuild has missed waits for most of the others to follow it, if the rebuild has missed a node. A node takes no map from a peer until it has read its own log, which has the marks.
 
-What is left: a copy that has run at the same addresses and made more edits than the original still wins, if its files keep their inodes and it returns while the catalog is down. Nodes of 1.0.0 take any map, until they are upgraded.
-A node that only the losing catalog knew keeps its map, and must be joined again by hand. Each side asks at most 15 nodes of a map, so in a larger cluster a near tie may be seen differently.
+What is left: nodes of 1.0.0 take any map, until they are upgraded. A node that only the losing catalog knew keeps its map, and must be joined again by hand.
+Each side asks at most 15 nodes of a list, so in a larger cluster a near tie may be seen differently.
 
 ## Mistakes on the way
 

@@ -16,20 +16,26 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
-// startRebootable gives a cluster a run folder of its own. Reboot kills a node, and takes away what its machine's memory had.
-func startRebootable(t *testing.T) (c cluster, reboot func(*devcluster.Node)) {
+// startWithMemory gives each node a run folder of its own.
+func startWithMemory(t *testing.T, config devcluster.Config) (c cluster, folder func(*devcluster.Node) string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs a folder in memory")
 	}
 	memory, err := os.MkdirTemp("/dev/shm", "waybill-test-")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(memory) })
-	c = start(t, devcluster.Config{Customize: func(_ int, spec *devcluster.Spec) {
+	config.Customize = func(_ int, spec *devcluster.Spec) {
 		spec.Flags = append(spec.Flags, "--run-dir", filepath.Join(memory, spec.Name))
-	}})
+	}
+	return start(t, config), func(node *devcluster.Node) string { return filepath.Join(memory, node.Name) }
+}
+
+// startRebootable returns a reboot, which kills a node, and takes away what its machine's memory had.
+func startRebootable(t *testing.T) (c cluster, reboot func(*devcluster.Node)) {
+	c, memory := startWithMemory(t, devcluster.Config{})
 	return c, func(node *devcluster.Node) {
 		node.Kill()
-		require.NoError(t, os.RemoveAll(filepath.Join(memory, node.Name)))
+		require.NoError(t, os.RemoveAll(memory(node)))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -194,6 +195,38 @@ func TestDisksThatARecoveryGaveUpDoNotServeAgain(t *testing.T) {
 	require.Equal(t, "8000", c.record(others[0], "parcel").Counters["cod_cents"])
 }
 
+// The successors are other machines, at the very same addresses. So the old ones still have the marks that prove their disks.
+func TestOldMachinesStopServingOnceTheyReachTheSurvivor(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c, memory := startWithMemory(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	survivor, others := c.Node("n1"), c.Nodes()[1:]
+	others[0].Kill()
+	c.collect(survivor, "parcel")
+	others[1].Kill()
+	for _, node := range others {
+		require.NoError(t, errors.Join(os.Rename(node.Dir, node.Dir+".old"), os.Rename(memory(node), memory(node)+".old")))
+	}
+	c.loseDisks(others)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	others[0].Kill() // So the survivor's disk has this write too.
+	c.collect(survivor, "parcel")
+	generation := c.whereabouts().Shards[0].Generation
+
+	others[1].Kill()
+	for _, node := range others {
+		require.NoError(t, errors.Join(node.Wipe(), os.Rename(node.Dir+".old", node.Dir),
+			os.RemoveAll(memory(node)), os.Rename(memory(node)+".old", memory(node)), node.Restart()))
+	}
+	for _, node := range others {
+		require.Eventually(t, func() bool {
+			var view admin.Whereabouts
+			return getJSON(node.URL()+admin.Prefix+"whereabouts", &view) && view.Shards[0].Generation == generation
+		}, patience, 50*time.Millisecond)
+	}
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	require.Equal(t, "8000", c.record(others[0], "parcel").Counters["cod_cents"])
+}
+
 // loseDisks starts all nodes again, some of them on empty disks.
 func (c cluster) loseDisks(of []*devcluster.Node) {
 	c.destroy()
@@ -210,24 +243,30 @@ func (c cluster) loseDisks(of []*devcluster.Node) {
 func refuseBehindAnOwnersBack(t *testing.T) (c cluster, owner *devcluster.Node, id write) {
 	effort.SkipUnlessThorough(t)
 	c = start(t, devcluster.Config{Shards: 1, Window: shortWindow})
-	owner, others := c.roles("parcel")
-	c.collect(owner, "parcel")
+	c.collect(c.Node("n1"), "parcel")
 	clusterID := c.whereabouts().Cluster
-	id = write{Client: "scanner", Seq: c.now(owner), Key: "parcel"}
-	refused := id
-	refused.Ops = []op{add(4000)}
-	for _, node := range others {
-		c.freeze(node)
+	var others []*devcluster.Node
+	for tries := 1; ; tries++ {
+		owner, others = c.roles("parcel")
+		id = write{Client: "scanner", Seq: max(c.now(owner), id.Seq+1), Key: "parcel"}
+		refused := id
+		refused.Ops = []op{add(4000)}
+		for _, node := range others {
+			c.freeze(node)
+		}
+		require.Equal(t, "UNKNOWN", try(owner, "/v1/write", refused).Outcome)
+		var held feed.Held
+		response, err := http.Get(owner.URL() + admin.Prefix + feed.RemainsPath + "?cluster=" + clusterID)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(feed.NewReader(response.Body).JSON(&held), response.Body.Close()))
+		c.destroy()
+		if slices.ContainsFunc(held.Replicas[0].Unsure, func(w shard.UnsureWrite) bool { return w.Seq == id.Seq }) {
+			break
+		}
+		// The owner's lease had lapsed before the write came, so no disk has it.
+		require.Less(t, tries, 20)
+		c.restart(c.Nodes()...)
 	}
-	require.Equal(t, "UNKNOWN", try(owner, "/v1/write", refused).Outcome)
-	var held feed.Held
-	response, err := http.Get(owner.URL() + admin.Prefix + feed.RemainsPath + "?cluster=" + clusterID)
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(feed.NewReader(response.Body).JSON(&held), response.Body.Close()))
-	if len(held.Replicas[0].Unsure) == 0 {
-		t.Skip("the owner's lease had lapsed before the write came")
-	}
-	c.destroy()
 
 	for _, node := range others {
 		require.NoError(t, node.Restart())

@@ -29,8 +29,6 @@ type status struct {
 	room                int
 	// inDoubt is set while records wait long for the clocks to bear out an outage.
 	inDoubt bool
-	// waits is set while replicas wait for a peer's word on the disk.
-	waits bool
 }
 
 func (n *Node) mono() time.Duration { return time.Since(n.started) }
@@ -84,7 +82,7 @@ func (n *Node) runRounds() {
 func (n *Node) publishStatus() {
 	pressure := n.core.Pressure()
 	was := *n.status.Load()
-	is := status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow(), waits: n.core.Waits()}
+	is := status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow()}
 	if is.ready == nil && !n.store.Checked() && !n.searchExcused.Load() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking

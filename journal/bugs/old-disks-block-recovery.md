@@ -10,13 +10,10 @@
 **Cause.** Since [the fix of rival maps](copy-map-takes-over.md), a node left its catalog only for one that works, or that most nodes run on. But the disks that a recovery gives up are a majority, with a catalog of their own.
 So they never learnt that they were superseded.
 
-**Fix.** A node that waits for a peer's word on its disk takes a map with a later generation of any shard, if that has it at its address and undoes nothing of its own map (`catalog/rival.go`).
+**Fix.** A node takes a map with a later generation of any shard once the survivor runs on it ([Rival maps](../catalog.md#rival-maps)).
 Its replicas are then superseded and wait for nobody, so the advice goes away. And `node do-without` refuses while the named node runs on a later map than one that waits for it.
 
-A node that serves still keeps its map. For all that it knows the other is a rehearsal's, and to take it would give up the real cluster's replicas. So old machines that never rebooted
-[go on serving](old-disks-serve-after-recovery.md), also once the survivor is back, unless they [find their successors](old-machines-never-hear-of-recovery.md) at other addresses.
+**Cost.** None.
 
-**Cost.** If a rehearsal has recovered a copy of the cluster at the very same addresses, and a disk of that copy is put into the real cluster, nodes that reboot and wait for it take its map. They can't tell that from this case.
-
-**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, `TestMostNodesGiveWayToARecoveryOnlyIfTheyDoubtTheirDisks` in `internal/control/catalog`,
+**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, `TestMostNodesGiveWayToARecoveryOnlyOnAFellowsWord` in `internal/control/catalog`,
 and `TestNobodyDoesWithoutANodeThatRunsOnALaterMap` in `internal/control/admin`.

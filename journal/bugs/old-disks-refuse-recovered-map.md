@@ -8,8 +8,8 @@
 
 **Cause.** That of [old-disks-block-recovery](old-disks-block-recovery.md): the old disks are a majority, with a catalog of their own.
 
-**Fix.** As told there: a node that waits for a peer's word on its disk takes a map with a later generation.
+**Fix.** As told there: a node takes a map with a later generation once the survivor runs on it.
 
 **Cost.** As told there.
 
-**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestMostNodesGiveWayToARecoveryOnlyIfTheyDoubtTheirDisks` in `internal/control/catalog`.
+**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestMostNodesGiveWayToARecoveryOnlyOnAFellowsWord` in `internal/control/catalog`.

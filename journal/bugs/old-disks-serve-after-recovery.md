@@ -1,6 +1,6 @@
 # old-disks-serve-after-recovery
 
-**State.** Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, where no fix is possible.
+**State.** Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
 
 **Found by** an independent test of disasters, after 1.0.0.
 

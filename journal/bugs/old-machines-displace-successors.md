@@ -1,6 +1,6 @@
 # old-machines-displace-successors
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the second round of fixes to maps.
 
@@ -10,6 +10,9 @@ to them. The successors are locked out, and `shard recover` offers to revive the
 
 **Cause.** internal/control/catalog/rival.go:89 stops an old machine by saving the recovery's map in it. It is then merely "displaced", like a node that has moved, and nothing records that it was replaced. move.go:64 lets two such founders rebuild the catalog at their own addresses once the successors are silent.
 
-**Fix.** None has been tried yet.
+**Fix.** A running node that gets a map with its name at another address notes that on its disk, before it saves the map (`catalog/replaced.go`). It then never moves, and exits with status 0, as a removed node does.
+That also holds without a recovery, when one old machine returns during its successor's restart.
 
-**Test.** `test/known/old-machines-displace-successors`, which is expected to fail.
+**Cost.** To give such a machine its name back, an operator must delete the note. The message names it.
+
+**Test.** `TestOldMachinesGiveWayToTheirSuccessorsAfterARecovery` and `TestCopyWaitsWhileTheOriginalMayBePaused` in `internal/control/catalog`.

@@ -9,10 +9,10 @@ They refused the recovery's map and served for good: a read gave 40 where 4040 w
 
 **Cause.** A node refused every map that had it at another address, and left a working catalog only for more nodes. Both rules were meant for a copy. But a replaced machine sees the same, and those that a recovery gave up are a majority.
 
-**Fix.** A node takes a map with a recovery, and so stops, if that map's catalog works, another machine runs on it under the node's name, and a node of its own map runs on it at the address that it knows (`catalog/rival.go`).
-A copy that has moved off has no such node. A node that was removed, and not replaced, takes such a map if more nodes run on it.
+**Fix.** A node takes a map with a recovery, whatever the numbers and addresses, if a peer that shares a shard with it runs on that map, on a disk that lives up to our mark of it ([Rival maps](../catalog.md#rival-maps)). No rehearsal has such a disk.
 
-**Cost.** None in speed. Old machines still serve for the moment that it takes to ask, and [while they reach none of those](old-disks-serve-after-recovery.md).
-If their successors had their very addresses, and they have not rebooted, they go on serving unless more nodes run on the recovery's map: they [can't tell it from a rehearsal's](old-disks-block-recovery.md).
+The first fix looked for a successor at another address. So old machines that had not rebooted, and whose successors had their very addresses, went on serving beside the survivor, which 1.0.0 did not.
 
-**Test.** `TestOldMachinesGiveWayToTheirSuccessorsAfterARecovery` and `TestRecoveryOnACopyThatHasMovedOffDisplacesNobody` in `internal/control/catalog`.
+**Cost.** None in speed. Old machines still serve for the seconds that it takes to ask, and [while they reach no survivor](old-disks-serve-after-recovery.md).
+
+**Test.** `TestOldMachinesStopServingOnceTheyReachTheSurvivor` in `test`. `TestOldMachinesGiveWayToTheirSuccessorsAfterARecovery`, `TestRecoveryOnACopyThatHasMovedOffDisplacesNobody` and `TestGeneratedRecoveriesStopAllThatReachTheSurvivor` in `internal/control/catalog`.

@@ -8,7 +8,7 @@
 
 **Cause.** A retirement was not among the things that another map must not undo. And the two old members outvoted the map that had it.
 
-**Fix.** A retired node refuses a map that is not retired, unless that has all its edits, as after the cluster is opened again. A node takes a retired map whatever the numbers, if its catalog works and a node of its own map runs on it (`catalog/rival.go`).
+**Fix.** A retired node refuses a map that is not retired, unless that has all its edits, as after the cluster is opened again. A node takes a retired map whatever the numbers, if a peer that shares a shard with it runs on that map (`catalog/choice.go`).
 
 **Cost.** A node on a copy that was retired does not go over to the real map by itself. Lesser edits of a rebuilt catalog, such as drains and pins, are still lost if more nodes return to the old one.
 

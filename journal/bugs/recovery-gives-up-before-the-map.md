@@ -8,7 +8,7 @@
 
 **Cause.** Since [rival maps](../catalog.md#rival-maps) are weighed, a node takes 8 to 10 s on a busy machine to follow a rebuilt catalog. The verb waited for 8. No release had this bug.
 
-**Fix.** It waits a minute for a node that answers and is only a map behind. Why following takes so long is not confirmed: probably each weighing waits for the dead catalog.
+**Fix.** It waits a minute for a node that answers and is only a map behind. The delay itself is [mended too](rebuild-followed-late.md).
 
 **Cost.** None.
 

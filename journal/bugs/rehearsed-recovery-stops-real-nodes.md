@@ -1,6 +1,6 @@
 # rehearsed-recovery-stops-real-nodes
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the second round of fixes to maps.
 
@@ -10,6 +10,8 @@ The sound n2 and n3 then take the copy's map over their own, and exit. With the 
 
 **Cause.** internal/control/catalog/rival.go:89 takes one node that has "crossed" as proof that the map is no rehearsal's. But a displaced node enrols with the copy's catalog (move.go:48), so one disk crosses by itself. Every node of a full copy is a "successor" (rival.go:113), also one that runs on a copy of this node's own disk.
 
-**Fix.** None has been tried yet.
+**Fix.** That node [no longer enrols](copied-disk-serves-running-copy.md). And its word would not count: only a peer whose disk lives up to our mark of it can vouch for a recovery ([Rival maps](../catalog.md#rival-maps)).
 
-**Test.** `test/known/rehearsed-recovery-stops-real-nodes`, which is expected to fail.
+**Cost.** The node on that disk waits, as it never takes a recovery or a retirement back. Start it on an empty directory.
+
+**Test.** `TestStoriesOfRivalMaps` and `TestGeneratedRehearsalsChangeNothing` in `internal/control/catalog`.

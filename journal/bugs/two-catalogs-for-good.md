@@ -8,7 +8,7 @@
 
 **Cause.** Each side counted only the nodes of its own map, so n1 and n2 never saw n4 and n5. Each found a reason to stay.
 
-**Fix.** Both sides count the nodes of both maps, themselves included, and a tie goes to the later charter (`catalog/poll.go`). Between two catalogs that work, nothing else is asked of the numbers.
+**Fix.** Both sides count the nodes of both maps, themselves included, and a tie goes to the later charter (`catalog/choice.go`). Between two catalogs that work, nothing else is asked of the numbers.
 The count also keeps a node from leaving the others behind while their catalog is still starting.
 
 **Cost.** A node asks up to 30 others about a rival map, as before, and now all at once.

@@ -71,7 +71,7 @@ func Losses(ctx context.Context, client *admin.Client, inDoubt InDoubt) ([]Loss,
 	}
 }
 
-// mapPatience is for a node that answers, and so will get the map. After a rebuild, it first makes sure more than once that its old catalog is dead.
+// mapPatience is for a node that answers, and so will get the map. After a rebuild, it first makes sure that its old catalog is dead.
 const mapPatience = time.Minute
 
 var errOldMap = errors.New("does not have the latest map yet")

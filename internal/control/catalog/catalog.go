@@ -9,7 +9,8 @@
 //	spread.go  maps travel from node to node       edit.go    changing the map
 //	seat.go    running and repairing a member      lead.go    electing the one balancer
 //	move.go    nodes at new addresses              rebuild.go a new etcd from the map
-//	rival.go   which of two catalogs to follow     poll.go    which of them the others follow
+//	rival.go   maps that others pass on            choice.go  which of two catalogs to follow
+//	poll.go    which of them the others follow     vet.go     whose word counts
 package catalog
 
 import (
@@ -62,6 +63,11 @@ type Catalog struct {
 	// vacated is true once a displaced node has found nobody at its old address.
 	vacated atomic.Bool
 	movers  movers
+	// started is true once the node has its place in the map.
+	started atomic.Bool
+	// rebuilt signals that this node has rebuilt the catalog, and news has the address of another that has.
+	rebuilt chan struct{}
+	news    chan string
 	// waiting is why Start has not returned yet.
 	waiting atomic.Pointer[error]
 	// chartering is held while a cluster is founded here, or its catalog rebuilt.
@@ -95,6 +101,8 @@ func New(cfg Config) (*Catalog, error) {
 		log:     cmp.Or(cfg.Logger, slog.Default()),
 		net:     newNetwork(cfg.Credentials),
 		changed: make(chan struct{}, 1),
+		rebuilt: make(chan struct{}, 1),
+		news:    make(chan string, 1),
 		process: rand.Text(),
 		began:   time.Now(),
 	}
@@ -137,6 +145,7 @@ func (c *Catalog) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST /catalog/hello", c.serveHello)
 	mux.HandleFunc("POST /catalog/found", c.serveFound)
 	mux.HandleFunc("GET /catalog/knock", c.serveKnock)
+	mux.HandleFunc("POST /catalog/rebuilt", c.serveRebuilt)
 	mux.HandleFunc("POST /catalog/suspend", c.seat.serveSuspend)
 }
 
@@ -165,7 +174,11 @@ func (c *Catalog) Start(ctx context.Context) error {
 	if _, ok := c.self(c.State()); !ok {
 		return ErrRemoved
 	}
+	_ = os.Remove(c.replacedPath()) // The map has this node here, so any such note is out of date.
+	c.started.Store(true)
 	c.workers.Go(c.follow)
+	c.workers.Go(c.followNews)
+	c.workers.Go(c.announceRebuilds)
 	c.workers.Go(c.remindFirstFounder)
 	c.workers.Go(c.keepZone)
 	c.seat.start()
@@ -231,7 +244,11 @@ func (c *Catalog) adopt(s *State) {
 func (c *Catalog) saveLocked(s *State) {
 	// A full disk must not keep the node on an old map. After a restart it
 	// will start from the older copy and catch up.
-	if err := sealed.Write(c.statePath(), s.encoded); err != nil {
+	err := c.noteSuccessor(s)
+	if err == nil {
+		err = sealed.Write(c.statePath(), s.encoded)
+	}
+	if err != nil {
 		c.log.Warn("can't save the map", "error", err)
 	}
 	c.publishLocked(s)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 )
@@ -34,6 +36,37 @@ type testNode struct {
 	cfg     Config
 	server  *http.Server
 	started chan error
+}
+
+// testDisks knows the disks that it is told of. Each is a fellow, unless it is refuted.
+type testDisks struct {
+	own     cluster.DiskID
+	refuted sync.Map
+}
+
+func (d *testDisks) Own() *identity.Identity { return &identity.Identity{Disk: d.own} }
+
+func (d *testDisks) Vet(_ context.Context, other *identity.Identity) (fellow, refuted bool, _ error) {
+	verdict, known := d.refuted.Load(other.Disk)
+	return known && verdict == false, verdict == true, nil
+}
+
+// acquaint has nodes take each other for fellows, from their next start.
+func acquaint(nodes ...*testNode) {
+	for _, n := range nodes {
+		disks := &testDisks{own: n.cfg.Disk}
+		for _, other := range nodes {
+			disks.refuted.Store(other.cfg.Disk, false)
+		}
+		n.cfg.Disks = disks
+	}
+}
+
+// refute gives nodes a mark that the disk of another does not live up to.
+func refute(other *testNode, nodes ...*testNode) {
+	for _, n := range nodes {
+		n.cfg.Disks.(*testDisks).refuted.Store(other.cfg.Disk, true)
+	}
 }
 
 func freeAddr(t testing.TB) string {

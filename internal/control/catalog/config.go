@@ -34,8 +34,8 @@ type Config struct {
 	// Trusted is closed once the node's peers have vouched for its disk. Until
 	// then no etcd member runs here. Nil means at once.
 	Trusted <-chan struct{}
-	// Waits reports whether the node's replicas take no part for want of a peer's word on its disk. Nil means never.
-	Waits func() bool
+	// Disks tells other nodes' disks from copies of them. Without it, nothing is known of any.
+	Disks Disks
 	// Credentials, if set, put mutual TLS on every connection, etcd's too.
 	Credentials *pki.Credentials
 	Logger      *slog.Logger

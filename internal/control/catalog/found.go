@@ -65,6 +65,7 @@ func (c *Catalog) serveHello(w http.ResponseWriter, r *http.Request) {
 	}
 	h := c.hello()
 	c.mu.Unlock()
+	c.showDisk(w)
 	_ = json.NewEncoder(w).Encode(h)
 }
 

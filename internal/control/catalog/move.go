@@ -36,6 +36,9 @@ func (c *Catalog) tryMoving(ctx context.Context) error {
 	if !c.Displaced() {
 		return nil
 	}
+	if err := c.checkNotReplaced(); err != nil {
+		return err
+	}
 	err := c.checkVacant(ctx, c.State())
 	c.vacated.Store(err == nil)
 	if err != nil {
@@ -46,8 +49,7 @@ func (c *Catalog) tryMoving(ctx context.Context) error {
 		return err
 	}
 	if c.Check(ctx) == nil {
-		_, err := c.enrol(ctx, c.State())
-		return err
+		return c.enrolDisplaced(ctx)
 	}
 	if err := checkBasis(c.State(), offers); err != nil {
 		return fmt.Errorf("this node has a new address, and its map may be that of a copy: %w", err)
@@ -57,6 +59,18 @@ func (c *Catalog) tryMoving(ctx context.Context) error {
 			"If it is gone for good, run `waybill catalog rebuild` on one node", err)
 	}
 	return nil
+}
+
+func (c *Catalog) enrolDisplaced(ctx context.Context) error {
+	seen, err := c.poll(ctx, c.State())
+	if err != nil {
+		return err
+	}
+	if err := seen.checkEnrolment(); err != nil {
+		return fmt.Errorf("this node has a new address, and its map may be that of a copy: %w", err)
+	}
+	_, err = c.enrol(ctx, seen.ours)
+	return err
 }
 
 // moveCatalog rebuilds the catalog here, if most of its members are displaced founders

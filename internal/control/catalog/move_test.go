@@ -82,12 +82,21 @@ func TestCopyWaitsWhileTheOriginalMayBePaused(t *testing.T) {
 	awaitStarted(twin)
 	requireListed(twin, nodes[1], nodes[2])
 
-	// The original learns that it has been replaced, and can't take its place back.
+	// The original learns that it has been replaced, and can't take its place back, even while the other is down.
 	start(nodes[0])
 	eventually(t, func(t *assert.CollectT) { require.True(t, nodes[0].Displaced()) })
+	for range 2 {
+		nodes[0].stop()
+		nodes[0].launch()
+		require.ErrorIs(t, <-nodes[0].started, ErrReplaced)
+		twin.stop()
+	}
+
+	// That takes an operator.
 	nodes[0].stop()
-	nodes[0].launch()
-	require.ErrorContains(t, <-nodes[0].started, "already running")
+	require.NoError(t, os.Remove(nodes[0].replacedPath()))
+	start(nodes[0])
+	requireListed(nodes...)
 }
 
 func TestOthersAreAskedWhetherTheOriginalRuns(t *testing.T) {

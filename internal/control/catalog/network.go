@@ -133,23 +133,28 @@ func (n *network) dialEtcd(addr string) (*clientv3.Client, error) {
 
 // call makes one request to the peer port of the node at addr.
 func (c *Catalog) call(ctx context.Context, method, addr, path string) ([]byte, error) {
+	body, _, err := c.exchange(ctx, method, addr, path)
+	return body, err
+}
+
+func (c *Catalog) exchange(ctx context.Context, method, addr, path string) ([]byte, http.Header, error) {
 	req, err := http.NewRequestWithContext(ctx, method, c.net.url(addr, peerPort)+path, nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if c.State() != nil {
 		req.Header.Set(callerHeader, c.cfg.Advertise)
 	}
 	resp, err := c.net.client.Do(req)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(resp.Body, sealed.MaxSize))
 	if err == nil && resp.StatusCode >= 300 {
 		err = fmt.Errorf("%s: %s: %.200s", addr, resp.Status, strings.TrimSpace(string(body)))
 	}
-	return body, err
+	return body, resp.Header, err
 }
 
 func (c *Catalog) callJSON(ctx context.Context, method, addr, path string, answer any) error {

@@ -1,9 +1,8 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
-	"maps"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,78 +10,80 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// witnesses bounds the nodes of one map that are asked which charter they follow.
+// witnesses bounds the nodes of one list that are asked which charter they follow.
 const witnesses = 15
 
-// tally is how the other nodes stand to a rival map.
-type tally struct {
-	// crossed means that a node of our own map runs on it, at the address that we know. None does on a copy that has moved off.
-	crossed bool
-	// most means that most of its own nodes run on it.
-	most bool
-	// wins means that more nodes run on it than on ours, or as many and its charter is the later one.
-	wins bool
-}
-
-// poll asks the nodes of both maps, and counts this one too, so that both sides come to the same winner.
-func (c *Catalog) poll(ctx context.Context, ours, theirs *State) tally {
-	var here map[string]string
-	var asking sync.WaitGroup
-	asking.Go(func() { here = c.charters(ctx, ours) })
-	there := c.charters(ctx, theirs)
-	asking.Wait()
-	all := maps.Clone(here)
-	for addr, charter := range there {
-		all[addr] = cmp.Or(charter, all[addr])
-	}
-	return tally{
-		crossed: followers(here, theirs) > 0,
-		most:    2*followers(there, theirs) > len(there),
-		wins: cmp.Or(
-			cmp.Compare(followers(all, theirs), followers(all, ours)+1),
-			cmp.Compare(theirs.Charter.Revision, ours.Charter.Revision),
-			cmp.Compare(theirs.Charter.ID, ours.Charter.ID),
-		) > 0,
-	}
-}
-
-func followers(charters map[string]string, s *State) (count int) {
-	for _, charter := range charters {
-		if charter == s.Charter.ID {
-			count++
-		}
-	}
-	return count
-}
-
-// charters asks the other nodes of s which charter they follow, and returns the answers by address. Silence counts only from a node that s relies on.
-func (c *Catalog) charters(ctx context.Context, s *State) map[string]string {
-	placed := s.Placed()
-	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Name == c.cfg.Name || n.Gone })
-	answers := map[string]string{}
+// poll asks the nodes of our map, of another and of the flags which charter they run on.
+func (c *Catalog) poll(ctx context.Context, theirs *State) (sight, error) {
+	seen := sight{name: c.cfg.Name, addr: c.cfg.Advertise, hints: c.cfg.hints(), ours: c.State(), theirs: theirs, answers: map[string]answer{}}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	asked := min(len(nodes), witnesses)
-	for i := range asked {
+	for _, addr := range seen.toAsk() {
 		calls.Go(func() {
-			node := nodes[i*len(nodes)/asked]
-			charter := c.charterOf(ctx, node)
+			a := c.ask(ctx, addr)
 			mu.Lock()
 			defer mu.Unlock()
-			if charter != "" || placed[node.ID] || s.Seated(node.ID) {
-				answers[node.ClientAddr] = charter
-			}
+			seen.answers[addr] = a
 		})
 	}
 	calls.Wait()
-	return answers
+	return seen, ctx.Err()
 }
 
-// charterOf returns the charter that a node runs on, or nothing if it is not at its address or takes no part.
-func (c *Catalog) charterOf(ctx context.Context, node cluster.Node) string {
-	var h hello
-	if c.callJSON(ctx, http.MethodGet, node.ClientAddr, "/catalog/hello", &h) != nil || h.Name != node.Name || h.Displaced {
-		return ""
+// toAsk returns a sample of each map and of the hints, and of the nodes that share a shard with this one.
+func (s sight) toAsk() []string {
+	me, _ := s.ours.NodeNamed(s.name)
+	shares := map[cluster.NodeID]bool{}
+	for _, p := range s.ours.Placements {
+		if slices.Contains(p.Nodes, me.ID) {
+			for _, id := range p.Nodes {
+				shares[id] = true
+			}
+		}
 	}
-	return h.Charter
+	sampleOf := func(m *State, counts func(cluster.Node) bool) []string {
+		var addrs []string
+		for _, n := range s.others(m) {
+			if counts(n) {
+				addrs = append(addrs, n.ClientAddr)
+			}
+		}
+		return sample(addrs)
+	}
+	present := func(n cluster.Node) bool { return !n.Gone }
+	addrs := slices.Concat(sampleOf(s.ours, present), sampleOf(s.theirs, present), sample(s.hints),
+		sampleOf(s.ours, func(n cluster.Node) bool { return shares[n.ID] }))
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+func sample(addrs []string) []string {
+	some := make([]string, min(len(addrs), witnesses))
+	for i := range some {
+		some[i] = addrs[i*len(addrs)/len(some)]
+	}
+	return some
+}
+
+func (c *Catalog) ask(ctx context.Context, addr string) answer {
+	calling, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var h hello
+	body, header, err := c.exchange(calling, http.MethodGet, addr, "/catalog/hello")
+	if err != nil || json.Unmarshal(body, &h) != nil || h.Cluster != c.State().ID || h.Displaced || h.Name == c.cfg.Name {
+		return answer{}
+	}
+	fellow, err := c.vet(ctx, header, h.Disk)
+	if err != nil {
+		return answer{}
+	}
+	if h.Charter == "" {
+		// 1.0.0 tells it only with its map.
+		s, err := c.fetch(ctx, addr, nil, 0)
+		if err != nil {
+			return answer{}
+		}
+		h.Charter = s.Charter.ID
+	}
+	return answer{name: h.Name, charter: h.Charter, fellow: fellow}
 }

@@ -5,12 +5,15 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"maps"
+	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
 )
 
 // A rebuild can't see edits that only unreachable nodes know of, so it leaps
@@ -105,7 +108,57 @@ func (c *Catalog) recharter(moved []Founder) error {
 	c.seat.rebuilding.Store(&s.Charter.ID)
 	c.saveLocked(s.seal())
 	c.log.Warn("rebuilding the catalog on this node")
+	select {
+	case c.rebuilt <- struct{}{}:
+	default:
+	}
 	return nil
+}
+
+// announceRebuilds tells all nodes of a catalog that began here, once it works. They would
+// otherwise come on it by chance, and spend seconds at a time on nodes that know no more than they do.
+func (c *Catalog) announceRebuilds() {
+	for {
+		select {
+		case <-c.rebuilt:
+		case <-c.ctx.Done():
+			return
+		}
+		for c.Check(c.ctx) != nil {
+			if sleep.For(c.ctx, recheckEvery) != nil {
+				return
+			}
+		}
+		var calls errgroup.Group
+		calls.SetLimit(64)
+		for _, n := range c.State().Nodes {
+			calls.Go(func() error {
+				return c.callJSON(c.ctx, http.MethodPost, n.ClientAddr, "/catalog/rebuilt", new(struct{}))
+			})
+		}
+		_ = calls.Wait() // One that misses it is only later.
+	}
+}
+
+func (c *Catalog) serveRebuilt(w http.ResponseWriter, r *http.Request) {
+	if caller := r.Header.Get(callerHeader); checkAddr(caller) == nil {
+		select {
+		case c.news <- caller:
+		default:
+		}
+	}
+	_, _ = io.WriteString(w, "{}")
+}
+
+func (c *Catalog) followNews() {
+	for {
+		select {
+		case addr := <-c.news:
+			_ = c.pull(addr)
+		case <-c.ctx.Done():
+			return
+		}
+	}
 }
 
 func (s *seat) isRebuilding(charter Charter) bool {

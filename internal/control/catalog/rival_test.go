@@ -1,11 +1,11 @@
 package catalog
 
 import (
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -91,7 +91,7 @@ func TestCopyThatRanAtTheSameAddressesThrowsNobodyOut(t *testing.T) {
 
 	// Nor does it pass its map on before its disk has been vouched for.
 	nodes[2].stop()
-	nodes[2].cfg.Copied, nodes[2].cfg.Trusted = true, make(chan struct{})
+	nodes[2].cfg.Trusted = make(chan struct{})
 	c, err := New(nodes[2].cfg)
 	require.NoError(t, err)
 	answer := httptest.NewRecorder()
@@ -190,25 +190,85 @@ func TestNodeWhoseEditsARebuildMissedFollowsMostNodes(t *testing.T) {
 	awaitCharter(charter, nodes...)
 }
 
-func TestMostNodesGiveWayToARecoveryOnlyIfTheyDoubtTheirDisks(t *testing.T) {
+func TestMostNodesGiveWayToARecoveryOnlyOnAFellowsWord(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	old, survivor := rebuiltWithout(t)
+	start(survivor)
+	survivor.change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
+	recovered := survivor.State()
+	// Its catalog is down, as the other members were on the disks that took the place of the old ones.
+	survivor.cfg.Trusted = make(chan struct{})
+	refute(survivor, old...)
+	meet(old, survivor)
+	require.Error(t, old[0].consider(t.Context(), recovered), "it is a rehearsal's disk")
+
+	disks := old[0].cfg.Disks.(*testDisks)
+	disks.refuted.Delete(survivor.cfg.Disk)
+	require.Error(t, old[0].consider(t.Context(), recovered), "it may be a disk that a rehearsal added")
+
+	disks.refuted.Store(survivor.cfg.Disk, false)
+	awaitCharter(recovered.Charter.ID, old...)
+}
+
+func TestMapIsNotTakenFromARefutedDisk(t *testing.T) {
+	t.Parallel()
+	nodes := newFounders(t, 2)
+	acquaint(nodes...)
+	nodes[0].launch()
+	nodes[1].launch()
+	nodes[0].found()
+	awaitStarted(nodes...)
+	_, err := nodes[0].fetch(t.Context(), nodes[1].cfg.Listen, nil, 0)
+	require.NoError(t, err)
+	refute(nodes[1], nodes[0])
+	_, err = nodes[0].fetch(t.Context(), nodes[1].cfg.Listen, nil, 0)
+	require.ErrorIs(t, err, errRefuted)
+}
+
+func TestDiskFromARunningCopyDoesNotJoinIt(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := found(t, 3)
 	awaitRevision(nodes[0].touch(), nodes...)
-	stop(nodes[1:]...)
-	require.NoError(t, nodes[0].Rebuild(t.Context()))
-	nodes[0].change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
-	recovered := nodes[0].State()
-	nodes[0].stop()
+	charter := nodes[0].State().Charter.ID
+	stop(nodes...)
+	copies := []*testNode{copyOf(nodes[0]), copyOf(nodes[1]), copyOf(nodes[2])}
+	refound(copies...)
+	start(copies...)
+	copies[0].change(func(s *State) { s.Seats = []cluster.NodeID{1, 2, 3} })
+	copies[1].voterID()
+	copies[2].voterID()
+	copies[0].stop()
 
-	var waits atomic.Bool
-	nodes[1].cfg.Waits, nodes[2].cfg.Waits = waits.Load, waits.Load
+	nodes[0].putBack(copies[0])
+	nodes[0].launch()
+	eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, nodes[0].Waiting(), "its flags name no other node") })
 	start(nodes[1:]...)
-	nodes[1].touch()
-	require.Error(t, nodes[1].consider(t.Context(), recovered))
-	waits.Store(true)
-	require.NoError(t, nodes[1].consider(t.Context(), recovered))
-	awaitCharter(recovered.Charter.ID, nodes[1:]...)
+	awaitStarted(nodes[0])
+	require.Equal(t, charter, nodes[0].State().Charter.ID)
+	requireListed(nodes...)
+}
+
+func TestRebuildIsAnnounced(t *testing.T) {
+	t.Parallel()
+	n1 := found(t, 1)[0]
+	n2 := join(n1, "n2")
+	n1.stop()
+	told := make(chan string, 1)
+	l, err := net.Listen("tcp", withPort(freeAddr(t), peerPort))
+	require.NoError(t, err)
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/catalog/rebuilt" {
+			told <- r.Header.Get(callerHeader)
+		}
+		http.NotFound(w, r)
+	})}
+	go server.Serve(l)
+	defer server.Close()
+	require.NoError(t, n2.recharter([]Founder{{"n1", withPort(l.Addr().String(), -peerPort)}}))
+	eventually(t, func(t *assert.CollectT) { require.Len(t, told, 1) })
+	require.Equal(t, n2.cfg.Listen, <-told)
 }
 
 // rebuiltWithout returns a stopped cluster whose last node has rebuilt the catalog, while the first two have gone on with theirs.
@@ -223,6 +283,7 @@ func rebuiltWithout(t *testing.T) (old []*testNode, survivor *testNode) {
 	require.NoError(t, survivor.Rebuild(t.Context()))
 	survivor.touch()
 	survivor.stop()
+	acquaint(nodes...)
 	return old, survivor
 }
 
@@ -248,6 +309,15 @@ func TestOldMachinesGiveWayToTheirSuccessorsAfterARecovery(t *testing.T) {
 	meet(old, append(successors, survivor)...)
 	awaitCharter(recovered.Charter.ID, old...)
 	require.True(t, old[0].Displaced())
+
+	// They are most of the founders, and would move the catalog to themselves.
+	stop(append(successors, old...)...)
+	for _, n := range old {
+		n.launch()
+	}
+	for _, n := range old {
+		require.ErrorIs(t, <-n.started, ErrReplaced)
+	}
 }
 
 func TestRecoveryOnACopyThatHasMovedOffDisplacesNobody(t *testing.T) {

@@ -22,7 +22,7 @@ const (
 	fanOut = 8
 	// holdFor is how long a request for a newer map is held open.
 	holdFor = 3 * time.Second
-	// quarantine is the longest that a copied disk's map is not passed on. The peers may need it to vouch for the disk.
+	// quarantine is the longest that a map from disk is not passed on. The peers may need it to vouch for that disk.
 	quarantine = 20 * time.Second
 )
 
@@ -38,7 +38,8 @@ func (c *Catalog) serveState(w http.ResponseWriter, r *http.Request) {
 	for {
 		s, newer := c.Watch()
 		// A caller that waits is only following. One that does not is about to act, and must hear of every map.
-		if s != nil && (s.Revision > after || charter != "" && charter != s.Charter.ID) && (wait == 0 || !c.withholds(s)) {
+		if s != nil && (charter != "" && charter != s.Charter.ID || s.Revision > after && (wait == 0 || !c.withholds(s))) {
+			c.showDisk(w)
 			_, _ = w.Write(s.encoded)
 			return
 		}
@@ -56,13 +57,13 @@ func (c *Catalog) serveState(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// withholds reports whether s came with a copied disk that nobody has vouched for yet.
+// withholds reports whether s came with a disk that nobody has vouched for yet. A node that shares no shard with this one can't vet it.
 func (c *Catalog) withholds(s *State) bool {
 	select {
 	case <-c.cfg.Trusted:
 		return false
 	default:
-		return c.cfg.Copied && s == c.loaded && time.Since(c.began) < quarantine
+		return c.cfg.Trusted != nil && s == c.loaded && time.Since(c.began) < quarantine
 	}
 }
 
@@ -114,18 +115,21 @@ func (c *Catalog) callersOffer(ctx context.Context) offer {
 
 // fetch asks the node at addr for a state that is newer than known, or of another charter.
 func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait time.Duration) (*State, error) {
-	ctx, cancel := context.WithTimeout(ctx, wait+callTimeout)
+	calling, cancel := context.WithTimeout(ctx, wait+callTimeout)
 	defer cancel()
 	path := fmt.Sprintf("/catalog/state?wait=%v", wait)
 	if known != nil {
 		path += fmt.Sprintf("&after=%d&charter=%s", known.Revision, known.Charter.ID)
 	}
-	data, err := c.call(ctx, http.MethodGet, addr, path)
+	data, header, err := c.exchange(calling, http.MethodGet, addr, path)
 	if err != nil {
 		return nil, err
 	}
 	if len(data) == 0 {
 		return nil, fmt.Errorf("%s: %w", addr, errNothingNewer)
+	}
+	if _, err := c.vet(ctx, header, 0); err != nil {
+		return nil, fmt.Errorf("%s: %w", addr, err)
 	}
 	return decodeState(data)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
@@ -110,8 +111,17 @@ func (c *Core) liftDoubt() {
 	})
 }
 
-// Waits reports whether the node has lately waited for any peer's word.
-func (c *Core) Waits() bool { return c.doubt.waiting != nil }
+// Vet weighs another node's disk. It is refuted if it does not live up to our marks of it,
+// and otherwise a fellow if it votes in a shard that this node holds.
+func (c *Core) Vet(other *identity.Identity) (fellow, refuted bool) {
+	if c.peers.Refutes(other) {
+		return false, true
+	}
+	votes := func(m membership.Member) bool { return m.Disk == other.Disk && m.Votes() }
+	return slices.ContainsFunc(c.slots, func(s *slot) bool {
+		return s.replica != nil && slices.ContainsFunc(s.replica.Summary().Group.Members, votes)
+	}), false
+}
 
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {

@@ -66,6 +66,14 @@ func (t *Table) rulesOutRehearsal(p *peer, h *Heartbeat) bool {
 	return t.identity.Remembers(h.Witnessed.Boot) || seen.Disk == h.Mark.Disk && h.Mark.Boot.Count <= seen.Boot.Count+1
 }
 
+// Refutes reports whether another node's disk fails a mark that we have of it. Nothing is said against one whose runs are not known.
+func (t *Table) Refutes(other *identity.Identity) bool {
+	fails := func(m identity.Mark) bool { return other.Check(m) != nil }
+	return len(other.Runs) > 0 && slices.ContainsFunc(t.peers, func(p *peer) bool {
+		return fails(p.witnessed) || slices.ContainsFunc(p.former, fails)
+	})
+}
+
 // AppendMarks appends the marks that changed since the last call, or all of them.
 func (t *Table) AppendMarks(buf []byte, all bool) []byte {
 	for _, p := range t.peers {

@@ -1,0 +1,147 @@
+package catalog
+
+// Which catalog to follow. One charter's etcd puts its maps in order, but a revision says nothing across
+// charters: any node can make a new one, also on an old map or on a copy of the cluster. So a node goes by
+// who runs on the other map, and counts nobody whose disk it knows to be of another history (vet.go).
+//
+// All here is a function of what the node has seen. rival.go and poll.go do the looking.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// sight is what a node has seen of its own map and of another.
+type sight struct {
+	// name and addr are the node's own, and hints the addresses in its flags.
+	name, addr   string
+	hints        []string
+	ours, theirs *State
+	// These say whether each map's catalog could take an edit.
+	oursWorks, theirsWorks bool
+	// answers has an entry for each address that was asked.
+	answers map[string]answer
+}
+
+// answer is who runs at an address, and on which charter. It is empty if nobody there takes part in this cluster.
+type answer struct {
+	name, charter string
+	// fellow means that it runs on a disk which holds a shard together with ours.
+	fellow bool
+}
+
+// judge returns nil if the node is to give up its map for the other.
+func (s sight) judge() error {
+	ours, theirs := s.ours, s.theirs
+	whole := theirs.includes(ours)
+	was, _ := ours.NodeNamed(s.name)
+	is, listed := theirs.NodeNamed(s.name)
+	_, descends := ours.forkFrom(theirs)
+	switch {
+	case !whole && theirs.undoes(ours):
+		return errors.New("it is from before a rebuild, a recovery, a restore, a retirement or an upgrade")
+	case theirs.overrules(ours) && s.runsOnTheirs(func(a answer) bool { return a.fellow }):
+		// Those that an operator gave up may well be most nodes, with a catalog that works. A rehearsal has no fellow of ours.
+		return nil
+	case !whole && !s.theirsWorks:
+		// It may be the very catalog that ours was rebuilt from, with most nodes still on it.
+		return errors.New("it lacks edits that ours has, and its catalog is down")
+	case !descends && !s.runsOnTheirs(func(answer) bool { return true }) && !s.hintOn(theirs):
+		// So it is with a copy that has moved off.
+		return errors.New("no node that this one's map or flags name runs on it")
+	case was.ClientAddr != s.addr && listed:
+		// A node that takes no part has no place to lose.
+		if is.ClientAddr == s.addr && s.theirsWorks {
+			return nil
+		}
+	case listed && (is.ID != was.ID || is.ClientAddr != s.addr):
+		return errors.New("it does not have this node at its address")
+	case !listed && !(whole && s.theirsWorks):
+		return errors.New("it does not have this node")
+	}
+
+	// A catalog that is down may be gone for good. So it is left at once, if no node or replica is given up with it.
+	harmless := (whole || theirs.hasNodesOf(ours)) && !ours.hasEarlierGeneration(theirs)
+	switch {
+	case s.theirsWorks && !s.oursWorks && harmless:
+		return nil
+	case !(s.theirsWorks && s.oursWorks) && !s.mostRunOnTheirs():
+		// While a catalog is down, its nodes may still be starting, and the count is not to be trusted.
+		return errors.New("most of its nodes do not run on it")
+	case !s.theirsHasMore():
+		return errors.New("it does not have more nodes than ours")
+	}
+	return nil
+}
+
+// checkEnrolment returns nil if a displaced node may have its catalog record its address. The disk may be from a copy
+// of the cluster that still runs. The flags came with the machine, and say which of the two its clients mean.
+func (s sight) checkEnrolment() error {
+	// Only a catalog that was rebuilt or moved can be that of a copy at other addresses.
+	led := s.ours.Charter.Revision == 1 || s.hintOn(s.ours)
+	for _, hint := range s.hints {
+		if a := s.answers[hint]; a.charter != "" && a.charter != s.ours.Charter.ID {
+			return fmt.Errorf("%s, which its flags name, runs on the map of another catalog", a.name)
+		}
+		led = led || slices.ContainsFunc(s.others(s.ours), func(n cluster.Node) bool { return n.ClientAddr == hint })
+	}
+	if !led {
+		return errors.New("its flags name no other node of that map. If the map is the right one, start it with --join naming one")
+	}
+	return nil
+}
+
+// others returns the nodes of a map besides this one.
+func (s sight) others(m *State) []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return n.Name == s.name })
+}
+
+func (s sight) runsOn(node cluster.Node, m *State) bool {
+	a := s.answers[node.ClientAddr]
+	return a.name == node.Name && a.charter == m.Charter.ID
+}
+
+// runsOnTheirs reports whether a node of our own map, at the address that we know, runs on the other and passes the test.
+func (s sight) runsOnTheirs(test func(answer) bool) bool {
+	return slices.ContainsFunc(s.others(s.ours), func(n cluster.Node) bool { return s.runsOn(n, s.theirs) && test(s.answers[n.ClientAddr]) })
+}
+
+func (s sight) hintOn(m *State) bool {
+	return slices.ContainsFunc(s.hints, func(hint string) bool { return s.answers[hint].charter == m.Charter.ID })
+}
+
+// mostRunOnTheirs counts the other map's own nodes. Silence counts against it only from one that it relies on.
+func (s sight) mostRunOnTheirs() bool {
+	placed, margin := s.theirs.Placed(), 0
+	for _, n := range s.others(s.theirs) {
+		switch a, asked := s.answers[n.ClientAddr]; {
+		case s.runsOn(n, s.theirs):
+			margin++
+		case asked && (a.name == n.Name || placed[n.ID] || s.theirs.Seated(n.ID)):
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+// theirsHasMore counts the nodes of both maps, this one too, and gives a tie to the later charter. So both sides name the same winner.
+func (s sight) theirsHasMore() bool {
+	followers := func(m *State) int {
+		at := map[string]bool{}
+		for _, n := range append(s.others(s.ours), s.others(s.theirs)...) {
+			if s.runsOn(n, m) {
+				at[n.ClientAddr] = true
+			}
+		}
+		return len(at)
+	}
+	return cmp.Or(
+		cmp.Compare(followers(s.theirs), followers(s.ours)+1),
+		cmp.Compare(s.theirs.Charter.Revision, s.ours.Charter.Revision),
+		cmp.Compare(s.theirs.Charter.ID, s.ours.Charter.ID),
+	) > 0
+}

@@ -1,0 +1,58 @@
+package catalog
+
+// How the maps of two charters stand to each other.
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// hasNodesOf reports whether s has every node of another map, at the same address.
+func (s *State) hasNodesOf(other *State) bool {
+	return !slices.ContainsFunc(other.Nodes, func(n cluster.Node) bool {
+		same, _ := s.Node(n.ID)
+		return same.ClientAddr != n.ClientAddr
+	})
+}
+
+// includes reports whether s has every edit of another map.
+func (s *State) includes(other *State) bool {
+	if s.Charter.ID == other.Charter.ID {
+		return s.Revision >= other.Revision
+	}
+	at, forked := s.forkFrom(other)
+	return forked && at >= other.Revision
+}
+
+// forkFrom returns the revision at which the history of s left the charter of another map, if it did.
+func (s *State) forkFrom(other *State) (revision uint64, forked bool) {
+	if len(s.Charter.Earlier) == 0 && s.Charter.Revision > other.Charter.Revision {
+		// 1.0.0 keeps no such list.
+		return s.Charter.Revision - revisionLeap, true
+	}
+	revision, forked = s.Charter.Earlier[other.Charter.ID]
+	return revision, forked
+}
+
+// undoes reports whether s is from before something that can't be taken back.
+func (s *State) undoes(ours *State) bool {
+	at, forked := ours.forkFrom(s)
+	return s.hasEarlierGeneration(ours) || forked && s.Revision < at ||
+		ours.Retired && !s.Retired || s.Formats.Required < ours.Formats.Required
+}
+
+// hasEarlierGeneration reports whether s is from before a recovery or a restore that another map has.
+func (s *State) hasEarlierGeneration(other *State) bool {
+	for shard := range uint32(other.Shards) {
+		if s.Generation(shard) < other.Generation(shard) {
+			return true
+		}
+	}
+	return false
+}
+
+// overrules reports whether s has a recovery or a retirement that another map lacks. To serve on that one then gives an id two outcomes.
+func (s *State) overrules(other *State) bool {
+	return other.hasEarlierGeneration(s) || s.Retired && !other.Retired && !other.includes(s)
+}

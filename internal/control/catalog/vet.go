@@ -1,0 +1,54 @@
+package catalog
+
+// A map is worth no more than the disk that it is on. A copy that has run at the very same addresses shows nothing
+// else that tells it from the original, but its disks have made other runs than those that we saw. So with its map
+// and its greeting a node shows its disk's history, and whoever has a mark against that takes it for silent.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+// Disks is what the rest of the node knows of disks.
+type Disks interface {
+	// Own returns the history of the node's own.
+	Own() *identity.Identity
+	// Vet weighs another node's, and waits until it can. It is not called before Start has done its work.
+	// A refuted disk has gone back, or has run elsewhere. A fellow holds a shard together with ours.
+	Vet(ctx context.Context, other *identity.Identity) (fellow, refuted bool, err error)
+}
+
+// diskHeader carries the history of the disk that an answer comes from. 1.0.0 sends none.
+const diskHeader = "Waybill-Disk"
+
+var errRefuted = errors.New("its disk is an old one, or has run in a copy of the cluster")
+
+func (c *Catalog) showDisk(w http.ResponseWriter) {
+	if c.cfg.Disks != nil {
+		history, _ := json.Marshal(c.cfg.Disks.Own()) // It is plain numbers.
+		w.Header().Set(diskHeader, string(history))
+	}
+}
+
+// vet weighs the disk that an answer came from, which is taken to be disk if the answer does not say.
+func (c *Catalog) vet(ctx context.Context, header http.Header, disk cluster.DiskID) (fellow bool, err error) {
+	if c.cfg.Disks == nil || !c.started.Load() {
+		return false, nil
+	}
+	other := &identity.Identity{Disk: disk}
+	if history := header.Get(diskHeader); history != "" {
+		if err := json.Unmarshal([]byte(history), other); err != nil {
+			return false, err
+		}
+	}
+	fellow, refuted, err := c.cfg.Disks.Vet(ctx, other)
+	if refuted {
+		return false, errRefuted
+	}
+	return fellow, err
+}

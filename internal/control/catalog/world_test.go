@@ -1,0 +1,335 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// world is a cluster with no processes and no time, whose nodes go by the choices of choice.go. Each change of map is held to these rules:
+//
+//  1. No real disk takes the map of a rehearsal, and no real machine enrols with one.
+//  2. No node takes back a recovery or a retirement.
+//  3. A node gives up its place only to a recovery or a retirement.
+type world struct {
+	t        *testing.T
+	machines []*machine
+	// latest is what each charter's etcd holds, and rehearsed has the charters that copies made.
+	latest    map[string]*State
+	rehearsed map[string]bool
+	story     []string
+}
+
+type machine struct {
+	name, addr string
+	hints      []string
+	up, lab    bool
+	// replaced is the note of replaced.go.
+	replaced bool
+	disk
+}
+
+type disk struct {
+	id    int
+	state *State
+	// member is the charter whose etcd has files here.
+	member  string
+	fellows []int
+	// A disk of a rehearsal is refuted by the real ones, and refutes them, if it was copied from one.
+	rehearsal, copied bool
+}
+
+func newWorld(t *testing.T, count int) *world {
+	w := &world{t: t, latest: map[string]*State{}, rehearsed: map[string]bool{}}
+	s := &State{Seats: []cluster.NodeID{1, 2, 3}, Charter: Charter{ID: "first", Revision: 1}}
+	s.Revision, s.Shards, s.Placements = 1, 1, []cluster.Placement{{}}
+	var hints []string
+	var disks []int
+	for i := range count {
+		s.LastNode++
+		name := fmt.Sprint("n", s.LastNode)
+		s.Nodes = append(s.Nodes, cluster.Node{ID: s.LastNode, Name: name, ClientAddr: name})
+		s.Placements[0].Nodes = append(s.Placements[0].Nodes, s.LastNode)
+		hints, disks = append(hints, name), append(disks, i)
+	}
+	for i, n := range s.Nodes {
+		w.add(n.Name, n.ClientAddr, hints, s).fellows = disks
+		if s.Seated(n.ID) {
+			w.machines[i].member = s.Charter.ID
+		}
+	}
+	w.latest[s.Charter.ID] = s
+	return w
+}
+
+func (w *world) add(name, addr string, hints []string, s *State) *machine {
+	m := &machine{name: name, addr: addr, hints: hints, up: true, disk: disk{id: len(w.machines), state: s}}
+	w.machines = append(w.machines, m)
+	return m
+}
+
+func (w *world) note(format string, args ...any) {
+	w.story = append(w.story, fmt.Sprintf(format, args...))
+}
+
+func (w *world) require(holds bool, what string) {
+	if !holds {
+		for _, m := range w.machines {
+			w.note("%s: up %v, on %s at %d", m, m.up, m.charter(), m.state.Revision)
+		}
+		require.FailNow(w.t, what, "%q", w.story)
+	}
+}
+
+func (m *machine) String() string  { return m.name + "@" + m.addr }
+func (m *machine) charter() string { return m.state.Charter.ID }
+
+func (m *machine) placedIn(s *State) bool {
+	me, _ := s.NodeNamed(m.name)
+	return me.ClientAddr == m.addr
+}
+
+func (m *machine) runs() bool { return m.up && m.placedIn(m.state) }
+
+func (w *world) at(addr string) *machine {
+	if i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.up && m.addr == addr }); i >= 0 {
+		return w.machines[i]
+	}
+	return nil
+}
+
+func (w *world) stop(machines ...*machine) {
+	for _, m := range machines {
+		w.note("stop %s", m)
+		m.up = false
+	}
+}
+
+func (w *world) start(machines ...*machine) {
+	for _, m := range machines {
+		if w.at(m.addr) == nil && !m.replaced {
+			w.note("start %s", m)
+			m.up = true
+		}
+	}
+}
+
+func (w *world) works(s *State) bool {
+	s, votes := w.latest[s.Charter.ID], 0
+	for _, id := range s.Seats {
+		node, _ := s.Node(id)
+		if m := w.at(node.ClientAddr); m != nil && m.runs() && m.charter() == s.Charter.ID && m.member == s.Charter.ID {
+			votes++
+		}
+	}
+	return 2*votes > len(s.Seats)
+}
+
+func (w *world) edit(m *machine, what string, change func(*State)) bool {
+	if !m.up || !w.works(m.state) {
+		return false
+	}
+	w.note("%s at %s", what, m)
+	s := w.latest[m.charter()].draft()
+	change(s)
+	s.Revision++
+	w.latest[m.charter()] = s
+	w.take(m, s)
+	return true
+}
+
+func (w *world) touch(m *machine)  { w.edit(m, "edit", func(*State) {}) }
+func (w *world) retire(m *machine) { w.edit(m, "retire", func(s *State) { s.Retired = true }) }
+
+// seat has a node's member rejoin, or gives it a free seat.
+func (w *world) seat(m *machine) {
+	if !m.runs() || !w.works(m.state) || m.member == m.charter() {
+		return
+	}
+	s := w.latest[m.charter()]
+	me, _ := s.NodeNamed(m.name)
+	if !s.Seated(me.ID) && len(s.Seats) < 3 {
+		w.edit(m, "seat", func(s *State) { s.Seats = append(s.Seats, me.ID) })
+	}
+	m.member = m.charter()
+}
+
+func (w *world) join(via *machine) (joiner *machine) {
+	name := fmt.Sprint("j", len(w.machines))
+	if w.edit(via, "join", func(s *State) {
+		s.LastNode++
+		s.Nodes = append(s.Nodes, cluster.Node{ID: s.LastNode, Name: name, ClientAddr: name})
+	}) {
+		joiner = w.add(name, name, []string{via.addr}, w.latest[via.charter()])
+	}
+	return joiner
+}
+
+func (w *world) rebuild(m *machine) bool {
+	var offers []offer
+	for _, other := range w.machines {
+		if w.meet(m, other); w.hears(m, other) && m.knows(other) {
+			offers = append(offers, offer{State: other.state})
+		}
+	}
+	if !m.runs() || w.works(m.state) || checkBasis(m.state, offers) != nil {
+		return false
+	}
+	w.recharter(m)
+	return true
+}
+
+func (w *world) recharter(m *machine, moved ...*machine) {
+	s := m.state.draft()
+	for _, to := range moved {
+		s.Nodes[slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Name == to.name })].ClientAddr = to.addr
+	}
+	earlier := map[string]uint64{s.Charter.ID: s.Revision}
+	maps.Copy(earlier, s.Charter.Earlier)
+	me, _ := s.NodeNamed(m.name)
+	s.Revision, s.LastNode, s.Seats = s.Revision+revisionLeap, s.LastNode+nodeLeap, []cluster.NodeID{me.ID}
+	s.Charter = Charter{ID: fmt.Sprint("charter", len(w.latest)), Revision: s.Revision, Earlier: earlier}
+	w.note("rebuild %s at %s", s.Charter.ID, m)
+	w.latest[s.Charter.ID], w.rehearsed[s.Charter.ID] = s, m.rehearsal
+	m.state, m.member = s, s.Charter.ID
+}
+
+// recover gives some machines up, and returns their successors, whose addresses have the suffix.
+func (w *world) recover(survivor *machine, suffix string, lost ...*machine) (successors []*machine) {
+	w.stop(lost...)
+	if !w.works(survivor.state) {
+		w.recharter(survivor)
+	}
+	w.edit(survivor, "recover", func(s *State) {
+		s.NewGeneration([]uint32{0}, uint64(len(w.story)))
+		for _, m := range lost {
+			s.Nodes[slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Name == m.name })].ClientAddr = m.addr + suffix
+		}
+	})
+	for _, m := range lost {
+		next := w.add(m.name, m.addr+suffix, []string{survivor.addr}, survivor.state)
+		next.lab, next.rehearsal, next.fellows = m.lab, m.rehearsal, []int{survivor.id}
+		w.seat(next)
+		successors = append(successors, next)
+	}
+	return successors
+}
+
+// rehearse stops all, and runs copies of them. At the same addresses, the caller must stop those before it starts the originals.
+func (w *world) rehearse(suffix string) (copies []*machine) {
+	originals := slices.Clone(w.machines)
+	w.stop(originals...)
+	var hints []string
+	for _, m := range originals {
+		hints = append(hints, m.addr+suffix)
+	}
+	for _, m := range originals {
+		twin := w.add(m.name, m.addr+suffix, hints, nil)
+		twin.disk, twin.lab = m.disk, true
+		twin.rehearsal, twin.copied = true, true
+		copies = append(copies, twin)
+	}
+	w.recharter(copies[0], copies...)
+	for _, twin := range copies[1:] {
+		twin.state = copies[0].state
+		w.seat(twin)
+	}
+	return copies
+}
+
+func (w *world) putIn(m, from *machine) {
+	w.stop(m, from)
+	w.note("%s gets the disk of %s", m, from)
+	m.disk, from.replaced = from.disk, true
+	w.start(m)
+}
+
+func (m *machine) knows(other *machine) bool {
+	return slices.Contains(m.hints, other.addr) || slices.ContainsFunc(m.state.Nodes, func(n cluster.Node) bool { return n.ClientAddr == other.addr })
+}
+
+func (w *world) hears(m, other *machine) bool {
+	refuted := m.runs() && (other.copied && !m.rehearsal || m.copied && !other.rehearsal)
+	return other != nil && other != m && other.up && !refuted
+}
+
+func (w *world) poll(m *machine, theirs *State) sight {
+	seen := sight{name: m.name, addr: m.addr, hints: m.hints, ours: m.state, theirs: theirs, answers: map[string]answer{}}
+	for _, addr := range seen.toAsk() {
+		seen.answers[addr] = answer{}
+		if other := w.at(addr); other != nil && w.hears(m, other) && other.runs() && other.name != m.name {
+			seen.answers[addr] = answer{other.name, other.charter(), m.runs() && slices.Contains(m.fellows, other.id)}
+		}
+	}
+	return seen
+}
+
+// meet has a node consider the map of one that it would ask, or that would call it. It reports whether anything changed.
+func (w *world) meet(m, other *machine) bool {
+	_, descends := m.state.forkFrom(other.state)
+	calls := other.knows(m) && (descends || m.charter() == other.charter())
+	if !m.up || !w.hears(m, other) || !m.knows(other) && !calls {
+		return false
+	}
+	before, theirs := m.state, other.state
+	if w.works(m.state) {
+		w.take(m, w.latest[m.charter()])
+	}
+	if w.works(theirs) {
+		theirs = w.latest[theirs.Charter.ID]
+	}
+	seen := w.poll(m, theirs)
+	seen.oursWorks, seen.theirsWorks = w.works(m.state), w.works(theirs)
+	switch {
+	case !m.up:
+	case m.charter() == theirs.Charter.ID && theirs.Revision > m.state.Revision, m.charter() != theirs.Charter.ID && seen.judge() == nil:
+		w.take(m, theirs)
+	case !m.runs() && w.works(m.state) && w.poll(m, m.state).checkEnrolment() == nil:
+		w.require(!w.rehearsed[m.charter()] || m.lab, "a real machine enrols with a rehearsal")
+	}
+	return m.state != before
+}
+
+func (w *world) take(m *machine, s *State) {
+	if s.Charter.ID != m.charter() {
+		w.note("%s takes %s", m, s.Charter.ID)
+	}
+	w.require(!w.rehearsed[s.Charter.ID] || m.rehearsal, "a real disk takes a rehearsal's map")
+	w.require(!s.hasEarlierGeneration(m.state) && (s.Retired || !m.state.Retired), "a recovery or a retirement is undone")
+	if m.runs() && !m.placedIn(s) {
+		w.require(s.overrules(m.state), "a sound node is thrown out")
+		m.up, m.replaced = false, true
+	}
+	m.state = s
+}
+
+// settle lets all nodes meet until none changes its mind.
+func (w *world) settle() {
+	for round, changed := 0, true; changed; round++ {
+		w.require(round < 20, "nodes change their minds for ever")
+		changed = false
+		for _, m := range w.machines {
+			for _, other := range w.machines {
+				changed = w.meet(m, other) || changed
+			}
+		}
+		for _, m := range w.machines {
+			was := m.member
+			w.seat(m)
+			changed = changed || m.member != was
+		}
+	}
+}
+
+// requireOn settles, and then wants the machines to run on a charter.
+func (w *world) requireOn(charter string, machines ...*machine) {
+	w.settle()
+	for _, m := range machines {
+		w.require(m.runs() && m.charter() == charter, fmt.Sprint(m, " does not run on ", charter))
+	}
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+// disks tells the catalog what the core knows of disks.
+type disks struct {
+	node *Node
+	own  atomic.Pointer[identity.Identity]
+	// opened is closed once the core has its peers' marks.
+	opened chan struct{}
+}
+
+func (d *disks) init(n *Node) {
+	d.node, d.opened = n, make(chan struct{})
+	d.noteRuns()
+}
+
+// noteRuns is for while no round runs, as the identity is the core's.
+func (d *disks) noteRuns() {
+	id := d.node.directory.Identity
+	d.own.Store(&identity.Identity{Disk: id.Disk, Runs: slices.Clone(id.Runs)})
+}
+
+func (d *disks) Own() *identity.Identity { return d.own.Load() }
+
+func (d *disks) Vet(ctx context.Context, other *identity.Identity) (fellow, refuted bool, err error) {
+	select {
+	case <-d.opened:
+	case <-ctx.Done():
+		return false, false, ctx.Err()
+	}
+	type verdict struct{ fellow, refuted bool }
+	v, err := ask(ctx, d.node, func(c *core.Core) (v verdict) {
+		v.fellow, v.refuted = c.Vet(other)
+		return v
+	})
+	return v.fellow, v.refuted, err
+}
