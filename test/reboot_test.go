@@ -2,7 +2,9 @@ package test
 
 import (
 	"io"
+	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -144,5 +146,40 @@ func TestVolumeIsRolledBackWhileTheOtherHolderIsDown(t *testing.T) {
 	c.awaitWait(victim, holder)
 	require.Equal(t, "UNKNOWN", try(lagging, "/v1/record?key="+parcel, nil).Outcome)
 	c.restart(holder)
+	c.requireOriginal(lagging, w, original)
+}
+
+// The old member would make up a majority with one that has missed the same edits.
+func TestCatalogMemberOnAnOldDiskWaitsAndIsReplaced(t *testing.T) {
+	c, reboot := startRebootable(t)
+	witness, victim, lagging := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	lagging.Kill()
+	victim.Kill()
+	snapshot, identity := t.TempDir(), filepath.Join("data", "identity")
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(victim.Dir)))
+	require.NoError(t, os.Remove(filepath.Join(snapshot, identity)))
+	require.NoError(t, os.Link(filepath.Join(victim.Dir, identity), filepath.Join(snapshot, identity)))
+	c.restart(victim)
+	w, original := c.collect(victim, parcel)
+	reboot(victim)
+	reboot(witness)
+	require.NoError(t, victim.Wipe())
+	require.NoError(t, os.Rename(snapshot, victim.Dir))
+	moved := t.TempDir()
+	require.NoError(t, os.CopyFS(moved, os.DirFS(witness.Dir)))
+	require.NoError(t, witness.Wipe())
+	require.NoError(t, os.Rename(moved, witness.Dir))
+
+	require.NoError(t, victim.Restart())
+	require.NoError(t, lagging.Restart())
+	c.awaitWait(victim, witness)
+	members := netip.MustParseAddrPort(strings.TrimPrefix(victim.URL(), "http://"))
+	require.Never(t, func() bool {
+		conn, err := net.Dial("tcp", netip.AddrPortFrom(members.Addr(), members.Port()+2).String())
+		return err == nil && conn.Close() == nil
+	}, time.Second, 100*time.Millisecond, "the old member runs")
+
+	c.restart(witness)
+	c.awaitLogged(victim, "this node's catalog member has caught up")
 	c.requireOriginal(lagging, w, original)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,7 +62,7 @@ func TestAllNodesComeBackFromWhatTheySetAside(t *testing.T) {
 		node.Kill()
 		require.Contains(t, c.salvage(node).succeeds(), "8 replicas, 0 of them damaged, and the whole log")
 	}
-	c.restart(c.Nodes()...)
+	c.requireWaitForAcceptedLoss(c.Nodes()...)
 	c.requireOriginal(c.Node("n2"), w, original)
 	require.Contains(t, c.verb(c.Node("n1"), "catalog", "rebuild"), "the catalog is up")
 	require.Eventually(t, func() bool { return strings.Contains(c.verb(c.Node("n1"), "status"), "healthy") }, patience, 100*time.Millisecond)
@@ -134,4 +135,43 @@ func TestNeedlessSalvageLosesNothing(t *testing.T) {
 	log, err := os.ReadFile(n1.Log)
 	require.NoError(t, err)
 	require.NotContains(t, string(log), "setting the data aside")
+}
+
+// requireWaitForAcceptedLoss starts nodes, which must answer nothing until an operator accepts a loss.
+func (c cluster) requireWaitForAcceptedLoss(nodes ...*devcluster.Node) {
+	command := []string{"node", "do-without", "--accept-loss"}
+	for _, node := range nodes {
+		require.NoError(c.t, node.Restart())
+		command = append(command, node.Name)
+	}
+	waits := func(node *devcluster.Node) bool { return strings.Contains(readiness(node), "do-without") }
+	c.awaitAnswering(nodes[0])
+	for _, node := range nodes {
+		require.Eventually(c.t, func() bool { return waits(node) }, patience, 100*time.Millisecond)
+	}
+	require.Equal(c.t, "UNKNOWN", try(nodes[0], "/v1/record?key="+parcel, nil).Outcome)
+	require.Eventually(c.t, func() bool {
+		c.verb(nodes[0], command...)
+		return !slices.ContainsFunc(nodes, waits)
+	}, patience, 100*time.Millisecond)
+	require.NoError(c.t, c.WaitReady(c.t.Context()))
+}
+
+func TestSalvageOfOldCopiesOnMostNodesWaitsForAnOperator(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	c.collect(c.Node("n1"), parcel)
+	old := t.TempDir()
+	for _, node := range c.Nodes() {
+		node.Kill()
+		require.NoError(t, os.CopyFS(filepath.Join(old, node.Name), os.DirFS(filepath.Join(node.Dir, "data"))))
+	}
+	c.restart(c.Nodes()...)
+	c.collect(c.Node("n1"), parcel)
+	for _, node := range c.Nodes() {
+		node.Kill()
+		require.NoError(t, os.Rename(filepath.Join(old, node.Name), filepath.Join(node.Dir, "set-aside-1")))
+		c.salvage(node).succeeds()
+	}
+	c.requireWaitForAcceptedLoss(c.Nodes()...)
+	require.Equal(t, "4000", c.record(c.Node("n1"), parcel).Counters["cod_cents"])
 }

@@ -20,7 +20,7 @@ func newSalvageCommand() *cobra.Command {
 	}
 	// This brings back data whose log has lost its end. It is off because acknowledged writes are lost, with no
 	// further question, if two of a shard's three nodes come back so. Give it when the other disks are no better: journal/last-copies.md.
-	accept := cmd.Flags().Bool("accept-loss", false, "go on even if the log can be read only in part")
+	accept := cmd.Flags().Bool("accept-loss", false, "go on even if the log can be read only in part, or the data is old")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
 		got, err := node.Salvage(args[0], *accept, logger)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -34,6 +35,23 @@ func (n *Node) openLeads(shards int) []identity.Lead {
 		return make([]identity.Lead, shards)
 	}
 	return leads
+}
+
+// vouchForMember lets the catalog's member run. It has no way to make up for votes and entries that the
+// disk has lost, so it waits for the marks of the other members' nodes, and is replaced if the disk fails one.
+func (n *Node) vouchForMember() {
+	if n.core.WentBack() && !n.disowned {
+		n.disowned = true
+		n.config.Logger.Warn("this disk has gone back in time: its replicas catch up, and its catalog member is replaced")
+		if err := n.catalog.DisownMember(); err != nil {
+			n.fail(err)
+			return
+		}
+	}
+	if n.trusted != nil && n.core.MayJoinCatalog() && !slices.ContainsFunc(n.core.Witnesses(), n.catalog.Awaits) {
+		close(n.trusted)
+		n.trusted = nil
+	}
 }
 
 // serveDoWithout takes an operator's leave to go on without a node's word. It names

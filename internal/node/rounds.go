@@ -83,7 +83,7 @@ func (n *Node) publishStatus() {
 	pressure := n.core.Pressure()
 	was := *n.status.Load()
 	is := status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow()}
-	if is.ready == nil && !n.store.Checked() && !n.searchExcused.Load() {
+	if is.ready == nil && !n.store.Checked() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking
 	}
@@ -97,10 +97,7 @@ func (n *Node) publishStatus() {
 	if is != was {
 		n.status.Store(&is)
 	}
-	if n.trusted != nil && n.core.MayJoinCatalog() {
-		close(n.trusted)
-		n.trusted = nil
-	}
+	n.vouchForMember()
 	n.logChanges(was, is)
 }
 

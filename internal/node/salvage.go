@@ -21,7 +21,7 @@ import (
 )
 
 // ErrLogCut is Salvage's answer for a log that has lost its end, unless the caller accepts that.
-var ErrLogCut = errors.New("its log is damaged, and what was logged after the damage can't be brought back")
+var ErrLogCut = errors.New("its log is damaged or has lost its end, and what was logged after that can't be brought back")
 
 // Salvaged says what Salvage has brought back.
 type Salvaged struct {
@@ -33,7 +33,8 @@ type Salvaged struct {
 // Salvage has a stopped node go on from a folder that it has set aside, which stays as it is.
 //
 // The node comes back as a suspect disk, whose replicas wait for the word of all their peers. That covers
-// whatever it has lost, so its history starts anew: the peers' marks would only condemn it again.
+// whatever it has lost, so its history starts anew: the peers' marks would only condemn it again. But then nothing
+// can show that it is an old copy, so it counts as cut unless the caller accepts a loss.
 func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged, err error) {
 	if folder, err = filepath.Abs(folder); err == nil {
 		_, err = os.Stat(filepath.Join(folder, "store"))
@@ -72,7 +73,7 @@ func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged,
 		}
 		// No peer has a mark of so late a boot, and none of an earlier one is held against the disk.
 		id.Runs = []identity.Run{{Boot: identity.Boot{Count: uint64(time.Now().UnixMilli()), Nonce: identity.Random()}}}
-		id.InDoubt = true
+		id.InDoubt, id.Cut = true, !acceptLoss
 		return id, catalog.Salvage(paths.Catalog, dir.Catalog(), paths.OldCatalog)
 	})
 	return got, err

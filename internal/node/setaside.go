@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,6 +42,15 @@ func (n *Node) dropSetAside(ctx context.Context) {
 			}
 			return
 		}
+	}
+}
+
+// makeRoom is for a node that has failed. One that is too short of room to run would never get to dropSetAside.
+func (n *Node) makeRoom(ctx context.Context, failure error) {
+	if errors.Is(failure, syscall.ENOSPC) || errors.Is(failure, syscall.EDQUOT) {
+		ctx, cancel := context.WithTimeout(ctx, timeout.Behind+3*surveyPeriod)
+		defer cancel()
+		n.dropSetAside(ctx)
 	}
 }
 

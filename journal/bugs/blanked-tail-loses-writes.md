@@ -1,16 +1,17 @@
 # blanked-tail-loses-writes
 
-**State.** Open.
+**State.** Fixed, while the machine stays up. After a reboot it is a case of [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md).
 
 **Found by** an independent test of the second round of fixes to restarts.
 
 **How it showed.** A cluster of one node acknowledges some 20 collections of 40, and is killed. The last page of its log then reads as zeros.
-Its machine stays up, so the node's own mark shows that the log was synced further. It serves a lower total all the same, and is "healthy".
-COUNT=3 does the same to three nodes. With CONTROL=1 no page is touched.
+Its machine stays up, so the node's own mark shows that the log was synced further. It served a lower total all the same, and was "healthy". So did three nodes with the same fault.
 
-**Cause.** a blank sector passes for a torn write (journal/log-end.md), so `doubtDisk` is not called. But the kept mark is beyond the log's end: internal/storage/identity/kept.go:29 only sets `InDoubt` for that, and not `Cut`,
-and with one replica the doubt lifts at once. That branch also serves a cluster that is put back on purpose, which looks the same if the run is the same; a fix must choose. After a reboot nothing can show it.
+**Cause.** A blank sector passes for a torn write. A disk that fell short of its mark was only suspect, and any peer's word made up for that: also the word of one that had lost the same write, or of no peer at all.
 
-**Fix.** None has been tried yet.
+**Fix.** Such a log counts as [cut](garbled-ends-lose-a-write.md) (`identity/kept.go`), so a majority of them waits for an operator. Two holes in that rule are closed too (`shard/inquiry.go`).
+A sole voter had nobody to wait for, and now waits for leave to do without itself. And a cut log no longer counts towards the majority that excuses a lost disk, which mattered with five replicas.
 
-**Test.** `test/known/blanked-tail-loses-writes`, which is expected to fail.
+**Cost.** A cluster, or a lone node, that is put back on purpose on machines that stayed up waits for `waybill node do-without --accept-loss`. With more than one voter the rule needs format 4.
+
+**Test.** `TestSoleVoterThatFallsShortOfItsMarkWaitsForAnOperator`, `TestMajorityThatFallsShortOfItsMarksWaitsForAnOperator` and `TestTwoCutLogsAndALostDiskOfFiveWaitForAnOperator` in the simulator.

@@ -1,16 +1,20 @@
 # old-catalog-member-votes
 
-**State.** Open.
+**State.** Fixed.
 
-**Found by** an independent test of the second round of fixes to restarts.
+**Found by** an independent test of the second round of fixes to restarts. The fix of [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md) had caused it.
 
 **How it showed.** n3 is away. n2's volume is snapshotted, and n2 restarts. n2's volume is then rolled back at a reboot: the one bad disk.
-n1's directory is moved whole with `cp -a`. All three are started. n2 keeps its data, and with it a catalog member that has forgotten its votes and entries.
-Members then crash inside Raft, and now and then the sound one on n1 is left out for 45 s.
+n1's directory is moved whole with `cp -a`. All three are started. n2 kept its data, and with it a catalog member that had forgotten its votes and entries.
+Members then crashed inside Raft, and now and then the sound one on n1 was left out for 45 s.
 
-**Cause.** internal/engine/liveness/witness.go:59 heeds the accuser, and the disk keeps its data, as the replicas' doubt covers what it lost. Nothing covers the catalog's log: the member starts on its old
-files once the node is trusted (control/catalog/seat.go, run), and nothing tells it of the mark that the disk failed. It can then form a majority with a member that lagged. That last step is inferred from the panics.
+**Cause.** A disk in doubt that heeds its accuser keeps its data, as the replicas' doubt covers what it lost. Nothing covered the catalog's log.
+And after any reboot the member started within a second, also if the one node with a mark against its disk was away. It could then make up a majority with a member that lagged.
 
-**Fix.** None has been tried yet.
+**Fix.** On a disk in doubt the member starts only once the nodes of the other members have shown their marks. If the disk fails a mark and is kept, the member loses its claim, and joins anew (`node/doubt.go`).
+A node that waits at a new address is not waited for, as it needs the catalog first.
 
-**Test.** `test/known/old-catalog-member-votes`, which is expected to fail.
+**Cost.** While one member's node is down, a reboot of another's stops the catalog, as it does the shards that they share. The same things end the wait.
+The marks are of the shards' log. So a roll-back of the last moment, which no mark shows, can still make a member forget an edit, and so can any roll-back if its node shares no shard with the other members'. That was read in the code, and not shown.
+
+**Test.** `TestCatalogMemberOnAnOldDiskWaitsAndIsReplaced` in `test`.

@@ -1,6 +1,6 @@
 # upgraded-node-waits-for-removed-peers
 
-**State.** Fixed, but for the case under Cost.
+**State.** Fixed.
 
 **Found by** an independent test of the [new rule for restarts](../old-disks.md#the-rule), before its release.
 
@@ -10,6 +10,7 @@
 
 **Fix.** If a node that is none of its members answers with a later log, the replica asks every node of the cluster, and goes on once all have answered (`shard/inquiry.go`). The placement would not do: in a move, the one holder of a write may be outside it.
 
-**Cost.** Such a replica waits for any node that is down, which `status` names and `do-without` ends. One on a suspect disk still waits until `finalize`, as it can't see whether a second disk was lost.
+**Cost.** Such a replica waits for any node that is down, which `status` names and `do-without` ends. One on a suspect disk can't see whether a second disk was lost, so it then waits for its old members, as any suspect disk does for a lost one.
+That wait had no name, and only `finalize` ended it. Now `status` names it, and `do-without` ends it too.
 
-**Test.** `TestRebootAfterBothPeersWereReplacedInTheOldFormat` and `TestDiskGoesBackToReplacedPeersInTheOldFormat` in `internal/verify/sim`.
+**Test.** `TestRebootAfterBothPeersWereReplacedInTheOldFormat`, `TestDiskGoesBackToReplacedPeersInTheOldFormat` and `TestCopyWhosePeersWereReplacedInTheOldFormatSaysWhatEndsItsWait` in `internal/verify/sim`.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
@@ -65,10 +66,21 @@ func (s *seat) startOver(cl claim) error {
 // discard deletes the member's files. The claim goes first, so that a crash
 // can't leave it over half a directory.
 func (s *seat) discard() error {
-	if os.Remove(s.claimPath()) == nil {
-		if err := durable.Sync(s.etcdDir()); err != nil {
-			return err
-		}
+	if err := s.dropClaim(); err != nil {
+		return err
 	}
 	return errors.Join(os.RemoveAll(s.etcdDir()), os.RemoveAll(s.markPath()))
+}
+
+func (s *seat) dropClaim() error {
+	if os.Remove(s.claimPath()) != nil {
+		return nil
+	}
+	return durable.Sync(s.etcdDir())
+}
+
+// DisownMember keeps this node's member from ever starting on its present files. It joins anew, as on an empty disk.
+func (c *Catalog) DisownMember() error {
+	c.seat.brokenSince.Store(new(time.Now()))
+	return c.seat.dropClaim()
 }

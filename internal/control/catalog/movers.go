@@ -3,6 +3,8 @@ package catalog
 import (
 	"sync"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // moverLife outlasts a displaced node's pause between two knocks, and its slowest try.
@@ -23,4 +25,10 @@ func (m *movers) note(name string, seen sighting) {
 func (c *Catalog) IsMoving(name string) bool {
 	at, known := c.movers.knockedAt.Load(name)
 	return known && time.Since(at.(time.Time)) < moverLife
+}
+
+// Awaits reports whether a member on a disk in doubt must wait for a node's word. One that is moving can give none until the catalog works.
+func (c *Catalog) Awaits(id cluster.NodeID) bool {
+	state := c.State()
+	return state.Seated(id) && !c.IsMoving(state.NameOf(id))
 }

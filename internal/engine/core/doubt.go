@@ -51,7 +51,10 @@ func (c *Core) beginRun(end uint64) error {
 	config, id := &c.config, c.config.Identity
 	kept := config.Kept.Against(id)
 	if config.Reopened {
-		id.Weigh(kept, end)
+		wasCut := id.Cut
+		if id.Weigh(kept, end); id.Cut && !wasCut {
+			config.Logger.Warn(DoubtWarning, "reason", "the disk falls short of the mark that this machine has kept")
+		}
 	}
 	if err := id.Begin(config.Nonce, end); err != nil {
 		return err
@@ -153,6 +156,17 @@ func (c *Core) unheard() []cluster.NodeID {
 		return c.peers.Answered(node) || slices.Contains(c.doubt.waived, node)
 	})
 }
+
+// Witnesses returns the peers that may yet show that a disk in doubt has gone back.
+func (c *Core) Witnesses() []cluster.NodeID {
+	if !c.doubt.open {
+		return nil
+	}
+	return c.unheard()
+}
+
+// WentBack reports whether one has, and the disk is kept all the same.
+func (c *Core) WentBack() bool { return c.peers.WentBack() }
 
 // DoWithout is an operator's leave to go on without a node's word, for as long as this process
 // runs. It reports whether the node was waited for, and otherwise changes nothing.

@@ -56,8 +56,13 @@ func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
 	}
 	// A suspect peer needs our replicas' word, and would wait for ever if we ignored it or
 	// gave up our disk. Their doubt covers what either of us has lost.
-	return t.identity.InDoubt || credible, nil
+	heed = t.identity.InDoubt || credible
+	t.wentBack = t.wentBack || heed
+	return heed, nil
 }
+
+// WentBack reports whether we keep a disk that has failed a peer's mark. Only the replicas can make up for that.
+func (t *Table) WentBack() bool { return t.wentBack }
 
 // rulesOutRehearsal reports whether a peer can't have its mark of us from a run among copies.
 // That would have added a boot to the copy of our disk, and one to its own before the present one.

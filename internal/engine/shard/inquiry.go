@@ -67,10 +67,10 @@ func (q inquiry) verdict() verdict {
 		}
 	}
 
-	// A voter whose disk is gone is the one bad disk, unless something tells against ours too.
+	// A voter whose disk is gone is the one bad disk, unless something tells against ours too, or another's log was cut.
 	ours := func(m membership.Member) bool { return m.ID == q.state.Replica }
 	sound := func(m membership.Member) bool {
-		return q.spoke(m) || q.waived(m.ID.Node()) || ours(m) && !q.env.Suspect
+		return q.spoke(m) && !q.words[m.ID.Node()].Cut || q.waived(m.ID.Node()) || ours(m) && !q.env.Suspect
 	}
 	cut := q.cutWithUs()
 	switch {
@@ -87,6 +87,9 @@ func (q inquiry) verdict() verdict {
 			_, heard := q.words[node]
 			return heard || !q.needsWordOf(node)
 		})
+		if len(absent) == 0 && q.env.Suspect {
+			return verdict{awaited: gone}
+		}
 		return verdict{enough: len(absent) == 0, excused: true, awaited: absent}
 	}
 	return verdict{} // Only a forced recovery can help.
@@ -94,12 +97,12 @@ func (q inquiry) verdict() verdict {
 
 // overtaken reports whether the shard has gone on among members that terse words can't name, while most
 // of the replica's own are gone. Any node may be one of them, so all are asked. One of them may
-// also have lost its disk, which would not show, so nothing may tell against ours.
+// also have lost its disk, which would not show, so if anything tells against ours, only an operator can let it go on.
 func (q inquiry) overtaken() bool {
 	left := func(m membership.Member) bool { return m.ID == q.state.Replica || q.spoke(m) || !q.forgot(m) }
 	for _, w := range q.words {
 		if w.terse && !w.Holds && q.state.Applied.Before(w.Last) {
-			return !q.env.Suspect && !q.group.HasMajority(left)
+			return !q.group.HasMajority(left)
 		}
 	}
 	return false
@@ -113,7 +116,7 @@ func (q inquiry) allNodes() (nodes []cluster.NodeID) {
 }
 
 // cutWithUs returns the other voters whose logs were cut, if ours was too and together we are a majority.
-// A write may then have been in those ends alone, and no word makes up for that.
+// A write may then have been in those ends alone, and no word makes up for that. A sole voter names itself.
 func (q inquiry) cutWithUs() (nodes []cluster.NodeID) {
 	cut := func(m membership.Member) bool {
 		return m.Votes() && q.spoke(m) && q.words[m.ID.Node()].Cut && q.needsWordOf(m.ID.Node())
@@ -125,6 +128,9 @@ func (q inquiry) cutWithUs() (nodes []cluster.NodeID) {
 		if cut(m) {
 			nodes = append(nodes, m.ID.Node())
 		}
+	}
+	if self := q.state.Replica.Node(); len(nodes) == 0 && !q.waived(self) {
+		return []cluster.NodeID{self}
 	}
 	return nodes
 }

@@ -20,7 +20,7 @@ type Salvage struct {
 	OldLog, OldCatalog string
 	// Store is a copy. Log and Catalog don't exist yet.
 	Store, Log, Catalog string
-	// WasCut means that the node had cut a garbled end off the old log, whose bytes no longer show that.
+	// WasCut means that the node knew the old log to have lost its end, whose bytes no longer show that.
 	WasCut bool
 }
 

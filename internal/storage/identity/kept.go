@@ -17,16 +17,16 @@ func (k Kept) Against(id *Identity) Mark {
 }
 
 // Weigh compares the disk, before Begin, with the mark that its machine has kept. It can only add to
-// a doubt. A disk that falls short keeps its data, as all nodes may have been put back on purpose.
+// a doubt. A disk that falls short keeps its data, as all nodes may have been put back on purpose: an operator must then say so.
 func (id *Identity) Weigh(kept Mark, logEnd uint64) {
 	switch {
 	case kept.Disk != id.Disk:
 		id.Unproven = true
 	case len(id.Runs) == 0 || id.Check(kept) != nil:
-		id.InDoubt = true
+		id.InDoubt, id.Cut = true, true
 	case !kept.SameBoot(id.Mark(0)):
 		id.Unproven = true // It has run elsewhere since.
 	case kept.Position > logEnd:
-		id.InDoubt = true
+		id.InDoubt, id.Cut = true, true
 	}
 }

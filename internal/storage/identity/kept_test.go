@@ -30,5 +30,6 @@ func TestWhichStartsAreProven(t *testing.T) {
 		id.Weigh(c.kept.Against(id), 200)
 		require.Equal(t, c.unproven, id.Unproven, name)
 		require.Equal(t, c.suspect, id.InDoubt, name)
+		require.Equal(t, c.suspect, id.Cut, name)
 	}
 }

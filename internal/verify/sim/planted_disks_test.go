@@ -21,7 +21,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-feared-at-every-start", breaks: Liveness, script: "TestCrashedProcessNeedsNoDeadPeer",
 		file: "engine/core/doubt.go",
-		old:  "id.Weigh(kept, end)", new: "id.Unproven = true",
+		old:  "id.Weigh(kept, end);", new: "id.Unproven = true;",
 	},
 	{
 		name: "reboot-needs-all-but-one", breaks: SameEntries, script: "TestDiskGoesBackAtAReboot",

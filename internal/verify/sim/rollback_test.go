@@ -127,6 +127,21 @@ func TestRebootAfterBothPeersWereReplacedInTheOldFormat(t *testing.T) {
 	})
 }
 
+func TestCopyWhosePeersWereReplacedInTheOldFormatSaysWhatEndsItsWait(t *testing.T) {
+	tell(t, 6, func(s script) {
+		s.useOldFormat()
+		owner, first, copied := s.cast()
+		copied.stop(powerCut)
+		s.replacePeers(copied, []*machine{owner, first}, s.others())
+		copied.disk.copies++
+		copied.start()
+		s.runFor(5 * timeout.Longest)
+		s.acceptLoss(copied, owner, first)
+		s.await(mendTime, copied.process.core.Ready)
+		s.finalizeUpgrade()
+	})
+}
+
 // The one holder is neither among the members that the old disk knows, nor in the placement.
 func TestDiskGoesBackToReplacedPeersInTheOldFormat(t *testing.T) {
 	shape := calmShape(6)

@@ -1,0 +1,47 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
+)
+
+// onSmallDisk starts a node again, on an empty disk of 128 MiB.
+func (c cluster) onSmallDisk(node *devcluster.Node) {
+	node.Kill()
+	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", node.Dir).CombinedOutput(); err != nil {
+		c.t.Skipf("it needs to mount a disk: %s", output)
+	}
+	c.t.Cleanup(func() {
+		node.Kill()
+		require.NoError(c.t, exec.Command("umount", "-l", node.Dir).Run())
+	})
+	c.restart(node)
+}
+
+func (c cluster) fillDisk(node *devcluster.Node, free int) {
+	var disk syscall.Statfs_t
+	require.NoError(c.t, syscall.Statfs(node.Dir, &disk))
+	require.NoError(c.t, os.WriteFile(filepath.Join(node.Dir, "filler"), make([]byte, int(disk.Bavail)*int(disk.Bsize)-free), 0o600))
+}
+
+func TestRefillEndsOnADiskThatIsTooFullToStartOn(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Nodes: 4, Shards: 4})
+	n1, small := c.Node("n1"), c.Node("n4") // It has no seat, whose files would take most of the room.
+	c.onSmallDisk(small)
+	w, original := c.collect(n1, parcel)
+	c.spoilIdentity(small)
+	require.NoError(t, os.WriteFile(filepath.Join(small.Dir, "data", "bulk"), make([]byte, 64<<20), 0o600))
+	c.fillDisk(small, 100<<10)
+	c.restart(small)
+	c.awaitLogged(small, "no space left on device")
+	c.requireOriginal(small, w, original)
+}
