@@ -28,6 +28,9 @@ type host struct {
 	workers *workers
 
 	snapshots snapshotLimits
+	// staging counts the snapshots that are coming in, and stagingFailed says how the last one ended.
+	staging       atomic.Int32
+	stagingFailed atomic.Bool
 }
 
 func (h *host) init(n *Node) {

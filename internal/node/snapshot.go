@@ -164,7 +164,10 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
+	h.staging.Add(1)
 	staged, err := n.store.Stage(summary.Shard, r)
+	h.stagingFailed.Store(err != nil)
+	h.staging.Add(-1)
 	if err != nil {
 		return err
 	}

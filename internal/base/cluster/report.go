@@ -1,5 +1,10 @@
 package cluster
 
+import "errors"
+
+// ErrMostSearch is the one reason not to be ready that a load balancer should pass over, as it would be left with no node.
+var ErrMostSearch = errors.New("checking the store for damage, as most nodes are")
+
 // Report is what one node says of itself, to operators and to the balancer.
 type Report struct {
 	// Cluster tells it from a stranger that has the same number, and has been given its address.
@@ -18,6 +23,8 @@ type Report struct {
 	Waits []Wait `json:"waits,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.
 	Searching bool `json:"searching,omitempty"`
+	// Receiving is true while it takes in a snapshot, unless it could not store the last one.
+	Receiving bool `json:"receiving,omitempty"`
 	// Slow is true while it leaves its shards to its peers.
 	Slow bool `json:"slow,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.

@@ -22,7 +22,7 @@ const (
 
 // Config tunes the balancer. Zero values stand for the defaults.
 type Config struct {
-	// ReplaceAfter is how long a node may be silent before its replicas are
+	// ReplaceAfter is how long a node may be silent, or stuck, before its replicas are
 	// rebuilt elsewhere.
 	ReplaceAfter time.Duration
 	// MovesPerNode bounds the shards that a node sends and receives at a time.

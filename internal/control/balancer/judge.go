@@ -26,6 +26,7 @@ const (
 type judge struct {
 	cfg         Config
 	silentSince map[cluster.NodeID]time.Time
+	stalls      map[cluster.NodeID]stall
 	pinnedSince map[pin]time.Time
 	loads       []average
 	nodes       []placement.Node
@@ -144,7 +145,13 @@ func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Surve
 	// Replacing helps only if enough nodes are left for whole shards. And when
 	// many are silent at once the network is the likelier cause, while copying
 	// all their data would swamp the rest.
-	mayReplace := usable >= m.Replicas && missed <= max(1, m.Replicas/2, (usable+missed)/4)
+	mayReplace := func(more int) bool {
+		return usable-more >= m.Replicas && missed+more <= max(1, m.Replicas/2, (usable+missed)/4)
+	}
+	// The stuck ones don't hold up the replacement of the dead.
+	stuck := j.stuckNodes(now, seen)
+	holding := slices.DeleteFunc(slices.Clone(stuck), func(id cluster.NodeID) bool { return needed[id] == 0 })
+	usable -= len(stuck) - len(holding)
 
 	var nodes []placement.Node
 	for _, n := range m.Nodes {
@@ -152,7 +159,7 @@ func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Surve
 		since, silent := silentSince[n.ID]
 		overdue := silent && now.Sub(since) >= j.cfg.ReplaceAfter
 		switch {
-		case n.Draining, overdue && mayReplace:
+		case n.Draining, overdue && mayReplace(0), slices.Contains(stuck, n.ID) && mayReplace(len(holding)):
 			status = placement.Leaving
 		case silent && needed[n.ID] == 0 && (overdue || !state.Seated(n.ID)):
 			// It holds nothing, so there is no reason to wait for it.
@@ -180,9 +187,15 @@ func (j *judge) goneOrBack(now time.Time, seen *survey.Survey) map[cluster.NodeI
 
 func (j *judge) logReplacements(nodes []placement.Node, state *catalog.State) {
 	for i, n := range nodes {
-		wasDown := slices.Contains(j.nodes, placement.Node{ID: n.ID, Zone: n.Zone, Status: placement.Down})
-		if wasDown && n.Status == placement.Leaving && !state.Nodes[i].Draining {
+		was := func(status placement.Status) bool {
+			return slices.Contains(j.nodes, placement.Node{ID: n.ID, Zone: n.Zone, Status: status})
+		}
+		switch _, silent := j.silentSince[n.ID]; {
+		case n.Status != placement.Leaving || state.Nodes[i].Draining:
+		case silent && was(placement.Down):
 			j.cfg.Logger.Warn("replacing a node that stays silent", "dead", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)
+		case !silent && was(placement.Up):
+			j.cfg.Logger.Warn("replacing a node that does not get ready", "stuck", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)
 		}
 	}
 }

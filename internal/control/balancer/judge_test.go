@@ -26,6 +26,8 @@ type world struct {
 	// loads has the shards' requests a second, and lagging the nodes that leave their shards to the next replica.
 	loads   map[int]float64
 	lagging []cluster.NodeID
+	// unready has the reports of the nodes whose replicas don't count.
+	unready map[cluster.NodeID]cluster.Report
 }
 
 func newWorld(nodes int) *world {
@@ -55,6 +57,15 @@ func (w *world) survey() *survey.Survey {
 		if live := without(p.Nodes, w.dead...); len(live) >= 2 {
 			seen.Shards[i].Owner = append(without(live, w.lagging...), live...)[0]
 			seen.Shards[i].OwnedShard = cluster.OwnedShard{Voters: p.Nodes, Settled: true, Revision: p.Revision, Load: w.loads[i]}
+		}
+	}
+	for id, report := range w.unready {
+		seen.Reports[id] = report
+		for i := range seen.Shards {
+			if shard := &seen.Shards[i]; slices.Contains(shard.Voters, id) {
+				shard.Disks = make([]cluster.DiskID, len(shard.Voters))
+				shard.Disks[slices.Index(shard.Voters, id)] = 1
+			}
 		}
 	}
 	return seen
@@ -91,6 +102,27 @@ func TestDeadNodeIsReplacedOnlyAfterTheSetTime(t *testing.T) {
 	w.dead = nil
 	w.run(time.Minute)
 	require.InDelta(t, 24, w.holds(1), 2)
+}
+
+func TestNodeThatAnswersButNeverGetsReadyIsReplaced(t *testing.T) {
+	w := newWorld(6)
+	for _, excused := range []cluster.Report{{Receiving: true}, {Waits: []cluster.Wait{{For: 2}}}} {
+		w.unready = map[cluster.NodeID]cluster.Report{1: excused}
+		require.Zero(t, w.run(time.Hour))
+	}
+	w.unready[1] = cluster.Report{}
+	require.Zero(t, w.run(59*time.Second))
+	w.run(time.Minute)
+	require.Zero(t, w.holds(1))
+	require.Zero(t, w.run(time.Hour), "it was given a share again")
+
+	w.unready[1] = cluster.Report{Ready: true}
+	w.run(time.Minute)
+	require.InDelta(t, 24, w.holds(1), 2)
+
+	w = newWorld(3)
+	w.unready = map[cluster.NodeID]cluster.Report{1: {}}
+	require.Zero(t, w.run(time.Hour), "no node can take its place")
 }
 
 func TestOneAnswerRestartsTheWait(t *testing.T) {
