@@ -1,7 +1,10 @@
 package node
 
 import (
+	"errors"
+	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,16 +26,15 @@ func newDisk(files vfs.FS, root string) disk {
 	return disk{files, &reads{}, &sectors{diskAnswers: func() bool { return directory.DiskAnswers(files, root) }}}
 }
 
-// Open implements vfs.FS. It may have to read the directory.
+// Open implements vfs.FS. It may have to read the folder, and the file's inode.
 func (d disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	defer d.reads.begin().Add(-1)
-	file, err := d.FS.Open(name, options...)
+	file, err := lookUp(d, name, func() (vfs.File, error) { return d.FS.Open(name, options...) })
 	return d.watch(name, file, err)
 }
 
 // OpenReadWrite implements vfs.FS.
 func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := d.FS.OpenReadWrite(name, category, options...)
+	file, err := lookUp(d, name, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
 	return d.watch(name, file, err)
 }
 
@@ -46,13 +48,31 @@ func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 func (d disk) Unwrap() vfs.FS { return d.FS }
 
 // List implements vfs.FS. A folder has sectors too.
-func (d disk) List(dir string) (names []string, err error) {
+func (d disk) List(dir string) ([]string, error) {
+	return lookUp(d, dir, func() ([]string, error) { return d.FS.List(dir) })
+}
+
+// Stat implements vfs.FS.
+func (d disk) Stat(name string) (vfs.FileInfo, error) {
+	return lookUp(d, name, func() (vfs.FileInfo, error) { return d.FS.Stat(name) })
+}
+
+// MkdirAll implements vfs.FS. It is the first to meet the inode of a folder that exists.
+func (d disk) MkdirAll(dir string, perm os.FileMode) error {
+	if _, err := d.Stat(dir); errors.Is(err, syscall.EIO) {
+		return err
+	}
+	return d.FS.MkdirAll(dir, perm)
+}
+
+// lookUp watches a read of the file system's own records about a path.
+func lookUp[T any](d disk, path string, read func() (T, error)) (found T, err error) {
 	defer d.reads.begin().Add(-1)
-	err = d.sectors.read(dir, func() (err error) {
-		names, err = d.FS.List(dir)
+	err = d.sectors.read(path, func() (err error) {
+		found, err = read()
 		return err
 	})
-	return names, err
+	return found, err
 }
 
 func (d disk) watch(name string, file vfs.File, err error) (vfs.File, error) {

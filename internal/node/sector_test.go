@@ -3,6 +3,7 @@ package node
 import (
 	"io"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -98,4 +99,25 @@ func TestLogIsDistrustedForItsFolderButNotForADiskThatIsAway(t *testing.T) {
 		require.False(t, directory.Distrusts(open(func(string) bool { return true })))
 		require.False(t, directory.Distrusts(open(func(path string) bool { return path != logPath })), "the folder is in the cache")
 	})
+}
+
+func TestBadSectorAmongTheInodesSetsTheDataAside(t *testing.T) {
+	for _, path := range []string{identityPath, logPath, logPath + "/0000000000000001.log"} {
+		synctest.Test(t, func(t *testing.T) {
+			sound := failingDisk(t, func(string) bool { return false }).FS
+			files := newDisk(errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Path == path || strings.HasPrefix(op.Path, path+"/") {
+					return syscall.EIO
+				}
+				return nil
+			})), "root")
+			if path == identityPath {
+				_, err := files.Open(path)
+				require.True(t, durable.BadSector(err))
+				return
+			}
+			_, err := wal.Open(wal.Config{FS: files, Dir: logPath}, 0, nil)
+			require.True(t, directory.Distrusts(err), "%s: %v", path, err)
+		})
+	}
 }

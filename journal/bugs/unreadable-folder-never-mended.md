@@ -9,7 +9,7 @@
 **Cause.** Only reads of files could meet a bad sector. The error of a listing was a plain one.
 
 **Fix.** A listing is [judged as a read is](passing-read-errors-empty-nodes.md) (`node/disk.go`), and a bad sector that the log or the store passes up sets the data aside (`directory.Distrusts`).
-A bad sector among the inodes, or in `data` or the node's directory itself, still needs another disk.
+For the inodes, and `data` itself, see [unreadable-data-folder](unreadable-data-folder.md).
 
 **Cost.** A refill. The folder that was set aside can't be listed, so the node can't delete it, and warns of that.
 

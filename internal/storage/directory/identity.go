@@ -41,15 +41,10 @@ func (d *Directory) loadIdentity() (*identity.Identity, error) {
 }
 
 func (d *Directory) loadIdentityFrom(path string) (*identity.Identity, error) {
-	file, err := d.fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(file)
+	data, err := d.read(path)
 	if durable.BadSector(err) {
-		err = fmt.Errorf("%w: %w", identity.ErrStale, err)
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("%w: %w", identity.ErrStale, err)
+	} else if err != nil {
 		return nil, err
 	}
 	var sealed envelope
@@ -66,6 +61,15 @@ func (d *Directory) loadIdentityFrom(path string) (*identity.Identity, error) {
 	origin, err := d.config.Origin(path)
 	saved.InDoubt = saved.InDoubt || origin != saved.Origin
 	return &saved.Identity, err
+}
+
+func (d *Directory) read(path string) ([]byte, error) {
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
 }
 
 // SaveIdentity durably replaces the identity. It has one caller at a time.
