@@ -160,6 +160,11 @@ paths:
       operationId: getReady
       summary: Ask whether this node serves, and its replicas have caught up, vote and have owners.
       security: []
+      parameters:
+        - name: traffic
+          in: query
+          description: For a load balancer. If most nodes are searching their stores for damage, do not wait for that.
+          schema: {type: string}
       responses:
         "200":
           description: It is ready.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -62,14 +63,17 @@ var (
 // Ready returns nil once the node serves, its replicas have caught up and vote, and its store is checked.
 func (n *Node) Ready() error {
 	err := n.status.Load().ready
-	if err == errNoCluster {
+	switch {
+	case err == errNoCluster:
 		return cmp.Or(n.catalog.Waiting(), err)
-	}
-	if err == nil && n.mono()-time.Duration(n.roundMono.Load()) > timeout.Longest {
+	case err != nil && err != errChecking:
+		return err
+	case n.mono()-time.Duration(n.roundMono.Load()) > timeout.Longest:
 		return errStuck
-	}
-	if err == nil && n.catalog.Mending() {
+	case n.catalog.Mending():
 		return errMending
+	case err != nil && n.searchExcused.Load():
+		return cluster.ErrMostSearch
 	}
 	return err
 }

@@ -12,11 +12,11 @@ import (
 const searchPatience = 10 * time.Second
 
 // watchSearch makes the one exception to waiting for the first search for damage, which may take hours. If most nodes
-// are at it, as after a loss of power, a load balancer would be left with none. `status` and `settled` still wait.
+// are at it, as after a loss of power, a load balancer would be left with none. So /readyz?traffic then stops waiting, and nothing else does.
 func (n *Node) watchSearch(ctx context.Context) {
 	for sleep.For(ctx, searchPatience) == nil && !n.store.Checked() {
 		if mostAreSearching(survey.Take(ctx, n.catalog, n.catalog.Map())) {
-			n.config.Logger.Warn("most nodes are searching their stores for damage, so this one's readiness does not wait for that")
+			n.config.Logger.Warn("most nodes are searching their stores for damage, so this one does not wait for that to take traffic")
 			n.searchExcused.Store(true)
 			return
 		}

@@ -2,10 +2,12 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
@@ -17,4 +19,15 @@ func TestOneZoneThatSearchesIsNotExcused(t *testing.T) {
 	require.False(t, mostAreSearching(seen))
 	seen.Add(cluster.Report{Node: 3, Searching: true})
 	require.True(t, mostAreSearching(seen))
+}
+
+func TestNodeThatSearchesIsNeverReady(t *testing.T) {
+	c, err := catalog.New(catalog.Config{Dir: t.TempDir(), Name: "n1", Listen: "127.0.0.1:7400", Join: "127.0.0.1:7410"})
+	require.NoError(t, err)
+	n := &Node{started: time.Now(), catalog: c}
+	n.roundMono.Store(int64(time.Hour))
+	n.status.Store(&status{ready: errChecking})
+	require.Equal(t, errChecking, n.Ready())
+	n.searchExcused.Store(true)
+	require.Equal(t, cluster.ErrMostSearch, n.Ready())
 }

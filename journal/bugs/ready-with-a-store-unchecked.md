@@ -1,6 +1,6 @@
 # ready-with-a-store-unchecked
 
-**State.** Fixed, with one exception for `/readyz`.
+**State.** Fixed.
 
 **Found by** a drill before 1.0.0, which [mended it for small stores only](../old-disks.md#ready-with-a-bad-block-unread).
 
@@ -10,10 +10,11 @@
 
 **Fix.** The first search hurries to its end. `/readyz`, `status`, `settled` and the deletion of set-aside data all wait for it.
 
-**The exception.** If over half of all nodes are searching at once, as after a loss of power, `/readyz` stops waiting after 10 s, and the node logs a warning.
-A load balancer would otherwise have no node for as long as the search takes. The other three wait even then, and they are what to go by before a disk is taken away.
+At first `/readyz` stopped waiting after 10 s if over half of all nodes were searching, as after a loss of power, since a load balancer would have no node for as long as the search takes.
+But one answer can't serve both it and an operator who is about to take a disk away. So that exception is now only for `/readyz?traffic`, which the chart's probe asks.
 
 **Cost.** A restarted node is not ready until it has read its whole store: at 256 MiB a second, 7 minutes for 100 GiB. It serves meanwhile. A rolling restart of large nodes should go a zone at a time.
+A load balancer that asks plain `/readyz`, or gRPC's health check, has no node for that long after a start of all.
 The search reads as fast as the disk and the budget for background work allow. What that costs writes on a large, loaded node has not been measured.
 
-**Test.** `TestStoreIsNotCheckedBeforeItsTablesAreRead` in `internal/storage/store`, `TestStatusAndTheListAgreeOnWhatIsSafe` in `internal/control/admin`, and `TestOneZoneThatSearchesIsNotExcused` in `internal/node`.
+**Test.** `TestStoreIsNotCheckedBeforeItsTablesAreRead` in `internal/storage/store`, `TestStatusAndTheListAgreeOnWhatIsSafe` in `internal/control/admin`, and `TestOneZoneThatSearchesIsNotExcused` and `TestNodeThatSearchesIsNeverReady` in `internal/node`.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -41,11 +42,11 @@ const (
 
 // fakeBackend gives every call to submit.
 type fakeBackend struct {
-	submit     func(*call.Call)
-	starting   atomic.Bool
-	unfounded  atomic.Bool
-	gather     atomic.Int64
-	overloaded atomic.Bool
+	submit              func(*call.Call)
+	starting, searching atomic.Bool
+	unfounded           atomic.Bool
+	gather              atomic.Int64
+	overloaded          atomic.Bool
 }
 
 func (b *fakeBackend) Submit(calls ...*call.Call) {
@@ -71,6 +72,9 @@ func (b *fakeBackend) Now() uint64 {
 func (b *fakeBackend) Ready() error {
 	if b.starting.Load() {
 		return errors.New("still starting")
+	}
+	if b.searching.Load() {
+		return cluster.ErrMostSearch
 	}
 	return nil
 }

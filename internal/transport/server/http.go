@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/console"
@@ -245,8 +246,8 @@ func serveLive(w http.ResponseWriter, _ *http.Request) {
 	io.WriteString(w, "alive\n")
 }
 
-func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if err := s.ready(); err != nil {
+func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
+	if err := s.ready(); err != nil && (err != cluster.ErrMostSearch || !r.URL.Query().Has("traffic")) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	} else {
 		io.WriteString(w, "ready\n")

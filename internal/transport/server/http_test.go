@@ -170,7 +170,12 @@ func TestPagesOfTheNode(t *testing.T) {
 		require.Regexp(t, `^(# [A-Z]+ )?waybill_`, line)
 	}
 
+	r.backend.searching.Store(true)
+	require.Equal(t, 503, r.fetch("/readyz", "").status)
+	require.Equal(t, 200, r.fetch("/readyz?traffic", "").status)
+
 	r.backend.starting.Store(true)
+	require.Equal(t, 503, r.fetch("/readyz?traffic", "").status)
 	require.Equal(t, 503, r.fetch("/v1/time", "").status)
 	require.Equal(t, 503, r.fetch("/readyz", "").status)
 	require.Equal(t, 200, r.fetch("/livez", "").status)
