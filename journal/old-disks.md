@@ -109,7 +109,7 @@ Most of that price can be saved. A process restarts far more often than a machin
 
 ## What it costs
 
-- **Availability.** While one node is down or its disk stalled, a reboot of another stops the shards that they share, until it returns, runs on an empty disk, or
+- **Availability.** While one node is down or its disk stalled, a reboot of another stops the shards that they share, and the catalog if both have seats, until it returns, runs on an empty disk, or
   [an operator does without it](../docs/operators/operations.md#after-a-reboot). With all peers up, a reboot costs a round of questions and one sync of each peer's, and deposes no owner. A restart of the process costs nothing new.
 - **Processor.** Each sync of the log costs three stores to mapped memory, and no system call: `go test ./internal/storage/rundir -bench Keep` gives 33 ns on a busy machine. All the writes of a round share that.
   The whole was not measured with `waybill bench`.
@@ -117,12 +117,12 @@ Most of that price can be saved. A process restarts far more often than a machin
 
 ## The cases that are left
 
-- Two bad disks of three that held the same write: both put back, or one lost or with a bad block, and the other put back with no sign.
-- A shard with one voter, and a virtual machine that is put back with its memory.
+- Two bad disks of three that held the same write: both put back at a reboot, or one lost or with a bad block, and the other put back with no sign. [Nothing can tell these](bugs/two-bad-disks-lose-a-write.md) from a loss of power.
+- Likewise a shard with one voter after a reboot, and a virtual machine that is put back with its memory.
 - A directory that returns to a machine which still has its mark, after more than four other disks, or among peers that were all away while it ran elsewhere.
 - A rehearsed copy that keeps its inodes, if its original has not run since it was made. It passes every mark, and can still condemn sound nodes.
 - A wait that needs an operator: a disk has gone back beyond a restart, and its only witness is a copy that has started twice or more since that disk last saw it. A rehearsed copy looks the same.
-- A wait that `finalize` ends: a suspect disk whose shard's other members were replaced while it was away.
+- A wait that `finalize` or an operator ends: a suspect disk whose shard's other members were replaced while it was away.
 - An excused voter may hide a move, if a member was away throughout it, another's disk is gone since, and a second move has only just been ordered.
 
 No real machine was rebooted for this, and neither systemd nor Kubernetes was run: the tests delete the folder.

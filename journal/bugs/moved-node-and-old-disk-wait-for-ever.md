@@ -1,6 +1,6 @@
 # moved-node-and-old-disk-wait-for-ever
 
-**State.** Fixed, but for the case under Cost.
+**State.** Fixed, but for the case under Cost, for which no safe fix is possible.
 
 **Found by** an independent test of the [new rule for restarts](../old-disks.md#the-rule), before its release.
 
@@ -12,5 +12,9 @@
 To heed every suspect peer would have let a rehearsal's log win once the others had rebooted.
 
 **Cost.** If the disk has gone back beyond a restart, and the copy has started twice or more since that disk saw it, the marks are those of a rehearsal. Unless another node has a mark against it, both still wait, and [an operator must say which is bad](../../docs/operators/operations.md#after-a-reboot).
+These two histories leave the same marks, with n3 away in both:
 
-**Test.** `TestDiskGoesBackAndItsWitnessIsACopy` in `internal/verify/sim`, and `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`.
+1. n2 is snapshotted. n1 and n2 restart, and take a write. n2 is rolled back, and n1 is moved with `cp`. n1's log is the true one.
+2. n1 and n2 are copied. The copies start elsewhere, and take a write as a rehearsal. The copy of n1 is then put in the place of n1, and n2 reboots. n1's log has a write that must not apply.
+
+**Test.** `TestDiskGoesBackAndItsWitnessIsACopy` in `internal/verify/sim`, and `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`. `test/known/moved-node-and-old-disk-wait-for-ever` shows the wait, and is expected to fail.

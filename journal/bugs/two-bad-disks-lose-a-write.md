@@ -1,0 +1,23 @@
+# two-bad-disks-lose-a-write
+
+**State.** Open. No fix is possible that lets a cluster come back by itself from a loss of power.
+
+**Found by** reasoning about [the rule for restarts](../old-disks.md#the-cases-that-are-left).
+
+**How it showed.** n3 is away. The volumes of n1 and n2 are snapshotted, and the two acknowledge a write. All machines reboot, and both volumes are rolled back. The cluster is healthy, and the write is gone.
+
+**Cause.** Each row has two histories that leave the same bytes on every disk and in every memory. So the nodes do the same in both, and in the second they must serve.
+
+| A write is lost | Nothing is lost |
+|---|---|
+| The above. | Power fails at the moment of the snapshots. |
+| The same, but one holder's disk is empty, or has a bad block. | Power fails at that moment, and harms that one disk. |
+| The same, with copies for snapshots. | All nodes stop at that moment, and two are moved with `cp`. |
+| The one replica is rolled back, or its log's last page turns to zeros, at a reboot. | Power fails just before that page is written. |
+| A virtual machine is put back with its memory, beside peers that have forgotten its marks. | It was paused since that moment. |
+
+Only the clients know better. A write that one sends again is applied anew.
+
+**Fix.** Wherever a majority of the disks does show a loss, the shard waits for an operator: see [blanked-tail-loses-writes](blanked-tail-loses-writes.md) and [salvage-of-old-copies](salvage-of-old-copies.md).
+
+**Test.** `test/known/two-bad-disks-lose-a-write`, which is expected to fail.
