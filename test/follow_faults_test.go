@@ -115,7 +115,7 @@ func (c cluster) copyDisks() (putBack func()) {
 			require.NoError(c.t, node.Wipe())
 			require.NoError(c.t, os.CopyFS(node.Dir, os.DirFS(filepath.Join(copies, node.Name))))
 		}
-		c.restart(c.Nodes()...)
+		c.requireWaitForAcceptedLoss(c.Nodes()...)
 	}
 }
 

@@ -199,7 +199,7 @@ func TestFollowingDoesNotSpliceTwoHistories(t *testing.T) {
 	node.Kill()
 	require.NoError(t, node.Wipe())
 	require.NoError(t, os.CopyFS(node.Dir, os.DirFS(yesterday)))
-	old.restart(node)
+	old.requireWaitForAcceptedLoss(node)
 	old.fill(300)
 	follow()
 	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})

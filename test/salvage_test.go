@@ -145,7 +145,6 @@ func (c cluster) requireWaitForAcceptedLoss(nodes ...*devcluster.Node) {
 		command = append(command, node.Name)
 	}
 	waits := func(node *devcluster.Node) bool { return strings.Contains(readiness(node), "do-without") }
-	c.awaitAnswering(nodes[0])
 	for _, node := range nodes {
 		require.Eventually(c.t, func() bool { return waits(node) }, patience, 100*time.Millisecond)
 	}
