@@ -68,6 +68,8 @@ In the sweep, 0 of the 16 runs with room now miss anything, where 4 did. The sim
 We had hoped to delete the count of work. It stays, because a slow clock or a crowded cache shows in no counter of the kernel's, and machines that were slow in that way were still found by it.
 One such machine took its shards back after 10 s and lost them 2 s later, as its disk was slow only under load. So every relapse doubled the rest, whatever the cause. On 120 machines [that became a ratchet](fleet.md#giving-way-was-a-ratchet), and now only a prompt one does.
 
+Links have [a sign of their own](bugs/slow-link.md) since 1.0.0.
+
 ## What failed on the way
 
 - **A suspended leader spoilt its successor's election.** A pre-vote made it start the library, which adds an entry, and a follower that got the entry ignored the vote. It now steps down instead, and sends no entries without a lease.

@@ -1,16 +1,19 @@
 # late-node
 
-**State.** Open.
+**State.** Fixed. The node gives its shards away only from format 4 on.
 
 **Found by** an independent test of links, after 1.0.0.
 
 **How it showed.** For 30 s, all that one node of three sends arrives 400 ms late, as after a change of route. Nothing is lost, and the link's
-rate has no limit. The other two are sound, and the load is light. The late node keeps its leases and its shards, but takes the
-delay for a queue of its own making, and shrinks its send windows to a few KiB. Writes to its shards then wait for as long as the delay lasts.
+rate has no limit. The other two are sound, and the load is light. Writes to the late node's shards waited for as long as the delay lasted.
+In the simulator, all writes did if every link became 200 ms later.
 
-**Cause**, by the lines of 1.0.0. 1. internal/engine/liveness/window.go:87-96: `distance` is the quickest round trip ever (and at most 250 ms), and is reset only when the peer restarts. Any later rise of over 100 ms is taken for our own queue, so the window falls to about 5 KiB a round trip (13 KB/s) and stays there.
-2. The throttled node keeps its leases, and is not found slow: liveness/outlier.go:75-79 blames no node while its peers serve under 40 calls a second (`idle`), or while their own `Round` is raised by their links to the late node (core/standing.go:82, core/backlog.go:72).
+**Cause.** A window took any delay beyond the quickest round trip ever for its own queue. So it fell to about 5 KiB a round trip, and stayed there.
+And nothing found the node slow: see [slow-link](slow-link.md).
 
-**Fix.** None has been tried yet.
+**Fix.** If packets stay late, the window closes until all that it let through has arrived. What delay is left is a detour, and is allowed for (`liveness/detour.go`).
+Without closing it, a very thin link passed for a detour, as even the least window queues there. The late node also gives its shards away. The test's longest wait is now about 2 s.
 
-**Test.** `test/known/late-node`, which is expected to fail.
+**Cost.** After a change of route, a link carries no entries for about three of its delays. A very thin link stands idle for a moment every 4 s.
+
+**Test.** `TestLinksThatAreAllLateStillCarryTheLoad` and `TestANodeWithBadLinksGivesItsShardsAway` in the simulator.

@@ -17,6 +17,7 @@ const (
 	//   - to heartbeats, how far their clock readings can be trusted and a large cluster's roll call, and to the shared log, notes of the time;
 	//   - to a shard's list of refused follow-ups, places beyond its ring;
 	//   - to a record's deadline, when it was set;
+	//   - to heartbeats, how late their sender's links are;
 	//   - to a forwarded call, who sent it;
 	//   - to a shard's summary, the lineage that it was restored or recovered from;
 	//   - to the map and to every packet, whether the cluster is retired;

@@ -68,7 +68,7 @@ func (l *lane) collectWishes() {
 	l.wishes = l.wishes[:0]
 }
 
-// linkWait returns how long an owner's entries have to wait for room at present.
+// linkWait returns how long an owner's entries have to wait for room at present. It counts only before format 4.
 func (c *Core) linkWait() (longest time.Duration) {
 	for _, backlog := range c.backlogs {
 		if i := slices.IndexFunc(backlog, (*slot).Owns); i >= 0 {

@@ -11,7 +11,7 @@
 //     (timeout.Scaled). One late node is left behind. If all are late, all wait.
 //   - Time for which this node did not run counts against no other.
 //   - A node that is much slower than its peers says so, and they take its shards
-//     by transfer, which loses nothing (outlier.go).
+//     by transfer, which loses nothing (outlier.go). So does one with bad links (remote.go).
 //   - A packet counts as lost only on evidence, which is a gap in the numbers.
 //   - A link is given no more than it carries, so that heartbeats are not late (window.go).
 //

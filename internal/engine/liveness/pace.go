@@ -13,8 +13,10 @@ const smoothing = 4
 
 // Pace is how quick a node is.
 type Pace struct {
-	// Round is how long work waits for its processors or its links, and Sync how much longer for its disk.
+	// Round is how long work waits for its processors, and Sync how much longer for its disk.
 	Round, Sync time.Duration
+	// Link is how late most of its links are. One bad link says nothing about either of its ends.
+	Link time.Duration
 	// Work is how many calls its owners serve from one heartbeat to the next. A large one counts as several.
 	Work uint64
 	// Taken is the percentage of its processors that goes to other programs, or to a virtual machine's host.
@@ -23,6 +25,8 @@ type Pace struct {
 
 // delay is what logging something takes: a round to write it, the sync, and a round to act on that.
 func (p Pace) delay() time.Duration { return 2*p.Round + p.Sync }
+
+func (p Pace) doesMoreThan(other Pace) bool { return p.Work > other.Work+other.Work/10 }
 
 // meter sums up the rounds between two heartbeats: their longest waits, and all their work.
 type meter struct {
@@ -37,6 +41,8 @@ type others struct {
 	able bool
 	// someSlow is set if a live one has given its shards away.
 	someSlow bool
+	// alone is set if none is in contact.
+	alone bool
 	Pace
 }
 
@@ -47,15 +53,20 @@ func (t *Table) measure(round Pace) {
 	if elapsed := t.now - m.since; elapsed >= timeout.Heartbeat {
 		m.Work = m.Work * uint64(timeout.Heartbeat) / uint64(elapsed)
 		m.Sync = max(m.Sync-2*m.Round, 0)
+		link, usual := t.reviewLinks()
 		m.smoothed = Pace{
+			Link:  max(smooth(m.smoothed.Link, link), link), // The news is as late as the links, and must come before a verdict.
 			Round: smooth(m.smoothed.Round, min(m.Round, timeout.Longest)),
 			Sync:  smooth(m.smoothed.Sync, min(m.Sync, timeout.Longest)),
 			Work:  smooth(m.smoothed.Work, m.Work),
 			Taken: round.Taken,
 		}
 		t.review()
-		own := Pace{Round: m.Round, Sync: m.Sync, Work: m.smoothed.Work, Taken: round.Taken}
-		t.outlier.judge(t.now, min(elapsed, timeout.Contact/timeout.Multiple), own, t.self.condition, t.others)
+		t.others.Link, t.others.alone = usual, t.alone
+		own := Pace{Round: m.Round, Sync: m.Sync, Link: link, Work: m.smoothed.Work, Taken: round.Taken}
+		span := min(elapsed, timeout.Contact/timeout.Multiple)
+		t.outlier.judge(t.now, span, own, t.self.condition, t.others)
+		t.remote.judge(t.now, span, own, t.others)
 		m.since, m.Pace = t.now, Pace{}
 	}
 	// Disks that stop together must learn of each other before any gives up.
@@ -85,12 +96,13 @@ func (t *Table) review() {
 		p.trip = smooth(p.trip, 0)
 	}
 
-	// With nodes to spare, a late one is left behind. With none, that would help nobody.
-	if needed := (watched + 1) / 2; needed > 0 && len(spare) >= needed {
+	// With nodes to spare, a late one is left behind. With none, or with their links full too, that would help nobody.
+	if needed := (watched + 1) / 2; needed > 0 && len(spare) >= needed && !t.LinksLate() {
 		slices.Sort(spare)
 		slowest = spare[needed-1]
 	}
-	t.trip, t.contact = slowest, timeout.Scaled(timeout.Contact, slowest)
+	// A full link's trips vary by much, as a large message goes whole.
+	t.trip, t.contact = slowest, timeout.Scaled(timeout.Contact, slowest+t.meter.smoothed.Link)
 
 	t.others = others{able: 2*len(live) > watched, someSlow: someSlow}
 	if t.others.able {

@@ -90,7 +90,15 @@ func (t *Table) Alone() bool { return t.alone }
 func (t *Table) Isolated() bool { return t.isolated }
 
 // Overrun reports whether this node has given its shards away, and is still too slow even to forward calls.
-func (t *Table) Overrun() bool { return t.outlier.overrun }
+func (t *Table) Overrun() bool {
+	return t.outlier.overrun || t.remote.sendsAway(t.now, t.self.pace.Link)
+}
+
+// LinksLate reports whether most of this node's links are late or full, whoever is to blame.
+func (t *Table) LinksLate() bool { return t.meter.smoothed.Link >= leastLateness }
+
+// Remote reports whether this node has given its shards away because of its links.
+func (t *Table) Remote() bool { return t.remote.slow() }
 
 // StallTime returns how long our disk may end no sync before we count as unfit. It goes by
 // what the others would take without us, since giving up our shards may only add elections.

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ type window struct {
 	inFlight int
 	// distance is the quickest round trip so far, which no queue is to blame for.
 	distance time.Duration
+	detour   detour
 	// lag turns the peer's clock into ours, plus the quickest way back. It is as of heardAt.
 	lag, heardAt time.Duration
 }
@@ -68,7 +70,7 @@ func (w *window) roundBegins(now time.Duration) {
 
 // heard takes a heartbeat's times, and how much later it came than a majority's do.
 // Packets up to the acknowledged one have arrived, or never will.
-func (w *window) heard(theirSent, ack, now, delay time.Duration) {
+func (w *window) heard(theirSent, ack, held, now, delay time.Duration) {
 	if w.heardAt == 0 {
 		w.lag = now - theirSent
 	}
@@ -89,10 +91,15 @@ func (w *window) heard(theirSent, ack, now, delay time.Duration) {
 	}
 
 	// The next packet had been on its way for this long when the peer still lacked it.
+	var way time.Duration
 	if len(w.unacked) > 0 && w.unacked[0].left != 0 {
-		delay = max(delay, theirSent+w.lag-w.unacked[0].left)
+		way = theirSent + w.lag - w.unacked[0].left - w.detour.length
 	}
-	if allowed := w.distance + queueTime; delay > allowed {
+	allowed := w.distance + queueTime
+	took := theirSent - held + w.lag - cmp.Or(acked.left, acked.at)
+	if carried := w.detour.note(acked, now, took-w.distance, way > allowed); carried > 0 {
+		w.size = max(w.size, carried)
+	} else if delay = max(delay, way); delay > allowed {
 		w.size = min(w.size, minWindow+int(float64(acked.inFlight)*float64(allowed)/float64(delay)))
 	} else {
 		// Other pairs of nodes may share the link, so it grows by only half in a round trip.
@@ -100,7 +107,12 @@ func (w *window) heard(theirSent, ack, now, delay time.Duration) {
 	}
 }
 
-func (w *window) room() int { return min(w.size-w.inFlight, w.size/packetsPerWindow) }
+func (w *window) room() int {
+	if w.detour.closedAt != 0 {
+		return 0
+	}
+	return min(w.size-w.inFlight, w.size/packetsPerWindow)
+}
 
 // Sent counts a packet that was headed by the latest Heartbeat for a node.
 func (t *Table) Sent(to cluster.NodeID, size int) { t.peer(to).window.sent(size, t.now) }

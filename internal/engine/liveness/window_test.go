@@ -14,7 +14,7 @@ func TestAWindowGrowsBackStepByStep(t *testing.T) {
 		sent := now
 		w.sent(size, sent)
 		now += trip
-		w.heard(now, sent, now, 0)
+		w.heard(now, sent, 0, now, 0)
 	}
 	roundTrip(100)
 
@@ -26,10 +26,10 @@ func TestAWindowGrowsBackStepByStep(t *testing.T) {
 	w.sent(64<<10, second)
 	w.roundBegins(now)
 	now += time.Second
-	w.heard(now, first, now, 0)
+	w.heard(now, first, 0, now, 0)
 	require.Less(t, w.size, 16<<10)
 	require.Negative(t, w.room())
-	w.heard(now, second, now, 0)
+	w.heard(now, second, 0, now, 0)
 
 	for trips := 0; w.size < maxWindow; trips++ {
 		require.Less(t, trips, 20)

@@ -135,7 +135,9 @@ func (r *Router) recall(lost func(*flight) bool) {
 // pollFlights reports whether any flight is overdue. Most nodes that we
 // forward to are not watched, so that is how their deaths and lost packets show.
 func (r *Router) pollFlights() (overdue bool) {
-	r.recall(func(f *flight) bool { return r.outOfReach(f.to) })
+	r.recall(func(f *flight) bool {
+		return r.outOfReach(f.to) || r.env.Peers.Remote() && r.now()-f.due >= timeout.Contact && r.othersDoBetter(f.to)
+	})
 	for i := range r.flights.list {
 		f := &r.flights.list[i]
 		switch {

@@ -82,10 +82,10 @@ func (r *Router) Return(calls []*call.Call) {
 func (r *Router) release() {
 	// Update runs often, so don't walk a long queue while nothing can move.
 	owner, known := r.owner()
-	if !known && r.Local != nil && !r.Local.Owns() && !r.env.Peers.Isolated() && !r.hasRelay() {
+	if !known && r.Local != nil && !r.Local.Owns() && !r.env.Peers.Isolated() && !r.env.Peers.Overrun() && !r.hasRelay() {
 		return
 	}
-	if known && len(r.parked.calls) > 0 && !r.parked.calls[0].Forwarded && !r.env.MayForward(r.shard, owner) {
+	if known && len(r.parked.calls) > 0 && !r.parked.calls[0].Forwarded && !r.othersDoBetter(owner) && !r.env.MayForward(r.shard, owner) {
 		return
 	}
 	r.unpark(r.dispatch)

@@ -118,7 +118,7 @@ func (r *Router) dispatch(c *call.Call) bool {
 	}
 	owner, known := r.owner()
 	switch {
-	case known && !c.Forwarded && r.env.Peers.Overrun():
+	case (known || r.env.Peers.Remote()) && !c.Forwarded && r.othersDoBetter(owner):
 		r.refuse(c, api.Cause_NO_OWNER, "this node is much slower than the others: try another")
 	case known && !c.Forwarded:
 		if !r.env.MayForward(r.shard, owner) {
@@ -140,6 +140,12 @@ func (r *Router) dispatch(c *call.Call) bool {
 		return false
 	}
 	return true
+}
+
+// othersDoBetter reports whether a client should leave this node. One with bad links still
+// forwards what they carry, as some clients may know of no other.
+func (r *Router) othersDoBetter(owner cluster.NodeID) bool {
+	return r.env.Peers.Overrun() || r.env.Peers.Remote() && !r.env.HasRoom(owner)
 }
 
 // owner returns another node that is worth forwarding to.

@@ -91,6 +91,8 @@ func (l *leader) poll(changed bool) {
 		l.ownership.suspend()
 	case l.env.Leaving:
 		l.transfer.stepAside()
+	case changed && l.transfer.mayAbdicate():
+		l.transfer.abdicate()
 	case l.move.isBrisk():
 		l.move.advance(l.ticks)
 	}
@@ -113,9 +115,9 @@ func (l *leader) tick() {
 		l.quietTicks, l.lastAtTick = 0, last
 	}
 	// Heartbeats are most of an idle node's work, so a quiet shard's clock runs at half speed.
-	// So does that of one whose majority is slow to answer them.
+	// So does that of one whose majority is slow to answer them, or whose links have better things to carry.
 	due := l.quietTicks < consensus.QuorumTicks || l.quietTicks%2 == 0
-	if l.majorityDelay() > timeout.Tick {
+	if l.majorityDelay() > timeout.Tick || l.env.Peers.LinksLate() {
 		due = l.ticks%2 == 0
 	}
 	if due {

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
 // transfer is a leader's part in leadership transfers.
@@ -29,6 +30,8 @@ type transfer struct {
 	// yieldAt and yieldPause hold back transfers that are only for the sake of preference. A successor that was
 	// too late may still depose its leader, and yet lose. That leader would then be elected, and yield again, for ever.
 	yieldAt, yieldPause time.Duration
+	// abdicateAt is the earliest time to do that again.
+	abdicateAt time.Duration
 }
 
 func (t *transfer) underWay() bool { return t.until != 0 }
@@ -76,6 +79,24 @@ func (t *transfer) yieldToPreferred(ticksLed int) {
 	if ok && quick && t.canTakeOver(m) && !slices.Contains(t.unwilling, m.ID) {
 		t.begin(m)
 	}
+}
+
+// mayAbdicate reports whether the leader has bad links, and others can elect a better one without it.
+func (t *transfer) mayAbdicate() bool {
+	return t.env.Peers.Remote() && t.now() >= t.abdicateAt && !t.isSlow(t.heir()) && !t.needs(t.state.Replica)
+}
+
+// abdicate leaves the shard as a crash would. A transfer would take several round trips of the bad links, to a
+// successor that they may not even feed. If the others fail, this replica is elected again, and then tries that.
+func (t *transfer) abdicate() {
+	t.abdicateAt = t.now() + timeout.Memory
+	for _, m := range t.state.Group.Members {
+		if m.ID != t.state.Replica {
+			t.tell(m.ID.Node(), wire.Message{Kind: wire.LeadsNot, ID: uint64(m.ID), Term: t.raft.Term()})
+		}
+	}
+	t.ownership.resign()
+	t.raft.StepDown()
 }
 
 // isTimeToYield spreads out the return of a node's shards. All at once they would stall it, as its caches are cold.

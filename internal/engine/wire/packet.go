@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -24,6 +25,7 @@ const (
 	clockNote
 	retiredNote
 	rollNote
+	linkNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -131,6 +133,9 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Pace.Taken != 0 {
 		buf = codec.AppendUint(append(buf, takenNote), h.Pace.Taken)
 	}
+	if h.Pace.Link != 0 {
+		buf = codec.AppendUint(append(buf, linkNote), h.Pace.Link)
+	}
 	if h.Suspect {
 		buf = append(buf, suspectNote)
 	}
@@ -189,6 +194,8 @@ func Unpack(data []byte) (Packet, error) {
 			r.Fail()
 		case part == takenNote:
 			h.Pace.Taken = r.Uint()
+		case part == linkNote:
+			h.Pace.Link = time.Duration(r.Uint())
 		case part == suspectNote:
 			h.Suspect = true
 		case part == retiredNote:

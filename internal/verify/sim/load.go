@@ -262,6 +262,9 @@ func (n *chargedNode) describe() string {
 	n.longestRound, n.forwards = 0, s.Forwards
 	text := fmt.Sprintf("own %2d open %4d unread %4d fwd %3d round %3d", s.Owned, n.port.open, unread, forwards, longest.Milliseconds())
 	text += fmt.Sprintf(" pace %3d+%2d work %4d", s.Pace.Round.Milliseconds(), s.Pace.Sync.Milliseconds(), s.Pace.Work)
+	if s.Pace.Link > time.Millisecond {
+		text += fmt.Sprintf(" link %3d", s.Pace.Link.Milliseconds())
+	}
 	if s.Slow {
 		text += " SLOW"
 	}

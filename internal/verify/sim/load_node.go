@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -173,11 +174,11 @@ func (n *chargedNode) transmit(to cluster.NodeID, packet []byte) {
 	n.run.carried[n.machine.id][to] += len(packet)
 	n.sendingUntil = max(n.sendingUntil, w.now) + n.costs.toTransfer(len(packet))
 	sent := n.sendingUntil
-	if w.now < l.slowUntil {
+	if l := cmp.Or(l.behind, l); w.now < l.slowUntil {
 		l.busyUntil = max(l.busyUntil, w.now) + time.Duration(len(packet))*time.Second/time.Duration(l.rate)
 		sent = max(sent, min(l.busyUntil, l.slowUntil))
 	}
-	n.arrivals[to] = max(n.arrivals[to], sent+n.costs[costLatency])
+	n.arrivals[to] = max(n.arrivals[to], sent+n.costs[costLatency]+l.late)
 	peer.after(n.arrivals[to]-w.now, func() {
 		peer.input.Packets = append(peer.input.Packets, core.Packet{From: n.machine.id, Data: slices.Clone(packet)})
 		peer.wake()

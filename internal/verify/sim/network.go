@@ -21,6 +21,10 @@ type link struct {
 	// Until slowUntil it carries only rate bytes a second, and those so far take it until busyUntil.
 	rate                 int
 	slowUntil, busyUntil time.Duration
+	// behind, if set, is another link whose rate and queue this one shares.
+	behind *link
+	// late is added to each packet's way. Only runs under load heed it, and behind.
+	late time.Duration
 }
 
 func (n *network) isCut(from, to *machine) bool { return n[from.id][to.id].cuts > 0 }

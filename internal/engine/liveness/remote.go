@@ -1,0 +1,71 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// remote decides whether this node should own no shards because of its links: most of them are late, and most of its peers' are not.
+//
+// A node that does more than its peers may only be the first to fill links that are all too thin. Nothing
+// but a try tells that from a bad link of its own. So it waits for longer, and no other node tries after it.
+type remote struct {
+	lagging, outdone evidence
+	// since and until are set while the node is slow.
+	since, until time.Duration
+	// rest is the least that it last stayed so. It doubles if the node is found slow again before relapseBy.
+	rest, relapseBy time.Duration
+	// loaded is set if it had work when its links were last sound. They may then be sound again only for want of that.
+	loaded bool
+	// Before tryAt, a node that does more than its peers keeps its shards.
+	tryAt time.Duration
+}
+
+func (r *remote) slow() bool { return r.until != 0 }
+
+// sendsAway reports whether the node should refuse all that it would forward. Its clients may come by the same bad
+// link, so it does at first. But some may know of no other node, so later it serves them unless it is very late.
+func (r *remote) sendsAway(now, link time.Duration) bool {
+	return r.slow() && (now < r.since+timeout.Longest || link > timeout.Election)
+}
+
+// judge takes the node's pace over a span of time that has just ended.
+func (r *remote) judge(now, span time.Duration, own Pace, peers others) {
+	if r.slow() {
+		r.relapseBy = now + timeout.Memory
+	}
+	if peers.someSlow {
+		r.tryAt = max(r.tryAt, now+timeout.Memory)
+	}
+	if r.lagging == 0 && !r.slow() {
+		r.loaded = own.Work > 0
+	}
+	late, weight := own.Link > timeout.Multiple*peers.Link, span
+	if late && !r.slow() && peers.able && own.Work >= leastWork && own.doesMoreThan(peers.Pace) {
+		late, weight = now >= r.tryAt, span/3
+	}
+	lagging := r.lagging.weigh(late, weight, timeout.Lag)
+	outdone := r.outdone.weigh(r.slow() && !late && peers.able && peers.Link >= leastLateness, span, timeout.Lag)
+
+	switch {
+	case lagging && !r.slow():
+		if now >= r.relapseBy {
+			r.rest = 0
+		}
+		r.rest = min(max(2*r.rest, timeout.Memory), timeout.LongestRest)
+		r.since, r.until = now, now+r.rest
+	case outdone:
+		// The peers' links cannot carry our shards either.
+		r.until, r.tryAt = 0, now+timeout.Rest
+	case lagging:
+		// If it still shows when the shards and their clients have gone, its end will show too.
+		r.until, r.loaded = max(r.until, now+timeout.Memory), r.loaded && now < r.since+timeout.Memory
+	case r.slow() && peers.alone:
+		r.until = max(r.until, now+timeout.Memory)
+	case r.loaded && now < r.since+timeout.Rest && (peers.Work > 0 || !peers.able):
+		// Only a try can tell, and that makes writes wait.
+	case now >= r.until:
+		r.until = 0
+	}
+}

@@ -1,0 +1,17 @@
+# full-links-cost-leases
+
+**State.** Open.
+
+**Found by** the simulator, while [slow-link](slow-link.md) was being fixed. 1.0.0 has it too.
+
+**How it showed.** All links together carry under a third of what the load needs. Leases lapse, and shards change their owners, although no node is worse off than another.
+With links that carry half or more, that happens to some shards in about one run of four, after many seconds. Where the links only just suffice,
+the busiest node gave its shards away for two seconds in one run of twelve.
+
+**Cause.** Replies, Raft's heartbeats and the last message of a packet go whatever the window says, and a burst of them can make a round trip several times as long as the last.
+The busiest node is the first to fill its links, and can't tell that from bad links of its own without a try.
+
+**Fix.** Late links now lengthen the lease, and no node is left behind while most are late. In four runs with links that carry 70%, that took the changes of owner from 187 to 49.
+A window for replies was not tried.
+
+**Test.** `test/known/full-links-cost-leases`, which is expected to fail.
