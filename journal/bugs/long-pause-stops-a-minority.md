@@ -10,7 +10,7 @@ In a cluster of over nine, 2 s were enough. No answer is wrong.
 **Cause.** They see the same as a cut-off minority whose clocks have leapt (`mayGoOn` in `engine/clock`).
 
 **Fix.** A client is a witness: it has counted through the pause on its own clock, and nodes that have lost the time have not told it of any leap. So they go on once an id comes whose `seq` is near their time (`Stamped`).
-The pause stays in their lead, so nothing is erased or expired by it. Large clusters have the same rule as small ones, now that [five can't prove their time](five-clocks-leap.md).
+The pause stays in their lead, so nothing is erased or expired by it. A node that takes the time from one of them takes its count of pauses too. Large clusters have the same rule as small ones, now that [five can't prove their time](five-clocks-leap.md).
 
 **What is left.** Reads, and clients that have to ask the time first, get no answer until such an id comes. A library asks first if its last answer is about half an hour old.
 Without a witness, a pause and a leap look the same, so whatever `now` the nodes tell is wrong by that much in one of them. A client would stamp its ids with it, and either be shut out or be held up for as long.

@@ -87,8 +87,8 @@ type Clock struct {
 	// missed is the offset that others may have gone on with while the node was away, or 0. That is still to be worked out while wasAway is set.
 	missed  int64
 	wasAway bool
-	// ahead is Saved's, from when most wall clocks were last heard.
-	ahead uint64
+	// ahead is Saved's, and ownAhead the same for this node's time alone. They are from when most wall clocks were last heard.
+	ahead, ownAhead uint64
 
 	samples map[cluster.NodeID]sample
 	roll    rollCall

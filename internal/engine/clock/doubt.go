@@ -158,14 +158,24 @@ func (c *Clock) Witnessed() uint64 { return c.believed }
 // Append appends the encoding to buf.
 func (s Saved) Append(buf []byte) []byte {
 	buf = codec.AppendUint(codec.AppendUint(buf, s.Reached), s.Reached-s.Witnessed)
-	return codec.AppendUint(codec.AppendUint(buf, s.Ahead), max(s.Believed, s.Witnessed)-s.Witnessed)
+	if s.Ahead != 0 || s.Believed > s.Witnessed {
+		buf = codec.AppendUint(buf, s.Ahead)
+	}
+	if s.Believed > s.Witnessed {
+		buf = codec.AppendUint(buf, s.Believed-s.Witnessed)
+	}
+	return buf
 }
 
 // Replay takes in what Append wrote later.
 func (s *Saved) Replay(data []byte) error {
 	r := codec.NewReader(data)
-	s.Reached = r.Uint()
-	s.Witnessed, s.Ahead = s.Reached-r.Uint(), r.Uint()
-	s.Believed = s.Witnessed + r.Uint()
+	*s = Saved{Reached: r.Uint()}
+	if s.Witnessed = s.Reached - r.Uint(); r.More() {
+		s.Ahead = r.Uint()
+	}
+	if r.More() {
+		s.Believed = s.Witnessed + r.Uint()
+	}
 	return r.Err()
 }

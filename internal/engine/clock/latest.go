@@ -44,7 +44,7 @@ func (c *Clock) Latest(wasAhead *time.Duration) (uint64, error) {
 func (c *Clock) Rejoined() { c.missed = 0 }
 
 // Ahead returns how far cluster time is ahead of most wall clocks, in µs, or 0 if it is no more than they usually differ.
-func (c *Clock) Ahead() uint64 { return unusual(c.offset - c.walls) }
+func (c *Clock) Ahead() uint64 { return c.ownAhead }
 
 func unusual(ahead int64) uint64 {
 	if ahead <= tolerance {
@@ -55,15 +55,18 @@ func unusual(ahead int64) uint64 {
 
 func (c *Clock) weighAhead(heard *hearing) {
 	median := c.panel(heard.walls)
-	if !median.exist() || c.gap.Tied {
+	if !median.exist() {
 		return
 	}
-	c.walls = median.nearest(c.offset)
+	walls := median.nearest(c.offset)
+	if c.ownAhead = unusual(c.offset - walls); c.gap.Tied {
+		return
+	}
 	if c.wasAway {
-		c.missed = c.walls + int64(c.ahead)
+		c.missed = walls + int64(c.ahead)
 		if c.mono.Microseconds()+c.missed+maxStray < int64(c.logged) {
 			c.missed = anyTime
 		}
 	}
-	c.wasAway, c.ahead = false, unusual(max(c.offset, c.missed)-c.walls)
+	c.wasAway, c.ahead = false, unusual(max(c.offset, c.missed)-walls)
 }

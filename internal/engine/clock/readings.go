@@ -39,8 +39,9 @@ type Caveats struct {
 	// Unsure means that the sender's clocks may have leapt or stood still.
 	Unsure bool
 	// Lead is how far its cluster time may be ahead, in milliseconds, if that is more than between any two heartbeats.
-	Lead uint64
-	Gap  Gap
+	// Paused is the part of that which came of pauses that nobody has borne out.
+	Lead, Paused uint64
+	Gap          Gap
 	// Believed is Saved's. It comes from a node that has a gap, or is not sure of the time.
 	Believed uint64
 	// These come from a node that is not sure of the time. Nodes is how many are in its map.
@@ -51,7 +52,7 @@ type Caveats struct {
 // Append appends the caveats' encoding to buf.
 func (c *Caveats) Append(buf []byte) []byte {
 	buf = codec.AppendBool(codec.AppendBool(buf, c.Unsure), c.Gap.Tied)
-	for _, n := range [...]uint64{uint64(c.Nodes), c.Lead, c.Witnessed, c.Believed, uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Skipped), uint64(c.Gap.Believed)} {
+	for _, n := range [...]uint64{uint64(c.Nodes), c.Lead, c.Paused, c.Witnessed, c.Believed, uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Skipped), uint64(c.Gap.Believed)} {
 		buf = codec.AppendUint(buf, n)
 	}
 	return buf
@@ -60,7 +61,8 @@ func (c *Caveats) Append(buf []byte) []byte {
 // ReadCaveats reads what Append wrote.
 func ReadCaveats(r *codec.Reader) (c Caveats) {
 	c.Unsure, c.Gap.Tied = r.Bool(), r.Bool()
-	c.Nodes, c.Lead, c.Witnessed, c.Believed = int(cluster.NodeID(r.Uint())), r.Uint(), r.Uint(), r.Uint()
+	c.Nodes, c.Lead, c.Paused = int(cluster.NodeID(r.Uint())), r.Uint(), r.Uint()
+	c.Witnessed, c.Believed = r.Uint(), r.Uint()
 	c.Gap.Length, c.Gap.End, c.Gap.Skipped, c.Gap.Believed = int64(r.Uint()), int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	return c
 }
@@ -79,7 +81,7 @@ func (c *Clock) Read() Reading {
 		r.Believed = c.believed
 	}
 	if c.lead() > usualLead {
-		r.Lead = c.lead() / 1000
+		r.Lead, r.Paused = c.lead()/1000, uint64(c.paused+c.unchecked.Microseconds())/1000
 	}
 	return r
 }
@@ -151,7 +153,8 @@ func (c *Clock) hear(nodes []cluster.Node) *hearing {
 			continue
 		}
 		h.all, h.walls, h.nodes = append(h.all, s), append(h.walls, s.wall), max(h.nodes, s.Nodes)
-		if s.isSure() {
+		// Nodes that leap by a little at a time lose the time in turns, and must not keep giving it back to each other.
+		if s.isSure() && (c.sure || c.mayGoOn(int64(s.Paused)*1000)) {
 			h.sure = append(h.sure, s)
 		}
 	}

@@ -68,15 +68,15 @@ func (c *Clock) find(heard *hearing) {
 		c.takeFromFew(heard)
 	case heard.median.exist() && (len(heard.walls) >= heard.nodes || c.hasWaited(heard.median)):
 		c.takeFromWalls(heard)
-	case !heard.median.exist() && c.known && c.mayGoOn() && c.Lost() >= timeout.Contact && len(times) > 1 && slices.Max(times)-slices.Min(times) <= tolerance:
+	case !heard.median.exist() && c.known && c.mayGoOn(c.paused) && c.Lost() >= timeout.Contact && len(times) > 1 && slices.Max(times)-slices.Min(times) <= tolerance:
 		// A few that were stepped or paused together go on without a majority. At worst they slept, and are behind, or leapt by their lead.
 		c.sure = true
 	}
 }
 
-// mayGoOn reports whether a few could do no harm with the node's time. Their pause may have been a leap, which would stay in
-// their shards' logs, so it must be within half the window's grace.
-func (c *Clock) mayGoOn() bool { return !c.leapt || c.paused <= (c.window/30).Microseconds() }
+// mayGoOn reports whether a few could do no harm with a time that has so many µs of pauses in it. Those may have been leaps,
+// which would stay in their shards' logs, so they must be within half the window's grace.
+func (c *Clock) mayGoOn(paused int64) bool { return !c.leapt || paused <= (c.window/30).Microseconds() }
 
 // Stamped notes the seq of a call that comes while the node has lost the time. Its client has counted through
 // the pause on a clock of its own, and has not been told of a leap. That lets a few go on, but proves nothing.
@@ -93,13 +93,13 @@ func (c *Clock) adopt(s sample) {
 	if !c.known || abs(s.cluster-c.offset) > tolerance {
 		c.follow(s)
 	}
-	c.known, c.sure = true, true
+	c.known, c.sure, c.paused = true, true, int64(s.Paused)*1000
 }
 
 // follow takes a peer's time, and its doubts with it.
 func (c *Clock) follow(s sample) {
 	c.offset, c.gap, c.believed = s.cluster, s.Gap, max(c.believed, s.Believed)
-	c.proven = c.time() - int64(s.Lead)*1000
+	c.proven, c.paused = c.time()-int64(s.Lead)*1000, int64(s.Paused)*1000
 }
 
 // takeFromFew takes the time of a minority, as far as the others' wall clocks let it stand.

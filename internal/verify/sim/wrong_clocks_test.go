@@ -123,12 +123,13 @@ func TestLastOwnersArePausedTogether(t *testing.T) {
 					m.stop(killed)
 				}
 				s.runFor(4 * time.Second)
-				for _, pause := range []time.Duration{3 * time.Second, time.Minute} {
+				for i, pause := range []time.Duration{3 * time.Second, time.Minute, time.Minute} {
 					owner.process.pause(pause)
 					first.process.pause(pause)
 					s.runFor(pause + 2*time.Second)
 					s.Equal(pause < time.Minute, owner.process.core.Now().Sure(), "a long one needs a client's word")
-					s.appliesOnTrueTime(owner, 7*time.Second)
+					s.appliesOnTrueTime([]*machine{owner, first}[i%2], 7*time.Second)
+					s.runFor(time.Second)
 				}
 				s.startAll()
 			})
