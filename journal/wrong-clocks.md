@@ -36,7 +36,7 @@ Each node logs the time once a second. At a start of all, the stretch from there
 | **Count it, but destroy nothing by it yet** | Only ids and records that it would expire wait. |
 
 They wait for an eighth of the gap, and 10 minutes at most, so an outage of 80 s stays within the 10 s that are promised. No outcome is dropped until the cluster has run for a window.
-Whatever part of the gap most wall clocks deny by then stays denied, across restarts, until the 1% has steered it away. What they have borne out [stays believed](bugs/outage-doubted-again.md) unless they deny it, and for tokens even then.
+Whatever part of the gap most wall clocks deny by then, if that is over 3 s, stays denied, across restarts, until the 1% has steered it away. What they have borne out [stays believed](bugs/outage-doubted-again.md) unless they deny it, and for tokens even then.
 
 ## What can't be done
 

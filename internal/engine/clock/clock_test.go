@@ -421,6 +421,13 @@ func TestAGapIsBelievedAsFarAsTheClocksStillInsist(t *testing.T) {
 	require.InDelta(t, noon+hour+uint64(r.mono.Microseconds()), r.Save().Witnessed, 1e6)
 }
 
+func TestAStrayTimeRefutesNoGap(t *testing.T) {
+	r := starting(clock.Saved{Reached: noon + second, Witnessed: noon - 10*second})
+	r.listen(5*time.Second, 1, noon)
+	require.Greater(t, r.Ahead(), second/2)
+	require.Zero(t, r.Now().Refuted)
+}
+
 func TestWitnessedNeverGoesBack(t *testing.T) {
 	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
 	r.listen(40*time.Second, 1, noon+400*second)

@@ -116,7 +116,8 @@ func (c *Clock) weighGap(heard *hearing) {
 	if walls.exist() && ran >= min((c.gap.Length-c.gap.Believed)/trial, maxTrial.Microseconds()) {
 		c.gap.Believed = max(c.gap.Believed, c.gap.Length-beyond(walls.low))
 	}
-	if walls.exist() && beyond(walls.high) > tolerance {
+	// Any less may be one wrong clock's doing, which must keep no record beyond its deadline.
+	if walls.exist() && beyond(walls.high) > maxStray {
 		c.doubt.Refuted = uint64(beyond(walls.high))
 		c.gap.Believed = min(c.gap.Believed, c.gap.Length-beyond(walls.high))
 	}

@@ -34,6 +34,17 @@ func TestLaterWritesKeepRenewOrClearTheDeadline(t *testing.T) {
 	require.EqualValues(t, 1, r.bags())
 }
 
+// A node that wakes decides the calls from before its pause by the time that it had, and learns the present one a moment later.
+func TestAWriteJoinsNoEntryFromBeforeTheTimeWasFound(t *testing.T) {
+	r := newRig(t)
+	r.do(client.Add("bags", 1), client.ExpireAfter(time.Minute))
+	r.send(r.change("hub", client.Add("bags", 1)))
+	r.now.Cluster += uint64(time.Minute.Microseconds())
+	lagging := r.change("hub", client.Add("bags", 1))
+	lagging.Client, lagging.Seq = "other", lagging.Seq-uint64(time.Minute.Microseconds())-1
+	require.EqualValues(t, 1, r.settled(r.send(lagging)).total())
+}
+
 func TestRetryOutlivesItsRecord(t *testing.T) {
 	r := newRig(t)
 	w := r.change("hub", client.Add("bags", 1), client.ExpireAfter(time.Second))

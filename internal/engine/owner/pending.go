@@ -74,7 +74,9 @@ func (o *Owner) inOneEntry(log func()) {
 // times returns the times that a write decided now is logged with.
 func (o *Owner) times() entry.Times {
 	if open := o.pending.open(); open != nil {
-		open.closed = o.env.Now.Mono-open.opened > maxOpenTime || open.times.Time < o.notBefore
+		// One that was opened just now has an old time all the same, if the node had lost the time then.
+		stale := open.times.Time+uint64(2*maxOpenTime.Microseconds()) < o.env.Now.Cluster
+		open.closed = stale || o.env.Now.Mono-open.opened > maxOpenTime || open.times.Time < o.notBefore
 		if !open.closed {
 			return open.times
 		}
