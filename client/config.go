@@ -53,7 +53,8 @@ type Config struct {
 
 	// RenewToken, if set, is asked for another token when a node finds the
 	// current one missing, expired or revoked. Open calls then go on under their
-	// ids, and wait while it fails. It must return once ctx ends, which is after 20 s at the latest.
+	// ids, and wait while it fails. It should return once ctx ends, which is after 20 s at the latest.
+	// It is not waited for after that, and may be called again meanwhile.
 	//
 	// Without it, or if the new token is refused too, a write that was sent ends
 	// in ErrUnknown. Any client with a good token of the same name can Retry it.

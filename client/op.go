@@ -63,8 +63,12 @@ func Delete(field string) Op { return &api.Op{Op: &api.Op_Delete{Delete: &api.De
 // applies and rounded up to whole seconds, at least one. After it the record
 // reads as never written. Later writes leave the deadline as it is, unless they
 // have this operation or KeepForever. Its result is the deadline, in cluster time.
+// Over 4,294,967,295 seconds, or 136 years, makes the write invalid.
 func ExpireAfter(ttl time.Duration) Op {
-	seconds := min(max(math.Ceil(ttl.Seconds()), 1), math.MaxUint32)
+	seconds := max(math.Ceil(ttl.Seconds()), 1)
+	if seconds > math.MaxUint32 {
+		return &api.Op{}
+	}
 	return &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: uint32(seconds)}}}
 }
 

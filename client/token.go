@@ -45,7 +45,7 @@ func (d *dialer) renew(ctx context.Context, refused string) (string, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
 	defer cancel()
-	token, err := d.config.RenewToken(ctx)
+	token, err := d.askForToken(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -54,4 +54,21 @@ func (d *dialer) renew(ctx context.Context, refused string) (string, error) {
 	}
 	d.token = token
 	return token, nil
+}
+
+// askForToken ends with ctx also if RenewToken does not, as when it reads a file that hangs.
+func (d *dialer) askForToken(ctx context.Context) (string, error) {
+	var token string
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		token, err = d.config.RenewToken(ctx)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return token, err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
 }

@@ -54,12 +54,14 @@ var ruleCases = []testCase{
 	{"another-cluster", time.Hour, anotherCluster},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
 	{"refusal-unconfirmed", time.Hour, refusalUnconfirmed},
+	{"url-with-a-path", time.Hour, urlWithAPath},
 	{"bad-arguments", time.Hour, badArguments},
 	{"outbox-refused-token", time.Hour, outboxRefusedToken},
 	{"outbox-sleeps", time.Hour, outboxSleeps},
 	{"outbox-restored", time.Hour, outboxRestored},
 	{"outbox-restored-elsewhere", time.Hour, outboxRestoredElsewhere},
 	{"outbox-restored-after-recovery", time.Hour, outboxRestoredAfterRecovery},
+	{"outbox-sleeps-looking-back", time.Hour, outboxSleepsLookingBack},
 	{"outbox-behind-a-link", time.Hour, outboxBehindALink},
 	{"outbox-second-program", time.Hour, outboxSecondProgram},
 	{"outbox-emptied", time.Hour, outboxEmptied},
@@ -72,8 +74,11 @@ var ruleCases = []testCase{
 	{"silent-node", time.Hour, silentNode},
 	{"leaves-its-connections", time.Hour, leavesItsConnections},
 	{"stuck-node", time.Hour, stuckNode},
+	{"refusing-node", time.Hour, refusingNode},
 	{"many-feeds", time.Hour, manyFeeds},
 	{"outbox-dead-shard", time.Hour, outboxDeadShard},
+	{"dead-shard-holds-no-call", time.Hour, deadShardHoldsNoCall},
+	{"outbox-renamed", time.Hour, outboxRenamed},
 	{"outbox-after-an-outage", time.Hour, outboxAfterAnOutage},
 	{"outbox-many-stuck-keys", time.Hour, outboxManyStuckKeys},
 	{"refusal-unheard", time.Hour, refusalUnheard},
@@ -87,8 +92,13 @@ var nodesOf = map[string]int{"outbox-dead-shard": 5}
 
 // expectedFailures has the cases that one of our libraries is known to fail, and why.
 var expectedFailures = map[string]string{
-	"go/time-steps-back": "the shard of a write from the future takes no other until its time",
+	"go/time-steps-back":                  "the shard of a write from the future takes no other until its time",
+	"java/dead-shard-holds-no-call":       oneInFlight,
+	"python/dead-shard-holds-no-call":     oneInFlight,
+	"typescript/dead-shard-holds-no-call": oneInFlight,
 }
+
+const oneInFlight = "a client has one write in flight, and keeps the order of all its calls"
 
 func runCases(t *testing.T, language, driver string) {
 	for i, c := range slices.Concat(cases, ruleCases) {

@@ -40,7 +40,7 @@ type event struct{ Position, Event, Client, Seq string }
 // reply has the fields of every reply. Numbers are strings, as in the HTTP API.
 type reply struct {
 	Error, Reason, Trouble      string
-	Doubt                       bool
+	Doubt, Inexpressible        bool
 	Outcome, Cause, Note        string
 	Results                     []string
 	ID                          writeID

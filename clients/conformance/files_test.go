@@ -238,3 +238,12 @@ func TestPythonForks(t *testing.T) {
 	shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/fork.py",
 		"PYTHONPATH=site", "NODE="+r.network.urls()[0], "CA="+r.network.caFile, "TOKEN="+r.token)
 }
+
+func TestPythonPutIsInterrupted(t *testing.T) {
+	if !strings.Contains(*languages, "python") {
+		t.Skip("only Python runs a signal's handler in the midst of a call")
+	}
+	t.Parallel()
+	dir, _ := install(t, "python")
+	shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/interrupt.py", "PYTHONPATH=site")
+}

@@ -160,3 +160,26 @@ func outboxRestoredAfterRecovery(t *testing.T, r *rig) {
 	requireApplied(t, r.start(settings).wait(1), collected(1)...)
 	r.requireStored(parcel, "1")
 }
+
+// outboxSleepsLookingBack has an hour pass in the first look-up that reaches back less far than outcomes are kept, which is an hour.
+// Until then nodes tell times that are so much behind. A restored write is found only if all look-ups still reach back half an hour.
+func outboxSleepsLookingBack(t *testing.T, r *rig) {
+	var woken, short atomic.Bool
+	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(_ http.ResponseWriter, request *http.Request) bool {
+		seq, _ := strconv.ParseInt(request.URL.Query().Get("seq"), 10, 64)
+		switch age := time.Since(time.UnixMicro(seq)); {
+		case request.URL.Path == "/v1/time" && !woken.Load():
+			r.network.ahead.Store(-uint64(time.Hour.Microseconds()))
+		case age < 2*time.Hour && !woken.Swap(true):
+			r.network.ahead.Store(0)
+		case age < time.Hour/2:
+			short.Store(true)
+		}
+		return false
+	})
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	d.put(parcel, "first")
+	requireApplied(t, d.wait(d.put(parcel, "second")), collected(2)...)
+	require.False(t, short.Load(), "a look-up reached back less than half as far as outcomes are kept")
+}

@@ -1,7 +1,9 @@
 package conformance
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"net/http"
@@ -124,6 +126,32 @@ func stuckNode(t *testing.T, r *rig) {
 	requireApplied(t, r.start(nil).write(parcel, collect("")...), collected(1)...)
 }
 
+// refusingNode has the first node that the device asks refuse its token, as one does that lacks a new key or a host's name.
+// That may cost one write, which did not apply.
+func refusingNode(t *testing.T, r *rig) {
+	for i, c := range []struct {
+		status           int
+		cause, tokenFile string
+	}{
+		{http.StatusUnauthorized, "UNAUTHENTICATED", r.tokenFile},
+		{http.StatusUnauthorized, "UNAUTHENTICATED", r.tokenFile + ".missing"},
+		{http.StatusForbidden, "FORBIDDEN", r.tokenFile},
+	} {
+		var refusing atomic.Value
+		r.network.meddleWith(math.MaxInt64, "", func(w http.ResponseWriter, r *http.Request) bool {
+			refusing.CompareAndSwap(nil, r.Host)
+			return refusing.Load() == r.Host && answerWith(c.status, fmt.Sprintf(`{"outcome":"INVALID","cause":%q}`, c.cause))(w, r)
+		})
+		d := r.start(object{"token_file": c.tokenFile})
+		got := d.write(parcel, collect("")...)
+		if got.Outcome != "APPLIED" {
+			got = d.write(parcel, collect("")...)
+		}
+		requireApplied(t, got, collected(i+1)...)
+		d.kill()
+	}
+}
+
 // manyFeeds follows more quiet feeds than its token may have connections to its one node.
 func manyFeeds(t *testing.T, r *rig) {
 	forOne, err := r.cluster.Token(device, token.Write, 1)
@@ -169,6 +197,55 @@ func outboxDeadShard(t *testing.T, r *rig) {
 	require.NoError(t, r.cluster.Node(victims[0]).Restart())
 	requireApplied(t, d.wait(last), collected(3)...)
 	r.requireStored(parcel, "first", "second", "third")
+}
+
+// outboxRenamed opens an outbox under a new name, with a token for that alone. A library may refuse that, if it says which name the file needs.
+// Otherwise only the shard of the old name's write waits, in order.
+func outboxRenamed(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	queueOffline(r, settings, 1)
+	r.network.setOnline(true)
+	renamed, err := r.cluster.Token("renamed", token.Write, 100)
+	require.NoError(t, err)
+	anew := object{"outbox": path, "name": "renamed", "token": renamed}
+	d, opened := r.tryStart(anew)
+	if opened.Error != "" {
+		require.Contains(t, opened.Error, fmt.Sprintf("%q", device))
+		return
+	}
+	behind := d.put(parcel, "2")
+	requireApplied(t, d.wait(d.put(keyBeside(parcel), "elsewhere")), collected(1)...)
+	d.awaitTrouble()
+	require.Contains(t, d.do("status", object{}).Trouble, fmt.Sprintf("queued under the name %q", device))
+	r.requireStored(parcel)
+	d.kill()
+
+	d = r.start(settings)
+	requireApplied(t, d.wait(1), collected(1)...)
+	d.kill()
+	requireApplied(t, r.start(anew).wait(behind), collected(2)...)
+	r.requireStored(parcel, "1", "2")
+}
+
+// deadShardHoldsNoCall has a write wait for a shard without an owner. One to another shard must not wait with it.
+func deadShardHoldsNoCall(t *testing.T, r *rig) {
+	var asked atomic.Int64
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, request *http.Request) bool {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if !bytes.Contains(body, []byte("stuck")) {
+			return false
+		}
+		asked.Add(1)
+		w.Header().Set(api.ShardHeader, fmt.Sprint(api.ShardOf(parcel, shards)))
+		return answerWith(http.StatusServiceUnavailable, noOwner)(w, request)
+	})
+	d := r.start(object{"timeout_ms": 8000})
+	d.beginWrite(parcel, "stuck")
+	requireApplied(t, d.write(keyBeside(parcel), collect("elsewhere")...), collected(1)...)
+	if before := asked.Load(); before > 0 {
+		require.Eventually(t, func() bool { return asked.Load() > before }, 2*time.Second, 10*time.Millisecond, "it went only when the first had given up")
+	}
 }
 
 // outboxAfterAnOutage answers each resend of a write that has applied as nodes do while its age is in doubt.

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -138,7 +140,7 @@ func refusalUnconfirmed(t *testing.T, r *rig) {
 		switch copies.Add(1) {
 		case 1:
 			r.Body = http.NoBody
-		case 2:
+		case 2, 3: // One node's refusal alone is not believed.
 			return answerWith(http.StatusForbidden, `{"outcome":"INVALID","cause":"FORBIDDEN"}`)(w, r)
 		}
 		return false
@@ -149,24 +151,50 @@ func refusalUnconfirmed(t *testing.T, r *rig) {
 	r.requireStored(parcel, "sound")
 }
 
+// urlWithAPath names a gateway's path, where its root may lead to another cluster. A library may refuse that, or keep to the path.
+func urlWithAPath(t *testing.T, r *rig) {
+	var strayed atomic.Bool
+	r.network.meddleWith(math.MaxInt64, "", func(_ http.ResponseWriter, r *http.Request) bool {
+		var kept bool
+		if r.URL.Path, kept = strings.CutPrefix(r.URL.Path, "/east"); !kept {
+			strayed.Store(true)
+		}
+		return false
+	})
+	if d, opened := r.tryStart(object{"nodes": []string{r.network.urls()[0] + "/east"}, "timeout_ms": 3000}); opened.Error == "" {
+		d.write("east", collect("")...)
+	}
+	require.False(t, strayed.Load(), "the path was dropped")
+	requireApplied(t, r.start(object{"nodes": []string{r.network.urls()[0] + "/"}}).write(parcel, collect("")...), collected(1)...)
+}
+
 // badArguments may be refused by the library or by a node, and must not be taken for something else.
 func badArguments(t *testing.T, r *rig) {
 	half := json.RawMessage(`"cut \ud83d"`)
 	settings, _ := withOutbox(t)
 	d := r.start(settings)
-	for _, write := range []object{
-		{"key": half, "ops": collect("")},
-		{"key": parcel, "ops": []object{{"append": object{"field": "history", "event": half}}}},
+	// A language may have no way to say these. All others must reach the library.
+	untyped := []object{
 		{"key": parcel, "ops": []object{{"append": object{"field": "history", "event": nil}}}},
 		{"key": parcel, "ops": []object{{"add": object{"field": "cents", "amount": nil}}}},
 		{"key": parcel, "ops": []object{{"add": object{"field": "cents", "amount": 40.5}}}},
 		{"key": parcel, "ops": []object{{"add": object{"field": "cents", "amount": "9223372036854775808"}}}},
 		{"key": parcel, "ops": []object{add("cents", 1), {"expire": object{"ttl_seconds": nil}}}},
+	}
+	for i, write := range slices.Concat(untyped, []object{
+		{"key": half, "ops": collect("")},
+		{"key": parcel, "ops": []object{{"append": object{"field": "history", "event": half}}}},
 		{"key": parcel, "ops": []object{add("cents", 1), {"expire": object{"ttl_seconds": 1<<32 + 2}}}},
 		{"key": parcel, "ops": collect(""), "then": []object{{"key": half, "ops": collect("")}}},
-	} {
+	}) {
 		write["note"] = ""
-		if got, _ := d.ask("write", write); got.Error == "" {
+		got, _ := d.ask("write", write)
+		if got.Inexpressible {
+			require.Less(t, i, len(untyped), "the driver must pass on %v", write)
+			t.Logf("not tried: %s", got.Error)
+			continue
+		}
+		if got.Error == "" {
 			require.Equal(t, "INVALID", got.Outcome, "%v", write)
 		}
 		if got, _ := d.ask("put", write); got.Error == "" {
@@ -174,6 +202,7 @@ func badArguments(t *testing.T, r *rig) {
 		}
 	}
 	got, _ := d.ask("get", object{"key": half})
+	require.False(t, got.Inexpressible)
 	require.NotEmpty(t, got.Error+got.Cause, "it read another key")
 	r.requireStored(parcel)
 }

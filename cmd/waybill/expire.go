@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,8 +40,8 @@ func parseTTL(text string) (client.Op, error) {
 		return client.KeepForever(), nil
 	}
 	ttl, err := time.ParseDuration(text)
-	if err != nil || ttl <= 0 {
-		return nil, fmt.Errorf("a time to live must be a duration above 0, such as 90s or 720h, or never, and is %q", text)
+	if err != nil || ttl <= 0 || ttl > math.MaxUint32*time.Second {
+		return nil, fmt.Errorf("a time to live must be a duration above 0 and within 136 years, such as 90s or 720h, or never, and is %q", text)
 	}
 	return client.ExpireAfter(ttl), nil
 }

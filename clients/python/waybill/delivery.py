@@ -19,6 +19,8 @@ _SHARD_PATIENCE, _NETWORK_PATIENCE = 3.0, 30.0
 _SLOW_DISK = 2.0
 # How far back an earlier sending is looked for, in microseconds. It is halved until the cluster keeps outcomes for so long.
 _FIRST_REACH = 8 * 24 * 3600 * 10**6
+# So many halvings leave nothing of it.
+_MAX_LOOKS = 40
 
 
 def _patience() -> Patience:
@@ -53,6 +55,13 @@ class Courier:
                 entry["floor"] = id.seq + 1
             del entry["id"]
             self._save(number, entry)
+
+    def explain(self, number: int, entry: dict, error: Unavailable) -> Unavailable:
+        """A token for the device's new name can't send what its old one queued."""
+        name = (entry["id"]["client"] if "id" in entry else entry.get("client", "")).rpartition("/")[0]
+        if error.cause != "FORBIDDEN" or name == self._name:
+            return error
+        return Unavailable(error.cause, f'write {number} was queued under the name "{name}", and waits for a token of that name: {error.reason}')
 
     def _send(self, id: WriteID, write: dict) -> Outcome:
         """After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome."""
@@ -90,7 +99,7 @@ class Courier:
         if self._transport.clock.age() == float("inf"):
             self._transport.refresh_clock(_patience())
         reach, lost = self._reach, False
-        while True:
+        for _ in range(_MAX_LOOKS):
             since, asked = max(floor, self._transport.clock.now() - reach), uptime()
             found = settle.look_up(self._transport, WriteID(client, since, key), _patience())
             if _named(found):
@@ -98,11 +107,11 @@ class Courier:
             if found.outcome != "EXPIRED":
                 self._reach = self._reach if lost else reach  # A forced recovery limits only its own shard.
                 return since, found, asked
-            if reach == 0:
-                error = Unavailable("EXPIRED", found.reason)
-                error.shard = found.shard
-                raise error
-            reach, lost = reach // 2, lost or found.cause == "LOST"
+            # The device may have slept since it asked, so what is halved is the age that the cluster saw.
+            reach, lost = min(reach, max(found.now - since, 0) // 2), lost or found.cause == "LOST"
+        error = Unavailable("EXPIRED", found.reason)
+        error.shard = found.shard
+        raise error
 
     def _recall(self, client: str, key: str, low: int) -> WriteID:
         """Finds the id under which the write was decided. A look-up of any earlier seq says SUPERSEDED."""

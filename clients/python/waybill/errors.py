@@ -31,7 +31,7 @@ class OutboxFull(Exception):
 
 
 class InDoubt(Exception):
-    """The disk failed in a put, which may have been queued all the same. Don't put it again until last has said that it was not."""
+    """A put failed on the disk or was interrupted, and may have been queued all the same. Don't put it again until last has said that it was not."""
 
 
 class Locked(Exception):

@@ -29,6 +29,8 @@ class Link:
         schemes = {node.scheme for node in self._nodes}
         if not schemes or schemes - {"http", "https"} or not all(node.hostname and node.port != 0 for node in self._nodes):
             raise ValueError("nodes must be URLs, such as https://10.0.0.1:7400")
+        if any(node.path.strip("/") or node.query or "@" in node.netloc for node in self._nodes):
+            raise ValueError("a node's URL has only a host and a port: a path, a query or a user would not be sent")
         if "http" in schemes and (tls or "https" in schemes):
             raise ValueError("with TLS, every node's URL must begin with https://")
         random.shuffle(self._nodes)

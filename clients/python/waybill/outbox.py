@@ -10,7 +10,7 @@ from .checks import integer, text
 from .client import Client
 from .clock import deadline_in, uptime
 from .delivery import Courier
-from .errors import Locked, Unavailable
+from .errors import InDoubt, Locked, Unavailable
 from .monitor import Monitor
 from .ops import FollowUp, Op, content
 from .outcomes import Outcome, WriteID
@@ -19,6 +19,8 @@ from .turns import Turns
 
 # The client waits out the network by itself. Pauses grow only for a refusal, and for the disk.
 _FIRST_PAUSE, _MAX_PAUSE = 0.25, 30.0
+# A refusal of one shard's writes must not keep new ones to other shards waiting for longer than this.
+_MAX_SHARD_PAUSE = 3.0
 _REFUSALS = ("UNAUTHENTICATED", "FORBIDDEN", "MALFORMED", "EXPIRED")
 
 
@@ -56,15 +58,31 @@ class Outbox:
     def put(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), note: str = "") -> int:
         """Queues a write and returns its number, once it is on disk. The note comes back with its result.
 
-        If it raises anything but InDoubt, it has queued nothing.
+        If it raises anything but InDoubt, it has queued nothing. That holds for what a signal's handler raises in it, too.
+        But a handler may as well run just after it has returned, so if one raises, ask last before you put the write again.
         """
         entry = {"write": content(key, ops, then), "note": text(note), "client": self._courier.new_identity()}
         self._check_process()
-        with self._puts.join() as place:
-            self._puts.wait(place, float("inf"))
-            with self._changed:
-                self._changed.notify_all()  # Also if it ends in doubt.
-                return self._queue.add(entry, self._max_writes)
+        number = 0  # It is set for as long as the write may be in the file.
+        try:
+            with self._puts.join() as place:
+                self._puts.wait(place, float("inf"))
+                with self._changed:
+                    self._changed.notify_all()  # Also if it ends in doubt.
+                    number = self._queue.next_number()
+                    try:
+                        self._queue.add(number, entry, self._max_writes)
+                    except InDoubt:
+                        raise
+                    except BaseException:  # A signal that comes in the commit's syncs is handled once they have succeeded.
+                        self._queue.take_back(number)
+                        number = 0
+                        raise
+            return number
+        except BaseException as error:
+            if not number or isinstance(error, InDoubt):
+                raise
+            raise InDoubt(f"the put was interrupted, and could not be taken back: {error!r}") from error
 
     def last(self) -> int:
         """The number of the latest write, which tells whether a put that was killed or in doubt took effect."""
@@ -135,6 +153,8 @@ class Outbox:
                     self._changed.notify_all()
                 if isinstance(error, Unavailable) and error.cause not in _REFUSALS and not self._client._closed:
                     pause = _FIRST_PAUSE
+                elif self._stuck:
+                    pause = min(pause, _MAX_SHARD_PAUSE)
                 self._changed.pause_until(uptime() + pause)
                 pause = min(2 * pause, _MAX_PAUSE)
 
@@ -168,7 +188,7 @@ class Outbox:
             except Unavailable as error:
                 if error.shard is None or error in stuck.values():
                     raise
-                self._shards[key], self.trouble = error.shard, stuck.setdefault(error.shard, error)
+                self._shards[key], self.trouble = error.shard, stuck.setdefault(error.shard, self._courier.explain(number, entry, error))
             if not stuck:
                 self.trouble = None
         if stuck:

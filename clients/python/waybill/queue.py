@@ -98,14 +98,18 @@ class Queue:
             self._check_head()
             return self._head.last
 
-    def add(self, entry: dict, most: int) -> int:
-        text = json.dumps(entry)
+    def next_number(self) -> int:
         with self._using():
             try:
                 self._confirm()
             except InDoubt as error:  # That is of an earlier change.
                 raise OSError(f"the outbox's disk has failed: {error.__cause__}") from error
-            number, count = self._head.last + 1, self._head.count + 1
+            return self._head.last + 1
+
+    def add(self, number: int, entry: dict, most: int) -> None:
+        text = json.dumps(entry)
+        with self._using():
+            count = self._head.count + 1
             if count > most:
                 raise OutboxFull(f"the outbox holds {most} writes")
             # Rows that grow split their pages, so they may come to take twice as many.
@@ -116,10 +120,16 @@ class Queue:
                 self._change(("INSERT INTO writes VALUES (?, 0, ?, ?)", row), last=number, count=count)
             except InDoubt:
                 raise
-            except Exception:
+            except BaseException:
                 self._room.cut_to(kept)  # Smaller writes may still fit.
                 raise
-            return number
+
+    def take_back(self, number: int) -> None:
+        """Undoes an add that has raised, if it was made all the same. Nobody may have read it."""
+        with self._using():
+            self._confirm()
+            if self._head.last == number:
+                self._change_with_room(("DELETE FROM writes WHERE number = ?", (number,)), last=number - 1, count=self._head.count - 1)
 
     def update(self, number: int, entry: dict) -> None:
         text, settled = json.dumps(entry), int("outcome" in entry)
@@ -193,6 +203,8 @@ class Queue:
     def _confirm(self) -> None:
         """Nothing is read from a commit that failed, until a later one has put it on disk."""
         try:
+            if self._doubted:
+                self._roll_back()  # A signal's handler may have ended the first try.
             if self._doubted and self._value("SELECT head FROM head") == str(self._doubted):
                 self._head, self._unsynced = self._doubted, True
             self._doubted = None

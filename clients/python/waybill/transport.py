@@ -42,22 +42,33 @@ class Transport:
         """Returns a node's response that no retry would change. The node may hold the request for wait seconds."""
         # An outbox of 1.0.0 may hold half of a surrogate pair. It goes as JSON's escape, and is refused.
         data = b"" if body is None else json.dumps(body, ensure_ascii=False).encode(errors="backslashreplace")
-        backoff, moved, renewed = _FIRST_BACKOFF, False, False
+        backoff, moved, renewed, refused_before = _FIRST_BACKOFF, False, False, False
         last = _unknown("TIMED_OUT", "no time was left, or the client is closed")
         while uptime() < patience.deadline and not self.monitor.closed:
             visit, token, sent = self._link.visit, self._token.value, uptime()
             last = self._ask(visit, path, token, data, patience.deadline, wait)
             if last.cause == "UNAUTHENTICATED" and self._token.renewal and not renewed:
-                self._token.renew(token, self.monitor, patience.deadline)
+                try:
+                    self._token.renew(token, self.monitor, patience.deadline)
+                except Unavailable:
+                    self._link.leave(visit)
+                    raise
                 renewed = True
                 continue
-            if last.cause in ("UNAUTHENTICATED", "FORBIDDEN"):
-                break  # That says nothing of earlier copies. Its time is not taken, as no id should be made.
+            if last.cause == "FORBIDDEN" and last.shard is not None:
+                break  # The node has taken the token, and it is for another name.
+            if last.cause in ("UNAUTHENTICATED", "FORBIDDEN"):  # Its time is not taken, as no id should be made.
+                self._link.leave(visit)  # This node may be the only one that lacks a new key, or a host's name.
+                if refused_before:
+                    break  # That says nothing of earlier copies.
+                refused_before = True
+                continue
             self.clock.hear(last.now, sent)
             if last.outcome != "UNKNOWN" or last.cause == "STILL_OPEN":
                 return last
 
             renewed = False
+            refused_before &= last.shard is None  # A node that names the shard has taken the token.
             # A node that hangs up as well has too many of this token's connections.
             crowded = last.cause == "OVERLOADED" and last.last
             self._crowded |= crowded

@@ -5,7 +5,7 @@ import { freshFor, uptime } from "./clock.js";
 import { Unavailable } from "./errors.js";
 import { outcomeOf, type Outcome, type WriteID } from "./outcomes.js";
 import type { Entry } from "./queue.js";
-import type { Response } from "./response.js";
+import { nowOf, type Response } from "./response.js";
 import * as settle from "./settle.js";
 import type { Patience, Transport } from "./transport.js";
 import { newTag } from "./writer.js";
@@ -17,6 +17,8 @@ const networkPatience = 30_000;
 const slowDisk = 2000;
 /** How far back an earlier sending is looked for, in microseconds. It is halved until the cluster keeps outcomes for so long. */
 const firstReach = 8n * 24n * 3600n * 1_000_000n;
+/** So many halvings leave nothing of it. */
+const maxLooks = 40;
 
 const later = (a: bigint, b: bigint) => (a > b ? a : b);
 const neverSent = ({ body }: Response) => body.cause === "NEVER_ARRIVED" || body.cause === "STILL_OPEN";
@@ -58,6 +60,15 @@ export class Courier {
       delete entry.id;
       this.save(entry);
     }
+  }
+
+  /** A token for the device's new name can't send what its old one queued. */
+  explain(entry: Entry, error: Unavailable): Unavailable {
+    const name = (entry.id?.client ?? entry.client ?? "").replace(/\/[^/]*$/, "");
+    if (error.cause !== "FORBIDDEN" || name === this.name) {
+      return error;
+    }
+    return new Unavailable(error.cause, `write ${entry.number} was queued under the name "${name}", and waits for a token of that name: ${error.message}`);
   }
 
   /** After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome. */
@@ -104,7 +115,7 @@ export class Courier {
     if (this.transport.clock.age() === Infinity) {
       await this.transport.refreshClock(this.#patience());
     }
-    for (let [reach, lost] = [this.#reach, false]; ; reach /= 2n) {
+    for (let [reach, lost, looks] = [this.#reach, false, 1]; ; looks++) {
       const [since, asked] = [later(floor, this.transport.clock.now() - reach), uptime()];
       const found = await settle.lookUp(this.transport, idAt(since), this.#patience());
       if (named(found)) {
@@ -114,9 +125,12 @@ export class Courier {
         this.#reach = lost ? this.#reach : reach; // A forced recovery limits only its own shard.
         return { since, found, asked };
       }
-      if (reach === 0n) {
+      if (looks === maxLooks) {
         throw new Unavailable("EXPIRED", found.body.reason ?? "", found.shard);
       }
+      // The device may have slept since it asked, so what is halved is the age that the cluster saw.
+      const half = later(nowOf(found) - since, 0n) / 2n;
+      reach = half < reach ? half : reach;
       lost ||= found.body.cause === "LOST";
     }
   }

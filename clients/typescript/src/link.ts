@@ -30,6 +30,9 @@ export class Link {
       throw new TypeError("nodes must be URLs, such as https://10.0.0.1:7400");
     }
     this.#nodes = nodes.map((node) => new URL(node));
+    if (this.#nodes.some((node) => /[^/]/.test(node.pathname) || node.search || node.username || node.password)) {
+      throw new TypeError("a node's URL has only a host and a port: a path, a query or a user would not be sent");
+    }
     this.#secure = Boolean(tls) || this.#nodes.some((node) => node.protocol === "https:");
     if (this.#secure && this.#nodes.some((node) => node.protocol !== "https:")) {
       throw new TypeError("with TLS, every node's URL must begin with https://");

@@ -20,6 +20,8 @@ export type Settled = Outcome & { number: number; note: string };
 // The client waits out the network by itself. Pauses grow only for a refusal, and for the disk.
 const firstPause = 250;
 const maxPause = 30_000;
+/** A refusal of one shard's writes must not keep new ones to other shards waiting for longer than this. */
+const maxShardPause = 3000;
 const refusals = ["UNAUTHENTICATED", "FORBIDDEN", "MALFORMED", "EXPIRED"];
 
 const settledOf = ({ number, note, outcome }: Entry): Settled => ({ ...outcome!, number, note });
@@ -119,6 +121,8 @@ export class Outbox {
         this.#changes.emit("change");
         if (error instanceof Unavailable && !refusals.includes(error.cause) && !this.#courier.transport.closed.aborted) {
           wait = firstPause;
+        } else if (this.#stuck.size > 0) {
+          wait = Math.min(wait, maxShardPause);
         }
         await pause(wait, signal);
         wait = Math.min(2 * wait, maxPause);
@@ -167,7 +171,7 @@ export class Outbox {
           throw error;
         }
         this.#shards.set(key, error.shard);
-        stuck.set(error.shard, stuck.get(error.shard) ?? error);
+        stuck.set(error.shard, stuck.get(error.shard) ?? this.#courier.explain(entry, error));
       }
       this.trouble = oldest();
     }

@@ -91,19 +91,30 @@ export class Transport {
   }
 
   async #retry(path: string, data: Buffer | undefined, { signal, givesUp }: Patience, wait: number): Promise<Response> {
-    let [backoff, moved, renewed] = [firstBackoff, false, false];
+    let [backoff, moved, renewed, refusedBefore] = [firstBackoff, false, false, false];
     let last = unknown("TIMED_OUT", "the call was aborted, or the client is closed");
     while (!signal.aborted) {
       const [visit, token, sent] = [this.#link.visit, this.#token.value, uptime()];
       last = await this.#ask(path, token, data, signal, wait);
       const { outcome, cause } = last.body;
       if (cause === "UNAUTHENTICATED" && this.#token.renewal && !renewed) {
-        await this.#token.renew(token, signal);
+        await this.#token.renew(token, signal).catch((error) => {
+          this.#link.leave(visit);
+          throw error;
+        });
         renewed = true;
         continue;
       }
-      if (cause === "UNAUTHENTICATED" || cause === "FORBIDDEN") {
-        break; // That says nothing of earlier copies. Its time is not taken, as no id should be made.
+      if (cause === "FORBIDDEN" && last.shard !== undefined) {
+        break; // The node has taken the token, and it is for another name.
+      }
+      if (cause === "UNAUTHENTICATED" || cause === "FORBIDDEN") { // Its time is not taken, as no id should be made.
+        this.#link.leave(visit); // This node may be the only one that lacks a new key, or a host's name.
+        if (refusedBefore) {
+          break; // That says nothing of earlier copies.
+        }
+        refusedBefore = true;
+        continue;
       }
       this.clock.hear(nowOf(last), sent);
       if (outcome !== "UNKNOWN" || cause === "STILL_OPEN") {
@@ -111,6 +122,7 @@ export class Transport {
       }
 
       renewed = false;
+      refusedBefore &&= last.shard === undefined; // A node that names the shard has taken the token.
       // A node that hangs up as well has too many of this token's connections.
       const crowded = cause === "OVERLOADED" && Boolean(last.last);
       this.#crowded ||= crowded;

@@ -2,8 +2,6 @@
 package main
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -15,9 +13,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/structpb"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
 )
@@ -33,9 +29,9 @@ type command struct {
 	TokenFile       string `json:"token_file"`
 	TimeoutMillis   int    `json:"timeout_ms"`
 
-	Key, Field, Note, Cursor string
+	Key, Field, Note, Cursor text
 	Then                     []struct {
-		Key string
+		Key text
 		Ops ops
 	}
 	Ops          ops
@@ -44,27 +40,9 @@ type command struct {
 	Limit        int
 }
 
-type op struct{ api.Op }
-
-func (o *op) UnmarshalJSON(data []byte) error {
-	if bytes.Contains(data, []byte(`":null`)) {
-		return errors.New("no function of the library takes a null")
-	}
-	return protojson.Unmarshal(data, &o.Op)
-}
-
-type ops []op
-
-func (o ops) list() (list []client.Op) {
-	for i := range o {
-		list = append(list, &o[i].Op)
-	}
-	return list
-}
-
 func (c *command) followUps() (list []client.FollowUp) {
 	for _, f := range c.Then {
-		list = append(list, client.Then(f.Key, f.Ops.list()...))
+		list = append(list, client.Then(string(f.Key), f.Ops.list()...))
 	}
 	return list
 }
@@ -84,10 +62,9 @@ func main() {
 	for line := (json.RawMessage{}); commands.Decode(&line) == nil; {
 		c := new(command)
 		var reply any = object{}
-		// Only protojson refuses text that encoding/json would mend.
-		switch err := cmp.Or(protojson.Unmarshal(line, new(structpb.Struct)), json.Unmarshal(line, c)); {
+		switch err := json.Unmarshal(line, c); {
 		case err != nil:
-			reply = object{"error": err.Error()}
+			reply = object{"error": err.Error(), "inexpressible": errors.Is(err, errNoSuchValue)}
 		case c.Do == "join":
 			reply = <-begun[c.Ticket]
 		case c.Ticket != 0:
@@ -114,11 +91,12 @@ func (d *driver) replyTo(c *command) any {
 func (d *driver) run(c *command) (any, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), d.timeout)
 	defer cancel()
+	key, field := string(c.Key), string(c.Field)
 	switch c.Do {
 	case "open":
 		return object{}, d.open(c)
 	case "write":
-		return show(d.client.WriteThen(ctx, c.Key, c.Ops.list(), c.followUps()...)), nil
+		return show(d.client.WriteThen(ctx, key, c.Ops.list(), c.followUps()...)), nil
 	case "retry":
 		return show(d.client.Retry(ctx, client.SavedWrite{ID: c.ID, Ops: c.Ops.list(), Then: c.followUps()})), nil
 	case "cancel":
@@ -126,15 +104,15 @@ func (d *driver) run(c *command) (any, error) {
 	case "outcome":
 		return show(d.client.Outcome(ctx, c.ID)), nil
 	case "get":
-		return showRead(d.client.Get(ctx, c.Key))
+		return showRead(d.client.Get(ctx, key))
 	case "history":
-		return showRead(d.client.History(ctx, c.Key, c.Field, c.From, c.Limit))
+		return showRead(d.client.History(ctx, key, field, c.From, c.Limit))
 	case "newest":
-		return showRead(d.client.Last(ctx, c.Key, c.Field, c.Limit))
+		return showRead(d.client.Last(ctx, key, field, c.Limit))
 	case "follow":
-		return showRead(d.client.Consume(c.Key, c.Field, c.Cursor).Next(ctx))
+		return showRead(d.client.Consume(key, field, string(c.Cursor)).Next(ctx))
 	case "put":
-		number, err := d.outbox.Put(outbox.Write{Key: c.Key, Ops: c.Ops.list(), Then: c.followUps(), Note: []byte(c.Note)})
+		number, err := d.outbox.Put(outbox.Write{Key: key, Ops: c.Ops.list(), Then: c.followUps(), Note: []byte(c.Note)})
 		return object{"number": number}, err
 	case "last":
 		status, err := d.outbox.Status()
@@ -171,19 +149,9 @@ func (d *driver) open(c *command) error {
 	}
 	config := client.Config{Name: c.Name, Addrs: c.Nodes, Token: c.Token, TLS: &tls.Config{RootCAs: x509.NewCertPool()}}
 	config.TLS.RootCAs.AppendCertsFromPEM(authority)
-	config.RenewToken = func(ctx context.Context) (string, error) {
-		// The library asks that this return once ctx ends.
-		read := make(chan string, 1)
-		go func() {
-			token, _ := os.ReadFile(c.TokenFile) // No node takes an empty one.
-			read <- string(token)
-		}()
-		select {
-		case token := <-read:
-			return token, nil
-		case <-ctx.Done():
-			return "", ctx.Err()
-		}
+	config.RenewToken = func(context.Context) (string, error) {
+		token, err := os.ReadFile(c.TokenFile)
+		return string(token), err
 	}
 	d.timeout = time.Duration(c.TimeoutMillis) * time.Millisecond
 	if d.client, err = client.New(config); err == nil && c.Outbox != nil {

@@ -10,6 +10,8 @@ final class Courier {
     private static final int SHARD_PATIENCE = 3000, NETWORK_PATIENCE = 30_000;
     /** A commit that takes longer than this may have outlasted a sleep. */
     private static final int SLOW_DISK = 2000;
+    /** So many halvings leave nothing of the reach. */
+    private static final int MAX_LOOKS = 40;
 
     interface Saver {
         void save(Entry entry) throws IOException;
@@ -66,6 +68,15 @@ final class Courier {
         }
     }
 
+    /** A token for the device's new name can't send what its old one queued. */
+    Unavailable explain(Entry entry, Unavailable e) {
+        String its = (entry.id != null ? entry.id.client : entry.client).replaceFirst("/[^/]*$", "");
+        if (!e.code.equals("FORBIDDEN") || its.equals(name)) {
+            return e;
+        }
+        return new Unavailable(e.code, "write " + entry.number + " was queued under the name \"" + its + "\", and waits for a token of that name: " + e.getMessage());
+    }
+
     /** After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome. */
     private Outcome send(Entry entry) throws Unavailable {
         try {
@@ -110,7 +121,7 @@ final class Courier {
         }
         Look look = new Look();
         boolean lost = false;
-        for (long back = reach; ; back /= 2) {
+        for (long back = reach, looks = 1; ; looks++) {
             WriteId id = idAt(entry, transport.clock.now() - back);
             look.since = id.seq;
             look.asked = new Moment();
@@ -122,9 +133,11 @@ final class Courier {
                 reach = lost ? reach : back; // A forced recovery limits only its own shard.
                 return look;
             }
-            if (back == 0) {
+            if (looks == MAX_LOOKS) {
                 throw new Unavailable("EXPIRED", look.found.reason, look.found.shard);
             }
+            // The device may have slept since it asked, so what is halved is the age that the cluster saw.
+            back = Math.min(back, Math.max(look.found.now - look.since, 0) / 2);
             lost |= look.found.cause.equals("LOST");
         }
     }

@@ -44,6 +44,11 @@ final class Link {
         if (nodes.isEmpty() || nodes.size() < urls.size()) {
             throw new IllegalArgumentException("nodes must be URLs, such as https://10.0.0.1:7400");
         }
+        for (URI node : nodes) {
+            if (!node.getRawPath().matches("/*") || node.getRawQuery() != null || node.getRawAuthority().contains("@")) {
+                throw new IllegalArgumentException("a node's URL has only a host and a port: a path, a query or a user would not be sent");
+            }
+        }
         if ((tls != null || secured > 0) && secured < nodes.size()) {
             throw new IllegalArgumentException("with TLS, every node's URL must begin with https://");
         }

@@ -23,6 +23,8 @@ public final class Outbox implements Closeable {
     public static final int MAX_WRITES = 100_000;
     /** The client waits out the network by itself. Pauses grow only for a refusal, and for the disk. */
     private static final int FIRST_PAUSE = 250, MAX_PAUSE = 30_000;
+    /** A refusal of one shard's writes must not keep new ones to other shards waiting for longer than this. */
+    private static final int MAX_SHARD_PAUSE = 3000;
     private static final String REFUSALS = "UNAUTHENTICATED|FORBIDDEN|MALFORMED|EXPIRED";
 
     /** The end of a queued write. Its outcome is never UNKNOWN. */
@@ -197,6 +199,8 @@ public final class Outbox implements Closeable {
                 }
                 if (e instanceof Unavailable && !((Unavailable) e).code.matches(REFUSALS)) {
                     pause = FIRST_PAUSE;
+                } else if (!stuck.isEmpty()) {
+                    pause = Math.min(pause, MAX_SHARD_PAUSE);
                 }
                 monitor.pauseUntil(Moment.uptime() + pause);
                 pause = Math.min(2 * pause, MAX_PAUSE);
@@ -231,7 +235,7 @@ public final class Outbox implements Closeable {
                     throw e;
                 }
                 shards.put(key, e.shard);
-                stuck.put(e.shard, e);
+                stuck.put(e.shard, courier.explain(entry, e));
             }
             trouble = oldest();
         }

@@ -37,19 +37,32 @@ final class Transport {
     Response call(String path, JSONObject body, Patience patience, int wait) throws Unavailable {
         byte[] data = body == null ? new byte[0] : body.toString().getBytes(UTF_8);
         int backoff = FIRST_BACKOFF;
-        boolean moved = false, renewed = false;
+        boolean moved = false, renewed = false, refusedBefore = false;
         Response last = new Response("TIMED_OUT", "no time was left, or the client is closed");
         for (Moment sent = new Moment(); sent.uptime < patience.deadline && !monitor.stopped(); sent = new Moment()) {
             long visit = link.visit;
             String shown = token.value;
             last = ask(visit, path, shown, data, patience.deadline, wait);
             if (last.cause.equals("UNAUTHENTICATED") && token.renewal != null && !renewed) {
-                token.renew(shown, monitor, patience.deadline);
+                try {
+                    token.renew(shown, monitor, patience.deadline);
+                } catch (Unavailable e) {
+                    link.leave(visit);
+                    throw e;
+                }
                 renewed = true;
                 continue;
             }
-            if (last.cause.equals("UNAUTHENTICATED") || last.cause.equals("FORBIDDEN")) {
-                break; // That says nothing of earlier copies. Its time is not taken, as no id should be made.
+            if (last.cause.equals("FORBIDDEN") && last.shard != null) {
+                break; // The node has taken the token, and it is for another name.
+            }
+            if (last.cause.equals("UNAUTHENTICATED") || last.cause.equals("FORBIDDEN")) { // Its time is not taken, as no id should be made.
+                link.leave(visit); // This node may be the only one that lacks a new key, or a host's name.
+                if (refusedBefore) {
+                    break; // That says nothing of earlier copies.
+                }
+                refusedBefore = true;
+                continue;
             }
             clock.hear(last.now, sent);
             if (!last.outcome.equals("UNKNOWN") || last.cause.equals("STILL_OPEN")) {
@@ -57,6 +70,7 @@ final class Transport {
             }
 
             renewed = false;
+            refusedBefore &= last.shard == null; // A node that names the shard has taken the token.
             // A node that hangs up as well has too many of this token's connections.
             boolean full = last.cause.equals("OVERLOADED") && last.last;
             if (full) {
