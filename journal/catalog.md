@@ -126,7 +126,7 @@ Maps and addresses can be the same in both. **Disks can't**: a copy that has run
 |---|---|
 | fails our mark of it | counts for nothing, and its map is not even read |
 | passes, and votes in a shard of ours: a *fellow* | is enough for a recovery or a retirement |
-| any other, such as one that a rehearsal added | is one among many |
+| any other, such as one that a rehearsal added | is enough for those only if that map's catalog works |
 
 The choice is a pure function of what a node has seen (`catalog/choice.go`). `choice_test.go` plays each story that a tester has found, and 4,000 generated ones, in a model with no processes. In all of them no real disk takes a rehearsal's map,
 no recovery or retirement is taken back, nothing else costs a node its place, and nodes come to rest. The model takes one choice at a time, so it has no races.

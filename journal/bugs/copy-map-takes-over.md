@@ -19,8 +19,8 @@ the one it replaces, or that the present catalog still works. node/rounds.go:117
 **Fix.** A node takes the map of another catalog only if that catalog is in use, and the node on the copy goes over to the real one: [Rival maps](../catalog.md#rival-maps), which also says what is left.
 
 That left a copy that had run at the *same* addresses, and so kept the charter. If it had made more edits, and its disk came back with its inodes while the catalog was down, its map won, and the catalog stayed down for good: it had a lower revision than its nodes.
-Now no map is taken from a disk that fails our mark of it (`catalog/vet.go`).
+Now no map is taken from a disk that fails our mark of it (`catalog/vet.go`). Nor does that disk's member of the catalog [run](old-catalog-member-votes.md), whose longer log could win an election.
 
 **Cost.** Nodes take about 2 s longer to follow a rebuilt or moved catalog.
 
-**Test.** `TestMapIsNotTakenFromARefutedDisk`, `TestNodeOnARehearsedCopyTakesTheRealMap` and `TestCopyThatRanAtTheSameAddressesThrowsNobodyOut` in `internal/control/catalog`.
+**Test.** `TestCopyThatRanAtTheSameAddressesLeavesTheMapAlone` in `test`. `TestMapIsNotTakenFromARefutedDisk`, `TestNodeOnARehearsedCopyTakesTheRealMap` and `TestCopyThatRanAtTheSameAddressesThrowsNobodyOut` in `internal/control/catalog`.

@@ -11,6 +11,8 @@ Each then took 2 s to find its own catalog down, and 2 s more for a second look 
 
 **Fix.** The node that rebuilt tells all the others, once its catalog works (`catalog/rebuild.go`). There is no second look.
 
+It now takes 4 to 6 s on a busy machine: 2 for the new catalog to start, and 2 for each node to find its old one down.
+
 **Cost.** One request to each node. 1.0.0 does not know it, and finds the map as before.
 
 **Test.** `TestRebuildIsAnnounced` in `internal/control/catalog`.

@@ -44,8 +44,8 @@ func (s sight) judge() error {
 	switch {
 	case !whole && theirs.undoes(ours):
 		return errors.New("it is from before a rebuild, a recovery, a restore, a retirement or an upgrade")
-	case theirs.overrules(ours) && s.runsOnTheirs(func(a answer) bool { return a.fellow }):
-		// Those that an operator gave up may well be most nodes, with a catalog that works. A rehearsal has no fellow of ours.
+	case theirs.overrules(ours) && s.runsOnTheirs(func(a answer) bool { return a.fellow || s.theirsWorks }):
+		// Those that an operator gave up may well be most nodes. One disk from a rehearsal is no fellow, and makes no catalog work.
 		return nil
 	case !whole && !s.theirsWorks:
 		// It may be the very catalog that ours was rebuilt from, with most nodes still on it.
@@ -64,8 +64,8 @@ func (s sight) judge() error {
 		return errors.New("it does not have this node")
 	}
 
-	// A catalog that is down may be gone for good. So it is left at once, if no node or replica is given up with it.
-	harmless := (whole || theirs.hasNodesOf(ours)) && !ours.hasEarlierGeneration(theirs)
+	// A catalog that is down may be gone for good. So it is left at once, if no node is given up with it.
+	harmless := whole || theirs.hasNodesOf(ours)
 	switch {
 	case s.theirsWorks && !s.oursWorks && harmless:
 		return nil

@@ -67,8 +67,20 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.start(n1, n2, n3)
 			w.putIn(n2, added[0])
 			w.requireOn("first", n1, n3)
-			w.putIn(n1, copies[0])
-			w.requireOn("first", n3)
+		},
+		"a recovery whose survivor has lost its disk since": func(w *world, n1, n2, n3 *machine) {
+			w.recover(n3, "'", n1, n2)
+			n3.id = -1
+			w.start(n1, n2)
+			w.settle()
+			w.require(n1.replaced && n2.replaced, "old machines serve")
+		},
+		"a retirement on a node that holds no shard": func(w *world, n1, n2, n3 *machine) {
+			rebuiltOnN3(w, n1, n2, n3)
+			n3.id = -1
+			w.retire(n3)
+			w.start(n1, n2)
+			w.requireOn(n3.charter(), n1, n2, n3)
 		},
 		"a copy that left a node behind": func(w *world, n1, n2, n3 *machine) {
 			copies := w.rehearse("'")

@@ -50,6 +50,10 @@ func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
 	if p.accuses = stale != nil && !madeUp; !p.accuses {
 		return true, nil
 	}
+	if knew := p.against(h.Mark).Disk; knew != 0 && knew != h.Mark.Disk && !t.rulesOutRehearsal(p, h) {
+		// A disk in the place of one that we knew has no mark to pass, and may be one that a rehearsal added.
+		passed, credible = false, false
+	}
 	seconded := slices.ContainsFunc(t.peers, func(other *peer) bool { return other != p && other.accuses })
 	if seconded || !h.Suspect && (passed || t.identity.InDoubt) || credible && !t.identity.Doubted() {
 		return false, stale

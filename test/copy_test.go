@@ -1,0 +1,81 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
+)
+
+// rehearse runs a copy of the cluster at the same addresses, as on a network of its own, and then the real one again.
+// PutIn stops a node, and gives it the copy's directory with its inodes, in a machine that has rebooted.
+func rehearse(t *testing.T, rehearsal func(cluster)) (c cluster, putIn func(*devcluster.Node)) {
+	effort.SkipUnlessThorough(t)
+	c, memory := startWithMemory(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	c.collect(c.Node("n1"), parcel)
+	c.destroy()
+	for _, node := range c.Nodes() {
+		require.NoError(t, errors.Join(os.Rename(node.Dir, node.Dir+".real"), os.CopyFS(node.Dir, os.DirFS(node.Dir+".real")), os.RemoveAll(memory(node))))
+	}
+	c.restart(c.Nodes()...)
+	rehearsal(c)
+	c.destroy()
+	for _, node := range c.Nodes() {
+		require.NoError(t, errors.Join(os.Rename(node.Dir, node.Dir+".copy"), os.Rename(node.Dir+".real", node.Dir), os.RemoveAll(memory(node))))
+	}
+	c.restart(c.Nodes()...)
+	c.collect(c.Node("n1"), parcel)
+	return c, func(node *devcluster.Node) {
+		node.Kill()
+		require.NoError(t, errors.Join(node.Wipe(), os.Rename(node.Dir+".copy", node.Dir), os.RemoveAll(memory(node))))
+	}
+}
+
+func TestCopyThatRanAtTheSameAddressesLeavesTheMapAlone(t *testing.T) {
+	var copied uint64
+	c, putIn := rehearse(t, func(c cluster) {
+		for i := range 12 {
+			begin(t, nil, "shard", "move", "0", "--to", fmt.Sprintf("n%d,n%d,n3", 1+i%2, 2-i%2), c.addr()).succeeds()
+		}
+		copied = c.whereabouts().Revision
+	})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	for _, node := range c.Nodes() {
+		require.NoError(t, node.Stop())
+	}
+	putIn(n1)
+	require.NoError(t, errors.Join(n1.Restart(), n2.Restart()))
+	// Nothing shows that a map was refused, so n2 is given the time to ask for it, and to find the catalog down.
+	time.Sleep(10 * time.Second)
+	c.restart(n3)
+	var view admin.Whereabouts
+	require.Eventually(t, func() bool { return getJSON(n2.URL()+admin.Prefix+"whereabouts", &view) }, patience, 50*time.Millisecond)
+	require.Less(t, view.Revision, copied)
+	begin(t, nil, "shard", "move", "0", "--to", "n3,n2,n1", c.addr()).succeeds()
+	require.Equal(t, "8000", c.record(n1, parcel).Counters["cod_cents"])
+}
+
+// That disk remembers a run of n1 that only its copy made, and no real node has a mark of it.
+func TestDiskThatARehearsalAddedCondemnsNobody(t *testing.T) {
+	c, putIn := rehearse(t, func(c cluster) {
+		c.loseDisks(c.Nodes()[1:])
+		begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	putIn(n2)
+	require.NoError(t, n2.Restart())
+	require.Eventually(t, func() bool {
+		return strings.Contains(readiness(n2), "do-without n1") || len(setAsideIn(n1)) > 0
+	}, patience, 50*time.Millisecond)
+	require.Empty(t, setAsideIn(n1))
+	c.collect(n3, parcel)
+	require.Equal(t, "12000", c.record(n1, parcel).Counters["cod_cents"])
+}
