@@ -12,7 +12,8 @@ have one, so they blamed themselves, and as they then looked slow too, nobody wa
 
 **Fix.** A link is judged by what both its ends see: how much longer than usual even its quickest round trips take (`liveness/lateness.go`).
 A full link shows that way too, as its window keeps about 0.1 s queued. A node tells its peers how late *most* of its links are, so one bad link counts against neither end.
-If that is over 50 ms, and four times what most peers say, for 1.5 s, it gives its shards away (`liveness/remote.go`). Three more things were needed:
+If that is over 50 ms, and four times what most peers say, for 1.5 s, it gives its shards away (`liveness/remote.go`). Their word must be from well after its own links became late, as it comes by them.
+Three more things were needed:
 
 - Its clients stayed, and waited for its links. It now answers `NO_OWNER` to all that it would forward for 4 s, and then to what its links have no room for.
   It goes on refusing everything only while they are 0.3 s late, as a client may know of no other node.
@@ -28,6 +29,7 @@ The new sign has that doubt too, and nothing but a try ends it. So a node that d
 **Cost.** Heartbeats have one more note while links are late. Until `finalize` they can't, and links are judged as in 1.0.0.
 A node whose route has grown 50 ms longer owns nothing for as long as that lasts,.
 One whose links are sound only without load tries again every 2 minutes, or more seldom, and each try makes writes wait for a few seconds.
-While most links are late, a paused node is noticed up to twice as late. What is left is in [full-links-cost-leases](full-links-cost-leases.md).
+While most links are late, a paused node is noticed up to twice as late. A node that can receive almost nothing hears its peers' word late. They take its shards within 2 s, but its own clients may wait for 5.
+What is left is in [full-links-cost-leases](full-links-cost-leases.md).
 
 **Test.** `TestANodeWithBadLinksGivesItsShardsAway` and `TestNoSoundNodeGivesWayForThinLinks` in the simulator, and `liveness/remote_test.go`.

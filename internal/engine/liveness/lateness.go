@@ -40,9 +40,9 @@ func (l *lateness) review(distance, rounds time.Duration) {
 }
 
 // reviewLinks returns the lateness that over half of this node's links have, and that over half of its peers keep to
-// with theirs. A link may be too late for contact, and so counts while acknowledgements come at all.
-func (t *Table) reviewLinks() (own, usual time.Duration) {
-	var links, theirs []time.Duration
+// with theirs, as of toldAt. A link may be too late for contact, and so counts while acknowledgements come at all.
+func (t *Table) reviewLinks() (own, usual, toldAt time.Duration) {
+	var links, theirs, told []time.Duration
 	watched := 0
 	for _, p := range t.peers {
 		l := &p.lateness
@@ -52,16 +52,18 @@ func (t *Table) reviewLinks() (own, usual time.Duration) {
 		}
 		if watched++; p.inContact || l.by > 0 && t.now < l.heardAt+timeout.Longest {
 			links, theirs = append(links, l.by), append(theirs, p.pace.Link)
+			told = append(told, p.theirSent+p.window.lag)
 		}
 	}
 	if len(links) == 0 || !t.TellsOfLinks {
-		return 0, 0
+		return 0, 0, 0
 	}
 	slices.Sort(links)
 	slices.Sort(theirs)
-	own = links[(len(links)-1)/2]
+	slices.Sort(told)
+	own, toldAt = links[(len(links)-1)/2], told[(len(told)-1)/2]
 	if len(theirs) <= watched/2 {
-		return own, own // Too few are left to tell whose fault it is.
+		return own, own, toldAt // Too few are left to tell whose fault it is.
 	}
-	return own, theirs[watched/2]
+	return own, theirs[watched/2], toldAt
 }

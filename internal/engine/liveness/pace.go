@@ -43,6 +43,8 @@ type others struct {
 	someSlow bool
 	// alone is set if none is in contact.
 	alone bool
+	// toldAt is when, by our clock, over half of them last sent word of their links.
+	toldAt time.Duration
 	Pace
 }
 
@@ -53,7 +55,7 @@ func (t *Table) measure(round Pace) {
 	if elapsed := t.now - m.since; elapsed >= timeout.Heartbeat {
 		m.Work = m.Work * uint64(timeout.Heartbeat) / uint64(elapsed)
 		m.Sync = max(m.Sync-2*m.Round, 0)
-		link, usual := t.reviewLinks()
+		link, usual, toldAt := t.reviewLinks()
 		m.smoothed = Pace{
 			Link:  max(smooth(m.smoothed.Link, link), link), // The news is as late as the links, and must come before a verdict.
 			Round: smooth(m.smoothed.Round, min(m.Round, timeout.Longest)),
@@ -62,7 +64,7 @@ func (t *Table) measure(round Pace) {
 			Taken: round.Taken,
 		}
 		t.review()
-		t.others.Link, t.others.alone = usual, t.alone
+		t.others.Link, t.others.toldAt, t.others.alone = usual, toldAt, t.alone
 		own := Pace{Round: m.Round, Sync: m.Sync, Link: link, Work: m.smoothed.Work, Taken: round.Taken}
 		span := min(elapsed, timeout.Contact/timeout.Multiple)
 		t.outlier.judge(t.now, span, own, t.self.condition, t.others)

@@ -12,6 +12,8 @@ import (
 // but a try tells that from a bad link of its own. So it waits for longer, and no other node tries after it.
 type remote struct {
 	lagging, outdone evidence
+	// soundAt is when there was last no evidence.
+	soundAt time.Duration
 	// since and until are set while the node is slow.
 	since, until time.Duration
 	// rest is the least that it last stayed so. It doubles if the node is found slow again before relapseBy.
@@ -39,9 +41,9 @@ func (r *remote) judge(now, span time.Duration, own Pace, peers others) {
 		r.tryAt = max(r.tryAt, now+timeout.Memory)
 	}
 	if r.lagging == 0 && !r.slow() {
-		r.loaded = own.Work > 0
+		r.loaded, r.soundAt = own.Work > 0, now
 	}
-	late, weight := own.Link > timeout.Multiple*peers.Link, span
+	late, weight := min(own.Link, timeout.Contact) > timeout.Multiple*peers.Link, span
 	if late && !r.slow() && peers.able && own.Work >= leastWork && own.doesMoreThan(peers.Pace) {
 		late, weight = now >= r.tryAt, span/3
 	}
@@ -49,6 +51,8 @@ func (r *remote) judge(now, span time.Duration, own Pace, peers others) {
 	outdone := r.outdone.weigh(r.slow() && !late && peers.able && peers.Link >= leastLateness, span, timeout.Lag)
 
 	switch {
+	case lagging && !r.slow() && peers.toldAt < r.soundAt+timeout.Contact:
+		// Their word comes by the same links, and may be from before theirs were late too.
 	case lagging && !r.slow():
 		if now >= r.relapseBy {
 			r.rest = 0

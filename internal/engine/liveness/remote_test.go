@@ -25,7 +25,7 @@ type judgedByLinks struct {
 func (j *judgedByLinks) run(d time.Duration, own, peers Pace) bool {
 	for range d / timeout.Heartbeat {
 		j.now += timeout.Heartbeat
-		j.judge(j.now, timeout.Heartbeat, own, others{able: !j.alone, alone: j.alone, someSlow: j.someSlow, Pace: peers})
+		j.judge(j.now, timeout.Heartbeat, own, others{able: !j.alone, alone: j.alone, toldAt: j.now - own.Link, someSlow: j.someSlow, Pace: peers})
 	}
 	return j.slow()
 }

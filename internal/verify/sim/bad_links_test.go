@@ -147,6 +147,7 @@ func TestNoSoundNodeGivesWayForThinLinks(t *testing.T) {
 		blamingNobody(allLinksBad("in one queue", sharing(0.7), d)),
 		// The news that the others' links are late too is a second late itself.
 		blamingNobody(allLinksBad("in one long queue", sharing(0.3), d/3)),
+		blamingNobody(allLinksBad("in one longer queue", sharing(0.15), d/3)),
 	) {
 		assert.Nil(t, o.failure, "%v", o)
 	}
