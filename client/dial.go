@@ -146,20 +146,33 @@ func (c *conn) upgrade(token string, dial *session.Dial) error {
 			c.early, _ = reader.Peek(reader.Buffered())
 		}
 		return nil
-	case http.StatusUnauthorized:
-		return refused(api.Refusal(api.Cause_UNAUTHENTICATED, reasonIn(response)))
-	case http.StatusForbidden:
-		return refused(api.Refusal(api.Cause_FORBIDDEN, reasonIn(response)))
 	default:
-		return fmt.Errorf("the node answered: %s", reasonIn(response))
+		return failureOf(response, token)
 	}
 }
 
-func reasonIn(response *http.Response) string {
+// errGatewayWantsToken ends no call, but a new token may help.
+var errGatewayWantsToken = errors.New("it may want another token")
+
+// failureOf returns a *RefusedError only for a node's own word. A gateway may send any status.
+func failureOf(response *http.Response, token string) error {
 	body, _ := io.ReadAll(response.Body)
 	var answer api.Answer
-	if protojson.Unmarshal(body, &answer) == nil && answer.Reason != "" {
-		return answer.Reason
+	if (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(body, &answer) == nil && answer.Reason != "" {
+		switch invalid := answer.Outcome == api.Outcome_INVALID; {
+		case invalid && response.StatusCode == http.StatusUnauthorized:
+			return refused(api.Refusal(api.Cause_UNAUTHENTICATED, answer.Reason))
+		case invalid && response.StatusCode == http.StatusForbidden:
+			return refused(api.Refusal(api.Cause_FORBIDDEN, answer.Reason))
+		}
+		return fmt.Errorf("the node answered: %s", answer.Reason)
 	}
-	return strings.TrimSpace(response.Status + " " + string(body))
+	text := strings.TrimSpace(response.Status + " " + string(body))
+	if token != "" {
+		text = strings.ReplaceAll(text, token, "(the token)") // A page may quote the request.
+	}
+	if response.StatusCode == http.StatusUnauthorized {
+		return fmt.Errorf("the address answered: %.200s: %w", text, errGatewayWantsToken)
+	}
+	return fmt.Errorf("the address answered: %.200s", text)
 }

@@ -12,6 +12,9 @@ import (
 func (c *Client) Last(ctx context.Context, key, field string, count int) (*api.HistoryPage, error) {
 	request := &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents))}
 	page, err := c.readPage(ctx, request)
+	if count <= 0 && page != nil {
+		return new(api.HistoryPage), err
+	}
 	if page.GetNext() == 0 {
 		return page, err
 	}
@@ -67,6 +70,8 @@ type Consumer struct {
 	client   *Client
 	next     *api.HistoryRequest
 	quickest time.Duration
+	// skipFirst is set if the first page is read only for its cursor.
+	skipFirst bool
 }
 
 // Consume follows a history from a page's Cursor, or if that is "", from the first event that is kept.
@@ -79,10 +84,10 @@ func (c *Client) ConsumeFrom(key, field string, position uint64) *Consumer {
 	return c.consume(&api.HistoryRequest{Key: key, Field: field, From: position, Cursor: api.NewCursor})
 }
 
-// ConsumeLast follows a history from its newest events, up to count of them.
+// ConsumeLast follows a history from its newest events, up to count of them. With 0 it gives what comes after the first call of Next.
 func (c *Client) ConsumeLast(key, field string, count int) *Consumer {
 	first := &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents)), Cursor: api.NewCursor}
-	return &Consumer{client: c, next: first, quickest: slowPage}
+	return &Consumer{client: c, next: first, quickest: slowPage, skipFirst: count <= 0}
 }
 
 func (c *Client) consume(first *api.HistoryRequest) *Consumer {
@@ -107,9 +112,10 @@ func (c *Consumer) Next(ctx context.Context) (*api.HistoryPage, error) {
 			return nil, err
 		}
 		c.next = c.next.Again(page, api.MaxWait)
-		if len(page.GetEvents()) > 0 {
+		if len(page.GetEvents()) > 0 && !c.skipFirst {
 			return page, nil
 		}
+		c.skipFirst = false
 	}
 }
 

@@ -22,7 +22,13 @@ func (d *dialer) connect(ctx context.Context, dial *session.Dial, accepted func(
 	token := d.token
 	d.mu.Unlock()
 	c, err := d.connectWith(ctx, dial, token, accepted)
-	if refusal, ok := errors.AsType[*RefusedError](err); !ok || !d.renewsAfter(refusal.Cause) {
+	cause := api.Cause_CAUSE_UNSPECIFIED
+	if refusal, ok := errors.AsType[*RefusedError](err); ok {
+		cause = refusal.Cause
+	} else if errors.Is(err, errGatewayWantsToken) {
+		cause = api.Cause_UNAUTHENTICATED
+	}
+	if !d.renewsAfter(cause) {
 		return c, err
 	}
 	if token, err = d.renew(ctx, token); err != nil {

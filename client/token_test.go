@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,5 +55,15 @@ func TestALapsedTokenSaysNothingAboutAnID(t *testing.T) {
 		w.call.Attempts = 1
 		require.True(t, w.mayHideAWrite(api.Cause_UNAUTHENTICATED))
 		require.Equal(t, kind != session.Write, w.mayHideAWrite(api.Cause_FORBIDDEN))
+	}
+}
+
+func TestAGatewaysRefusalSettlesNothing(t *testing.T) {
+	for _, status := range []int{http.StatusUnauthorized, http.StatusForbidden} {
+		page := &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader("<p>Sign in. You sent Bearer secret"))}
+		err := failureOf(page, "secret")
+		require.NotErrorIs(t, err, ErrInvalid)
+		require.NotContains(t, err.Error(), "secret")
+		require.Equal(t, status == http.StatusUnauthorized, errors.Is(err, errGatewayWantsToken))
 	}
 }

@@ -52,3 +52,8 @@ On 32 cores the scenario still took 26.9 s. A count of dials showed three more k
 
 With 6,000 clients, a recovery now begins with 6,000 handshakes. The first command on this page gave 20.0 and 20.4 s with the first two changes, and 20.7 s between those without them.
 A secure drill's calm spell now begins after 6 s in place of 2, so it no longer takes the first handshakes for a lack of room: its p99 went from 306 and 849 ms to 15.
+
+## After 1.0.0
+
+The hub servers that connected first had the quickest dials, so they waited least, and their eight other handshakes each went ahead of clients that had none.
+All now wait 6 to 10 s. [The bug's page](bugs/outage-recovery-too-slow.md) has the runs.

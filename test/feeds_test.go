@@ -171,3 +171,22 @@ func TestTheNewestEventsMayTakeSeveralPages(t *testing.T) {
 	require.Len(t, page.Events, 20)
 	require.EqualValues(t, 30, page.Events[19].Position)
 }
+
+func TestNoneOfTheNewestEventsIsNone(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
+	library, err := client.Dial(t.Context(), client.Config{Name: "billing", Addrs: c.Addresses()})
+	require.NoError(t, err)
+	defer library.Close()
+	c.publish(event("old"))
+	page, err := library.Last(t.Context(), "feed", "history", 0)
+	require.NoError(t, err)
+	require.Empty(t, page.Events)
+
+	consumer := library.ConsumeLast("feed", "history", 0)
+	for page = nil; page == nil; c.publish(event("new")) {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		page, _ = consumer.Next(ctx)
+		cancel()
+	}
+	require.Equal(t, "new", page.Events[0].Event)
+}

@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
@@ -13,20 +14,40 @@ type delivery struct {
 	*Outbox
 	number uint64
 	entry  entry
+	// patience is how long a look-up may take.
+	patience time.Duration
 }
 
-// deliver returns true once the write's result is on disk, or false if the outbox is closed.
-// It calls stepAside if the write must wait for cluster time to catch up, which can take days.
-func (o *Outbox) deliver(number uint64, stepAside func()) bool {
-	d := &delivery{Outbox: o, number: number}
+// noID is the error of a write that could not be given an id. It can give up its place, as nothing of it is under way.
+type noID struct{ error }
+
+// deliver returns true once the write's result is on disk. It returns false if the outbox is closed, or after
+// a pause if the write got no id. It calls stepAside if the write must wait for cluster time to catch up, which can take days.
+func (o *Outbox) deliver(t turn, stepAside func()) bool {
+	d := &delivery{Outbox: o, number: t.number, patience: firstPatience}
+	if t.failures > 0 {
+		d.patience = maxPause
+	}
+	var stuck error
 	obtainAnswer := func() error {
 		err := d.obtainAnswer()
+		if failure, ok := err.(noID); ok {
+			stuck = failure.error
+			return nil
+		}
 		if errors.Is(err, client.ErrClockAhead) {
 			stepAside()
 		}
 		return err
 	}
-	if !o.persist(d.load) || !o.persist(obtainAnswer) || !o.persist(d.saveAnswer) {
+	if !o.persist(d.load) || !o.persist(obtainAnswer) {
+		return false
+	}
+	if stuck != nil {
+		o.pause(stuck, t.failures)
+		return false
+	}
+	if !o.persist(d.saveAnswer) {
 		return false
 	}
 	o.announceResult()
@@ -54,6 +75,7 @@ func (d *delivery) obtainAnswer() error {
 		}
 		// Only a lost future of this file can have used the write's identity since.
 		if answer.Cause == api.Cause_SUPERSEDED && d.entry.Identity != "" {
+			d.patience = maxPause
 			later, err := d.recall(d.entry.Write.ID)
 			if err != nil {
 				return err
@@ -78,7 +100,7 @@ func (d *delivery) takeID() (err error) {
 	numbered := d.entry
 	numbered.Identity = cmp.Or(numbered.Identity, newIdentity(d.config.Client.Name))
 	if numbered.Write.ID, err = d.chooseID(numbered.Identity); err != nil {
-		return err
+		return noID{err}
 	}
 	if err := d.file.update(d.number, numbered); err != nil {
 		return err

@@ -1,9 +1,9 @@
 package outbox
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -33,10 +33,13 @@ func (d *delivery) chooseID(identity string) (client.ID, error) {
 	if err != nil {
 		return client.ID{}, err
 	}
-	for halvings, lost := d.halvings.Load(), false; ; halvings++ {
-		reach, since := uint64((firstReach >> halvings).Microseconds()), now
+	for reach, lost := d.reach.Load(), false; ; {
+		since := now
 		since.Seq -= reach
 		found, err := d.lookUp(since)
+		if err == nil {
+			now, err = newID()
+		}
 		switch {
 		case err != nil:
 			return client.ID{}, err
@@ -44,16 +47,19 @@ func (d *delivery) chooseID(identity string) (client.ID, error) {
 			// Below a recovery's fence nothing is SUPERSEDED, so the owner names the record.
 			since.Seq = found.Position
 			return since, nil
-		case found.Outcome == api.Outcome_EXPIRED && reach == 0:
-			return client.ID{}, errorOf(found)
 		case found.Outcome == api.Outcome_EXPIRED:
-			lost = lost || found.Cause == api.Cause_LOST
+			// The look-up may have waited long. Only the age that the id has now is surely more than is kept.
+			half := (now.Seq - since.Seq) / 2
+			if half >= reach {
+				return client.ID{}, errorOf(found)
+			}
+			reach, lost = half, lost || found.Cause == api.Cause_LOST
 			continue
 		case !lost: // A forced recovery limits only its own shard.
-			d.halvings.Store(halvings)
+			d.reach.Store(reach)
 		}
 		if neverSent(found) {
-			return newID()
+			return now, nil
 		}
 		return d.recall(since)
 	}
@@ -80,7 +86,9 @@ func (d *delivery) recall(id client.ID) (client.ID, error) {
 }
 
 func (d *delivery) lookUp(id client.ID) (*api.Answer, error) {
-	answer, err := answerOf(d.client.Outcome(d.life, id))
+	ctx, cancel := context.WithTimeout(d.life, d.patience)
+	defer cancel()
+	answer, err := answerOf(d.client.Outcome(ctx, id))
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && refusal.Cause == api.Cause_STILL_OPEN {
 		return api.Refusal(refusal.Cause, refusal.Reason), nil
 	}
@@ -92,22 +100,4 @@ func (d *delivery) lookUp(id client.ID) (*api.Answer, error) {
 
 func neverSent(found *api.Answer) bool {
 	return found.Cause == api.Cause_NEVER_ARRIVED || found.Cause == api.Cause_STILL_OPEN
-}
-
-// checkNames refuses files with writes that were queued under another name, where a token must cover that.
-// They would be refused for ever, and every later write to their shards would wait behind them.
-func checkNames(f *file, config client.Config) error {
-	if config.Token == "" && config.RenewToken == nil {
-		return nil
-	}
-	var other string
-	err := f.eachUnsettled(0, func(_ uint64, e entry) {
-		if name := e.Identity[:max(len(e.Identity)-1-session.SuffixSize, 0)]; name != "" && name != config.Name {
-			other = name
-		}
-	})
-	if other != "" {
-		return fmt.Errorf("outbox: it has writes that were queued under the name %q: open it with that name and its token until they are settled", other)
-	}
-	return err
 }

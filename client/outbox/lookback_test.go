@@ -2,14 +2,17 @@ package outbox_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client/outbox"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
@@ -91,4 +94,62 @@ func TestAnOutboxTakesNoWritesBehindThoseThatItsTokenCannotSend(t *testing.T) {
 	config.Client.Name, config.Client.Token = "scanner-18", "scanner-18's"
 	_, err := outbox.Open(config)
 	require.ErrorContains(t, err, `under the name "scanner-17"`)
+}
+
+func TestAnOutboxOpensIfItsTokenCanSendAnyOfItsWrites(t *testing.T) {
+	config := configFor(t, "localhost:1")
+	config.Client.Dialer = noNetwork
+	for _, config.Client.Name = range []string{"hub-3/pod-a", "hub-4"} {
+		box := open(t, config)
+		collect(t, box, "parcel")
+		require.NoError(t, box.Close())
+	}
+	config.Client.Token = "any"
+	for _, config.Client.Name = range []string{"hub-3/pod-b", "hub-4"} {
+		require.NoError(t, open(t, config).Close())
+	}
+}
+
+// The first look-up is answered only once its id is far older than it was meant to be.
+func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
+	t.Parallel()
+	const kept = 20 * time.Second
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1, KeepOutcomes: kept}).Addresses()...)
+	var mu sync.Mutex
+	var heldTo time.Time
+	var reach time.Duration
+	config.Client.Tap = tap{request: func(r *api.Request) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if r.GetOutcome() == nil {
+			return true
+		}
+		reach = time.Since(time.UnixMicro(int64(r.GetOutcome().Seq)))
+		if heldTo.IsZero() && reach < kept {
+			heldTo = time.Now().Add(kept)
+		}
+		return time.Now().After(heldTo)
+	}}
+	box := open(t, config)
+	requireTotal(t, box, collect(t, box, "parcel"), 4000)
+	requireTotal(t, box, collect(t, box, "parcel"), 8000)
+	mu.Lock()
+	defer mu.Unlock()
+	require.Greater(t, reach, kept/2)
+}
+
+func TestDeadShardsHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	config.MaxInFlight = 2
+	live := api.ShardOf("parcel", 8)
+	config.Client.Tap = tap{request: func(r *api.Request) bool { return r.GetOutcome() == nil || api.ShardOf(r.Key(), 8) == live }}
+	box := open(t, config)
+	for i, dead := 0, map[uint32]bool{}; len(dead) < 3; i++ {
+		if key := fmt.Sprint("dead/", i); api.ShardOf(key, 8) != live {
+			dead[api.ShardOf(key, 8)] = true
+			collect(t, box, key)
+		}
+	}
+	requireTotal(t, box, collect(t, box, "parcel"), 4000)
 }

@@ -49,8 +49,8 @@ type Outbox struct {
 	sending sync.WaitGroup
 	// queued holds a token while the file may have writes that the sender has not seen.
 	queued chan struct{}
-	// halvings counts how often firstReach has proved too far.
-	halvings atomic.Int32
+	// reach is what is left of firstReach, in microseconds.
+	reach atomic.Uint64
 
 	mu      sync.Mutex
 	settled chan struct{} // closed and replaced at each new result
@@ -81,6 +81,7 @@ func Open(config Config) (*Outbox, error) {
 		return nil, errors.Join(err, file.close())
 	}
 	o := &Outbox{config: config, file: file, client: c, queued: make(chan struct{}, 1), settled: make(chan struct{})}
+	o.reach.Store(uint64(firstReach.Microseconds()))
 	o.life, o.stop = context.WithCancel(context.Background())
 	o.sending.Go(o.send)
 	return o, nil

@@ -15,6 +15,9 @@ const (
 	maxPause   = 30 * time.Second
 )
 
+// firstPatience is how long a write keeps its place for a shard that does not answer. A failover is over sooner.
+const firstPatience = 2 * time.Second
+
 // send delivers the first write of each shard, and so on, until the outbox is closed.
 func (o *Outbox) send() {
 	c := o.client
@@ -22,30 +25,33 @@ func (o *Outbox) send() {
 		return
 	}
 
-	lanes := lanes{byShard: map[uint32][]uint64{}}
+	lanes := newLanes(o.config.MaxInFlight)
 	readQueue := func() error {
 		return o.file.eachUnsettled(lanes.last, func(number uint64, e entry) {
 			lanes.add(api.ShardOf(e.Write.ID.Key, c.Shards()), number)
 		})
 	}
-	// Each shard has one delivery at most, and each delivery one place, so neither channel fills.
-	delivered, freed := make(chan uint32, c.Shards()), make(chan struct{}, o.config.MaxInFlight)
-	for inFlight := 0; o.persist(readQueue); {
-		for ; inFlight < o.config.MaxInFlight && len(lanes.ready) > 0; inFlight++ {
-			shard, number := lanes.take()
+	// Each shard has one delivery at most, and each delivery one place, so no channel fills.
+	delivered, failed, freed := make(chan turn, c.Shards()), make(chan turn, c.Shards()), make(chan turn, o.config.MaxInFlight)
+	for o.persist(readQueue) {
+		for t, ok := lanes.take(); ok; t, ok = lanes.take() {
 			o.sending.Go(func() {
-				free := sync.OnceFunc(func() { freed <- struct{}{} })
-				if o.deliver(number, free) {
-					delivered <- shard
-					free()
+				free := sync.OnceFunc(func() { freed <- t })
+				defer free()
+				if o.deliver(t, free) {
+					delivered <- t
+				} else {
+					failed <- t
 				}
 			})
 		}
 		select {
-		case shard := <-delivered:
-			lanes.advance(shard)
-		case <-freed:
-			inFlight--
+		case t := <-delivered:
+			lanes.advance(t.shard)
+		case t := <-failed:
+			lanes.putBack(t)
+		case t := <-freed:
+			lanes.free(t)
 		case <-o.queued:
 		case <-o.life.Done():
 		}
@@ -54,49 +60,24 @@ func (o *Outbox) send() {
 
 // persist tries until it succeeds, and returns false only if the outbox is closed.
 func (o *Outbox) persist(try func() error) bool {
-	for pause := firstPause; o.life.Err() == nil; pause = min(2*pause, maxPause) {
+	for failures := 0; o.life.Err() == nil; failures++ {
 		err := try()
 		if err == nil {
 			return true
 		}
-		o.mu.Lock()
-		o.trouble = err
-		o.mu.Unlock()
-		select {
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		case <-o.life.Done():
-		}
+		o.pause(err, failures)
 	}
 	return false
 }
 
-// lanes holds the numbers of the unsettled writes, in order, for each shard.
-type lanes struct {
-	byShard map[uint32][]uint64
-	// ready has the shards whose first write is not in flight. They take turns.
-	ready []uint32
-	last  uint64
-}
-
-func (l *lanes) add(shard uint32, number uint64) {
-	if len(l.byShard[shard]) == 0 {
-		l.ready = append(l.ready, shard)
-	}
-	l.byShard[shard] = append(l.byShard[shard], number)
-	l.last = number
-}
-
-func (l *lanes) take() (shard uint32, number uint64) {
-	shard, l.ready = l.ready[0], l.ready[1:]
-	return shard, l.byShard[shard][0]
-}
-
-// advance drops a shard's first write, which is settled.
-func (l *lanes) advance(shard uint32) {
-	if rest := l.byShard[shard][1:]; len(rest) > 0 {
-		l.byShard[shard] = rest
-		l.ready = append(l.ready, shard)
-	} else {
-		delete(l.byShard, shard)
+// pause follows a failure, which so many others came before.
+func (o *Outbox) pause(trouble error, failures int) {
+	o.mu.Lock()
+	o.trouble = trouble
+	o.mu.Unlock()
+	pause := min(firstPause<<min(failures, 16), maxPause)
+	select {
+	case <-time.After(pause/2 + rand.N(pause/2)):
+	case <-o.life.Done():
 	}
 }

@@ -83,8 +83,8 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 		// has told it, which also spares the nodes a backlog that they could only refuse.
 		s.stamper.doubted = true
 		s.window.shut(s.now)
-		// The longer this took, the more clients still lack their first connection.
-		ls.ownersAt = s.now + min(2*(s.now-d.at), longBackoff)
+		// Others still lack their first connection, and most of all if this one came quickly.
+		ls.ownersAt = s.now + newJitter(ls.rand).of(firstConnections)
 	}
 	if ls.single || afterOutage {
 		ls.cancelDials()

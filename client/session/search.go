@@ -9,6 +9,8 @@ import (
 const (
 	// eagerDials is how many dials in a row may fail before the backoff begins.
 	eagerDials = 3
+	// firstConnections is how long a fleet may need after an outage, until each client has one connection. Second ones wait.
+	firstConnections = 8 * time.Second
 	// troubleMemory is how long a node that has failed makes its zone a later choice.
 	troubleMemory = 30 * time.Second
 	// failoverTime is a little more than a cluster takes to replace an owner that has gone silent.

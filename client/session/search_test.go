@@ -64,6 +64,12 @@ func TestAHubServerDialsForAsLongAsItsCallsWait(t *testing.T) {
 }
 
 func TestAfterALongOutageAHubServerWaitsForANodeAndThenLetsOthersConnect(t *testing.T) {
+	for _, took := range []time.Duration{time.Millisecond, time.Second} {
+		letsOthersConnect(t, took)
+	}
+}
+
+func letsOthersConnect(t *testing.T, took time.Duration) {
 	s, host := hubInAnOutage(t)
 	now := time.Second
 	for range eagerDials {
@@ -74,13 +80,12 @@ func TestAfterALongOutageAHubServerWaitsForANodeAndThenLetsOthersConnect(t *test
 	s.Tick(now)
 	require.True(t, host.dial.Patient)
 
-	const took = time.Second
 	s.Dialled(now+took, host.dial, host, 0)
 	require.Equal(t, leastWindow, s.window.size(now+took))
 	owner := choose(s.cluster.nodes, s.config.Rand, now, func(n *node) bool { return n.link == nil && n.failures == 0 })
-	s.links.dialOwner(owner, now+2*took)
+	s.links.dialOwner(owner, now+took+5900*time.Millisecond)
 	require.Empty(t, s.links.pending)
-	s.links.dialOwner(owner, now+3*took)
+	s.links.dialOwner(owner, now+took+10*time.Second)
 	require.Len(t, s.links.pending, 1)
 }
 

@@ -126,18 +126,10 @@ func restoreAfterSending(t *testing.T, r *rig) (settings object, original reply)
 }
 
 // outboxRestoredElsewhere opens the backup on a device with another name, which has been given the first one's token.
-// A library may refuse that, if it says which name the file needs.
 func outboxRestoredElsewhere(t *testing.T, r *rig) {
 	settings, original := restoreAfterSending(t, r)
 	settings["name"] = "spare"
-	d, opened := r.tryStart(settings)
-	if opened.Error != "" {
-		require.Contains(t, opened.Error, device)
-		d.kill()
-		settings["name"] = device
-		d = r.start(settings)
-	}
-	again := d.wait(1)
+	again := r.start(settings).wait(1)
 	requireApplied(t, again, collected(1)...)
 	require.Equal(t, original.ID, again.ID)
 	r.requireStored(parcel, "1")

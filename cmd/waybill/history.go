@@ -77,6 +77,17 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 			return readFailure(key, err)
 		}
 		return show(page)
+	case !h.follow:
+		ctx, cancel := context.WithTimeout(ctx, h.timeout)
+		defer cancel()
+		page, err := c.History(ctx, key, field, from, int(min(left, api.MaxPageEvents)))
+		if err != nil {
+			return readFailure(key, err)
+		}
+		if page.GetNext() == 0 || uint64(len(page.Events)) == left {
+			return show(page)
+		}
+		// It takes several pages, and only a cursor makes sure that those are of one history.
 	}
 	for left > 0 {
 		var page *api.HistoryPage
@@ -84,7 +95,7 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 			page, err = consumer.Next(ctx)
 		} else {
 			ctx, cancel := context.WithTimeout(ctx, h.timeout)
-			page, err = c.History(ctx, key, field, from, int(min(left, api.MaxPageEvents)))
+			page, err = consumer.Next(ctx)
 			cancel()
 		}
 		if h.follow && ctx.Err() != nil {
@@ -96,7 +107,7 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 		if err := show(page); err != nil {
 			return err
 		}
-		if from = page.Next; from == 0 && !h.follow {
+		if page.Next == 0 && !h.follow {
 			break
 		}
 	}

@@ -8,7 +8,7 @@
 
 **Cause.** Since [restored-outbox-under-another-name](restored-outbox-under-another-name.md) a queued write keeps its name, which the new token does not cover. No release had this bug.
 
-**Fix.** With a token, `Open` refuses files that have unsettled writes of another name, and says which.
+**Fix.** With a token, `Open` refuses files whose unsettled writes are all of another name, and says which.
 The other three libraries open, and go on with the writes to other shards. Those waited up to 30 s for each round, and now wait 3 s at most. Their trouble says which name a write was queued under.
 
 **Cost.** A device must send what it has queued before it is renamed. 1.0.0 sent it under the new name, and so could not tell a restored backup.
