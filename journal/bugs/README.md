@@ -5,44 +5,36 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
-- [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
-- [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
+- [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
+- [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
-- [late-node](late-node.md)
-- [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
-- [old-catalog-member-votes](old-catalog-member-votes.md)
-- [old-machines-displace-successors](old-machines-displace-successors.md)
 - [old-outbox-backup](old-outbox-backup.md)
-- [outage-doubted-again](outage-doubted-again.md)
-- [outage-recovery-too-slow](outage-recovery-too-slow.md)
 - [outbox-room-leaks](outbox-room-leaks.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
-- [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
-- [slow-link](slow-link.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
-- [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
+- [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 
 ## Fixed in part
 
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
-- [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost.
-- [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md). Fixed, but for the cases below. It came with the wait after an outage, and is not in 1.0.0.
+- [long-pause-stops-a-minority](long-pause-stops-a-minority.md). Fixed where some client has kept the time. Open where none has. 1.0.0 went on, and took any leap for the truth.
+- [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
+- [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md). Fixed, unless all nodes start once more during the wait. It came with the wait after an outage, and is not in 1.0.0.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
-- [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, where no fix is possible.
+- [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
-- [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, with one exception for `/readyz`.
-- [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed, but for the cases below.
-- [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed, but for the cases below.
-- [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too. Nothing then knows when the old cluster stopped.
+- [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
+- [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
+- [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
-- [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md). Fixed, but for the case under Cost.
+- [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. Open for the folder `data` and all above it.
 
 ## Fixed
 
@@ -51,22 +43,26 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [applied-write-reported-invalid](applied-write-reported-invalid.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
+- [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
 - [blocked-log-stops-node](blocked-log-stops-node.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
+- [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
 - [consumer-keeps-small-pages](consumer-keeps-small-pages.md)
 - [consumer-slow-link](consumer-slow-link.md)
+- [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
 - [copy-map-takes-over](copy-map-takes-over.md)
 - [copy-restored-in-place](copy-restored-in-place.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [dead-shard-slows-sqlite-outbox](dead-shard-slows-sqlite-outbox.md)
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
+- [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
 - [emptied-outbox-opens](emptied-outbox-opens.md)
@@ -95,10 +91,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
+- [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
+- [go-driver-hides-bugs](go-driver-hides-bugs.md)
+- [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
+- [history-mixes-two-histories](history-mixes-two-histories.md)
 - [idle-readers](idle-readers.md)
+- [interrupted-put-applies](interrupted-put-applies.md)
 - [interrupted-restore-opens](interrupted-restore-opens.md)
 - [java-changes-broken-text](java-changes-broken-text.md)
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
@@ -114,6 +115,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [last-manifest-lost-unseen](last-manifest-lost-unseen.md)
 - [last-prints-more](last-prints-more.md)
 - [last-prints-too-few](last-prints-too-few.md)
+- [late-node](late-node.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
 - [learned-address-other-cluster](learned-address-other-cluster.md)
 - [learner-says-nothing](learner-says-nothing.md)
@@ -126,10 +128,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
+- [old-catalog-member-votes](old-catalog-member-votes.md)
 - [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
 - [old-disks-block-recovery](old-disks-block-recovery.md)
 - [old-disks-refuse-recovered-map](old-disks-refuse-recovered-map.md)
 - [old-lookup-starves-writes](old-lookup-starves-writes.md)
+- [old-machines-displace-successors](old-machines-displace-successors.md)
 - [old-machines-never-hear-of-recovery](old-machines-never-hear-of-recovery.md)
 - [old-map-trusts-two-clocks](old-map-trusts-two-clocks.md)
 - [old-program-leaves-a-dead-entry](old-program-leaves-a-dead-entry.md)
@@ -140,11 +144,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-suspended-node](one-suspended-node.md)
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
+- [outage-doubted-again](outage-doubted-again.md)
+- [outage-recovery-too-slow](outage-recovery-too-slow.md)
+- [outage-shortens-look-back](outage-shortens-look-back.md)
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
 - [outbox-gives-its-room-away](outbox-gives-its-room-away.md)
 - [outbox-lock-lost-by-a-read](outbox-lock-lost-by-a-read.md)
 - [outbox-locks-lost](outbox-locks-lost.md)
 - [outbox-path-through-a-link](outbox-path-through-a-link.md)
+- [outbox-refuses-a-covered-name](outbox-refuses-a-covered-name.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
@@ -157,7 +165,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
 - [ready-before-catalog-member](ready-before-catalog-member.md)
 - [ready-while-far-behind](ready-while-far-behind.md)
+- [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md)
 - [rebuild-and-retirement-undone](rebuild-and-retirement-undone.md)
+- [rebuild-followed-late](rebuild-followed-late.md)
 - [rebuilt-catalog-never-followed](rebuilt-catalog-never-followed.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
@@ -165,8 +175,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
+- [refill-on-a-full-disk](refill-on-a-full-disk.md)
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
+- [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md)
 - [rehearsed-copy](rehearsed-copy.md)
+- [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
@@ -184,6 +197,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rewound-without-a-position](rewound-without-a-position.md)
 - [rolled-back-volume](rolled-back-volume.md)
 - [salvage-forgets-the-cut](salvage-forgets-the-cut.md)
+- [salvage-of-old-copies](salvage-of-old-copies.md)
 - [salvaged-table-stays](salvaged-table-stays.md)
 - [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
@@ -193,11 +207,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [settled-with-a-lost-disk](settled-with-a-lost-disk.md)
 - [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
 - [sleep-case-stops-too-late](sleep-case-stops-too-late.md)
+- [sleep-shortens-look-back](sleep-shortens-look-back.md)
 - [sleep-stamps-stale-id](sleep-stamps-stale-id.md)
+- [slewing-owner-refutes-an-outage](slewing-owner-refutes-an-outage.md)
 - [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
+- [slow-link](slow-link.md)
+- [slow-node-fills-the-window](slow-node-fills-the-window.md)
 - [slow-stream-closed-for-others](slow-stream-closed-for-others.md)
 - [small-node-never-restores](small-node-never-restores.md)
+- [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
 - [sound-backup-mixes-two-histories](sound-backup-mixes-two-histories.md)
 - [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
@@ -206,6 +225,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [store-steps-that-multiply](store-steps-that-multiply.md)
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
+- [stuck-node-never-replaced](stuck-node-never-replaced.md)
 - [swapped-addresses](swapped-addresses.md)
 - [threads-write-out-of-order](threads-write-out-of-order.md)
 - [tls-setting-ignored-for-http-url](tls-setting-ignored-for-http-url.md)
@@ -224,6 +244,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [unreadable-folder-never-mended](unreadable-folder-never-mended.md)
 - [unreadable-tail-loses-writes](unreadable-tail-loses-writes.md)
 - [unsynced-id-applies-twice](unsynced-id-applies-twice.md)
+- [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md)
+- [url-path-dropped](url-path-dropped.md)
 - [verify-races-pruning](verify-races-pruning.md)
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
+- [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
 - [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
