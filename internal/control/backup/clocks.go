@@ -19,7 +19,7 @@ const maxClocksBehind = 5 * time.Minute
 func (r *restorer) now() time.Time { return time.Now().Add(r.ClockAhead) }
 
 const (
-	// maxOldAhead is the most that it waits for an old cluster's time that is not seen to have been fast. Its wall clocks may have been slow instead, by years.
+	// maxOldAhead is the most that it waits for an old cluster's time unasked. Its wall clocks may have been slow instead, by years.
 	maxOldAhead = time.Hour
 	// clocksDiffer is more than sound clocks do.
 	clocksDiffer = 3 * time.Second
@@ -35,15 +35,20 @@ func latestClock(view *admin.Whereabouts, now time.Time) time.Time {
 
 // settleAhead decides how far the old cluster's time was ahead of the clocks. The backup's
 // word holds unless they have been stepped since. Where that shows, only the operator can say.
-func (r *restorer) settleAhead(now time.Time) error {
+func (r *restorer) settleAhead(now, cut time.Time) error {
+	// The new cluster's time jumps to a cut that is far ahead.
+	wait := r.wasAhead - max(cut.Sub(now), 0)
 	switch toCut := time.UnixMicro(int64(r.lastCut)).Sub(now); {
 	case r.WasAhead != nil:
 		r.wasAhead = *r.WasAhead
+	case !r.Replaces:
+		r.wasAhead = 0 // No client will come with an old id.
 	case toCut > r.wasAhead+clocksDiffer:
 		return fmt.Errorf("the clocks have gone back by %v or more since the backup's last cut, so the old cluster's ids can't be fenced. %s",
 			(toCut - r.wasAhead).Round(time.Second), feed.AskWasAhead)
-	case toCut <= 0 && r.wasAhead > maxOldAhead:
-		return fmt.Errorf("the old cluster's time was %v ahead of its clocks, and nothing tells which was right. %s", r.wasAhead.Round(time.Second), feed.AskWasAhead)
+	case wait > maxOldAhead:
+		return fmt.Errorf("the old cluster's time was %v ahead of its clocks, so its ids may be fenced only in %v. If no client will write to this cluster, give --beside-old. %s",
+			r.wasAhead.Round(time.Second), wait.Round(time.Second), feed.AskWasAhead)
 	}
 	return nil
 }

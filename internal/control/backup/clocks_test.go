@@ -20,7 +20,8 @@ func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
 		{time.Hour, time.Minute, asks},
 	} {
 		r := restorer{lastCut: uint64(now.Add(test.cut).UnixMicro()), wasAhead: test.ahead}
-		if err := r.settleAhead(now); test.want == asks {
+		r.Replaces = true
+		if err := r.settleAhead(now, now.Add(test.cut)); test.want == asks {
 			require.ErrorContains(t, err, "--was-ahead")
 		} else {
 			require.NoError(t, err)
@@ -28,7 +29,18 @@ func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
 		}
 
 		r.WasAhead = new(2 * day)
-		require.NoError(t, r.settleAhead(now))
+		require.NoError(t, r.settleAhead(now, now))
 		require.Equal(t, 2*day, r.wasAhead)
 	}
+}
+
+func TestARestoreToBeforeFastClocksDoesNotWaitForWeeks(t *testing.T) {
+	const month = 720 * time.Hour
+	now := time.UnixMicro(1_800_000_000_000_000)
+	r := restorer{lastCut: uint64(now.Add(month).UnixMicro()), wasAhead: month}
+	r.Replaces = true
+	require.ErrorContains(t, r.settleAhead(now, now.Add(-time.Hour)), "--beside-old")
+	r.Replaces = false
+	require.NoError(t, r.settleAhead(now, now.Add(-time.Hour)))
+	require.Zero(t, r.wasAhead)
 }

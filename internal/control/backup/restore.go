@@ -129,10 +129,10 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 	if err := r.readLatest(ctx, series); err != nil {
 		return err
 	}
-	if err := r.settleAhead(latestClock(r.cluster.view(), r.now())); err != nil {
+	if r.plan, err = archive.Choose(ctx, series, r.At); err != nil {
 		return err
 	}
-	if r.plan, err = archive.Choose(ctx, series, r.At); err != nil {
+	if err := r.settleAhead(latestClock(r.cluster.view(), r.now()), time.UnixMicro(int64(r.plan.Time))); err != nil {
 		return err
 	}
 	failure := r.check(ctx)

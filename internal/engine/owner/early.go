@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/once"
 )
 
@@ -16,8 +17,9 @@ import (
 //  3. No write is logged with a time before its seq.
 //
 // For the third, a write waits for this node's time. Were it logged ahead, any client could move cluster time.
+// For the first, it also waits while a clock that leapt has left the shard's time too far ahead for a `now`.
 
-// An earlyWrite is held until cluster time reaches its seq. It may have been answered or released meanwhile.
+// An earlyWrite is held until cluster time reaches seq, which as a rule is its own. It may have been answered or released meanwhile.
 type earlyWrite struct {
 	seq   uint64
 	owner *Owner
@@ -37,6 +39,22 @@ func (o *Owner) isEarly(seq uint64) bool {
 	return seq > now && seq-now <= uint64(o.env.MaxEarly.Microseconds())
 }
 
+// maxStray is the most that one wrong clock puts a shard's time ahead. A few that were paused together may add half the window's grace.
+const maxStray = 3 * time.Second
+
+// caughtUpAt returns when cluster time will be near the shard's, or 0 if it is. It is also 0 if the shard's is further ahead than a leap can put it, as that wait could be minutes.
+func (o *Owner) caughtUpAt() uint64 {
+	logged, now := o.times().Time, o.env.Now.Cluster
+	near := logged - min(logged, uint64(timeout.Early.Microseconds()))
+	if near <= now || near-now > uint64((maxStray+o.env.Policy.Window/30).Microseconds()) {
+		return 0
+	}
+	return near
+}
+
+// awaitsTime reports whether a write must be held for either reason.
+func (o *Owner) awaitsTime(seq uint64) bool { return o.isEarly(seq) || o.caughtUpAt() != 0 }
+
 // closeEntryBefore keeps a write from joining an entry that has been open since before its seq.
 func (o *Owner) closeEntryBefore(seq uint64) {
 	if open := o.pending.open(); open != nil && open.times.Time < seq && seq <= o.env.Now.Cluster {
@@ -48,7 +66,10 @@ func (o *Owner) holdEarly(t *task) {
 	if !o.hold(t, once.ClockAhead) {
 		return
 	}
-	seq := t.call.Brief().Seq
+	seq := o.caughtUpAt()
+	if own := t.call.Brief().Seq; o.isEarly(own) {
+		seq = max(seq, own)
+	}
 	i, _ := slices.BinarySearchFunc(o.env.early, seq+1, func(e earlyWrite, seq uint64) int { return cmp.Compare(e.seq, seq) })
 	o.env.early = slices.Insert(o.env.early, i, earlyWrite{seq, o, t})
 }

@@ -52,6 +52,22 @@ func TestNoWriteIsLoggedBeforeItsSeq(t *testing.T) {
 	require.False(t, waits)
 }
 
+func TestNoAnswerIsBehindTheTimeThatALeapLeftInTheLog(t *testing.T) {
+	const leap = 1_200_000
+	r := newEarlyRig(t)
+	r.now.Cluster += leap + 10
+	r.settled(r.write(start+1, 0)).total()
+	r.now.Cluster -= leap
+
+	next := r.write(start+2, 0)
+	require.Empty(t, r.loggedAt())
+	r.wait(700 * time.Millisecond)
+	logged := r.loggedAt()[start+2]
+	r.settle()
+	require.EqualValues(t, 3, next.total())
+	require.Equal(t, logged, next.response.Now)
+}
+
 func TestAWriteJoinsNoEntryFromBeforeItsSeq(t *testing.T) {
 	r := newEarlyRig(t)
 	r.room = 0

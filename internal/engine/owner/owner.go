@@ -154,7 +154,7 @@ func (o *Owner) Tick() {
 	now := *o.env.Now
 	for _, t := range o.tasks.unanswered() {
 		switch {
-		case t.heldUntil != 0 && now.Mono >= t.heldUntil:
+		case t.heldUntil != 0 && now.Mono >= t.heldUntil && o.caughtUpAt() == 0:
 			o.unhold(t)
 			o.answer(t, once.Waiting.Answer())
 		case now.Mono >= t.call.Deadline:

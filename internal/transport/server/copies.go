@@ -101,7 +101,7 @@ func (cs *copies) recognize(message []byte, now time.Time, clusterTime func() ui
 	}
 	tag, c, ok := cutTag(message)
 	switch o := cs.byContent[c]; {
-	case !ok || o == nil || clusterTime() >= o.goodUntil:
+	case !ok || o == nil || clusterTime() == 0 || clusterTime() >= o.goodUntil: // A node that has just woken does not know the time.
 	case !o.answered && lastOnly && len(o.waiting) > 0:
 		o.waiting[len(o.waiting)-1] = tag
 		cs.repeated(now)

@@ -72,6 +72,14 @@ func TestCopyPastTheWindowDoesNotJoinAnOpenOriginal(t *testing.T) {
 	require.False(t, isCopy)
 }
 
+func TestNoCopyIsRecognizedWhileTheTimeIsUnknown(t *testing.T) {
+	var r copiesRig
+	r.repeat(t, "k")
+	r.clusterTime = 0
+	_, isCopy := r.recognize(3, "k")
+	require.False(t, isCopy)
+}
+
 func TestUnknownIsNotRemembered(t *testing.T) {
 	var r copiesRig
 	r.settle(r.repeat(t, "k"), overloaded("busy").Response())
