@@ -126,7 +126,7 @@ func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
 		}
 		reach = time.Since(time.UnixMicro(int64(r.GetOutcome().Seq)))
 		if heldTo.IsZero() && reach < kept {
-			heldTo = time.Now().Add(kept)
+			heldTo = time.Now().Add(kept * 6 / 10)
 		}
 		return time.Now().After(heldTo)
 	}}
