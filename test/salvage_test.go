@@ -174,3 +174,45 @@ func TestSalvageOfOldCopiesOnMostNodesWaitsForAnOperator(t *testing.T) {
 	c.requireWaitForAcceptedLoss(c.Nodes()...)
 	require.Equal(t, "4000", c.record(c.Node("n1"), parcel).Counters["cod_cents"])
 }
+
+// overwriteLogsEnd kills a node, and fills its log with one byte from the sector on that has some text.
+func (c cluster) overwriteLogsEnd(node *devcluster.Node, text string, with byte) {
+	node.Kill()
+	segments, _ := filepath.Glob(filepath.Join(node.Dir, "data", "log", "*.log"))
+	for _, path := range segments {
+		data, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		if at := bytes.Index(data, []byte(text)); at >= 0 {
+			copy(data[at-at%512:], bytes.Repeat([]byte{with}, 4096))
+			require.NoError(c.t, os.WriteFile(path, data, 0o600))
+			return
+		}
+	}
+	require.FailNow(c.t, "the log lacks "+text)
+}
+
+func TestLoneNodeOfThreeWantedWaitsWithAGarbledLog(t *testing.T) {
+	c, memory := startWithMemory(t, devcluster.Config{Nodes: 1, Shards: 1, Flags: []string{"--replicas", "3"}})
+	n1 := c.Node("n1")
+	c.write(n1, write{Client: "other", Seq: c.now(n1), Key: "other", Ops: []op{event(strings.Repeat("x", 2000) + "the end")}})
+	c.overwriteLogsEnd(n1, "the end", 0x5a)
+	require.NoError(t, os.RemoveAll(memory(n1))) // Only the log's bytes tell.
+	c.requireWaitForAcceptedLoss(n1)
+}
+
+func TestSalvageRemembersThatOnlyAPeerKnewTheLogToBeShort(t *testing.T) {
+	c, reboot := startRebootable(t)
+	n1, data, old := c.Node("n1"), filepath.Join(c.Node("n1").Dir, "data"), filepath.Join(t.TempDir(), "old")
+	n1.Kill()
+	require.NoError(t, os.CopyFS(old, os.DirFS(data)))
+	c.restart(n1)
+	c.collect(n1, parcel)
+	reboot(n1)
+	c.Node("n3").Kill() // What is set aside then stays.
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.Rename(old, data))
+	c.awaitSetAside(n1)
+	n1.Kill()
+	c.salvage(n1).fails("give --accept-loss")
+	c.salvage(n1, "--accept-loss").succeeds()
+}

@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/parcelwise/waybill/internal/storage/directory"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // Failure is an error that starting the process afresh may mend.
@@ -19,7 +20,11 @@ func (n *Node) judge(err error) error {
 		return err // Only another program can mend that.
 	}
 	if directory.Distrusts(err) {
-		err = errors.Join(err, n.directory.Disown())
+		failed := n.directory.Disown()
+		if failed == nil && errors.Is(err, identity.ErrStale) {
+			failed = n.directory.NoteShort()
+		}
+		err = errors.Join(err, failed)
 	}
 	return Failure{err}
 }

@@ -64,7 +64,7 @@ func (d *Directory) BringBack(name string, mend func(Salvage) (identity.Identity
 	id, err := mend(Salvage{
 		OldLog: d.path(name, logName), OldCatalog: d.path(name, catalogName),
 		Store: d.path(workName, storeName), Log: d.path(workName, logName), Catalog: d.path(workName, catalogName),
-		WasCut: d.wasCut(name),
+		WasCut: d.wasCut(name) || slices.Contains(names, shortName),
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -25,6 +27,18 @@ func Distrusts(err error) bool {
 func (d *Directory) Disown() error {
 	path := d.path(dataName, identityName)
 	return errors.Join(d.fs.Rename(path, path+disowned), d.sync(dataName))
+}
+
+// shortName is an empty file in disowned data.
+const shortName = "short"
+
+// NoteShort records that disowned data was proven to lack what it once held, which its bytes don't show.
+func (d *Directory) NoteShort() error {
+	file, err := d.fs.Create(d.path(dataName, shortName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), d.sync(dataName))
 }
 
 // setAside moves the data out of the way, under a name that says which cluster it was of.
