@@ -4,6 +4,7 @@ package admin
 // caller gives up, the cluster carries on, and calling again resumes the watch.
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -57,10 +58,9 @@ func (c *Client) Move(ctx context.Context, shard int, to []string) error {
 		return err
 	}
 	var settledAt time.Time
-	return c.await(ctx, func() (string, bool, error) {
-		var s Shard
-		if err := c.call(ctx, "GET", path, nil, &s); err != nil || s.Revision < edited.Revision {
-			return "", false, err
+	return watch(ctx, c, path, func(s Shard) (string, bool, error) {
+		if s.Revision < edited.Revision {
+			return "", false, errLags
 		}
 		if !slices.Equal(s.Placement, to) {
 			return "", false, refuse(http.StatusConflict, "shard %d has since been sent to %s", shard, strings.Join(s.Placement, ","))
@@ -91,25 +91,36 @@ func describeMove(s Shard) string {
 
 // Drain returns when the named nodes hold nothing.
 func (c *Client) Drain(ctx context.Context, names ...string) error {
-	if err := c.submit(ctx, "POST", "nodes/drain", DrainRequest{Nodes: names}, new(Edited)); err != nil {
+	var edited Edited
+	if err := c.submit(ctx, "POST", "nodes/drain", DrainRequest{Nodes: names}, &edited); err != nil {
 		return err
 	}
-	return c.await(ctx, func() (string, bool, error) {
-		nodes, err := c.Nodes(ctx)
+	return watch(ctx, c, fmt.Sprint("nodes?revision=", edited.Revision), func(nodes []Node) (string, bool, error) {
 		var left []string
-		for _, n := range nodes {
-			if !slices.Contains(names, n.Name) {
-				continue
-			}
-			if !n.Draining {
-				return "", false, refuse(http.StatusConflict, "the drain of %s was called off", n.Name)
-			}
-			if !n.Empty {
-				left = append(left, describeDrain(n))
+		for _, name := range names {
+			switch i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name }); {
+			case i < 0:
+				if err := c.confirmRemoved(ctx, name); err != nil {
+					return "", false, err
+				}
+			case !nodes[i].Draining:
+				return "", false, refuse(http.StatusConflict, "the drain of %s was called off", name)
+			case !nodes[i].Empty:
+				left = append(left, describeDrain(nodes[i]))
 			}
 		}
-		return strings.Join(left, "; "), len(left) == 0, err
+		return strings.Join(left, "; "), len(left) == 0, nil
 	})
+}
+
+// confirmRemoved is for a draining node that some map lacks. A node of 1.0.0 answers from its map however
+// old that is, and only an edit is sure to see the latest.
+func (c *Client) confirmRemoved(ctx context.Context, name string) error {
+	err := c.call(ctx, "POST", "nodes/drain", DrainRequest{Nodes: []string{name}}, new(Edited))
+	if statusOf(err) == http.StatusNotFound {
+		return nil
+	}
+	return cmp.Or(err, errLags)
 }
 
 func describeDrain(n Node) string {
@@ -130,9 +141,15 @@ func (c *Client) Remove(ctx context.Context, names ...string) error {
 		return err
 	}
 	for _, name := range names {
-		err := c.submit(ctx, "DELETE", "nodes/"+url.PathEscape(name), nil, new(Edited))
-		// Not found: an earlier try got through, and its answer was lost.
-		if err != nil && statusOf(err) != http.StatusNotFound {
+		addrs := c.addrs()
+		err := c.await(ctx, func() (string, bool, error) {
+			asked, err := c.callAny(ctx, addrs, "DELETE", "nodes/"+url.PathEscape(name), nil, new(Edited))
+			if statusOf(err) == http.StatusNotFound { // An earlier try may have got through, and its answer been lost.
+				addrs, err = startAt(addrs, asked+1), c.confirmRemoved(ctx, name)
+			}
+			return "", true, err
+		})
+		if err != nil {
 			return err
 		}
 	}

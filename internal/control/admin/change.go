@@ -127,6 +127,9 @@ func (h *handler) setDraining(draining bool) func(*http.Request) (any, error) {
 
 // remove forgets a node that has been drained.
 func (h *handler) remove(r *http.Request) (any, error) {
+	if err := h.catalog.Check(r.Context()); err != nil { // An old map may lack the node, or its drain.
+		return nil, err
+	}
 	name := r.PathValue("name")
 	surveyed, seen := h.look()
 	if _, err := named(surveyed, name); err != nil {

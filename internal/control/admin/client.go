@@ -57,18 +57,26 @@ func (c *Client) SuspendCatalog(ctx context.Context, d time.Duration) error {
 	return c.call(ctx, "POST", "catalog/suspend?for="+url.QueryEscape(d.String()), nil, new(struct{}))
 }
 
-func (c *Client) call(ctx context.Context, method, path string, request, answer any) (failure error) {
-	for addr := range strings.SplitSeq(c.Addr, ",") {
+func (c *Client) addrs() []string { return strings.Split(c.Addr, ",") }
+
+func (c *Client) call(ctx context.Context, method, path string, request, answer any) error {
+	_, err := c.callAny(ctx, c.addrs(), method, path, request, answer)
+	return err
+}
+
+// callAny returns the index of the first address that answers, or refuses for good.
+func (c *Client) callAny(ctx context.Context, addrs []string, method, path string, request, answer any) (_ int, failure error) {
+	for i, addr := range addrs {
 		err := c.callNode(ctx, addr, method, path, request, answer)
 		if status := statusOf(err); err == nil || status != 0 && status != http.StatusServiceUnavailable {
-			return err
+			return i, err
 		}
 		// A node's reason says more than another's silence.
 		if statusOf(failure) == 0 {
 			failure = err
 		}
 	}
-	return failure
+	return 0, failure
 }
 
 func (c *Client) callNode(ctx context.Context, addr, method, path string, request, answer any) error {

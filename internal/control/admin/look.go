@@ -57,7 +57,13 @@ type Shard struct {
 	FollowUps cluster.FollowUps `json:"follow_ups,omitzero"`
 }
 
-func (h *handler) nodes(*http.Request) (any, error) { return listNodes(h.look()), nil }
+func (h *handler) nodes(r *http.Request) (any, error) {
+	state, seen, err := h.lookSince(r)
+	if err != nil {
+		return nil, err
+	}
+	return listNodes(state, seen), nil
+}
 
 func listNodes(state *catalog.State, seen *survey.Survey) []Node {
 	// A shard with no owner can't say whom it needs.

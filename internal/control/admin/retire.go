@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -45,14 +44,11 @@ func (h *handler) retire(r *http.Request) (any, error) {
 }
 
 func (h *handler) uptake(r *http.Request) (any, error) {
-	revision, err := strconv.ParseUint(r.FormValue("revision"), 10, 64)
+	state, seen, err := h.lookSince(r)
 	if err != nil {
-		return nil, refuse(http.StatusBadRequest, "bad revision: %v", err)
+		return nil, err
 	}
-	state, seen := h.look()
-	if state.Revision < revision {
-		return nil, refuse(http.StatusServiceUnavailable, "this node does not have the latest map yet")
-	}
+	revision, _ := revisionIn(r)
 	return Uptake{
 		Silent: nodesWhere(state, seen, func(report cluster.Report) bool { return report.Node == 0 }),
 		Behind: nodesWhere(state, seen, func(report cluster.Report) bool { return report.Node != 0 && report.Revision < revision }),
@@ -66,11 +62,7 @@ func (c *Client) Retire(ctx context.Context, req RetireRequest) error {
 	if err := c.submit(ctx, "POST", "retire", req, &edited); err != nil {
 		return err
 	}
-	return c.await(ctx, func() (string, bool, error) {
-		var u Uptake
-		if err := c.call(ctx, "GET", fmt.Sprint("uptake?revision=", edited.Revision), nil, &u); err != nil {
-			return "", false, err
-		}
+	return watch(ctx, c, fmt.Sprint("uptake?revision=", edited.Revision), func(u Uptake) (string, bool, error) {
 		waiting := u.Behind
 		if req.Retired {
 			waiting = slices.Concat(waiting, u.Busy)
