@@ -16,6 +16,7 @@ The switches that are left trade one good thing for another, and only their user
 | `backup --node-rate` | p99 stays at 27 to 35 ms, and not 98 to 167 | A single backup should end soon | [Backups](backup.md#figures) |
 | `shard recover --accept-loss` | A shard without a majority serves again | Writes may be lost | [Backups](backup.md) |
 | `restore --beside-old` | A rehearsal beside the live cluster | An id could apply in both | [The bug](bugs/old-cluster-serves-after-restore.md) |
+| `restore --forget-outcomes` | A shorter window or `--keep-outcomes` | Writes in doubt may stay so | [The bug](bugs/restore-forgets-outcomes.md) |
 | `node do-without --accept-loss` | Rebooted nodes serve without a dead peer | Writes may be lost if a disk has gone back | [Old disks](old-disks.md#the-rule) |
 | `salvage --accept-loss` | Set-aside data comes back though its log is cut | Writes may be lost | [Last copies](last-copies.md#bringing-it-back) |
 | `token issue --replace` | A new token after a revocation | None should escape one by accident | [Bugs at the port](port-bugs.md#tokens-and-origins) |

@@ -305,3 +305,18 @@ func TestARestoreWaitsForSlowClocks(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, fresh.whereabouts().Restore.Fence, uint64(lost.UnixMicro()))
 }
+
+func TestARestoreForgetsOutcomesOnlyIfItIsToldTo(t *testing.T) {
+	old, archive := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: 2 * shortWindow}), t.TempDir()
+	old.fill(1)
+	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+	for _, config := range []devcluster.Config{{Window: shortWindow}, {Window: 2 * shortWindow, KeepOutcomes: time.Minute}} {
+		config.Nodes, config.Shards = 1, 1
+		fresh := old.another(config)
+		begin(t, nil, "restore", "--from", archive, fresh.addr()).fails("give --forget-outcomes")
+		require.Nil(t, fresh.whereabouts().Restore)
+		if config.KeepOutcomes != 0 {
+			begin(t, nil, "restore", "--from", archive, "--forget-outcomes", fresh.addr()).succeeds()
+		}
+	}
+}

@@ -28,6 +28,9 @@ func newRestoreCommand() *cobra.Command {
 	// This lets a rehearsal, or a look at an earlier time, run beside the live cluster. It is off because an id that goes to both
 	// clusters can apply in both. Give it if no client will write to the restored one: journal/switches.md.
 	beside := flags.Bool("beside-old", false, "go on although the old cluster runs, as no client will write to the restored one")
+	// This is the one way to a shorter window or --keep-outcomes. It is off because writes that are in doubt
+	// may then stay so for good. Give it if every client has settled its writes: journal/switches.md.
+	flags.BoolVar(&config.ForgetOutcomes, "forget-outcomes", false, "go on although this cluster has a shorter --window or --keep-outcomes than the old one")
 	wasAheadFlag(cmd, &config.WasAhead)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		config.Replaces = !*beside

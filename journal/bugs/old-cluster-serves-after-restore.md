@@ -15,7 +15,7 @@ It goes on once that is stopped or **retired**. `waybill retire` closes a cluste
 A restore never closes the old cluster by itself: one that it reaches is most often the live one, beside a rehearsal. For that there is `--beside-old`.
 
 **Cost.** A restore beside the running cluster now needs that flag. Addresses that are silent cost up to 8 s for each 256. `retire` needs format 4, and the catalog.
-Backups of 1.0.0 have no addresses, so their old cluster is not looked for. Nor is one found that speaks TLS where the new one does not, or the other way round.
+Backups of 1.0.0 have no addresses, so their old cluster is not looked for.
 
 **What can't be fixed.** These two histories are the same to the old cluster:
 

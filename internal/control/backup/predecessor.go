@@ -49,15 +49,16 @@ func (r *restorer) checkOldNode(ctx context.Context, addr string) error {
 	switch {
 	case err == nil && view.Cluster == old && !view.Retired:
 		return fmt.Errorf("the old cluster still runs at %s, and could apply writes that the restored one refuses. "+advice, addr, old)
-	case hasOtherKeys(err):
-		return fmt.Errorf("the old cluster may still run at %s, which has other keys (%v). "+
+	case mayBeANode(err):
+		return fmt.Errorf("the old cluster may still run at %s, which answers but won't say, as if it had other keys or were starting (%v). "+
 			"Stop it, or give --beside-old if it is retired or no client will write to the restored one", addr, err)
 	}
 	return nil
 }
 
-func hasOtherKeys(err error) bool {
+// mayBeANode reports whether an error is an answer all the same. No node lacks the path that was asked for.
+func mayBeANode(err error) bool {
 	refusal, refused := errors.AsType[*admin.Error](err)
-	return refused && (refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden) ||
-		errors.As(err, new(*tls.CertificateVerificationError))
+	return refused && refusal.Status != http.StatusNotFound ||
+		errors.Is(err, http.ErrSchemeMismatch) || errors.As(err, new(*tls.CertificateVerificationError))
 }

@@ -33,6 +33,8 @@ type RestoreConfig struct {
 	WasAhead *time.Duration
 	// Replaces is set if clients are to come, so that the old cluster must not serve.
 	Replaces bool
+	// ForgetOutcomes lets the cluster keep outcomes for less long than the old one did.
+	ForgetOutcomes bool
 }
 
 type restorer struct {
@@ -154,6 +156,9 @@ func (r *restorer) check(ctx context.Context) (err error) {
 		r.origin.Generation = max(r.origin.Generation, c.Generation)
 	}
 	if err := r.step(ctx, "check", nil, new(struct{})); err != nil {
+		return err
+	}
+	if err := r.checkSettings(m.Settings, r.cluster.view().Settings); err != nil {
 		return err
 	}
 	if err := r.checkOldIsGone(ctx); err != nil {
