@@ -36,7 +36,8 @@ would be a round trip faster, and the record would come back under a slower succ
 The deadline rides at the front of the head, so other heads are as they were. The store
 lists deadlines at checkpoints, and the owner patrols that list every 5 s. The list is up
 to a checkpoint old, so it is only a hint: the owner checks each head. A shard that has
-never had a deadline does not patrol.
+never had a deadline does not patrol. The patrol rests while a checkpoint is due, so that
+[it never fills the store's buffers](bugs/expiry-of-many-histories.md).
 
 A page of history is read off the owner's goroutine, and used to be safe because events
 never changed. Now the record may be erased and written again meanwhile. The owner counts

@@ -109,6 +109,7 @@ func (l *lane) takeConditions() {
 	l.shards.Owners.MaySpill = c.layout.Formats.InUse >= cluster.AuditedFormat
 	l.shards.Caution = c.standing.caution
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
+	l.shards.Owners.CheckpointDue = c.standing.checkpointDue
 	l.shards.Owners.Overloaded, l.routes.ParkingFull = c.round.overloaded, c.round.parkingFull
 }
 

@@ -37,6 +37,8 @@ type Env struct {
 	Deliver func(d *api.Delivery, from *Owner)
 	// Congested means that the disk is far behind, so work that can wait should.
 	Congested bool
+	// CheckpointDue means that the store's buffers are as full as they should get. Their remaining room is for clients.
+	CheckpointDue bool
 	// Overloaded means that calls are queueing for admission.
 	Overloaded bool
 	// MaySpill means that the format lets a list of refused follow-ups grow beyond its ring.

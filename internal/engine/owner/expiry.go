@@ -28,6 +28,8 @@ type patrol struct {
 	reading bool
 	// reached is the time up to which the last whole walk went.
 	reached uint64
+	// left has the keys that it has found, and had no room for.
+	left []string
 }
 
 // hasExpired reports whether a record's deadline has surely passed.
@@ -73,8 +75,8 @@ func (o *Owner) erase(h *head, effect *record.Effect) {
 // patrolDeadlines erases the expired records that nobody asks for.
 func (o *Owner) patrolDeadlines() {
 	p, page := &o.patrol, o.env.Limits.Of(limit.PatrolRecords)
-	busy := o.env.Congested || !o.HasRoom() || len(o.loading) >= page
-	if p.reading || o.env.Now.Mono < p.next || busy {
+	o.eraseLeft()
+	if p.reading || o.env.Now.Mono < p.next || o.patrolRests() || len(o.loading) >= page {
 		return
 	}
 	p.reading = true
@@ -91,21 +93,46 @@ func (o *Owner) patrolDeadlines() {
 		return err
 	}
 	o.load(read, func() {
-		if o.env.Limits.Reached(limit.PatrolRecords, len(due)) {
-			*p = patrol{after: due[page-1], reached: p.reached}
+		if p.reading = false; o.env.Limits.Reached(limit.PatrolRecords, len(due)) {
+			p.after = due[page-1]
 		} else {
-			*p = patrol{next: o.env.Now.Mono + patrolPeriod, reached: now}
+			p.after, p.next, p.reached = state.Deadline{}, o.env.Now.Mono+patrolPeriod, now
 		}
-		// The store's list is as old as its last checkpoint, so only the head can tell.
 		for _, d := range due {
-			if d.At > surely && d.At < lately {
-				continue
-			}
-			if head, ok := o.head(d.Key); ok {
-				o.eraseIfExpired(head)
-			} else {
-				o.loadHead(head, &task{})
+			if d.At <= surely || d.At >= lately {
+				p.left = append(p.left, d.Key)
 			}
 		}
+		o.eraseLeft()
 	})
+}
+
+// patrolRests is asked before each erasure, as one logs a note for every history of its record.
+func (o *Owner) patrolRests() bool { return o.env.Congested || o.env.CheckpointDue || !o.HasRoom() }
+
+func (o *Owner) eraseLeft() {
+	p := &o.patrol
+	for len(p.left) > 0 && !o.patrolRests() {
+		key := p.left[0]
+		p.left = p.left[1:]
+		// The store's list is as old as its last checkpoint, so only the head can tell.
+		if head, ok := o.head(key); ok {
+			o.eraseIfExpired(head)
+		} else {
+			o.loadHead(head, &task{})
+		}
+	}
+	if len(p.left) == 0 {
+		p.left = nil
+	}
+}
+
+// eraseUnasked is for a head that has been loaded, and that no call waits for. The next walk finds what is dropped here.
+func (o *Owner) eraseUnasked(h *head) {
+	switch p := &o.patrol; {
+	case !o.patrolRests():
+		o.eraseIfExpired(h)
+	case o.hasExpired(h.latest) && len(p.left) < o.env.Limits.Of(limit.PatrolRecords):
+		p.left = append(p.left, string(h.key))
+	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // change makes a write under a new id.
@@ -112,4 +114,60 @@ func TestPatrolErasesAPageATick(t *testing.T) {
 		}
 		require.Equal(t, want, left)
 	}
+}
+
+// manyExpire leaves records of 60 histories, whose deadlines have passed, to a new owner.
+func (r *rig) manyExpire(records int) (left func() int) {
+	ops := []*api.Op{client.ExpireAfter(time.Second)}
+	for i := range 60 {
+		ops = append(ops, client.Append(fmt.Sprint("stop", i), "scanned"))
+	}
+	for i := range records {
+		r.settled(r.send(r.change(fmt.Sprint(i), ops...)))
+	}
+	r.applied.Expiring, r.env.NotesEnds = true, true
+	r.failOver(0)
+	return func() (left int) {
+		for i := range records {
+			if head, _ := r.store.Head(0, fmt.Sprint(i)); head != nil {
+				left++
+			}
+		}
+		return left
+	}
+}
+
+func TestPatrolLeavesTheStoresSpareRoomToClients(t *testing.T) {
+	for loads := range 3 { // A checkpoint falls due before the list is asked for, before it comes, or before the heads do.
+		r := newRig(t)
+		left := r.manyExpire(10)
+		r.env.CheckpointDue = loads == 0
+		r.wait(time.Second)
+		if loads == 2 {
+			r.readDisk()()
+		}
+		r.env.CheckpointDue = true
+		r.settle()
+		require.Equal(t, 10, left())
+		r.do(client.Add("bags", 1)).total()
+
+		r.env.CheckpointDue = false
+		r.wait(time.Second)
+		r.settle()
+		require.Zero(t, left())
+	}
+}
+
+func TestPatrolStopsWithinAPageForLackOfRoom(t *testing.T) {
+	r := newRig(t)
+	left := r.manyExpire(100)
+	r.env.Limits.Set(limit.PendingBytes, 64<<10)
+	r.wait(time.Second)
+	r.settle()
+	require.Greater(t, left(), 50)
+	for range 100 {
+		r.wait(timeout.Tick)
+		r.settle()
+	}
+	require.Zero(t, left())
 }

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/limit"
@@ -223,7 +224,11 @@ func (o *Owner) headLoaded(loaded head) {
 	o.env.loaded = loaded
 	o.env.Cache.Set(o.cacheKey(loaded.id), loaded.latest, 0)
 	h, _ := o.headOf(loaded.key, loaded.id)
-	o.eraseIfExpired(h)
+	if waiting = slices.DeleteFunc(waiting, (*task).answered); len(waiting) > 0 {
+		o.eraseIfExpired(h)
+	} else {
+		o.eraseUnasked(h)
+	}
 	for _, t := range waiting {
 		if t.answered() {
 			continue
