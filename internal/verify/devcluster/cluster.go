@@ -165,6 +165,13 @@ func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
 	return node, node.WaitReady(ctx)
 }
 
+// JoinWith sets the program of the nodes that are added from now on.
+func (c *Cluster) JoinWith(binary string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.config.Binary = binary
+}
+
 func (c *Cluster) newJoiner() (*Node, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

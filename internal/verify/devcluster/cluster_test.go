@@ -53,6 +53,14 @@ func readManifest(t *testing.T, dir string) (manifest Manifest) {
 	return manifest
 }
 
+func TestNodesJoinWithTheProgramThatWasNamedLast(t *testing.T) {
+	cluster := start(t, Config{Dir: t.TempDir(), Nodes: 1, Binary: os.Args[0]})
+	cluster.JoinWith("newer")
+	node, err := cluster.newJoiner()
+	require.NoError(t, err)
+	require.Contains(t, node.Argv, "newer")
+}
+
 func TestFaultsAndGrowth(t *testing.T) {
 	dir, died := t.TempDir(), make(chan string, 4)
 	cluster := start(t, Config{Dir: dir, Nodes: 2, Binary: os.Args[0], OnExit: func(n *Node, _ error) { died <- n.Name }})

@@ -26,6 +26,7 @@ func (s *strike) upgrade() error {
 			}
 		}
 	}
+	s.cluster.JoinWith(s.Binary)
 	if err := s.admin(s.members(), "upgrade", "finalize"); err != nil {
 		return err
 	}
