@@ -11,6 +11,6 @@
 **Fix.** It also replaces one that, for `--replace-after`, is not ready, lacks replicas, and makes no progress: it lacks no fewer, and takes in no snapshot that it can store (`balancer/stuck.go`).
 The limits on how many are replaced at once hold for both kinds. A node that waits for a peer's word is left alone, and so are all during a restore.
 
-**Cost.** A node that stays behind for that long under load is replaced too, and is given a share again once it is ready. A report has one more field. A node on 1.0.0 lacks it, and so passes for stuck if it completes no snapshot in that time.
+**Cost.** A node that stays behind for that long under load is replaced too, and is given a share again once it is ready ([later, if that recurs](full-node-replaced-again-and-again.md)). A report has one more field. A node on 1.0.0 lacks it, and so passes for stuck if it completes no snapshot in that time.
 
 **Test.** `TestNodeThatAnswersButNeverGetsReadyIsReplaced` in `internal/control/balancer`.

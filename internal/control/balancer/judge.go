@@ -27,6 +27,7 @@ type judge struct {
 	cfg         Config
 	silentSince map[cluster.NodeID]time.Time
 	stalls      map[cluster.NodeID]stall
+	relapses    map[cluster.NodeID]relapse
 	pinnedSince map[pin]time.Time
 	loads       []average
 	nodes       []placement.Node
@@ -76,7 +77,7 @@ func (d decision) apply(s *catalog.State) {
 	}
 }
 
-func newJudge(cfg Config) *judge { return &judge{cfg: cfg} }
+func newJudge(cfg Config) *judge { return &judge{cfg: cfg, relapses: map[cluster.NodeID]relapse{}} }
 
 func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey, voters []cluster.NodeID) decision {
 	j.averageLoads(now, seen)
@@ -159,8 +160,11 @@ func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Surve
 		since, silent := silentSince[n.ID]
 		overdue := silent && now.Sub(since) >= j.cfg.ReplaceAfter
 		switch {
-		case n.Draining, overdue && mayReplace(0), slices.Contains(stuck, n.ID) && mayReplace(len(holding)):
+		case n.Draining, overdue && mayReplace(0):
 			status = placement.Leaving
+		case slices.Contains(stuck, n.ID) && mayReplace(len(holding)):
+			status = placement.Leaving
+			j.noteReplaced(now, n.ID)
 		case silent && needed[n.ID] == 0 && (overdue || !state.Seated(n.ID)):
 			// It holds nothing, so there is no reason to wait for it.
 			status = placement.Leaving
@@ -169,6 +173,7 @@ func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Surve
 		}
 		nodes = append(nodes, placement.Node{ID: n.ID, Zone: n.Zone, Status: status})
 	}
+	j.restRelapsed(now, nodes, m.Replicas)
 	return nodes
 }
 

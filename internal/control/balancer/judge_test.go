@@ -125,6 +125,33 @@ func TestNodeThatAnswersButNeverGetsReadyIsReplaced(t *testing.T) {
 	require.Zero(t, w.run(time.Hour), "no node can take its place")
 }
 
+// relapse has a node stuck for as long as it holds anything, and returns how often it was given a share again.
+func (w *world) relapse(id cluster.NodeID, d time.Duration) (tries int) {
+	for end, held := w.now.Add(d), true; w.now.Before(end); w.run(50 * time.Second) {
+		holds := w.holds(id) > 0
+		if holds && !held {
+			tries++
+		}
+		held, w.unready = holds, map[cluster.NodeID]cluster.Report{id: {Ready: !holds}}
+	}
+	return tries
+}
+
+func TestNodeThatIsStuckWithEachShareIsTriedEverMoreRarely(t *testing.T) {
+	w := newWorld(4)
+	require.Equal(t, 4, w.relapse(1, 3*time.Hour), "at once, and after 4, 16 and 64 minutes")
+	require.Zero(t, w.holds(1))
+	w.run(5 * time.Hour)
+	require.Positive(t, w.holds(1), "it may have been mended")
+
+	w = newWorld(4)
+	w.relapse(1, time.Hour)
+	require.Zero(t, w.holds(1))
+	w.dead = []cluster.NodeID{2}
+	w.run(3 * time.Minute)
+	require.Equal(t, w.Shards, w.holds(1), "no other node can take the dead one's place")
+}
+
 func TestOneAnswerRestartsTheWait(t *testing.T) {
 	w := newWorld(6)
 	for range 3 {
