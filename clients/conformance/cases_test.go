@@ -70,6 +70,7 @@ var ruleCases = []testCase{
 	{"outbox-unsynced-id", time.Hour, outboxUnsyncedID},
 	{"outbox-full-disk", time.Hour, outboxFullDisk},
 	{"outbox-refused-put", time.Hour, outboxRefusedPut},
+	{"outbox-beside-a-log", time.Hour, outboxBesideALog},
 	{"slow-link", time.Hour, slowLink},
 	{"silent-node", time.Hour, silentNode},
 	{"leaves-its-connections", time.Hour, leavesItsConnections},

@@ -3,6 +3,8 @@ package conformance
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -161,19 +163,19 @@ func outboxUnsyncedID(t *testing.T, r *rig) {
 }
 
 // onSmallDisk starts an outbox offline, with 1,200 KiB to itself.
-func onSmallDisk(t *testing.T, r *rig) *driver {
+func onSmallDisk(t *testing.T, r *rig) (d *driver, path string) {
 	settings, path := withOutbox(t)
 	r.prefix = fmt.Sprintf(`unshare -rm sh -c 'mount -t tmpfs -o size=1200k none "$0" && exec "$@"' %q`, filepath.Dir(path))
 	if shell(t, ".", r.prefix+" true && echo works || true") == "" {
 		t.Skip("this needs a namespace with a small disk")
 	}
 	r.network.setOnline(false)
-	return r.start(settings)
+	return r.start(settings), path
 }
 
 // outboxRefusedPut queues more large writes than there is room for. The last must leave its room to small ones.
 func outboxRefusedPut(t *testing.T, r *rig) {
-	d := onSmallDisk(t, r)
+	d, _ := onSmallDisk(t, r)
 	large := slices.Repeat([]object{appendEvent("history", strings.Repeat("x", 60_000))}, 4)
 	var put reply
 	for _, ops := range [][]object{large[:2], large, large} {
@@ -187,7 +189,7 @@ func outboxRefusedPut(t *testing.T, r *rig) {
 
 // outboxFullDisk queues writes until the disk takes no more. They must all go out.
 func outboxFullDisk(t *testing.T, r *rig) {
-	d := onSmallDisk(t, r)
+	d, _ := onSmallDisk(t, r)
 	var events []string
 	for {
 		event := fmt.Sprint(len(events), strings.Repeat(".", 1000))
@@ -202,6 +204,26 @@ func outboxFullDisk(t *testing.T, r *rig) {
 	for n := 1; n <= len(events); n++ {
 		requireApplied(t, d.wait(n), collected(n)...)
 	}
+	r.requireStored(parcel, events...)
+}
+
+// outboxBesideALog has another program take all that is free on the disk, whenever the outbox waits for an HTTP answer.
+func outboxBesideALog(t *testing.T, r *rig) {
+	d, path := onSmallDisk(t, r)
+	var events []string
+	for n := 1; n <= 150; n++ {
+		events = append(events, fmt.Sprint(n))
+		d.put(parcel, events[n-1])
+	}
+	log, err := os.Create(fmt.Sprintf("/proc/%d/root%s.log", d.pid, path))
+	require.NoError(t, err)
+	defer log.Close()
+	r.network.meddleWith(math.MaxInt64, "", func(http.ResponseWriter, *http.Request) bool {
+		_, _ = log.Write(make([]byte, 2<<20)) // It ends when the disk is full.
+		return false
+	})
+	r.network.setOnline(true)
+	requireApplied(t, d.wait(len(events)), collected(len(events))...)
 	r.requireStored(parcel, events...)
 }
 

@@ -1,6 +1,6 @@
 # outbox-room-leaks
 
-**State.** Open.
+**State.** Open in Go. Fixed in Java, Python and TypeScript.
 
 **Found by** an independent test of the second round of fixes to the Go library.
 
@@ -12,4 +12,8 @@ and another program logs 4 MB a second. Online again, the application acts on ea
 
 **Fix.** [Giving up less at a time](outbox-gives-its-room-away.md) was enough beside 400 KB a second. Reusing blocks without freeing them has not been tried.
 
-**Test.** `test/known/outbox-room-leaks`, which is expected to fail.
+The SQLite outboxes had it too: beside such a log, Python's stopped after 183 of 1,500 writes. Each id and result made its row longer, and each new page cost a quarter of the room.
+A row now has blanks for both from its put on, and keeps its length, at the cost of about 600 bytes a write, and as much room. Only a commit that is larger than all before it still draws on the room,
+as do the rows that 1.0.0 queued.
+
+**Test.** `test/known/outbox-room-leaks`, which is expected to fail, and the conformance case `outbox-beside-a-log`.

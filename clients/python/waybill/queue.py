@@ -25,8 +25,8 @@ _ADD_HEAD = [
     "INSERT INTO head VALUES ('', 0)",
     "PRAGMA user_version = 2",
 ]
-# The room that is kept for a commit's journal, and for each write's id and result.
-_COMMIT_ROOM, _WRITE_ROOM = 32 << 10, 512
+# The room that is kept for a commit's journal, for each write's id and result, and for each operation's part of that.
+_COMMIT_ROOM, _WRITE_ROOM, _OP_ROOM = 32 << 10, 512, 32
 
 Statement = tuple[str, tuple]
 
@@ -107,7 +107,8 @@ class Queue:
             return self._head.last + 1
 
     def add(self, number: int, entry: dict, most: int) -> None:
-        text = json.dumps(entry)
+        # Blanks keep the room for its id and result inside the file, where no other program can take it.
+        text = json.dumps(entry) + " " * (_WRITE_ROOM + 2 * len(json.dumps(entry["write"]["key"])) + _OP_ROOM * len(entry["write"]["ops"]))
         with self._using():
             count = self._head.count + 1
             if count > most:
@@ -132,9 +133,10 @@ class Queue:
                 self._change_with_room(("DELETE FROM writes WHERE number = ?", (number,)), last=number - 1, count=self._head.count - 1)
 
     def update(self, number: int, entry: dict) -> None:
-        text, settled = json.dumps(entry), int("outcome" in entry)
-        row = (settled, text, _checksum(number, settled, text), number)
         with self._using():
+            size = self._value("SELECT length(entry) FROM writes WHERE number = ?", number) or 0
+            text, settled = json.dumps(entry).ljust(size), int("outcome" in entry)
+            row = (settled, text, _checksum(number, settled, text), number)
             self._change_with_room(("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", row))
 
     def select(self, condition: str, *args: int, limit: int = 1) -> list[tuple[int, dict]]:

@@ -30,9 +30,10 @@ CREATE TABLE IF NOT EXISTS head (head TEXT NOT NULL, checksum INTEGER NOT NULL);
 DELETE FROM head;
 INSERT INTO head VALUES ('', 0);
 PRAGMA user_version = 2;`;
-// The room that is kept for a commit's journal, and for each write's id and result.
+// The room that is kept for a commit's journal, for each write's id and result, and for each operation's part of that.
 const commitRoom = 32 << 10;
 const writeRoom = 512;
+const opRoom = 32;
 
 /** One row that each commit changes. If it is not as this process left it, another has the file. */
 interface Head {
@@ -96,7 +97,9 @@ export class Queue {
     if (count > most) {
       throw new OutboxFull(`the outbox holds ${most} writes`);
     }
-    const text = JSON.stringify({ number, ...unnumbered });
+    const { key, ops } = unnumbered.write;
+    // Blanks keep the room for its id and result inside the file, where no other program can take it.
+    const text = JSON.stringify({ number, ...unnumbered }) + " ".repeat(writeRoom + 2 * Buffer.byteLength(key) + opRoom * ops.length);
     // Rows that grow split their pages, so they may come to take twice as many.
     const used = this.#using(() => (this.#value("PRAGMA page_count") - this.#value("PRAGMA freelist_count")) * this.#value("PRAGMA page_size"));
     const kept = this.#room.size();
@@ -113,7 +116,9 @@ export class Queue {
   }
 
   update(entry: Entry): void {
-    const [text, settled] = [JSON.stringify(entry, wrapBigints), entry.outcome ? 1 : 0];
+    const size = this.#using(() => this.#value("SELECT length(CAST(entry AS BLOB)) FROM writes WHERE number = ?", entry.number)) ?? 0;
+    const [json, settled] = [JSON.stringify(entry, wrapBigints), entry.outcome ? 1 : 0];
+    const text = json + " ".repeat(Math.max(size - Buffer.byteLength(json), 0));
     const sql = "UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?";
     this.#using(() => this.#withRoom(() => this.#change({}, [sql, settled, text, checksum(entry.number, settled, text), entry.number])));
   }

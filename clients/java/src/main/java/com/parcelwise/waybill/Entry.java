@@ -28,6 +28,14 @@ final class Entry {
         }
     }
 
+    int opCount() throws IOException {
+        try {
+            return new JSONObject(write.json).getJSONArray("ops").length();
+        } catch (JSONException e) {
+            throw new IOException(e);
+        }
+    }
+
     static Entry decode(long number, String text) throws IOException {
         try {
             JSONObject json = new JSONObject(text), write = json.getJSONObject("write");

@@ -33,8 +33,8 @@ final class Queue {
         "INSERT INTO head VALUES ('', 0)",
         "PRAGMA user_version = 2",
     };
-    /** The room that is kept for a commit's journal, and for each write's id and result. */
-    private static final int COMMIT_ROOM = 32 << 10, WRITE_ROOM = 512;
+    /** The room that is kept for a commit's journal, for each write's id and result, and for each operation's part of that. */
+    private static final int COMMIT_ROOM = 32 << 10, WRITE_ROOM = 512, OP_ROOM = 32;
 
     /** One row that each commit changes. If it is not as this process left it, another has the file. */
     private static final class Head {
@@ -92,7 +92,8 @@ final class Queue {
         if (next.count > most) {
             throw new Full("the outbox is full: forget some results first");
         }
-        String text = entry.encode();
+        // Blanks keep the room for its id and result inside the file, where no other program can take it.
+        String text = entry.encode() + blanks(WRITE_ROOM + 2 * entry.write.key.getBytes(UTF_8).length + OP_ROOM * entry.opCount());
         // Rows that grow split their pages, so they may come to take twice as many.
         long used = (number("PRAGMA page_count") - number("PRAGMA freelist_count")) * number("PRAGMA page_size");
         long kept = room.size();
@@ -109,8 +110,10 @@ final class Queue {
     }
 
     void update(Entry entry) throws IOException {
-        String settled = entry.outcome == null ? "0" : "1", text = entry.encode(), sum = checksum(entry.number + " " + settled + " " + text);
         confirm();
+        long size = number("SELECT coalesce(max(length(CAST(entry AS BLOB))), 0) FROM writes WHERE number = " + entry.number);
+        String json = entry.encode(), text = json + blanks((int) size - json.getBytes(UTF_8).length);
+        String settled = entry.outcome == null ? "0" : "1", sum = checksum(entry.number + " " + settled + " " + text);
         withRoom(() -> change(new Head(head.last, head.count, head.owner),
                 () -> run("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = " + entry.number, settled, text, sum)));
     }
@@ -283,6 +286,10 @@ final class Queue {
             }
             throw text.contains("disk is full") ? new Full(text) : new IOException(e.getMessage(), e);
         }
+    }
+
+    private static String blanks(int count) {
+        return new String(new char[Math.max(count, 0)]).replace('\0', ' ');
     }
 
     private static String checksum(String text) {
