@@ -1,50 +1,45 @@
-"""Raises in a put, as a signal's handler does, after each call that it makes to SQLite and as it lets go of the outbox."""
+"""Raises in a put wherever Python would run a signal's handler: as a function begins, and after a call to one in C."""
 
+import faulthandler
 import itertools
 import sqlite3
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 from waybill import Client, InDoubt, Outbox, add
 
 
-def put_with_interrupt(outbox, is_moment, nth):
-    """Returns what the put raised, or None if it had fewer such moments."""
-    moments = itertools.count(1)
+def put(outbox, nth):
+    """Returns what the put raised, if it had so many such moments, and whether that came out of SQLite."""
+    moments, in_sqlite = itertools.count(1), False
 
-    def profile(frame, event, function):
-        if is_moment(frame, event, function) and next(moments) == nth:
+    def profile(_, event, function):
+        nonlocal in_sqlite
+        if event in ("call", "c_return") and next(moments) == nth:
+            in_sqlite = isinstance(getattr(function, "__self__", None), sqlite3.Connection)
             raise KeyboardInterrupt
 
-    before, raised = outbox.last(), None
-    sys.setprofile(profile)
     try:
-        outbox.put("queued", [add("cents", 1)])
+        sys.setprofile(profile)
+        outbox.put("queued", ops)
+        sys.setprofile(None)
     except (KeyboardInterrupt, InDoubt) as error:
-        raised = error
-    sys.setprofile(None)
-    if not isinstance(raised, InDoubt):
-        assert outbox.last() == before + (raised is None), f"moment {nth}: put raised {raised!r}, and last is {outbox.last()} after {before}"
-    return raised
+        return error, in_sqlite
+    return None, False
 
 
-def after_sqlite(_, event, function):
-    return event == "c_return" and isinstance(function.__self__, sqlite3.Connection)
-
-
-def after_a_with(frame, event, _):
-    return event == "return" and frame.f_code.co_name == "__exit__"
-
-
-connect = lambda: Client("scanner-17", ["http://127.0.0.1:1"])
-with Outbox("outbox.db", connect()) as outbox:
+faulthandler.dump_traceback_later(300, exit=True)
+connect, ops = lambda: Client("scanner-17", ["http://127.0.0.1:1"]), [add("cents", 1)]
+with Outbox("outbox.db", connect()) as outbox, ThreadPoolExecutor(1) as other_thread:
+    last = outbox.put("queued", ops)
     for nth in itertools.count(1):
-        if not (raised := put_with_interrupt(outbox, after_sqlite, nth)):
+        raised, in_sqlite = put(outbox, nth)
+        if not raised:
             break
-        assert isinstance(raised, KeyboardInterrupt), "Ctrl-C must still end the program"
-    assert nth > 3 and outbox.last() == 1
-    for nth in itertools.count(1):
-        if not put_with_interrupt(outbox, after_a_with, nth):
-            break
+        assert not in_sqlite or isinstance(raised, KeyboardInterrupt), "Ctrl-C must still end the program"
+        assert isinstance(raised, InDoubt) or outbox.last() == last, f"at moment {nth}, a put that raised has queued its write"
+        last = other_thread.submit(outbox.put, "queued", ops).result()  # No lock or turn is left held.
+    assert nth > 50
     last = outbox.last()
 with Outbox("outbox.db", connect()) as outbox:
     assert outbox.last() == last

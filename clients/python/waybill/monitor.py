@@ -9,8 +9,13 @@ from .clock import uptime
 
 
 class Monitor(threading.Condition):
+    # Condition's own are in Python, where a signal's handler could raise and leave the lock held.
+    __enter__ = property(lambda self: self._mutex.__enter__)
+    __exit__ = property(lambda self: self._mutex.__exit__)
+
     def __init__(self) -> None:
-        super().__init__()
+        self._mutex = threading.RLock()
+        super().__init__(self._mutex)
         self.closed = False
 
     def close(self) -> None:

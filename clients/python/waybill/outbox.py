@@ -15,7 +15,7 @@ from .monitor import Monitor
 from .ops import FollowUp, Op, content
 from .outcomes import Outcome, WriteID
 from .queue import Queue
-from .turns import Turns
+from .turns import Place, Turns
 
 # The client waits out the network by itself. Pauses grow only for a refusal, and for the disk.
 _FIRST_PAUSE, _MAX_PAUSE = 0.25, 30.0
@@ -64,21 +64,25 @@ class Outbox:
         entry = {"write": content(key, ops, then), "note": text(note), "client": self._courier.new_identity()}
         self._check_process()
         number = 0  # It is set for as long as the write may be in the file.
-        try:
-            with self._puts.join() as place:
-                self._puts.wait(place, float("inf"))
-                with self._changed:
-                    self._changed.notify_all()  # Also if it ends in doubt.
-                    number = self._queue.next_number()
-                    try:
-                        self._queue.add(number, entry, self._max_writes)
-                    except InDoubt:
-                        raise
-                    except BaseException:  # A signal that comes in the commit's syncs is handled once they have succeeded.
-                        self._queue.take_back(number)
-                        number = 0
-                        raise
+
+        def add(place: Place) -> int:
+            nonlocal number
+            self._puts.wait(place, float("inf"))
+            with self._changed:
+                self._changed.notify_all()  # Also if it ends in doubt.
+                number = self._queue.next_number()
+                try:
+                    self._queue.add(number, entry, self._max_writes)
+                except InDoubt:
+                    raise
+                except BaseException:  # A signal that comes in the commit's syncs is handled once they have succeeded.
+                    self._queue.take_back(number)
+                    number = 0
+                    raise
             return number
+
+        try:
+            return self._puts.join(None, add)
         except BaseException as error:
             if not number or isinstance(error, InDoubt):
                 raise

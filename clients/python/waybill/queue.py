@@ -75,7 +75,7 @@ class Queue:
         self._doubted: _Head | None = None
         # It was made, and the disk may lack it.
         self._unsynced = False
-        with self._using():
+        with _no_fork, self._naming_errors():
             try:
                 self._connections.callback(files.lock(self._path).close)
                 files.make_if_missing(self._path)
@@ -93,13 +93,13 @@ class Queue:
             _open.add(self)
 
     def last(self) -> int:
-        with self._using():
+        with _no_fork, self._naming_errors():
             self._confirm()
             self._check_head()
             return self._head.last
 
     def next_number(self) -> int:
-        with self._using():
+        with _no_fork, self._naming_errors():
             try:
                 self._confirm()
             except InDoubt as error:  # That is of an earlier change.
@@ -109,7 +109,7 @@ class Queue:
     def add(self, number: int, entry: dict, most: int) -> None:
         # Blanks keep the room for its id and result inside the file, where no other program can take it.
         text = json.dumps(entry) + " " * (_WRITE_ROOM + 2 * len(json.dumps(entry["write"]["key"])) + _OP_ROOM * len(entry["write"]["ops"]))
-        with self._using():
+        with _no_fork, self._naming_errors():
             count = self._head.count + 1
             if count > most:
                 raise OutboxFull(f"the outbox holds {most} writes")
@@ -127,13 +127,13 @@ class Queue:
 
     def take_back(self, number: int) -> None:
         """Undoes an add that has raised, if it was made all the same. Nobody may have read it."""
-        with self._using():
+        with _no_fork, self._naming_errors():
             self._confirm()
             if self._head.last == number:
                 self._change_with_room(("DELETE FROM writes WHERE number = ?", (number,)), last=number - 1, count=self._head.count - 1)
 
     def update(self, number: int, entry: dict) -> None:
-        with self._using():
+        with _no_fork, self._naming_errors():
             size = self._value("SELECT length(entry) FROM writes WHERE number = ?", number) or 0
             text, settled = json.dumps(entry).ljust(size), int("outcome" in entry)
             row = (settled, text, _checksum(number, settled, text), number)
@@ -141,7 +141,7 @@ class Queue:
 
     def select(self, condition: str, *args: int, limit: int = 1) -> list[tuple[int, dict]]:
         query = f"SELECT number, settled, entry, checksum FROM writes WHERE {condition} ORDER BY number LIMIT ?"
-        with self._using():
+        with _no_fork, self._naming_errors():
             self._confirm()
             self._check_head()
             rows = self._db.execute(query, (*args, limit)).fetchall()
@@ -151,7 +151,7 @@ class Queue:
         return [(number, json.loads(text)) for number, _, text, _ in rows]
 
     def forget(self, number: int) -> None:
-        with self._using():
+        with _no_fork, self._naming_errors():
             self._confirm()
             if self._value("SELECT count(*) FROM writes WHERE number = ? AND settled = 1", number):
                 self._change_with_room(("DELETE FROM writes WHERE number = ?", (number,)), count=self._head.count - 1)
@@ -167,10 +167,9 @@ class Queue:
         self._connections.close()
 
     @contextlib.contextmanager
-    def _using(self) -> Iterator[None]:
+    def _naming_errors(self) -> Iterator[None]:
         try:
-            with _no_fork:
-                yield
+            yield
         except sqlite3.DatabaseError as error:
             if type(error) is sqlite3.DatabaseError:  # Python's class for a corrupt file.
                 raise Damaged(f"{self._path} is damaged: {error}") from error

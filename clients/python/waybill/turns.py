@@ -1,11 +1,12 @@
 """Calls take turns, first come, first served."""
 
-import contextlib
 from dataclasses import dataclass
-from typing import Iterator
+from typing import Callable, TypeVar
 
 from .errors import Unavailable
 from .monitor import Monitor
+
+T = TypeVar("T")
 
 
 @dataclass(eq=False)
@@ -20,17 +21,18 @@ class Turns:
         self._monitor = monitor
         self._line: list[Place] = []
 
-    @contextlib.contextmanager
-    def join(self, key: str | None = None) -> Iterator[Place]:
+    def join(self, key: str | None, call: Callable[[Place], T]) -> T:
+        """Runs a call with its place in the line. A signal's handler could end a with statement's clean-up before it began."""
         place = Place(key)
         try:
             with self._monitor:
                 self._line.append(place)
-            yield place
-        finally:
-            with self._monitor:
-                self._line = [other for other in self._line if other is not place]
-                self._monitor.notify_all()
+            result = call(place)
+            self._leave(place)
+            return result
+        except BaseException:
+            self._leave(place)
+            raise
 
     def wait(self, place: Place, deadline: float) -> None:
         with self._monitor:
@@ -46,3 +48,8 @@ class Turns:
                 for later in self._line[self._line.index(place) :]:
                     later.dropped |= later.key == place.key
                 self._monitor.notify_all()
+
+    def _leave(self, place: Place) -> None:
+        with self._monitor:
+            self._line = [other for other in self._line if other is not place]
+            self._monitor.notify_all()

@@ -6,7 +6,7 @@ from . import settle
 from .errors import Refused, Unavailable
 from .outcomes import NotApplied, Outcome, Unknown, WriteID
 from .transport import Patience, Transport
-from .turns import Turns
+from .turns import Place, Turns
 
 _MAX_DOUBTS = 100_000
 
@@ -25,7 +25,7 @@ class Writer:
         self._doubts: dict[WriteID, bool] = {}
 
     def write(self, write: dict, deadline: float) -> Outcome:
-        with self._turns.join(write["key"]) as place:
+        def call(place: Place) -> Outcome:
             try:
                 self._turns.wait(place, deadline)
                 id = self._stamp(write["key"], deadline)
@@ -34,19 +34,25 @@ class Writer:
                 return NotApplied(None, "NOT_SENT", error.reason)
             return self._send(id, write, deadline)
 
+        return self._turns.join(write["key"], call)
+
     def new_id(self, key: str, deadline: float) -> WriteID:
-        with self._turns.join() as place:
+        def call(place: Place) -> WriteID:
             self._turns.wait(place, deadline)
             return self._stamp(key, deadline)
 
+        return self._turns.join(None, call)
+
     def retry(self, id: WriteID, write: dict, deadline: float) -> Outcome:
-        with self._turns.join() as place:
+        def call(place: Place) -> Outcome:
             try:
                 self._turns.wait(place, deadline)
             except Unavailable as error:
                 self._doubts.setdefault(id, False)
                 return Unknown(id, error.cause, error.reason)
             return self._send(id, write, deadline)
+
+        return self._turns.join(None, call)
 
     def _stamp(self, key: str, deadline: float) -> WriteID:
         clock = self._transport.clock
