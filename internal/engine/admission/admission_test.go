@@ -204,6 +204,25 @@ func TestPagesAreChargedForTheLargestAnswer(t *testing.T) {
 	r.False(r.Due())
 }
 
+func TestCallsThatWaitShareTheirMemoryWithAllOthers(t *testing.T) {
+	const shards = 8
+	for _, parked := range []int{0, 1000, 1 << 20} {
+		r := newRig(t, shards, 32<<20)
+		r.round(time.Millisecond)
+		for i := range minInProgress {
+			r.offerWrites(i%shards, 1)
+		}
+		r.Begin(Round{Parked: parked, Congested: true}, nil)
+		for i := range 2 * r.capacity {
+			r.offerAs(call.Sender(1+i), i%shards, write(r.now.Cluster))
+		}
+		p := r.Pressure()
+		r.Positive(p.InProgress)
+		r.LessOrEqual(p.Waiting+p.InProgress+min(parked, 1000), r.capacity)
+		r.GreaterOrEqual(p.Waiting, r.capacity/2, "shards without owners don't take all")
+	}
+}
+
 func TestAHotShardLeavesRoomForOthers(t *testing.T) {
 	r := newRig(t, 2, 32<<20)
 	r.offerWrites(0, r.capacity)

@@ -32,7 +32,7 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 		a.admitted += charge.Work
 		return true
 	}
-	if capacity := q.capacityFor(s, c); s.work >= capacity/2 || q.waiting+a.waiting >= capacity {
+	if most := q.mayWaitFor(s, c); s.work >= most/2 || q.waiting+a.waiting >= most {
 		a.refused++
 		q.limits.table.Hit(limit.CallMemory)
 		q.refuse(c, "too many requests are waiting for this owner", q.Pressure().Delay)
@@ -47,15 +47,13 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 	return false
 }
 
-// capacityFor keeps a quarter more for senders that have little waiting, as one other could fill the rest through many nodes.
-func (q *Queue) capacityFor(s *Shard, c *call.Call) int {
-	if c.Sender == 0 || c.Charge().Work > batch {
-		return q.capacity
+// mayWaitFor keeps a fifth for senders that have little waiting, as one other could fill the rest through many nodes.
+func (q *Queue) mayWaitFor(s *Shard, c *call.Call) int {
+	most := q.mayWait()
+	if l := s.lineOf(c.Sender); c.Sender != 0 && (c.Charge().Work > batch || l != nil && l.work >= batch) {
+		return most - most/5
 	}
-	if l := s.lineOf(c.Sender); l != nil && l.work >= batch {
-		return q.capacity
-	}
-	return q.capacity + q.capacity/4
+	return most
 }
 
 // Progress takes an owner's word on what it has in progress, and on the work that it has finished since its last.

@@ -26,9 +26,11 @@ const hotShards = 4
 // Queue is a node's admission queue. Only an Allowance may be used while a round's goroutines run.
 type Queue struct {
 	now *clock.Now
-	// capacity bounds the work that waits, and maxBytes the memory of that in progress.
+	// capacity bounds the work that the node holds, and maxBytes the memory of that in progress.
 	capacity, maxBytes int
-	limits             limits
+	// elsewhere is the work that is in progress or parked, as of the round's start.
+	elsewhere int
+	limits    limits
 
 	shards     []*Shard
 	allowances []*Allowance
@@ -62,8 +64,12 @@ func New(now *clock.Now, table *limit.Table) *Queue {
 	return &Queue{now: now, capacity: call.Capacity(int64(memory)), maxBytes: memory / 2, limits: limits{table: table}}
 }
 
-// Capacity returns how much work may wait.
+// Capacity returns how much work fits into the memory for calls.
 func (q *Queue) Capacity() int { return q.capacity }
+
+// mayWait returns the part of the capacity that is left to the queue. Work elsewhere counts a quarter more, for the
+// packets that bring and carry it. Half is always left, so that shards that are stalled or have no owner can't shut the others out.
+func (q *Queue) mayWait() int { return max(q.capacity-q.elsewhere-q.elsewhere/4, q.capacity/2) }
 
 // Add makes a shard known to the queue.
 func (q *Queue) Add(s *Shard) { q.shards = append(q.shards, s) }
@@ -80,6 +86,8 @@ type Round struct {
 	Took time.Duration
 	// Received is how many bytes this one has from other nodes.
 	Received int
+	// Parked is the work that waits for shards to have owners.
+	Parked int
 	// Unread means that more calls queue in the sockets.
 	Unread bool
 	// Congested means that the node can take on nothing, as its disk is far behind.
@@ -99,6 +107,7 @@ func (q *Queue) Begin(round Round, granted func(*Shard)) {
 	}
 
 	room := q.grant(q.room(), granted)
+	q.elsewhere = q.inProgress.Work + round.Parked
 	if q.oldest == 0 && !round.Unread {
 		q.behindSince = 0
 	} else if q.behindSince == 0 {

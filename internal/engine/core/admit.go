@@ -47,16 +47,15 @@ func (c *Core) admit(in *Input) {
 	for _, packet := range in.Packets {
 		round.Received += len(packet.Data)
 	}
+	for _, l := range c.lanes {
+		round.Parked += l.routes.Parked
+	}
 	c.queue.Begin(round, func(granted *admission.Shard) {
 		s := c.slots[granted.ID]
 		s.lane.granted = append(s.lane.granted, s)
 	})
-	parked := 0
-	for _, l := range c.lanes {
-		parked += l.routes.Parked
-	}
 	// The port stops reading when too many calls are open, so shards without owners must not have them all.
-	c.round.parkingFull = parked >= c.queue.Capacity()/2
+	c.round.parkingFull = round.Parked >= c.queue.Capacity()/2
 	c.round.overloaded, c.round.unread = c.queue.Pressure().Overloaded, in.Unread
 }
 

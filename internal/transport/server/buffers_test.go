@@ -12,11 +12,12 @@ import (
 )
 
 // deaf is the carrier of a client that reads nothing.
-type deaf struct{ hungUp bool }
+type deaf struct {
+	nobody
+	hungUp bool
+}
 
-func (*deaf) wake()            {}
-func (d *deaf) hangUp()        { d.hungUp = true }
-func (*deaf) delivered() int64 { return 0 }
+func (d *deaf) hangUp() { d.hungUp = true }
 
 func TestUnreadAnswersLeaveRoomForANewcomer(t *testing.T) {
 	page := make([]byte, api.MaxPageSize)
