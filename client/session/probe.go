@@ -95,6 +95,12 @@ func (p *probe) heard() { p.askedAt, p.pings = never, 0 }
 
 func (p *probe) condemned() bool { return p.pings > maxPings }
 
+// pingIsWorthSending leaves a clean link only the first and the last of a run. The first is far likelier to lie in a queue than
+// to be lost, and the others would join it before the node's notice came. They were most of what a slow node read.
+func (p *probe) pingIsWorthSending(pace *pace) bool {
+	return pace.lossy > 0 || p.pings == 1 || p.pings == maxPings
+}
+
 func (l *Link) owedSince() time.Duration {
 	if oldest := l.out.first; oldest != nil {
 		return min(oldest.sentAt, l.probe.askedAt)
@@ -125,8 +131,7 @@ func (s *Session) probeLinks() {
 			p.pings++
 			if p.condemned() {
 				link.conn.CloseIfSilent()
-			} else {
-				p.pingedAt = s.now
+			} else if p.pingedAt = s.now; p.pingIsWorthSending(&s.pace) {
 				link.conn.Send(&api.Request{Tag: pingTag | uint64(s.now), Request: &api.Request_Ping{Ping: &api.Empty{}}}, 0)
 			}
 		}

@@ -128,6 +128,30 @@ func TestHeldCallsFollowTheirShard(t *testing.T) {
 	}
 }
 
+// pingCounter is a connection that counts its pings.
+type pingCounter struct {
+	void
+	pings int
+}
+
+func (c *pingCounter) Send(r *api.Request, _ time.Duration) {
+	if r.GetPing() != nil {
+		c.pings++
+	}
+}
+
+func TestOnlyALossyLinkGetsAllPings(t *testing.T) {
+	for lossy, pings := range map[int]int{0: 2, lossMemory: maxPings} {
+		h, conn := newHubOfTwo(t), new(pingCounter)
+		h.links[0].conn, h.pace.lossy = conn, lossy
+		h.write(0, 1)
+		for !h.links[0].probe.condemned() {
+			h.Tick(h.alarm)
+		}
+		require.Equal(t, pings, conn.pings)
+	}
+}
+
 func TestAPingsTimeInAQueueIsNoRoundTrip(t *testing.T) {
 	h := newHubOfTwo(t)
 	h.write(0, 1)
