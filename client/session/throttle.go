@@ -33,11 +33,11 @@ func (t *throttle) size(most int, now time.Duration) (size int, bounded bool) {
 	return t.cutTo + min(t.earned, regrown(most, now-t.cutAt)), true
 }
 
-// cut takes a notice. A node sends one a second, and those that have lain in the socket count as one.
+// cut takes a notice. A node sends one a second, and those that have lain in the socket count as one. A scanner is left alone, as by the window.
 func (s *Session) cut(link *Link) {
 	t, out := &link.throttle, link.placesTaken()
 	size, bounded := t.size(s.config.MaxInFlight, s.now)
-	if bounded && s.now-t.cutAt < slowestProbe-cleanProbe {
+	if s.config.MaxInFlight <= leastWindow || bounded && s.now-t.cutAt < slowestProbe-cleanProbe {
 		return
 	}
 	if bounded {

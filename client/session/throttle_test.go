@@ -104,6 +104,14 @@ func TestAThrottleNeverShutsAndEndsByItself(t *testing.T) {
 	require.Equal(t, 100, h.links[0].out.size)
 }
 
+func TestAScannerIsNotThrottled(t *testing.T) {
+	h := newHubOfTwo(t)
+	h.config.MaxInFlight = 4
+	h.notice(time.Second)
+	h.write(0, 4)
+	require.Equal(t, 4, h.links[0].out.size)
+}
+
 func TestReadsThatWaitTakeNoPlaceOnALink(t *testing.T) {
 	h := newHubOfTwo(t)
 	h.notice(time.Second)
