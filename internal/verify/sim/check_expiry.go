@@ -79,7 +79,7 @@ func (w *world) ownersTime(key string) clock.Now {
 // It then waits, for longer than a run lasts. The owner's word must bear that out, but is never enough.
 func (w *world) endedByJump(key string, began, end uint64) bool {
 	now := w.ownersTime(key)
-	return w.time.jumped > mendTime && w.now < w.time.resumedAt+min(w.time.jumped/8, 10*time.Minute) &&
+	return w.time.skipped > mendTime && w.now < w.time.resumedAt+min(w.time.skipped/8, 10*time.Minute) &&
 		began < w.time.resumed && end <= now.Unrefuted(w.frontier()) && now.Unproven-now.Refuted > uint64(mendTime.Microseconds())
 }
 
@@ -96,7 +96,7 @@ func (w *world) mayWait(key string) bool {
 func (w *world) mayLiveOn(key string) bool {
 	at, _ := w.deadline(key)
 	far := func(m *machine) bool { return at > m.wall()+uint64(mendTime.Microseconds()) }
-	return w.time.jumped > mendTime && w.ownersTime(key).Refuted != 0 && w.most(w.layout().Nodes, far)
+	return w.time.skipped > mendTime && w.ownersTime(key).Refuted != 0 && w.most(w.layout().Nodes, far)
 }
 
 // lineMayWait reports whether a shard's follow-ups for another may have to wait, as the first is for such a record.

@@ -21,6 +21,8 @@ type timeline struct {
 	highest uint64
 	// jumped sums the jumps forward that most wall clocks caused.
 	jumped time.Duration
+	// skipped also has those that only came back to a time that had been reached, or to true time.
+	skipped time.Duration
 	// resumed is the cluster time after the latest of them or of the starts of all, which was at resumedAt.
 	resumed   uint64
 	resumedAt time.Duration
@@ -103,7 +105,12 @@ func (w *world) noteTime(p *process, before uint64) {
 	if !w.time.mostAhead && ahead > w.mayBeAhead() {
 		w.violate(FullWindow, "a minority of the clocks has put the time of %v ahead by %v", p.machine, ahead)
 	}
-	if together || w.time.mostOff && jump > time.Second/10 {
+	skip := ahead - time.Duration(w.time.ahead)*time.Microsecond
+	skips := w.time.mostOff && skip > time.Second/10
+	if skips && !p.machine.wrongClock {
+		w.time.skipped += skip
+	}
+	if together || skips {
 		w.time.resumed, w.time.resumedAt = max(w.time.resumed, now.Cluster), w.now
 	}
 	if w.time.mostOff && jump > time.Second/10 {
