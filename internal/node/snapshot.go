@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -168,6 +169,9 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 	staged, err := n.store.Stage(summary.Shard, r)
 	h.stagingFailed.Store(err != nil)
 	h.staging.Add(-1)
+	if isFull(err) {
+		h.noRoomUntil.Store(int64(n.mono() + timeout.Memory))
+	}
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,8 @@ type Report struct {
 	Searching bool `json:"searching,omitempty"`
 	// Receiving is true while it takes in a snapshot, unless it could not store the last one.
 	Receiving bool `json:"receiving,omitempty"`
+	// NoRoom is true if its disk has lately been too full for a snapshot. It may be ready all the same.
+	NoRoom bool `json:"no_room,omitempty"`
 	// Slow is true while it leaves its shards to its peers.
 	Slow bool `json:"slow,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.

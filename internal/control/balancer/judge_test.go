@@ -125,6 +125,14 @@ func TestNodeThatAnswersButNeverGetsReadyIsReplaced(t *testing.T) {
 	require.Zero(t, w.run(time.Hour), "no node can take its place")
 }
 
+func TestReadyNodeWithNoRoomForWhatItLacksIsReplaced(t *testing.T) {
+	w := newWorld(6)
+	w.unready = map[cluster.NodeID]cluster.Report{1: {Ready: true, NoRoom: true}}
+	require.Zero(t, w.run(59*time.Second))
+	w.run(time.Minute)
+	require.Zero(t, w.holds(1))
+}
+
 // relapse has a node stuck for as long as it holds anything, and returns how often it was given a share again.
 func (w *world) relapse(id cluster.NodeID, d time.Duration) (tries int) {
 	for end, held := w.now.Add(d), true; w.now.Before(end); w.run(50 * time.Second) {

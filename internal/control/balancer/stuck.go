@@ -10,7 +10,7 @@ import (
 
 // A node whose disk has stalled or is full still answers, but leaves its shards as short as a dead one does.
 
-// stall is a time in which a node has been neither ready nor catching up.
+// stall is a time in which a node has been neither catching up, nor ready and with room for what it lacks.
 type stall struct {
 	since time.Time
 	// lacks is the fewest replicas that it has lacked since.
@@ -25,7 +25,7 @@ func (j *judge) stuckNodes(now time.Time, seen *survey.Survey) (stuck []cluster.
 		was, stalled := j.stalls[n.ID]
 		overdue, lacks := stalled && now.Sub(was.since) >= j.cfg.ReplaceAfter, lacking[n.ID]
 		switch {
-		case report.Ready, len(report.Waits) > 0, seen.Map.Fenced(seen.Now()):
+		case report.Ready && !report.NoRoom, len(report.Waits) > 0, seen.Map.Fenced(seen.Now()):
 			// It works, or the cause is elsewhere.
 		case overdue:
 			// It lacks ever fewer as they move away, which is no progress.
