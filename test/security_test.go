@@ -170,7 +170,7 @@ func (c secured) revokesTokensDatedAhead() {
 // A token from a clock that is over five minutes fast does not work yet when its name is revoked.
 func (c secured) revokesTokensThatDoNotWorkYet() {
 	n1 := c.Node("n1")
-	revoked, err := c.operator(n1).Revoke(c.t.Context(), admin.RevokeRequest{Name: "scanner-18"})
+	revoked, err := c.operator(n1).Revoke(c.t.Context(), admin.RevokeRequest{Name: "scanner-18", AnyDate: true})
 	require.NoError(c.t, err)
 	claims := issued("scanner-18", token.Write, 0)
 	claims.Issued = revoked.Until.Add(time.Second)

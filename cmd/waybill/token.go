@@ -52,6 +52,9 @@ func newTokenIssueCommand() *cobra.Command {
 			claims.Follows = claims.Issued
 		} else if claims.Follows, err = pki.LastReplaced(*dir, claims.Name); err != nil {
 			return err
+		} else if wait := claims.Follows.Sub(claims.Issued); wait > 0 {
+			// The revocation still covers today's date.
+			claims.Issued = claims.Issued.Add(min(wait, token.MaxAhead))
 		}
 		claims.Expires = claims.Issued.Add(*lifetime)
 		text, err := token.Issue(key, claims)
@@ -85,7 +88,7 @@ func newTokenRevokeCommand() *cobra.Command {
 			// Tokens are dated to the second, and a replacement must fall in a later one.
 			defer time.Sleep(time.Second)
 		}
-		answer, err := client.Revoke(cmd.Context(), admin.RevokeRequest{Name: args[0], Until: *until})
+		answer, err := client.Revoke(cmd.Context(), admin.RevokeRequest{Name: args[0], Until: *until, AnyDate: until.IsZero()})
 		if err != nil {
 			return err
 		}

@@ -23,6 +23,7 @@ func TestRenewalsFollowTheLastReplacement(t *testing.T) {
 		require.NoError(t, cmd.Execute())
 		claims, err := token.Peek(strings.TrimSpace(out.String()))
 		require.NoError(t, err)
+		require.False(t, claims.Issued.Before(claims.Follows))
 		return claims.Follows
 	}
 	require.Zero(t, follows("van 7"))

@@ -17,7 +17,7 @@ const RevocationsPath = Prefix + "revocations"
 // TokenKeysPath is the same for TokenKeys.
 const TokenKeysPath = Prefix + "token-keys"
 
-// RevokeRequest revokes the tokens of a name. With no time, it ends all that the name has.
+// RevokeRequest revokes the tokens of a name. Its time is by default the latest date that a token in use can have.
 type RevokeRequest = revocation.Revocation
 
 // Revoked answers a RevokeRequest.
@@ -63,7 +63,7 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 		return Revoked{}, refuse(http.StatusBadRequest, "%v", err)
 	}
 	if request.Until.IsZero() {
-		request.Until, request.AnyDate = latest, true
+		request.Until = latest
 	}
 	// Nothing undoes a revocation, so one in the future would lock the name out until then.
 	if request.Until.After(latest) {

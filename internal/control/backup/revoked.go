@@ -138,7 +138,7 @@ func (r *restorer) revoke(ctx context.Context, entries []revocation.Revocation) 
 		err := send(entry)
 		if refusedWith(err, http.StatusBadRequest) {
 			// The old cluster's clocks were ahead of these. Without a date, it covers all the tokens that work here.
-			if err = send(admin.RevokeRequest{Name: name}); err == nil {
+			if err = send(admin.RevokeRequest{Name: name, AnyDate: entry.AnyDate}); err == nil {
 				r.Say(fmt.Sprintf("%q was revoked up to %s, which is in the future here. Its tokens that work now are revoked: if it has any that are dated later, revoke it again at that time",
 					name, until.UTC().Format(time.RFC3339)))
 			}

@@ -67,6 +67,12 @@ func (e Entries) Names() (count int) {
 	return count
 }
 
+// ofAnyDate reports whether a key's name has the second entry.
+func (e Entries) ofAnyDate(key string) bool {
+	_, has := e[strings.TrimSuffix(key, anyDate)+anyDate]
+	return has
+}
+
 func isName(key string) bool { return !strings.HasSuffix(key, anyDate) }
 
 // With returns a new list, which has the later time for each name of either.

@@ -79,27 +79,35 @@ func (l *List) Revoked(c token.Claims) bool { return l.Entries().Ends(c) }
 // Entries returns the list, which the caller must not change.
 func (l *List) Entries() Entries { return l.current.Load().entries }
 
-// merge adds news, drops the entries whose tokens have all expired, and saves
-// the result. If only the saving fails, the news holds all the same.
+// merge adds news, drops the entries whose tokens have all expired, and saves the result. If only the saving fails, the news holds all the same.
+// One of any date stays, as nobody knows how far ahead its tokens are dated. But it then gives up its place under the limit.
 func (l *List) merge(news Entries, limit int, now time.Time) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	oldest := now.Add(-token.MaxLifetime - token.MaxAhead).Unix()
 	entries := Entries{}
 	maps.Copy(entries, l.Entries())
-	maps.DeleteFunc(entries, func(_ string, until int64) bool { return until < oldest })
+	names := 0
+	for key, until := range entries {
+		switch {
+		case until < oldest && !entries.ofAnyDate(key):
+			delete(entries, key)
+		case until >= oldest && isName(key):
+			names++
+		}
+	}
 
 	var full error
-	names := entries.Names()
 	for _, r := range news.Revocations() {
-		_, listed := entries[r.Name]
+		old, counted := r.Until.Unix() < oldest, entries[r.Name] >= max(oldest, 1)
 		switch {
-		case r.Until.Unix() < oldest:
+		case old && !r.AnyDate:
 			continue
-		case !listed && names >= limit:
+		case old || counted:
+		case names >= limit:
 			full = ErrFull
 			continue
-		case !listed:
+		default:
 			names++
 		}
 		for key, until := range r.Entries() {

@@ -61,6 +61,18 @@ func TestANameCountsOnceHoweverItIsRevoked(t *testing.T) {
 	require.Len(t, l.Entries().Revocations(), 2)
 }
 
+func TestARevocationOfAnyDateOutlastsEveryToken(t *testing.T) {
+	now, l := time.Now(), newList(t)
+	later := now.Add(token.MaxLifetime + time.Hour)
+	require.NoError(t, l.merge(Revocation{Name: "stolen", Until: now, AnyDate: true}.Entries(), 1, now))
+	require.NoError(t, l.merge(Entries{"new": later.Unix()}, 1, later))
+	require.True(t, l.Revoked(token.Claims{Name: "stolen", Issued: later}))
+
+	other := newList(t)
+	require.NoError(t, other.merge(l.Entries(), 1, later))
+	require.Equal(t, l.Entries(), other.Entries())
+}
+
 func TestAFailedSaveIsReportedAndMadeUp(t *testing.T) {
 	now, dir := time.Now(), filepath.Join(t.TempDir(), "missing")
 	l := open(filepath.Join(dir, "revocations"))
