@@ -104,7 +104,7 @@ paths:
           schema: {type: integer, minimum: 0, default: 100}
         - name: last
           in: query
-          description: In place of `from` and `limit`, the newest events, oldest first.
+          description: In place of `from` and `limit`, the newest events, oldest first. More than 1,000 counts as 1,000.
           schema: {type: integer, minimum: 0}
         - name: wait
           in: query

@@ -125,7 +125,7 @@ const (
 	Cause_TRIMMED Cause = 25
 	// The history that a cursor was for is gone: deleted, expired, or not in the backup that was restored.
 	Cause_REPLACED Cause = 26
-	// The history was restored since the cursor was made. The answer's position is the last that the latest restore left.
+	// The history was restored since the cursor was made. The answer's position is the last that is sure to be what it was.
 	Cause_REWOUND Cause = 27
 	// With EXPIRED, which has no cause if the id is only old.
 	// A forced recovery may have lost the write.
