@@ -81,6 +81,6 @@ Links have [a sign of their own](bugs/slow-link.md) since 1.0.0.
 ## Left
 
 - A hot owner on a machine that is slow, but not robbed, still looks only busy.
-- A failover is three syncs in a row, and each may wait for the one before. With syncs of a second, the longest wait was 9.9 s.
+- A failover is three syncs in a row, and each may wait for the one before. With syncs of a second, the longest wait was 9.9 s. [It has since been shortened](bugs/slow-syncs-pass-ten-seconds.md).
 - On a link that is too slow, shards take equal turns, so the oldest write is not always first. With a zone lost as well, most runs over 45% load wait 0.5 to 4 s longer than the sweep allows.
 - The choice of followers (`shard/room.go`) and the queue for a link (`core/backlog.go`) are still two files: one knows a shard's members, and the other all shards.

@@ -21,7 +21,7 @@ Three more things were needed:
 - With all links thin, sound nodes gave way, in 1.0.0 too. The peers' late links now count as part of what they would take, and lengthen the lease.
   A node that gathers its rounds in an overload no longer takes that wait for its disk's.
 
-The test's longest wait is now under 2 s, where a clean cut costs about 1. Most of it is the 1.5 s of evidence.
+The test's longest wait is now 2 to 4.5 s, where a clean cut costs about 1. Most of the difference is the wait for evidence.
 
 **What did not work.** Judging by the wait for room, at the sender: the owner of a hot shard then looks like a node with bad links.
 The new sign has that doubt too, and nothing but a try ends it. So a node that does more than its peers needs 4.5 s of evidence, and takes its shards back if their links then fill.

@@ -18,6 +18,7 @@ const (
 	//   - to a shard's list of refused follow-ups, places beyond its ring;
 	//   - to a record's deadline, when it was set;
 	//   - to heartbeats, how late their sender's links are;
+	//   - to a vote, the log that it takes, which lets a candidate ask before its own vote is synced;
 	//   - to a forwarded call, who sent it;
 	//   - to a shard's summary, the lineage that it was restored or recovered from;
 	//   - to the map and to every packet, whether the cluster is retired;

@@ -90,7 +90,7 @@ const (
 	Leader = 7 * Tick
 	// Stagger separates candidates, so that the first usually wins alone.
 	Stagger = 150 * time.Millisecond
-	// Election is the least that an election or a transfer is given. Each takes two syncs in a row.
+	// Election is the least that an election or a transfer is given. Each takes up to two syncs in a row.
 	Election = 300 * time.Millisecond
 	// Calm is how long a majority must have been live before anyone campaigns. Nodes
 	// come back one by one, and the leader, or the preferred owner, may be the next.

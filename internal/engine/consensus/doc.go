@@ -53,7 +53,7 @@
 // empty entry and probes its followers. Three things differ from a restart:
 //
 //   - The library takes its whole log to be on disk, and would acknowledge or count
-//     it. So peers' messages, but for pre-votes, are held until the sync has ended.
+//     it. So peers' messages, but for pre-votes and requests for votes, are held until the sync has ended.
 //   - It silently drops a change of members until it has applied that log: see MayChangeMembers.
 //   - Its numbers for confirming reads would start again in the same term, so a late
 //     answer could confirm a new read. The host therefore numbers heartbeats itself.

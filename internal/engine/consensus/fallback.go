@@ -68,8 +68,8 @@ func (r *Raft) stepOrHold(m *pb.Message) {
 	switch {
 	case !r.fallback.holding:
 		r.stepLibrary(m)
-	case m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgPreVoteResp:
-		// These promise nothing, and the vote that they may lead to is synced after the log.
+	case m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgPreVoteResp || m.GetType() == pb.MsgVote:
+		// Pre-votes promise nothing, and a vote is synced after the log.
 		r.stepLibrary(m)
 	case !r.env.Limits.Reached(limit.HeldMessages, len(r.fallback.held)):
 		r.fallback.held = append(r.fallback.held, m)

@@ -54,6 +54,10 @@ func (r *Raft) stepLibrary(m *pb.Message) {
 		r.probing = r.probing || m.GetReject()
 	case pb.MsgHeartbeatResp:
 		r.probing = true
+	case pb.MsgVoteResp:
+		if r.ballot.keeps(m) || !r.host.MayVote(m) {
+			return
+		}
 	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgTimeoutNow:
 		if !r.host.MayVote(m) {
 			return
@@ -107,8 +111,10 @@ func (r *Raft) handle(ready raft.Ready) {
 				r.sendForLibrary(m)
 			}
 		case pb.MsgVote:
-			// The others' votes are enough to win. A winner that had not synced the
-			// term could lead it again after a crash, with another log.
+			if r.env.EarlyVotes {
+				r.sendForLibrary(m)
+			}
+			// A second copy makes up for a lost one, without which two rivals would not see that the vote is split.
 			r.afterSync([]*pb.Message{m})
 		case pb.MsgHeartbeat:
 			// One from before the library stepped down would go out under the wrong term.
@@ -176,6 +182,9 @@ func (r *Raft) deliver(m *pb.Message) bool {
 		r.sendForLibrary(m)
 	case !r.OnFastPath():
 		r.step(m)
+		if m.GetType() == pb.MsgVoteResp {
+			r.countEarlyVotes(m.GetTerm())
+		}
 		return true
 	}
 	return false

@@ -22,7 +22,7 @@ type Host interface {
 	Apply(entries []raftlog.Entry)
 	// RoleChanged follows a change of Role or Leader, before any more entries are applied.
 	RoleChanged(was raft.StateType)
-	// MayVote screens a request for a vote, an answer to a pre-vote, or a leader's offer of its place.
+	// MayVote screens a request for a vote or a pre-vote, the answer to one, or a leader's offer of its place.
 	MayVote(m *pb.Message) bool
 	// NeedsOldEntries says that a follower lacks entries that are no longer in memory.
 	NeedsOldEntries()
@@ -62,6 +62,8 @@ type Raft struct {
 	lead fastLeader
 	// group has the members as of the last applied entry.
 	group *membership.Group
+
+	ballot ballot
 }
 
 // Start makes r a follower that knows of no leader. It takes over the log, which must

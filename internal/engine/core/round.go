@@ -97,6 +97,7 @@ func (c *Core) Round(in *Input) error {
 	c.sendSnapshots()
 	c.startStoreJob()
 	c.requestSync()
+	c.beginSync()
 	c.acknowledgeLateSync()
 	c.sendPackets()
 	// A node at rest takes several beats at once, which would hold up its calls.
@@ -122,6 +123,9 @@ func (c *Core) NextRound() time.Duration {
 		return c.now.Mono
 	}
 	next := c.round.beats.next
+	if at, known := c.syncs.beginsAt(); known {
+		next = min(next, max(at, c.now.Mono))
+	}
 	for _, l := range c.lanes {
 		if l.hasWork() {
 			return c.now.Mono

@@ -20,6 +20,9 @@ func (h host) Send(m *wire.RaftMessage) {
 	switch m.Type {
 	case pb.MsgPreVote, pb.MsgPreVoteResp:
 		m.Context = h.election.commitNews()
+	case pb.MsgVoteResp:
+		least := h.election.leastToWin()
+		m.Index, m.LogTerm = least.Index, least.Term
 	case pb.MsgApp, pb.MsgHeartbeat:
 		// A leader without a lease must not keep the few that it reaches from voting for another.
 		if !h.Owns() && !h.roster.holdsLease() {

@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
 // These are the cases of journal/slow-disks.md. A sync takes up to diskLatency, and half of that on average.
@@ -92,6 +96,85 @@ func TestFailoverEndsAmongSlowDisks(t *testing.T) {
 func TestFailoverEndsAmongVerySlowDisks(t *testing.T) {
 	story := func(s script) (waits, uint64) { return s.failoverAmongSlowDisks(2 * time.Second) }
 	tellOfSlowDisks(t, story, 10*time.Second, 1)
+}
+
+// amidSlowDisks harms the last node while the first ones' syncs all take the same time.
+// The next is always waiting, so each step of an election may wait for two.
+func amidSlowDisks(slow int, sync time.Duration, name string, how func(*loadRun, []*machine, time.Duration) time.Duration) Scenario {
+	const d = 14 * time.Second
+	return Scenario{seed: 1, hardware: thinNode, nodes: 3, skew: asMeasured, load: 0.05, trigger: trigger{name: name, play: func(r *loadRun) {
+		var startUp time.Duration
+		r.withSyncs(r.machines[:slow], sync, func() {
+			r.runFor(5 * sync)
+			startUp = how(r, r.machines[2:], d)
+			r.runFor(d)
+		})
+		r.mended(startUp)
+	}}}
+}
+
+func keepsTheTenSeconds(t *testing.T, scenarios ...Scenario) {
+	for _, o := range playAll(scenarios[:min(len(scenarios), sweepShare)]) {
+		assert.Nil(t, o.failure, "%v", o)
+		assert.Less(t, o.figures.LongestWait, 10*time.Second, "%v", o)
+	}
+}
+
+func TestFailoverAmongBusySlowDisksKeepsTheTenSeconds(t *testing.T) {
+	const sync = 1200 * time.Millisecond
+	keepsTheTenSeconds(t,
+		amidSlowDisks(3, sync, "pause", (*loadRun).freeze),
+		amidSlowDisks(3, sync, "crash", (*loadRun).kill),
+		amidSlowDisks(3, sync, "stall", (*loadRun).stallDisks))
+}
+
+// This still fails: journal/bugs/slow-syncs-pass-ten-seconds.md.
+func TestAStallBesideAVerySlowDiskKeepsTheTenSeconds(t *testing.T) {
+	if !*findings {
+		t.Skip("give -findings")
+	}
+	keepsTheTenSeconds(t, amidSlowDisks(1, 1500*time.Millisecond, "stall", (*loadRun).stallDisks))
+}
+
+// A candidate gets a vote for a log that it has not synced, and crashes. It then asks again in that term, and the old answers arrive.
+func TestAVoteForALongerLogElectsNobody(t *testing.T) {
+	tellOn(t, manyShards(1), func(s script) {
+		owner, candidate, voter := s.cast()
+		if candidate.id > voter.id {
+			candidate, voter = voter, candidate
+		}
+		s.runFor(time.Second)
+		term := s.term(owner)
+		candidate.stall(time.Second)
+		s.apply(owner)
+		s.runFor(10 * time.Millisecond)
+		owner.stop(killed)
+		var answers [][]byte
+		record := func() {
+			if last := s.network[voter.id][candidate.id].last; len(answers) == 0 || !bytes.Equal(last, answers[len(answers)-1]) {
+				answers = append(answers, bytes.Clone(last))
+			}
+		}
+		end := s.now + timeout.Election
+		s.until("the election is over", func() bool { record(); return s.now >= end })
+		candidate.stop(killed)
+		candidate.stalledUntil = 0
+		candidate.start()
+		s.until("it may campaign", func() bool { return candidate.process.core.Trusted() })
+		s.isolate(candidate, time.Second)
+		for range 40 {
+			for _, packet := range answers {
+				p := candidate.process
+				p.input.Packets = append(p.input.Packets, core.Packet{From: voter.id, Data: bytes.Clone(packet)})
+				p.wake()
+			}
+			s.runFor(20 * time.Millisecond)
+			if replica := candidate.process.core.Replica(0); replica.Leads() && replica.Log().Last().Index <= s.ledgers[0].last.index {
+				s.violate(Liveness, "%v leads after term %d without the last write", candidate, term)
+			}
+		}
+		owner.start()
+	})
 }
 
 // Under load, every follower has entries on their way to its disk when the owner dies, and each sync waits for the one before.
