@@ -216,3 +216,39 @@ func TestSalvageRemembersThatOnlyAPeerKnewTheLogToBeShort(t *testing.T) {
 	c.salvage(n1).fails("give --accept-loss")
 	c.salvage(n1, "--accept-loss").succeeds()
 }
+
+func TestRecoveryDoesNotWaitForASurvivorWhoseLogCountsAsCut(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Window: shortWindow})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	n3.Kill()
+	w, original := c.collect(n1, parcel)
+	n1.Kill()
+	n2.Kill()
+	require.NoError(t, n2.Wipe())
+	require.NoError(t, n3.Wipe())
+	require.NoError(t, os.Rename(filepath.Join(n1.Dir, "data"), filepath.Join(n1.Dir, "set-aside-1")))
+	c.salvage(n1).succeeds()
+	for _, node := range c.Nodes() {
+		require.NoError(t, node.Restart())
+	}
+	c.awaitAnswering(n1)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	require.Equal(t, original.Results, c.settle(n2, outcomePath(w), nil).Results)
+	require.NoError(t, c.WaitReady(t.Context()))
+}
+
+func TestRecoverNamesAWaitThatOnlyAnOperatorCanEnd(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
+	n1 := c.Node("n1")
+	n1.Kill()
+	require.NoError(t, os.Rename(filepath.Join(n1.Dir, "data"), filepath.Join(n1.Dir, "set-aside-1")))
+	c.salvage(n1).succeeds()
+	require.NoError(t, n1.Restart())
+	require.Eventually(t, func() bool { return strings.Contains(readiness(n1), "do-without") }, patience, 100*time.Millisecond)
+	recovery := begin(t, nil, "shard", "recover", "--accept-loss", c.addr())
+	recovery.says("waybill node do-without n1 --accept-loss")
+	c.verb(n1, "node", "do-without", "n1", "--accept-loss")
+	recovery.succeeds()
+}

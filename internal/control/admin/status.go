@@ -28,6 +28,8 @@ type Status struct {
 	Health Health `json:"health"`
 	// Problems says in words why it is not Healthy.
 	Problems []string `json:"problems,omitempty"`
+	// Waits is the one of them that says whom replicas in doubt wait for.
+	Waits string `json:"waits,omitempty"`
 
 	Cluster      string `json:"cluster"`
 	Revision     uint64 `json:"revision"`
@@ -128,7 +130,8 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 	}
 	status.Problems = status.problems()
 	if waits := allWaits(seen); len(waits) > 0 {
-		status.Problems = append(status.Problems, state.DescribeWaits(waits))
+		status.Waits = state.DescribeWaits(waits)
+		status.Problems = append(status.Problems, status.Waits)
 	}
 	switch {
 	case status.ShardsOwned < status.Shards || status.Restoring || status.Retired:

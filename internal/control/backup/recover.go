@@ -175,6 +175,12 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhea
 		if left := toCopy.Load(); left > 0 {
 			return fmt.Sprintf("%d shards are still to be copied from their survivors", left)
 		}
+		// A shard that is not lost may wait too, and only the operator can end that.
+		ctx, cancel := context.WithTimeout(ctx, timeout.Longest)
+		defer cancel()
+		if status, err := client.Status(ctx); err == nil && status.Waits != "" {
+			return fmt.Sprintf("%d shards are not whole yet: %s", waiting.Load(), status.Waits)
+		}
 		return fmt.Sprintf("%d shards wait for their replicas, or for their fence", waiting.Load())
 	})()
 	return r.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {

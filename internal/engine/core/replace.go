@@ -137,7 +137,8 @@ func (c *Core) replaced(r replacement) {
 	}
 	log.Restart(r.summary.Applied)
 	c.slots[r.summary.Shard].start(r.summary, log)
-	if r.log != nil {
+	// A generation is offered only once, so its first replica has no past that a disk in doubt could have forgotten.
+	if r.log != nil || r.founds {
 		c.slots[r.summary.Shard].replica.Resume(r.doubt)
 	}
 	c.retireIfSuperseded(c.slots[r.summary.Shard])
