@@ -28,10 +28,7 @@ type host struct {
 	workers *workers
 
 	snapshots snapshotLimits
-	// staging counts the snapshots that are coming in, and stagingFailed says how the last one ended.
-	staging       atomic.Int32
-	stagingFailed atomic.Bool
-	// noRoomUntil is a while after the disk was last too full for one, by the node's monotonic clock.
+	// noRoomUntil is a while after the disk was last too full for a snapshot, by the node's monotonic clock.
 	noRoomUntil atomic.Int64
 }
 

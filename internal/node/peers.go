@@ -79,7 +79,6 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	}
 	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
 	report.Suspended, report.Searching = n.catalog.Suspended(), !n.store.Checked()
-	report.Receiving = n.host.staging.Load() > 0 && !n.host.stagingFailed.Load()
 	report.NoRoom = int64(n.mono()) < n.host.noRoomUntil.Load()
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()

@@ -165,10 +165,7 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	h.staging.Add(1)
 	staged, err := n.store.Stage(summary.Shard, r)
-	h.stagingFailed.Store(err != nil)
-	h.staging.Add(-1)
 	if isFull(err) {
 		h.noRoomUntil.Store(int64(n.mono() + timeout.Memory))
 	}

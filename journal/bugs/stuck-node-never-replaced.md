@@ -8,9 +8,9 @@
 
 **Cause.** The balancer replaced only nodes that were silent.
 
-**Fix.** It also replaces one that, for `--replace-after`, is not ready, lacks replicas, and makes no progress: it lacks no fewer, and takes in no snapshot that it can store (`balancer/stuck.go`).
-The limits on how many are replaced at once hold for both kinds. A node that waits for a peer's word is left alone, and so are all during a restore.
+**Fix.** It also replaces one that lacks replicas, and has said for all of `--replace-after` that its own disk is stuck (`balancer/stuck.go`). The limits on how many are replaced at once hold for both kinds.
+A first fix took any node that was not ready and showed no progress, and [emptied sound ones](one-cut-link-empties-two-nodes.md).
 
-**Cost.** A node that stays behind for that long under load is replaced too, and is given a share again once it is ready ([later, if that recurs](full-node-replaced-again-and-again.md)). A report has one more field. A node on 1.0.0 lacks it, and so passes for stuck if it completes no snapshot in that time.
+**Cost.** A node whose disk is for that long too far behind to take writes is replaced too, and is given a share again once that ends ([later, if it recurs](full-node-replaced-again-and-again.md)). A report has one more field. A node on 1.0.0 lacks it, and so is replaced only if it is silent.
 
-**Test.** `TestNodeThatAnswersButNeverGetsReadyIsReplaced` in `internal/control/balancer`.
+**Test.** `TestNodeWhoseDiskStaysStuckIsReplaced` in `internal/control/balancer`.

@@ -23,8 +23,8 @@ type Report struct {
 	Waits []Wait `json:"waits,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.
 	Searching bool `json:"searching,omitempty"`
-	// Receiving is true while it takes in a snapshot, unless it could not store the last one.
-	Receiving bool `json:"receiving,omitempty"`
+	// DiskStuck is true while its own disk ends no sync, answers no read, or is too far behind for any write.
+	DiskStuck bool `json:"disk_stuck,omitempty"`
 	// NoRoom is true if its disk has lately been too full for a snapshot. It may be ready all the same.
 	NoRoom bool `json:"no_room,omitempty"`
 	// Slow is true while it leaves its shards to its peers.

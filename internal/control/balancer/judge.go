@@ -26,7 +26,7 @@ const (
 type judge struct {
 	cfg         Config
 	silentSince map[cluster.NodeID]time.Time
-	stalls      map[cluster.NodeID]stall
+	stuckSince  map[cluster.NodeID]time.Time
 	relapses    map[cluster.NodeID]relapse
 	pinnedSince map[pin]time.Time
 	loads       []average
@@ -200,7 +200,7 @@ func (j *judge) logReplacements(nodes []placement.Node, state *catalog.State) {
 		case silent && was(placement.Down):
 			j.cfg.Logger.Warn("replacing a node that stays silent", "dead", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)
 		case !silent && was(placement.Up):
-			j.cfg.Logger.Warn("replacing a node that does not get ready", "stuck", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)
+			j.cfg.Logger.Warn("replacing a node whose disk is stuck or full", "stuck", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)
 		}
 	}
 }

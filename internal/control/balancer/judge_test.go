@@ -104,13 +104,22 @@ func TestDeadNodeIsReplacedOnlyAfterTheSetTime(t *testing.T) {
 	require.InDelta(t, 24, w.holds(1), 2)
 }
 
-func TestNodeThatAnswersButNeverGetsReadyIsReplaced(t *testing.T) {
+// It may be catching up, or cut off from some owner.
+func TestNodeThatIsBehindOnASoundDiskKeepsItsReplicas(t *testing.T) {
 	w := newWorld(6)
-	for _, excused := range []cluster.Report{{Receiving: true}, {Waits: []cluster.Wait{{For: 2}}}} {
-		w.unready = map[cluster.NodeID]cluster.Report{1: excused}
-		require.Zero(t, w.run(time.Hour))
+	w.unready = map[cluster.NodeID]cluster.Report{1: {}}
+	require.Zero(t, w.run(time.Hour))
+	for range 10 {
+		w.unready[1] = cluster.Report{DiskStuck: true}
+		require.Zero(t, w.run(50*time.Second))
+		w.unready[1] = cluster.Report{}
+		require.Zero(t, w.run(5*time.Second))
 	}
-	w.unready[1] = cluster.Report{}
+}
+
+func TestNodeWhoseDiskStaysStuckIsReplaced(t *testing.T) {
+	w := newWorld(6)
+	w.unready = map[cluster.NodeID]cluster.Report{1: {DiskStuck: true}}
 	require.Zero(t, w.run(59*time.Second))
 	w.run(time.Minute)
 	require.Zero(t, w.holds(1))
@@ -121,7 +130,7 @@ func TestNodeThatAnswersButNeverGetsReadyIsReplaced(t *testing.T) {
 	require.InDelta(t, 24, w.holds(1), 2)
 
 	w = newWorld(3)
-	w.unready = map[cluster.NodeID]cluster.Report{1: {}}
+	w.unready = map[cluster.NodeID]cluster.Report{1: {DiskStuck: true}}
 	require.Zero(t, w.run(time.Hour), "no node can take its place")
 }
 
@@ -140,7 +149,7 @@ func (w *world) relapse(id cluster.NodeID, d time.Duration) (tries int) {
 		if holds && !held {
 			tries++
 		}
-		held, w.unready = holds, map[cluster.NodeID]cluster.Report{id: {Ready: !holds}}
+		held, w.unready = holds, map[cluster.NodeID]cluster.Report{id: {Ready: !holds, DiskStuck: holds}}
 	}
 	return tries
 }

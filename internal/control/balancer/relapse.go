@@ -25,10 +25,10 @@ type relapse struct {
 // noteReplaced is for a stuck node that is leaving.
 func (j *judge) noteReplaced(now time.Time, id cluster.NodeID) {
 	r, before := j.relapses[id]
-	if stall := j.stalls[id].since; before && !r.stall.Equal(stall) {
+	if stall := j.stuckSince[id]; before && !r.stall.Equal(stall) {
 		r.rest = min(4*max(r.rest, j.cfg.ReplaceAfter), maxRest*j.cfg.ReplaceAfter)
 	}
-	r.stall, r.stuckAt = j.stalls[id].since, now
+	r.stall, r.stuckAt = j.stuckSince[id], now
 	j.relapses[id] = r
 }
 

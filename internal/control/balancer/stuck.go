@@ -9,49 +9,39 @@ import (
 )
 
 // A node whose disk has stalled or is full still answers, but leaves its shards as short as a dead one does.
+// Only its own word counts. That it is not ready, or behind, may be a link's fault or a peer's, and emptying it would mend neither.
 
-// stall is a time in which a node has been neither catching up, nor ready and with room for what it lacks.
-type stall struct {
-	since time.Time
-	// lacks is the fewest replicas that it has lacked since.
-	lacks int
-}
-
-// stuckNodes returns those that have stalled for as long as a node may be silent.
+// stuckNodes returns those that have blamed their disks for as long as a node may be silent.
 func (j *judge) stuckNodes(now time.Time, seen *survey.Survey) (stuck []cluster.NodeID) {
-	lacking, stalls := lackingReplicas(seen), map[cluster.NodeID]stall{}
+	lacking, stuckSince := lackingReplicas(seen), map[cluster.NodeID]time.Time{}
 	for _, n := range seen.Map.Nodes {
 		report, answered := seen.Reports[n.ID]
-		was, stalled := j.stalls[n.ID]
-		overdue, lacks := stalled && now.Sub(was.since) >= j.cfg.ReplaceAfter, lacking[n.ID]
+		since, was := j.stuckSince[n.ID]
 		switch {
-		case report.Ready && !report.NoRoom, len(report.Waits) > 0, seen.Map.Fenced(seen.Now()):
-			// It works, or the cause is elsewhere.
-		case overdue:
-			// It lacks ever fewer as they move away, which is no progress.
-			stalls[n.ID] = was
+		case answered && !report.DiskStuck && !report.NoRoom:
+		case was && now.Sub(since) >= j.cfg.ReplaceAfter:
+			// It lacks nothing once its replicas have moved away, which is no cure.
+			stuckSince[n.ID] = since
 			if answered {
 				stuck = append(stuck, n.ID)
 			}
-		case report.Receiving, lacks == 0:
-		case stalled && (lacks >= was.lacks || !answered):
-			stalls[n.ID] = was
+		case !lacking[n.ID]:
+		case was:
+			stuckSince[n.ID] = since
 		case answered:
-			stalls[n.ID] = stall{since: now, lacks: lacks}
+			stuckSince[n.ID] = now
 		}
 	}
-	j.stalls = stalls
+	j.stuckSince = stuckSince
 	return stuck
 }
 
-// lackingReplicas counts, for each node, the shards whose owners have no replica there that counts, and should.
-func lackingReplicas(seen *survey.Survey) map[cluster.NodeID]int {
-	lacking := map[cluster.NodeID]int{}
+// lackingReplicas returns the nodes on which some shard's owner has no replica that counts, and should.
+func lackingReplicas(seen *survey.Survey) map[cluster.NodeID]bool {
+	lacking := map[cluster.NodeID]bool{}
 	for shard := range seen.Shards {
-		nodes := slices.Concat(seen.Missing(shard), seen.Arriving(shard))
-		slices.Sort(nodes)
-		for _, id := range slices.Compact(nodes) {
-			lacking[id]++
+		for _, id := range slices.Concat(seen.Missing(shard), seen.Arriving(shard)) {
+			lacking[id] = true
 		}
 	}
 	return lacking

@@ -37,6 +37,7 @@ func (c *Core) Report() cluster.Report {
 		report.Now, report.Ahead = c.now.Cluster, c.clock.Ahead()
 	}
 	report.Slow, report.Waits = c.Slow(), c.waits()
+	report.DiskStuck = c.syncs.stalled || c.standing.stuck.reason != nil
 	for _, l := range c.lanes {
 		report.Traffic.Duplicates += l.shards.Owners.Stats.Duplicates
 	}

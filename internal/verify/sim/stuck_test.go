@@ -28,6 +28,7 @@ func TestDiskThatAnswersNoReadsGivesUpItsShards(t *testing.T) {
 		s.appliesWithin(follower, 3*time.Second)
 		s.NotEqual(owner, s.owner(0))
 		s.ErrorContains(owner.process.core.Ready(), "reads")
+		s.True(owner.process.core.Report().DiskStuck)
 
 		s.runFor(10*time.Second + 2*timeout.Memory)
 		s.NoError(owner.process.core.Ready())
@@ -77,7 +78,24 @@ func TestNodeWhoseCheckpointHangsGivesUpItsShards(t *testing.T) {
 		}
 		s.NotEqual(owner, s.owner(0))
 		s.ErrorContains(owner.process.core.Ready(), "takes no writes")
+		s.True(owner.process.core.Report().DiskStuck)
 		owner.workDelay = 0
 		s.runFor(30 * time.Second)
+	})
+}
+
+// The balancer goes by this.
+func TestOnlyANodeWhoseDiskHasStalledBlamesIt(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, stalled, cutOff := s.cast()
+		stalled.stall(10 * time.Second)
+		s.apply(owner)
+		s.isolate(cutOff, 8*time.Second)
+		s.runFor(6 * time.Second)
+		s.True(stalled.process.core.Report().DiskStuck)
+		s.False(cutOff.process.core.Report().DiskStuck)
+		s.False(owner.process.core.Report().DiskStuck)
+		s.runFor(10 * time.Second)
+		s.False(stalled.process.core.Report().DiskStuck)
 	})
 }
