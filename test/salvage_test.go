@@ -233,7 +233,9 @@ func TestRecoveryDoesNotWaitForASurvivorWhoseLogCountsAsCut(t *testing.T) {
 		require.NoError(t, node.Restart())
 	}
 	c.awaitAnswering(n1)
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	recovery := begin(t, nil, "shard", "recover", "--accept-loss", c.addr())
+	recovery.says("all shards serve")
+	recovery.succeeds()
 	require.Equal(t, original.Results, c.settle(n2, outcomePath(w), nil).Results)
 	require.NoError(t, c.WaitReady(t.Context()))
 }
