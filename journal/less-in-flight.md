@@ -4,6 +4,8 @@ Short of room, [the sweep](load.md) missed a limit in a third of its runs. We th
 We could have clients keep less in flight, have nodes read in a better order, or send hub servers round a node that is behind. We built the first, and found that it cures
 one cause of five. Four small changes beside it let the same simulated machines carry 19% more. **At that higher load the sweep misses about as often as before:** 39 of 200 seeds, against 44.
 
+Since 1.0.0 the window is [each link's own](bugs/slow-node-fills-the-window.md), and [a time-out](bugs/overload-leaves-requests-unanswered.md) has replaced the shorter turns.
+
 ## Five causes
 
 A seed now tells the way of its worst write (`TestSweep -seed N`). We should have had that from the start. Eighteen such stories, and a count of pings, showed these:

@@ -1,13 +1,17 @@
 # overload-loses-goodput
 
-**State.** Open.
+**State.** Open, in part.
 
 **Found by** audits on real machines, before 1.0.0.
 
-**How it showed.** With clients that resend on a timer, in a long overload, on starved nodes, or after a fault at 90% of capacity, goodput dips to between 52 and 79% of capacity, and writes wait longer than they should.
+**How it showed.** With clients that resend on a timer, in a long overload, on starved nodes, or after a fault at 90% of capacity, goodput dipped to between 52 and 79% of capacity, and writes waited longer than they should.
 
-**Cause.** Several.
+**Cause.** Several. After a fault, [one node's backlog held up the others](slow-node-fills-the-window.md). As an overload began, [pings](pings-swamp-a-slow-node.md) took much of the port.
+In a long one, nodes serve connections in turn, so a client that happens to have more writes than others falls behind them. What crude clients and starved nodes lose was not looked into.
 
-**Fix.** None has been tried since 1.0.0. [The journal on load](../load.md#what-is-still-missed) has what was tried before.
+**Fix.** With the first two mended, a crash or a refill at 90% keeps its limits, at 88 and 83%, and 10 s at 300% keeps 84% of goodput. [The simulator's page](../../docs/contributors/simulator.md#what-is-missed) has what is left:
+63% with 900 hub servers, which was 55%, and 50 to 63% with crude clients, as before. [Other throttles](sweep-misses-limits.md) were tried.
+
+One scenario has begun to miss. After an outage of 15 s on nine nodes, the backlog took 7.7 to 8.8 s in eight draws, and takes 8.4 to 10.5 s since hub servers [wait 8 s for their second connections](outage-recovery-too-slow.md). Most of their writes are forwarded meanwhile.
 
 **Test.** `test/known/overload-loses-goodput`, which is expected to fail.

@@ -6,8 +6,28 @@
 
 **How it showed.** 485 of 2,025 seeds missed some limit on waits or goodput, 50 of them with room. None gave a wrong answer. [The simulator's page](../../docs/contributors/simulator.md#what-is-missed) has each kind.
 
-**Cause.** Several.
+**Cause.** Several. Of 200 seeds, 42 still miss, and 24 of those have two faults at once. These are the causes of the misses with room, as far as they were read:
 
-**Fix.** None has been tried since 1.0.0. [The journal on load](../load.md#what-is-still-missed) has what was tried before.
+| Miss | Cause |
+|---|---|
+| A throttled node keeps its shards, and p99 is high beside it (162, 196, 434) | A node is judged by its rounds. Probably admission keeps those short, while the wait in its sockets is no part of its pace. |
+| p99 beside a slow node that has given its shards away (723) | It takes seconds to refuse its backlog, and its scanners shake hands elsewhere meanwhile. |
+| A zone dies and the links are slow too (49, 168, 1834) | A scanner takes 0.8 s to leave its dead node, and its write then waits up to 1 s at the next. |
+| A crash at 60% with 2,000 shards (1192) | 667 elections compete with the load for the processors. |
+| Normal again, by a few milliseconds | Probably a checkpoint, which falls into the span that is measured at the end, and never into the calm one. |
+
+**Fix.** Two causes were found and fixed: [one node's backlog held up the others](slow-node-fills-the-window.md), and [pings swamped a slow node](pings-swamp-a-slow-node.md).
+In those 200 seeds, misses of goodput fell from 29 to 15. Seed 723's p99 fell from 1.8 s to 0.19 s, of 0.16. **The number of misses with room did not fall.** Nothing was tried for the causes in the table.
+
+These did not help, on 28 runs of single faults or on the 900 hub servers:
+
+| Tried | Result |
+|---|---|
+| A throttle grows only by answers to what was sent since the last notice | 1% more goodput, but some clients fall behind the others |
+| A notice leaves one more than half; or halves the bound, and not what is out | No difference |
+| A throttle goes down to 1, or only to 4 | Less goodput; or a request lies unread for 11 s |
+| Scanners are throttled too | In a long overload one waits 32 s, where others wait 20 |
+
+[The journal on load](../load.md#what-is-still-missed) has what was tried before.
 
 **Test.** `test/known/sweep-misses-limits`, which is expected to fail.
