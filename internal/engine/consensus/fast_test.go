@@ -389,3 +389,21 @@ func TestMessagesHeldForTheDiskAreBoundedAndKept(t *testing.T) {
 	first.sync(len(first.unsynced))
 	require.Len(t, r.flying, 1+maxHeld, "the acknowledgement, and the answers to the heartbeats")
 }
+
+// The sync may end, and the acknowledgement be answered, before the replica is next advanced.
+func TestMessageAfterTheSyncIsNotLostBehindThoseHeld(t *testing.T) {
+	r, leader, first, _ := calmRig(t)
+	require.NoError(t, leader.propose(1))
+	r.deliver(r.flying[0])
+	first.fallBack()
+	message := wire.RaftMessage{Type: pb.MsgHeartbeat, From: uint64(leader.id), To: uint64(first.id), Term: leader.raft.Term()}
+	for range r.limits.Of(limit.HeldMessages) {
+		r.deliver(message)
+	}
+	first.durable, first.unsynced = first.unsynced[len(first.unsynced)-1], nil
+	first.env.Synced(first.durable.end, func(_ uint32, ack *wire.RaftMessage) { first.acknowledge(ack) }, func(uint32) {})
+
+	message.Type = pb.MsgTimeoutNow
+	r.deliver(message)
+	require.Equal(t, leader.raft.Term()+1, first.raft.Term(), "it was told to take over")
+}

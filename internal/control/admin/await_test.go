@@ -1,0 +1,24 @@
+package admin_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/control/admin"
+)
+
+func TestReadyNodesAreNotEnoughWhileAShardHasNoOwner(t *testing.T) {
+	const shards = 3
+	var owned atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(admin.Status{Nodes: 3, NodesReady: 3, Shards: shards, ShardsOwned: int(owned.Add(1))})
+	}))
+	defer node.Close()
+	require.NoError(t, (&admin.Client{Addr: node.URL}).AwaitReady(t.Context()))
+	require.EqualValues(t, shards, owned.Load())
+}
