@@ -37,7 +37,7 @@ func newRig(t *testing.T, shards int, memory int) *rig {
 	r := &rig{Assertions: require.New(t), now: clock.Now{Mono: time.Minute, Cluster: epoch}, open: make([][]*call.Call, shards)}
 	table := new(limit.Table)
 	table.Set(limit.CallMemory, memory)
-	r.Queue = New(&r.now, table)
+	r.Queue = New(&r.now, 15*time.Minute, table)
 	r.allowance = r.NewAllowance()
 	for id := range uint32(shards) {
 		r.shards = append(r.shards, &Shard{ID: id})
@@ -359,6 +359,25 @@ func TestALookUpOfAnOldIDGoesAheadOfNoWrite(t *testing.T) {
 		r.round(time.Millisecond)
 	}
 	r.Equal([]*call.Call{waiting, lookUp}, r.order[1:])
+}
+
+// After a long outage such writes get no final answer for minutes, and keep coming.
+func TestWritesPastTheirWindowShutOutNoNewOne(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	r.limits.table.Set(limit.OwnerCalls, 2)
+	flood := func(d time.Duration) {
+		for range d / (10 * time.Millisecond) {
+			for r.waiting < 20 {
+				r.offer(0, write(epoch-uint64(time.Hour.Microseconds())))
+			}
+			r.finishAll()
+			r.round(10 * time.Millisecond)
+		}
+	}
+	flood(time.Second)
+	fresh := r.offer(0, write(r.now.Cluster))
+	flood(timeout.Call)
+	r.True(slices.Contains(r.order, fresh))
 }
 
 // An outbox that was offline sends such a write, or its cancel.

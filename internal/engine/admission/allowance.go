@@ -81,7 +81,8 @@ func hasRoom(room call.Charge) bool { return room.Work > 0 && room.Bytes > 0 }
 // rank returns the time from which a request counts as having waited.
 func (q *Queue) rank(c *call.Call) (_ uint64, hasSeq bool) {
 	// A look-up is a read. Its seq may be a day old, and says nothing of how long it has waited.
-	if brief := c.Brief(); brief.Seq != 0 && brief.Kind != call.Other {
+	// So is a write that is too old to apply. After an outage it may be sent for minutes, with no final answer.
+	if brief := c.Brief(); brief.Seq != 0 && brief.Kind != call.Other && !q.isTooOld(brief.Seq) {
 		return min(brief.Seq, q.now.Cluster), true
 	}
 	// A read has no seq to keep its place by, so it must get in at its first attempt. A delivery
@@ -91,4 +92,9 @@ func (q *Queue) rank(c *call.Call) (_ uint64, hasSeq bool) {
 		return min(q.now.Cluster, q.oldestWrite+uint64(timeout.InProgress.Microseconds())), false
 	}
 	return q.now.Cluster, false
+}
+
+// isTooOld allows for more than the window's grace.
+func (q *Queue) isTooOld(seq uint64) bool {
+	return seq < q.now.Cluster && q.now.Cluster-seq > uint64((q.window+q.window/10).Microseconds())
 }

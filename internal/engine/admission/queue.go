@@ -26,6 +26,8 @@ const hotShards = 4
 // Queue is a node's admission queue. Only an Allowance may be used while a round's goroutines run.
 type Queue struct {
 	now *clock.Now
+	// window is how long an id lasts.
+	window time.Duration
 	// capacity bounds the work that the node holds, and maxBytes the memory of that in progress.
 	capacity, maxBytes int
 	// elsewhere is the work that is in progress or parked, as of the round's start.
@@ -59,9 +61,9 @@ type Queue struct {
 }
 
 // New returns an empty queue.
-func New(now *clock.Now, table *limit.Table) *Queue {
+func New(now *clock.Now, window time.Duration, table *limit.Table) *Queue {
 	memory := table.Of(limit.CallMemory)
-	return &Queue{now: now, capacity: call.Capacity(int64(memory)), maxBytes: memory / 2, limits: limits{table: table}}
+	return &Queue{now: now, window: window, capacity: call.Capacity(int64(memory)), maxBytes: memory / 2, limits: limits{table: table}}
 }
 
 // Capacity returns how much work fits into the memory for calls.
