@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/revocation"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/origin"
@@ -31,7 +32,7 @@ func (n *Node) openRevocations() *revocation.Spreader {
 			return slices.DeleteFunc(slices.Clone(n.catalog.Map().Nodes), isSelf)
 		},
 		Client: &http.Client{Transport: n.config.Credentials.Transport(&http.Transport{
-			TLSHandshakeTimeout: 2 * time.Second,
+			TLSHandshakeTimeout: timeout.Handshake,
 			IdleConnTimeout:     30 * time.Second,
 		})},
 	}
@@ -44,7 +45,7 @@ func (n *Node) Revocations() *revocation.Spreader { return n.revocations }
 func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Server {
 	server := &http.Server{
 		Handler:           origin.NoPages(mux),
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: timeout.Handshake,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          handshake.ErrorLog(n.config.Logger),
 	}

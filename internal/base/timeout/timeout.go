@@ -118,6 +118,9 @@ const (
 	// Dial bounds each step of making a link: connecting, and shaking hands. It is
 	// also as rarely as TCP may ask a full receiver for room before the link is made anew.
 	Dial = 2 * time.Second
+	// Handshake takes Dial's place once that has proved too short. When many nodes start on few processors, all their
+	// handshakes are late together, and each that is given up has cost its work, and is begun again.
+	Handshake = 10 * time.Second
 	// Redials begin MinRedial apart, as a refused dial is the news of a crash. They
 	// end MaxRedial apart, which is how long a healed cut may go unnoticed.
 	MinRedial, MaxRedial = 20 * time.Millisecond, 250 * time.Millisecond

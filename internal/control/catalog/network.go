@@ -22,6 +22,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog/member"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 )
@@ -70,7 +71,7 @@ type network struct {
 func newNetwork(credentials *pki.Credentials) *network {
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
-		TLSHandshakeTimeout: callTimeout,
+		TLSHandshakeTimeout: timeout.Handshake, // One that outlasts its call serves the next.
 		MaxIdleConnsPerHost: 2,
 		IdleConnTimeout:     30 * time.Second,
 	}

@@ -14,8 +14,11 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-// dial opens a connection to a node and shakes hands on it.
-func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, idle time.Duration) (*idleConn, error) {
+// errSlowHandshake means that the node's machine took the connection, and the handshake then ran out of time.
+var errSlowHandshake = errors.New("it took too long")
+
+// dial opens a connection to a node, and shakes hands on it for as long as its patience lasts.
+func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, patience, idle time.Duration) (*idleConn, error) {
 	address, known := l.config.Address(to)
 	if !known {
 		return nil, fmt.Errorf("node %d has no known address", to)
@@ -28,12 +31,12 @@ func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, idle t
 		conn = tls.Client(conn, l.tlsFor(address))
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, timeout.Dial)
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSlowHandshake)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { abort(conn) })
 	in, err := l.greet(conn, address, path, to)
 	if !stop() {
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if secure, ok := conn.(*tls.Conn); ok && err == nil {
 		err = l.config.Vouch(to, secure.ConnectionState())

@@ -11,10 +11,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 func TestHandshakeSaysWhatIsWrong(t *testing.T) {
@@ -111,7 +113,7 @@ func TestDialsFromLocalIP(t *testing.T) {
 func TestBadPacketBreaksItsLink(t *testing.T) {
 	var w network
 	a, b := w.start(t, 1), w.start(t, 2)
-	conn, err := a.dial(context.Background(), 2, packetsPath, patience)
+	conn, err := a.dial(context.Background(), 2, packetsPath, timeout.Dial, patience)
 	require.NoError(t, err)
 	defer conn.Close()
 	frame := framed([]byte("collected $40"))
@@ -121,4 +123,21 @@ func TestBadPacketBreaksItsLink(t *testing.T) {
 	_, err = conn.Read(make([]byte, 1))
 	require.Error(t, err)
 	require.Equal(t, Stats{BadPackets: 1}, b.Stats())
+}
+
+// So do all nodes when many start together on few processors. Each try that is given up adds to their work.
+func TestNodeThatIsAlwaysSlowToShakeHandsIsReached(t *testing.T) {
+	t.Parallel()
+	var w network
+	a, b := w.start(t, 1), w.start(t, 2, func(n *node) {
+		prompt := n.server.Config.Handler
+		n.server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			select {
+			case <-time.After(timeout.Dial + timeout.Dial/10):
+				prompt.ServeHTTP(w, r)
+			case <-r.Context().Done():
+			}
+		})
+	})
+	connect(t, a, b)
 }

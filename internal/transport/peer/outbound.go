@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -39,6 +40,8 @@ type outbound struct {
 	complained time.Time
 	firstDial  time.Time
 	reached    bool
+	// slow means that a handshake has run out of time since the last link.
+	slow bool
 }
 
 func (o *outbound) enqueue(packet []byte) {
@@ -107,7 +110,7 @@ func (o *outbound) run() {
 		if err != nil {
 			o.failed(err)
 		} else {
-			o.reached = true
+			o.reached, o.slow = true, false
 			o.setSuspect(o.serve(k) != errGoodbye)
 			if time.Since(began) > timeout.MaxRedial {
 				failures = 0
@@ -129,7 +132,11 @@ func (o *outbound) open() (*link, error) {
 	}
 
 	trust := l.trust()
-	conn, err := l.dial(l.ctx, o.node, packetsPath, timeout.Stuck)
+	patience := timeout.Dial
+	if o.slow {
+		patience = timeout.Handshake
+	}
+	conn, err := l.dial(l.ctx, o.node, packetsPath, patience, timeout.Stuck)
 	if err != nil {
 		return nil, err
 	}
@@ -163,6 +170,7 @@ func (o *outbound) wanted() bool {
 // failed acts on a dial's error.
 func (o *outbound) failed(err error) {
 	l := o.links
+	o.slow = o.slow || errors.Is(err, errSlowHandshake)
 	if refused(err) && o.setSuspect(false) && l.ctx.Err() == nil {
 		l.config.Handler.Gone(o.node)
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // maxStreams bounds the streams that a node serves at once.
@@ -19,7 +20,7 @@ func (l *Links) OpenStream(ctx context.Context, to cluster.NodeID) (net.Conn, er
 	if l.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	conn, err := l.dial(ctx, to, streamPath, l.streamIdle)
+	conn, err := l.dial(ctx, to, streamPath, timeout.Dial, l.streamIdle)
 	if err != nil {
 		return nil, err
 	}
