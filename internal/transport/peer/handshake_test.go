@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,4 +141,40 @@ func TestNodeThatIsAlwaysSlowToShakeHandsIsReached(t *testing.T) {
 		})
 	})
 	connect(t, a, b)
+}
+
+func TestLateHandshakesTakeTurnsAndHoldUpNoNodeThatDials(t *testing.T) {
+	t.Parallel()
+	var w network
+	a := w.start(t, 1)
+	defer a.stop()
+	var tries [maxSlowDials + 4]atomic.Int64
+	var deaf []*node
+	var begun, ended atomic.Int64
+	for i := range tries {
+		deaf = append(deaf, w.start(t, cluster.NodeID(2+i), func(n *node) {
+			n.server.Config.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				tries[i].Add(1)
+				begun.Add(1)
+				<-r.Context().Done()
+				ended.Add(1)
+			})
+		}))
+	}
+	eventually(t, func() bool {
+		for _, n := range deaf {
+			a.Send(n.config.Self, []byte("hello"))
+		}
+		return ended.Load() >= int64(len(deaf)) && begun.Load() >= int64(len(deaf)+maxSlowDials)
+	})
+	time.Sleep(timeout.MaxRedial) // More would begin by then.
+	require.EqualValues(t, len(deaf)+maxSlowDials, begun.Load())
+
+	for i, n := range deaf {
+		if tries[i].Load() == 1 {
+			connect(t, n, a)
+			connect(t, a, n)
+			require.EqualValues(t, 1, tries[i].Load())
+		}
+	}
 }

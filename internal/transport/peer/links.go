@@ -71,13 +71,14 @@ type Links struct {
 	unusedAfter time.Duration
 	streamIdle  time.Duration
 
-	ctx      context.Context // ends at Close
-	cancel   context.CancelFunc
-	running  sync.WaitGroup
-	streams  chan struct{} // a slot for each incoming stream
-	tickets  atomic.Uint64 // numbers the links
-	warnings *rate.Limiter
-	counters counters
+	ctx       context.Context // ends at Close
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+	streams   chan struct{} // a slot for each incoming stream
+	slowDials chan struct{} // a slot for each dial that follows a late handshake
+	tickets   atomic.Uint64 // numbers the links
+	warnings  *rate.Limiter
+	counters  counters
 
 	mu struct {
 		sync.Mutex
@@ -99,6 +100,7 @@ func New(config Config) *Links {
 		unusedAfter: time.Minute,
 		streamIdle:  timeout.Stuck,
 		streams:     make(chan struct{}, maxStreams),
+		slowDials:   make(chan struct{}, maxSlowDials),
 		warnings:    rate.NewLimiter(rate.Every(5*time.Second), 10),
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())

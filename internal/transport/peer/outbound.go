@@ -16,6 +16,8 @@ const (
 	complaintGap = time.Minute
 	// startGrace is how long a node that was never reached may be taken to be starting.
 	startGrace = 10 * time.Second
+	// maxSlowDials is how many nodes are dialed at once whose last handshake ran out of time.
+	maxSlowDials = 4
 )
 
 // outbound sends to one node. It has a goroutine only while it is in use.
@@ -40,7 +42,7 @@ type outbound struct {
 	complained time.Time
 	firstDial  time.Time
 	reached    bool
-	// slow means that a handshake has run out of time since the last link.
+	// slow means that the last dial's handshake ran out of time.
 	slow bool
 }
 
@@ -122,20 +124,25 @@ func (o *outbound) run() {
 
 // open returns the link that the node has dialed, or else dials one.
 func (o *outbound) open() (*link, error) {
-	l := o.links
-	o.mu.Lock()
-	k := o.mu.offered
-	o.mu.offered = nil
-	o.mu.Unlock()
-	if k != nil && k.ctx.Err() == nil {
+	l, patience := o.links, timeout.Dial
+	k := o.takeOffer()
+	// Handshakes that were late take turns, so that they end however many there are.
+	for k == nil && o.slow && patience == timeout.Dial {
+		select {
+		case l.slowDials <- struct{}{}:
+			defer func() { <-l.slowDials }()
+			patience = timeout.Handshake
+		case <-o.wake:
+		case <-l.ctx.Done():
+			return nil, l.ctx.Err()
+		}
+		k = o.takeOffer()
+	}
+	if k != nil {
 		return k, nil
 	}
 
 	trust := l.trust()
-	patience := timeout.Dial
-	if o.slow {
-		patience = timeout.Handshake
-	}
 	conn, err := l.dial(l.ctx, o.node, packetsPath, patience, timeout.Stuck)
 	if err != nil {
 		return nil, err
@@ -144,6 +151,17 @@ func (o *outbound) open() (*link, error) {
 	k = l.newLink(trust, o.node, conn, true)
 	l.spawn(func() { l.receive(k) })
 	return k, nil
+}
+
+// takeOffer returns the link that the node has dialed, if that still works.
+func (o *outbound) takeOffer() *link {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	k := o.mu.offered
+	if o.mu.offered = nil; k == nil || k.ctx.Err() != nil {
+		return nil
+	}
+	return k
 }
 
 // redialGap is the time from the start of one dial to the next. The first two
@@ -170,7 +188,7 @@ func (o *outbound) wanted() bool {
 // failed acts on a dial's error.
 func (o *outbound) failed(err error) {
 	l := o.links
-	o.slow = o.slow || errors.Is(err, errSlowHandshake)
+	o.slow = errors.Is(err, errSlowHandshake)
 	if refused(err) && o.setSuspect(false) && l.ctx.Err() == nil {
 		l.config.Handler.Gone(o.node)
 	}
