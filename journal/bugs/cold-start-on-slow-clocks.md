@@ -1,6 +1,6 @@
 # cold-start-on-slow-clocks
 
-**State.** Fixed.
+**State.** Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
 
 **Found by** an independent test of clocks, after 1.0.0.
 

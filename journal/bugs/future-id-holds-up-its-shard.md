@@ -1,0 +1,30 @@
+# future-id-holds-up-its-shard
+
+**State.** Open. With ids as they are, each way out gives a wrong answer or a wrong order in place of the wait.
+
+**Found by** the fix of [a start on slow clocks](cold-start-on-slow-clocks.md), of which this is what is left.
+
+**How it showed.** Cluster time steps back after a write has got its id. An outbox sends nothing more to that shard until the id's time has come. The Go library refuses its later writes to the shard with `ErrClockAhead`. Other shards and other clients go on.
+
+**Cause.** A copy of the write may still be on its way, or saved, and applies if it comes at its time. Only a cancel could shut it out, and an owner refuses that too.
+
+**What was tried.** We let owners settle such a cancel, in a model that visits every state of one shard and three writes. We also gave the model a restore, which loses the log and sets a fence above every id that the shard's time allowed.
+
+| | States | Result |
+|---|--:|---|
+| Future cancels | 4,046,910 | Every promise holds. |
+| Restores | 5,741,552 | Every promise holds. |
+| Both | | A future id is answered `NOT_APPLIED`. A restore loses that. The id is above the fence, and applies when its time comes. |
+
+The model is only the shortest way to see it. A restore or a forced recovery can't know which refusals it has lost, so its fence must be above every id that *could* have had one, and nothing applies until the time has passed the fence.
+So if owners settle ids that are up to a day ahead, every restore serves a day late, or else overturns a refusal. For an outbox, which would have sent the write again under a new id, that doubles it.
+That holds wherever the refusal is kept: in a completion record, a bounded list or the record's head. It holds as well for applying such a write at once.
+
+A completion record would also be a weapon. It supersedes all of its identity's ids until its time. It stays in the owner's memory for as long, and after a change of owner it sends every client's first attempt to the disk (`once.Recent`).
+
+A client can't do it alone either. An outbox that took a new id would double the write if the old copy came. The Java, Python and TypeScript libraries do let a *direct* write go past a future id, which risks only their order.
+We did not give up that promise in Go, where the later write fails at once, and its program can choose to make a new `Client`.
+
+What could work is a new protocol, in which each attempt is good only for one term of its shard, so that a cancel needs no record. That has not been tried.
+
+**Test.** `go/time-steps-back` in `clients/conformance`, which is expected to fail. `outbox-time-steps-back` shows that only the one shard waits.

@@ -1,0 +1,21 @@
+# minority-waits-after-an-outage
+
+**State.** Open. It is in 1.0.0 too.
+
+**Found by** reading the documents against the brief.
+
+**How it showed.** All five nodes are killed, and two start again. They are the majority of a shard, and answer `NOT_SERVING` until a third is back. No answer is wrong.
+
+**Cause.** A node that starts takes the time from one that has kept it, or from the wall clocks of over half of all nodes. Two of five have neither, and can't tell how long the outage was.
+
+**Fix.** None is built. The two have only these to go by:
+
+| Source | What it breaks |
+|---|---|
+| Their wall clocks | If both are fast, a minority puts its shard's time ahead for good, and every node must follow that log. Two nodes on one machine, or with one time server, are fast together. |
+| The time in their logs | It is behind by the outage. They would serve records past their deadlines and apply ids past their window, while the other three may be running, cut off, with the right time. Every client that kept the time would get `CLOCK_AHEAD`. |
+| Their wall clocks, once a client's id bears them out | Perhaps nothing: it [ends the wait after a pause](long-pause-stops-a-minority.md). It would not help reads, or clients that must ask the time. It has not been tried. |
+
+After a loss of power the gain would be smaller than it seems: a replica whose machine has rebooted [waits for all of its shard's other replicas](../../docs/operators/operations.md#after-a-reboot) anyway.
+
+**Test.** `test/known/minority-waits-after-an-outage`, which is expected to fail.
