@@ -1,0 +1,19 @@
+# starved-nodes-start-slowly
+
+**State.** Open, as part of [the slow recovery from an outage](outage-recovery-too-slow.md). We saw a slow start, and no start that did not end.
+
+**Found by** [an audit on a starved machine](../runs/audits.md#findings), before 1.0.0: a node was not ready 90 s after all had been killed.
+
+**How it showed.** We gave that drill's three nodes one core between them, beside twelve busy loops, and the load another:
+
+    waybill drill --seed 50313 --duration 40s --faults kill-all --rate 1000 --shards 2000 --clients 500 --secure --node-cpus 30 --load-cpus 31
+
+All were ready 54 s after the kill with 1.0.0. They took 57 s before [the fix for handshakes](nodes-collapse-in-handshakes.md), and 62 s after, in one run each.
+With no busy loops, and the load on the same core, five kills took 7 to 11 s each. Writes then waited up to 19 s, and no answer was wrong.
+
+**Cause.** Want of processors, as far as we saw. A process needed 6 to 9 s to open its data, and then had 2,000 shards to take up and 500 clients to greet.
+Pauses of over 2 s also made each node [lose the time](../wrong-clocks.md), for 20 to 37 s. But 1.0.0 has no such rule, and was hardly faster.
+
+**Fix.** None. We did not profile it.
+
+**Test.** `test/known/outage-recovery-too-slow` has a recovery that is short of processors, and is expected to fail.
