@@ -14,40 +14,25 @@ type delivery struct {
 	*Outbox
 	number uint64
 	entry  entry
-	// patience is how long a look-up may take.
+	// seat is places, bench or nil.
+	seat seats
+	// patience is how long a look-up may take in a place.
 	patience time.Duration
 }
 
-// noID is the error of a write that could not be given an id. It can give up its place, as nothing of it is under way.
-type noID struct{ error }
-
-// deliver returns true once the write's result is on disk. It returns false if the outbox is closed, or after
-// a pause if the write got no id. It calls stepAside if the write must wait for cluster time to catch up, which can take days.
-func (o *Outbox) deliver(t turn, stepAside func()) bool {
-	d := &delivery{Outbox: o, number: t.number, patience: firstPatience}
-	if t.failures > 0 {
-		d.patience = maxPause
-	}
-	var stuck error
+// deliver returns true once the write's result is on disk, or false if the outbox is closed.
+// Its caller has taken a place for it.
+func (o *Outbox) deliver(number uint64) bool {
+	d := &delivery{Outbox: o, number: number, seat: o.places, patience: firstPatience}
+	defer d.leave()
 	obtainAnswer := func() error {
 		err := d.obtainAnswer()
-		if failure, ok := err.(noID); ok {
-			stuck = failure.error
-			return nil
-		}
 		if errors.Is(err, client.ErrClockAhead) {
-			stepAside()
+			d.leave() // Cluster time may take days to catch up.
 		}
 		return err
 	}
-	if !o.persist(d.load) || !o.persist(obtainAnswer) {
-		return false
-	}
-	if stuck != nil {
-		o.pause(stuck, t.failures)
-		return false
-	}
-	if !o.persist(d.saveAnswer) {
+	if !o.persist(d.load) || !o.persist(obtainAnswer) || !o.persist(d.saveAnswer) {
 		return false
 	}
 	o.announceResult()
@@ -75,7 +60,6 @@ func (d *delivery) obtainAnswer() error {
 		}
 		// Only a lost future of this file can have used the write's identity since.
 		if answer.Cause == api.Cause_SUPERSEDED && d.entry.Identity != "" {
-			d.patience = maxPause
 			later, err := d.recall(d.entry.Write.ID)
 			if err != nil {
 				return err
@@ -99,8 +83,8 @@ func (d *delivery) obtainAnswer() error {
 func (d *delivery) takeID() (err error) {
 	numbered := d.entry
 	numbered.Identity = cmp.Or(numbered.Identity, newIdentity(d.config.Client.Name))
-	if numbered.Write.ID, err = d.chooseID(numbered.Identity); err != nil {
-		return noID{err}
+	if numbered.Write.ID, err = d.chooseIDInPlace(numbered.Identity); err != nil {
+		return err
 	}
 	if err := d.file.update(d.number, numbered); err != nil {
 		return err

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"time"
@@ -86,9 +85,7 @@ func (d *delivery) recall(id client.ID) (client.ID, error) {
 }
 
 func (d *delivery) lookUp(id client.ID) (*api.Answer, error) {
-	ctx, cancel := context.WithTimeout(d.life, d.patience)
-	defer cancel()
-	answer, err := answerOf(d.client.Outcome(ctx, id))
+	answer, err := d.awaitOutcome(id)
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && refusal.Cause == api.Cause_STILL_OPEN {
 		return api.Refusal(refusal.Cause, refusal.Reason), nil
 	}

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,9 +142,11 @@ func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
 func TestDeadShardsHoldUpNoOthers(t *testing.T) {
 	t.Parallel()
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
-	config.MaxInFlight = 2
-	live := api.ShardOf("parcel", 8)
-	config.Client.Tap = tap{request: func(r *api.Request) bool { return r.GetOutcome() == nil || api.ShardOf(r.Key(), 8) == live }}
+	config.MaxInFlight, config.Client.MaxInFlight = 2, 4 // The bench is too short for all.
+	live, mended := api.ShardOf("parcel", 8), new(atomic.Bool)
+	config.Client.Tap = tap{request: func(r *api.Request) bool {
+		return r.GetOutcome() == nil || api.ShardOf(r.Key(), 8) == live || mended.Load()
+	}}
 	box := open(t, config)
 	for i, dead := 0, map[uint32]bool{}; len(dead) < 3; i++ {
 		if key := fmt.Sprint("dead/", i); api.ShardOf(key, 8) != live {
@@ -151,5 +154,44 @@ func TestDeadShardsHoldUpNoOthers(t *testing.T) {
 			collect(t, box, key)
 		}
 	}
+	last := collect(t, box, "parcel")
+	requireTotal(t, box, last, 4000)
+	requireNoTrouble(t, box)
+	mended.Store(true)
+	for number := range last {
+		requireTotal(t, box, number+1, 4000)
+	}
+}
+
+func TestALookUpWithNoAnswerIsNoTroubleAndGetsNoPause(t *testing.T) {
+	t.Parallel()
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	var away atomic.Bool
+	var asked sync.Map
+	config.Client.Tap = tap{request: func(r *api.Request) bool {
+		if r.GetOutcome() == nil || !away.Load() {
+			return true
+		}
+		asked.Store(r.GetOutcome().Seq, true)
+		return false
+	}}
+	box := open(t, config)
 	requireTotal(t, box, collect(t, box, "parcel"), 4000)
+	away.Store(true)
+	second := collect(t, box, "parcel")
+	time.Sleep(4 * time.Second)
+	requireNoTrouble(t, box)
+	away.Store(false)
+	requireTotal(t, box, second, 8000)
+	seqs := 0
+	for range asked.Range {
+		seqs++
+	}
+	require.LessOrEqual(t, seqs, 1, "the look-up was given up, and begun again")
+}
+
+func requireNoTrouble(t *testing.T, box *outbox.Outbox) {
+	status, err := box.Status()
+	require.NoError(t, err)
+	require.NoError(t, status.Trouble)
 }

@@ -48,7 +48,8 @@ type Outbox struct {
 	stop    context.CancelFunc
 	sending sync.WaitGroup
 	// queued holds a token while the file may have writes that the sender has not seen.
-	queued chan struct{}
+	queued        chan struct{}
+	places, bench seats
 	// reach is what is left of firstReach, in microseconds.
 	reach atomic.Uint64
 
@@ -81,6 +82,8 @@ func Open(config Config) (*Outbox, error) {
 		return nil, errors.Join(err, file.close())
 	}
 	o := &Outbox{config: config, file: file, client: c, queued: make(chan struct{}, 1), settled: make(chan struct{})}
+	// The bench leaves half of what the client may have in flight to others.
+	o.places, o.bench = make(seats, config.MaxInFlight), make(seats, max(cmp.Or(config.Client.MaxInFlight, 256)/2, 1))
 	o.reach.Store(uint64(firstReach.Microseconds()))
 	o.life, o.stop = context.WithCancel(context.Background())
 	o.sending.Go(o.send)

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -15,9 +14,6 @@ const (
 	maxPause   = 30 * time.Second
 )
 
-// firstPatience is how long a write keeps its place for a shard that does not answer. A failover is over sooner.
-const firstPatience = 2 * time.Second
-
 // send delivers the first write of each shard, and so on, until the outbox is closed.
 func (o *Outbox) send() {
 	c := o.client
@@ -25,33 +21,29 @@ func (o *Outbox) send() {
 		return
 	}
 
-	lanes := newLanes(o.config.MaxInFlight)
+	lanes := lanes{byShard: map[uint32][]uint64{}}
 	readQueue := func() error {
 		return o.file.eachUnsettled(lanes.last, func(number uint64, e entry) {
 			lanes.add(api.ShardOf(e.Write.ID.Key, c.Shards()), number)
 		})
 	}
-	// Each shard has one delivery at most, and each delivery one place, so no channel fills.
-	delivered, failed, freed := make(chan turn, c.Shards()), make(chan turn, c.Shards()), make(chan turn, o.config.MaxInFlight)
+	// Each shard has one delivery at most, so this never fills.
+	delivered := make(chan uint32, c.Shards())
 	for o.persist(readQueue) {
-		for t, ok := lanes.take(); ok; t, ok = lanes.take() {
-			o.sending.Go(func() {
-				free := sync.OnceFunc(func() { freed <- t })
-				defer free()
-				if o.deliver(t, free) {
-					delivered <- t
-				} else {
-					failed <- t
-				}
-			})
+		var places seats
+		if len(lanes.ready) > 0 {
+			places = o.places
 		}
 		select {
-		case t := <-delivered:
-			lanes.advance(t.shard)
-		case t := <-failed:
-			lanes.putBack(t)
-		case t := <-freed:
-			lanes.free(t)
+		case places <- struct{}{}:
+			shard, number := lanes.take()
+			o.sending.Go(func() {
+				if o.deliver(number) {
+					delivered <- shard
+				}
+			})
+		case shard := <-delivered:
+			lanes.advance(shard)
 		case <-o.queued:
 		case <-o.life.Done():
 		}
@@ -60,24 +52,49 @@ func (o *Outbox) send() {
 
 // persist tries until it succeeds, and returns false only if the outbox is closed.
 func (o *Outbox) persist(try func() error) bool {
-	for failures := 0; o.life.Err() == nil; failures++ {
+	for pause := firstPause; o.life.Err() == nil; pause = min(2*pause, maxPause) {
 		err := try()
 		if err == nil {
 			return true
 		}
-		o.pause(err, failures)
+		o.mu.Lock()
+		o.trouble = err
+		o.mu.Unlock()
+		select {
+		case <-time.After(pause/2 + rand.N(pause/2)):
+		case <-o.life.Done():
+		}
 	}
 	return false
 }
 
-// pause follows a failure, which so many others came before.
-func (o *Outbox) pause(trouble error, failures int) {
-	o.mu.Lock()
-	o.trouble = trouble
-	o.mu.Unlock()
-	pause := min(firstPause<<min(failures, 16), maxPause)
-	select {
-	case <-time.After(pause/2 + rand.N(pause/2)):
-	case <-o.life.Done():
+// lanes holds the numbers of the unsettled writes, in order, for each shard.
+type lanes struct {
+	byShard map[uint32][]uint64
+	// ready has the shards whose first write is not in flight. They take turns.
+	ready []uint32
+	last  uint64
+}
+
+func (l *lanes) add(shard uint32, number uint64) {
+	if len(l.byShard[shard]) == 0 {
+		l.ready = append(l.ready, shard)
+	}
+	l.byShard[shard] = append(l.byShard[shard], number)
+	l.last = number
+}
+
+func (l *lanes) take() (shard uint32, number uint64) {
+	shard, l.ready = l.ready[0], l.ready[1:]
+	return shard, l.byShard[shard][0]
+}
+
+// advance drops a shard's first write, which is settled.
+func (l *lanes) advance(shard uint32) {
+	if rest := l.byShard[shard][1:]; len(rest) > 0 {
+		l.byShard[shard] = rest
+		l.ready = append(l.ready, shard)
+	} else {
+		delete(l.byShard, shard)
 	}
 }

@@ -49,3 +49,13 @@ func TestCallsThatTheWindowKeepsOutMayQueue(t *testing.T) {
 	}
 	require.Equal(t, s.config.MaxInFlight+s.config.MaxQueued-leastWindow, accepted)
 }
+
+func TestAWindowNeverPassesMaxInFlight(t *testing.T) {
+	for _, most := range []int{1, 4, 256} {
+		w := newWindow(most)
+		w.shut(0)
+		for now := time.Duration(0); now < 2*regrowth; now += 100 * time.Millisecond {
+			require.LessOrEqual(t, w.size(now), most)
+		}
+	}
+}

@@ -6,7 +6,7 @@ import sqlite3
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from waybill import Client, InDoubt, Outbox, add
+from waybill import Client, InDoubt, Outbox, OutboxFull, add
 
 
 def put(outbox, nth):
@@ -25,6 +25,8 @@ def put(outbox, nth):
         sys.setprofile(None)
     except (KeyboardInterrupt, InDoubt) as error:
         return error, in_sqlite
+    except OutboxFull:
+        sys.setprofile(None)
     return None, False
 
 
@@ -43,3 +45,11 @@ with Outbox("outbox.db", connect()) as outbox, ThreadPoolExecutor(1) as other_th
     last = outbox.last()
 with Outbox("outbox.db", connect()) as outbox:
     assert outbox.last() == last
+
+# Nor is one left by a put that is interrupted while it fails.
+with Outbox("outbox.db", connect(), max_writes=1) as outbox, ThreadPoolExecutor(1) as other_thread:
+    for nth in itertools.count(1):
+        if not put(outbox, nth)[0]:
+            break
+        assert isinstance(other_thread.submit(outbox.put, "queued", ops).exception(), OutboxFull)
+    assert nth > 10

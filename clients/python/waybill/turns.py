@@ -1,8 +1,10 @@
 """Calls take turns, first come, first served."""
 
-from dataclasses import dataclass
+import threading
+from dataclasses import dataclass, field
 from typing import Callable, TypeVar
 
+from .clock import uptime
 from .errors import Unavailable
 from .monitor import Monitor
 
@@ -14,6 +16,8 @@ class Place:
     # The key of a new write, or None for another call.
     key: str | None
     dropped: bool = False
+    # Held while its call runs. C releases it, so no signal's handler can keep that from happening.
+    running: "threading.Lock" = field(default_factory=threading.Lock)
 
 
 class Turns:
@@ -22,22 +26,24 @@ class Turns:
         self._line: list[Place] = []
 
     def join(self, key: str | None, call: Callable[[Place], T]) -> T:
-        """Runs a call with its place in the line. A signal's handler could end a with statement's clean-up before it began."""
+        """Runs a call with its place in the line."""
         place = Place(key)
         try:
+            with place.running:
+                with self._monitor:
+                    self._line.append(place)
+                return call(place)
+        finally:
             with self._monitor:
-                self._line.append(place)
-            result = call(place)
-            self._leave(place)
-            return result
-        except BaseException:
-            self._leave(place)
-            raise
+                self._line = [other for other in self._line if other.running.locked()]
+                self._monitor.notify_all()
 
     def wait(self, place: Place, deadline: float) -> None:
         with self._monitor:
-            if not self._monitor.wait_until(lambda: place.dropped or self._line[0] is place, deadline):
-                raise Unavailable("TIMED_OUT", "the time ran out behind an earlier call, or the client is closed")
+            # A signal's handler may keep a call that ends from waking the others, so they look each second.
+            while not self._monitor.wait_until(lambda: place.dropped or self._is_first(place), min(deadline, uptime() + 1)):
+                if self._monitor.closed or uptime() >= deadline:
+                    raise Unavailable("TIMED_OUT", "the time ran out behind an earlier call, or the client is closed")
             if place.dropped:
                 raise Unavailable("TIMED_OUT", "an earlier write to this key was not sent, and this one would have overtaken it")
 
@@ -49,7 +55,8 @@ class Turns:
                     later.dropped |= later.key == place.key
                 self._monitor.notify_all()
 
-    def _leave(self, place: Place) -> None:
-        with self._monitor:
-            self._line = [other for other in self._line if other is not place]
-            self._monitor.notify_all()
+    def _is_first(self, place: Place) -> bool:
+        for other in self._line:
+            if other.running.locked():
+                return other is place
+        return False
