@@ -107,6 +107,13 @@ func (ls *links) dialOwner(n *node, now time.Duration) {
 	}
 }
 
+// hastenOwners is for a node that is behind. If that outlasts its start, it is the forwards that cost, and not the handshakes.
+func (ls *links) hastenOwners(now time.Duration) {
+	if now >= ls.ownersAt-firstConnections*2/3 {
+		ls.ownersAt = min(ls.ownersAt, now)
+	}
+}
+
 // leave is for a node that has sent a call elsewhere. A client with no other connection looks
 // for one, if it may. It reports whether it is doing so.
 func (ls *links) leave(nodes []*node, link *Link, cutOff bool, now time.Duration) (moving bool) {

@@ -89,6 +89,17 @@ func letsOthersConnect(t *testing.T, took time.Duration) {
 	require.Len(t, s.links.pending, 1)
 }
 
+func TestAHubServerStopsForwardingThroughANodeThatStaysBehind(t *testing.T) {
+	s, host := hubInAnOutage(t)
+	link := s.Dialled(time.Second, host.dial, host, 0)
+	s.links.ownersAt = s.now + firstConnections
+	s.cut(link)
+	require.Greater(t, s.links.ownersAt, s.now, "a node that has just started is always behind")
+	s.now += firstConnections / 2
+	s.cut(link)
+	require.Equal(t, s.now, s.links.ownersAt)
+}
+
 // A node that turns calls away, as a slow one does, makes its zone look worse than one that has gone silent.
 func TestAHubServerForwardsThroughANodeThatHasJustAnswered(t *testing.T) {
 	const cut, found = time.Second, 1800 * time.Millisecond

@@ -35,6 +35,7 @@ func (t *throttle) size(most int, now time.Duration) (size int, bounded bool) {
 
 // cut takes a notice. A node sends one a second, and those that have lain in the socket count as one. A scanner is left alone, as by the window.
 func (s *Session) cut(link *Link) {
+	s.links.hastenOwners(s.now)
 	t, out := &link.throttle, link.placesTaken()
 	size, bounded := t.size(s.config.MaxInFlight, s.now)
 	if s.config.MaxInFlight <= leastWindow || bounded && s.now-t.cutAt < slowestProbe-cleanProbe {

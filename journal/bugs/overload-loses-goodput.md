@@ -12,6 +12,4 @@ In a long one, nodes serve connections in turn, so a client that happens to have
 **Fix.** With the first two mended, a crash or a refill at 90% keeps its limits, at 88 and 83%, and 10 s at 300% keeps 84% of goodput. [The simulator's page](../../docs/contributors/simulator.md#what-is-missed) has what is left:
 63% with 900 hub servers, which was 55%, and 50 to 63% with crude clients, as before. [Other throttles](sweep-misses-limits.md) were tried.
 
-One scenario has begun to miss. After an outage of 15 s on nine nodes, the backlog took 7.7 to 8.8 s in eight draws, and takes 8.4 to 10.5 s since hub servers [wait 8 s for their second connections](outage-recovery-too-slow.md). Most of their writes are forwarded meanwhile.
-
 **Test.** `test/known/overload-loses-goodput`, which is expected to fail.
