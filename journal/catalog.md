@@ -120,13 +120,17 @@ The disks that a recovery gave up are the exception: they may be most nodes. So 
 Where they do count, both sides [must count the same nodes](bugs/two-catalogs-for-good.md), and break a tie the same way.
 
 The hard part is to tell a real recovery from a rehearsed one. Two rounds of fixes tried it by circumstance: whether the node waited for a peer, whether it had a successor, whether both catalogs worked. Each left a case out, or let one in.
-Maps and addresses can be the same in both. **Disks can't**: a copy that has run has made other runs than its original, and peers keep [marks](old-disks.md) of those. So a node shows its disk's history with its map (`catalog/vet.go`), and there are three kinds of peer:
+Maps and addresses can be the same in both. Disks tell more: a copy that has run has made other runs than an original that has run too, and peers keep [marks](old-disks.md) of those. So a node shows its disk's history with its map (`catalog/vet.go`), and there are three kinds of peer:
 
 | The peer's disk | Its word |
 |---|---|
-| fails our mark of it | counts for nothing, and its map is not even read |
-| passes, and votes in a shard of ours: a *fellow* | is enough for a recovery or a retirement |
-| any other, such as one that a rehearsal added | is enough for those only if that map's catalog works |
+| fails our mark of it | counts for nothing |
+| passes, and votes in a shard of ours: a *fellow* | is enough for a retirement, and for a recovery if that map's catalog works, with a second node on it |
+| any other, such as one that a rehearsal added | is the same, but for a retirement too that catalog must work |
+
+But disks don't settle it either. A rehearsal on the copy of a stopped node [passes every mark](bugs/rehearsed-disk-overrules-sound-nodes.md), and a real survivor that came from a copy [fails them](bugs/old-machines-refute-restored-survivor.md).
+Any rule that chooses is wrong in one of two histories that look the same. So there is a third verdict: a node that is shown a recovery at an address that it knows, without proof, **disputes** it (`catalog/dispute.go`).
+It notes that on disk, gives its core the map as if retired, and waits for proof or for an operator. That costs availability, which can be had back. A wrong guess costs writes, or gives an id two outcomes.
 
 The choice is a pure function of what a node has seen (`catalog/choice.go`). `choice_test.go` plays each story that a tester has found, and 4,000 generated ones, in a model with no processes. In all of them no real disk takes a rehearsal's map,
 no recovery or retirement is taken back, nothing else costs a node its place, and nodes come to rest. The model takes one choice at a time, so it has no races.

@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -75,7 +76,50 @@ func TestDiskThatARehearsalAddedCondemnsNobody(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return strings.Contains(readiness(n2), "do-without n1") || len(setAsideIn(n1)) > 0
 	}, patience, 50*time.Millisecond)
+	c.decide("rehearsal", n1, n3)
 	require.Empty(t, setAsideIn(n1))
 	c.collect(n3, parcel)
 	require.Equal(t, "12000", c.record(n1, parcel).Counters["cod_cents"])
+}
+
+// decide waits until a rival map has stopped the nodes, sees that they say so and serve nothing, and gives them an operator's word.
+func (c cluster) decide(word string, nodes ...*devcluster.Node) {
+	for _, node := range nodes {
+		require.Eventually(c.t, func() bool { return strings.Contains(readiness(node), "waybill catalog decide") }, patience, 50*time.Millisecond)
+	}
+	begin(c.t, nil, "shard", "recover", "--accept-loss", "--addr", nodes[0].Listen).fails("waybill catalog decide")
+	for _, node := range nodes {
+		require.Equal(c.t, http.StatusServiceUnavailable, try(node, "/v1/record?key="+parcel, nil).Status)
+	}
+	var status admin.Status
+	require.True(c.t, getJSON(nodes[0].URL()+admin.Prefix+"status", &status))
+	require.Contains(c.t, status.Problems[0], "waybill catalog decide")
+	begin(c.t, nil, "catalog", "decide", word, "--addr", nodes[0].Listen).succeeds()
+}
+
+// The real n3 has not run since it was copied, so its copy passes every mark.
+func TestRehearsedDiskOverrulesNobody(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c, memory := startWithMemory(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	sound, n3 := c.Nodes()[:2], c.Node("n3")
+	c.collect(n3, parcel)
+	require.NoError(t, n3.Stop())
+	c.collect(sound[0], parcel)
+	c.destroy()
+	for _, node := range sound {
+		require.NoError(t, errors.Join(os.Rename(node.Dir, node.Dir+".real"), os.Rename(memory(node), memory(node)+".real")))
+	}
+	c.loseDisks(sound)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+
+	for _, node := range sound {
+		node.Kill()
+	}
+	for _, node := range sound {
+		require.NoError(t, errors.Join(node.Wipe(), os.Rename(node.Dir+".real", node.Dir),
+			os.RemoveAll(memory(node)), os.Rename(memory(node)+".real", memory(node)), node.Restart()))
+	}
+	c.decide("rehearsal", sound...)
+	c.collect(sound[0], parcel)
+	require.Equal(t, "12000", c.record(sound[1], parcel).Counters["cod_cents"])
 }

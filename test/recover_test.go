@@ -188,6 +188,7 @@ func TestDisksThatARecoveryGaveUpDoNotServeAgain(t *testing.T) {
 
 	// They are most of the nodes, and have a catalog that works. The survivor is alone, and its catalog is down.
 	require.NoError(t, survivor.Restart())
+	c.decide("real", others...)
 	require.Eventually(t, func() bool {
 		return !slices.ContainsFunc(others, func(node *devcluster.Node) bool { return strings.Contains(readiness(node), "do-without") })
 	}, patience, 50*time.Millisecond)
@@ -217,6 +218,7 @@ func TestOldMachinesStopServingOnceTheyReachTheSurvivor(t *testing.T) {
 		require.NoError(t, errors.Join(node.Wipe(), os.Rename(node.Dir+".old", node.Dir),
 			os.RemoveAll(memory(node)), os.Rename(memory(node)+".old", memory(node)), node.Restart()))
 	}
+	c.decide("real", others...)
 	for _, node := range others {
 		require.Eventually(t, func() bool {
 			var view admin.Whereabouts
@@ -225,6 +227,37 @@ func TestOldMachinesStopServingOnceTheyReachTheSurvivor(t *testing.T) {
 	}
 	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
 	require.Equal(t, "8000", c.record(others[0], "parcel").Counters["cod_cents"])
+}
+
+// The old disks remember a run of the survivor that its copy does not.
+func TestOldDisksDoNotCondemnASurvivorThatCameFromACopy(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c, memory := startWithMemory(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	survivor, others := c.Node("n1"), c.Nodes()[1:]
+	others[0].Kill()
+	c.collect(survivor, "parcel")
+	survivor.Kill()
+	require.NoError(t, os.CopyFS(survivor.Dir+".copy", os.DirFS(survivor.Dir)))
+	c.restart(survivor, others[0])
+	c.collect(survivor, "lost")
+	c.destroy()
+	require.NoError(t, errors.Join(survivor.Wipe(), os.Rename(survivor.Dir+".copy", survivor.Dir), os.RemoveAll(memory(survivor))))
+	for _, node := range others {
+		require.NoError(t, os.Rename(node.Dir, node.Dir+".old"))
+	}
+	c.loseDisks(others)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	others[0].Kill() // So the survivor's disk has this write too.
+	c.collect(survivor, "parcel")
+
+	others[1].Kill()
+	for _, node := range others {
+		require.NoError(t, errors.Join(node.Wipe(), os.Rename(node.Dir+".old", node.Dir), node.Restart()))
+	}
+	c.decide("real", others...)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	require.Equal(t, "8000", c.record(others[0], "parcel").Counters["cod_cents"])
+	require.Empty(t, setAsideIn(survivor))
 }
 
 // loseDisks starts all nodes again, some of them on empty disks.

@@ -2,13 +2,16 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
 func newCatalogCommand() *cobra.Command {
-	return noun("catalog", "Suspend or rebuild the catalog", newCatalogSuspendCommand(), newCatalogRebuildCommand())
+	return noun("catalog", "Suspend or rebuild the catalog, or decide on a rival one", newCatalogSuspendCommand(), newCatalogRebuildCommand(), newCatalogDecideCommand())
 }
 
 func newCatalogSuspendCommand() *cobra.Command {
@@ -46,6 +49,32 @@ func newCatalogRebuildCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), "the catalog is up, and will grow back to its full size")
+		return nil
+	}
+	return cmd
+}
+
+func newCatalogDecideCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "decide real|rehearsal",
+		Short: "Tell nodes that a rival map has stopped whether its recovery or retirement was real",
+		Long: "A node stops serving if a peer shows it a recovery or a retirement that it can't tell from a rehearsal on a copy.\n" +
+			"  real       The nodes take that map. Writes that only they have of the recovered shards are given up.\n" +
+			"  rehearsal  They keep their own, and serve again. Then start that peer on its real disk, or on an empty one.\n" +
+			"Neither can be taken back. It holds for the nodes that wait at that moment: see `waybill status`.",
+		Args: exactArgs(1),
+	}
+	client := adminClient(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		then, known := map[string]string{"real": "took the other map", "rehearsal": "kept their own map"}[args[0]]
+		if !known {
+			return usageError(cmd, fmt.Errorf("%q is neither real nor rehearsal", args[0]))
+		}
+		nodes, err := client.Decide(cmd.Context(), admin.Decision{Real: args[0] == "real"})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), strings.Join(nodes, ", "), then)
 		return nil
 	}
 	return cmd

@@ -62,7 +62,7 @@ var (
 
 // Ready returns nil once the node serves, its replicas have caught up and vote, and its store is checked.
 func (n *Node) Ready() error {
-	err := n.status.Load().ready
+	err := cmp.Or(n.catalog.Disputed(), n.status.Load().ready)
 	switch {
 	case err == errNoCluster:
 		return cmp.Or(n.catalog.Waiting(), err)

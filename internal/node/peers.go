@@ -77,6 +77,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	if report.Ready = why == nil; !report.Ready {
 		report.Reason = why.Error()
 	}
+	report.Disputes = n.catalog.Disputed() != nil
 	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
 	report.Suspended, report.Searching = n.catalog.Suspended(), !n.store.Checked()
 	report.NoRoom = int64(n.mono()) < n.host.noRoomUntil.Load()

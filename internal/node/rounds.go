@@ -120,13 +120,26 @@ func (n *Node) logChanges(was, is status) {
 	}
 }
 
+// layout returns the map for the core. A node that disputes another's acts as a retired one: it serves nobody, and makes up no majority.
+func (n *Node) layout() *cluster.Map {
+	// In this order, a dispute that a new map ends can't open the old one.
+	disputed := n.catalog.Disputed() != nil
+	layout := n.catalog.Map()
+	if disputed {
+		closed := *layout
+		closed.Retired = true
+		return &closed
+	}
+	return layout
+}
+
 // followCatalog passes new maps to the core, and calls stop if one lacks this node.
 func (n *Node) followCatalog(opened *cluster.Map, stop func()) {
 	self, _ := opened.NodeNamed(n.config.Catalog.Name)
 	for last := opened; ; {
 		select {
 		case <-n.catalog.Changed():
-			layout := n.catalog.Map()
+			layout := n.layout()
 			named, listed := layout.NodeNamed(self.Name)
 			switch {
 			case !listed || named.ID != self.ID && named.ClientAddr != self.ClientAddr:

@@ -10,10 +10,10 @@
 **Cause.** Since [the fix of rival maps](copy-map-takes-over.md), a node left its catalog only for one that works, or that most nodes run on. But the disks that a recovery gives up are a majority, with a catalog of their own.
 So they never learnt that they were superseded.
 
-**Fix.** A node takes a map with a later generation of any shard once the survivor runs on it ([Rival maps](../catalog.md#rival-maps)).
+**Fix.** A node takes a map with a later generation of any shard once the survivor and one more node run on it and its catalog works, or an operator says that it is real ([Rival maps](../catalog.md#rival-maps)).
 Its replicas are then superseded and wait for nobody, so the advice goes away. And `node do-without` refuses while the named node runs on a later map than one that waits for it.
 
-**Cost.** None.
+**Cost.** Old disks that are a majority need `waybill catalog decide real`, as [a rehearsal looks the same](rehearsed-disk-overrules-sound-nodes.md).
 
-**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, `TestMostNodesGiveWayToARecoveryOnlyOnAFellowsWord` in `internal/control/catalog`,
+**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, `TestALoneDisksRecoveryIsNeitherTakenNorIgnored` in `internal/control/catalog`,
 and `TestNobodyDoesWithoutANodeThatRunsOnALaterMap` in `internal/control/admin`.

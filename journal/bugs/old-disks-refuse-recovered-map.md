@@ -8,8 +8,8 @@
 
 **Cause.** That of [old-disks-block-recovery](old-disks-block-recovery.md): the old disks are a majority, with a catalog of their own.
 
-**Fix.** As told there: a node takes a map with a later generation once the survivor runs on it.
+**Fix.** As told there: once the survivor runs, the old disks take its map, or serve nothing until an operator decides.
 
 **Cost.** As told there.
 
-**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestMostNodesGiveWayToARecoveryOnlyOnAFellowsWord` in `internal/control/catalog`.
+**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestALoneDisksRecoveryIsNeitherTakenNorIgnored` in `internal/control/catalog`.

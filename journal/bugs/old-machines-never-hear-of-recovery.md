@@ -9,10 +9,10 @@ They refused the recovery's map and served for good: a read gave 40 where 4040 w
 
 **Cause.** A node refused every map that had it at another address, and left a working catalog only for more nodes. Both rules were meant for a copy. But a replaced machine sees the same, and those that a recovery gave up are a majority.
 
-**Fix.** A node takes a map with a recovery, whatever the numbers and addresses, if a peer that shares a shard with it runs on that map, on a disk that lives up to our mark of it ([Rival maps](../catalog.md#rival-maps)). No rehearsal has such a disk. If that map's catalog works, any node of our own map will do.
+**Fix.** A node takes a map with a recovery, whatever the numbers and addresses, if a node of its own map and one more run on it, and its catalog works ([Rival maps](../catalog.md#rival-maps)). With less proof it [stops serving until an operator decides](rehearsed-disk-overrules-sound-nodes.md).
 
 The first fix looked for a successor at another address. So old machines that had not rebooted, and whose successors had their very addresses, went on serving beside the survivor, which 1.0.0 did not.
 
-**Cost.** None in speed. Old machines still serve for the seconds that it takes to ask, and [while they reach no survivor](old-disks-serve-after-recovery.md). A node whose disk is newer than the recovery is none: while its catalog is down, nothing tells it from a disk that a rehearsal added.
+**Cost.** None in speed. Old machines still serve for the seconds that it takes to ask, and [while they reach no survivor](old-disks-serve-after-recovery.md).
 
 **Test.** `TestOldMachinesStopServingOnceTheyReachTheSurvivor` in `test`. `TestOldMachinesGiveWayToTheirSuccessorsAfterARecovery`, `TestRecoveryOnACopyThatHasMovedOffDisplacesNobody` and `TestGeneratedRecoveriesStopAllThatReachTheSurvivor` in `internal/control/catalog`.

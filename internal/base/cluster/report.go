@@ -19,6 +19,8 @@ type Report struct {
 	Ready bool `json:"ready"`
 	// Reason says why it is not ready.
 	Reason string `json:"reason,omitempty"`
+	// Disputes is true if that is a rival map, which waits for an operator.
+	Disputes bool `json:"disputes,omitempty"`
 	// Waits are those of its replicas that are in doubt.
 	Waits []Wait `json:"waits,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.

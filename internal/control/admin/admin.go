@@ -65,6 +65,7 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route("POST", "upgrade/finalize", h.finalize)
 	route("POST", "catalog/suspend", h.suspend)
 	route("POST", "catalog/rebuild", h.rebuild)
+	route("POST", "catalog/decide", h.decide)
 	route("GET", "whereabouts", h.whereabouts)
 	route("POST", "backup/saved", h.saved)
 	route("POST", "retire", h.retire)

@@ -174,3 +174,25 @@ func (h *handler) rebuild(r *http.Request) (any, error) {
 	}
 	return Edited{h.catalog.State().Revision}, nil
 }
+
+// Decision says whether the recovery or retirement in a disputed map is real.
+type Decision struct {
+	Real bool `json:"real"`
+}
+
+// Decided names the nodes that were waiting for one.
+type Decided struct {
+	Nodes []string `json:"nodes"`
+}
+
+func (h *handler) decide(r *http.Request) (any, error) {
+	var req Decision
+	if err := decode(r, &req); err != nil {
+		return nil, err
+	}
+	nodes := h.catalog.Decide(r.Context(), req.Real)
+	if len(nodes) == 0 {
+		return nil, refuse(http.StatusConflict, "no node that this one reaches waits for a decision: give --addr of one that does")
+	}
+	return Decided{nodes}, nil
+}

@@ -52,6 +52,13 @@ func (c *Client) Undrain(ctx context.Context, names ...string) error {
 	return c.submit(ctx, "POST", "nodes/undrain", DrainRequest{Nodes: names}, new(Edited))
 }
 
+// Decide ends a dispute over a rival map, and returns the nodes that it had stopped.
+func (c *Client) Decide(ctx context.Context, decision Decision) ([]string, error) {
+	var decided Decided
+	err := c.call(ctx, "POST", "catalog/decide", decision, &decided)
+	return decided.Nodes, err
+}
+
 // SuspendCatalog takes the catalog down for d, as a drill. Zero brings it back.
 func (c *Client) SuspendCatalog(ctx context.Context, d time.Duration) error {
 	return c.call(ctx, "POST", "catalog/suspend?for="+url.QueryEscape(d.String()), nil, new(struct{}))

@@ -128,7 +128,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 			status.ShardsDegraded++
 		}
 	}
-	status.Problems = status.problems()
+	status.Problems = append(disputes(state, seen), status.problems()...)
 	if waits := allWaits(seen); len(waits) > 0 {
 		status.Waits = state.DescribeWaits(waits)
 		status.Problems = append(status.Problems, status.Waits)
@@ -142,6 +142,21 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		status.Health = Healthy
 	}
 	return status
+}
+
+// disputes names the nodes that a rival map has stopped, with the reason of the last.
+func disputes(state *catalog.State, seen *survey.Survey) []string {
+	var stopped []string
+	var reason string
+	for _, n := range state.Nodes {
+		if report := seen.Reports[n.ID]; report.Disputes {
+			stopped, reason = append(stopped, n.Name), report.Reason
+		}
+	}
+	if len(stopped) == 0 {
+		return nil
+	}
+	return []string{strings.Join(stopped, ",") + " stopped serving: " + reason}
 }
 
 func sumUpCatalog(state *catalog.State, seen *survey.Survey, health catalog.Health) CatalogStatus {

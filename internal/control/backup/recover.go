@@ -86,7 +86,8 @@ func MendCatalog(ctx context.Context, client *admin.Client, say func(string)) er
 		return err
 	}
 	defer r.close()
-	return r.mendCatalog(ctx, say)
+	_, err = r.mendCatalog(ctx, say)
+	return err
 }
 
 // losses needs the word of every node. One that is only away may hold the rest of a majority, or a later part of the log.
@@ -212,7 +213,8 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhea
 
 // revive chooses the survivors only once every node knows of the new generation, as their logs then stand still.
 func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, wasAhead *time.Duration, say func(string), left *atomic.Int64) error {
-	if err := r.mendCatalog(ctx, say); err != nil {
+	if rebuilt, err := r.mendCatalog(ctx, say); rebuilt || err != nil {
+		// All nodes must follow the new catalog first. One that heard of it and of the recovery at once might dispute that.
 		return err
 	}
 	req := admin.RecoverRequest{Cluster: r.view().Cluster, Generations: map[uint32]uint64{}}
@@ -266,17 +268,17 @@ func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, was
 }
 
 // mendCatalog is for when the lost disks held the catalog's majority too. Every node has answered or has left its address, so no edit is hidden.
-func (r *remote) mendCatalog(ctx context.Context, say func(string)) error {
+func (r *remote) mendCatalog(ctx context.Context, say func(string)) (rebuilt bool, _ error) {
 	// The first of the operator's addresses may be of a node that is cut off from a catalog which is up.
 	client := r.client
 	client.Addr = strings.Join(r.addresses(), ",")
 	status, err := client.Status(ctx)
 	if err != nil || status.Catalog.Up {
-		return err
+		return false, err
 	}
 	say("the catalog has no majority either; rebuilding it")
 	if err := client.RebuildCatalog(ctx); err != nil {
-		return fmt.Errorf("rebuilding the catalog: %v", err) // It may have come back by itself, which the next try finds.
+		return false, fmt.Errorf("rebuilding the catalog: %v", err) // It may have come back by itself, which the next try finds.
 	}
-	return nil
+	return true, nil
 }

@@ -11,6 +11,7 @@
 //	move.go    nodes at new addresses              rebuild.go a new etcd from the map
 //	rival.go   maps that others pass on            choice.go  which of two catalogs to follow
 //	poll.go    which of them the others follow     vet.go     whose word counts
+//	dispute.go when only an operator can tell
 package catalog
 
 import (
@@ -75,6 +76,8 @@ type Catalog struct {
 	// weighing is held while a rival map is considered. It guards refused, the last charter that was warned of.
 	weighing sync.Mutex
 	refused  string
+	// dispute is changed only under weighing.
+	dispute atomic.Pointer[dispute]
 
 	mu struct {
 		sync.Mutex
@@ -108,6 +111,7 @@ func New(cfg Config) (*Catalog, error) {
 	}
 	c.mu.newer = make(chan struct{})
 	c.loadState()
+	c.loadDispute()
 	var err error
 	if c.seat, err = newSeat(c); err != nil {
 		return nil, err
@@ -146,6 +150,7 @@ func (c *Catalog) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST /catalog/found", c.serveFound)
 	mux.HandleFunc("GET /catalog/knock", c.serveKnock)
 	mux.HandleFunc("POST /catalog/rebuilt", c.serveRebuilt)
+	mux.HandleFunc("POST /catalog/decide", c.serveDecide)
 	mux.HandleFunc("POST /catalog/suspend", c.seat.serveSuspend)
 }
 
@@ -258,6 +263,10 @@ func (c *Catalog) publishLocked(s *State) {
 	c.state.Store(s)
 	close(c.mu.newer)
 	c.mu.newer = make(chan struct{})
+	c.signalChange()
+}
+
+func (c *Catalog) signalChange() {
 	select {
 	case c.changed <- struct{}{}:
 	default:

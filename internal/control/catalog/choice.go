@@ -3,6 +3,7 @@ package catalog
 // Which catalog to follow. One charter's etcd puts its maps in order, but a revision says nothing across
 // charters: any node can make a new one, also on an old map or on a copy of the cluster. So a node goes by
 // who runs on the other map, and counts nobody whose disk it knows to be of another history (vet.go).
+// Where what it sees fits a real recovery and a rehearsed one alike, it does not choose (dispute.go).
 //
 // All here is a function of what the node has seen. rival.go and poll.go do the looking.
 
@@ -30,23 +31,26 @@ type sight struct {
 // answer is who runs at an address, and on which charter. It is empty if nobody there takes part in this cluster.
 type answer struct {
 	name, charter string
-	// fellow means that it runs on a disk which holds a shard together with ours.
-	fellow bool
+	// fellow means that it runs on a disk which holds a shard together with ours, and refuted on one that fails our mark.
+	fellow, refuted bool
 }
 
-// judge returns nil if the node is to give up its map for the other.
+// judge returns nil if the node is to give up its map for the other, and disputed if it is to stop serving.
 func (s sight) judge() error {
 	ours, theirs := s.ours, s.theirs
 	whole := theirs.includes(ours)
 	was, _ := ours.NodeNamed(s.name)
 	is, listed := theirs.NodeNamed(s.name)
 	_, descends := ours.forkFrom(theirs)
+	shown, isShown := s.shownBy()
 	switch {
 	case !whole && theirs.undoes(ours):
 		return errors.New("it is from before a rebuild, a recovery, a restore, a retirement or an upgrade")
-	case theirs.overrules(ours) && s.runsOnTheirs(func(a answer) bool { return a.fellow || s.theirsWorks }):
-		// Those that an operator gave up may well be most nodes. One disk from a rehearsal is no fellow, and makes no catalog work.
+	case theirs.overrules(ours) && s.isProven():
+		// Those that an operator gave up may well be most nodes.
 		return nil
+	case theirs.overrules(ours) && isShown && was.ClientAddr == s.addr:
+		return disputed(shown)
 	case !whole && !s.theirsWorks:
 		// It may be the very catalog that ours was rebuilt from, with most nodes still on it.
 		return errors.New("it lacks edits that ours has, and its catalog is down")
@@ -78,6 +82,16 @@ func (s sight) judge() error {
 	return nil
 }
 
+// isProven reports whether the other map's recovery or retirement may be taken for real.
+func (s sight) isProven() bool {
+	if s.ours.hasEarlierGeneration(s.theirs) {
+		// No one disk will do, as it may be a rehearsal's.
+		return s.theirsWorks && s.followers(s.theirs) > 1 && s.runsOnTheirs(func(answer) bool { return true })
+	}
+	// A retirement costs no data, and can be undone.
+	return s.runsOnTheirs(func(a answer) bool { return a.fellow || s.theirsWorks })
+}
+
 // checkEnrolment returns nil if a displaced node may have its catalog record its address. The disk may be from a copy
 // of the cluster that still runs. The flags came with the machine, and say which of the two its clients mean.
 func (s sight) checkEnrolment() error {
@@ -95,6 +109,25 @@ func (s sight) checkEnrolment() error {
 	return nil
 }
 
+// checkCaller returns nil if a node that has no map may take that of a caller, which its flags need not name. A copy calls the nodes that it has left behind.
+func checkCaller(caller offer, hints []string) error {
+	if caller.Charter.Revision == 1 || slices.Contains(hints, caller.addr) {
+		return nil
+	}
+	return fmt.Errorf("%s has called with a map that may be that of a copy. If it is the right one, start this node with --join %[1]s", caller.addr)
+}
+
+// checkRebuild returns nil unless the node is displaced, and another is not. That one would follow no catalog at an address that it does not know.
+func (s sight) checkRebuild() error {
+	me, _ := s.ours.NodeNamed(s.name)
+	for _, n := range s.others(s.ours) {
+		if me.ClientAddr != s.addr && s.runsOn(n, s.ours) {
+			return fmt.Errorf("this node has a new address, and the others might not follow it: run that on %s, at %s", n.Name, n.ClientAddr)
+		}
+	}
+	return nil
+}
+
 // others returns the nodes of a map besides this one.
 func (s sight) others(m *State) []cluster.Node {
 	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return n.Name == s.name })
@@ -102,7 +135,17 @@ func (s sight) others(m *State) []cluster.Node {
 
 func (s sight) runsOn(node cluster.Node, m *State) bool {
 	a := s.answers[node.ClientAddr]
-	return a.name == node.Name && a.charter == m.Charter.ID
+	return a.name == node.Name && a.charter == m.Charter.ID && !a.refuted
+}
+
+// shownBy returns a node of our own map that has the other at the address that we know, on whatever disk. A survivor's may be a copy.
+func (s sight) shownBy() (name string, found bool) {
+	for _, n := range s.others(s.ours) {
+		if a := s.answers[n.ClientAddr]; a.name == n.Name && a.charter == s.theirs.Charter.ID {
+			return n.Name, true
+		}
+	}
+	return "", false
 }
 
 // runsOnTheirs reports whether a node of our own map, at the address that we know, runs on the other and passes the test.
@@ -111,7 +154,7 @@ func (s sight) runsOnTheirs(test func(answer) bool) bool {
 }
 
 func (s sight) hintOn(m *State) bool {
-	return slices.ContainsFunc(s.hints, func(hint string) bool { return s.answers[hint].charter == m.Charter.ID })
+	return slices.ContainsFunc(s.hints, func(hint string) bool { return s.answers[hint].charter == m.Charter.ID && !s.answers[hint].refuted })
 }
 
 // mostRunOnTheirs counts the other map's own nodes. Silence counts against it only from one that it relies on.
@@ -121,26 +164,28 @@ func (s sight) mostRunOnTheirs() bool {
 		switch a, asked := s.answers[n.ClientAddr]; {
 		case s.runsOn(n, s.theirs):
 			margin++
-		case asked && (a.name == n.Name || placed[n.ID] || s.theirs.Seated(n.ID)):
+		case asked && (a.name == n.Name && !a.refuted || placed[n.ID] || s.theirs.Seated(n.ID)):
 			margin--
 		}
 	}
 	return margin > 0
 }
 
-// theirsHasMore counts the nodes of both maps, this one too, and gives a tie to the later charter. So both sides name the same winner.
-func (s sight) theirsHasMore() bool {
-	followers := func(m *State) int {
-		at := map[string]bool{}
-		for _, n := range append(s.others(s.ours), s.others(s.theirs)...) {
-			if s.runsOn(n, m) {
-				at[n.ClientAddr] = true
-			}
+// followers counts the other nodes of both maps that run on one of them.
+func (s sight) followers(m *State) int {
+	at := map[string]bool{}
+	for _, n := range append(s.others(s.ours), s.others(s.theirs)...) {
+		if s.runsOn(n, m) {
+			at[n.ClientAddr] = true
 		}
-		return len(at)
 	}
+	return len(at)
+}
+
+// theirsHasMore counts this node too, and gives a tie to the later charter. So both sides name the same winner.
+func (s sight) theirsHasMore() bool {
 	return cmp.Or(
-		cmp.Compare(followers(s.theirs), followers(s.ours)+1),
+		cmp.Compare(s.followers(s.theirs), s.followers(s.ours)+1),
 		cmp.Compare(s.theirs.Charter.Revision, s.ours.Charter.Revision),
 		cmp.Compare(s.theirs.Charter.ID, s.ours.Charter.ID),
 	) > 0

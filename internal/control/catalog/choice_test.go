@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // Each story begins with three founders, and its name is that of a page in journal/bugs, where it has one.
@@ -66,6 +68,7 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.stop(copies[0], added[0], added[1])
 			w.start(n1, n2, n3)
 			w.putIn(n2, added[0])
+			w.decide(n1, n3)
 			w.requireOn("first", n1, n3)
 		},
 		"a recovery whose survivor has lost its disk since": func(w *world, n1, n2, n3 *machine) {
@@ -147,19 +150,93 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 		"old-disks-serve-after-recovery": func(w *world, n1, n2, n3 *machine) {
 			w.stop(w.recover(n3, "", n1, n2)...)
 			w.start(n1, n2)
+			w.decide(n1, n2)
 			w.requireOn(n3.charter(), n1, n2, n3)
 		},
 		"old-machines-never-hear-of-recovery": func(w *world, n1, n2, n3 *machine) {
 			w.stop(w.recover(n3, "'", n1, n2)...)
 			w.start(n1, n2)
+			w.decide(n1, n2)
 			w.requireOn(n3.charter(), n3)
 			w.require(n1.replaced && n2.replaced, "old machines serve")
+		},
+		"a dispute ends when the recovery's catalog works": func(w *world, n1, n2, n3 *machine) {
+			successors := w.recover(n3, "'", n1, n2)
+			w.stop(successors...)
+			w.start(n1, n2)
+			w.settle()
+			w.require(n1.disputes() && n2.disputes(), "old machines serve")
+			w.start(successors...)
+			w.settle()
+			w.require(n1.replaced && n2.replaced, "old machines wait on")
+		},
+		"old-disks-condemn-restored-survivor": func(w *world, n1, n2, n3 *machine) {
+			n3.restored = true
+			w.stop(w.recover(n3, "", n1, n2)...)
+			w.start(n1, n2)
+			w.decide(n1, n2)
+			w.requireOn(n3.charter(), n1, n2, n3)
+		},
+		"old-machines-refute-restored-survivor": func(w *world, n1, n2, n3 *machine) {
+			n3.restored = true
+			w.recover(n3, "'", n1, n2)
+			w.start(n1, n2)
+			w.decide(n1, n2)
+			w.require(n1.replaced && n2.replaced, "old machines serve")
+		},
+		"empty-disk-joins-running-copy": func(w *world, n1, n2, n3 *machine) {
+			copies := w.rehearse("'")
+			w.edit(copies[0], "leave n3", func(s *State) { s.Nodes[2].ClientAddr = n3.addr })
+			w.retire(copies[0])
+			w.stop(copies[2])
+			w.empty(n3, copies[0])
+			w.start(n1, n2)
+			w.requireOn("first", n1, n2, n3)
+		},
+		"rehearsed-disk-overrules-sound-nodes": func(w *world, n1, n2, n3 *machine) {
+			copies := w.rehearse("")
+			copies[2].copied = false // The real n3 has not run since, so no mark tells them apart.
+			w.stop(append(w.recover(copies[2], "", copies[:2]...), copies[2])...)
+			w.start(n1, n2)
+			w.putIn(n3, copies[2])
+			w.decide(n1, n2)
+			w.requireOn("first", n1, n2)
+		},
+		"a rehearsal's disk that is a whole catalog": func(w *world, n1, n2, n3 *machine) {
+			copies := w.rehearse("")
+			copies[0].copied = false
+			w.edit(copies[0], "recover", func(s *State) { s.NewGeneration([]uint32{0}, 0); s.Seats = s.Seats[:1] })
+			w.stop(copies...)
+			w.start(n2, n3)
+			w.putIn(n1, copies[0])
+			w.decide(n2, n3)
+			w.requireOn("first", n2, n3)
+		},
+		"rebuild-on-a-successor-blocks-recovery": func(w *world, n1, n2, n3 *machine) {
+			w.stop(n1, n2)
+			successor := w.add("n1", "n1'", []string{"n3"}, n3.state)
+			w.require(!w.rebuild(successor), "a rebuild that n3 will not follow")
+			w.require(w.rebuild(n3), "no rebuild")
+			w.settle()
+			w.require(successor.charter() == n3.charter(), "two catalogs")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3)
 			story(w, w.machines[0], w.machines[1], w.machines[2])
 		})
+	}
+}
+
+// The story of rebuild-on-an-unasked-node, on each node in turn.
+func TestRebuildIsFollowedWhereverASampleFalls(t *testing.T) {
+	for at := range witnesses + 2 {
+		w := newWorld(t, witnesses+2)
+		w.latest["first"].Placements[0].Nodes = []cluster.NodeID{1, 2, 3}
+		w.machines[1].member, w.machines[2].member = "", ""
+		w.require(w.rebuild(w.machines[at]), "no rebuild")
+		w.meet(w.machines[(at+1)%3], w.machines[at])
+		w.require(w.machines[(at+1)%3].charter() == w.machines[at].charter(), "the first to hear of it does not follow")
 	}
 }
 
@@ -227,12 +304,13 @@ func TestGeneratedRecoveriesStopAllThatReachTheSurvivor(t *testing.T) {
 		old := slices.Clone(w.machines)
 		survivor := old[0]
 		w.recover(survivor, []string{"", "'"}[r.IntN(2)], old[1:2+r.IntN(len(old)-1)]...)
+		survivor.restored = r.IntN(2) == 0
 		w.wander(r, func(m *machine) { w.rebuild(m) })
 		w.stop(w.machines...)
 		w.start(old...)
 		w.settle()
 		for _, m := range old {
-			w.require(!m.runs() || !m.state.hasEarlierGeneration(survivor.state), fmt.Sprint(m, " serves the old generation"))
+			w.require(!m.runs() || m.disputes() || !m.state.hasEarlierGeneration(survivor.state), fmt.Sprint(m, " serves the old generation"))
 		}
 	})
 }
@@ -257,6 +335,7 @@ func TestGeneratedRehearsalsChangeNothing(t *testing.T) {
 		w.putIn(originals[bad], copies[bad])
 		w.wander(r)
 		w.start(originals...)
+		w.decideAny()
 		w.requireOn("first", slices.Delete(originals, bad, bad+1)...)
 	})
 }

@@ -185,8 +185,8 @@ func (c *Catalog) foundHere(ctx context.Context) (Founding, error) {
 		if at := slices.IndexFunc(rolls[i], func(h hello) bool { return h.Cluster != "" }); at >= 0 {
 			return Founding{Cluster: rolls[i][at].Cluster}, nil
 		}
-		if s := c.askCaller(ctx); s != nil {
-			return Founding{Cluster: s.ID}, nil
+		if o := c.askCaller(ctx); o.State != nil {
+			return Founding{Cluster: o.ID}, nil
 		}
 		if err == nil {
 			err = c.checkUnused(rolls[i])

@@ -122,9 +122,20 @@ func (c *Catalog) beginLocked(s *State) error {
 
 // askAround fetches the map from a node that the flags name, or one that called.
 func (c *Catalog) askAround(ctx context.Context) (*State, error) {
-	if s := c.askCaller(ctx); s != nil {
-		return s, nil
+	var doubt error
+	if o := c.askCaller(ctx); o.State != nil {
+		if doubt = checkCaller(o, c.cfg.hints()); doubt == nil {
+			return o.State, nil
+		}
 	}
+	s, err := c.askFlags(ctx)
+	if err != nil && doubt != nil {
+		err = fmt.Errorf("%w; %v", err, doubt)
+	}
+	return s, err
+}
+
+func (c *Catalog) askFlags(ctx context.Context) (*State, error) {
 	if c.cfg.Join != "" {
 		return c.fetch(ctx, c.cfg.Join, nil, 0)
 	}
@@ -146,18 +157,18 @@ func (c *Catalog) askAround(ctx context.Context) (*State, error) {
 
 // askCaller returns the map of a node that called this one, if that map has
 // this node in it.
-func (c *Catalog) askCaller(ctx context.Context) *State {
+func (c *Catalog) askCaller(ctx context.Context) offer {
 	caller := c.caller()
 	if caller == "" {
-		return nil
+		return offer{}
 	}
 	if s, err := c.fetch(ctx, caller, nil, 0); err == nil {
 		if me, _ := c.self(s); me.ClientAddr == c.cfg.Advertise {
-			return s
+			return offer{s, caller}
 		}
 	}
 	c.forgetCaller(caller)
-	return nil
+	return offer{}
 }
 
 // enrol adds this node to the map, or brings its address and zone up to date.

@@ -56,7 +56,7 @@ func (c *Catalog) tryMoving(ctx context.Context) error {
 	}
 	if err := c.moveCatalog(ctx); err != nil {
 		return fmt.Errorf("this node has a new address, and the catalog is not there to record it (%v). "+
-			"If it is gone for good, run `waybill catalog rebuild` on one node", err)
+			"If it is gone for good, run `waybill catalog rebuild` on one node: one that has kept its address, if any has", err)
 	}
 	return nil
 }

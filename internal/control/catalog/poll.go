@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -31,6 +32,7 @@ func (c *Catalog) poll(ctx context.Context, theirs *State) (sight, error) {
 }
 
 // toAsk returns a sample of each map and of the hints, and of the nodes that share a shard with this one.
+// It adds the other map's seats, as a new catalog is followed by nobody else at first.
 func (s sight) toAsk() []string {
 	me, _ := s.ours.NodeNamed(s.name)
 	shares := map[cluster.NodeID]bool{}
@@ -52,7 +54,8 @@ func (s sight) toAsk() []string {
 	}
 	present := func(n cluster.Node) bool { return !n.Gone }
 	addrs := slices.Concat(sampleOf(s.ours, present), sampleOf(s.theirs, present), sample(s.hints),
-		sampleOf(s.ours, func(n cluster.Node) bool { return shares[n.ID] }))
+		sampleOf(s.ours, func(n cluster.Node) bool { return shares[n.ID] }),
+		sampleOf(s.theirs, func(n cluster.Node) bool { return s.theirs.Seated(n.ID) }))
 	slices.Sort(addrs)
 	return slices.Compact(addrs)
 }
@@ -74,7 +77,8 @@ func (c *Catalog) ask(ctx context.Context, addr string) answer {
 		return answer{}
 	}
 	fellow, err := c.vet(ctx, header, h.Disk)
-	if err != nil {
+	refuted := errors.Is(err, errRefuted)
+	if err != nil && !refuted {
 		return answer{}
 	}
 	if h.Charter == "" {
@@ -85,5 +89,5 @@ func (c *Catalog) ask(ctx context.Context, addr string) answer {
 		}
 		h.Charter = s.Charter.ID
 	}
-	return answer{name: h.Name, charter: h.Charter, fellow: fellow}
+	return answer{name: h.Name, charter: h.Charter, fellow: fellow, refuted: refuted}
 }

@@ -46,6 +46,12 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 	if err := checkBasis(c.State(), offers); err != nil {
 		return err
 	}
+	if c.Displaced() {
+		seen, err := c.poll(ctx, c.State())
+		if err := cmp.Or(err, seen.checkRebuild()); err != nil {
+			return err
+		}
+	}
 	return c.recharter([]Founder{{Name: c.cfg.Name, Addr: c.cfg.Advertise}})
 }
 

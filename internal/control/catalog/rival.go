@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -21,15 +22,49 @@ func (c *Catalog) consider(ctx context.Context, s *State) error {
 		return nil
 	case s.LastNode < ours.LastNode:
 		return errors.New("it has never known all of our nodes")
+	case ours.hasEarlierGeneration(s) && c.started.Load():
+		return c.confirm(ctx, s)
 	}
 	// A copy that has run at the same addresses keeps the charter. So where it matters most, the catalog is asked.
-	if (c.seated(ours) || !c.keepsPlace(ours, s)) && c.Check(ctx) == nil {
-		if c.State().Revision < s.Revision {
-			return errors.New("the catalog has not made it")
-		}
-		return nil
+	if (c.seated(ours) || !c.keepsPlace(ours, s) || s.overrules(ours)) && c.Check(ctx) == nil {
+		return c.checkMade(s)
 	}
 	c.adopt(s)
+	return nil
+}
+
+// considerRefuted never takes a map on its disk's word. But that disk may be a survivor that was put back from a copy.
+func (c *Catalog) considerRefuted(ctx context.Context, s *State) {
+	switch ours := c.State(); {
+	case s.ID != ours.ID || !s.overrules(ours):
+	case s.Charter.ID != ours.Charter.ID:
+		_ = c.considerRival(ctx, s)
+	default:
+		_ = c.confirm(ctx, s)
+	}
+}
+
+// confirm takes a recovery of our own charter only from the catalog, and disputes it while that is down.
+func (c *Catalog) confirm(ctx context.Context, s *State) error {
+	const tries = 3 // One slow answer must not stop a sound node.
+	for range tries {
+		if c.Check(ctx) == nil {
+			return c.checkMade(s)
+		}
+	}
+	c.weighing.Lock()
+	defer c.weighing.Unlock()
+	if ctx.Err() == nil && s.overrules(c.State()) && !slices.Contains(c.dispute.Load().Rehearsed, s.Charter.ID) {
+		c.openDispute(s, "another node")
+	}
+	return ErrDown
+}
+
+// checkMade is for after the catalog has answered.
+func (c *Catalog) checkMade(s *State) error {
+	if c.State().Revision < s.Revision {
+		return errors.New("the catalog has not made it")
+	}
 	return nil
 }
 
@@ -40,12 +75,19 @@ func (c *Catalog) considerRival(ctx context.Context, s *State) error {
 	if s.Charter.ID == ours.Charter.ID {
 		return nil
 	}
+	if slices.Contains(c.dispute.Load().Rehearsed, s.Charter.ID) {
+		return errors.New("an operator has called it a rehearsal's")
+	}
 	seen, err := c.look(ctx, s)
 	if err != nil {
 		return err
 	}
 	ours, s = seen.ours, seen.theirs
 	if err := seen.judge(); err != nil {
+		if why, ok := errors.AsType[disputed](err); ok {
+			c.openDispute(s, why)
+			return err
+		}
 		// A node may only be behind, or its new catalog be starting.
 		if !ours.includes(s) && (seen.theirsWorks || !s.includes(ours)) && c.refused != s.Charter.ID {
 			c.refused = s.Charter.ID
@@ -65,13 +107,6 @@ func (c *Catalog) considerRival(ctx context.Context, s *State) error {
 
 // look gathers all that the choice between our map and another rests on.
 func (c *Catalog) look(ctx context.Context, theirs *State) (sight, error) {
-	if theirs.overrules(c.State()) {
-		// The node may be serving what was given up, and a catalog that is down takes seconds to say so.
-		seen, err := c.poll(ctx, theirs)
-		if err != nil || seen.judge() == nil {
-			return seen, err
-		}
-	}
 	var oursWorks bool
 	var checking sync.WaitGroup
 	checking.Go(func() { oursWorks = c.Check(ctx) == nil })

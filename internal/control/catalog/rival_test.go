@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -82,7 +83,9 @@ func TestCopyThatRanAtTheSameAddressesThrowsNobodyOut(t *testing.T) {
 	awaitRevision(n4.Map().Revision, nodes...)
 	late := n4.State().draft()
 	late.Nodes = late.Nodes[:3]
-	for _, s := range []*State{early, late} {
+	recovered := n4.State().draft()
+	recovered.NewGeneration([]uint32{0}, 0)
+	for _, s := range []*State{early, late, recovered} {
 		s.Revision += 100
 		require.Error(t, n4.consider(t.Context(), s.seal()))
 		require.Error(t, nodes[1].consider(t.Context(), s))
@@ -190,25 +193,83 @@ func TestNodeWhoseEditsARebuildMissedFollowsMostNodes(t *testing.T) {
 	awaitCharter(charter, nodes...)
 }
 
-func TestMostNodesGiveWayToARecoveryOnlyOnAFellowsWord(t *testing.T) {
-	effort.SkipUnlessThorough(t)
+// Whatever is known of that disk, its recovery may be real or rehearsed.
+func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
+	for _, disk := range []string{"a fellow", "refuted", "unknown"} {
+		for _, isReal := range []bool{false, true} {
+			t.Run(fmt.Sprint(disk, ", real ", isReal), func(t *testing.T) {
+				if disk != "a fellow" || isReal {
+					effort.SkipUnlessThorough(t)
+				}
+				t.Parallel()
+				old, survivor := rebuiltWithout(t)
+				charter := old[0].State().Charter.ID
+				start(survivor)
+				survivor.change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
+				recovered := survivor.State()
+				// Its catalog is down, as the other members were on the disks that took the place of the old ones.
+				survivor.cfg.Trusted = make(chan struct{})
+				for _, n := range old {
+					if disk == "refuted" {
+						refute(survivor, n)
+					} else if disk == "unknown" {
+						n.cfg.Disks.(*testDisks).refuted.Delete(survivor.cfg.Disk)
+					}
+				}
+				meet(old, survivor)
+				for _, n := range old {
+					eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, n.Disputed(), "n3 has a map") })
+				}
+				stop(append(old, survivor)...)
+				start(old...)
+				for _, n := range old {
+					require.Error(t, n.Disputed(), "a restart decides nothing")
+					require.Equal(t, charter, n.State().Charter.ID)
+				}
+
+				require.Equal(t, []string{"n1", "n2"}, old[0].Decide(t.Context(), isReal))
+				stop(old...)
+				start(append(old, survivor)...)
+				if isReal {
+					charter = recovered.Charter.ID
+				}
+				for _, n := range old {
+					_ = n.consider(t.Context(), recovered)
+					require.NoError(t, n.Disputed())
+					require.Equal(t, charter, n.State().Charter.ID)
+				}
+				require.Empty(t, old[0].Decide(t.Context(), !isReal))
+			})
+		}
+	}
+}
+
+func TestEmptyDiskTakesARebuiltMapOnlyWhereItsFlagsLead(t *testing.T) {
 	t.Parallel()
-	old, survivor := rebuiltWithout(t)
-	start(survivor)
-	survivor.change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
-	recovered := survivor.State()
-	// Its catalog is down, as the other members were on the disks that took the place of the old ones.
-	survivor.cfg.Trusted = make(chan struct{})
-	refute(survivor, old...)
-	meet(old, survivor)
-	require.Error(t, old[0].consider(t.Context(), recovered), "it is a rehearsal's disk")
+	n1 := found(t, 1)[0]
+	n2 := join(n1, "n2")
+	awaitRevision(n2.Map().Revision, n1)
+	n2.wipe()
+	require.NoError(t, n1.recharter(nil))
+	n2.cfg.Join = freeAddr(t)
+	n2.launch()
+	eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, n2.Waiting(), "--join "+n1.cfg.Listen) })
+	n2.stop()
+	n2.cfg.Join = n1.cfg.Listen
+	start(n2)
+}
 
-	disks := old[0].cfg.Disks.(*testDisks)
-	disks.refuted.Delete(survivor.cfg.Disk)
-	require.Error(t, old[0].consider(t.Context(), recovered), "it may be a disk that a rehearsal added")
-
-	disks.refuted.Store(survivor.cfg.Disk, false)
-	awaitCharter(recovered.Charter.ID, old...)
+func TestSuccessorLeavesARebuildToANodeThatStayed(t *testing.T) {
+	t.Parallel()
+	n1 := found(t, 1)[0]
+	n2 := join(n1, "n2")
+	n1.wipe()
+	n1.cfg.Listen, n1.cfg.Founders, n1.cfg.Join = freeAddr(t), nil, n2.cfg.Listen
+	n1.launch()
+	eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, n1.Waiting(), "waybill catalog rebuild") })
+	require.ErrorContains(t, n1.Rebuild(t.Context()), "run that on n2")
+	require.NoError(t, n2.Rebuild(t.Context()))
+	awaitStarted(n1)
 }
 
 func TestMapIsNotTakenFromARefutedDisk(t *testing.T) {
@@ -404,5 +465,30 @@ func TestWhatARivalMapKeepsAndUndoes(t *testing.T) {
 		require.True(t, at(6).undoes(retired))
 		rebuilt.NewGeneration([]uint32{0}, 0)
 		require.True(t, at(6).undoes(rebuilt))
+	}
+}
+
+func TestRecoveryIsDisputedUntilOurOwnCatalogConfirmsIt(t *testing.T) {
+	for _, refuted := range []bool{false, true} {
+		t.Run(fmt.Sprint("refuted ", refuted), func(t *testing.T) {
+			effort.SkipUnlessThorough(t)
+			t.Parallel()
+			n1 := found(t, 1)[0]
+			n2 := join(n1, "n2")
+			n2.stop()
+			n1.change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
+			acquaint(n1, n2)
+			if refuted {
+				refute(n1, n2)
+			}
+			require.NoError(t, n1.Suspend(t.Context(), MaxSuspension))
+			eventually(t, func(t *assert.CollectT) { require.Error(t, n1.Check(n1.ctx)) })
+			start(n2)
+			eventually(t, func(t *assert.CollectT) { require.Error(t, n2.Disputed()) })
+			require.Zero(t, n2.State().Generation(0))
+			require.NoError(t, n1.Suspend(t.Context(), 0))
+			eventually(t, func(t *assert.CollectT) { require.NoError(t, n2.Disputed()) })
+			require.NotZero(t, n2.State().Generation(0))
+		})
 	}
 }

@@ -114,6 +114,7 @@ func (c *Catalog) callersOffer(ctx context.Context) offer {
 }
 
 // fetch asks the node at addr for a state that is newer than known, or of another charter.
+// With errRefuted it returns the state too.
 func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait time.Duration) (*State, error) {
 	calling, cancel := context.WithTimeout(ctx, wait+callTimeout)
 	defer cancel()
@@ -128,10 +129,14 @@ func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait tim
 	if len(data) == 0 {
 		return nil, fmt.Errorf("%s: %w", addr, errNothingNewer)
 	}
-	if _, err := c.vet(ctx, header, 0); err != nil {
-		return nil, fmt.Errorf("%s: %w", addr, err)
+	s, err := decodeState(data)
+	if err != nil {
+		return nil, err
 	}
-	return decodeState(data)
+	if _, err := c.vet(ctx, header, 0); err != nil {
+		return s, fmt.Errorf("%s: %w", addr, err)
+	}
+	return s, nil
 }
 
 // pull waits a while for the node at addr to have a newer state, and considers it.
@@ -140,6 +145,9 @@ func (c *Catalog) pull(addr string) error {
 	switch {
 	case errors.Is(err, errNothingNewer):
 		return nil
+	case errors.Is(err, errRefuted):
+		c.considerRefuted(c.ctx, s)
+		return err
 	case err != nil:
 		return err
 	}

@@ -2,7 +2,7 @@ package catalog
 
 // A map is worth no more than the disk that it is on. A copy that has run at the very same addresses shows nothing
 // else that tells it from the original, but its disks have made other runs than those that we saw. So with its map
-// and its greeting a node shows its disk's history, and whoever has a mark against that takes it for silent.
+// and its greeting a node shows its disk's history, and whoever has a mark against that does not count it.
 
 import (
 	"context"

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,6 +17,8 @@ import (
 //  1. No real disk takes the map of a rehearsal, and no real machine enrols with one.
 //  2. No node takes back a recovery or a retirement.
 //  3. A node gives up its place only to a recovery or a retirement.
+//
+// An operator who decides a dispute knows which charters were rehearsed.
 type world struct {
 	t        *testing.T
 	machines []*machine
@@ -42,6 +45,9 @@ type disk struct {
 	fellows []int
 	// A disk of a rehearsal is refuted by the real ones, and refutes them, if it was copied from one.
 	rehearsal, copied bool
+	// A restored disk was put back from a copy. It is refuted by those that have missed its recovery.
+	restored bool
+	dispute
 }
 
 func newWorld(t *testing.T, count int) *world {
@@ -95,6 +101,8 @@ func (m *machine) placedIn(s *State) bool {
 }
 
 func (m *machine) runs() bool { return m.up && m.placedIn(m.state) }
+
+func (m *machine) disputes() bool { return m.Rival != nil && m.Rival.overrules(m.state) }
 
 func (w *world) at(addr string) *machine {
 	if i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.up && m.addr == addr }); i >= 0 {
@@ -173,14 +181,14 @@ func (w *world) join(via *machine) (joiner *machine) {
 func (w *world) rebuild(m *machine) bool {
 	var offers []offer
 	for _, other := range w.machines {
-		if w.meet(m, other); w.hears(m, other) && m.knows(other) {
+		if w.meet(m, other); w.hears(m, other) && !m.refutes(other) && m.knows(other) {
 			offers = append(offers, offer{State: other.state})
 		}
 	}
-	if !m.runs() || w.works(m.state) || checkBasis(m.state, offers) != nil {
+	if !m.up || w.works(m.state) || checkBasis(m.state, offers) != nil || w.poll(m, m.state).checkRebuild() != nil {
 		return false
 	}
-	w.recharter(m)
+	w.recharter(m, m)
 	return true
 }
 
@@ -253,17 +261,55 @@ func (m *machine) knows(other *machine) bool {
 	return slices.Contains(m.hints, other.addr) || slices.ContainsFunc(m.state.Nodes, func(n cluster.Node) bool { return n.ClientAddr == other.addr })
 }
 
+func (m *machine) refutes(other *machine) bool {
+	return m.runs() && (other.copied && !m.rehearsal || m.copied && !other.rehearsal || other.restored && m.state.hasEarlierGeneration(other.state))
+}
+
+// hears reports whether a node would read another's map.
 func (w *world) hears(m, other *machine) bool {
-	refuted := m.runs() && (other.copied && !m.rehearsal || m.copied && !other.rehearsal)
-	return other != nil && other != m && other.up && !refuted
+	return other != m && other.up && (!m.refutes(other) || other.state.overrules(m.state))
+}
+
+// empty starts a machine on a new disk, and has another call it before any that its flags name is up.
+func (w *world) empty(m, caller *machine) {
+	first := w.latest["first"]
+	if checkCaller(offer{caller.state, caller.addr}, m.hints) == nil {
+		first = caller.state
+	}
+	m.disk = disk{id: -1, state: first}
+	w.start(m)
+	w.take(m, first)
+}
+
+// decide wants the machines to have stopped, each on its own map, and then tells them the truth.
+func (w *world) decide(machines ...*machine) {
+	w.settle()
+	for _, m := range machines {
+		w.require(m.up && m.disputes(), fmt.Sprint(m, " has not stopped for an operator"))
+	}
+	w.decideAny()
+}
+
+func (w *world) decideAny() {
+	w.settle()
+	for _, m := range w.machines {
+		switch {
+		case !m.up || !m.disputes():
+		case w.rehearsed[m.Rival.Charter.ID]:
+			m.dispute = dispute{Rehearsed: append(m.Rehearsed, m.Rival.Charter.ID)}
+		default:
+			w.take(m, m.Rival)
+		}
+	}
 }
 
 func (w *world) poll(m *machine, theirs *State) sight {
 	seen := sight{name: m.name, addr: m.addr, hints: m.hints, ours: m.state, theirs: theirs, answers: map[string]answer{}}
 	for _, addr := range seen.toAsk() {
 		seen.answers[addr] = answer{}
-		if other := w.at(addr); other != nil && w.hears(m, other) && other.runs() && other.name != m.name {
-			seen.answers[addr] = answer{other.name, other.charter(), m.runs() && slices.Contains(m.fellows, other.id)}
+		if other := w.at(addr); other != nil && other.runs() && other.name != m.name {
+			refuted := m.refutes(other)
+			seen.answers[addr] = answer{other.name, other.charter(), m.runs() && !refuted && slices.Contains(m.fellows, other.id), refuted}
 		}
 	}
 	return seen
@@ -273,7 +319,7 @@ func (w *world) poll(m *machine, theirs *State) sight {
 func (w *world) meet(m, other *machine) bool {
 	_, descends := m.state.forkFrom(other.state)
 	calls := other.knows(m) && (descends || m.charter() == other.charter())
-	if !m.up || !w.hears(m, other) || !m.knows(other) && !calls {
+	if !m.up || !w.hears(m, other) || !m.knows(other) && !calls || slices.Contains(m.Rehearsed, other.charter()) {
 		return false
 	}
 	before, theirs := m.state, other.state
@@ -285,8 +331,11 @@ func (w *world) meet(m, other *machine) bool {
 	}
 	seen := w.poll(m, theirs)
 	seen.oursWorks, seen.theirsWorks = w.works(m.state), w.works(theirs)
+	_, isDisputed := errors.AsType[disputed](seen.judge())
 	switch {
 	case !m.up:
+	case m.charter() != theirs.Charter.ID && isDisputed, m.charter() == theirs.Charter.ID && (m.refutes(other) || m.runs() && m.state.hasEarlierGeneration(theirs)):
+		m.Rival = theirs
 	case m.charter() == theirs.Charter.ID && theirs.Revision > m.state.Revision, m.charter() != theirs.Charter.ID && seen.judge() == nil:
 		w.take(m, theirs)
 	case !m.runs() && w.works(m.state) && w.poll(m, m.state).checkEnrolment() == nil:
@@ -330,6 +379,6 @@ func (w *world) settle() {
 func (w *world) requireOn(charter string, machines ...*machine) {
 	w.settle()
 	for _, m := range machines {
-		w.require(m.runs() && m.charter() == charter, fmt.Sprint(m, " does not run on ", charter))
+		w.require(m.runs() && !m.disputes() && m.charter() == charter, fmt.Sprint(m, " does not serve on ", charter))
 	}
 }

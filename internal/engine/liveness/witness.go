@@ -31,7 +31,11 @@ func (w *witness) against(boot identity.Mark) identity.Mark {
 	return w.witnessed
 }
 
+// see takes a later mark. An empty one stands for ForgetAbsent.
 func (w *witness) see(mark identity.Mark) {
+	if mark == (identity.Mark{}) {
+		*w = witness{}
+	}
 	if was := w.witnessed; was.Disk != mark.Disk && was.Disk != 0 {
 		w.former = append(slices.DeleteFunc(w.former, func(m identity.Mark) bool { return m.Disk == mark.Disk }), was)
 		w.former = w.former[max(len(w.former)-maxFormerDisks, 0):]
@@ -49,6 +53,11 @@ func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
 	madeUp := credible && h.Witnessed.Boot.Count < t.identity.Mended
 	if p.accuses = stale != nil && !madeUp; !p.accuses {
 		return true, nil
+	}
+	if t.Recovered && p.witnessed.Disk != 0 && p.witnessed.Disk != h.Mark.Disk {
+		// It may be a disk that the recovery gave up, whose marks are of the history that went with it.
+		p.accuses = false
+		return false, nil
 	}
 	if knew := p.against(h.Mark).Disk; knew != 0 && knew != h.Mark.Disk && !t.rulesOutRehearsal(p, h) {
 		// A disk in the place of one that we knew has no mark to pass, and may be one that a rehearsal added.
@@ -81,6 +90,17 @@ func (t *Table) Refutes(other *identity.Identity) bool {
 	return len(other.Runs) > 0 && slices.ContainsFunc(t.peers, func(p *peer) bool {
 		return fails(p.witnessed) || slices.ContainsFunc(p.former, fails)
 	})
+}
+
+// ForgetAbsent drops our marks of the nodes that we have no contact with. It is for a node that has
+// missed a recovery: the survivor may have come from a copy, and would never live up to them.
+func (t *Table) ForgetAbsent() {
+	for _, p := range t.peers {
+		if !p.inContact {
+			p.see(identity.Mark{})
+			p.unlogged = true
+		}
+	}
 }
 
 // AppendMarks appends the marks that changed since the last call, or all of them.

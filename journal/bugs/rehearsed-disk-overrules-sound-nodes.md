@@ -1,0 +1,18 @@
+# rehearsed-disk-overrules-sound-nodes
+
+**State.** Fixed as far as the loss goes. The sound nodes still stop, until an operator decides: they can't know better. 1.0.0 has it.
+
+**Found by** an independent test of the third round of fixes to maps.
+
+**How it showed.** A recovery is rehearsed on a copy of the stopped n3, which then starts on that copy. The serving n1 and n2 took its map, and `shard recover --accept-loss` then lost a write that only they had.
+
+**Cause.** A copy of a stopped disk fails no mark, and one such peer's word was enough for a recovery. n1 and n2 see just what [old machines](old-machines-never-hear-of-recovery.md) see after a real one, and earlier fixes had guessed each way in turn.
+
+**Fix.** They no longer guess (`catalog/dispute.go`). They stop serving, keep their data and their map, also across restarts, and name the step: `waybill catalog decide real` or `rehearsal`. `shard recover` refuses meanwhile.
+So that a real recovery stops no sound node, that verb issues a generation only once all nodes follow the catalog that it has rebuilt.
+
+**Cost.** Availability: one disk from a rehearsed recovery stops all nodes that hear of it, and a majority of old disks needs that step after a real one. Nodes take up to 2 s longer to stop, as they first try the other catalog.
+A catalog that works, with two nodes on it, still counts as proof, so two disks from a rehearsal are believed. A node now takes a recovery or a restore by its own catalog only from that catalog, and disputes it if that gives no answer for 6 s.
+
+**Test.** `TestRehearsedDiskOverrulesNobody` in `test`. `TestALoneDisksRecoveryIsNeitherTakenNorIgnored` and its story in `internal/control/catalog`.
+`test/known/rehearsed-disk-overrules-sound-nodes` shows that the sound nodes stop, and is expected to fail.
