@@ -5,24 +5,29 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
+- [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
+- [end-of-a-tie-drops-outcomes-early](end-of-a-tie-drops-outcomes-early.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
+- [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
+- [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [outbox-room-leaks](outbox-room-leaks.md)
-- [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
-- [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
+- [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 
 ## Fixed in part
 
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
+- [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
+- [cut-after-a-small-leap](cut-after-a-small-leap.md). Fixed for writes that come once the leap has been put right. Open for a client that was told the wrong time during it.
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md). Fixed where some client has kept the time. Open where none has. 1.0.0 went on, and took any leap for the truth.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md). Fixed, unless all nodes start once more during the wait. It came with the wait after an outage, and is not in 1.0.0.
@@ -32,6 +37,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
+- [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
 - [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. Open for the folder `data` and all above it.
@@ -47,10 +53,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [blocked-log-stops-node](blocked-log-stops-node.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
+- [catching-up-node-is-replaced](catching-up-node-is-replaced.md)
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
-- [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
 - [consumer-keeps-small-pages](consumer-keeps-small-pages.md)
@@ -64,15 +70,19 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
 - [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
+- [drill-joins-with-the-old-program](drill-joins-with-the-old-program.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
 - [emptied-outbox-opens](emptied-outbox-opens.md)
 - [emptied-sqlite-outbox-opens](emptied-sqlite-outbox-opens.md)
+- [empty-disk-joins-running-copy](empty-disk-joins-running-copy.md)
 - [empty-disk-vouches](empty-disk-vouches.md)
 - [empty-start-erases-witness](empty-start-erases-witness.md)
 - [expiry-of-long-histories](expiry-of-long-histories.md)
+- [expiry-of-many-histories](expiry-of-many-histories.md)
 - [export-gives-up-at-second-failover](export-gives-up-at-second-failover.md)
 - [export-misnames-the-deadline](export-misnames-the-deadline.md)
 - [failed-put-applies](failed-put-applies.md)
+- [failures-seen-once](failures-seen-once.md)
 - [feed-ends-too-early](feed-ends-too-early.md)
 - [feed-readers-refused](feed-readers-refused.md)
 - [feeds-starve-writes](feeds-starve-writes.md)
@@ -89,6 +99,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [founders-spelt-otherwise](founders-spelt-otherwise.md)
 - [full-disk-wedges-outbox](full-disk-wedges-outbox.md)
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
+- [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md)
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
@@ -96,6 +107,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
+- [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
 - [history-mixes-two-histories](history-mixes-two-histories.md)
 - [idle-readers](idle-readers.md)
@@ -120,26 +132,35 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [learned-address-other-cluster](learned-address-other-cluster.md)
 - [learner-says-nothing](learner-says-nothing.md)
 - [linked-outbox-left-behind](linked-outbox-left-behind.md)
+- [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
+- [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
+- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
+- [nodes-collapse-in-handshakes](nodes-collapse-in-handshakes.md)
+- [offline-is-trouble](offline-is-trouble.md)
 - [old-catalog-member-votes](old-catalog-member-votes.md)
 - [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
 - [old-disks-block-recovery](old-disks-block-recovery.md)
+- [old-disks-condemn-restored-survivor](old-disks-condemn-restored-survivor.md)
 - [old-disks-refuse-recovered-map](old-disks-refuse-recovered-map.md)
+- [old-ids-shut-out-new-writes](old-ids-shut-out-new-writes.md)
 - [old-lookup-starves-writes](old-lookup-starves-writes.md)
 - [old-machines-displace-successors](old-machines-displace-successors.md)
 - [old-machines-never-hear-of-recovery](old-machines-never-hear-of-recovery.md)
+- [old-machines-refute-restored-survivor](old-machines-refute-restored-survivor.md)
 - [old-map-trusts-two-clocks](old-map-trusts-two-clocks.md)
 - [old-program-leaves-a-dead-entry](old-program-leaves-a-dead-entry.md)
 - [older-owner-drops-a-field](older-owner-drops-a-field.md)
 - [one-clock-leaps](one-clock-leaps.md)
 - [one-context-reorders](one-context-reorders.md)
+- [one-cut-link-empties-two-nodes](one-cut-link-empties-two-nodes.md)
 - [one-slewing-clock](one-slewing-clock.md)
 - [one-suspended-node](one-suspended-node.md)
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
@@ -153,12 +174,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-locks-lost](outbox-locks-lost.md)
 - [outbox-path-through-a-link](outbox-path-through-a-link.md)
 - [outbox-refuses-a-covered-name](outbox-refuses-a-covered-name.md)
+- [outbox-rests-after-an-outage](outbox-rests-after-an-outage.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
+- [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
+- [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
@@ -168,6 +192,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md)
 - [rebuild-and-retirement-undone](rebuild-and-retirement-undone.md)
 - [rebuild-followed-late](rebuild-followed-late.md)
+- [rebuild-on-a-successor-blocks-recovery](rebuild-on-a-successor-blocks-recovery.md)
+- [rebuild-on-an-unasked-node](rebuild-on-an-unasked-node.md)
 - [rebuilt-catalog-never-followed](rebuilt-catalog-never-followed.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
@@ -175,15 +201,23 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
+- [recovery-waits-for-its-own-survivor](recovery-waits-for-its-own-survivor.md)
 - [refill-on-a-full-disk](refill-on-a-full-disk.md)
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
+- [refused-put-keeps-its-turn](refused-put-keeps-its-turn.md)
 - [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md)
 - [rehearsed-copy](rehearsed-copy.md)
+- [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
+- [remove-believes-a-stale-node](remove-believes-a-stale-node.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
+- [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
+- [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
+- [restore-forgets-outcomes](restore-forgets-outcomes.md)
+- [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
@@ -194,8 +228,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [retired-majority-serves-again](retired-majority-serves-again.md)
 - [reused-seed-takes-clients](reused-seed-takes-clients.md)
 - [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
+- [revocation-lapses-before-its-token](revocation-lapses-before-its-token.md)
 - [rewound-without-a-position](rewound-without-a-position.md)
 - [rolled-back-volume](rolled-back-volume.md)
+- [salvage-calls-a-short-log-whole](salvage-calls-a-short-log-whole.md)
 - [salvage-forgets-the-cut](salvage-forgets-the-cut.md)
 - [salvage-of-old-copies](salvage-of-old-copies.md)
 - [salvaged-table-stays](salvaged-table-stays.md)
@@ -248,5 +284,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [url-path-dropped](url-path-dropped.md)
 - [verify-races-pruning](verify-races-pruning.md)
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
+- [woken-node-answers-expired-id](woken-node-answers-expired-id.md)
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
 - [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
