@@ -22,10 +22,14 @@ type ballot struct {
 	early []*pb.Message
 }
 
-// keeps reports whether an answer to a request for a vote must wait.
-func (b *ballot) keeps(answer *pb.Message) bool {
+// keeps reports whether an answer to a request for a vote is not to be counted now, in the replica's present term.
+func (b *ballot) keeps(answer *pb.Message, term uint64) bool {
 	if answer.GetReject() || answer.GetTerm() <= b.term {
 		return false
+	}
+	if answer.GetTerm() > term {
+		// It was asked for before a crash. A voter that loses its disk meanwhile would hear of that term from nobody, and vote again.
+		return true
 	}
 	b.early = slices.DeleteFunc(b.early, func(m *pb.Message) bool { return m.GetFrom() == answer.GetFrom() })
 	b.early = append(b.early, answer)

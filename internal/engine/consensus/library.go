@@ -55,7 +55,7 @@ func (r *Raft) stepLibrary(m *pb.Message) {
 	case pb.MsgHeartbeatResp:
 		r.probing = true
 	case pb.MsgVoteResp:
-		if r.ballot.keeps(m) || !r.host.MayVote(m) {
+		if r.ballot.keeps(m, r.Term()) || !r.host.MayVote(m) {
 			return
 		}
 	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgTimeoutNow:
