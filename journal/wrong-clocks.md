@@ -49,7 +49,7 @@ Whatever part of the gap most wall clocks deny by then, if that is over 3 s, sta
 - **A tie.** With one of three down, neither of the others can tell whose clocks are wrong if each one's two agree. They take the earliest time that has not surely passed, so a slow one can hold the time back until the third returns.
   A node that starts beside only one other, and whose wall clock is later, can't tell whether that one slept. If a second wall clock agrees with its own before it has heard a majority of running nodes, the time jumps, as over a gap.
 - **A cut-off minority that holds a shard's majority** can't tell that from the others' death, and goes on. If its clocks are slewed, that shard's time gains. It erases and expires nothing by that,
-  unless they gain over a seventh, which Linux lets no time daemon do. If the shard gains half a window, all nodes follow it, as over a gap.
+  unless they gain over a seventh, which Linux lets no time daemon do. If the shard gains half a window, all nodes follow it, as over a gap. [So do the few themselves](bugs/echo-proves-a-minoritys-gain.md).
 
 ## The price
 
@@ -57,8 +57,8 @@ Whatever part of the gap most wall clocks deny by then, if that is over 3 s, sta
 - When running nodes jump, as at the end of a tie, the ids that they stamped have not aged. For a window, ids get their outcomes where `EXPIRED` may be owed.
 - While under half of the nodes are heard, the same holds for the last eighth of that time.
 - A node that is paused for 2 s serves again only once a peer that is sure of the time, or a majority, is heard. A few that were
-  [paused together](bugs/paused-pair-never-serves-again.md) go on after a second, if their pauses add up to a thirtieth of the window at most, or [a client bears them out](bugs/long-pause-stops-a-minority.md). If it was a leap, their time is ahead by it until they hear the others. It counts as lead.
-- After a start on fast clocks that are then mended, new records outlive their time by what is left of the error.
+  [paused together](bugs/paused-pair-never-serves-again.md) go on after a second, if their pauses add up to a thirtieth of the window at most. [Longer ones stop them](bugs/long-pause-stops-a-minority.md). If it was a leap, their time is ahead by it until they hear the others. It counts as lead.
+- After a start on fast clocks that are then mended, new records outlive their time by what is left of the error. So they do if slow clocks are mended, the time jumps, and most then go back again: the nodes see the same.
 - Heartbeats are up to 40 bytes longer while their sender has doubts, and the log takes a dozen bytes a second. Both need format 4. Before `finalize`, a start of all has no gap, and a starting node can't tell a peer's doubts or the size of its map.
 
 ## Why the tests missed it

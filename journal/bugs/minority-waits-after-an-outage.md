@@ -14,7 +14,7 @@
 |---|---|
 | Their wall clocks | If both are fast, a minority puts its shard's time ahead for good, and every node must follow that log. Two nodes on one machine, or with one time server, are fast together. |
 | The time in their logs | It is behind by the outage. They would serve records past their deadlines and apply ids past their window, while the other three may be running, cut off, with the right time. Every client that kept the time would get `CLOCK_AHEAD`. |
-| Their wall clocks, once a client's id bears them out | Perhaps nothing: it [ends the wait after a pause](long-pause-stops-a-minority.md). It would not help reads, or clients that must ask the time. It has not been tried. |
+| Their wall clocks, once a client's id bears them out | The client's clock may be wrong with theirs, or it may guess. After a pause, that [let a leap in](look-ups-let-a-leap-in.md), and was undone. |
 
 After a loss of power the gain would be smaller than it seems: a replica whose machine has rebooted [waits for all of its shard's other replicas](../../docs/operators/operations.md#after-a-reboot) anyway.
 

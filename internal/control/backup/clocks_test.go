@@ -8,7 +8,7 @@ import (
 )
 
 func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
-	const asks, day = -1, 24 * time.Hour
+	const asks, day, window = -1, 24 * time.Hour, 6 * time.Hour
 	now := time.UnixMicro(1_800_000_000_000_000)
 	for _, test := range []struct{ cut, ahead, want time.Duration }{
 		{-time.Minute, 0, 0},
@@ -16,12 +16,13 @@ func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
 		{-time.Minute, 10 * time.Minute, 10 * time.Minute},
 		{23 * time.Hour, day, day},
 		{-time.Minute, day, asks},
+		{2 * time.Hour, 2 * time.Hour, asks},
 		{time.Minute, 0, asks},
 		{time.Hour, time.Minute, asks},
 	} {
 		r := restorer{lastCut: uint64(now.Add(test.cut).UnixMicro()), wasAhead: test.ahead}
 		r.Replaces = true
-		if err := r.settleAhead(now, now.Add(test.cut)); test.want == asks {
+		if err := r.settleAhead(now, now.Add(test.cut), window); test.want == asks {
 			require.ErrorContains(t, err, "--was-ahead")
 		} else {
 			require.NoError(t, err)
@@ -29,7 +30,7 @@ func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
 		}
 
 		r.WasAhead = new(2 * day)
-		require.NoError(t, r.settleAhead(now, now))
+		require.NoError(t, r.settleAhead(now, now, window))
 		require.Equal(t, 2*day, r.wasAhead)
 	}
 }
@@ -39,8 +40,8 @@ func TestARestoreToBeforeFastClocksDoesNotWaitForWeeks(t *testing.T) {
 	now := time.UnixMicro(1_800_000_000_000_000)
 	r := restorer{lastCut: uint64(now.Add(month).UnixMicro()), wasAhead: month}
 	r.Replaces = true
-	require.ErrorContains(t, r.settleAhead(now, now.Add(-time.Hour)), "--beside-old")
+	require.ErrorContains(t, r.settleAhead(now, now.Add(-time.Hour), time.Minute), "--beside-old")
 	r.Replaces = false
-	require.NoError(t, r.settleAhead(now, now.Add(-time.Hour)))
+	require.NoError(t, r.settleAhead(now, now.Add(-time.Hour), time.Minute))
 	require.Zero(t, r.wasAhead)
 }

@@ -73,9 +73,8 @@ type Clock struct {
 	proven int64
 	// unchecked sums the long gaps between rounds, since a majority was last heard.
 	unchecked time.Duration
-	// paused is the part of the lead, in µs, that came of such gaps and cost the node the time, and that no client has borne out.
-	// pausedBefore is what that was when the node was last sure. Clients may have been told that time, so their word does not cover it.
-	paused, pausedBefore int64
+	// paused is the part of the lead, in µs, that came of such gaps, and that no peer ran through.
+	paused int64
 	// stumbledAt is the end of the latest such gap. Until steadyAt, the samples may be from before it.
 	stumbledAt, steadyAt time.Duration
 	gap                  Gap
@@ -120,13 +119,13 @@ func Upset(mono, wall time.Duration) bool { return max(mono, wall) > maxUnchecke
 func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	passed, walled := mono-c.mono, time.Duration(wall-c.wall)*time.Microsecond
 	if surely(passed) == 0 {
-		c.unchecked += passed
+		c.unchecked, c.paused = c.unchecked+passed, c.paused+passed.Microseconds()
 		c.stumble(mono)
 	}
 	if c.lostAt < 0 || c.known && Upset(c.unchecked, walled) {
 		c.lose(mono)
 		c.leapt, c.slept = c.leapt || c.unchecked > maxUnchecked, c.slept || walled-passed > tolerance*time.Microsecond
-		c.paused, c.unchecked = c.paused+c.unchecked.Microseconds(), 0
+		c.unchecked = 0
 	}
 	c.mono, c.wall = mono, wall
 	if c.sure {

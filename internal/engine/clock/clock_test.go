@@ -1,7 +1,6 @@
 package clock_test
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -346,27 +345,104 @@ func TestAFewGoOnAfterShortPausesButDestroyNothingByThem(t *testing.T) {
 		require.Greater(t, r.Now().Unproven, before+uint64(pause.Microseconds()))
 	}
 	require.False(t, goesOn(), "the pauses add up to more than half the grace")
-	r.Stamped(r.Now().Cluster + 2*second)
-	r.listen(2*time.Second, 5, noon, lost())
-	require.Zero(t, r.time(), "a client that was told the earlier ones does not vouch for them")
 
 	r.hear(5, noon, timed(noon, noon), timed(noon, noon))
 	require.Zero(t, r.Now().Unproven)
 	require.True(t, goesOn())
 }
 
-func TestOnlyAClientThatCountedThroughALongPauseLetsAFewGoOn(t *testing.T) {
+func TestAFewDoNotGoOnAfterALongPause(t *testing.T) {
 	for _, size := range []int{5, 11} {
 		r := running()
 		r.mono += time.Hour
-		for _, seq := range []uint64{0, noon + 5*second, noon + 2*hour, math.MaxUint64, noon + hour} {
-			r.listen(2*time.Second, size, noon, lost())
-			require.Zero(t, r.time())
-			r.Stamped(seq)
-			r.hear(size, noon, lost())
+		r.listen(time.Minute, size, noon, lost())
+		require.Zero(t, r.time())
+	}
+}
+
+// together runs some nodes of five, which all hear each other.
+func together(d time.Duration, walls func(int) uint64, some ...*rig) {
+	for range d / step {
+		for i, r := range some {
+			r.mono += step
+			r.Tick(r.mono, walls(i)+uint64(r.mono.Microseconds()))
 		}
-		require.Equal(t, noon, r.time())
-		require.Greater(t, r.Now().Unproven, hour)
+		for i, r := range some {
+			for k, peer := range some {
+				if k != i {
+					r.Observe(cluster.NodeID(k+1), peer.Read(), time.Millisecond)
+				}
+			}
+			r.Adjust(nodes(5))
+		}
+	}
+}
+
+func atNoon(int) uint64 { return noon }
+
+func TestStallsThatAPeerRanThroughDoNotAddUp(t *testing.T) {
+	pair := []*rig{running(), running()}
+	together(5*time.Second, atNoon, pair...)
+	for _, r := range pair {
+		r.mono += 1700 * time.Millisecond
+	}
+	together(2*time.Second, atNoon, pair...)
+	for turn := range 100 {
+		stalled, other := pair[turn%2], pair[1-turn%2]
+		// The node loses the time at every other stall, and has the last one on its count when it lends the time.
+		for _, stall := range []time.Duration{500 * time.Millisecond, 1700 * time.Millisecond} {
+			stalled.mono += stall
+			other.listen(stall, 5, noon)
+			together(2*time.Second, atNoon, pair...)
+			require.Equal(t, noon, stalled.time(), "in turn %d", turn)
+		}
+	}
+}
+
+func TestSmallLeapsInTurnAddUp(t *testing.T) {
+	pair := []*rig{running(), running()}
+	together(5*time.Second, atNoon, pair...)
+	for turn := range 400 {
+		pair[turn%2].mono += 300 * time.Millisecond
+		together(2*time.Second, atNoon, pair...)
+	}
+	truth := noon + 806*second
+	for _, r := range pair {
+		require.Less(t, r.Now().Cluster, truth+33*second)
+	}
+}
+
+// Two of five gain on the truth while the others are down, and log their time. The others then start on right clocks.
+func TestNodesThatReturnProveNoGainOfAFew(t *testing.T) {
+	for name, gain := range map[string]func(few []*rig) time.Duration{
+		"a leap": func(few []*rig) time.Duration {
+			for _, r := range few {
+				r.mono += 25 * time.Second
+			}
+			together(3*time.Second, atNoon, few...)
+			return 25 * time.Second
+		},
+		"a long slew": func(few []*rig) time.Duration {
+			together(88*time.Minute, atNoon, few...)
+			return 8 * time.Minute
+		},
+	} {
+		all := []*rig{running(), running()}
+		gained := uint64(gain(all).Microseconds())
+		require.Equal(t, noon, all[0].time(), name)
+		walls := func(i int) uint64 { return noon - gained*uint64(min(i/2, 1)) }
+		for range 3 {
+			r := starting(clock.Saved{})
+			r.mono, all = all[0].mono, append(all, r)
+		}
+		for range 50 {
+			all[0].Logged(all[0].Now().Cluster)
+			together(step, walls, all...)
+			truth := noon - gained + uint64(all[0].mono.Microseconds())
+			for i, r := range all {
+				require.LessOrEqual(t, r.Now().Due(0, r.Now().Cluster), truth+second, "after %s, on node %d", name, i)
+			}
+		}
 	}
 }
 
@@ -436,6 +512,13 @@ func TestWitnessedNeverGoesBack(t *testing.T) {
 	seen := r.Witnessed()
 	require.InDelta(t, noon+460*second, seen, 2e6)
 
+	r.mono += 3 * time.Second
+	r.hear(3, noon+400*second)
+	require.True(t, r.Now().Stale)
+	require.InDelta(t, seen, r.Witnessed(), 1e5, "it stands still while the time is lost")
+
+	r.listen(7*time.Second, 1, noon+400*second)
+	seen = r.Witnessed()
 	r.listen(time.Second, 1, noon-hour)
 	require.GreaterOrEqual(t, r.Witnessed(), seen)
 	require.GreaterOrEqual(t, r.restarted(t).Witnessed(), seen)

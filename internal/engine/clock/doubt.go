@@ -93,7 +93,12 @@ func (c *Clock) prove(heard *hearing) {
 	if now := c.time(); c.sure && reached > now && reached <= now+tolerance {
 		c.offset += reached - now
 	}
-	c.proven = min(max(c.proven, reached), c.time())
+	reached = min(max(c.proven, reached), c.time())
+	// Peers that have jumped to our time, as it was in a log, only echo it. Our lead is then a gap, as it is for them.
+	if c.sure && heard.skippedTo > c.proven && reached > c.proven+maxStray {
+		c.gap.Length, c.gap.End = c.gap.Length+reached-c.proven, reached
+	}
+	c.proven = reached
 	c.paused = min(c.paused, int64(c.lead()))
 }
 

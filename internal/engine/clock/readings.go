@@ -39,7 +39,7 @@ type Caveats struct {
 	// Unsure means that the sender's clocks may have leapt or stood still.
 	Unsure bool
 	// Lead is how far its cluster time may be ahead, in milliseconds, if that is more than between any two heartbeats.
-	// Paused is the part of that which came of pauses that nobody has borne out.
+	// Paused is the part of that which came of pauses that nobody has borne out. It is rounded up, or peers would wear it down between them.
 	Lead, Paused uint64
 	Gap          Gap
 	// Believed is Saved's. It comes from a node that has a gap, or is not sure of the time.
@@ -81,7 +81,7 @@ func (c *Clock) Read() Reading {
 		r.Believed = c.believed
 	}
 	if c.lead() > usualLead {
-		r.Lead, r.Paused = c.lead()/1000, uint64(c.paused+c.unchecked.Microseconds())/1000
+		r.Lead, r.Paused = c.lead()/1000, uint64(c.paused+999)/1000
 	}
 	return r
 }
@@ -95,6 +95,8 @@ type sample struct {
 	// reached is its latest cluster time, however late that came. Our own clock has no part in it.
 	reached   int64
 	reachedAt time.Duration
+	// skippedTo is where its gap ends, if it has jumped over some of that.
+	skippedTo int64
 }
 
 // Observe takes a peer's reading, which is at most so old. An age of 0 is not known.
@@ -104,6 +106,13 @@ func (c *Clock) Observe(peer cluster.NodeID, r Reading, age time.Duration) {
 	}
 	s, mono := c.samples[peer], c.mono.Microseconds()
 	s.reached, s.reachedAt = int64(r.Cluster), c.mono
+	if r.Gap.Skipped != 0 {
+		s.skippedTo = r.Gap.End
+	}
+	// Our pauses have put our time no further ahead than the peer's have put its own, plus what ours is ahead of that.
+	if c.known && r.Lead != 0 {
+		c.paused = min(c.paused, max(int64(r.Paused)*1000+c.time()-s.reached, 0))
+	}
 	if age < c.maxAge() && (c.sure || age <= c.Lost()) {
 		c.Logged(r.Logged)
 		s.at, s.Reading, s.wall, s.cluster = c.mono, r, int64(r.Wall)-mono, int64(r.Cluster)-mono
@@ -128,6 +137,8 @@ type hearing struct {
 	all, sure []sample
 	// walls has the offsets of their wall clocks and of ours, and reached the times of all that have one.
 	walls, reached []int64
+	// skippedTo is the latest of theirs.
+	skippedTo int64
 	// nodes is the size of the largest map that anyone has. Ours may be from before the cluster grew.
 	nodes int
 	// median is that of so many wall clocks.
@@ -144,7 +155,7 @@ func (c *Clock) hear(nodes []cluster.Node) *hearing {
 	for _, node := range nodes {
 		s := c.samples[node.ID]
 		if s.reached != 0 {
-			h.reached = append(h.reached, s.reached)
+			h.reached, h.skippedTo = append(h.reached, s.reached), max(h.skippedTo, s.skippedTo)
 		}
 		if c.within(s.reachedAt, sampleLife/2) {
 			recent++

@@ -10,7 +10,7 @@ import (
 // lose has the node find the time anew, as at its start. Its samples were measured against the clock that is in doubt.
 func (c *Clock) lose(mono time.Duration) {
 	if c.sure {
-		c.saved, c.leapt, c.slept, c.pausedBefore = c.Save(), false, false, c.paused
+		c.saved, c.leapt, c.slept = c.Save(), false, false
 		c.Logged(c.saved.Reached)
 	}
 	c.sure, c.wasAway = false, true
@@ -78,12 +78,6 @@ func (c *Clock) find(heard *hearing) {
 // which would stay in their shards' logs, so they must be within half the window's grace.
 func (c *Clock) mayGoOn(paused int64) bool { return !c.leapt || paused <= (c.window/30).Microseconds() }
 
-// Stamped notes the seq of a call that comes while the node has lost the time. Its client has counted through
-// the pause on a clock of its own, and has not been told of a leap. That lets a few go on, but proves nothing.
-func (c *Clock) Stamped(seq uint64) {
-	c.paused = min(c.paused, c.pausedBefore+abs(c.time()-int64(min(seq, anyTime))))
-}
-
 func isTied(s sample) bool { return s.Gap.Tied }
 
 func middle(sorted []sample) sample { return sorted[(len(sorted)-1)/2] }
@@ -93,7 +87,7 @@ func (c *Clock) adopt(s sample) {
 	if !c.known || abs(s.cluster-c.offset) > tolerance {
 		c.follow(s)
 	}
-	c.known, c.sure, c.paused = true, true, int64(s.Paused)*1000
+	c.known, c.sure = true, true
 }
 
 // follow takes a peer's time, and its doubts with it.

@@ -22,9 +22,6 @@ func (c *Core) arrive(next *call.Call) {
 		next.Refuse(api.Cause_NOT_SERVING, "this node is starting, and has not reached the others yet")
 		return
 	}
-	if c.now.Stale {
-		c.clock.Stamped(next.Brief().Seq)
-	}
 	if c.refusesFormat(next) {
 		return
 	}

@@ -13,7 +13,9 @@ type health struct {
 	// Each of these is true of some shard that is placed here, as of checked. One that is still on its way
 	// here does not count, as its voters are elsewhere.
 	ownerless, fenced, behind bool
-	checked                   time.Duration
+	// leftOver means that a replica is still here whose shard is placed elsewhere. Readiness says nothing of it.
+	leftOver bool
+	checked  time.Duration
 }
 
 func (c *Core) checkReplicas() {
@@ -33,6 +35,7 @@ func (c *Core) checkReplicas() {
 			found.behind = found.behind || s.behind
 		} else if s.replica == nil || !slices.Contains(c.layout.Placements[s.shard].Nodes, c.config.Self) {
 			s.ownerlessSince, s.behind = 0, false
+			found.leftOver = found.leftOver || s.replica != nil
 		} else {
 			ownerless := s.checkOwner(now)
 			s.checkBehind(away || ownerless)

@@ -123,29 +123,37 @@ func TestLastOwnersArePausedTogether(t *testing.T) {
 					m.stop(killed)
 				}
 				s.runFor(4 * time.Second)
-				for i, pause := range []time.Duration{3 * time.Second, time.Minute, time.Minute} {
-					owner.process.pause(pause)
-					first.process.pause(pause)
-					s.runFor(pause + 2*time.Second)
-					s.Equal(pause < time.Minute, owner.process.core.Now().Sure(), "a long one needs a client's word")
-					s.appliesOnTrueTime([]*machine{owner, first}[i%2], 7*time.Second)
-					s.runFor(time.Second)
-				}
+				owner.process.pause(3 * time.Second)
+				first.process.pause(3 * time.Second)
+				s.runFor(5 * time.Second)
+				s.appliesWithin(owner, 3*time.Second)
 				s.startAll()
 			})
 		})
 	}
 }
 
-// appliesOnTrueTime demands that the write of a client that has kept the time is applied soon.
-func (s script) appliesOnTrueTime(m *machine, limit time.Duration) {
-	c := s.newClient()
-	c.offset = epoch
-	wr := c.draft(s.keys[0])
-	for end := s.now + limit; wr.recorded == nil; s.runFor(200 * time.Millisecond) {
-		s.Less(s.now, end)
-		s.submitWrite(m, wr)
-	}
+// The last two of five leap, and so does a client.
+func TestNoClientVouchesForALeap(t *testing.T) {
+	tell(t, 5, func(s script) {
+		owner, first, second := s.cast()
+		for _, m := range append(s.others(), second) {
+			m.stop(killed)
+		}
+		s.runFor(4 * time.Second)
+		owner.leap(time.Hour, false)
+		first.leap(time.Hour, false)
+		c := s.newClient()
+		c.offset = epoch + time.Hour.Microseconds()
+		for range 10 {
+			s.runFor(500 * time.Millisecond)
+			s.submitWrite(owner, c.draft(s.keys[0]))
+			s.False(owner.process.core.Now().Sure())
+		}
+		s.startAll()
+		s.runFor(5 * time.Second)
+		s.keepsTrueTime(time.Second)
+	})
 }
 
 func TestOneOfTwoIsSuspended(t *testing.T) {
@@ -218,6 +226,41 @@ func TestClocksThatWentBackUnseenFenceNothing(t *testing.T) {
 		s.runFor(time.Second)
 		s.NoError(second.process.core.CheckFence(nil))
 	})
+}
+
+// The time is ahead of mended clocks. One replica sleeps while the other two go on, and they are silent when it wakes.
+func TestAWokenSurvivorRemembersWhatItMissed(t *testing.T) {
+	for name, role := range map[string]int{"owner": 0, "follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 7, func(s script) {
+				s.restartAllOn(time.Hour)
+				for _, m := range s.machines {
+					m.setClock(0)
+				}
+				s.runFor(3 * time.Second)
+				sleeper, first, second := s.cast()
+				if role == 1 {
+					sleeper, first = first, sleeper
+				}
+				for _, m := range s.others() {
+					m.stop(killed)
+				}
+				sleeper.suspend(6*time.Minute, true)
+				s.runFor(10 * time.Second)
+				first.process.pause(6*time.Minute + 5*time.Second)
+				second.process.pause(6*time.Minute + 5*time.Second)
+				s.runFor(6*time.Minute - 15*time.Second)
+				for _, m := range s.others() {
+					m.start()
+				}
+				s.runFor(15 * time.Second)
+				s.ErrorIs(sleeper.process.core.CheckFence(nil), clock.ErrStepped)
+				s.rest()
+				s.runFor(time.Second)
+				s.NoError(sleeper.process.core.CheckFence(nil))
+			})
+		})
+	}
 }
 
 func (s script) restartAllOn(step time.Duration) {
