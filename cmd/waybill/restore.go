@@ -27,7 +27,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for the log since the last full copy (default the system's)")
 	// This lets a rehearsal, or a look at an earlier time, run beside the live cluster. It is off because an id that goes to both
 	// clusters can apply in both. Give it if no client will write to the restored one: journal/switches.md.
-	beside := flags.Bool("beside-old", false, "go on although the old cluster runs, as no client will write to the restored one")
+	beside := flags.Bool("beside-old", false, "go on although the old cluster may run; safe if it does not, or if no client will write to the restored one")
 	// This is the one way to a shorter window or --keep-outcomes. It is off because writes that are in doubt
 	// may then stay so for good. Give it if every client has settled its writes: journal/switches.md.
 	flags.BoolVar(&config.ForgetOutcomes, "forget-outcomes", false, "go on although this cluster has a shorter --window or --keep-outcomes than the old one")

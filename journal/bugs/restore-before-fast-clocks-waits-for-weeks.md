@@ -8,7 +8,7 @@
 
 **Cause.** The wait had no bound if the latest cut was in the future, as the time jumps to that. An earlier cut moves no time.
 
-**Fix.** With `--beside-old` there is no such wait, as no client will write. Otherwise a wait of over an hour is refused before the cluster is changed, and `--was-ahead` decides.
+**Fix.** A wait of over an hour is refused before the cluster is changed, and `--was-ahead` decides. A rehearsal gives `--was-ahead 0s`: to let `--beside-old` imply that [was a mistake](beside-old-drops-the-fence.md).
 
 **Cost.** To replace the cluster from such a cut, the operator must choose. The old ids really are 30 days ahead, so either the new cluster waits, or it starts on clocks as fast, or `--was-ahead 0s` leaves them unfenced: a copy that comes in 30 days could then apply.
 

@@ -10,6 +10,6 @@
 
 **Fix.** Any answer in HTTP or TLS now fails the restore, unless it shows another cluster, a retired one, or by a 404 no node at all.
 
-**Cost.** Such an old cluster must be stopped, or `--beside-old` given, even if it is retired. So must a node at an old address that has yet to find a cluster, or a proxy there.
+**Cost.** Such an old cluster must be stopped or [retired](beside-old-drops-the-fence.md). A node at an old address that has yet to find a cluster, or a proxy there, must be stopped, or `--beside-old` given.
 
 **Test.** `TestOnlySilenceOrAStrangerShowsThatAnOldNodeIsGone` in `internal/control/backup`.

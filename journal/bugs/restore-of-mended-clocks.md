@@ -9,7 +9,7 @@
 **Cause.** The fence went by the cut and by wall clocks, and the old cluster's time had passed both.
 
 **Fix.** A manifest says how far the time was ahead of most wall clocks. A restore waits until the new cluster's time is that far ahead of its own wall clocks and of the operator's.
-It refuses, and asks for `--was-ahead`, if those have gone back by over 3 s since the last cut, or if it would wait for over an hour: the old clocks may have been slow, by years. With `--beside-old` it [does neither](restore-before-fast-clocks-waits-for-weeks.md).
+It refuses, and asks for `--was-ahead`, if those have gone back by over 3 s since the last cut, or if it would wait for over an hour: the old clocks may have been slow, by years.
 
 **What can't be fixed.** Clocks that were mended after the last cut (or with `--follow` in the 30 s before it), and have since passed it again. The backup and all clocks are then as if they had always been right, [as in a recovery](recovery-on-mended-clocks.md).
 

@@ -5,6 +5,9 @@ import "errors"
 // ErrMostSearch is the one reason not to be ready that a load balancer should pass over, as it would be left with no node.
 var ErrMostSearch = errors.New("checking the store for damage, as most nodes are")
 
+// ErrRetired is why a node of a retired cluster is not ready. A restore knows it by these words, so they must not change.
+var ErrRetired = errors.New("the cluster is retired")
+
 // Report is what one node says of itself, to operators and to the balancer.
 type Report struct {
 	// Cluster tells it from a stranger that has the same number, and has been given its address.

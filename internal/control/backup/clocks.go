@@ -44,13 +44,11 @@ func (r *restorer) settleAhead(now, cut time.Time, window time.Duration) error {
 	switch toCut := time.UnixMicro(int64(r.lastCut)).Sub(now); {
 	case r.WasAhead != nil:
 		r.wasAhead = *r.WasAhead
-	case !r.Replaces:
-		r.wasAhead = 0 // No client will come with an old id.
 	case toCut > r.wasAhead+clocksDiffer:
 		return fmt.Errorf("the clocks have gone back by %v or more since the backup's last cut, so the old cluster's ids can't be fenced. %s",
 			(toCut - r.wasAhead).Round(time.Second), feed.AskWasAhead)
 	case wait > maxOldAhead:
-		return fmt.Errorf("the old cluster's time was %v ahead of its clocks, so its ids may be fenced only in %v. If no client will write to this cluster, give --beside-old. %s",
+		return fmt.Errorf("the old cluster's time was %v ahead of its clocks, so its ids may be fenced only in %v. If no client will write to this cluster, give --was-ahead 0s. %s",
 			r.wasAhead.Round(time.Second), wait.Round(time.Second), feed.AskWasAhead)
 	}
 	return nil

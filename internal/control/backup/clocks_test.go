@@ -21,7 +21,6 @@ func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
 		{time.Hour, time.Minute, asks},
 	} {
 		r := restorer{lastCut: uint64(now.Add(test.cut).UnixMicro()), wasAhead: test.ahead}
-		r.Replaces = true
 		if err := r.settleAhead(now, now.Add(test.cut), window); test.want == asks {
 			require.ErrorContains(t, err, "--was-ahead")
 		} else {
@@ -39,9 +38,17 @@ func TestARestoreToBeforeFastClocksDoesNotWaitForWeeks(t *testing.T) {
 	const month = 720 * time.Hour
 	now := time.UnixMicro(1_800_000_000_000_000)
 	r := restorer{lastCut: uint64(now.Add(month).UnixMicro()), wasAhead: month}
-	r.Replaces = true
-	require.ErrorContains(t, r.settleAhead(now, now.Add(-time.Hour), time.Minute), "--beside-old")
-	r.Replaces = false
+	require.ErrorContains(t, r.settleAhead(now, now.Add(-time.Hour), time.Minute), "give --was-ahead 0s")
+	r.WasAhead = new(time.Duration)
 	require.NoError(t, r.settleAhead(now, now.Add(-time.Hour), time.Minute))
 	require.Zero(t, r.wasAhead)
+}
+
+// Clients may come all the same, as when a proxy answers at the address of a lost cluster.
+func TestARestoreBesideTheOldClusterWaitsForItsTimeToo(t *testing.T) {
+	now := time.UnixMicro(1_800_000_000_000_000)
+	r := restorer{RestoreConfig: RestoreConfig{Replaces: false}, lastCut: uint64(now.UnixMicro()), wasAhead: time.Minute}
+	require.NoError(t, r.settleAhead(now, now, time.Minute))
+	require.Equal(t, time.Minute, r.wasAhead)
+	require.ErrorContains(t, r.settleAhead(now.Add(-time.Hour), now, time.Minute), "the clocks have gone back")
 }

@@ -26,3 +26,24 @@ func TestOnlySilenceOrAStrangerShowsThatAnOldNodeIsGone(t *testing.T) {
 	require.NoError(t, check("http://", httptest.NewServer(answering(http.StatusNotFound))))
 	require.NoError(t, check("http://", httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))))
 }
+
+func TestARetiredNodeIsKnownWithoutItsKeys(t *testing.T) {
+	for _, serve := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer} {
+		for _, why := range []string{"the cluster is retired", "stopping"} {
+			old := serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/readyz" && r.Header.Get("Authorization") == "" {
+					http.Error(w, why, http.StatusServiceUnavailable)
+				} else {
+					w.WriteHeader(http.StatusUnauthorized)
+				}
+			}))
+			defer old.Close()
+			for _, scheme := range []string{"http://", "https://"} {
+				r := &restorer{cluster: &remote{scheme: scheme}, plan: &archive.Plan{Manifest: new(archive.Manifest)}}
+				r.cluster.client.Token = "secret"
+				err := r.checkOldNode(t.Context(), old.Listener.Addr().String())
+				require.Equal(t, why == "stopping", err != nil, "%s at %s, asked by %s: %v", why, old.URL, scheme, err)
+			}
+		}
+	}
+}

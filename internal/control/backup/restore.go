@@ -31,7 +31,7 @@ type RestoreConfig struct {
 	ClockAhead time.Duration
 	// WasAhead, if not nil, is the operator's word for how far the lost time was ahead of the clocks as they are now.
 	WasAhead *time.Duration
-	// Replaces is set if clients are to come, so that the old cluster must not serve.
+	// Replaces has the restore fail if the old cluster may still serve.
 	Replaces bool
 	// ForgetOutcomes lets the cluster keep outcomes for less long than the old one did.
 	ForgetOutcomes bool
