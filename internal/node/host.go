@@ -28,8 +28,6 @@ type host struct {
 	workers *workers
 
 	snapshots snapshotLimits
-	// noRoomUntil is a while after the disk was last too full for a snapshot, by the node's monotonic clock.
-	noRoomUntil atomic.Int64
 }
 
 func (h *host) init(n *Node) {

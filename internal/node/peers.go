@@ -80,7 +80,6 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	report.Disputes = n.catalog.Disputed() != nil
 	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
 	report.Suspended, report.Searching = n.catalog.Suspended(), !n.store.Checked()
-	report.NoRoom = int64(n.mono()) < n.host.noRoomUntil.Load()
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()
 	report.Traffic.Uptime, report.Traffic.Duplicates = n.mono().Seconds(), duplicates

@@ -47,14 +47,12 @@ func (n *Node) dropSetAside(ctx context.Context) {
 
 // makeRoom is for a node that has failed. One that is too short of room to run would never get to dropSetAside.
 func (n *Node) makeRoom(ctx context.Context, failure error) {
-	if isFull(failure) {
+	if errors.Is(failure, syscall.ENOSPC) || errors.Is(failure, syscall.EDQUOT) {
 		ctx, cancel := context.WithTimeout(ctx, timeout.Behind+3*surveyPeriod)
 		defer cancel()
 		n.dropSetAside(ctx)
 	}
 }
-
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // mayDrop waits until every shard is settled again. On a disk that can't hold its data twice that
 // would be never, so there a majority of each shard will do: it has all of that shard's writes.

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -166,9 +165,6 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 		return err
 	}
 	staged, err := n.store.Stage(summary.Shard, r)
-	if isFull(err) {
-		h.noRoomUntil.Store(int64(n.mono() + timeout.Memory))
-	}
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,8 @@
 
 **Fix.** From the second time on it is kept empty, for 4, 16, 64 and then 256 times `--replace-after` (`balancer/relapse.go`). It takes replicas all the same if the shards need it, and at most a quarter of the nodes, or one, are kept so.
 
+A lack of room [no longer has a node replaced](one-full-node-fills-the-others.md) that answers, so this is now for disks that stall again.
+
 **Cost.** A node that was mended meanwhile stays idle for up to 21 hours, by default. A new balancer starts the count anew, so a restart of that node ends the wait.
 
 **Test.** `TestNodeThatIsStuckWithEachShareIsTriedEverMoreRarely` in `internal/control/balancer`.

@@ -8,7 +8,7 @@
 
 **Cause.** The balancer took for stuck any node that was not ready, lacked a replica, and showed no progress. None of that says that the fault is the node's.
 
-**Fix.** It goes only by a node's own word that its disk is stuck or full (`balancer/stuck.go`), and no longer guesses at progress.
+**Fix.** It goes only by a node's own word that its disk is stuck (`balancer/stuck.go`), and no longer guesses at progress.
 
 **Cost.** The shards that span a cut link stay a replica short until it is mended or an operator moves them, as in 1.0.0. So do those of a node that never catches up for any other reason than its disk.
 

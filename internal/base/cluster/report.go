@@ -30,8 +30,6 @@ type Report struct {
 	Searching bool `json:"searching,omitempty"`
 	// DiskStuck is true while its own disk ends no sync, answers no read, or is too far behind for any write.
 	DiskStuck bool `json:"disk_stuck,omitempty"`
-	// NoRoom is true if its disk has lately been too full for a snapshot. It may be ready all the same.
-	NoRoom bool `json:"no_room,omitempty"`
 	// Slow is true while it leaves its shards to its peers.
 	Slow bool `json:"slow,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.

@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -134,12 +135,13 @@ func TestNodeWhoseDiskStaysStuckIsReplaced(t *testing.T) {
 	require.Zero(t, w.run(time.Hour), "no node can take its place")
 }
 
-func TestReadyNodeWithNoRoomForWhatItLacksIsReplaced(t *testing.T) {
+// Like disks fill alike, so the others may have no room for its replicas either.
+func TestNodeWithNoRoomForWhatItLacksIsNotEmptied(t *testing.T) {
+	var report cluster.Report
+	require.NoError(t, json.Unmarshal([]byte(`{"ready": true, "no_room": true}`), &report))
 	w := newWorld(6)
-	w.unready = map[cluster.NodeID]cluster.Report{1: {Ready: true, NoRoom: true}}
-	require.Zero(t, w.run(59*time.Second))
-	w.run(time.Minute)
-	require.Zero(t, w.holds(1))
+	w.unready = map[cluster.NodeID]cluster.Report{1: report}
+	require.Zero(t, w.run(time.Hour))
 }
 
 // relapse has a node stuck for as long as it holds anything, and returns how often it was given a share again.

@@ -8,8 +8,9 @@ import (
 	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
-// A node whose disk has stalled or is full still answers, but leaves its shards as short as a dead one does.
+// A node whose disk has stalled still answers, but leaves its shards as short as a dead one does.
 // Only its own word counts. That it is not ready, or behind, may be a link's fault or a peer's, and emptying it would mend neither.
+// Nor does a lack of room count, as the others may have no more: journal/bugs/one-full-node-fills-the-others.md.
 
 // stuckNodes returns those that have blamed their disks for as long as a node may be silent.
 func (j *judge) stuckNodes(now time.Time, seen *survey.Survey) (stuck []cluster.NodeID) {
@@ -18,7 +19,7 @@ func (j *judge) stuckNodes(now time.Time, seen *survey.Survey) (stuck []cluster.
 		report, answered := seen.Reports[n.ID]
 		since, was := j.stuckSince[n.ID]
 		switch {
-		case answered && !report.DiskStuck && !report.NoRoom:
+		case answered && !report.DiskStuck:
 		case was && now.Sub(since) >= j.cfg.ReplaceAfter:
 			// It lacks nothing once its replicas have moved away, which is no cure.
 			stuckSince[n.ID] = since
