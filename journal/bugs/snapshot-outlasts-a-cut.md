@@ -15,7 +15,7 @@ queue of ordinary ones, when its shard came to need it for a majority.
 The same test now has its last answer 6.2 s after the healing, as it does if no snapshot is under way at the cut.
 A watchdog on each stream, as links have, would not have helped with a paused receiver, whose kernel answers.
 
-**Cost.** A snapshot starts again if its receiver is paused or cut off for about 3 s, where it used to outlive 30.
+**Cost.** A snapshot starts again if its receiver is paused or cut off for about 3 s, where it used to outlive 30. [Further tries wait longer](hiccups-restart-a-snapshot-for-ever.md).
 The places are still shared by all receivers, so streams that crawl to a node in contact delay others of their kind.
 
 **Test.** `TestSnapshotDoesNotOutlastACut`, `TestSnapshotOutlastsAHiccup` and `TestSnapshotIsHurriedOnceAMajorityNeedsIt` in the simulator, and

@@ -58,7 +58,7 @@ const (
 	Multiple = 4
 	// Longest is the most that a node waits for others that are slow or missing. Two such waits in a row fit into 10 s.
 	Longest = 4 * time.Second
-	// Abandon is how long a node may be out of contact before its snapshots are given up. A large one
+	// Abandon is how long a node may be out of contact before its snapshots are first given up. A large one
 	// must outlive a hiccup. After a cut that is any shorter, TCP tries again within about as long.
 	Abandon = 2 * Contact
 	// Memory is how long news of a node counts if nothing renews it: that its

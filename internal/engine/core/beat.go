@@ -47,5 +47,5 @@ func (c *Core) resting() bool {
 			return false
 		}
 	}
-	return c.Ready() == nil && len(c.fetches.waiting) == 0
+	return c.takesPart() == nil && len(c.fetches.waiting) == 0
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -33,6 +34,8 @@ type snapshots struct {
 	sent          uint64
 	// streams last from a snapshot's export until it is installed, or has failed.
 	streams []*stream
+	// patience is that of the next stream to a receiver, from when one was abandoned until it has had all.
+	patience map[cluster.NodeID]time.Duration
 	// repairs last from a snapshot's export until its member has caught up from the log.
 	repairs []*repair
 }
@@ -46,8 +49,8 @@ type rankedWish struct {
 type stream struct {
 	Stream
 	wish shard.SnapshotWish
-	// contactAt is when its receiver was last in contact.
-	contactAt time.Duration
+	// contactAt is when its receiver was last in contact, and patience how long it may be out of it.
+	contactAt, patience time.Duration
 }
 
 // A repair is a snapshot that counts what is sent of it.
@@ -95,12 +98,22 @@ func (c *Core) tendStreams() {
 		if c.peers.InContact(s.wish.To.Node()) {
 			s.contactAt = c.now.Mono
 		}
-		if c.now.Mono-s.contactAt >= timeout.Abandon {
-			s.Abandon()
+		if c.now.Mono-s.contactAt >= s.patience {
+			c.snapshots.abandon(s)
 		} else if s.wish.Spare() < 0 {
 			s.Hurry()
 		}
 	}
+}
+
+// abandon gives the next try twice the patience. It starts from nothing, and absences that recur would let none end.
+func (s *snapshots) abandon(out *stream) {
+	if s.patience == nil {
+		s.patience = make(map[cluster.NodeID]time.Duration)
+	}
+	to := out.wish.To.Node()
+	s.patience[to] = max(s.patience[to], 2*out.patience)
+	out.Abandon()
 }
 
 // urgent reports whether the shard has no majority without the member.
@@ -127,14 +140,18 @@ func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 	*sending++
 	r := &repair{Snapshot: c.config.Store.Export(summary.Shard), wish: w.SnapshotWish, shard: summary.Shard, index: summary.Applied.Index}
 	s.repairs = append(s.repairs, r)
-	out := &stream{wish: w.SnapshotWish, contactAt: c.now.Mono}
+	to := w.To.Node()
+	out := &stream{wish: w.SnapshotWish, contactAt: c.now.Mono, patience: max(timeout.Abandon, s.patience[to])}
 	s.streams = append(s.streams, out)
-	out.Stream = c.host.SendSnapshot(w.To.Node(), summary.Encode(), r, w.urgent(), func(installed bool) {
+	out.Stream = c.host.SendSnapshot(to, summary.Encode(), r, w.urgent(), func(installed bool) {
 		*sending--
 		s.streams = slices.DeleteFunc(s.streams, func(other *stream) bool { return other == out })
 		r.installed = installed
 		if installed {
 			s.sent++
+			if !slices.ContainsFunc(s.streams, func(other *stream) bool { return other.wish.To.Node() == to }) {
+				delete(s.patience, to)
+			}
 			w.Done(r.index)
 		} else {
 			s.repairs = slices.DeleteFunc(s.repairs, func(other *repair) bool { return other == r })

@@ -20,7 +20,7 @@ const (
 
 func (c *Core) adjustClock() {
 	nodes := c.layout.Present(c.config.Self)
-	if c.Ready() == nil && !c.standing.health.leftOver {
+	if c.takesPart() == nil && !c.standing.health.leftOver {
 		c.clock.Rejoined()
 	}
 	if c.layout.Formats.InUse >= cluster.AuditedFormat {

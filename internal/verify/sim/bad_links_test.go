@@ -106,6 +106,23 @@ func TestANodeWithBadLinksGivesItsShardsAway(t *testing.T) {
 	}
 }
 
+func TestANodeThatSendsClientsAwayIsNotReady(t *testing.T) {
+	const d = 10 * time.Second
+	var during, after error
+	o := playLinks(trigger{name: "one node late", play: func(r *loadRun) {
+		late := r.machines[2]
+		lateBy(400*time.Millisecond)(r, []*machine{late}, r.machines, d)
+		r.runFor(d)
+		during = late.process.core.Ready()
+		r.runFor(3 * time.Second)
+		after = late.process.core.Ready()
+		r.mended(0)
+	}})[0]
+	assert.Nil(t, o.failure, "%v", o)
+	assert.ErrorContains(t, during, "sends clients")
+	assert.NoError(t, after)
+}
+
 func TestLinksThatAreAllLateStillCarryTheLoad(t *testing.T) {
 	const d = 12 * time.Second
 	for _, o := range playLinks(

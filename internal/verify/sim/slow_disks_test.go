@@ -136,6 +136,16 @@ func TestAStallBesideAVerySlowDiskKeepsTheTenSeconds(t *testing.T) {
 	keepsTheTenSeconds(t, amidSlowDisks(1, 1500*time.Millisecond, "stall", (*loadRun).stallDisks))
 }
 
+// So does this.
+func TestFailoverAmongBusyVerySlowDisksKeepsTheTenSeconds(t *testing.T) {
+	if !*findings {
+		t.Skip("give -findings")
+	}
+	const sync = 1500 * time.Millisecond
+	keepsTheTenSeconds(t, amidSlowDisks(3, sync, "pause", (*loadRun).freeze))
+	keepsTheTenSeconds(t, amidSlowDisks(3, sync, "crash", (*loadRun).kill))
+}
+
 // A candidate gets a vote for a log that it has not synced, and crashes. It then asks again in that term, and the old answers arrive.
 func TestAVoteForALongerLogElectsNobody(t *testing.T) {
 	tellOn(t, manyShards(1), func(s script) {

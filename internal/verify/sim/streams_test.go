@@ -52,6 +52,32 @@ func TestSnapshotOutlastsAHiccup(t *testing.T) {
 	})
 }
 
+// Each try takes longer than the time from one absence to the next.
+func TestSnapshotOutlastsAbsencesThatRecur(t *testing.T) {
+	tellOn(t, keepingNoLog(), func(s script) {
+		owner, follower, _ := s.cast()
+		last := s.awaitSnapshot(func(*stream) bool { return true })
+		tries := map[*stream]bool{last: true}
+		owner.holdsStream = func(next *stream) bool {
+			if !tries[next] {
+				tries[next], last = true, next
+			}
+			return true
+		}
+		beAway := func() {
+			follower.process.pause(6 * time.Second)
+			s.runFor(12 * time.Second)
+		}
+		beAway()
+		beAway()
+		third := last
+		beAway()
+		s.False(third.finished)
+		owner.holdsStream = nil
+		s.Less(s.timeToCatchUp(follower), 5*time.Second)
+	})
+}
+
 func TestSnapshotIsHurriedOnceAMajorityNeedsIt(t *testing.T) {
 	tellOn(t, keepingNoLog(), func(s script) {
 		owner, _, other := s.cast()
