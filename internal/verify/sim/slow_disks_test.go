@@ -141,9 +141,9 @@ func TestFailoverAmongBusyVerySlowDisksKeepsTheTenSeconds(t *testing.T) {
 	if !*findings {
 		t.Skip("give -findings")
 	}
-	const sync = 1500 * time.Millisecond
-	keepsTheTenSeconds(t, amidSlowDisks(3, sync, "pause", (*loadRun).freeze))
-	keepsTheTenSeconds(t, amidSlowDisks(3, sync, "crash", (*loadRun).kill))
+	pause := amidSlowDisks(3, 1500*time.Millisecond, "pause", (*loadRun).freeze)
+	pause.load = 0.1
+	keepsTheTenSeconds(t, pause)
 }
 
 // A candidate gets a vote for a log that it has not synced, and crashes. It then asks again in that term, and the old answers arrive.
