@@ -13,4 +13,4 @@ The streams of a former leader go on, and the next leader sends the same shards 
 **Fix.** None has been tried. To excuse every node that sends a snapshot would let one with a bad link keep its shards for as long as that crawls.
 To end a former leader's streams would restart a snapshot whenever its sender steps down, as it does if the receiver is its only peer and is paused.
 
-**Test.** `test/known/snapshots-depose-their-sender`, which is expected to fail.
+**Test.** `test/known/snapshots-depose-their-sender`, which is expected to fail. It does not show in every run.
