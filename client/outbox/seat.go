@@ -84,10 +84,15 @@ func (d *delivery) awaitOutcome(id client.ID) (*api.Answer, error) {
 
 // chooseIDInPlace returns with a place, and an id whose shard has just answered.
 func (d *delivery) chooseIDInPlace(identity string) (client.ID, error) {
+	if d.seat == nil {
+		if err := d.moveTo(d.places); err != nil {
+			return client.ID{}, err
+		}
+	}
 	for {
 		id, err := d.chooseID(identity)
 		if err != nil {
-			_ = d.moveTo(d.bench) // It fails only once the outbox is closed.
+			d.leave() // A pause follows.
 			return id, err
 		}
 		if d.seat == d.places {

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -24,7 +25,7 @@ func (o *Outbox) send() {
 	lanes := lanes{byShard: map[uint32][]uint64{}}
 	readQueue := func() error {
 		return o.file.eachUnsettled(lanes.last, func(number uint64, e entry) {
-			lanes.add(api.ShardOf(e.Write.ID.Key, c.Shards()), number)
+			lanes.add(api.ShardOf(e.Write.ID.Key, c.Shards()), number, e.Write.ID.Seq != 0)
 		})
 	}
 	// Each shard has one delivery at most, so this never fills.
@@ -76,8 +77,12 @@ type lanes struct {
 	last  uint64
 }
 
-func (l *lanes) add(shard uint32, number uint64) {
-	if len(l.byShard[shard]) == 0 {
+func (l *lanes) add(shard uint32, number uint64, hasID bool) {
+	switch {
+	case len(l.byShard[shard]) > 0:
+	case hasID: // It was in flight before a restart, and has its place back before any other gets an id.
+		l.ready = slices.Insert(l.ready, 0, shard)
+	default:
 		l.ready = append(l.ready, shard)
 	}
 	l.byShard[shard] = append(l.byShard[shard], number)

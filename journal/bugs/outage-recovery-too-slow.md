@@ -17,6 +17,7 @@ In the simulator's seed 1359 the nodes are the limit, and a hub server's writes 
 
 **Fix.** After an outage, a client dials no second node for 6 to 10 s. In alternating runs on an idle machine, the drill failed two of three before, and passed three of three after, with 7.7, 6.9 and 6.8 s beyond the outage.
 The host withheld more from the runs that failed. The margin is still small, as the load's two cores need about 7 s for what is left. This does not help seed 1359; [the journal on load](../load.md#what-is-still-missed) has what was tried for that.
+Six planned runs on the code of that day all passed, with 6.9, 7.8, 6.8, 7.9, 7.5 and 8.2 s.
 
 **Cost.** For those seconds, most writes of a hub server are forwarded. Where the nodes are the limit, that took a simulated outage from about 8 s to as much as 10.5.
 So a client dials at once if its node is still behind after a few seconds, and that scenario took 7.3 s (one draw).
