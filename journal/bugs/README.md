@@ -5,20 +5,29 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
+- [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
 - [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [end-of-a-tie-drops-outcomes-early](end-of-a-tie-drops-outcomes-early.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
+- [full-bench-holds-live-shard](full-bench-holds-live-shard.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
+- [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
+- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
+- [old-disk-never-rejoins-after-a-recovery](old-disk-never-rejoins-after-a-recovery.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [outbox-room-leaks](outbox-room-leaks.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
+- [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
+- [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
+- [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
+- [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
@@ -28,7 +37,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
 - [cut-after-a-small-leap](cut-after-a-small-leap.md). Fixed for writes that come once the leap has been put right. Open for a client that was told the wrong time during it.
-- [long-pause-stops-a-minority](long-pause-stops-a-minority.md). Fixed where some client has kept the time. Open where none has. 1.0.0 went on, and took any leap for the truth.
+- [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md). Fixed, but for [a remnant](full-bench-holds-live-shard.md).
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md). Fixed, unless all nodes start once more during the wait. It came with the wait after an outage, and is not in 1.0.0.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
@@ -49,6 +58,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [applied-write-reported-invalid](applied-write-reported-invalid.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
+- [beside-old-drops-the-fence](beside-old-drops-the-fence.md)
 - [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
 - [blocked-log-stops-node](blocked-log-stops-node.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
@@ -68,10 +78,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [dead-shard-slows-sqlite-outbox](dead-shard-slows-sqlite-outbox.md)
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
-- [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drill-joins-with-the-old-program](drill-joins-with-the-old-program.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
+- [echo-proves-a-minoritys-gain](echo-proves-a-minoritys-gain.md)
 - [emptied-outbox-opens](emptied-outbox-opens.md)
 - [emptied-sqlite-outbox-opens](emptied-sqlite-outbox-opens.md)
 - [empty-disk-joins-running-copy](empty-disk-joins-running-copy.md)
@@ -109,6 +119,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
+- [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
 - [history-mixes-two-histories](history-mixes-two-histories.md)
 - [idle-readers](idle-readers.md)
 - [interrupted-put-applies](interrupted-put-applies.md)
@@ -127,6 +138,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [last-manifest-lost-unseen](last-manifest-lost-unseen.md)
 - [last-prints-more](last-prints-more.md)
 - [last-prints-too-few](last-prints-too-few.md)
+- [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
 - [late-node](late-node.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
 - [learned-address-other-cluster](learned-address-other-cluster.md)
@@ -135,11 +147,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
+- [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
-- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
@@ -161,6 +173,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-clock-leaps](one-clock-leaps.md)
 - [one-context-reorders](one-context-reorders.md)
 - [one-cut-link-empties-two-nodes](one-cut-link-empties-two-nodes.md)
+- [one-full-node-fills-the-others](one-full-node-fills-the-others.md)
 - [one-slewing-clock](one-slewing-clock.md)
 - [one-suspended-node](one-suspended-node.md)
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
@@ -169,6 +182,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
 - [outage-shortens-look-back](outage-shortens-look-back.md)
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
+- [outbox-crawls-after-a-new-token](outbox-crawls-after-a-new-token.md)
 - [outbox-gives-its-room-away](outbox-gives-its-room-away.md)
 - [outbox-lock-lost-by-a-read](outbox-lock-lost-by-a-read.md)
 - [outbox-locks-lost](outbox-locks-lost.md)
@@ -214,12 +228,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
+- [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
 - [restore-forgets-outcomes](restore-forgets-outcomes.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
+- [restore-waits-for-hours-in-a-long-window](restore-waits-for-hours-in-a-long-window.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
 - [restored-outbox-after-recovery](restored-outbox-after-recovery.md)
 - [restored-outbox-applies-again](restored-outbox-applies-again.md)
@@ -258,6 +274,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
 - [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
 - [stalled-reads-keep-owner](stalled-reads-keep-owner.md)
+- [stalls-in-turn-stop-a-minority](stalls-in-turn-stop-a-minority.md)
 - [store-steps-that-multiply](store-steps-that-multiply.md)
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
@@ -283,7 +300,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md)
 - [url-path-dropped](url-path-dropped.md)
 - [verify-races-pruning](verify-races-pruning.md)
+- [vote-kept-for-a-forgotten-term](vote-kept-for-a-forgotten-term.md)
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
 - [woken-node-answers-expired-id](woken-node-answers-expired-id.md)
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
+- [woken-survivor-forgets-its-absence](woken-survivor-forgets-its-absence.md)
 - [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
