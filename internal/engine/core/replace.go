@@ -91,6 +91,10 @@ func (c *Core) accept(r *replacement) bool {
 			c.decline(*r, false)
 			return false
 		}
+	case id.Generation() > c.layout.Generation(s.shard):
+		// It may be from a rehearsal on a copy. If it is real, our map will have it, and the owner tries again.
+		c.decline(*r, false)
+		return false
 	case ours && exists:
 		r.log, r.doubt = s.replica.Log(), s.replica.Doubt()
 		if r.log.Contains(r.summary.Applied) || r.log.Hard.Commit >= r.summary.Applied.Index {

@@ -463,3 +463,18 @@ func TestSnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
 		s.replays(owner, wr)
 	})
 }
+
+// The owner of a recovery that was rehearsed on a copy adds learners, whose ids are later than any true one.
+func TestSnapshotOfAGenerationThatTheMapLacksReplacesNothing(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		rehearsed := owner.process.core.Replica(0).Summary().Refounded(1, owner.id, owner.disk.id, 0)
+		rehearsed.Group = membership.Group{Members: []membership.Member{{ID: rehearsed.Replica, Disk: owner.disk.id}}}
+		wr, declined := s.apply(owner), false
+		owner.process.between(func() {
+			owner.process.core.ReceiveSnapshot(rehearsed, unwanted{}, func(installed bool) { declined = !installed })
+		})
+		s.until("it is declined", func() bool { return declined })
+		s.replays(owner, wr)
+	})
+}
