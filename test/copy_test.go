@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -90,11 +91,21 @@ func (c cluster) decide(word string, nodes ...*devcluster.Node) {
 	begin(c.t, nil, "shard", "recover", "--accept-loss", "--addr", nodes[0].Listen).fails("waybill catalog decide")
 	for _, node := range nodes {
 		require.Equal(c.t, http.StatusServiceUnavailable, try(node, "/v1/record?key="+parcel, nil).Status)
+		c.givesNoCopy(node)
 	}
 	var status admin.Status
 	require.True(c.t, getJSON(nodes[0].URL()+admin.Prefix+"status", &status))
 	require.Contains(c.t, status.Problems[0], "waybill catalog decide")
 	begin(c.t, nil, "catalog", "decide", word, "--addr", nodes[0].Listen).succeeds()
+}
+
+// givesNoCopy asks a node for what a backup and an export ask for.
+func (c cluster) givesNoCopy(node *devcluster.Node) {
+	var view admin.Whereabouts
+	require.Eventually(c.t, func() bool { return getJSON(node.URL()+admin.Prefix+"whereabouts", &view) }, patience, 50*time.Millisecond)
+	for path, body := range map[string]any{feed.ImagePath: nil, feed.RecordsPath: nil, feed.LogPath: []feed.Cursor{{Next: 1}}} {
+		require.Equal(c.t, http.StatusServiceUnavailable, try(node, admin.Prefix+path+"?shard=0&cluster="+view.Cluster, body).Status, path)
+	}
 }
 
 // The real n3 has not run since it was copied, so its copy passes every mark.

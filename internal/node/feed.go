@@ -60,6 +60,10 @@ func (t *transfer) run(serve func(*transfer) error) error {
 	if id, want := n.catalog.Map().ID, t.query("cluster"); id != want {
 		return &admin.Error{Status: http.StatusConflict, Message: fmt.Sprintf("this node is in cluster %s, and not in %s", id, want)}
 	}
+	// The core takes such a node for a retired one, which may be copied. But its data may lack acknowledged writes.
+	if err := n.catalog.Disputed(); err != nil {
+		return &admin.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
+	}
 	// The port's limit is on a whole request. Ours is on silence.
 	_ = t.control.SetReadDeadline(time.Time{})
 	return serve(t)

@@ -19,9 +19,6 @@ import (
 )
 
 func (t *transfer) sendRemains() error {
-	if err := t.node.catalog.Disputed(); err != nil {
-		return &admin.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
-	}
 	var held feed.Held
 	known, err := t.await(timeout.Contact, func(c *core.Core) (known bool) {
 		held.Revision = c.Map().Revision
