@@ -29,8 +29,6 @@ const (
 const (
 	// Reply is how long the port waits for a node whose rounds are stuck, before it answers UNKNOWN itself.
 	Reply = Call + 500*time.Millisecond
-	// Unread is the longest that a request lies in a socket before it is refused. With Reply, that keeps the 10 s.
-	Unread = 5 * time.Second
 	// SlowClient is how long a client may leave a request unfinished, or its answers unread. Both hold memory.
 	SlowClient = 10 * time.Second
 	// Request is how long a request over HTTP/1.1 may take to arrive, or a large one may pause.

@@ -27,7 +27,7 @@ func BenchmarkWarmWrite(b *testing.B) {
 	for i := 1; b.Loop(); i++ {
 		st.copies.highest = 0 // The same write is not to be taken for a copy.
 		st.in.filled(copy(st.room(false), frame))
-		st.takeTurn(started, false)
+		st.takeTurn(started)
 		if i%submitBatch == 0 {
 			st.replies.finish(st.intake)
 			for chunk := st.out.next(); len(chunk) > 0; chunk = st.out.next() {

@@ -12,12 +12,11 @@ import (
 )
 
 // deaf is the carrier of a client that reads nothing.
-type deaf struct {
-	nobody
-	hungUp bool
-}
+type deaf struct{ hungUp bool }
 
-func (d *deaf) hangUp() { d.hungUp = true }
+func (*deaf) wake()            {}
+func (d *deaf) hangUp()        { d.hungUp = true }
+func (*deaf) delivered() int64 { return 0 }
 
 func TestUnreadAnswersLeaveRoomForANewcomer(t *testing.T) {
 	page := make([]byte, api.MaxPageSize)

@@ -64,25 +64,16 @@ func (cr *cachedReplies) clusterTime() uint64 {
 }
 
 func (cr *cachedReplies) add(tag uint64, answer *keptAnswer) {
-	var owed []owedReply
-	if cr.buffer != nil {
-		owed = cr.buffer.owed
-	}
-	if cr.lastOnly && answer.owedAt < len(owed) && owed[answer.owedAt].answer == answer {
-		owed[answer.owedAt].tag = tag
-		return
-	}
-	answer.owedAt = len(owed)
-	cr.owe(tag, answer)
-}
-
-// owe takes an answer that other streams may share.
-func (cr *cachedReplies) owe(tag uint64, answer *keptAnswer) {
 	if cr.buffer == nil {
 		cr.buffer = spareReplyBuffers.Get().(*replyBuffer)
 	}
 	b := cr.buffer
-	if b.owed = append(b.owed, owedReply{tag, answer}); len(b.owed) == maxCachedReplies {
+	if cr.lastOnly && answer.owedAt < len(b.owed) && b.owed[answer.owedAt].answer == answer {
+		b.owed[answer.owedAt].tag = tag
+		return
+	}
+	answer.owedAt, b.owed = len(b.owed), append(b.owed, owedReply{tag, answer})
+	if len(b.owed) == maxCachedReplies {
 		cr.flush()
 	}
 }
@@ -99,11 +90,9 @@ func (cr *cachedReplies) flush() {
 		b.next = binary.AppendUvarint(append(b.next[:0], tagField), owed.tag)
 		b.next = append(append(b.next, b.stamp...), owed.answer.encoded...)
 		b.frames = api.AppendFrame(b.frames, b)
-		switch {
-		case owed.answer == &waitedTooLong: // Its turn counts it.
-		case owed.answer.refusal == nil:
+		if owed.answer.refusal == nil {
 			applied++
-		default:
+		} else {
 			server.metrics.answered(kindWrite, owed.answer.refusal)
 		}
 	}

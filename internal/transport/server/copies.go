@@ -35,29 +35,20 @@ type content digest.Sum
 // These begin the tag, in a Request and in a Response, and a Request's write.
 const tagField, writeField = 1 << 3, 2<<3 | 2
 
-// cutTag is cutWrite for telling copies.
+// cutTag splits an encoded Request that is a tag and then a write, and nothing else.
 func cutTag(message []byte) (tag uint64, c content, ok bool) {
-	tag, write, ok := cutWrite(message)
-	if !ok {
-		return 0, c, false
-	}
-	return tag, content(digest.Bytes(write)), true
-}
-
-// cutWrite splits an encoded Request that is a tag and then a write, and nothing else.
-func cutWrite(message []byte) (tag uint64, write []byte, ok bool) {
 	if len(message) == 0 || message[0] != tagField {
-		return 0, nil, false
+		return 0, c, false
 	}
 	tag, size := binary.Uvarint(message[1:])
 	if size <= 0 || len(message) < size+2 || message[1+size] != writeField {
-		return 0, nil, false
+		return 0, c, false
 	}
-	write = message[2+size:]
+	write := message[2+size:]
 	if length, size := binary.Uvarint(write); size <= 0 || length != uint64(len(write)-size) {
-		return 0, nil, false
+		return 0, c, false
 	}
-	return tag, write, true
+	return tag, content(digest.Bytes(write)), true
 }
 
 // original is a write that went to the backend.

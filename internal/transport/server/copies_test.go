@@ -176,7 +176,7 @@ func TestOnlyAStreamThatSendsCopiesIsMadeToWaitForItsReplies(t *testing.T) {
 		for range times {
 			st.in.filled(copy(st.room(true), api.AppendFrame(nil, rawMessage(frame(1, key)))))
 		}
-		st.takeTurn(time.Now(), false)
+		st.takeTurn(time.Now())
 		return st.patience(usual)
 	}
 	require.Equal(t, usual, patienceAfter("a", 1))
@@ -197,7 +197,7 @@ func TestAnOverloadedNodeHangsUpOnlyOnABacklogOfCopies(t *testing.T) {
 			n := copy(st.room(false), input)
 			st.in.filled(n)
 			for input = input[n:]; st.in.ready(); {
-				st.takeTurn(time.Now(), false)
+				st.takeTurn(time.Now())
 			}
 		}
 	}
@@ -222,12 +222,12 @@ func TestAnOverloadedNodeAnswersTheLastCopyOfEachWrite(t *testing.T) {
 	}
 
 	for range 2 {
-		turn := st.beginTurn(time.Now(), false)
+		turn := st.beginTurn(time.Now())
 		for tag, key := range []string{"a", "a", "b", "a", "b", "a"} {
 			st.in.filled(copy(st.room(true), api.AppendFrame(nil, rawMessage(frame(uint64(10+tag), key)))))
 			turn.take()
 		}
-		turn.end(false)
+		turn.end()
 
 		got := map[uint64]int64{}
 		for _, response := range drain(t, &st.out) {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -59,11 +58,9 @@ func (b *fakeBackend) Submit(calls ...*call.Call) {
 // nobody carries a stream that a test drives by hand.
 type nobody struct{}
 
-func (nobody) wake()              {}
-func (nobody) hangUp()            {}
-func (nobody) delivered() int64   { return 0 }
-func (nobody) unreadBytes() int64 { return 0 }
-func (nobody) hurry()             {}
+func (nobody) wake()            {}
+func (nobody) hangUp()          {}
+func (nobody) delivered() int64 { return 0 }
 
 func (b *fakeBackend) Now() uint64 {
 	if b.starting.Load() {
@@ -119,8 +116,6 @@ type transport struct {
 	secure bool
 	pumped bool // and not polled, even on Linux
 	tokens *token.Checker
-	// longestUnread is 0 for longer than any test, however crowded its machine.
-	longestUnread time.Duration
 }
 
 var transports = []transport{
@@ -172,7 +167,6 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 		listener = opaqueListener{listener}
 	}
 	r.Server = New(config)
-	r.longestUnread = cmp.Or(via.longestUnread, time.Hour)
 	if via.tokens != nil {
 		r.maxConnections = 400 // A test must be able to fill the room for strangers before the first times out.
 	}

@@ -72,7 +72,7 @@ func FuzzStream(f *testing.F) {
 				n := copy(st.room(cut%2 == 0), input[:min(len(input), int(cut)+1)])
 				st.in.filled(n)
 				for input = input[n:]; st.in.ready(); {
-					st.takeTurn(time.Now(), false)
+					st.takeTurn(time.Now())
 				}
 			}
 			return len(drain(t, &st.out))

@@ -31,7 +31,6 @@ type link struct {
 	sending int  // bytes of the outbox that were written, but are partly in socket.rest
 	unread  bool // conn may have input, which TLS can hold when the socket has none
 	queued  bool
-	hurried bool // it is in the poller's overdue
 	closed  bool
 	doomed  atomic.Bool // it was told to hang up
 	resting atomic.Bool // its client has asked for too many chores
@@ -55,10 +54,6 @@ func (l *link) hangUp() {
 
 func (l *link) delivered() int64 { return l.socket.acknowledged() }
 
-func (l *link) unreadBytes() int64 { return l.socket.unread() }
-
-func (l *link) hurry() { l.wake() }
-
 func (l *link) prefetch() { prefetch.From(l, unsafe.Offsetof(l.stream)+hotStream) }
 
 // prefetchSocket follows prefetch.
@@ -74,9 +69,9 @@ func (l *link) wantsTurn() bool {
 }
 
 // receive takes a turn, and reads whenever it has no request in hand.
-func (l *link) receive(now time.Time, refusing bool) {
+func (l *link) receive(now time.Time) {
 	l.in.borrow(&l.poller.input)
-	turn := l.beginTurn(now, refusing)
+	turn := l.beginTurn(now)
 	for reads := 0; turn.left > 0 && reads < turnReads && l.wantsTurn(); reads++ {
 		if !l.in.ready() {
 			l.fill(reads >= smallReads)
@@ -85,7 +80,7 @@ func (l *link) receive(now time.Time, refusing bool) {
 			turn.take()
 		}
 	}
-	turn.end(l.unread)
+	turn.end()
 	l.in.giveBack()
 	if rest := l.payForChores(); rest > 0 {
 		l.resting.Store(true)

@@ -137,13 +137,6 @@ func (m *metrics) count(k kind, outcome api.Outcome, cause api.Cause) {
 	}
 }
 
-func (m *metrics) refusedUnread(counts [kinds]int) {
-	for k, count := range counts {
-		m.answers[k][api.Outcome_UNKNOWN].Add(float64(count))
-		m.causes.WithLabelValues(api.Cause_OVERLOADED.String()).Add(float64(count))
-	}
-}
-
 func (m *metrics) waited(k kind, wait time.Duration) { m.latency[k].Observe(wait.Seconds()) }
 
 func (m *metrics) dropped(reason string) { m.drops.WithLabelValues(reason).Inc() }

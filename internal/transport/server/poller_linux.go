@@ -16,8 +16,6 @@ const (
 	pollInterval = time.Millisecond
 	// passTime bounds the reading in one pass, so that replies are sent however much there is to read.
 	passTime = 5 * time.Millisecond
-	// refusalTime is the same for what is overdue. That comes in waves, and on a small machine passes are far apart.
-	refusalTime = 5 * passTime
 	// idleWait bounds the wait of a poller that is owed no reply. Only input wakes
 	// it, so this is how late it may notice a hang-up or the end of the server.
 	idleWait = 100 * time.Millisecond
@@ -95,7 +93,6 @@ type poller struct {
 	links      []*link // by file descriptor
 	queue      []*link // with input, in the order of their turns
 	left       int     // how many at its front the last pass did not get to
-	overdue    []*link // whose input is to be refused, in the order of their turns at that
 	gathering  []*link // with replies that wait for more
 	spare, due []*link
 }
@@ -149,8 +146,7 @@ func (p *poller) receive() (more bool) {
 	events := p.epoll.poll()
 	p.note(events)
 	full := p.giveTurns()
-	p.refuseOverdue()
-	return len(events) == maxEvents || len(p.queue) > 0 && !full || len(p.overdue) > 0
+	return len(events) == maxEvents || len(p.queue) > 0 && !full
 }
 
 // send is the second half. It returns the work that is still owed replies.
@@ -188,9 +184,6 @@ func (p *poller) note(events []unix.EpollEvent) {
 }
 
 func (p *poller) enqueue(l *link) {
-	if l.overdue.Load() && !l.hurried && l.wantsTurn() {
-		l.hurried, p.overdue = true, append(p.overdue, l)
-	}
 	switch {
 	case l.queued:
 	case !l.wantsTurn():
@@ -214,8 +207,8 @@ func (p *poller) giveTurns() (full bool) {
 		}
 		l := p.queue[done]
 		l.queued = false
-		l.receive(now, false)
-		l.hold(false) // Not sooner, or watch might see it neither held nor undrained.
+		l.hold(false)
+		l.receive(now)
 		p.enqueue(l)
 		done++
 	}
@@ -227,23 +220,6 @@ func (p *poller) giveTurns() (full bool) {
 	p.queue, p.left = slices.Delete(p.queue, 0, done), queued-done
 	p.quota.setBehind(p.left > 0)
 	return full
-}
-
-// refuseOverdue has a time of its own, so that neither serving nor refusing can keep the other out.
-func (p *poller) refuseOverdue() {
-	if len(p.overdue) == 0 {
-		return
-	}
-	now, done := time.Now(), 0
-	for ends := now.Add(refusalTime); done < len(p.overdue) && now.Before(ends); now = time.Now() {
-		l := p.overdue[done]
-		if l.hurried = false; l.overdue.Load() && l.wantsTurn() {
-			l.receive(now, true)
-			p.enqueue(l)
-		}
-		done++
-	}
-	p.overdue = slices.Delete(p.overdue, 0, done)
 }
 
 func (p *poller) welcome() {

@@ -15,7 +15,6 @@ type pump struct {
 
 	filled    chan struct{} // the outbox has frames
 	drained   chan struct{} // the writer has sent some
-	hurried   chan struct{} // the stream may be overdue
 	readDone  chan struct{}
 	writeDone chan struct{}
 }
@@ -26,7 +25,6 @@ func newPump(s *Server, pass *pass, early []byte) (st *stream, start func() erro
 		conn:      pass.conn,
 		filled:    make(chan struct{}, 1),
 		drained:   make(chan struct{}, 1),
-		hurried:   make(chan struct{}, 1),
 		readDone:  make(chan struct{}),
 		writeDone: make(chan struct{}),
 	}
@@ -50,10 +48,6 @@ func (p *pump) hangUp() {
 }
 
 func (p *pump) delivered() int64 { return p.out.sent.Load() }
-
-func (p *pump) unreadBytes() int64 { return 2 * receiveBuffer }
-
-func (p *pump) hurry() { signal(p.hurried) }
 
 func signal(c chan struct{}) {
 	select {
@@ -80,7 +74,6 @@ func (p *pump) step() bool {
 	case p.chores > 0:
 		time.Sleep(p.payForChores())
 	case !p.in.ready():
-		p.undrained.Store(false) // It may wait here for good.
 		n, err := p.conn.Read(p.room(false))
 		p.in.filled(n)
 		p.received.Add(int64(n))
@@ -91,9 +84,6 @@ func (p *pump) step() bool {
 		case <-p.writeDone:
 			return false
 		}
-	case p.overdue.Load():
-		p.takeTurn(time.Now(), true)
-		p.hold(false)
 	case p.awaitsAnswers():
 		p.hold(true)
 		time.Sleep(time.Millisecond)
@@ -102,28 +92,22 @@ func (p *pump) step() bool {
 		p.queueForTurn()
 	default:
 		p.hold(false)
-		p.takeTurn(time.Now(), false)
+		p.takeTurn(time.Now())
 	}
 	return true
 }
 
 // queueForTurn relies on a channel serving its senders in order. Only the first
-// in the queue watches the quota. One that is overdue gives up its place.
+// in the queue watches the quota.
 func (p *pump) queueForTurn() {
 	p.hold(true)
-	select {
-	case p.server.firstPump <- struct{}{}:
-	case <-p.hurried:
-		return
+	p.server.firstPump <- struct{}{}
+	for p.quota.full() {
+		time.Sleep(time.Millisecond)
 	}
-	defer func() { <-p.server.firstPump }()
-	for ; p.quota.full(); time.Sleep(time.Millisecond) {
-		if p.overdue.Load() {
-			return
-		}
-	}
-	p.takeTurn(time.Now(), false)
+	p.takeTurn(time.Now())
 	p.hold(false)
+	<-p.server.firstPump
 }
 
 func (p *pump) runWriter() {

@@ -11,7 +11,7 @@ import (
 
 // The port decides nothing about load. It reads what comes, and calls wait at their
 // owners, oldest first (package admission). When as many are open as there is
-// room for, streams take turns at being read, and TCP holds their clients back, though not for ever (overdue.go).
+// room for, streams take turns at being read, and TCP holds their clients back.
 
 const (
 	// maxPerClient bounds the open work of a connection, or of all those of a token's name.

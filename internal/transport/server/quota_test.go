@@ -76,7 +76,7 @@ func TestAFloodIsSubmittedATurnAtATime(t *testing.T) {
 	}
 	st := newStream(server, new(pass), flood, nobody{})
 	for turn := 1; turn <= turns; turn++ {
-		st.takeTurn(time.Now(), false)
+		st.takeTurn(time.Now())
 		require.Equal(t, turn*turnFrames, submitted)
 	}
 }
@@ -104,4 +104,23 @@ func TestLargeAnswersAreCountedAsTheyAreMade(t *testing.T) {
 	}
 	require.Empty(t, st.replies.calls)
 	require.Less(t, st.server.buffered.Load(), int64(2*maxUnsent))
+}
+
+func TestTurnsShortenWhileTheyAreLongInComing(t *testing.T) {
+	st, now := newStream(strictServer(t), new(pass), nil, nobody{}), time.Now()
+	defer st.out.close()
+	turnAfter := func(wait time.Duration) int {
+		st.watch(now)
+		st.hold(true)
+		for end := now.Add(wait); now.Before(end); now = now.Add(watchInterval) {
+			st.watch(now)
+		}
+		st.hold(false)
+		return st.beginTurn(now).left
+	}
+	require.Equal(t, turnFrames, turnAfter(time.Second))
+	require.Equal(t, turnFrames/4, turnAfter(3*time.Second))
+	require.Equal(t, turnFrames, turnAfter(0))
+	st.notices.Store(100)
+	require.Equal(t, 1, turnAfter(0))
 }

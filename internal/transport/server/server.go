@@ -91,8 +91,6 @@ type Server struct {
 	connections    atomic.Int64
 	maxConnections int64
 	buffered       buffers
-	// longestUnread is timeout.Unread, but in tests.
-	longestUnread time.Duration
 	// vacancies is how many more writes the streams may remember: see copies.go.
 	vacancies atomic.Int64
 	// pumps is their common quota. While it is full, they queue for firstPump.
@@ -116,7 +114,6 @@ func New(config Config) *Server {
 		hostNames:      config.HostNames,
 		accounts:       accounts{byName: map[string]*account{}},
 		maxConnections: connectionLimit(),
-		longestUnread:  timeout.Unread,
 		firstPump:      make(chan struct{}, 1),
 		streams:        map[*stream]struct{}{},
 		started:        make(chan struct{}),

@@ -178,12 +178,6 @@ func (s *socket) acknowledged() int64 {
 	return int64(info.Bytes_acked)
 }
 
-// unread counts the bytes that wait in the kernel. It may be called as acknowledged may.
-func (s *socket) unread() int64 {
-	count, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ)
-	return int64(count)
-}
-
 // transfer makes a system call that cannot block, and so need not be announced to the scheduler.
 func (s *socket) transfer(trap uintptr, p []byte, flags uintptr) (int, error) {
 	n, _, errno := syscall.RawSyscall6(trap,

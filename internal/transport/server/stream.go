@@ -21,39 +21,33 @@ type carrier interface {
 	hangUp()
 	// delivered counts the bytes that the client's machine has acknowledged, if that can be known.
 	delivered() int64
-	// unreadBytes returns how many the kernel holds for us, or may.
-	unreadBytes() int64
-	// hurry says that the stream is overdue.
-	hurry()
 }
 
 // stream is the protocol of one upgraded connection, without the I/O. One
 // goroutine at a time gives it input. Replies come from any.
 type stream struct {
-	server    *Server
-	pass      pass
-	lapsed    atomic.Pointer[api.Answer] // why its token no longer holds
-	carrier   carrier
-	open      atomic.Int64 // the work of its open calls
-	quota     *quota       // its reader's
-	intake    *intake      // its poller's, if it has one
-	replies   *replies     // the same
-	held      atomic.Bool  // it has requests, and is not being read
-	behind    atomic.Bool  // its last turn left input
-	failed    atomic.Bool  // it takes no more input
-	crude     bool         // its last turn met copies, on an overloaded node
-	overdue   atomic.Bool  // its input has lain for too long
-	turns     atomic.Int64
-	drains    atomic.Int64 // turns that left no input
-	undrained atomic.Bool  // the last was not one of those
-	received  atomic.Int64 // bytes, ever, also those of a TLS record that is not yet whole
-	excess    int          // copies beyond fairCopies, since it was last read to its end
-	chores    int          // not yet paid for
-	in        inbox
-	copies    copies
-	calls     openCalls
-	out       outbox
-	seen      sighting
+	server   *Server
+	pass     pass
+	lapsed   atomic.Pointer[api.Answer] // why its token no longer holds
+	carrier  carrier
+	open     atomic.Int64 // the work of its open calls
+	quota    *quota       // its reader's
+	intake   *intake      // its poller's, if it has one
+	replies  *replies     // the same
+	held     atomic.Bool  // it has requests, and is not being read
+	behind   atomic.Bool  // its last turn left input
+	failed   atomic.Bool  // it takes no more input
+	crude    bool         // its last turn met copies, on an overloaded node
+	notices  atomic.Int32 // that it waits, since its last turn
+	turns    atomic.Int64
+	received atomic.Int64 // bytes, ever, also those of a TLS record that is not yet whole
+	excess   int          // copies beyond fairCopies, since it was last read to its end
+	chores   int          // not yet paid for
+	in       inbox
+	copies   copies
+	calls    openCalls
+	out      outbox
+	seen     sighting
 }
 
 func newStream(server *Server, pass *pass, early []byte, by carrier) *stream {

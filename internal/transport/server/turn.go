@@ -26,19 +26,21 @@ type turn struct {
 	bytes      int // handled so far
 	overloaded bool
 	cached     cachedReplies
-	// refused counts by kind, if the turn is one that refuses.
-	refusing bool
-	refused  [kinds]int
 }
 
-// beginTurn begins an ordinary turn, or else one that refuses what an overdue stream has.
-func (st *stream) beginTurn(now time.Time, refusing bool) turn {
-	overloaded, frames := st.server.overloaded(), st.turnSize()
-	if refusing {
-		frames = overdueFrames
-	}
+func (st *stream) beginTurn(now time.Time) turn {
+	overloaded := st.server.overloaded()
 	st.crude = false
-	return turn{stream: st, now: now, left: frames, overloaded: overloaded, refusing: refusing, cached: cachedReplies{stream: st, lastOnly: overloaded}}
+	return turn{stream: st, now: now, left: st.shorten(st.turnSize()), overloaded: overloaded, cached: cachedReplies{stream: st, lastOnly: overloaded}}
+}
+
+// shorten halves a turn for each second that the stream has waited for it. With hundreds of full streams on a slow
+// node, each would otherwise hear no answer for so long that its client left, and sent all again on another connection.
+func (st *stream) shorten(frames int) int {
+	if st.notices.Load() == 0 {
+		return frames
+	}
+	return max(frames>>(st.notices.Swap(0)-1), 1)
 }
 
 // awaitsAnswers reports whether the stream is to be left unread until its open calls are answered.
@@ -59,13 +61,10 @@ func (t *turn) take() {
 		if size > len(st.in.pending) {
 			return
 		}
-		switch {
-		case t.cached.answer(message, t.now):
+		if t.cached.answer(message, t.now) {
 			st.excess++
 			st.crude = t.overloaded
-		case t.refusing && t.refuse(message):
-			t.left--
-		default:
+		} else {
 			st.handle(message, t.now)
 			st.excess = max(0, st.excess-fairCopies)
 			t.left--
@@ -78,18 +77,9 @@ func (t *turn) take() {
 	}
 }
 
-// end is told whether more input may have come than was read.
-func (t *turn) end(unread bool) {
+func (t *turn) end() {
 	st := t.stream
 	t.cached.flush()
-	if t.refusing {
-		st.server.metrics.refusedUnread(t.refused)
-	}
-	unread = unread || st.in.ready()
-	if st.undrained.Store(unread); !unread {
-		st.drains.Add(1)
-		st.overdue.Store(false)
-	}
 	// A client that may have filled the kernel's buffer has more in its own. Small packets fill it early.
 	behind := st.in.ready() || st.in.wasFilled || t.bytes > receiveBuffer/4
 	st.behind.Store(behind)
@@ -102,8 +92,8 @@ func (t *turn) end(unread bool) {
 }
 
 // takeTurn is a turn with no reading in it.
-func (st *stream) takeTurn(now time.Time, refusing bool) {
-	t := st.beginTurn(now, refusing)
+func (st *stream) takeTurn(now time.Time) {
+	t := st.beginTurn(now)
 	t.take()
-	t.end(st.in.wasFilled)
+	t.end()
 }

@@ -23,7 +23,6 @@ type sighting struct {
 	healthy, noticeAt time.Time
 	// received is the stream's count when it last had a whole frame, or was told that one is arriving.
 	received int64
-	backlog  backlog
 }
 
 // progress is when a count of bytes last grew by leastProgress, or had no need to.
@@ -43,7 +42,6 @@ func (p *progress) note(now time.Time, bytes int64, excused bool) {
 func (st *stream) watch(now time.Time) {
 	st.copies.expire(now, st.server.backend.Now, st.held.Load() || st.behind.Load())
 	st.watchToken(now)
-	st.watchBacklog(now)
 	seen := &st.seen
 	first := seen.healthy.IsZero()
 	sent, turns, received := st.out.sent.Load(), st.turns.Load(), st.received.Load()
@@ -80,6 +78,7 @@ func (st *stream) watch(now time.Time) {
 		notice := st.server.stamp(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response())
 		notice.RetryAfterMicros = uint32(timeout.NextNotice.Microseconds())
 		st.send(notice)
+		st.notices.Add(1)
 	case received >= seen.received+leastGrowth:
 		// The client's pings lie behind a large request, and it would take the node for dead.
 		seen.received = received

@@ -14,9 +14,7 @@ import (
 // These are as in package server.
 const (
 	turnFrames            = 64
-	overdueFrames         = 8 * turnFrames
 	passTime              = 5 * time.Millisecond
-	refusalTime           = 5 * passTime
 	watchInterval         = 100 * time.Millisecond
 	fairCopies, maxExcess = 16, 512
 	// readFrames is about how many one read of a socket brings.
@@ -32,8 +30,6 @@ type port struct {
 	node *chargedNode
 	// readable has the connections with unread requests, in the order of their turns.
 	readable []*conn
-	// overdue has those of them whose requests are to be refused.
-	overdue []*conn
 	// answered has the replies of the present round, and unsent those that wait for the port's thread.
 	answered, unsent []reply
 	// open counts the calls that the core has not answered. None is read once there are most.
@@ -53,8 +49,8 @@ type conn struct {
 	// unread is the node's socket. Unless it is read, the client is told so at noticeAt.
 	unread   []frame
 	noticeAt time.Duration
-	// These are set while it is in the port's readable, and in its overdue.
-	queued, overdue bool
+	// notices counts those since its last turn.
+	notices int
 	// open has the tags that the node has read and not answered.
 	open []uint64
 	// copies has an item for each open write, with the copies that have come since.
@@ -95,11 +91,9 @@ func (p *port) start(n *chargedNode) {
 func (p *port) watch() {
 	n := p.node
 	for _, c := range p.readable {
-		if n.cpu.speed > 0 && !c.overdue && len(c.unread) > 0 && n.world.now-max(c.unread[0].arrived, n.pausedUntil) >= timeout.Unread {
-			c.overdue, p.overdue = true, append(p.overdue, c)
-		}
 		if n.cpu.speed > 0 && n.world.now >= c.noticeAt && len(c.unread) > 0 {
 			c.noticeAt = n.world.now + timeout.NextNotice
+			c.notices++
 			notice := api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response()
 			notice.RetryAfterMicros = uint32(timeout.NextNotice.Microseconds())
 			p.unsent = append(p.unsent, reply{c, notice})
@@ -170,8 +164,8 @@ func (c *conn) arrive(f frame) {
 		return
 	}
 	f.arrived = c.node.world.now
-	if c.unread = append(c.unread, f); !c.queued {
-		p.readable, c.queued, c.noticeAt = append(p.readable, c), true, f.arrived+timeout.FirstNotice
+	if c.unread = append(c.unread, f); len(c.unread) == 1 {
+		p.readable, c.noticeAt = append(p.readable, c), f.arrived+timeout.FirstNotice
 	}
 	p.work()
 }
@@ -200,14 +194,14 @@ func (p *port) work() {
 		c := p.readable[0]
 		p.readable = p.readable[1:]
 		if !c.crude || len(c.open) == 0 {
-			work += p.turn(c, false)
+			requests, copies := p.turn(c)
+			work += p.cost(requests, min(requests+copies, 1)) + n.costs.of(costRequest, uint64(copies))/copyShare
 		}
-		if c.queued = len(c.unread) > 0; c.queued {
+		if len(c.unread) > 0 {
 			p.readable = append(p.readable, c)
 		}
 	}
 	p.behind = turns > 0
-	work += p.refuseOverdue()
 	replies := p.unsent
 	if p.unsent = nil; len(replies) == 0 && work == 0 {
 		return
@@ -226,19 +220,6 @@ func (p *port) work() {
 	})
 }
 
-// refuseOverdue returns the work of it. A request that is refused costs the port as much as any other, which is more than it really does.
-func (p *port) refuseOverdue() (work time.Duration) {
-	for len(p.overdue) > 0 && work < refusalTime {
-		c := p.overdue[0]
-		p.overdue = p.overdue[1:]
-		work += p.turn(c, true)
-		if c.overdue = len(c.unread) > 0; c.overdue {
-			p.overdue = append(p.overdue, c)
-		}
-	}
-	return work
-}
-
 // cost is that of reading frames from so many connections, or of writing them: half of a request's each.
 // Two thirds of it is the system call, which a connection's frames share, unless it stands for many connections.
 func (p *port) cost(frames, conns int) time.Duration {
@@ -248,15 +229,12 @@ func (p *port) cost(frames, conns int) time.Duration {
 	return p.node.costs.of(costRequest, uint64(frames+2*conns)) / 6
 }
 
-// turn reads some of a connection's requests, and returns the work of it.
-func (p *port) turn(c *conn, refusing bool) time.Duration {
-	var requests, copies int
+// turn returns how many of a connection's requests it has read, and how many copies among them.
+func (p *port) turn(c *conn) (requests, copies int) {
 	weight := p.node.run.scenario.hardware.weight
-	size, most := max(turnFrames/weight, 1), readFrames/weight
-	if refusing {
-		size, most = overdueFrames/weight, overdueFrames/weight
-	}
-	for ; len(c.unread) > 0 && requests < size && copies < most; c.unread = c.unread[1:] {
+	size := max(turnFrames/weight>>max(c.notices-1, 0), 1)
+	c.notices = 0
+	for ; len(c.unread) > 0 && requests < size && copies < readFrames/weight; c.unread = c.unread[1:] {
 		f := c.unread[0]
 		switch others, open := c.copies[f.write]; {
 		case open && f.after == f.write.request.After:
@@ -266,11 +244,6 @@ func (p *port) turn(c *conn, refusing bool) time.Duration {
 			copies++
 		case f.pestering && f.write.final != nil:
 			copies++ // The client has the cached reply already, or gets it after its next pong.
-		case refusing && f.pestering:
-			copies++ // The first has had its refusal, and the client has no use for more.
-		case refusing && f.request.GetPing() == nil && f.request.GetMap() == nil:
-			p.unsent = append(p.unsent, p.reply(c, f, api.Refusal(api.Cause_OVERLOADED, "the request has lain unread").Response()))
-			requests++
 		default:
 			p.take(c, f)
 			requests++
@@ -282,7 +255,7 @@ func (p *port) turn(c *conn, refusing bool) time.Duration {
 	} else if c.excess > maxExcess/weight && len(c.open) == 0 {
 		c.sever()
 	}
-	return p.cost(requests, min(requests+copies, 1)) + p.node.costs.of(costRequest, uint64(copies))/copyShare
+	return requests, copies
 }
 
 func (p *port) take(c *conn, f frame) {
