@@ -18,7 +18,7 @@
 
 **Fix.** Two causes were found and fixed: [one node's backlog held up the others](slow-node-fills-the-window.md), and [pings swamped a slow node](pings-swamp-a-slow-node.md).
 In those 200 seeds, misses of goodput fell from 29 to 15. Seed 723's p99 fell from 1.8 s to 0.19 s, of 0.16. **The number of misses with room did not fall.** Nothing was tried for the causes in the table.
-Seed 1510, a crash beside a very slow node at 150%, now keeps the 10 s, but its worst goodput fell from 48 to 18%. The simulator charges the port as much for a refusal as for a request that is served.
+Those figures are from when the port refused unread requests, which [has been undone](overload-leaves-requests-unanswered.md).
 
 These did not help, on 28 runs of single faults or on the 900 hub servers:
 
