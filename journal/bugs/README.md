@@ -21,6 +21,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-disk-never-rejoins-after-a-recovery](old-disk-never-rejoins-after-a-recovery.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [outbox-room-leaks](outbox-room-leaks.md)
+- [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
@@ -191,13 +192,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-rests-after-an-outage](outbox-rests-after-an-outage.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
-- [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
+- [pong-overtakes-refusals](pong-overtakes-refusals.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
@@ -217,11 +218,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
 - [recovery-waits-for-its-own-survivor](recovery-waits-for-its-own-survivor.md)
 - [refill-on-a-full-disk](refill-on-a-full-disk.md)
+- [refusals-keep-a-token-overdue](refusals-keep-a-token-overdue.md)
+- [refusals-lengthen-the-longest-wait](refusals-lengthen-the-longest-wait.md)
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
 - [refused-put-keeps-its-turn](refused-put-keeps-its-turn.md)
 - [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md)
 - [rehearsed-copy](rehearsed-copy.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
+- [rehearsed-owner-overwrites-sound-nodes](rehearsed-owner-overwrites-sound-nodes.md)
 - [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
 - [remove-believes-a-stale-node](remove-believes-a-stale-node.md)
@@ -275,6 +279,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
 - [stalled-reads-keep-owner](stalled-reads-keep-owner.md)
 - [stalls-in-turn-stop-a-minority](stalls-in-turn-stop-a-minority.md)
+- [stopped-nodes-export-and-back-up](stopped-nodes-export-and-back-up.md)
 - [store-steps-that-multiply](store-steps-that-multiply.md)
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
@@ -306,3 +311,4 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
 - [woken-survivor-forgets-its-absence](woken-survivor-forgets-its-absence.md)
 - [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
+- [young-requests-refused-as-overdue](young-requests-refused-as-overdue.md)
