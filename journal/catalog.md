@@ -132,7 +132,7 @@ But disks don't settle it either. A rehearsal on the copy of a stopped node [pas
 Any rule that chooses is wrong in one of two histories that look the same. So there is a third verdict: a node that is shown a recovery at an address that it knows, without proof, **disputes** it (`catalog/dispute.go`).
 It notes that on disk, gives its core the map as if retired, and waits for proof or for an operator. That costs availability, which can be had back. A wrong guess costs writes, or gives an id two outcomes.
 
-The choice is a pure function of what a node has seen (`catalog/choice.go`). `choice_test.go` plays each story that a tester has found, and 4,000 generated ones, in a model with no processes. In all of them no real disk takes a rehearsal's map,
+The choice is a pure function of what a node has seen (`catalog/choice.go`). `choice_test.go` plays each story that an independent test has found, and 4,000 generated ones, in a model with no processes. In all of them no real disk takes a rehearsal's map,
 no recovery or retirement is taken back, nothing else costs a node its place, and nodes come to rest. The model takes one choice at a time, so it has no races.
 
 So a node may now go *back* to a lower revision. It then starts again, and the balancer overtakes any placement that a shard took from the catalog that was given up.
