@@ -26,6 +26,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
+- [settled-before-the-catalog](settled-before-the-catalog.md)
 - [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
