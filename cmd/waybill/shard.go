@@ -63,6 +63,8 @@ func printShards(w io.Writer, shards []admin.Shard) {
 			note = "down or behind on " + strings.Join(s.Missing, ",")
 		case len(s.Searching) > 0:
 			note = "being searched for damage on " + strings.Join(s.Searching, ",")
+		case len(s.Seating) > 0:
+			note = "the catalog waits for its member on " + strings.Join(s.Seating, ",")
 		case s.Pinned:
 			note = "placed by hand"
 		}

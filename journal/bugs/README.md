@@ -26,7 +26,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
-- [settled-before-the-catalog](settled-before-the-catalog.md)
 - [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
@@ -44,7 +43,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md). Fixed, unless all nodes start once more during the wait. It came with the wait after an outage, and is not in 1.0.0.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
+- [outage-recovery-too-slow](outage-recovery-too-slow.md). Fixed in part.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
+- [paused-pair-never-serves-again](paused-pair-never-serves-again.md). Fixed for pauses of up to a thirtieth of the window. The rest is [a longer pause](long-pause-stops-a-minority.md).
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
@@ -140,8 +141,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [last-manifest-lost-unseen](last-manifest-lost-unseen.md)
 - [last-prints-more](last-prints-more.md)
 - [last-prints-too-few](last-prints-too-few.md)
-- [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
 - [late-node](late-node.md)
+- [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
 - [learned-address-other-cluster](learned-address-other-cluster.md)
 - [learner-says-nothing](learner-says-nothing.md)
@@ -181,7 +182,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
 - [outage-doubted-again](outage-doubted-again.md)
-- [outage-recovery-too-slow](outage-recovery-too-slow.md)
 - [outage-shortens-look-back](outage-shortens-look-back.md)
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
 - [outbox-crawls-after-a-new-token](outbox-crawls-after-a-new-token.md)
@@ -196,7 +196,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
-- [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [pong-overtakes-refusals](pong-overtakes-refusals.md)
@@ -261,6 +260,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)
 - [set-aside-data-cannot-come-back](set-aside-data-cannot-come-back.md)
 - [set-aside-disk-vouches](set-aside-disk-vouches.md)
+- [settled-before-the-catalog](settled-before-the-catalog.md)
 - [settled-with-a-lost-disk](settled-with-a-lost-disk.md)
 - [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
 - [sleep-case-stops-too-late](sleep-case-stops-too-late.md)
@@ -268,8 +268,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sleep-stamps-stale-id](sleep-stamps-stale-id.md)
 - [slewing-owner-refutes-an-outage](slewing-owner-refutes-an-outage.md)
 - [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
-- [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
 - [slow-link](slow-link.md)
+- [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
 - [slow-node-fills-the-window](slow-node-fills-the-window.md)
 - [slow-stream-closed-for-others](slow-stream-closed-for-others.md)
 - [small-node-never-restores](small-node-never-restores.md)

@@ -28,6 +28,8 @@ type Report struct {
 	Waits []Wait `json:"waits,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.
 	Searching bool `json:"searching,omitempty"`
+	// Seating is true while it has a seat in the catalog that it is about to fill.
+	Seating bool `json:"seating,omitempty"`
 	// DiskStuck is true while its own disk ends no sync, answers no read, or is too far behind for any write.
 	DiskStuck bool `json:"disk_stuck,omitempty"`
 	// Slow is true while it leaves its shards to its peers.

@@ -21,6 +21,7 @@ func TestStatusAndTheListAgreeOnWhatIsSafe(t *testing.T) {
 		"a node is down":       {func(r reports) reports { return r[:2] }, Degraded, false},
 		"a disk is new":        {func(r reports) reports { r[2].Disk = 9; return r }, Degraded, false},
 		"a store is unchecked": {func(r reports) reports { r[2].Searching = true; return r }, Degraded, false},
+		"a seat is empty":      {func(r reports) reports { r[2].Seating, r[2].Ready = true, false; return r }, Degraded, false},
 		"a voter is behind":    {func(r reports) reports { r[0].Owned[0].Behind = []cluster.DiskID{3}; return r }, Degraded, false},
 		"one down, one behind": {func(r reports) reports { r[0].Owned[0].Behind = []cluster.DiskID{2}; return r[:2] }, Unavailable, false},
 		"the shard is fenced":  {func(r reports) reports { r[0].Owned[0].Closed = true; return r }, Unavailable, true},

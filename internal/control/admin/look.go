@@ -49,7 +49,9 @@ type Shard struct {
 	Placed    bool     `json:"placed"`
 	Missing   []string `json:"missing,omitempty"`
 	Searching []string `json:"searching,omitempty"`
-	// Settled is the all-clear: it is placed, and no voter is missing or searching.
+	// Seating are the nodes, of any shard, that have yet to fill their seats in the catalog.
+	Seating []string `json:"seating,omitempty"`
+	// Settled is the all-clear: it is placed, no voter is missing or searching, and no node is seating.
 	Settled bool    `json:"settled"`
 	Pinned  bool    `json:"pinned,omitempty"`
 	Load    float64 `json:"load"`
@@ -121,7 +123,7 @@ func describeShard(state *catalog.State, seen *survey.Survey, i int) Shard {
 		Replicas: names(state, shard.Voters), Learners: names(state, shard.Learners),
 		Placement: names(state, state.Placements[i].Nodes), Revision: state.Placements[i].Revision,
 		Placed: seen.Placed(i), Missing: names(state, seen.Missing(i)), Searching: names(state, seen.Searching(i)),
-		Settled: seen.Settled(i), Pinned: pinned, Load: shard.Load, FollowUps: shard.FollowUps,
+		Seating: names(state, seen.Seating), Settled: seen.Settled(i), Pinned: pinned, Load: shard.Load, FollowUps: shard.FollowUps,
 	}
 }
 

@@ -41,6 +41,8 @@ type seat struct {
 	brokenSince atomic.Pointer[time.Time]
 	// readAt is when the member last gave a state that a majority vouched for.
 	readAt atomic.Pointer[time.Time]
+	// reachedAt is when this node last reached the other members, which it does only while its own does not work.
+	reachedAt atomic.Pointer[time.Time]
 	// rebuilding is the id of a charter whose first member this node is to be.
 	rebuilding atomic.Pointer[string]
 	// wake tells a running member's watcher that suspendedUntil has changed.
@@ -73,6 +75,12 @@ func (c *Catalog) Mending() bool {
 		return false
 	}
 	return c.seated(c.State())
+}
+
+// Seating reports whether the catalog waits for this node's vote: its member is being replaced, or it has a new seat.
+func (c *Catalog) Seating() bool {
+	at := c.seat.reachedAt.Load()
+	return c.Mending() || at != nil && time.Since(*at) < mendingLimit && c.seated(c.State()) && !c.MemberWorks()
 }
 
 // MemberWorks reports whether this node runs a member that has lately reached a majority. It asks nobody.
@@ -235,6 +243,7 @@ func (s *seat) connectOthers(ctx context.Context) (*conn, error) {
 	me, _ := s.c.self(state)
 	others, err := s.c.connect(ctx, state, me.ID)
 	if err == nil {
+		s.reachedAt.Store(new(time.Now()))
 		s.keepMending()
 	}
 	return others, err

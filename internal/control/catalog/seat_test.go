@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -241,4 +242,32 @@ func TestRepairHoldsUpReadinessForAsLongAsTheCatalogIsUp(t *testing.T) {
 	squatter.Close()
 	victim.voterID()
 	eventually(t, func(t *assert.CollectT) { require.False(t, victim.Mending()) })
+}
+
+func TestNewSeatIsWaitedForUntilItsMemberVotes(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 4)
+	i := slices.IndexFunc(nodes, func(n *testNode) bool { return !n.seated(n.State()) })
+	newcomer := nodes[i]
+	require.False(t, newcomer.Seating())
+	squatter, err := net.Listen("tcp", withPort(newcomer.cfg.Listen, etcdClientPort))
+	require.NoError(t, err)
+	defer squatter.Close()
+	me, _ := newcomer.self(newcomer.State())
+	eventually(t, func(c *assert.CollectT) {
+		_, err := newcomer.Edit(t.Context(), func(s *State) error {
+			if !s.Seated(me.ID) {
+				s.Seats = append(s.Seats, me.ID)
+			}
+			return nil
+		})
+		require.NoError(c, err)
+	})
+	eventually(t, func(t *assert.CollectT) { require.NotEmpty(t, newcomer.seat.readClaim().Charter) })
+	newcomer.seat.brokenSince.Store(nil) // It need not have failed yet.
+	require.True(t, newcomer.Seating())
+
+	squatter.Close()
+	newcomer.voterID()
+	eventually(t, func(t *assert.CollectT) { require.False(t, newcomer.Seating()) })
 }

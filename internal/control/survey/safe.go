@@ -52,8 +52,10 @@ func (s *Survey) Searching(shard int) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(s.Shards[shard].Voters), func(id cluster.NodeID) bool { return !s.Reports[id].Searching })
 }
 
-// Settled reports whether a shard can stand the loss of as many disks as is promised.
-func (s *Survey) Settled(shard int) bool { return s.Whole(shard) && len(s.Searching(shard)) == 0 }
+// Settled reports whether a shard can stand the loss of as many disks as is promised, and the catalog with it.
+func (s *Survey) Settled(shard int) bool {
+	return s.Whole(shard) && len(s.Searching(shard)) == 0 && len(s.Seating) == 0
+}
 
 // All reports whether every shard passes a test.
 func (s *Survey) All(test func(shard int) bool) bool {

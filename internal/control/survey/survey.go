@@ -28,6 +28,8 @@ type Survey struct {
 	Reports map[cluster.NodeID]cluster.Report
 	// Shards is indexed by shard.
 	Shards []Shard
+	// Seating are the nodes that have yet to fill their seats in the catalog.
+	Seating []cluster.NodeID
 }
 
 // Shard is a shard as its owner sees it. Owner is zero if no node claims it.
@@ -66,6 +68,9 @@ func Take(ctx context.Context, reporter Reporter, m *cluster.Map) *Survey {
 // Add believes, of two nodes that claim a shard, the one with the later term.
 func (s *Survey) Add(report cluster.Report) {
 	s.Reports[report.Node] = report
+	if report.Seating {
+		s.Seating = append(s.Seating, report.Node)
+	}
 	for _, owned := range report.Owned {
 		if int(owned.Shard) < len(s.Shards) && owned.Term >= s.Shards[owned.Shard].Term {
 			s.Shards[owned.Shard] = Shard{Owner: report.Node, OwnedShard: owned}
