@@ -1,13 +1,15 @@
 # end-of-a-tie-drops-outcomes-early
 
-**State.** Open.
+**State.** Fixed, in format 4.
 
 **Found by** the simulator, in 1 of 45,000 seeds.
 
 **How it showed.** One node of three is down, and another's clock is slow or has slept, so the time is behind until the third returns and [ends the tie](../wrong-clocks.md). The outcome of a write from that stretch is dropped before `--keep-outcomes` is over, by as much as the time jumped. Its look-up gets `EXPIRED`. It has its whole window, and nothing applies twice.
 
-**Cause.** An id does not age by a jump of running nodes. `weighGap` in `engine/clock` allows for that for a window, and then forgets the jump.
+**Cause.** An id does not age by a jump of running nodes. `weighGap` in `engine/clock` allowed for that for a window, and then forgot the jump. So did a restart.
 
-**Fix.** None has been tried. The jump would have to be taken off for as long as outcomes are kept, also across restarts.
+**Fix.** The jump is a **skip** (`engine/clock/skip.go`). It is in each node's notes of the time and in its heartbeats, and is taken off the age of every outcome, until all from before it have had their time.
 
-**Test.** `test/known/end-of-a-tie-drops-outcomes-early`, which is expected to fail.
+**Cost.** For `--keep-outcomes` after such a jump, outcomes are kept longer by it, and heartbeats are about 25 bytes longer. A backup does not carry the skip, so a cluster that is restored counts it as it does the time since the cut.
+
+**Test.** `TestATieCostsNoIdItsWindowOrItsOutcome` in `internal/verify/sim`, and `TestASkipIsKeptAsLongAsTheOutcomesBeforeIt` in `internal/engine/clock`.

@@ -12,6 +12,7 @@
 //     Where not all hear all, a panel stands for them, as far as a roll call bears it out (roll.go).
 //   - A node that starts, or whose clocks may have leapt or stood still, serves nobody until others bear its time out (start.go).
 //   - Nothing is erased or expired by cluster time itself, but only by the part of it that has surely passed (doubt.go).
+//     Nor does an id age by a jump that only puts the time right (skip.go).
 package clock
 
 import (
@@ -54,7 +55,7 @@ func (n Now) Sure() bool { return n.Cluster != 0 && !n.Stale }
 
 // Clock is one node's cluster time.
 type Clock struct {
-	window time.Duration
+	window, keepOutcomes time.Duration
 	// mono and wall are what the clocks showed at the last Tick.
 	mono time.Duration
 	wall uint64
@@ -78,9 +79,10 @@ type Clock struct {
 	// stumbledAt is the end of the latest such gap. Until steadyAt, the samples may be from before it.
 	stumbledAt, steadyAt time.Duration
 	gap                  Gap
+	skip                 Skip
 	doubt                Doubt
-	// believed is Saved's.
-	believed uint64
+	// believed and behind are Saved's.
+	believed, behind uint64
 	// saved is from when the node was last sure, in this run or an earlier one.
 	saved Saved
 	// missed is the offset that others may have gone on with while the node was away, or 0. That is still to be worked out while wasAway is set.
@@ -104,9 +106,9 @@ type Clock struct {
 }
 
 // New returns a clock that does not know the time yet.
-func New(window time.Duration, saved Saved) *Clock {
+func New(window, keepOutcomes time.Duration, saved Saved) *Clock {
 	return &Clock{
-		window: window, logged: saved.Reached, saved: saved, believed: max(saved.Believed, saved.Witnessed), ahead: saved.Ahead,
+		window: window, keepOutcomes: keepOutcomes, logged: saved.Reached, saved: saved, believed: max(saved.Believed, saved.Witnessed), ahead: saved.Ahead,
 		lostAt: -1, samples: make(map[cluster.NodeID]sample),
 	}
 }
@@ -189,6 +191,7 @@ func (c *Clock) Adjust(nodes []cluster.Node) {
 	c.endTie(heard)
 	c.keepUpWithLogs(heard.median)
 	c.weighGap(heard)
+	c.weighSkip(heard)
 	c.walls = heard.median.nearest(c.offset)
 	c.weighAhead(heard)
 	c.publish()

@@ -17,6 +17,7 @@ const (
 	second = uint64(time.Second / time.Microsecond)
 	hour   = 3600 * second
 	window = 15 * time.Minute
+	keep   = time.Hour
 	step   = 100 * time.Millisecond
 )
 
@@ -36,7 +37,7 @@ type rig struct {
 	mostAnswer bool
 }
 
-func starting(saved clock.Saved) *rig { return &rig{Clock: clock.New(window, saved)} }
+func starting(saved clock.Saved) *rig { return &rig{Clock: clock.New(window, keep, saved)} }
 
 // running returns a clock that has the time, which is noon.
 func running() *rig {
@@ -547,6 +548,27 @@ func TestAGapThatWasBelievedWaitsNoMore(t *testing.T) {
 	require.Greater(t, r.Now().Recent, outage)
 }
 
+func TestASkipIsKeptAsLongAsTheOutcomesBeforeIt(t *testing.T) {
+	const behind = 100 * second
+	r := running()
+	r.listen(step, 3, noon, timed(noon+behind, noon))
+	r.listen(5*time.Second, 3, noon)
+
+	r = r.restarted(t)
+	r.listen(time.Second, 1, noon+behind+20*second)
+	require.InDelta(t, behind, r.Now().Skipped, 1e6, "the rest of the gap was an outage")
+
+	r.listen(20*time.Minute, 1, noon+behind+20*second)
+	later := noon + behind + 1300*second
+	r = r.restarted(t)
+	r.listen(20*time.Minute, 1, later)
+	require.Zero(t, r.Now().Skipped)
+	require.InDelta(t, behind, r.Now().Cluster-r.Now().Passed(), 1e6)
+
+	r.listen(20*time.Minute, 1, later)
+	require.Zero(t, r.Now().Owed)
+}
+
 // restarted returns the clock of the node's next run.
 func (r *rig) restarted(t *testing.T) *rig {
 	var saved clock.Saved
@@ -610,7 +632,7 @@ func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
 }
 
 func TestCaveatsReadBack(t *testing.T) {
-	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2, Skipped: 3}}
+	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: 8, Skip: clock.Skip{Length: 3, End: 10}}
 	r := codec.NewReader(want.Append(nil))
 	require.Equal(t, want, clock.ReadCaveats(&r))
 }

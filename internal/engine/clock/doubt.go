@@ -26,8 +26,6 @@ type Gap struct {
 	Believed int64
 	// Tied means that the wall clocks disagreed on its length, so it may be too short.
 	Tied bool
-	// Skipped is the part that running nodes jumped over. Ids that they had stamped did not age by it.
-	Skipped int64
 }
 
 // Doubt says, in µs, how much of cluster time may not have passed.
@@ -36,8 +34,8 @@ type Doubt struct {
 	Unproven, Refuted uint64
 	// Recent is the lead, and the whole gap until the cluster has run for a window since.
 	Recent uint64
-	// Skipped is the gap's, for as long.
-	Skipped uint64
+	// Owed is the skip's length, by which outcomes are kept for longer. Skipped is the same for ids, while any from before it may be in its window.
+	Owed, Skipped uint64
 	// Waiting is the part of Unproven that is the gap's, and Resumed is where the gap ends.
 	Waiting, Resumed uint64
 }
@@ -56,7 +54,7 @@ func (n Now) Aged(shardTime uint64) (surely, perhaps uint64) {
 }
 
 // Passed returns the time by which outcomes may be dropped. They outlast any gap by a window.
-func (n Now) Passed() uint64 { return n.Cluster - min(n.Cluster, max(n.Unproven, n.Recent)) }
+func (n Now) Passed() uint64 { return n.Cluster - min(n.Cluster, max(n.Unproven, n.Recent)+n.Owed) }
 
 // Unrefuted returns the part of a shard's time that may have passed.
 func (n Now) Unrefuted(shardTime uint64) uint64 { return shardTime - min(shardTime, n.Refuted) }
@@ -102,13 +100,6 @@ func (c *Clock) prove(heard *hearing) {
 	c.paused = min(c.paused, int64(c.lead()))
 }
 
-// skipTo jumps over time that nobody witnessed.
-func (c *Clock) skipTo(offset int64) {
-	c.offset, c.gap.Skipped = offset, c.gap.Skipped+offset-c.offset
-	c.gap.Length, c.gap.End = c.gap.Length+c.time()-c.proven, c.time()
-	c.proven = c.time()
-}
-
 // weighGap works out how much of the gap is still in doubt. The clocks get a while
 // to be mended, the longer the more is at stake, and are then believed as far as they still insist.
 func (c *Clock) weighGap(heard *hearing) {
@@ -131,9 +122,9 @@ func (c *Clock) weighGap(heard *hearing) {
 
 	switch {
 	case ran < (c.window + c.window/15).Microseconds():
-		c.doubt.Recent, c.doubt.Skipped = uint64(c.gap.Length), uint64(c.gap.Skipped)
+		c.doubt.Recent = uint64(c.gap.Length)
 	case unproven > hearsay:
-		c.gap.Length, c.gap.Believed, c.gap.Skipped = unproven, 0, 0
+		c.gap.Length, c.gap.Believed = unproven, 0
 	default:
 		c.gap = Gap{Tied: c.gap.Tied}
 	}
@@ -147,6 +138,9 @@ type Saved struct {
 	Believed uint64
 	// Ahead is how far the cluster's time may have been ahead of most wall clocks, if that is more than they usually differ.
 	Ahead uint64
+	// Behind is the same the other way, as of when most were last heard.
+	Behind uint64
+	Skip   Skip
 }
 
 // Save returns what to keep.
@@ -154,21 +148,22 @@ func (c *Clock) Save() Saved {
 	if !c.sure {
 		return c.saved
 	}
-	return Saved{Reached: uint64(c.proven), Witnessed: uint64(c.proven - c.gap.Length), Believed: c.believed, Ahead: c.ahead}
+	return Saved{Reached: uint64(c.proven), Witnessed: uint64(c.proven - c.gap.Length), Believed: c.believed, Ahead: c.ahead, Behind: c.behind, Skip: c.skip}
 }
 
 // Witnessed returns the latest time that was ever taken to have passed, even if the node does not know the present one. It may be 0.
 // It never goes back, not even by a gap that was believed and is now denied: that may as well be clocks that were stepped back.
 func (c *Clock) Witnessed() uint64 { return c.believed }
 
-// Append appends the encoding to buf.
+// Append appends the encoding to buf. The zeros at its end are left out.
 func (s Saved) Append(buf []byte) []byte {
 	buf = codec.AppendUint(codec.AppendUint(buf, s.Reached), s.Reached-s.Witnessed)
-	if s.Ahead != 0 || s.Believed > s.Witnessed {
-		buf = codec.AppendUint(buf, s.Ahead)
+	rest := []uint64{s.Ahead, s.Believed - min(s.Believed, s.Witnessed), s.Behind, uint64(s.Skip.Length), uint64(s.Skip.End)}
+	for len(rest) > 0 && rest[len(rest)-1] == 0 {
+		rest = rest[:len(rest)-1]
 	}
-	if s.Believed > s.Witnessed {
-		buf = codec.AppendUint(buf, s.Believed-s.Witnessed)
+	for _, n := range rest {
+		buf = codec.AppendUint(buf, n)
 	}
 	return buf
 }
@@ -176,12 +171,15 @@ func (s Saved) Append(buf []byte) []byte {
 // Replay takes in what Append wrote later.
 func (s *Saved) Replay(data []byte) error {
 	r := codec.NewReader(data)
-	*s = Saved{Reached: r.Uint()}
-	if s.Witnessed = s.Reached - r.Uint(); r.More() {
-		s.Ahead = r.Uint()
+	next := func() uint64 {
+		if !r.More() {
+			return 0
+		}
+		return r.Uint()
 	}
-	if r.More() {
-		s.Believed = s.Witnessed + r.Uint()
-	}
+	s.Reached = r.Uint()
+	s.Witnessed = s.Reached - r.Uint()
+	s.Ahead, s.Believed, s.Behind = next(), s.Witnessed+next(), next()
+	s.Skip = Skip{int64(next()), int64(next())}
 	return r.Err()
 }

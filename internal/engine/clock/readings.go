@@ -44,6 +44,9 @@ type Caveats struct {
 	Gap          Gap
 	// Believed is Saved's. It comes from a node that has a gap, or is not sure of the time.
 	Believed uint64
+	// Skip and Behind are Saved's too.
+	Skip   Skip
+	Behind uint64
 	// These come from a node that is not sure of the time. Nodes is how many are in its map.
 	Nodes     int
 	Witnessed uint64
@@ -52,7 +55,10 @@ type Caveats struct {
 // Append appends the caveats' encoding to buf.
 func (c *Caveats) Append(buf []byte) []byte {
 	buf = codec.AppendBool(codec.AppendBool(buf, c.Unsure), c.Gap.Tied)
-	for _, n := range [...]uint64{uint64(c.Nodes), c.Lead, c.Paused, c.Witnessed, c.Believed, uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Skipped), uint64(c.Gap.Believed)} {
+	for _, n := range [...]uint64{
+		uint64(c.Nodes), c.Lead, c.Paused, c.Witnessed, c.Believed, c.Behind,
+		uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Believed), uint64(c.Skip.Length), uint64(c.Skip.End),
+	} {
 		buf = codec.AppendUint(buf, n)
 	}
 	return buf
@@ -62,8 +68,9 @@ func (c *Caveats) Append(buf []byte) []byte {
 func ReadCaveats(r *codec.Reader) (c Caveats) {
 	c.Unsure, c.Gap.Tied = r.Bool(), r.Bool()
 	c.Nodes, c.Lead, c.Paused = int(cluster.NodeID(r.Uint())), r.Uint(), r.Uint()
-	c.Witnessed, c.Believed = r.Uint(), r.Uint()
-	c.Gap.Length, c.Gap.End, c.Gap.Skipped, c.Gap.Believed = int64(r.Uint()), int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
+	c.Witnessed, c.Believed, c.Behind = r.Uint(), r.Uint(), r.Uint()
+	c.Gap.Length, c.Gap.End, c.Gap.Believed = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
+	c.Skip.Length, c.Skip.End = int64(r.Uint()), int64(r.Uint())
 	return c
 }
 
@@ -74,9 +81,10 @@ func (c *Clock) Read() Reading {
 		r.Cluster = uint64(c.time())
 	}
 	if !c.sure {
-		r.Caveats = Caveats{Unsure: c.known, Nodes: c.nodes, Witnessed: c.saved.Witnessed, Believed: c.believed}
+		r.Caveats = Caveats{Unsure: c.known, Nodes: c.nodes, Witnessed: c.saved.Witnessed, Believed: c.believed, Skip: c.saved.Skip, Behind: c.saved.Behind}
 		return r
 	}
+	r.Skip, r.Behind = c.skip, c.behind
 	if r.Gap = c.gap; c.gap.Length != 0 {
 		r.Believed = c.believed
 	}
@@ -95,7 +103,7 @@ type sample struct {
 	// reached is its latest cluster time, however late that came. Our own clock has no part in it.
 	reached   int64
 	reachedAt time.Duration
-	// skippedTo is where its gap ends, if it has jumped over some of that.
+	// skippedTo is where its skip ends.
 	skippedTo int64
 }
 
@@ -105,10 +113,7 @@ func (c *Clock) Observe(peer cluster.NodeID, r Reading, age time.Duration) {
 		return
 	}
 	s, mono := c.samples[peer], c.mono.Microseconds()
-	s.reached, s.reachedAt = int64(r.Cluster), c.mono
-	if r.Gap.Skipped != 0 {
-		s.skippedTo = r.Gap.End
-	}
+	s.reached, s.reachedAt, s.skippedTo = int64(r.Cluster), c.mono, max(s.skippedTo, r.Skip.End)
 	// Our pauses have put our time no further ahead than the peer's have put its own, plus what ours is ahead of that.
 	if c.known && r.Lead != 0 {
 		c.paused = min(c.paused, max(int64(r.Paused)*1000+c.time()-s.reached, 0))

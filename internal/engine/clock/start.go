@@ -93,6 +93,7 @@ func (c *Clock) adopt(s sample) {
 // follow takes a peer's time, and its doubts with it.
 func (c *Clock) follow(s sample) {
 	c.offset, c.gap, c.believed = s.cluster, s.Gap, max(c.believed, s.Believed)
+	c.skip, c.behind = c.skip.covering(s.Skip), s.Behind
 	c.proven, c.paused = c.time()-int64(s.Lead)*1000, int64(s.Paused)*1000
 }
 
@@ -140,6 +141,7 @@ func (c *Clock) takeFromWalls(heard *hearing) {
 		c.gap.Length, c.gap.End = c.proven-int64(witnessed), c.proven
 		c.gap.Believed = min(max(int64(c.believed)-int64(witnessed), 0), c.gap.Length)
 	}
+	c.recallSkips(heard)
 }
 
 // hasWaited reports whether to start without the nodes that are not heard. One of

@@ -207,6 +207,64 @@ func TestTiedClocksFenceNothingUntilTheyAreSettled(t *testing.T) {
 	})
 }
 
+// applyBehind has two of three start after an outage, one on a slow clock, and applies a write while the time is held back.
+func (s script) applyBehind(outage time.Duration) (wr *write, slow, right *machine) {
+	slow, right, _ = s.cast()
+	s.stopAll()
+	s.runFor(outage)
+	slow.setClock(-time.Hour)
+	slow.start()
+	right.start()
+	s.awaitOwner()
+	s.runFor(2 * time.Second)
+	return s.apply(right), slow, right
+}
+
+func (s script) stopAll() {
+	for _, m := range s.machines {
+		m.stop(killed)
+	}
+}
+
+func TestATieCostsNoIdItsWindowOrItsOutcome(t *testing.T) {
+	for name, end := range map[string]func(s script, slow, right *machine){
+		"the third returns": func(s script, _, _ *machine) { s.startAll() },
+		"the third returns, and all restart": func(s script, _, _ *machine) {
+			s.startAll()
+			s.runFor(3 * time.Second)
+			s.restartAllOn(0)
+		},
+		"all restart": func(s script, _, _ *machine) { s.restartAllOn(0) },
+		"the slow one is mended, and starts with the third": func(s script, slow, right *machine) {
+			s.stopAll()
+			slow.setClock(0)
+			for _, m := range s.machines {
+				if m != right {
+					m.start()
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shape := calmShape(3)
+			shape.keepOutcomes = 90 * time.Second
+			tellOn(t, shape, func(s script) {
+				wr, slow, right := s.applyBehind(40 * time.Second)
+				at := func(age time.Duration) { s.runFor(wr.stamp.sent + age - s.now) }
+				end(s, slow, right)
+				at(shape.window - time.Second)
+				s.replays(slow, wr)
+
+				at(shape.window * 3 / 2)
+				s.restartAllOn(0)
+				at(shape.keepOutcomes - time.Second)
+				s.Equal(api.Outcome_EXPIRED, s.ask(slow, wr.copy(), wr).Outcome)
+				s.Equal(api.Outcome_APPLIED, s.ask(slow, wr.lookUp(), wr).Outcome)
+			})
+		})
+	}
+}
+
 // The clocks go back while a follower is away. It can't fence what the others did meanwhile, until it has met them again.
 func TestClocksThatWentBackUnseenFenceNothing(t *testing.T) {
 	tell(t, 5, func(s script) {
