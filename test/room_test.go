@@ -1,11 +1,13 @@
 package test
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,5 +45,27 @@ func TestRefillEndsOnADiskThatIsTooFullToStartOn(t *testing.T) {
 	c.fillDisk(small, 100<<10)
 	c.restart(small)
 	c.awaitLogged(small, "no space left on device")
+	c.requireOriginal(small, w, original)
+}
+
+func TestCopyLeavesTheLastOfADiskAndItsMoveWaits(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Nodes: 4, Shards: 1})
+	n1, small := c.Node("n1"), c.Node("n4")
+	move := func(to string) *verb { return begin(t, nil, "shard", "move", "0", "--to", to, c.addr()) }
+	move("n1,n2,n3").succeeds()
+	c.onSmallDisk(small)
+	w, original := c.collect(n1, parcel)
+	c.fillDisk(small, 8<<20)
+
+	move("n1,n2,n4").fails("sent to n1,n2,n3: there was no room for it on the disk of n4")
+	drain := begin(t, nil, "node", "drain", "n3", c.addr())
+	require.Eventually(t, func() bool {
+		status, _ := exec.Command(binary, "status", c.addr()).Output()
+		return bytes.Contains(status, []byte("1 of 1 shards wait for room on the disk of n4"))
+	}, patience, 100*time.Millisecond)
+
+	require.NoError(t, os.Remove(filepath.Join(small.Dir, "filler")))
+	drain.succeeds()
 	c.requireOriginal(small, w, original)
 }

@@ -26,7 +26,8 @@ func newShardMoveCommand() *cobra.Command {
 		Use:   "move SHARD --to NAME,NAME,NAME",
 		Short: "Move a shard, and wait until it is there",
 		Long: "Move puts a shard's replicas on the named nodes, while it serves. The first becomes its owner.\n" +
-			"The balancer then leaves the shard alone for an hour, unless one of those nodes is drained or dies.",
+			"The balancer then leaves the shard alone for an hour, unless one of those nodes is drained or dies.\n" +
+			"A move that does not fit on a node's disk is called off.",
 		Args: exactArgs(1),
 	}
 	client := adminClient(cmd)

@@ -80,6 +80,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	report.Disputes = n.catalog.Disputed() != nil
 	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
 	report.Suspended, report.Seating, report.Searching = n.catalog.Suspended(), n.catalog.Seating(), !n.store.Checked()
+	report.NoRoomFor = n.misfits.list(n.mono())
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()
 	report.Traffic.Uptime, report.Traffic.Duplicates = n.mono().Seconds(), duplicates

@@ -2,10 +2,8 @@ package node
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,7 +28,7 @@ func (n *Node) dropSetAside(ctx context.Context) {
 	size := sizeOf(paths)
 	for sleep.For(ctx, surveyPeriod) == nil {
 		usage, err := vfs.Default.GetDiskUsage(n.config.Dir)
-		filling := err == nil && isFilling(usage, size)
+		filling := err == nil && isFilling(usage, size) || len(n.misfits.list(n.mono())) > 0
 		// A replica that counts may lack the latest writes. Those must be later than any that were set aside.
 		if n.mono() <= timeout.Behind {
 			continue
@@ -47,7 +45,7 @@ func (n *Node) dropSetAside(ctx context.Context) {
 
 // makeRoom is for a node that has failed. One that is too short of room to run would never get to dropSetAside.
 func (n *Node) makeRoom(ctx context.Context, failure error) {
-	if errors.Is(failure, syscall.ENOSPC) || errors.Is(failure, syscall.EDQUOT) {
+	if isFull(failure) {
 		ctx, cancel := context.WithTimeout(ctx, timeout.Behind+3*surveyPeriod)
 		defer cancel()
 		n.dropSetAside(ctx)

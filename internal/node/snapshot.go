@@ -164,8 +164,10 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	staged, err := n.store.Stage(summary.Shard, r)
-	if err != nil {
+	staged, err := n.stage(summary, r)
+	if errors.Is(err, errStillNoRoom) {
+		return nil // The log has told of the last try.
+	} else if err != nil {
 		return err
 	}
 

@@ -1,6 +1,6 @@
 # move-waits-for-a-full-disk
 
-**State.** Open. A fix was undone, as it did more harm than the bug.
+**State.** Fixed.
 
 **Found by** a test of [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md). 1.0.0 has it too.
 
@@ -8,8 +8,17 @@
 
 **Cause.** The balancer knows nothing of room. And a snapshot is stored until the disk is full to the last byte, so under writes the log fails too, and the node starts again. Any move to a nearly full disk can do that, also in a drain, a replacement or the evening out of load: with 8 MB free on all of four nodes, one run lost the service of every shard.
 
-**What was tried.** For 10 s after its disk was too full for a snapshot, a node said so, and after `--replace-after` of that it was replaced. That [filled the other nodes' disks](one-full-node-fills-the-others.md), and missed a node that [restarts](restarts-hide-a-full-disk.md) or [fills slowly](slow-copy-to-a-full-disk-never-ends.md).
+**What did not work.** A node with no room was replaced after `--replace-after`. That [filled the other nodes' disks](one-full-node-fills-the-others.md).
 
-**Not tried.** Snapshots could leave a reserve for the log, and a node with no room could have only its arriving replicas called off.
+**Fix.**
 
-**Test.** `test/known/move-waits-for-a-full-disk`, which is expected to fail.
+- A snapshot is broken off before it takes the disk's reserve: a twentieth, but from 16 MiB to 2 GiB (`store/room.go`). One for a shard that lives on the node already, as in a refill, leaves an eighth of that.
+  So do a restore's and a recovery's images. A merge that does not fit waits, where it made the node fail.
+- The node reports each shard that did not fit, and tries it again after 10 s, or as long as the last try took, one shard at a time (`node/room.go`). `status` and `shard move` name the node.
+- The balancer calls such a move off if the old node can keep the replica, or else sends it to a node that has turned nothing away. Otherwise the move waits, and holds up no other (`placement/replicas.go`).
+  The full node keeps all that it holds. For two minutes it gets only what no other node can take.
+
+**Cost.** A copy that would just have fitted now waits. A snapshot's size is not known ahead, so each try sends as much as there is room for: the evening out of a full node costs that every two minutes.
+Merges and the purge of erased records wait while they don't fit. A disk that its own shards' writes fill still makes its node fail.
+
+**Test.** `room_test.go` in `store`, `node` and `placement`, and `TestCopyLeavesTheLastOfADiskAndItsMoveWaits` in `test`, which needs root.

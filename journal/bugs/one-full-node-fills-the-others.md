@@ -10,6 +10,6 @@
 
 **Fix.** A lack of room no longer has a node that answers replaced, and its report no longer tells of one.
 
-**Cost.** The move waits for ever again. Other moves can still fill a disk, as that page says.
+**Cost.** The move waited for ever again, until that bug had its second fix.
 
 **Test.** `TestNodeWithNoRoomForWhatItLacksIsNotEmptied` in `internal/control/balancer`.

@@ -1,6 +1,6 @@
 # slow-copy-to-a-full-disk-never-ends
 
-**State.** Open. It is the hang of [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md), over a slow link. 1.0.0 has it too.
+**State.** Fixed with [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md), whose hang it was over a slow link. 1.0.0 has it too.
 
 **Found by** an independent test of that bug's fix, which has since been undone.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Nothing calls off a move that does not fit.
 
-**What was tried.** The node's word that it had no room. That lasted for 10 s, and so lapsed during each try. A next fix should keep it until a snapshot has been stored or none is wanted, and must not [empty the node](one-full-node-fills-the-others.md).
+**Fix.** The node reports the shard until it has been stored, or has not been sent for two minutes, however long a try takes. The balancer calls the move off, or sends it elsewhere.
 
-**Test.** `test/known/move-waits-for-a-full-disk` shows the hang, on a fast link, and is expected to fail.
+**Test.** `TestMisfitIsReportedUntilItFitsOrIsNoLongerSent` in `internal/node`.

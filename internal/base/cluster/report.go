@@ -32,6 +32,8 @@ type Report struct {
 	Seating bool `json:"seating,omitempty"`
 	// DiskStuck is true while its own disk ends no sync, answers no read, or is too far behind for any write.
 	DiskStuck bool `json:"disk_stuck,omitempty"`
+	// NoRoomFor has the shards whose snapshots have lately not fitted on its disk, each with the revision of its placement then.
+	NoRoomFor map[uint32]uint64 `json:"no_room_for,omitempty"`
 	// Slow is true while it leaves its shards to its peers.
 	Slow bool `json:"slow,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.

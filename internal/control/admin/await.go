@@ -63,7 +63,7 @@ func (c *Client) Move(ctx context.Context, shard int, to []string) error {
 			return "", false, errLags
 		}
 		if !slices.Equal(s.Placement, to) {
-			return "", false, refuse(http.StatusConflict, "shard %d has since been sent to %s", shard, strings.Join(s.Placement, ","))
+			return "", false, refuse(http.StatusConflict, "shard %d has since been sent to %s%s", shard, strings.Join(s.Placement, ","), describeRoom(s))
 		}
 		// A search of a whole store may take hours, and is no part of a move. A node of 1.0.0 tells only of Settled.
 		there := s.Settled || s.Placed && len(s.Missing) == 0
@@ -86,7 +86,14 @@ func describeMove(s Shard) string {
 	if len(s.Missing) > 0 {
 		text += ", waiting for " + strings.Join(s.Missing, ",")
 	}
-	return text
+	return text + describeRoom(s)
+}
+
+func describeRoom(s Shard) string {
+	if len(s.NoRoom) == 0 {
+		return ""
+	}
+	return ": there was no room for it on the disk of " + strings.Join(s.NoRoom, ",")
 }
 
 // Drain returns when the named nodes hold nothing.

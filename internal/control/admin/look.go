@@ -51,6 +51,8 @@ type Shard struct {
 	Searching []string `json:"searching,omitempty"`
 	// Seating are the nodes, of any shard, that have yet to fill their seats in the catalog.
 	Seating []string `json:"seating,omitempty"`
+	// NoRoom are the nodes whose disks could not take it lately. That may have called a move off.
+	NoRoom []string `json:"no_room,omitempty"`
 	// Settled is the all-clear: it is placed, no voter is missing or searching, and no node is seating.
 	Settled bool    `json:"settled"`
 	Pinned  bool    `json:"pinned,omitempty"`
@@ -118,12 +120,19 @@ func describeShard(state *catalog.State, seen *survey.Survey, i int) Shard {
 	shard := seen.Shards[i]
 	owner, _ := state.Node(shard.Owner)
 	_, pinned := state.Pins[uint32(i)]
+	var noRoom []string
+	for _, n := range state.Nodes {
+		if _, ok := seen.Reports[n.ID].NoRoomFor[uint32(i)]; ok {
+			noRoom = append(noRoom, n.Name)
+		}
+	}
 	return Shard{
 		Shard: i, Owner: owner.Name, Term: shard.Term,
 		Replicas: names(state, shard.Voters), Learners: names(state, shard.Learners),
 		Placement: names(state, state.Placements[i].Nodes), Revision: state.Placements[i].Revision,
 		Placed: seen.Placed(i), Missing: names(state, seen.Missing(i)), Searching: names(state, seen.Searching(i)),
 		Seating: names(state, seen.Seating), Settled: seen.Settled(i), Pinned: pinned, Load: shard.Load, FollowUps: shard.FollowUps,
+		NoRoom: noRoom,
 	}
 }
 

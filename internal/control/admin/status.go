@@ -129,6 +129,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		}
 	}
 	status.Problems = append(disputes(state, seen), status.problems()...)
+	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)
 	if waits := allWaits(seen); len(waits) > 0 {
 		status.Waits = state.DescribeWaits(waits)
 		status.Problems = append(status.Problems, status.Waits)
@@ -157,6 +158,22 @@ func disputes(state *catalog.State, seen *survey.Survey) []string {
 		return nil
 	}
 	return []string{strings.Join(stopped, ",") + " stopped serving: " + reason}
+}
+
+// lackOfRoom names the nodes whose disks can't take the shards that they are sent.
+func lackOfRoom(state *catalog.State, seen *survey.Survey) []string {
+	var full []cluster.NodeID
+	waiting := 0
+	for i := range seen.Shards {
+		if nodes := seen.NoRoom(i); len(nodes) > 0 {
+			full, waiting = append(full, nodes...), waiting+1
+		}
+	}
+	if waiting == 0 {
+		return nil
+	}
+	slices.Sort(full)
+	return []string{fmt.Sprintf("%d of %d shards wait for room on the disk of %s", waiting, state.Shards, strings.Join(names(state, slices.Compact(full)), ","))}
 }
 
 func sumUpCatalog(state *catalog.State, seen *survey.Survey, health catalog.Health) CatalogStatus {

@@ -87,7 +87,9 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		j.nodes, j.calmSince = nodes, now
 	}
 	view := placement.View{
-		Nodes: nodes, Replicas: state.Replicas, MovesPerNode: j.cfg.MovesPerNode, Slow: slowNodes(seen),
+		Nodes: nodes, Replicas: state.Replicas, MovesPerNode: j.cfg.MovesPerNode,
+		Slow:       nodesThatSay(seen, func(r cluster.Report) bool { return r.Slow }),
+		Full:       nodesThatSay(seen, func(r cluster.Report) bool { return len(r.NoRoomFor) > 0 }),
 		RepairOnly: now.Sub(j.calmSince) < calmFor,
 	}
 	d := decision{unfinished: view.RepairOnly, overtake: map[uint32]uint64{}}
@@ -99,10 +101,11 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		s := placement.Shard{
 			Nodes: state.Placements[i].Nodes, Owner: shard.Owner, Pinned: pinned,
 			Moving: !seen.Placed(i), Arriving: seen.Arriving(i), Load: j.loads[i].load,
+			NoRoom: seen.NoRoom(i), Departing: seen.Departing(i),
 		}
 		view.Shards = append(view.Shards, s)
 		allAnswered := !slices.ContainsFunc(s.Nodes, func(id cluster.NodeID) bool { return !seen.Answered(id) })
-		d.unfinished = d.unfinished || s.Owner != 0 && s.Moving && allAnswered
+		d.unfinished = d.unfinished || s.Owner != 0 && s.Moving && allAnswered && len(s.NoRoom) == 0
 	}
 	d.changes = placement.Next(view)
 	d.unpin = j.expiredPins(now, state)
@@ -113,14 +116,14 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 	return d
 }
 
-func slowNodes(seen *survey.Survey) map[cluster.NodeID]bool {
-	slow := map[cluster.NodeID]bool{}
+func nodesThatSay(seen *survey.Survey, says func(cluster.Report) bool) map[cluster.NodeID]bool {
+	nodes := map[cluster.NodeID]bool{}
 	for id, report := range seen.Reports {
-		if report.Slow {
-			slow[id] = true
+		if says(report) {
+			nodes[id] = true
 		}
 	}
-	return slow
+	return nodes
 }
 
 // statuses says which nodes are up, which may come back, and which are to go.
@@ -200,7 +203,7 @@ func (j *judge) logReplacements(nodes []placement.Node, state *catalog.State) {
 		case silent && was(placement.Down):
 			j.cfg.Logger.Warn("replacing a node that stays silent", "dead", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)
 		case !silent && was(placement.Up):
-			j.cfg.Logger.Warn("replacing a node whose disk is stuck or full", "stuck", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)
+			j.cfg.Logger.Warn("replacing a node whose disk is stuck", "stuck", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)
 		}
 	}
 }

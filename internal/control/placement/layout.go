@@ -59,7 +59,10 @@ func newLayout(v View) *layout {
 			// A copy to a node that is down costs nobody anything.
 			if to := l.node(id); to.Status == Up {
 				to.busy++
-				l.node(s.Owner).busy++
+				// One that waits for room must not hold up its sender's others.
+				if !s.turnedAway(id) {
+					l.node(s.Owner).busy++
+				}
 			}
 		}
 	}
@@ -181,6 +184,11 @@ func (l *layout) place(shard int, nodes []cluster.NodeID) {
 	l.count(nodes, +1)
 	s.Nodes, s.Moving = nodes, true
 	l.changes = append(l.changes, Change{Shard: uint32(shard), Nodes: nodes})
+}
+
+// turnedAway reports whether the shard is on its way to a node that has no room for it.
+func (s *Shard) turnedAway(id cluster.NodeID) bool {
+	return slices.Contains(s.NoRoom, id) && slices.Contains(s.Arriving, id)
 }
 
 // free reports whether a shard may be moved for the sake of a better layout.

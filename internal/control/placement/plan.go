@@ -35,6 +35,8 @@ type Shard struct {
 	// the nodes that it still has to be copied to.
 	Moving   bool
 	Arriving []cluster.NodeID
+	// NoRoom lists the nodes whose disks can't take it, and Departing those that hold it only until it has moved.
+	NoRoom, Departing []cluster.NodeID
 	// Pinned shards were placed by hand, and move only off leaving nodes.
 	Pinned bool
 	// Load is in requests a second.
@@ -48,6 +50,8 @@ type View struct {
 	Replicas int
 	// Slow has the nodes that leave their shards to their peers for now.
 	Slow map[cluster.NodeID]bool
+	// Full has the nodes that have lately had no room for some shard. They keep what they hold, and get more only if no other node can take it.
+	Full map[cluster.NodeID]bool
 	// MovesPerNode bounds the copies that a node sends and receives at a time.
 	MovesPerNode int
 	// RepairOnly leaves uneven counts and loads as they are.

@@ -17,6 +17,9 @@ func (l *layout) repair() (work bool) {
 			continue
 		}
 		to := l.destination(s, from)
+		if s.turnedAway(from) && l.node(from).Status == Up {
+			to = l.insteadOf(s, from, to)
+		}
 		if to == nil {
 			continue
 		}
@@ -39,6 +42,9 @@ func (l *layout) defect(s *Shard) (from cluster.NodeID, needed bool) {
 			return id, true
 		}
 	}
+	if i := slices.IndexFunc(s.Nodes, s.turnedAway); i >= 0 {
+		return s.Nodes[i], true
+	}
 	if s.Moving {
 		return 0, false
 	}
@@ -60,19 +66,33 @@ func (l *layout) defect(s *Shard) (from cluster.NodeID, needed bool) {
 
 // copying reports whether a shard is being copied to a node that will keep it.
 func (l *layout) copying(s *Shard) bool {
-	return slices.ContainsFunc(s.Arriving, func(id cluster.NodeID) bool { return l.node(id).Status == Up })
+	return slices.ContainsFunc(s.Arriving, func(id cluster.NodeID) bool { return l.node(id).Status == Up && !s.turnedAway(id) })
+}
+
+// insteadOf calls off a move that does not fit, or else sends it to the next best node. It returns nil if the move may as well wait.
+func (l *layout) insteadOf(s *Shard, full cluster.NodeID, next *holder) *holder {
+	for _, id := range s.Departing {
+		if back := l.node(id); l.fits(s, full, back) || s.Pinned && back.Status == Up {
+			return back
+		}
+	}
+	if next != nil && l.Full[next.ID] {
+		return nil
+	}
+	return next
 }
 
 // destination picks the node to take the place of from. It may be a busy one:
 // waiting costs less than a replica that has to move twice.
 func (l *layout) destination(s *Shard, from cluster.NodeID) *holder {
 	var best *holder
-	var bestCost [4]float64
+	var bestCost [5]float64
 	for _, to := range l.nodes {
 		if !l.fits(s, from, to) {
 			continue
 		}
-		cost := [4]float64{
+		cost := [5]float64{
+			bit(l.Full[to.ID]),
 			float64(max(0, to.held+1-to.ceiling())),
 			bit(to.busy >= l.MovesPerNode),
 			float64(l.newPeers(s, from, to.ID)),
@@ -94,6 +114,7 @@ func (l *layout) evenReplicas() (work bool) {
 	emptiestFirst := slices.SortedStableFunc(slices.Values(l.nodes), func(a, b *holder) int {
 		return cmp.Compare(a.excess(), b.excess())
 	})
+	emptiestFirst = slices.DeleteFunc(emptiestFirst, func(h *holder) bool { return l.Full[h.ID] })
 	for _, allowed := range []func(from, to *holder) bool{direct, roundabout} {
 		for _, to := range emptiestFirst {
 			work = l.fill(to, allowed) || work

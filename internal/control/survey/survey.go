@@ -133,6 +133,23 @@ func (s *Survey) Arriving(shard int) (nodes []cluster.NodeID) {
 	return nodes
 }
 
+// Departing lists the voters of a shard that its placement lacks.
+func (s *Survey) Departing(shard int) []cluster.NodeID {
+	placed := s.Map.Placements[shard].Nodes
+	return slices.DeleteFunc(slices.Clone(s.Shards[shard].Voters), func(id cluster.NodeID) bool { return slices.Contains(placed, id) })
+}
+
+// NoRoom lists the nodes of a shard's placement that it waits for, as their disks can't take it.
+func (s *Survey) NoRoom(shard int) (nodes []cluster.NodeID) {
+	placement := s.Map.Placements[shard]
+	for _, id := range placement.Nodes {
+		if revision, ok := s.Reports[id].NoRoomFor[uint32(shard)]; ok && revision == placement.Revision && !s.Whole(shard) {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
+}
+
 // Needed counts, for each node, the shards that it is placed in or still part of.
 func (s *Survey) Needed() map[cluster.NodeID]int {
 	needed := map[cluster.NodeID]int{}

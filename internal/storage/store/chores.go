@@ -32,6 +32,7 @@ func (s *Store) chores(v *survey, after uint64) [][]*segment {
 		wasteful(heads, v), s.headMerges(heads, len(heads) == len(v.heads)),
 		wasteful(records, v), s.merges(records, s.sizes.maxRecordSegment),
 		wasteful(texts, v), s.merges(texts, maxTexts))
+	chores = slices.DeleteFunc(chores, func(inputs []*segment) bool { return !v.fits(inputs) })
 	slices.SortStableFunc(chores, func(a, b []*segment) int { return cmp.Compare(totalSize(a), totalSize(b)) })
 	return chores
 }
@@ -78,7 +79,7 @@ func mostVacated(v *survey) (found []*segment) {
 	for _, kind := range segmentKinds {
 		segments := *v.segments(kind)
 		for i, segment := range segments {
-			if share := segment.vacatedShare(v); share >= most {
+			if share := segment.vacatedShare(v); share >= most && v.fits(segments[i:i+1]) {
 				found, most = segments[i:i+1], share
 			}
 		}

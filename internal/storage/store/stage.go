@@ -17,6 +17,8 @@ type staged struct {
 	slot  slot
 	// homes has one for each piece with texts.
 	homes []home
+	// newcomer is set if the shard has its replicas elsewhere.
+	newcomer bool
 }
 
 // Discard implements state.Staged.
@@ -29,7 +31,20 @@ func (s *staged) Discard() {
 
 // Stage implements state.Store. It commits the snapshot a piece at a time, into a slot of its own.
 func (s *Store) Stage(shard uint32, r io.Reader) (state.Staged, error) {
-	result := &staged{store: s, slot: s.slots.stage()}
+	return s.stage(shard, r, false)
+}
+
+// StageNewcomer is Stage for a shard that does not live on this node yet. It leaves more of the disk free.
+func (s *Store) StageNewcomer(shard uint32, r io.Reader) (state.Staged, error) {
+	return s.stage(shard, r, true)
+}
+
+func (s *Store) stage(shard uint32, r io.Reader, newcomer bool) (state.Staged, error) {
+	result := &staged{store: s, newcomer: newcomer}
+	if !result.fits(0) {
+		return nil, fmt.Errorf("staging shard %d: %w", shard, ErrNoRoom)
+	}
+	result.slot = s.slots.stage()
 	p := result.newPiece()
 	defer func() { s.pieces.held.Add(-int64(p.size)) }()
 	var in inspector
@@ -122,7 +137,15 @@ func (s *Store) stagePiece(p *piece) error {
 
 // commitPieces returns an error only if the store must fail, which all that wait will then find.
 func (s *Store) commitPieces() error {
-	taken := s.pieces.take()
+	var taken []*piece
+	size := 0
+	for _, p := range s.pieces.take() {
+		if p.fits(size + p.size) {
+			taken, size = append(taken, p), size+p.size
+		} else {
+			p.done <- ErrNoRoom
+		}
+	}
 	if len(taken) == 0 {
 		return nil
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	// StageMemory bounds what all snapshots that are being staged hold together, but for a frame or two each.
 	StageMemory int64
 	Logger      *slog.Logger
+	// Usage, if set, tells how full the disk is.
+	Usage func() (vfs.DiskUsage, error)
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
@@ -58,6 +60,7 @@ type Store struct {
 	filterMemory int
 	simulation   *Simulation
 	pace         func(context.Context, time.Duration) error
+	usage        func() (vfs.DiskUsage, error)
 
 	// building is held by whoever makes an epoch. It is taken before writing.
 	building sync.Mutex
@@ -122,6 +125,7 @@ func newStore(config Config) *Store {
 		sizes:        cmp.Or(config.sizes, &defaultSizes),
 		failure:      failure,
 		pace:         config.Pace,
+		usage:        config.Usage,
 		filterMemory: int(cmp.Or(config.FilterMemory, defaultFilterMemory)),
 		frozen:       newTape(),
 		wake:         make(chan struct{}, 1),
