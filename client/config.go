@@ -36,7 +36,8 @@ type Config struct {
 	Direct bool
 
 	// MaxInFlight bounds the requests that are sent and unanswered. The default is 256.
-	// The client sends fewer to a node that says that it is behind.
+	// The client sends fewer to a node that says that it is behind. Unless it is 1, requests to shards
+	// without an owner take turns at a part of it, and count towards MaxQueued meanwhile.
 	MaxInFlight int
 
 	// MaxQueued bounds the requests that wait behind those. One more is

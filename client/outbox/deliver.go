@@ -14,8 +14,8 @@ type delivery struct {
 	*Outbox
 	number uint64
 	entry  entry
-	// seat is places, bench or nil.
-	seat seats
+	// seated says that it has a place.
+	seated bool
 	// patience is how long a look-up may take in a place.
 	patience time.Duration
 }
@@ -23,7 +23,7 @@ type delivery struct {
 // deliver returns true once the write's result is on disk, or false if the outbox is closed.
 // Its caller has taken a place for it.
 func (o *Outbox) deliver(number uint64) bool {
-	d := &delivery{Outbox: o, number: number, seat: o.places, patience: firstPatience}
+	d := &delivery{Outbox: o, number: number, seated: true, patience: firstPatience}
 	defer d.leave()
 	obtainAnswer := func() error {
 		err := d.obtainAnswer()

@@ -142,7 +142,7 @@ func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
 func TestDeadShardsHoldUpNoOthers(t *testing.T) {
 	t.Parallel()
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
-	config.MaxInFlight, config.Client.MaxInFlight = 2, 4 // The bench is too short for all.
+	config.MaxInFlight, config.Client.MaxInFlight = 2, 4 // There are more dead shards than places.
 	live, mended := api.ShardOf("parcel", 8), new(atomic.Bool)
 	config.Client.Tap = tap{request: func(r *api.Request) bool {
 		return r.GetOutcome() == nil || api.ShardOf(r.Key(), 8) == live || mended.Load()
@@ -188,6 +188,39 @@ func TestALookUpWithNoAnswerIsNoTroubleAndGetsNoPause(t *testing.T) {
 		seqs++
 	}
 	require.LessOrEqual(t, seqs, 1, "the look-up was given up, and begun again")
+}
+
+func TestASlowLookUpIsNotGivenUpBesideDeadShards(t *testing.T) {
+	t.Parallel()
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	config.MaxInFlight, config.Client.MaxInFlight = 1, 4
+	live := api.ShardOf("parcel", 8)
+	var first uint64
+	var began time.Time
+	var outlasted atomic.Bool
+	config.Client.Tap = tap{request: func(r *api.Request) bool {
+		id := r.GetOutcome()
+		if id == nil || api.ShardOf(id.Key, 8) != live {
+			return id == nil
+		}
+		call := r.Tag >> 16 // The low bits count its attempts.
+		if first == 0 {
+			first, began = call, time.Now()
+		}
+		if call == first {
+			outlasted.Store(time.Since(began) > 3*time.Second)
+		}
+		return call != first || outlasted.Load()
+	}}
+	box := open(t, config)
+	for i, dead := 0, map[uint32]bool{}; len(dead) < 2; i++ {
+		if key := fmt.Sprint("dead/", i); api.ShardOf(key, 8) != live && !dead[api.ShardOf(key, 8)] {
+			dead[api.ShardOf(key, 8)] = true
+			collect(t, box, key)
+		}
+	}
+	requireTotal(t, box, collect(t, box, "parcel"), 4000)
+	require.True(t, outlasted.Load(), "the look-up was given up, and begun again")
 }
 
 func requireNoTrouble(t *testing.T, box *outbox.Outbox) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -48,8 +49,8 @@ type Outbox struct {
 	stop    context.CancelFunc
 	sending sync.WaitGroup
 	// queued holds a token while the file may have writes that the sender has not seen.
-	queued        chan struct{}
-	places, bench seats
+	queued chan struct{}
+	places seats
 	// reach is what is left of firstReach, in microseconds.
 	reach atomic.Uint64
 
@@ -70,6 +71,9 @@ func Open(config Config) (*Outbox, error) {
 	config.MaxBytes = cmp.Or(config.MaxBytes, 64<<20)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, 16)
 	config.Client.ReportExpired = false
+	// Each shard may have a look-up open. Those to dead shards must neither fill a slow link, nor the client's queue or its only place.
+	config.Client.MaxInFlight = max(cmp.Or(config.Client.MaxInFlight, 8*config.MaxInFlight), 2)
+	config.Client.MaxQueued = math.MaxInt32 / 2
 	file, err := openFile(config)
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)
@@ -82,8 +86,7 @@ func Open(config Config) (*Outbox, error) {
 		return nil, errors.Join(err, file.close())
 	}
 	o := &Outbox{config: config, file: file, client: c, queued: make(chan struct{}, 1), settled: make(chan struct{})}
-	// The bench leaves half of what the client may have in flight to others.
-	o.places, o.bench = make(seats, config.MaxInFlight), make(seats, max(cmp.Or(config.Client.MaxInFlight, 256)/2, 1))
+	o.places = make(seats, config.MaxInFlight)
 	o.reach.Store(uint64(firstReach.Microseconds()))
 	o.life, o.stop = context.WithCancel(context.Background())
 	o.sending.Go(o.send)

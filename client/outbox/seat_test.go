@@ -21,9 +21,9 @@ func TestAWriteThatIsRefusedAnIDPausesInNoSeat(t *testing.T) {
 	c, err := client.New(client.Config{Name: "scanner-17", Addrs: []string{"localhost:1"}})
 	require.NoError(t, err)
 	require.NoError(t, c.Close())
-	d := &delivery{Outbox: &Outbox{client: c, life: t.Context(), places: make(seats, 1), bench: make(seats, 1)}}
+	d := &delivery{Outbox: &Outbox{client: c, life: t.Context(), places: make(seats, 1)}}
 	d.entry.Write.ID.Key = "parcel"
 	_, err = d.chooseIDInPlace("scanner-17/A")
 	require.Error(t, err)
-	require.Zero(t, len(d.places)+len(d.bench))
+	require.Zero(t, len(d.places))
 }

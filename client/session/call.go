@@ -64,6 +64,7 @@ type Call struct {
 	avoid               *node         // that sent the latest attempt elsewhere
 	refusals            uint8         // for the backoff
 	waits               uint8         // WAITING answers
+	benched             bool          // it holds no place while it is not out
 	charged             bool          // the next attempt comes out of the budget
 }
 

@@ -18,6 +18,8 @@ type lane struct {
 	last *Call
 	// wanted counts the writes that a caller waits for.
 	wanted int
+	// stuck says that its shard had no owner, and has given no answer since.
+	stuck bool
 }
 
 type laneKey struct {
@@ -76,7 +78,7 @@ func (ls *lanes) laneOf(w *Call) *lane {
 	} else {
 		l = new(lane)
 	}
-	l.key = key
+	l.key, l.stuck = key, false
 	ls.list(l)
 	return l
 }

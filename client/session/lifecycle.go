@@ -38,6 +38,7 @@ type calls struct {
 	maps     int // among the active
 	// Reads that wait for events take no place in flight, or they could keep writes out.
 	waiting [abandoned + 1]int
+	bench   bench
 }
 
 func newCalls() calls {
@@ -46,7 +47,13 @@ func newCalls() calls {
 
 func (cs *calls) inFlight() int { return cs.lists[active].size - cs.maps - cs.waiting[active] }
 
+func (cs *calls) placesHeld() int { return cs.inFlight() - cs.bench.active + cs.bench.out }
+
 func (cs *calls) move(w *Call, to callState) {
+	if w.benched && w.state == active {
+		cs.bench.active--
+	}
+	w.benched = w.benched && to == abandoned
 	if w.awaitsEvent() {
 		cs.waiting[w.state]--
 		cs.waiting[to]++
@@ -104,7 +111,7 @@ func (s *Session) Submit(now time.Duration, w *Call) error {
 // admit starts the oldest queued call, if there is room for it.
 func (s *Session) admit() bool {
 	w := s.calls.lists[queued].first
-	if w == nil || s.calls.inFlight() >= s.window.size(s.now) {
+	if w == nil || s.calls.placesHeld() >= s.window.size(s.now) {
 		return false
 	}
 	if s.cluster.shards == 0 {
@@ -135,7 +142,9 @@ func (s *Session) start(w *Call) {
 		w.shard = api.ShardOf(w.Request.Key(), s.cluster.shards)
 	}
 	if w.isWrite() || w.Kind == Cancel {
-		s.lanes.join(w, s.stamper.identity)
+		if s.lanes.join(w, s.stamper.identity); w.lane.stuck {
+			s.calls.putOnBench(w)
+		}
 	}
 	// A retry takes over from the abandoned call. The lane knows better than the saved write what is ahead of it.
 	if p := w.earlier; w.Kind == Retry && p != nil && p.state == abandoned && p.sameID(w) {
@@ -185,7 +194,7 @@ func (s *Session) forget(w *Call, recorded bool) {
 }
 
 func (s *Session) drop(w *Call) {
-	w.detach()
+	s.detach(w)
 	if w.lane != nil {
 		s.lanes.leave(w)
 	}

@@ -77,6 +77,9 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 	if parked {
 		// The node has set the pace, and only a call that is parked there hears at once of a new owner.
 		w.charged = false
+		if s.sideline(w); w.benched && r.RetryAfterMicros == 0 {
+			s.awaitSeat(w)
+		}
 	}
 
 	switch {

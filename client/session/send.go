@@ -17,16 +17,23 @@ func (s *Session) sendNext() bool {
 		s.sendFrom(w)
 		return true
 	}
+	if w := s.calls.bench.line.first(); w != nil && s.hasSeat(w) {
+		s.sendFrom(s.calls.bench.line.take())
+		return true
+	}
 	return s.admit()
 }
 
 // detach takes w from wherever it is. A late answer is still welcome.
-func (w *Call) detach() {
+func (s *Session) detach(w *Call) {
 	switch {
 	case w.link != nil:
 		w.link.out.remove(w)
 		if !w.takesPlace() {
 			w.link.placeless--
+		}
+		if w.benched {
+			s.calls.bench.out--
 		}
 	case w.heap != nil:
 		w.heap.remove(w)
@@ -35,7 +42,7 @@ func (w *Call) detach() {
 }
 
 func (s *Session) sendAt(w *Call, due time.Duration) {
-	w.detach()
+	s.detach(w)
 	s.timed.add(w, due)
 }
 
@@ -68,6 +75,10 @@ func (s *Session) send(w *Call) bool {
 		s.unpaid.add(w, s.now) // In turn, or old calls to a dead shard would take every token.
 		return false
 	}
+	if w.benched && !s.hasSeat(w) {
+		s.awaitSeat(w)
+		return false
+	}
 	if w.unstamped() && !s.stamper.fresh(s.now) {
 		s.stalled.add(w, 0)
 		s.refreshNow()
@@ -82,7 +93,8 @@ func (s *Session) send(w *Call) bool {
 	case s.throttled(link) && w.takesPlace():
 		link.throttle.held.add(w, 0)
 		s.wakeAt(link.throttle.cutAt + regrowth)
-	case link.conn.Full(), w.Kind == Retry && s.links.out()-s.calls.waiting[active] >= s.window.size(s.now):
+	case link.conn.Full(), w.Kind == Retry && s.links.out()-s.calls.waiting[active] >= s.window.size(s.now),
+		s.calls.bench.out > 0 && w.takesPlace() && s.links.placesTaken() >= s.window.size(s.now):
 		s.sendAt(w, s.now+shortPause)
 	case w.unstamped() && !s.stamp(w):
 	default:
@@ -144,6 +156,9 @@ func (s *Session) transmit(w *Call, link *Link) {
 	link.out.push(w)
 	if !w.takesPlace() {
 		link.placeless++
+	}
+	if w.benched {
+		s.calls.bench.out++
 	}
 	link.probe.asked(s.now)
 	s.wakeAt(link.probeAt(&s.pace))

@@ -55,6 +55,13 @@ func (t *throttle) answered(took time.Duration) {
 
 func (l *Link) placesTaken() int { return l.out.size - l.placeless }
 
+func (ls *links) placesTaken() (count int) {
+	for _, link := range ls.open {
+		count += link.placesTaken()
+	}
+	return count
+}
+
 // takesPlace leaves out what would keep others out for long, and the map, which all others may be waiting for.
 func (w *Call) takesPlace() bool { return w.Kind != Map && !w.awaitsEvent() }
 

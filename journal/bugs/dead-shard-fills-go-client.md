@@ -1,6 +1,6 @@
 # dead-shard-fills-go-client
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** reading the fix of [dead-shard-starves-resends](dead-shard-starves-resends.md).
 
@@ -8,7 +8,10 @@
 
 **Cause.** A call keeps its place until it has a final answer, or its deadline comes. All shards share the places.
 
-**Fix.** None has been tried. Calls that a node has kept in vain could wait among the queued, and take turns at half of the places, as [the outbox's do](dead-shards-stop-go-outbox.md).
-That changes how a client comes back from an outage, so it needs the sweep of load.
+**Fix.** Once a node has kept a call and said `NO_OWNER`, that call and all writes of its lane hold a place only while they are out (`client/session/sideline.go`).
+They take turns at seven eighths of the places, or at half while other calls queue. A lane whose shard answers goes ahead of them. A client with one place is left as it was, as its program may count on the order of all its calls.
 
-**Test.** `test/known/dead-shard-fills-go-client`, which is expected to fail.
+**Cost.** A read, or the first write to a dead shard, still holds its place for one attempt of 4 s. Calls to dead shards count towards `MaxQueued`, so without deadlines they can fill the queue, and new calls then get `ErrQueueFull`.
+In an outage of all owners, queued writes to other shards are tried too, so more of them end as unknown at their deadlines, and fewer as not sent.
+
+**Test.** `TestCallsToDeadShardsLeavePlacesForOthers` and `TestWritesKeepTheirOrderWhileShardsComeAndGo` in `client`.

@@ -1,14 +1,16 @@
 # full-bench-holds-live-shard
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the fixes to the Go outbox.
 
 **How it showed.** Two nodes of five are down, and a Go outbox has writes for 200 dead shards, which is more than its bench has seats. Its link has round trips of 2.2 s.
 Each write to a shard that serves has its first look-up ended after 2 s, and then waits for a seat behind the dead shards, which keep theirs for 30 s.
 
-**Cause.** client/outbox/seat.go:63 ends the look-up if the bench is full, and line 79 queues it behind all dead shards, whose turns are 30 s. deliver.go starts each write at 2 s of patience again, so the outbox never learns the link, or that this shard has just served.
+**Cause.** A look-up was ended if the bench was full, and then queued behind all dead shards, whose turns were 30 s.
 
-**Fix.** None has been tried yet.
+**Fix.** The outbox's bench is gone. A slow look-up gives up its place and goes on, and [the client](dead-shard-fills-go-client.md) has those to dead shards take turns, an attempt each.
 
-**Test.** `test/known/full-bench-holds-live-shard`, which is expected to fail.
+**Cost.** An outbox's client has eight times the outbox's `MaxInFlight` by default, at least 2, and ignores `MaxQueued`: it has one call a shard at most.
+
+**Test.** `TestASlowLookUpIsNotGivenUpBesideDeadShards` in `client/outbox`.
