@@ -79,6 +79,7 @@ var ruleCases = []testCase{
 	{"many-feeds", time.Hour, manyFeeds},
 	{"outbox-dead-shard", time.Hour, outboxDeadShard},
 	{"dead-shard-holds-no-call", time.Hour, deadShardHoldsNoCall},
+	{"outage-ends-no-call", time.Hour, outageEndsNoCall},
 	{"outbox-renamed", time.Hour, outboxRenamed},
 	{"outbox-after-an-outage", time.Hour, outboxAfterAnOutage},
 	{"outbox-many-stuck-keys", time.Hour, outboxManyStuckKeys},
@@ -89,17 +90,12 @@ var ruleCases = []testCase{
 }
 
 // nodesOf has the cases that need more than three nodes.
-var nodesOf = map[string]int{"outbox-dead-shard": 5}
+var nodesOf = map[string]int{"outbox-dead-shard": 5, "dead-shard-holds-no-call": 5}
 
 // expectedFailures has the cases that one of our libraries is known to fail, and why.
 var expectedFailures = map[string]string{
-	"go/time-steps-back":                  "the shard of a write from the future takes no other until its time",
-	"java/dead-shard-holds-no-call":       oneInFlight,
-	"python/dead-shard-holds-no-call":     oneInFlight,
-	"typescript/dead-shard-holds-no-call": oneInFlight,
+	"go/time-steps-back": "the shard of a write from the future takes no other until its time",
 }
-
-const oneInFlight = "a client has one write in flight, and keeps the order of all its calls"
 
 func runCases(t *testing.T, language, driver string) {
 	for i, c := range slices.Concat(cases, ruleCases) {
@@ -113,7 +109,9 @@ func runCases(t *testing.T, language, driver string) {
 				t.Logf("expected to fail, as %s. Failed: %v", why, err != nil)
 				return
 			}
-			c.run(t, newRig(t, driver, c.window, nodesOf[c.name]))
+			r := newRig(t, driver, c.window, nodesOf[c.name])
+			r.language = language
+			c.run(t, r)
 		})
 	}
 }

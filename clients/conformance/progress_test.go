@@ -1,9 +1,8 @@
 package conformance
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
-	"io"
 	"math"
 	"net"
 	"net/http"
@@ -166,14 +165,13 @@ func manyFeeds(t *testing.T, r *rig) {
 	require.Equal(t, []string{"at last"}, texts(last()))
 }
 
-// outboxDeadShard kills the majority of one shard. Its writes wait, in order, and another shard's go on.
-func outboxDeadShard(t *testing.T, r *rig) {
+// killShard kills the majority of the parcel's shard. It returns a key whose shard serves, and what brings the first back.
+func killShard(t *testing.T, r *rig) (other string, revive func()) {
 	replicas := func(key string) []string {
 		var route struct{ Replicas []string }
 		r.read("/v1/route", url.Values{"key": {key}}, &route)
 		return route.Replicas
 	}
-	var other string
 	var victims []string
 	for n := 0; len(victims) < 2; n++ {
 		require.Less(t, n, 100, "all shards are on the same nodes")
@@ -186,6 +184,12 @@ func outboxDeadShard(t *testing.T, r *rig) {
 	for _, name := range victims {
 		r.cluster.Node(name).Kill()
 	}
+	return other, func() { require.NoError(t, r.cluster.Node(victims[0]).Restart()) }
+}
+
+// outboxDeadShard has one shard's writes wait, in order, while another shard's go on.
+func outboxDeadShard(t *testing.T, r *rig) {
+	other, revive := killShard(t, r)
 	settings, _ := withOutbox(t)
 	d := r.start(settings)
 	d.put(parcel, "first")
@@ -194,7 +198,7 @@ func outboxDeadShard(t *testing.T, r *rig) {
 	d.awaitTrouble()
 
 	last := d.put(parcel, "third")
-	require.NoError(t, r.cluster.Node(victims[0]).Restart())
+	revive()
 	requireApplied(t, d.wait(last), collected(3)...)
 	r.requireStored(parcel, "first", "second", "third")
 }
@@ -227,25 +231,59 @@ func outboxRenamed(t *testing.T, r *rig) {
 	r.requireStored(parcel, "1", "2")
 }
 
-// deadShardHoldsNoCall has a write wait for a shard without an owner. One to another shard must not wait with it.
+// deadShardHoldsNoCall has writes wait for a shard without a majority, with no deadline to speak of. Those to another shard must not wait with them.
+// The first either keep their order, or end so that they can be issued again in order.
 func deadShardHoldsNoCall(t *testing.T, r *rig) {
-	var asked atomic.Int64
-	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, request *http.Request) bool {
-		body, _ := io.ReadAll(request.Body)
-		request.Body = io.NopCloser(bytes.NewReader(body))
-		if !bytes.Contains(body, []byte("stuck")) {
+	other, revive := killShard(t, r)
+	d := r.start(object{"timeout_ms": time.Hour.Milliseconds()})
+	events := []string{"loaded", "out", "delivered"}
+	var calls []func() reply
+	for _, event := range events {
+		calls = append(calls, d.beginWrite(parcel, event))
+	}
+	requireApplied(t, d.write(other, collect("first")...), collected(1)...)
+	read := d.begin("get", object{"key": parcel})
+	requireApplied(t, d.write(other, collect("second")...), collected(2)...)
+
+	revive()
+	read()
+	for i, join := range calls {
+		got := join()
+		if r.language != "" && r.language != "go" {
+			require.NotEqual(t, "APPLIED", got.Outcome, "this library promises the order of all its calls")
+		}
+		if got.Outcome == "UNKNOWN" {
+			got = d.do("retry", object{"id": got.ID, "ops": collect(events[i])})
+		} else if got.Cause == "NOT_SENT" {
+			got = d.write(parcel, collect(events[i])...)
+		}
+		requireApplied(t, got, collected(i+1)...)
+	}
+	r.requireStored(parcel, events...)
+}
+
+// outageEndsNoCall leaves all shards without an owner. No call could go if another ended, so all must wait.
+func outageEndsNoCall(t *testing.T, r *rig) {
+	var over atomic.Bool
+	var writes atomic.Int64
+	r.network.meddleWith(math.MaxInt64, "", func(w http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path == "/v1/time" || request.URL.Path == "/v1/stream" {
 			return false
 		}
-		asked.Add(1)
-		w.Header().Set(api.ShardHeader, fmt.Sprint(api.ShardOf(parcel, shards)))
+		// It ends between two attempts at the first write, so that no shard is back before its own.
+		if request.Method == http.MethodPost && writes.Add(1) > 7 {
+			over.Store(true)
+		}
+		if over.Load() {
+			return false
+		}
+		w.Header().Set(api.ShardHeader, fmt.Sprint(api.ShardOf(cmp.Or(request.URL.Query().Get("key"), parcel), shards)))
 		return answerWith(http.StatusServiceUnavailable, noOwner)(w, request)
 	})
-	d := r.start(object{"timeout_ms": 8000})
-	d.beginWrite(parcel, "stuck")
-	requireApplied(t, d.write(keyBeside(parcel), collect("elsewhere")...), collected(1)...)
-	if before := asked.Load(); before > 0 {
-		require.Eventually(t, func() bool { return asked.Load() > before }, 2*time.Second, 10*time.Millisecond, "it went only when the first had given up")
-	}
+	d := r.start(nil)
+	first, second := d.beginWrite(parcel, "first"), d.beginWrite(keyBeside(parcel), "second")
+	requireApplied(t, first(), collected(1)...)
+	requireApplied(t, second(), collected(1)...)
 }
 
 // outboxAfterAnOutage answers each resend of a write that has applied as nodes do while its age is in doubt.

@@ -34,6 +34,8 @@ type rig struct {
 	network          *network
 	clock            wallClock
 	token, tokenFile string
+	// language is empty unless the library is one of ours.
+	language string
 	// prefix and environment are for the next lives of the program.
 	prefix, environment string
 }

@@ -173,7 +173,7 @@ func badArguments(t *testing.T, r *rig) {
 	half := json.RawMessage(`"cut \ud83d"`)
 	settings, _ := withOutbox(t)
 	d := r.start(settings)
-	// A language may have no way to say these. All others must reach the library.
+	// Go has no way to say these. All others must reach its library, and all must reach any other.
 	untyped := []object{
 		{"key": parcel, "ops": []object{{"append": object{"field": "history", "event": nil}}}},
 		{"key": parcel, "ops": []object{{"add": object{"field": "cents", "amount": nil}}}},
@@ -190,7 +190,7 @@ func badArguments(t *testing.T, r *rig) {
 		write["note"] = ""
 		got, _ := d.ask("write", write)
 		if got.Inexpressible {
-			require.Less(t, i, len(untyped), "the driver must pass on %v", write)
+			require.True(t, r.language == "go" && i < len(untyped), "the driver must pass on %v", write)
 			t.Logf("not tried: %s", got.Error)
 			continue
 		}

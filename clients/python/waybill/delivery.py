@@ -2,7 +2,6 @@
 
 from dataclasses import asdict
 from typing import Callable
-from urllib.parse import urlencode
 
 from . import settle
 from .checks import MAX_SEQ, MIN_SEQ
@@ -38,8 +37,7 @@ class Courier:
         return f"{self._name}/{new_tag()}"
 
     def shard_of(self, key: str) -> int | None:
-        """Any node says so at once, where it would hold a look-up for a shard that is stuck."""
-        return self._transport.call("/v1/time?" + urlencode({"key": key}), None, _patience()).shard
+        return self._transport.shard_of(key, _patience())
 
     def deliver(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> None:
         """Returns once the result is on disk, or may_go has said no to the write's shard."""

@@ -106,6 +106,10 @@ class Transport:
             self.monitor.pause_until(uptime() + random.uniform(0.75, 1.25))
         return page
 
+    def shard_of(self, key: str, patience: Patience) -> int | None:
+        """Any node says so at once, where it would hold a look-up for a shard that is stuck."""
+        return self.call("/v1/time?" + urlencode({"key": key}), None, patience).shard
+
     def refresh_clock(self, patience: Patience) -> None:
         """An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow."""
         allowed = FRESH / 2

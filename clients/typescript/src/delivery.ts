@@ -39,9 +39,8 @@ export class Courier {
     return `${this.name}/${newTag()}`;
   }
 
-  /** Any node says so at once, where it would hold a look-up for a shard that is stuck. */
-  async shardOf(key: string): Promise<number | undefined> {
-    return (await this.transport.call(`/v1/time?${new URLSearchParams({ key })}`, undefined, this.#patience())).shard;
+  shardOf(key: string): Promise<number | undefined> {
+    return this.transport.shardOf(key, this.#patience());
   }
 
   /** Returns once the result is on disk, or mayGo has said no to the write's shard. */

@@ -32,7 +32,7 @@ export interface TransportOptions {
 /** How long a call is retried. The signal also ends an attempt. givesUp is asked between them, with the last answer. */
 export interface Patience {
   signal: AbortSignal;
-  givesUp?: (last: Response) => boolean;
+  givesUp?: (last: Response) => boolean | Promise<boolean>;
 }
 
 const unknown = (cause: string, reason: string): Response => ({ status: 0, body: { outcome: "UNKNOWN", cause, reason } });
@@ -76,6 +76,11 @@ export class Transport {
       await pause(750 + 500 * Math.random(), signal);
     }
     return page;
+  }
+
+  /** Any node says so at once, where it would hold a look-up for a shard that is stuck. */
+  async shardOf(key: string, patience: Patience): Promise<number | undefined> {
+    return (await this.call(`/v1/time?${new URLSearchParams({ key })}`, undefined, patience)).shard;
   }
 
   /** An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow. */
@@ -128,7 +133,7 @@ export class Transport {
       this.#crowded ||= crowded;
       if (tryElsewhere.includes(cause) || crowded) {
         this.#link.leave(visit);
-        if (!moved && !givesUp?.(last)) {
+        if (!moved && !(await givesUp?.(last))) {
           moved = true;
           continue;
         }
@@ -136,7 +141,7 @@ export class Transport {
       // A request that a node kept for long has waited enough.
       await pause(sent + backoff * (0.75 + Math.random() / 2) - uptime(), signal);
       backoff = Math.min(2 * backoff, maxBackoff);
-      if (givesUp?.(last)) {
+      if (await givesUp?.(last)) {
         break;
       }
     }

@@ -46,9 +46,8 @@ final class Courier {
         return name + "/" + Writer.newTag();
     }
 
-    /** Any node says so at once, where it would hold a look-up for a shard that is stuck. */
     Integer shardOf(String key) throws Unavailable {
-        return transport.call("/v1/time?key=" + Transport.escape(key), null, patience(), 0).shard;
+        return transport.shardOf(key, patience());
     }
 
     /** Returns once the result is on disk, or the gate has said no to the write's shard. */

@@ -10,7 +10,7 @@ class Patience {
     }
 
     /** This is asked between attempts, with the last answer. */
-    boolean givesUp(Response last) {
+    boolean givesUp(Response last) throws WaybillException.Unavailable {
         return false;
     }
 }

@@ -122,6 +122,11 @@ final class Transport {
         }
     }
 
+    /** Any node says so at once, where it would hold a look-up for a shard that is stuck. */
+    Integer shardOf(String key, Patience patience) throws Unavailable {
+        return call("/v1/time?key=" + escape(key), null, patience, 0).shard;
+    }
+
     /** An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow. */
     void refreshClock(Patience patience) throws WaybillException {
         for (long allowed = ClusterClock.FRESH_FOR / 2; clock.age() >= Math.max(allowed, ClusterClock.FRESH_FOR); allowed *= 2) {
