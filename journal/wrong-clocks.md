@@ -53,7 +53,7 @@ Whatever part of the gap most wall clocks deny by then, if that is over 3 s, sta
 
 ## The price
 
-- After an outage of all nodes, a record whose deadline, or an id whose end, lies within the gap's length before now answers `UNKNOWN` until the delay is over, [unless that deadline was set since the latest start of all](bugs/new-record-waits-for-old-outage.md). A write to such a record holds up its client's later ones to that shard, and a follow-up those behind it.
+- After an outage of all nodes, a record whose deadline, or an id whose end, lies within the gap's length before now answers `UNKNOWN` until the delay is over, [as far as the gap came after its start](bugs/new-record-waits-for-old-outage.md). A write to such a record holds up its client's later ones to that shard, and a follow-up those behind it.
 - When running nodes jump, as at the end of a tie, the ids that they stamped have not aged. For a window, ids get their outcomes where `EXPIRED` may be owed, and for `--keep-outcomes`, outcomes are kept longer by the jump.
   A start of all counts as such a jump, as far as [the time may have been behind](bugs/start-after-a-tie-expires-ids-early.md) before it.
 - While under half of the nodes are heard, the same holds for the last eighth of that time.
@@ -66,4 +66,4 @@ Whatever part of the gap most wall clocks deny by then, if that is over 3 s, sta
 
 The simulator's monotonic clocks only drifted, by 0.5%, and its check measured the window against the fastest node, less every jump at a start. Every third seed now gives a minority
 clocks that slew, leap and sleep. The check goes by the sound nodes and by true time, and excuses a jump only if most wall clocks were wrong, and have had their time to be mended.
-After such a jump it excuses the wait of a record or an id that began before it and has ended, and of the writes and follow-ups in line behind that one, and no other.
+It holds to true time also an id that was stamped while a minority held the time back. [The page on the simulator](../docs/contributors/simulator.md#what-wrong-clocks-excuse) lists what is excused.

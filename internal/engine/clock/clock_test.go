@@ -565,7 +565,7 @@ func TestASkipIsKeptAsLongAsTheOutcomesBeforeIt(t *testing.T) {
 	require.Zero(t, r.Now().Skipped)
 	require.InDelta(t, behind, r.Now().Cluster-r.Now().Passed(), 1e6)
 
-	r.listen(20*time.Minute, 1, later)
+	r.listen(22*time.Minute, 1, later)
 	require.Zero(t, r.Now().Owed)
 }
 

@@ -38,6 +38,8 @@ type Doubt struct {
 	Owed, Skipped uint64
 	// Waiting is the part of Unproven that is the gap's, and Resumed is where the gap ends.
 	Waiting, Resumed uint64
+	// Tried is the longest gap whose wait would be over by now.
+	Tried uint64
 }
 
 func (d Doubt) with(lead uint64) Doubt {
@@ -45,11 +47,11 @@ func (d Doubt) with(lead uint64) Doubt {
 	return d
 }
 
-// Aged returns the time up to which ids have surely aged, and the part of a shard's time up to which they
+// Aged returns the time up to which an id has surely aged, and the part of a shard's time up to which it
 // may have. One from before a gap has had its window once the cluster has run for that long.
-func (n Now) Aged(shardTime uint64) (surely, perhaps uint64) {
+func (n Now) Aged(seq, shardTime uint64) (surely, perhaps uint64) {
 	// The time may have been a little behind when it stopped, and ids did not age by that part of the gap.
-	younger := min(max(n.Unproven, tolerance)+n.Skipped, n.Recent)
+	younger := min(max(n.unprovenSince(seq), tolerance)+n.Skipped, n.Recent)
 	return n.Cluster - min(n.Cluster, younger), shardTime - min(shardTime, max(n.Refuted, n.Skipped))
 }
 
@@ -62,10 +64,16 @@ func (n Now) Unrefuted(shardTime uint64) uint64 { return shardTime - min(shardTi
 // Due returns the part of a shard's time by which a record may be erased. It has passed, as nearly as owners agree.
 // Set is the shard's time when the deadline was set, or 0 if that is not known. No gap before then has shortened the record's life.
 func (n Now) Due(set, shardTime uint64) uint64 {
-	if set >= n.Resumed {
-		n.Unproven -= n.Waiting
+	return min(n.Unrefuted(shardTime), n.Cluster+tolerance-min(n.Cluster, n.unprovenSince(set)))
+}
+
+// unprovenSince returns how much of the time after began may not have passed. Outages in a row are one gap, of which the first may be before it.
+func (n Now) unprovenSince(began uint64) uint64 {
+	lead, most := n.Unproven-n.Waiting, n.Resumed-min(n.Resumed, began)
+	if most <= n.Tried {
+		return lead
 	}
-	return min(n.Unrefuted(shardTime), n.Cluster+tolerance-min(n.Cluster, n.Unproven))
+	return lead + min(n.Waiting, most)
 }
 
 // surely returns how much of the time between two rounds has passed, in µs. A long one may have been a leap.
@@ -116,6 +124,9 @@ func (c *Clock) weighGap(heard *hearing) {
 	if walls.exist() && beyond(walls.high) > maxStray {
 		c.doubt.Refuted = uint64(beyond(walls.high))
 		c.gap.Believed = min(c.gap.Believed, c.gap.Length-beyond(walls.high))
+	}
+	if walls.exist() && beyond(walls.low) <= tolerance {
+		c.doubt.Tried = uint64(min(max(ran, 0), maxTrial.Microseconds()) * trial)
 	}
 	unproven := c.gap.Length - c.gap.Believed
 	c.doubt.Unproven, c.doubt.Waiting, c.doubt.Resumed = uint64(unproven), uint64(unproven), uint64(c.gap.End)

@@ -47,7 +47,7 @@ func (c *Clock) weighSkip(heard *hearing) {
 		c.behind = unusual(walls.high - c.offset)
 	}
 	since, grace := c.proven-c.skip.End, c.window/15
-	if since-c.gap.Length > (max(c.keepOutcomes, c.window) + grace).Microseconds() {
+	if since-c.gap.Length > (max(c.keepOutcomes+c.keepOutcomes/50, c.window) + grace).Microseconds() {
 		c.skip = Skip{}
 	}
 	c.doubt.Owed = uint64(c.skip.Length)

@@ -31,7 +31,9 @@ func (p Policy) grace() uint64 {
 func (p Policy) Advance(t entry.Times, now, passed uint64) entry.Times {
 	t.Time = max(t.Time, now)
 	t.Horizon = max(t.Horizon, minus(t.Time, uint64(p.Window.Microseconds())+p.grace()))
-	keptFrom := minus(passed, uint64(max(p.KeepOutcomes, p.Window).Microseconds())+p.grace())
+	// Cluster time may run fast by a hundredth, and by its crystals' error. Over the window, the grace covers that.
+	beyond := max(p.KeepOutcomes-p.Window, 0)
+	keptFrom := minus(passed, uint64((p.Window+beyond+beyond/50).Microseconds())+p.grace())
 	t.KeptFrom = max(t.KeptFrom, min(keptFrom, t.Horizon))
 	if t.Fence <= t.KeptFrom {
 		t.Fence, t.Lost = 0, 0

@@ -25,7 +25,7 @@ func (o *Owner) judge(t *task) {
 	o.closeEntryBefore(brief.Seq)
 	attempt, times := attemptOf(brief), o.times()
 	if attempt.Seq < times.Horizon {
-		surely, perhaps := o.env.Now.Aged(times.Time)
+		surely, perhaps := o.env.Now.Aged(attempt.Seq, times.Time)
 		attempt.Age = o.env.Policy.AgeOf(attempt.Seq, times, surely, perhaps)
 	}
 	since := attempt.Since(times)

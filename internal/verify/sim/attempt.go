@@ -30,8 +30,6 @@ type write struct {
 	stamp   stamp
 	// cancelled is set once a cancel has been sent, and toldExpired once its client has heard EXPIRED.
 	cancelled, toldExpired bool
-	// foundQueueFull is set once it has been refused for lack of room for its follow-ups.
-	foundQueueFull bool
 	// orphaned is set if its client gave up on its predecessor, and so must cancel it.
 	orphaned bool
 	// sends counts the attempts of a crude client under load.

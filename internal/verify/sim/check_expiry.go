@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/clock"
@@ -60,7 +59,7 @@ func (w *world) deadline(key string) (at, set uint64) {
 // unerased demands that the records with a deadline go, though nobody asks for them.
 func (w *world) unerased() error {
 	for _, key := range slices.Concat(w.keys, feedKeys) {
-		if at, _ := w.deadline(key); at != 0 && !w.mayWait(key) && !w.mayLiveOn(key) {
+		if at, _ := w.deadline(key); at != 0 && !w.mayLinger(key) && !w.mayLiveOn(key) {
 			return fmt.Errorf("%s has not been erased", key)
 		}
 	}
@@ -75,46 +74,27 @@ func (w *world) ownersTime(key string) clock.Now {
 	return clock.Now{}
 }
 
-// endedByJump reports whether the life of a record or an id began before a jump that most wall clocks caused, and has ended since.
-// It then waits, for longer than a run lasts. The owner's word must bear that out, but is never enough.
+// endedByJump reports whether the life of a record or an id began before a jump that most wall clocks caused, and has ended only by that.
+// It then waits, perhaps for longer than a run lasts. The owner's word must bear that out, but is never enough.
 func (w *world) endedByJump(key string, began, end uint64) bool {
-	now := w.ownersTime(key)
-	return w.time.skipped > mendTime && w.now < w.time.resumedAt+min(w.time.skipped/8, 10*time.Minute) &&
-		began < w.time.resumed && end <= now.Unrefuted(w.frontier()) && now.Unproven-now.Refuted > uint64(mendTime.Microseconds())
+	now, t := w.ownersTime(key), &w.time
+	_, fastest := w.clusterTimes()
+	return t.doubted > mendTime && w.now < t.trialEnd() && began < t.resumed && end <= fastest && fastest < end+uint64(t.gap().Microseconds()) &&
+		now.Unproven-now.Refuted > uint64(mendTime.Microseconds())
 }
 
-// mayWait reports whether calls for a record may have to wait for that.
-func (w *world) mayWait(key string) bool {
+// mayLinger reports whether a record that nobody asks for may wait for that. No call may.
+func (w *world) mayLinger(key string) bool {
 	at, set := w.deadline(key)
-	if w.shape.upgrades {
-		set = 0 // The older format does not keep it.
-	}
-	return at != 0 && w.endedByJump(key, set, at)
+	return w.endedByJump(key, set, at)
 }
 
-// mayLiveOn reports whether most wall clocks have taken back such a jump, and are far from a record's deadline.
+// mayLiveOn reports whether most wall clocks have taken back such a jump, and are far from a record's deadline, which only the jump has passed.
 func (w *world) mayLiveOn(key string) bool {
 	at, _ := w.deadline(key)
+	now := w.ownersTime(key)
 	far := func(m *machine) bool { return at > m.wall()+uint64(mendTime.Microseconds()) }
-	return w.time.skipped > mendTime && w.ownersTime(key).Refuted != 0 && w.most(w.layout().Nodes, far)
-}
-
-// lineMayWait reports whether a shard's follow-ups for another may have to wait, as the first is for such a record.
-func (w *world) lineMayWait(source *ledger, target uint32) bool {
-	owed := source.books.owed[target]
-	return len(owed) > 0 && w.mayWait(owed[0].then.Key)
-}
-
-// heldUp reports whether an open write may have to wait: for its record, for its client's earlier one to the shard, or for room in such a line.
-func (w *world) heldUp(c *client, wr *write) bool {
-	source := w.ledgerOf(wr.request.Key)
-	return slices.ContainsFunc(c.open, func(first *write) bool {
-		if w.ledgerOf(first.request.Key) != source || first.request.Seq > wr.request.Seq {
-			return false
-		}
-		waits := func(then *api.FollowUp) bool { return w.lineMayWait(source, w.ledgerOf(then.Key).shard) }
-		return w.mayWait(first.request.Key) || first.foundQueueFull && slices.ContainsFunc(first.request.Then, waits)
-	})
+	return w.most(w.layout().Nodes, far) && at > now.Unrefuted(now.Cluster) && now.Refuted <= uint64(w.time.gap().Microseconds())
 }
 
 func (w *world) checkErased(m *machine, l *ledger, key string) {

@@ -268,17 +268,11 @@ func (w *world) checkCut() {
 func (w *world) undelivered() error {
 	for _, l := range w.ledgers {
 		for _, target := range w.ledgers {
-			if owed := l.books.owed[target.shard]; len(owed) > 0 && !w.lineMayWait(l, target.shard) {
+			if owed := l.books.owed[target.shard]; len(owed) > 0 {
 				return fmt.Errorf("%v is not done", owed[0])
 			}
 		}
-		inUse := 0
-		for _, f := range l.books.slots {
-			if f.done != nil || !w.lineMayWait(l, w.ledgerOf(f.then.Key).shard) {
-				inUse++
-			}
-		}
-		if inUse > 0 {
+		if inUse := len(l.books.slots); inUse > 0 {
 			return fmt.Errorf("shard %d still has %d slots in use", l.shard, inUse)
 		}
 		listed := len(l.books.refused) - l.books.cleared

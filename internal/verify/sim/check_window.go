@@ -21,9 +21,9 @@ type timeline struct {
 	highest uint64
 	// jumped sums the jumps forward that most wall clocks caused.
 	jumped time.Duration
-	// skipped also has those that only came back to a time that had been reached, or to true time.
-	skipped time.Duration
-	// resumed is the cluster time after the latest of them or of the starts of all, which was at resumedAt.
+	// skipped also has those that only came back to a time that had been reached, or to true time. Doubted is the part that the nodes have yet to get over.
+	skipped, doubted time.Duration
+	// resumed is the cluster time after the latest jump or start of a majority, which was at resumedAt.
 	resumed   uint64
 	resumedAt time.Duration
 	// stepped is set once any wall clock has been stepped, and the others once over half have been ahead, or off either way.
@@ -36,9 +36,9 @@ type timeline struct {
 
 // stamp is what was so when an id was first sent.
 type stamp struct {
-	sent, jumped time.Duration
-	// fresh is set if the seq was nearly the fastest node's time, or later.
-	fresh bool
+	sent, jumped, skipped time.Duration
+	// fresh is set if the seq was nearly the fastest node's time, or later. SetBack is set if that was behind an earlier time.
+	fresh, setBack bool
 }
 
 func (w *world) trueTime() int64 { return epoch + w.now.Microseconds() }
@@ -73,7 +73,11 @@ func (w *world) frontier() uint64 {
 func (w *world) stamp(seq uint64) stamp {
 	// Half the grace is left for steering and drift.
 	lag := uint64(w.shape.window.Microseconds()) / 30
-	return stamp{sent: w.now, jumped: w.time.jumped, fresh: seq+lag >= w.frontier()}
+	s := stamp{sent: w.now, jumped: w.time.jumped, skipped: w.time.skipped, fresh: seq+lag >= w.frontier()}
+	if _, fastest := w.clusterTimes(); !s.fresh && fastest != 0 && seq+lag >= fastest {
+		s.fresh, s.setBack = true, true
+	}
+	return s
 }
 
 // noteTime sees a node's cluster time after a round. Before is the frontier from before the round.
@@ -105,20 +109,38 @@ func (w *world) noteTime(p *process, before uint64) {
 	if !w.time.mostAhead && ahead > w.mayBeAhead() {
 		w.violate(FullWindow, "a minority of the clocks has put the time of %v ahead by %v", p.machine, ahead)
 	}
-	skip := ahead - time.Duration(w.time.ahead)*time.Microsecond
-	skips := w.time.mostOff && skip > time.Second/10
-	if skips && !p.machine.wrongClock {
-		w.time.skipped += skip
-	}
-	if together || skips {
-		w.time.resumed, w.time.resumedAt = max(w.time.resumed, now.Cluster), w.now
-	}
+	w.noteWait(p, first, ahead-time.Duration(w.time.ahead)*time.Microsecond)
 	if w.time.mostOff && jump > time.Second/10 {
 		w.time.jumped += jump
 		blank := func(m *machine) bool { return m.process != nil && !m.process.savedTime }
 		w.time.unseen = w.time.unseen || w.shape.upgrades || w.most(p.core.Map().Nodes, blank)
 	}
 }
+
+// noteWait follows the wait after a jump. A node has just moved the time on by skip.
+func (w *world) noteWait(p *process, first bool, skip time.Duration) {
+	t, nodes := &w.time, p.core.Map().Present(p.machine.id)
+	skips := skip > time.Second/10 && !p.machine.wrongClock
+	if skips && t.mostOff {
+		t.skipped, t.doubted = t.skipped+skip, t.doubted+skip
+	}
+	started := func(m *machine) bool { return m == p.machine || p.startsBeside(m) }
+	if skips || first && w.most(nodes, started) {
+		t.resumed, t.resumedAt = max(t.resumed, p.clusterTime()), w.now
+	}
+	// Until a window has passed, the clocks may yet take it back.
+	agrees := func(m *machine) bool {
+		return m.process.hasSoundTime() && m.wall()+uint64(w.ownersDiffer().Microseconds()) >= m.process.clusterTime()
+	}
+	if t.doubted > 0 && w.now > max(t.trialEnd(), t.resumedAt+w.shape.window*6/5)+time.Second && w.most(nodes, agrees) {
+		t.doubted = 0
+	}
+}
+
+// gap is the most that the nodes may doubt. The outages themselves add to it, and were all before resumedAt.
+func (t *timeline) gap() time.Duration { return t.doubted + t.resumedAt }
+
+func (t *timeline) trialEnd() time.Duration { return t.resumedAt + min(t.gap()/8, 10*time.Minute) }
 
 // endsTie reports whether a node has joined others whose clocks were tied, and most wall clocks have reached its time.
 func (w *world) endsTie(p *process) bool {
@@ -166,10 +188,12 @@ func (w *world) checkExpired(a *attempt) {
 	if a.request.GetOutcome() != nil {
 		lasts = w.shape.keepOutcomes
 	}
-	// Cluster time may be steered by a hundredth. Over the window, the grace covers that.
-	lasts -= (lasts - w.shape.window) / 50
 	// A jump counts once the clocks have had their time to be mended.
-	if jumped := w.time.jumped - s.jumped; age >= min(w.shape.window, jumped/10) || w.time.unseen {
+	jumped := w.time.jumped - s.jumped
+	if s.setBack {
+		jumped = w.time.skipped - s.skipped
+	}
+	if age >= min(w.shape.window, jumped/10) || w.time.unseen {
 		age += jumped
 	}
 	if s.fresh && age < lasts {
@@ -198,6 +222,7 @@ func (w *world) unrefuted(shardTime uint64) uint64 {
 }
 
 // tooOld reports whether an id is 1.2 windows old on every node's clock, with a second to spare for nodes yet to start.
+// If a clock was wrong, an old id may get its outcome for one more window after the time has jumped or resumed.
 func (w *world) tooOld(wr *write) bool {
 	slowest, _ := w.clusterTimes()
 	for _, m := range w.machines {
@@ -205,11 +230,15 @@ func (w *world) tooOld(wr *write) bool {
 			slowest = min(slowest, p.clusterTime())
 		}
 	}
-	return !w.time.stepped && slowest > wr.request.Seq+uint64((w.shape.window*6/5+time.Second).Microseconds())
+	since := wr.request.Seq
+	if w.time.stepped {
+		since = max(since, w.time.resumed)
+	}
+	return slowest > since+uint64((w.shape.window*6/5+time.Second).Microseconds())
 }
 
 func (w *world) checkInWindow(a *attempt) {
-	if a.tooOld && !w.time.stepped && a.request.GetOutcome() == nil {
+	if a.tooOld && (!w.time.stepped || w.tooOld(a.write)) && a.request.GetOutcome() == nil {
 		w.violate(FullWindow, "the %v is not rejected, though it is past its window", a)
 	}
 }

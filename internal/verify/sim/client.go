@@ -179,8 +179,6 @@ func (c *client) hear(wr *write, request *api.Request, response *api.Response) {
 		for _, later := range c.open {
 			later.orphaned = later.orphaned || later.request.After == wr.request.Seq
 		}
-	case answer.Outcome == api.Outcome_UNKNOWN && answer.Cause == api.Cause_QUEUE_FULL:
-		wr.foundQueueFull = true
 	case answer.Outcome != api.Outcome_UNKNOWN:
 		c.close(wr)
 		c.world.haunt(wr)

@@ -52,9 +52,6 @@ func (w *world) insist(key string) {
 	c.offset = int64(now) - w.now.Microseconds()
 	wr, began := c.draft(key), w.now
 	for i := w.dice.IntN(len(w.machines)); wr.final == nil && !wr.expired; i++ {
-		if w.mayWait(key) {
-			return
-		}
 		if w.now-began > failoverTime {
 			w.violate(Liveness, "%v has no outcome after %v, with only a minority at fault", wr, failoverTime)
 		}

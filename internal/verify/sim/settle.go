@@ -99,10 +99,8 @@ func (w *world) unrest() error {
 		}
 	}
 	for _, c := range w.clients {
-		for _, wr := range c.open {
-			if !w.heldUp(c, wr) {
-				return fmt.Errorf("%v has no outcome", wr)
-			}
+		if len(c.open) > 0 {
+			return fmt.Errorf("%v has no outcome", c.open[0])
 		}
 	}
 	return nil
@@ -149,7 +147,7 @@ func (w *world) probe(key string) {
 		wr := c.draft(key)
 		c.issue(wr)
 		w.runUntil(func() bool { return len(c.open) == 0 || w.now > deadline })
-		if wr.recorded != nil || w.mayWait(key) {
+		if wr.recorded != nil {
 			return
 		}
 		if w.now > deadline {

@@ -265,6 +265,19 @@ func TestATieCostsNoIdItsWindowOrItsOutcome(t *testing.T) {
 	}
 }
 
+func TestSteeringCostsNoOutcomeItsTime(t *testing.T) {
+	shape := calmShape(1)
+	shape.window, shape.keepOutcomes = 2*time.Second, 100*time.Second
+	tellOn(t, shape, func(s script) {
+		m := s.machines[0]
+		wr := s.apply(m)
+		m.setClock(1500 * time.Millisecond)
+		s.runFor(shape.keepOutcomes - time.Second/4)
+		s.apply(m)
+		s.Equal(api.Outcome_APPLIED, s.ask(m, wr.lookUp(), wr).Outcome)
+	})
+}
+
 // The clocks go back while a follower is away. It can't fence what the others did meanwhile, until it has met them again.
 func TestClocksThatWentBackUnseenFenceNothing(t *testing.T) {
 	tell(t, 5, func(s script) {
@@ -394,6 +407,29 @@ func TestADeadlineSetAfterAnOutageDoesNotWaitForIt(t *testing.T) {
 		s.applyFor(owner, 2*time.Second)
 		s.runFor(20 * time.Second)
 		s.Zero(s.ledgerOf(s.keys[0]).record(s.keys[0]).expiresAt())
+	})
+}
+
+func TestADeadlineSetBetweenTwoOutagesDoesNotWaitForTheFirst(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		s.restartAllOn(time.Hour)
+		wr := s.applyFor(owner, 40*time.Second)
+		s.runFor(30 * time.Second)
+		s.restartAllOn(time.Hour)
+		s.NotNil(s.read(owner).GetRecord())
+		s.runFor(10 * time.Second)
+		s.NotNil(s.read(owner).GetNotFound())
+		s.Equal(api.Outcome_EXPIRED, s.ask(owner, wr.copy(), wr).Outcome)
+
+		// It does wait for the second, and is kept if the clocks take that back.
+		s.applyFor(owner, time.Minute)
+		s.restartAllOn(2 * time.Hour)
+		s.runFor(40 * time.Second)
+		s.Equal(api.Cause_RESTORING, s.read(owner).GetAnswer().GetCause())
+		s.restartAllOn(time.Hour)
+		s.NotNil(s.read(owner).GetRecord())
+		s.clearDeadline(owner)
 	})
 }
 
