@@ -79,7 +79,7 @@ func (f *file) commit(c *commit) error {
 	f.mu.Unlock()
 
 	err := f.append(f.recordOf(batch))
-	if isDiskFull(err) && f.log.Sync() == nil {
+	if mirror.IsDiskFull(err) && f.log.Sync() == nil {
 		err = f.makeRoomFor(batch, err)
 	}
 	for _, other := range batch {
@@ -121,15 +121,14 @@ func (f *file) append(r record) error {
 	if len(r.Steps) == 0 {
 		return nil
 	}
-	held := f.log.Room.Size()
-	err := f.log.Room.Hold(f.roomFor(r))
+	encoded, err := json.Marshal(r)
 	if err == nil {
-		err = save(r, f.log.Append)
+		err = f.reserveFor(r, len(encoded))
+	}
+	if err == nil {
+		err = f.log.Append(encoded)
 	}
 	if err != nil {
-		if r.Last > f.queue.last { // Its new writes are refused, and smaller ones may still fit.
-			f.log.Room.Shrink(held)
-		}
 		return err
 	}
 	f.mu.Lock()
@@ -137,20 +136,15 @@ func (f *file) append(r record) error {
 	f.mu.Unlock()
 	if f.log.Size() > 2*f.queue.stored+spareBytes {
 		f.rewrite()
-		f.log.Room.Shrink(f.queue.stored + headroom(f.queue.largest))
 	}
 	return nil
 }
 
 // rewrite shortens the log. If it fails the log is only long, and a later commit tries again.
-func (f *file) rewrite() { _ = save(f.queue.snapshot(), f.log.Replace) }
-
-func save(r record, to func([]byte) error) error {
-	encoded, err := json.Marshal(r)
-	if err != nil {
-		return err
+func (f *file) rewrite() {
+	if encoded, err := json.Marshal(f.queue.snapshot()); err == nil {
+		_ = f.log.Replace(encoded, f.queue.roomFor(nil))
 	}
-	return to(encoded)
 }
 
 // status fails while a write that Put refused may still be on the disk.

@@ -27,7 +27,7 @@ var (
 // Config says where an outbox is, and how it reaches the cluster.
 type Config struct {
 	// Path names the file, in a directory that exists. One process may have it open, by whatever name.
-	// Beside it are its second copy, Path+".copy", and Path+".lock" and Path+".room".
+	// Beside it are its second copy, Path+".copy", and Path+".lock".
 	Path string
 	// Client is what the outbox dials with, in the background and for as long as it takes.
 	Client client.Config
@@ -136,7 +136,7 @@ func (o *Outbox) Wait(ctx context.Context, number uint64) (result Result, err er
 	return result, err
 }
 
-// Forget drops results, which makes room. It passes over numbers that have no result.
+// Forget drops results, which makes room. It passes over numbers that have no result. After an error it may have dropped some.
 func (o *Outbox) Forget(numbers ...uint64) error { return o.file.forget(numbers) }
 
 // Status is what a device might show its user.

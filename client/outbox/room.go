@@ -1,41 +1,40 @@
 package outbox
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
-
-	"github.com/parcelwise/waybill/client/outbox/internal/mirror"
+	"slices"
 )
 
-// Sending a write makes the log longer, and it gets shorter only by a rewrite, for which one file is there twice.
-// So the outbox always holds room for a rewrite, and takes a new write only if it can hold some headroom too.
-// When the disk is full, ids and results use the headroom up. By then there are results to forget, which takes no room.
+// Sending a write makes the log longer, and it gets shorter only by a rewrite. So the outbox takes a new write only if its files are
+// long enough for the queue and some headroom. On a full disk it fills them and rewrites them in place, and frees nothing that another program could take.
 
-// headroom is enough to append the largest entry to both files, and for many small ones between two rewrites.
-func headroom(largest int) int { return 4*largest + 2*spareBytes }
+const (
+	// resultRoom is for a usual write's id and result. Larger ones use up the headroom, until results are forgotten.
+	resultRoom = 256
+	// forgetRoom is left by all other records, and holds one that forgets forgetsAtOnce results.
+	forgetRoom, forgetsAtOnce = 32 << 10, 1000
+)
 
-// roomFor returns what must be held before r is appended.
-func (f *file) roomFor(r record) int {
-	q := &f.queue
-	room, largest, forgetsOnly := q.stored, q.largest, true
-	for _, s := range r.Steps {
-		if s.Entry != nil {
-			room += len(s.Entry) + stepOverhead
-			largest, forgetsOnly = max(largest, len(s.Entry)), false
-		}
+// roomFor returns how long the files must be for the queue to empty, with these new steps.
+func (q *queue) roomFor(steps []step) int {
+	room, largest := q.stored+resultRoom*len(q.unsettled), q.largest
+	for _, s := range steps {
+		room += len(s.Entry) + stepOverhead + resultRoom
+		largest = max(largest, len(s.Entry))
 	}
-	switch {
-	case forgetsOnly:
-		return 0
-	case r.Last > q.last:
-		return room + headroom(largest)
-	}
-	return room
+	return room + largest + spareBytes
 }
 
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+// reserveFor comes before r is appended, with this length.
+func (f *file) reserveFor(r record, length int) error {
+	room := f.log.Size() + length + forgetRoom
+	switch {
+	case r.Last > f.queue.last:
+		return f.log.Reserve(max(room, f.queue.roomFor(r.Steps)))
+	case slices.ContainsFunc(r.Steps, func(s step) bool { return s.Entry != nil }):
+		return f.log.Reserve(room)
+	}
+	return nil
 }
 
 // makeRoomFor follows a batch that did not fit. It refuses the new writes in it, and tries the rest again.
@@ -45,30 +44,12 @@ func (f *file) makeRoomFor(batch []*commit, why error) error {
 			c.err = fmt.Errorf("%w: %v", ErrFull, why)
 		}
 	}
-	room, r := &f.log.Room, f.recordOf(batch)
+	r, worth := f.recordOf(batch), stepOverhead
 	if len(r.Steps) == 0 {
-		if f.log.Size() > f.queue.stored+spareBytes {
-			f.rewriteInRoom()
-		}
-		return nil
+		worth = spareBytes
 	}
-	// Whatever has filled the disk takes all that is left free, so no more is given up than is needed at once.
-	length := 0
-	for _, s := range r.Steps {
-		length += len(s.Entry) + stepOverhead
+	if f.log.Size() > f.queue.stored+worth {
+		f.rewrite()
 	}
-	bite, kept := mirror.AppendSize(length), f.roomFor(r)
-	if room.Size()-bite < max(kept, f.queue.stored+mirror.AppendSize(0)) && f.log.Size() > f.queue.stored+stepOverhead {
-		f.rewriteInRoom()
-	}
-	room.Shrink(max(room.Size()-bite, kept))
 	return f.append(r)
-}
-
-// rewriteInRoom takes back the room that it has used, and what it has freed.
-func (f *file) rewriteInRoom() {
-	room := &f.log.Room
-	room.Shrink(room.Size() - f.queue.stored - mirror.AppendSize(0))
-	f.rewrite()
-	_ = room.Hold(f.queue.stored + headroom(f.queue.largest)) // On a full disk it gets only a part.
 }

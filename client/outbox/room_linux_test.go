@@ -3,6 +3,7 @@ package outbox_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,18 +15,67 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
-func TestAnOutboxThatHasFilledItsDiskCanEmpty(t *testing.T) {
-	t.Parallel()
+func smallDisk(t *testing.T) string {
 	dir := t.TempDir()
 	if err := syscall.Mount("none", dir, "tmpfs", 0, "size=3m"); err != nil {
 		t.Skip("a small disk needs root: ", err)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	return dir
+}
+
+// Another program takes whatever is free after each commit, and the outbox is opened again after a kill between its two writes.
+func TestAnOutboxEmptiesBesideALog(t *testing.T) {
+	t.Parallel()
+	dir := smallDisk(t)
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	config.Path, config.MaxInFlight = filepath.Join(dir, "outbox.db"), 1
+	offline := config
+	offline.Client.Dialer = noNetwork
+	box := open(t, offline)
+	const queued = 150
+	var behind []byte
+	for range queued {
+		behind, _ = os.ReadFile(config.Path + ".copy")
+		_, err := box.Put(outbox.Write{Key: "parcel", Ops: []client.Op{client.Append("history", strings.Repeat("x", 3000))}})
+		require.NoError(t, err)
+	}
+	require.NoError(t, box.Close())
+	require.NoError(t, os.WriteFile(config.Path+".copy", behind, 0o600))
+
+	log, err := os.Create(filepath.Join(dir, "log"))
+	require.NoError(t, err)
+	defer log.Close()
+	filler := make([]byte, 3<<20)
+	fill := func(*api.Request) bool {
+		_, _ = log.Write(filler)
+		return true
+	}
+	fill(nil)
+	before, err := log.Seek(0, io.SeekEnd)
+	require.NoError(t, err)
+	config.Client.Tap = tap{request: fill}
+	box = open(t, config)
+	require.NoError(t, await(t, box, queued).Err)
+	for number := range uint64(queued) {
+		require.NoError(t, await(t, box, number+1).Err)
+		require.NoError(t, box.Forget(number+1))
+		fill(nil)
+	}
+	info, err := log.Stat()
+	require.NoError(t, err)
+	require.Equal(t, before, info.Size(), "the outbox gave some of its room away")
+}
+
+func TestAnOutboxThatHasFilledItsDiskCanEmpty(t *testing.T) {
+	t.Parallel()
+	dir := smallDisk(t)
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
 	config.Path = filepath.Join(dir, "outbox.db")
 

@@ -32,6 +32,11 @@ func (f *file) forget(numbers []uint64) error {
 	for i, number := range numbers {
 		steps[i].Number = number
 	}
+	for ; len(steps) > forgetsAtOnce; steps = steps[forgetsAtOnce:] {
+		if err := f.commit(&commit{steps: steps[:forgetsAtOnce]}); err != nil {
+			return err
+		}
+	}
 	return f.commit(&commit{steps: steps})
 }
 

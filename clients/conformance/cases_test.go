@@ -71,6 +71,7 @@ var ruleCases = []testCase{
 	{"outbox-full-disk", time.Hour, outboxFullDisk},
 	{"outbox-refused-put", time.Hour, outboxRefusedPut},
 	{"outbox-beside-a-log", time.Hour, outboxBesideALog},
+	{"outbox-large-beside-a-log", time.Hour, outboxLargeBesideALog},
 	{"slow-link", time.Hour, slowLink},
 	{"silent-node", time.Hour, silentNode},
 	{"leaves-its-connections", time.Hour, leavesItsConnections},

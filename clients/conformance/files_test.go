@@ -215,16 +215,48 @@ func outboxBesideALog(t *testing.T, r *rig) {
 		events = append(events, fmt.Sprint(n))
 		d.put(parcel, events[n-1])
 	}
+	goOnlineBesideALog(t, r, d, path)
+	requireApplied(t, d.wait(len(events)), collected(len(events))...)
+	r.requireStored(parcel, events...)
+}
+
+func goOnlineBesideALog(t *testing.T, r *rig, d *driver, path string) (fill func()) {
 	log, err := os.Create(fmt.Sprintf("/proc/%d/root%s.log", d.pid, path))
 	require.NoError(t, err)
-	defer log.Close()
+	t.Cleanup(func() { _ = log.Close() })
+	fill = func() { _, _ = log.Write(make([]byte, 2<<20)) } // It ends when the disk is full.
 	r.network.meddleWith(math.MaxInt64, "", func(http.ResponseWriter, *http.Request) bool {
-		_, _ = log.Write(make([]byte, 2<<20)) // It ends when the disk is full.
+		fill()
 		return false
 	})
 	r.network.setOnline(true)
-	requireApplied(t, d.wait(len(events)), collected(len(events))...)
+	return fill
+}
+
+// outboxLargeBesideALog is alike, with a large write among small ones. A log that is quick enough takes all that an outbox gives up, so it may give up nothing.
+func outboxLargeBesideALog(t *testing.T, r *rig) {
+	d, path := onSmallDisk(t, r)
+	large := strings.Repeat("x", 60_000)
+	events := []string{"small", large + "1", "between", large + "2"}
+	for _, event := range events {
+		d.put(parcel, event)
+	}
+	room := func() int64 {
+		info, err := os.Stat(fmt.Sprintf("/proc/%d/root%s-room", d.pid, path))
+		if err != nil {
+			return 0 // This library keeps it in another way.
+		}
+		return info.Size()
+	}
+	kept := room()
+	fill := goOnlineBesideALog(t, r, d, path)
+	for n := 1; n <= len(events); n++ {
+		requireApplied(t, d.wait(n), collected(n)...)
+		fill()
+		d.do("forget", object{"number": n})
+	}
 	r.requireStored(parcel, events...)
+	require.Equal(t, kept, room())
 }
 
 // TestOutboxesOfTheFirstRelease opens files that 1.0.0 left: the first write is forgotten, the second has its result, and two wait.

@@ -57,7 +57,7 @@ class Room:
     """A file of nothing, which keeps the room on the disk that sending will need."""
 
     def __init__(self, path: str):
-        self._path = path + "-room"
+        self._path, self._journal = path + "-room", path + "-journal"
 
     def size(self) -> int:
         return os.path.getsize(self._path) if os.path.exists(self._path) else 0
@@ -76,6 +76,13 @@ class Room:
                     file.write(os.urandom(_ROOM_STEP))  # Zeros may take no room.
         except OSError as error:
             raise OutboxFull(f"the disk lacks the room to send another write: {error}") from error
+
+    def lengthen_journal(self, size: int) -> None:
+        """SQLite keeps its journal, and ignores what lies behind the last commit's part. If this fails, the room must do."""
+        with contextlib.suppress(OSError):
+            if 0 < (length := os.path.getsize(self._journal)) < size:
+                with open(self._journal, "ab") as file:
+                    file.write(os.urandom(size - length + _ROOM_STEP))
 
     def give(self, size: int) -> None:
         """Frees so much and a quarter of the rest. All at once might go to another program."""

@@ -27,6 +27,8 @@ _ADD_HEAD = [
 ]
 # The room that is kept for a commit's journal, for each write's id and result, and for each operation's part of that.
 _COMMIT_ROOM, _WRITE_ROOM, _OP_ROOM = 32 << 10, 512, 32
+# A longer row has pages of its own. SQLite would write the new ones before it freed the old.
+_LARGE_ROW = 4000
 
 Statement = tuple[str, tuple]
 
@@ -124,6 +126,7 @@ class Queue:
             except BaseException:
                 self._room.cut_to(kept)  # Smaller writes may still fit.
                 raise
+            self._room.lengthen_journal(2 * _COMMIT_ROOM + len(text))
 
     def take_back(self, number: int) -> None:
         """Undoes an add that has raised, if it was made all the same. Nobody may have read it."""
@@ -137,7 +140,8 @@ class Queue:
             size = self._value("SELECT length(entry) FROM writes WHERE number = ?", number) or 0
             text, settled = json.dumps(entry).ljust(size), int("outcome" in entry)
             row = (settled, text, _checksum(number, settled, text), number)
-            self._change_with_room(("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", row))
+            empty = [("UPDATE writes SET entry = '' WHERE number = ?", (number,))] if size > _LARGE_ROW else []
+            self._change_with_room(*empty, ("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", row))
 
     def select(self, condition: str, *args: int, limit: int = 1) -> list[tuple[int, dict]]:
         query = f"SELECT number, settled, entry, checksum FROM writes WHERE {condition} ORDER BY number LIMIT ?"
@@ -210,35 +214,35 @@ class Queue:
                 self._head, self._unsynced = self._doubted, True
             self._doubted = None
             if self._unsynced:
-                self._try_change(None)
+                self._try_change()
                 self._unsynced = False
         except (sqlite3.Error, Locked) as error:
             raise InDoubt(f"the outbox's disk failed in a commit: {error}") from error
 
-    def _change_with_room(self, statement: Statement | None = None, **head: int | str) -> None:
+    def _change_with_room(self, *statements: Statement, **head: int | str) -> None:
         try:
-            self._change(statement, **head)
+            self._change(*statements, **head)
         except sqlite3.OperationalError:
             self._room.give(_COMMIT_ROOM)
-            self._change(statement, **head)
+            self._change(*statements, **head)
 
-    def _change(self, statement: Statement | None, **head: int | str) -> None:
+    def _change(self, *statements: Statement, **head: int | str) -> None:
         """Raises InDoubt, or else an error means that nothing has changed."""
         self._confirm()
         before = self._head
         try:
-            self._try_change(statement, **head)
+            self._try_change(*statements, **head)
         except sqlite3.Error:
             self._confirm()
             if self._head == before:
                 raise
 
-    def _try_change(self, statement: Statement | None, **changes: int | str) -> None:
+    def _try_change(self, *statements: Statement, **changes: int | str) -> None:
         head = self._head._replace(change=secrets.token_hex(8), **changes)
         try:
             self._db.execute("BEGIN IMMEDIATE")
             self._check_head()
-            if statement:
+            for statement in statements:
                 self._db.execute(*statement)
             self._doubted = head
             self._commit(head)

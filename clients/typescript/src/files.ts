@@ -70,9 +70,11 @@ export function runsElsewhere(owner: string): boolean {
 /** A file of nothing, which keeps the room on the disk that sending will need. */
 export class Room {
   readonly #path: string;
+  readonly #journal: string;
 
   constructor(path: string) {
     this.#path = `${path}-room`;
+    this.#journal = `${path}-journal`;
   }
 
   keep(size: number, atMost: boolean): void {
@@ -85,6 +87,18 @@ export class Room {
       }
     } catch (error) {
       throw new OutboxFull(`the disk lacks the room to send another write: ${error}`);
+    }
+  }
+
+  /** SQLite keeps its journal, and ignores what lies behind the last commit's part. */
+  lengthenJournal(size: number): void {
+    try {
+      const length = fs.statSync(this.#journal).size;
+      if (length > 0 && length < size) {
+        fs.appendFileSync(this.#journal, randomBytes(size - length + roomStep));
+      }
+    } catch {
+      // Then the room must do.
     }
   }
 

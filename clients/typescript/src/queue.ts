@@ -34,6 +34,8 @@ PRAGMA user_version = 2;`;
 const commitRoom = 32 << 10;
 const writeRoom = 512;
 const opRoom = 32;
+// A longer row has pages of its own. SQLite would write the new ones before it freed the old.
+const largeRow = 4000;
 
 /** One row that each commit changes. If it is not as this process left it, another has the file. */
 interface Head {
@@ -112,6 +114,7 @@ export class Queue {
       }
       throw error;
     }
+    this.#room.lengthenJournal(2 * commitRoom + Buffer.byteLength(text));
     return number;
   }
 
@@ -120,7 +123,8 @@ export class Queue {
     const [json, settled] = [JSON.stringify(entry, wrapBigints), entry.outcome ? 1 : 0];
     const text = json + " ".repeat(Math.max(size - Buffer.byteLength(json), 0));
     const sql = "UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?";
-    this.#using(() => this.#withRoom(() => this.#change({}, [sql, settled, text, checksum(entry.number, settled, text), entry.number])));
+    const empty: Statement[] = size > largeRow ? [["UPDATE writes SET entry = '' WHERE number = ?", entry.number]] : [];
+    this.#using(() => this.#withRoom(() => this.#change({}, ...empty, [sql, settled, text, checksum(entry.number, settled, text), entry.number])));
   }
 
   select(condition: string, args: number[] = [], limit = 1): Entry[] {
@@ -231,11 +235,11 @@ export class Queue {
   }
 
   /** Throws InDoubt, or else an error means that nothing has changed. */
-  #change(changes: Partial<Head>, statement?: Statement): void {
+  #change(changes: Partial<Head>, ...statements: Statement[]): void {
     this.#confirm();
     const before = this.#head;
     try {
-      this.#tryChange(changes, statement);
+      this.#tryChange(changes, ...statements);
     } catch (error) {
       this.#confirm();
       if (this.#head === before) {
@@ -244,12 +248,12 @@ export class Queue {
     }
   }
 
-  #tryChange(changes: Partial<Head>, statement?: Statement): void {
+  #tryChange(changes: Partial<Head>, ...statements: Statement[]): void {
     const head = { ...this.#head, ...changes, change: newChange() };
     this.#transact(() => {
       this.#checkHead();
-      if (statement) {
-        this.#db.prepare(statement[0]).run(...statement.slice(1));
+      for (const [sql, ...args] of statements) {
+        this.#db.prepare(sql).run(...args);
       }
       this.#doubted = head;
       this.#commit(head);

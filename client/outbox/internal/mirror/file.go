@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/gofrs/flock"
 )
@@ -68,34 +69,86 @@ type logFile struct {
 	path string
 	lock *flock.Flock // nil while there is no such file
 	size int64        // of the magic and the frames that count
-	end  int64        // of the zeros, as far as is known
+	end  int64        // of the zeros, which keep a part of the disk from other programs
+	// owed is what the file must hold, while it is being overwritten and may be torn.
+	owed []byte
+}
+
+// IsDiskFull reports whether err is for lack of room.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // write puts frame behind the others, and syncs it. It leaves size to the caller.
 func (f *logFile) write(frame []byte) error {
-	if end := f.size + int64(len(frame)); end > f.end {
-		frame, f.end = slices.Concat(frame, make([]byte, growth)), end+growth
+	if f.size+int64(len(frame)) > f.end {
+		frame = slices.Concat(frame, make([]byte, growth))
 	}
-	return change(f.path, 0, func(file *os.File) error {
-		_, err := file.WriteAt(frame, f.size)
+	return f.writeAt(f.size, frame)
+}
+
+func (f *logFile) grow(length int64) error {
+	if length <= f.end {
+		return nil
+	}
+	return f.writeAt(f.end, make([]byte, length+growth-f.end))
+}
+
+func (f *logFile) writeAt(at int64, data []byte) error {
+	err := change(f.path, 0, func(file *os.File) error {
+		_, err := file.WriteAt(data, at)
 		return err
 	})
+	if err == nil {
+		f.end = max(f.end, at+int64(len(data)))
+	}
+	return err
+}
+
+// refill makes data and zeros all that the file holds from an offset on.
+func (f *logFile) refill(at int64, data []byte) error {
+	try := func() error {
+		if err := os.Truncate(f.path, f.end); err != nil {
+			return err
+		}
+		return f.writeAt(at, padded(data, f.end-at))
+	}
+	if err := try(); !IsDiskFull(err) {
+		return err
+	}
+	f.end = at // Some file systems need room even to overwrite. There the zeros are given up.
+	return try()
+}
+
+func padded(data []byte, length int64) []byte {
+	return slices.Concat(data, make([]byte, max(length-int64(len(data)), 0)))
 }
 
 // cutBack drops all that follows the frames that count, and syncs the file and its name.
 func (f *logFile) cutBack() error {
-	f.end = f.size
-	if err := change(f.path, 0, func(file *os.File) error { return file.Truncate(f.size) }); err != nil {
+	if err := f.refill(f.size, nil); err != nil {
 		return err
 	}
 	return syncDir(f.path)
 }
 
-// replace gives the file other contents, in one step.
-func (f *logFile) replace(data []byte) error {
+// overwrite gives the file what it is owed, if anything, in the blocks that it has.
+func (f *logFile) overwrite() error {
+	if f.owed == nil {
+		return nil
+	}
+	if err := f.refill(0, f.owed); err != nil {
+		return err
+	}
+	f.size, f.owed = int64(len(f.owed)), nil
+	return nil
+}
+
+// replace gives the file other contents and at least this length, in one step.
+func (f *logFile) replace(data []byte, length int64) error {
 	temp := f.path + ".new"
 	err := change(temp, os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
-		_, err := file.Write(data)
+		_, err := file.Write(padded(data, length))
 		return err
 	})
 	var lock *flock.Flock
@@ -111,7 +164,7 @@ func (f *logFile) replace(data []byte) error {
 	}
 	_ = release(f.lock) // That file is gone.
 	f.lock = lock
-	f.size, f.end = int64(len(data)), int64(len(data))
+	f.size, f.end = int64(len(data)), max(int64(len(data)), length)
 	return syncDir(f.path)
 }
 

@@ -13,7 +13,7 @@ func TestALogIsOpenOnceByWhateverName(t *testing.T) {
 		path, other := pathsIn(t.TempDir())[0], pathsIn(t.TempDir())[0]
 		l, _, err := Open(path)
 		require.NoError(t, err)
-		require.NoError(t, l.Replace([]byte("the lock goes with the file")))
+		require.NoError(t, l.Replace([]byte("the lock goes with the file"), 0))
 		require.NoError(t, link(path, other))
 		_, _, err = Open(other)
 		require.Error(t, err, name)
@@ -32,7 +32,7 @@ func TestARewriteThroughALinkReachesTheRealFile(t *testing.T) {
 	l, _, err := Open(link)
 	require.NoError(t, err)
 	require.NoError(t, l.Append([]byte("queued")))
-	require.NoError(t, l.Replace([]byte("sent")))
+	require.NoError(t, l.Replace([]byte("sent"), 0))
 	require.NoError(t, l.Close())
 	records, err := reopen(t, read(dir))
 	require.NoError(t, err)

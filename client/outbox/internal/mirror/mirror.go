@@ -10,6 +10,9 @@
 // So a crash tears one file at most, and the other is then whole and has every
 // record that counts. Damage to one file looks the same, and is mended in the
 // same way. The log is refused unless a whole file has every record that counts.
+//
+// That also lets a file be rewritten in place, as it is when the disk has no room
+// for a new one: the other is whole and synced meanwhile.
 package mirror
 
 import (
@@ -26,7 +29,6 @@ var ErrDamaged = errors.New("neither copy of the file is whole, or they are of a
 
 // Log is an open log. It is for one goroutine at a time.
 type Log struct {
-	Room Room
 	// lock settles who creates the files. Each of them is locked too, as this one may be removed, or a file have another name.
 	lock   *flock.Flock
 	copies [2]logFile
@@ -43,7 +45,7 @@ func Open(path string) (*Log, [][]byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	l := &Log{copies: [2]logFile{{path: real}, {path: second}}, Room: Room{path: real + ".room"}}
+	l := &Log{copies: [2]logFile{{path: real}, {path: second}}}
 	var records [][]byte
 	if err = l.lockAll(real + ".lock"); err == nil {
 		records, err = l.recover()
@@ -52,7 +54,6 @@ func Open(path string) (*Log, [][]byte, error) {
 		return nil, nil, errors.Join(err, l.Close())
 	}
 	l.markUsed()
-	l.Room.measure()
 	return l, records, nil
 }
 
@@ -66,6 +67,7 @@ func (l *Log) recover() ([][]byte, error) {
 			unreadable, used = errors.Join(unreadable, err), true
 		}
 		found[i] = parse(data)
+		l.copies[i].size, l.copies[i].end = int64(len(found[i].valid)), int64(len(data))
 	}
 	best := found[0]
 	if other := found[1]; other.number > best.number || other.number == best.number && other.whole {
@@ -85,10 +87,8 @@ func (l *Log) recover() ([][]byte, error) {
 
 	l.number = best.number
 	for i := range l.copies {
-		file := &l.copies[i]
-		file.size = int64(len(found[i].valid))
 		if !found[i].whole || found[i].number != best.number {
-			if err := file.replace(best.valid); err != nil {
+			if err := l.replace(i, best.valid, l.copies[1-i].end); err != nil {
 				return nil, err
 			}
 		}
@@ -117,15 +117,30 @@ func (l *Log) Append(record []byte) error {
 	return nil
 }
 
-// Replace makes snapshot the only record. It must mean the same as those that
-// it replaces: after a crash or an error, Open may return either.
-func (l *Log) Replace(snapshot []byte) error {
+// Reserve makes both files at least so long, or else neither longer than it was.
+func (l *Log) Reserve(length int) error {
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	ends := [2]int64{l.copies[0].end, l.copies[1].end}
+	for i := range l.copies {
+		if err := l.copies[i].grow(int64(length)); err != nil {
+			l.copies[0].end, l.copies[1].end, l.unsure = ends[0], ends[1], true
+			return errors.Join(err, l.Sync())
+		}
+	}
+	return nil
+}
+
+// Replace makes snapshot the only record. It must mean the same as those that it replaces: after a crash or
+// an error, Open may return either. The files get the given length, or on a full disk keep their own.
+func (l *Log) Replace(snapshot []byte, length int) error {
 	if err := l.Sync(); err != nil {
 		return err
 	}
 	data := appendFrame([]byte(magic), l.number, snapshot)
 	for i := range l.copies {
-		if err := l.copies[i].replace(data); err != nil {
+		if err := l.replace(i, data, int64(length)); err != nil {
 			l.unsure = true
 			return err
 		}
@@ -133,11 +148,26 @@ func (l *Log) Replace(snapshot []byte) error {
 	return nil
 }
 
+func (l *Log) replace(i int, data []byte, length int64) error {
+	file, other := &l.copies[i], &l.copies[1-i]
+	// Only the other is whole while this one is overwritten, and a killed process may have left it unsynced.
+	if err := file.replace(data, length); !IsDiskFull(err) || file.lock == nil || change(other.path, 0, func(*os.File) error { return nil }) != nil {
+		return err
+	}
+	file.owed = data
+	return file.overwrite()
+}
+
 // Sync makes sure that the disk holds the records that were appended without an
 // error, and no other. It has work to do only after an error.
 func (l *Log) Sync() error {
 	if !l.unsure {
 		return nil
+	}
+	for i := range l.copies {
+		if err := l.copies[i].overwrite(); err != nil {
+			return err
+		}
 	}
 	// In reverse, so that the second file never has a record which the first lacks.
 	if err := l.copies[1].cutBack(); err != nil {

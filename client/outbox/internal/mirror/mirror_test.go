@@ -162,3 +162,32 @@ func TestAFailedAppendDoesNotComeBack(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "kept", records)
 }
+
+// The disk may have got any of the sectors of a rewrite in place. They are tiny here, so that each edge is tried.
+func TestALossOfPowerInARewriteInPlaceLosesNothing(t *testing.T) {
+	old := written(t, "put", "id")
+	snapshot := padded(appendFrame([]byte(magic), 2, []byte("both")), int64(len(old[0])))
+	for at := range snapshot {
+		for _, torn := range [][]byte{slices.Concat(snapshot[:at], old[0][at:]), slices.Concat(old[0][:at], snapshot[at:]), snapshot[:at]} {
+			for _, d := range []disk{{torn, old[1]}, {snapshot, torn}} {
+				records, err := reopen(t, d)
+				require.NoError(t, err)
+				require.Contains(t, []string{"put id", "both"}, records)
+			}
+		}
+	}
+}
+
+func TestARewriteInPlaceThatFailedIsFinishedFirst(t *testing.T) {
+	dir := t.TempDir()
+	l, _, err := Open(pathsIn(dir)[0])
+	require.NoError(t, err)
+	defer l.Close()
+	require.NoError(t, l.Append([]byte("put")))
+	require.NoError(t, l.copies[0].writeAt(0, []byte("torn")))
+	l.copies[0].owed, l.unsure = appendFrame([]byte(magic), 1, []byte("snapshot")), true
+	require.NoError(t, l.Append([]byte("id")))
+	records, err := reopen(t, disk{read(dir)[0], nil})
+	require.NoError(t, err)
+	require.Equal(t, "snapshot id", records)
+}

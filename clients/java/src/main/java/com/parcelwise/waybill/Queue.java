@@ -35,6 +35,8 @@ final class Queue {
     };
     /** The room that is kept for a commit's journal, for each write's id and result, and for each operation's part of that. */
     private static final int COMMIT_ROOM = 32 << 10, WRITE_ROOM = 512, OP_ROOM = 32;
+    /** A longer row has pages of its own. SQLite would write the new ones before it freed the old. */
+    private static final int LARGE_ROW = 4000;
 
     /** One row that each commit changes. If it is not as this process left it, another has the file. */
     private static final class Head {
@@ -106,6 +108,7 @@ final class Queue {
             }
             throw e;
         }
+        room.lengthenJournal(2 * COMMIT_ROOM + text.getBytes(UTF_8).length);
         return next.last;
     }
 
@@ -114,8 +117,12 @@ final class Queue {
         long size = number("SELECT coalesce(max(length(CAST(entry AS BLOB))), 0) FROM writes WHERE number = " + entry.number);
         String json = entry.encode(), text = json + blanks((int) size - json.getBytes(UTF_8).length);
         String settled = entry.outcome == null ? "0" : "1", sum = checksum(entry.number + " " + settled + " " + text);
-        withRoom(() -> change(new Head(head.last, head.count, head.owner),
-                () -> run("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = " + entry.number, settled, text, sum)));
+        withRoom(() -> change(new Head(head.last, head.count, head.owner), () -> {
+            if (size > LARGE_ROW) {
+                run("UPDATE writes SET entry = '' WHERE number = " + entry.number);
+            }
+            run("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = " + entry.number, settled, text, sum);
+        }));
     }
 
     List<Entry> select(String condition, int limit) throws IOException {

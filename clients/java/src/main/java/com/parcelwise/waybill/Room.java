@@ -1,6 +1,7 @@
 package com.parcelwise.waybill;
 
 import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.Random;
@@ -9,10 +10,11 @@ import java.util.Random;
 final class Room {
     private static final int STEP = 4 << 10;
 
-    private final File file;
+    private final File file, journal;
 
     Room(String outbox) {
         file = new File(outbox + "-room");
+        journal = new File(outbox + "-journal");
     }
 
     long size() {
@@ -31,6 +33,20 @@ final class Room {
             }
         } catch (IOException e) {
             throw new Outbox.Full("the disk lacks the room to send another write: " + e);
+        }
+    }
+
+    /** SQLite keeps its journal, and ignores what lies behind the last commit's part. */
+    void lengthenJournal(int size) {
+        long length = journal.length();
+        if (length > 0 && length < size) {
+            byte[] more = new byte[size - (int) length + STEP];
+            new Random().nextBytes(more);
+            try (FileOutputStream out = new FileOutputStream(journal, true)) {
+                out.write(more);
+            } catch (IOException e) {
+                // Then the room must do.
+            }
         }
     }
 
