@@ -10,11 +10,14 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -62,6 +65,7 @@ type snapshotStream struct {
 	// wanted ends when the stream is abandoned, and leisure also once it is urgent.
 	wanted, leisure context.Context
 	abandon, hurry  context.CancelFunc
+	held            atomic.Bool
 }
 
 func newSnapshotStream(ctx context.Context) *snapshotStream {
@@ -71,8 +75,9 @@ func newSnapshotStream(ctx context.Context) *snapshotStream {
 	return s
 }
 
-func (s *snapshotStream) Hurry()   { s.hurry() }
-func (s *snapshotStream) Abandon() { s.abandon() }
+func (s *snapshotStream) Hurry()         { s.hurry() }
+func (s *snapshotStream) Hold(held bool) { s.held.Store(held) }
+func (s *snapshotStream) Abandon()       { s.abandon() }
 
 // takePlace waits among the ordinary streams, until this one is urgent.
 func (s *snapshotStream) takePlace(limits *snapshotLimits) (leave func(), err error) {
@@ -118,7 +123,7 @@ func (h *host) sendSnapshot(stream *snapshotStream, to cluster.NodeID, summary s
 	if err := awaitProceed(conn); err != nil {
 		return err
 	}
-	w := &paced{ctx: ctx, leisure: stream.leisure, w: conn, budget: &h.node.background, since: time.Now()}
+	w := &paced{ctx: ctx, leisure: stream.leisure, held: &stream.held, w: conn, budget: &h.node.background, since: time.Now()}
 	header := binary.LittleEndian.AppendUint32(nil, uint32(len(summary.Data)))
 	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(summary.Data))
 	if _, err := w.Write(append(header, summary.Data...)); err != nil {
@@ -204,8 +209,10 @@ func readSummary(r io.Reader) (shard.Summary, error) {
 type paced struct {
 	// The charging ends with leisure, and the writing with ctx.
 	ctx, leisure context.Context
-	w            io.Writer
-	budget       *pace.Budget
+	// held, if set, keeps it waiting for as long as it is true and leisure lasts.
+	held   *atomic.Bool
+	w      io.Writer
+	budget *pace.Budget
 	// since is when the work on the next bytes began.
 	since time.Time
 }
@@ -213,6 +220,9 @@ type paced struct {
 func (p *paced) Write(data []byte) (int, error) {
 	if p.leisure.Err() == nil {
 		_ = p.budget.Spend(p.leisure, time.Since(p.since)) // It fails only if that ends.
+	}
+	for p.held != nil && p.held.Load() && p.leisure.Err() == nil {
+		_ = sleep.For(p.leisure, timeout.Heartbeat/4)
 	}
 	if err := p.ctx.Err(); err != nil {
 		return 0, err

@@ -1,9 +1,14 @@
 package node
 
 import (
+	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/transport/pace"
 )
 
 func TestAStreamThatWaitsForAPlaceCanBeHurriedOrAbandoned(t *testing.T) {
@@ -27,4 +32,18 @@ func TestAStreamThatWaitsForAPlaceCanBeHurriedOrAbandoned(t *testing.T) {
 	abandoned, third := wait()
 	abandoned.Abandon()
 	require.Error(t, <-third)
+}
+
+func TestAHeldStreamWaitsUntilItIsLetGoOrHurried(t *testing.T) {
+	for _, end := range []func(*snapshotStream){func(s *snapshotStream) { s.Hold(false) }, (*snapshotStream).Hurry} {
+		synctest.Test(t, func(t *testing.T) {
+			stream, began := newSnapshotStream(t.Context()), time.Now()
+			w := &paced{ctx: stream.wanted, leisure: stream.leisure, held: &stream.held, w: io.Discard, budget: &pace.Budget{Overloaded: func() bool { return false }}, since: began}
+			stream.Hold(true)
+			time.AfterFunc(time.Minute, func() { end(stream) })
+			_, err := w.Write([]byte{0})
+			require.NoError(t, err)
+			require.WithinDuration(t, began.Add(time.Minute), time.Now(), time.Second)
+		})
+	}
 }

@@ -16,7 +16,7 @@ If that is over 50 ms, and four times what most peers say, for 1.5 s, it gives i
 Three more things were needed:
 
 - Its clients stayed, and waited for its links. It now answers `NO_OWNER` to all that it would forward for 4 s, and then to what its links have no room for.
-  It goes on refusing everything only while they are 0.3 s late, as a client may know of no other node.
+  While they are 0.3 s late it goes on refusing everything, but [only now and then](late-node-refuses-a-lone-client.md), as a client may know of no other node.
 - Transfers over its links took up to 6 s, or never began, as it fed only the follower that it needed. It now steps down and says so, and the others hold an election, as after a crash.
 - With all links thin, sound nodes gave way, in 1.0.0 too. The peers' late links now count as part of what they would take, and lengthen the lease.
   A node that gathers its rounds in an overload no longer takes that wait for its disk's.

@@ -1,6 +1,6 @@
 # snapshots-depose-their-sender
 
-**State.** Open. 1.0.0 does not have it.
+**State.** Fixed. No release has it.
 
 **Found by** an independent test of the fix of [slow-link](slow-link.md), which caused it.
 
@@ -10,7 +10,12 @@ and began 12 to 15 snapshots. Nothing was lost. Under load the longest wait was 
 **Cause.** A sender's own snapshots make its links late. A node that does more than its peers is given longer (`liveness/remote.go`), but only calls count as work.
 The streams of a former leader go on, and the next leader sends the same shards again.
 
-**Fix.** None has been tried. To excuse every node that sends a snapshot would let one with a bad link keep its shards for as long as that crawls.
-To end a former leader's streams would restart a snapshot whenever its sender steps down, as it does if the receiver is its only peer and is paused.
+**Fix.** While there is any evidence against a node's links, its snapshots wait, and the evidence counts a third as much (`liveness/remote.go`). If they were the cause the links recover, and they go on.
+If not, the node gives its shards away as before. A stream keeps at most 32 KiB unsent in the kernel, so that it leaves the link soon after it stops (`peer/stream.go`).
 
-**Test.** `test/known/snapshots-depose-their-sender`, which is expected to fail. It does not show in every run.
+To excuse every node that sends a snapshot would have let one with a bad link keep its shards for as long as that crawls.
+
+**Cost.** A node with bad links that is sending snapshots keeps its shards for 4.5 s, not 1.5. On the test's links the catching up took about 49 s, and 45 with 1.0.0.
+A snapshot that a majority needs never waits, and may still depose its sender. So may others, on a link that takes over 4.5 s to carry what they have queued.
+
+**Test.** `TestSnapshotsWaitBeforeTheirSenderIsBlamed` (`liveness`) and `TestAHeldStreamWaitsUntilItIsLetGoOrHurried` (`node`).

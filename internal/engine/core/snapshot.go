@@ -94,7 +94,9 @@ func (c *Core) sendSnapshots() {
 // tendStreams follows what has changed since each stream began. Places for streams are few, and one whose
 // receiver is away would keep its own for long: after a cut, until TCP next tries, which is ever more rarely.
 func (c *Core) tendStreams() {
+	held := c.peers.Streams(c.snapshots.other > 0)
 	for _, s := range c.snapshots.streams {
+		s.Hold(held)
 		if c.peers.InContact(s.wish.To.Node()) {
 			s.contactAt = c.now.Mono
 		}

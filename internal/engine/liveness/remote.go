@@ -10,6 +10,8 @@ import (
 //
 // A node that does more than its peers may only be the first to fill links that are all too thin. Nothing
 // but a try tells that from a bad link of its own. So it waits for longer, and no other node tries after it.
+//
+// A node's own snapshots fill its links too. They wait while there is any evidence against it, and it is given as long for them to drain.
 type remote struct {
 	lagging, outdone evidence
 	// soundAt is when there was last no evidence.
@@ -22,14 +24,27 @@ type remote struct {
 	loaded bool
 	// Before tryAt, a node that does more than its peers keeps its shards.
 	tryAt time.Duration
+	// streaming is set while it sends snapshots that can wait.
+	streaming bool
 }
 
 func (r *remote) slow() bool { return r.until != 0 }
 
-// sendsAway reports whether the node should refuse all that it would forward. Its clients may come by the same bad
-// link, so it does at first. But some may know of no other node, so later it serves them unless it is very late.
-func (r *remote) sendsAway(now, link time.Duration) bool {
+// suspect reports whether a verdict is in the making.
+func (r *remote) suspect() bool {
+	return !r.slow() && r.lagging > 0 && time.Duration(r.lagging) < timeout.Lag
+}
+
+// unwanted reports whether clients should use other nodes. They may come by the same bad link, so they should at first, and while it is very late.
+func (r *remote) unwanted(now, link time.Duration) bool {
 	return r.slow() && (now < r.since+timeout.Longest || link > timeout.Election)
+}
+
+// sendsAway reports whether the node should refuse all that it would forward. Some clients know of
+// no other node, and one refusal moves the rest. So after the first few seconds it refuses only now and then.
+func (r *remote) sendsAway(now, link time.Duration) bool {
+	since := now - r.since
+	return r.unwanted(now, link) && (since < timeout.Longest || since%timeout.Longest >= timeout.Longest-timeout.Contact)
 }
 
 // judge takes the node's pace over a span of time that has just ended.
@@ -46,6 +61,8 @@ func (r *remote) judge(now, span time.Duration, own Pace, peers others) {
 	late, weight := min(own.Link, timeout.Contact) > timeout.Multiple*peers.Link, span
 	if late && !r.slow() && peers.able && own.Work >= leastWork && own.doesMoreThan(peers.Pace) {
 		late, weight = now >= r.tryAt, span/3
+	} else if late && !r.slow() && r.streaming {
+		weight = span / 3
 	}
 	lagging := r.lagging.weigh(late, weight, timeout.Lag)
 	outdone := r.outdone.weigh(r.slow() && !late && peers.able && peers.Link >= leastLateness, span, timeout.Lag)

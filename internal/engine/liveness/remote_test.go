@@ -68,3 +68,35 @@ func TestAHotOwnerWithFullLinksTriesOnce(t *testing.T) {
 	heir := judgedByLinks{someSlow: true}
 	require.False(t, heir.run(time.Minute, lateHot, sound))
 }
+
+func TestSnapshotsWaitBeforeTheirSenderIsBlamed(t *testing.T) {
+	var j judgedByLinks
+	j.streaming = true
+	for range 20 {
+		require.False(t, j.run(timeout.Heartbeat, lateIdle, Pace{}))
+		require.True(t, j.suspect())
+		require.False(t, j.run(2*timeout.Lag, lateIdle, Pace{}), "what is queued drains")
+		require.False(t, j.run(timeout.Lag, Pace{}, Pace{}) || j.suspect())
+	}
+	require.True(t, j.run(3*timeout.Lag+timeout.Heartbeat, lateIdle, Pace{}), "the link is late without them")
+	require.False(t, j.suspect())
+}
+
+func TestVeryLateNodeStillServesAClientThatKnowsNoOther(t *testing.T) {
+	var j judgedByLinks
+	veryLate := Pace{Link: 400 * ms}
+	require.True(t, j.run(timeout.Lag, veryLate, sound))
+	require.True(t, j.sendsAway(j.now, veryLate.Link))
+	j.run(timeout.Longest, veryLate, sound)
+	for range 3 {
+		var refusing time.Duration
+		for range timeout.Longest / timeout.Heartbeat {
+			j.run(timeout.Heartbeat, veryLate, sound)
+			require.True(t, j.unwanted(j.now, veryLate.Link))
+			if j.sendsAway(j.now, veryLate.Link) {
+				refusing += timeout.Heartbeat
+			}
+		}
+		require.Equal(t, timeout.Contact, refusing)
+	}
+}

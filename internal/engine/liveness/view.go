@@ -94,6 +94,17 @@ func (t *Table) Overrun() bool {
 	return t.outlier.overrun || t.remote.sendsAway(t.now, t.self.pace.Link)
 }
 
+// Unwanted reports whether clients that have a choice should stay away. It is true whenever Overrun is, and does not come and go as that may.
+func (t *Table) Unwanted() bool {
+	return t.outlier.overrun || t.remote.unwanted(t.now, t.self.pace.Link)
+}
+
+// Streams takes whether this node sends snapshots that can wait, and returns whether they should, as they may be what makes its links late.
+func (t *Table) Streams(some bool) (hold bool) {
+	t.remote.streaming = some
+	return t.remote.suspect()
+}
+
 // LinksLate reports whether most of this node's links are late or full, whoever is to blame.
 func (t *Table) LinksLate() bool { return t.meter.smoothed.Link >= leastLateness }
 

@@ -12,6 +12,9 @@ import (
 // maxStreams bounds the streams that a node serves at once.
 const maxStreams = 384
 
+// maxUnsent lets a stream that pauses leave the link soon. The kernel would go on sending for seconds from its buffer.
+const maxUnsent = 32 << 10
+
 // OpenStream opens a connection of its own to a node's Handler.Stream. ctx
 // bounds only the opening. At both ends, a read or write that makes no progress
 // for 30 seconds fails, whatever deadline is set; and the connection has a
@@ -24,6 +27,7 @@ func (l *Links) OpenStream(ctx context.Context, to cluster.NodeID) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
+	limitUnsent(socket(conn.Conn), maxUnsent)
 	return l.newStream(conn), nil
 }
 

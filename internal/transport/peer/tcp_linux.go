@@ -37,3 +37,12 @@ func readTCPState(conn net.Conn) (state tcpState, known bool) {
 		roundTrip: time.Duration(info.Rtt) * time.Microsecond,
 	}, true
 }
+
+// limitUnsent makes writes wait while the kernel holds so many bytes that it has yet to send. It is only a hint.
+func limitUnsent(conn net.Conn, size int) {
+	if system, ok := conn.(syscall.Conn); ok {
+		if raw, err := system.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size) })
+		}
+	}
+}

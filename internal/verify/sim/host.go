@@ -107,8 +107,9 @@ type stream struct {
 	done             func(installed bool)
 }
 
-func (s *stream) Hurry()   { s.urgent = true }
-func (s *stream) Abandon() { s.finish(false) }
+func (s *stream) Hold(bool) {} // It takes no room on the links.
+func (s *stream) Hurry()    { s.urgent = true }
+func (s *stream) Abandon()  { s.finish(false) }
 
 func (s *stream) finish(installed bool) {
 	if p := s.process; !s.finished {
