@@ -60,12 +60,35 @@ func TestCopyLeavesTheLastOfADiskAndItsMoveWaits(t *testing.T) {
 
 	move("n1,n2,n4").fails("sent to n1,n2,n3: there was no room for it on the disk of n4")
 	drain := begin(t, nil, "node", "drain", "n3", c.addr())
-	require.Eventually(t, func() bool {
-		status, _ := exec.Command(binary, "status", c.addr()).Output()
-		return bytes.Contains(status, []byte("1 of 1 shards wait for room on the disk of n4"))
-	}, patience, 100*time.Millisecond)
+	c.awaitStatus("1 of 1 shards wait for room on the disk of n4")
 
 	require.NoError(t, os.Remove(filepath.Join(small.Dir, "filler")))
 	drain.succeeds()
 	c.requireOriginal(small, w, original)
+}
+
+func TestStatusSaysWhyANodeCannotStart(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Shards: 1})
+	broken := c.Node("n3")
+	c.onSmallDisk(broken)
+	w, original := c.collect(broken, parcel)
+	broken.Kill()
+	remount := func(how string) {
+		require.Eventually(t, func() bool { return exec.Command("mount", "-o", "remount,"+how, broken.Dir).Run() == nil }, patience, 100*time.Millisecond)
+	}
+	remount("ro")
+	require.NoError(t, broken.Restart())
+	c.awaitStatus("n3 can't use its directory")
+	require.Contains(t, readiness(broken), "read-only file system")
+	remount("rw")
+	c.awaitStatus("healthy")
+	c.requireOriginal(broken, w, original)
+}
+
+func (c cluster) awaitStatus(words string) {
+	require.Eventually(c.t, func() bool {
+		status, _ := exec.Command(binary, "status", c.addr()).Output()
+		return bytes.Contains(status, []byte(words))
+	}, patience, 100*time.Millisecond, words)
 }

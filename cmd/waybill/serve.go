@@ -173,11 +173,12 @@ func (s *serveCommand) runOrRestart(ctx context.Context) error {
 
 func (s *serveCommand) run(ctx context.Context) error {
 	s.node.Logger.Info("starting", "version", thisBuild().Version, "listen", s.node.Catalog.Listen, "dir", s.node.Dir)
-	n, err := node.New(s.node)
+	ports := func() (clients, peers net.Listener, err error) { return listen(s.node.Catalog.Listen) }
+	n, err := node.New(ctx, s.node, ports)
 	if err != nil {
 		return err
 	}
-	clients, peers, err := listen(s.node.Catalog.Listen)
+	clients, peers, err := ports()
 	if err != nil {
 		return err
 	}

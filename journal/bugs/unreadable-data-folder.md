@@ -1,6 +1,6 @@
 # unreadable-data-folder
 
-**State.** Fixed for the inodes of the log, the store and the identity. Open for the folder `data` and all above it.
+**State.** Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
 
 **Found by** reading the fix of [unreadable-folder-never-mended](unreadable-folder-never-mended.md).
 
@@ -11,9 +11,10 @@
 **Fix.** Opening a file, and looking at one, are judged as a read is (`node/disk.go`).
 
 **What is left.** If `data` itself can't be read, nothing of the node's can. That is also what it sees while its storage is away for a time, which may happen under all nodes at once.
-[Then it must keep its data](passing-read-errors-empty-nodes.md), and until the storage returns the two histories are the same. So it goes on trying. It is silent meanwhile, and is replaced after `--replace-after` if there is a node to spare.
+[Then it must keep its data](passing-read-errors-empty-nodes.md), and until the storage returns the two histories are the same. So it goes on trying, but no longer starts again for that.
+Meanwhile both its ports answer every request with the error, which `/readyz`, `status` and `node list` show (`node/unusable.go`). It counts as down, and is replaced after `--replace-after` if there is a node to spare.
 Otherwise give it a new disk.
 
 **Cost.** A refill, after 10 s for each file that the node tries in the bad sector. On ext4 it then failed 15 more times, as its new files were given inodes in the same sector.
 
-**Test.** `TestBadSectorAmongTheInodesSetsTheDataAside` in `internal/node`, and `test/known/unreadable-data-folder`, which is expected to fail.
+**Test.** `TestBadSectorAmongTheInodesSetsTheDataAside` and `TestNodeSaysWhyItWaitsForItsDiskAndThenFreesItsPorts` in `internal/node`, `TestStatusSaysWhyANodeCannotStart` in `test`, and `test/known/unreadable-data-folder`, which is expected to fail.

@@ -8,6 +8,11 @@ var ErrMostSearch = errors.New("checking the store for damage, as most nodes are
 // ErrRetired is why a node of a retired cluster is not ready. A restore knows it by these words, so they must not change.
 var ErrRetired = errors.New("the cluster is retired")
 
+// DiskError is what a node that can't open its directory says in place of a report.
+type DiskError string
+
+func (e DiskError) Error() string { return string(e) }
+
 // Report is what one node says of itself, to operators and to the balancer.
 type Report struct {
 	// Cluster tells it from a stranger that has the same number, and has been given its address.

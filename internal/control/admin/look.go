@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -20,7 +21,7 @@ type Node struct {
 	Version string `json:"version,omitempty"`
 	Up      bool   `json:"up"`
 	Ready   bool   `json:"ready"`
-	// Reason says why a node that is up is not ready.
+	// Reason says why a node that is up is not ready, or why one can't start.
 	Reason   string `json:"reason,omitempty"`
 	Draining bool   `json:"draining"`
 	Catalog  bool   `json:"catalog"`
@@ -77,7 +78,8 @@ func listNodes(state *catalog.State, seen *survey.Survey) []Node {
 		report := seen.Reports[n.ID]
 		row := Node{
 			ID: n.ID, Name: n.Name, Zone: n.Zone, Addr: n.ClientAddr, Version: report.Version,
-			Up: seen.Answered(n.ID), Ready: report.Ready, Reason: report.Reason, Draining: n.Draining, Catalog: state.Seated(n.ID),
+			Up: seen.Answered(n.ID), Ready: report.Ready, Reason: cmp.Or(report.Reason, string(seen.Failed[n.ID])),
+			Draining: n.Draining, Catalog: state.Seated(n.ID),
 			Replicas: report.Replicas, Shards: needed[n.ID], Owned: len(report.Owned),
 		}
 		for _, shard := range report.Owned {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -129,6 +130,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		}
 	}
 	status.Problems = append(disputes(state, seen), status.problems()...)
+	status.Problems = append(status.Problems, failedDisks(state, seen)...)
 	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)
 	if waits := allWaits(seen); len(waits) > 0 {
 		status.Waits = state.DescribeWaits(waits)
@@ -158,6 +160,15 @@ func disputes(state *catalog.State, seen *survey.Survey) []string {
 		return nil
 	}
 	return []string{strings.Join(stopped, ",") + " stopped serving: " + reason}
+}
+
+// failedDisks names the nodes that can't start, with the reason of the last.
+func failedDisks(state *catalog.State, seen *survey.Survey) []string {
+	failed := slices.Sorted(maps.Keys(seen.Failed))
+	if len(failed) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s %s", strings.Join(names(state, failed), ","), seen.Failed[failed[len(failed)-1]])}
 }
 
 // lackOfRoom names the nodes whose disks can't take the shards that they are sent.

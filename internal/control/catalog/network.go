@@ -152,7 +152,9 @@ func (c *Catalog) exchange(ctx context.Context, method, addr, path string) ([]by
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(resp.Body, sealed.MaxSize))
-	if err == nil && resp.StatusCode >= 300 {
+	if err == nil && resp.StatusCode == http.StatusInsufficientStorage {
+		err = fmt.Errorf("%s %w", addr, cluster.DiskError(fmt.Sprintf("%.400s", strings.TrimSpace(string(body)))))
+	} else if err == nil && resp.StatusCode >= 300 {
 		err = fmt.Errorf("%s: %s: %.200s", addr, resp.Status, strings.TrimSpace(string(body)))
 	}
 	return body, resp.Header, err

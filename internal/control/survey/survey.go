@@ -4,6 +4,7 @@ package survey
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ type Survey struct {
 	Map *cluster.Map
 	// Reports lacks the nodes that did not answer.
 	Reports map[cluster.NodeID]cluster.Report
+	// Failed has those of them that said why they can't start.
+	Failed map[cluster.NodeID]cluster.DiskError
 	// Shards is indexed by shard.
 	Shards []Shard
 	// Seating are the nodes that have yet to fill their seats in the catalog.
@@ -40,7 +43,10 @@ type Shard struct {
 
 // New returns a survey that no node has answered yet.
 func New(m *cluster.Map) *Survey {
-	return &Survey{Map: m, Reports: map[cluster.NodeID]cluster.Report{}, Shards: make([]Shard, m.Shards)}
+	return &Survey{
+		Map: m, Shards: make([]Shard, m.Shards),
+		Reports: map[cluster.NodeID]cluster.Report{}, Failed: map[cluster.NodeID]cluster.DiskError{},
+	}
 }
 
 // Take surveys the nodes of m.
@@ -53,10 +59,13 @@ func Take(ctx context.Context, reporter Reporter, m *cluster.Map) *Survey {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			if report, err := reporter.Report(ctx, node); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
+			report, err := reporter.Report(ctx, node)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
 				s.Add(report)
+			} else if why, ok := errors.AsType[cluster.DiskError](err); ok {
+				s.Failed[node.ID] = why
 			}
 			return nil
 		})
