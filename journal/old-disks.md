@@ -120,8 +120,8 @@ Most of that price can be saved. A process restarts far more often than a machin
 - Two bad disks of three that held the same write: both put back at a reboot, or one lost or with a bad block, and the other put back with no sign. [Nothing can tell these](bugs/two-bad-disks-lose-a-write.md) from a loss of power.
 - Likewise a shard with one voter after a reboot, and a virtual machine that is put back with its memory.
 - A directory that returns to a machine which still has its mark, after more than four other disks, or among peers that were all away while it ran elsewhere.
-- A rehearsed copy that keeps its inodes, if its original has not run since it was made. It passes every mark, and can still condemn sound nodes.
-- A wait that needs an operator: a disk has gone back beyond a restart, and its only witness is a copy that has started twice or more since that disk last saw it. A rehearsed copy looks the same.
+- A rehearsed copy whose original has not run since it was made passes every mark. It [can still condemn](bugs/copy-of-a-stopped-node-condemns-sound-ones.md) a sound disk that is in doubt: before format 4, or if the volumes of only a few nodes were copied.
+- A wait that needs an operator: a disk has gone back beyond a restart, and its only witness has run as a copy since that disk last saw it. A rehearsed copy looks the same.
 - A wait that `finalize` or an operator ends: a suspect disk whose shard's other members were replaced while it was away.
 - An excused voter may hide a move, if a member was away throughout it, another's disk is gone since, and a second move has only just been ordered.
 

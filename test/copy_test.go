@@ -20,6 +20,14 @@ import (
 // rehearse runs a copy of the cluster at the same addresses, as on a network of its own, and then the real one again.
 // PutIn stops a node, and gives it the copy's directory with its inodes, in a machine that has rebooted.
 func rehearse(t *testing.T, rehearsal func(cluster)) (c cluster, putIn func(*devcluster.Node)) {
+	c, putIn = rehearseAndStop(t, rehearsal)
+	c.restart(c.Nodes()...)
+	c.collect(c.Node("n1"), parcel)
+	return c, putIn
+}
+
+// rehearseAndStop leaves the real nodes stopped, as they were when they were copied.
+func rehearseAndStop(t *testing.T, rehearsal func(cluster)) (c cluster, putIn func(*devcluster.Node)) {
 	effort.SkipUnlessThorough(t)
 	c, memory := startWithMemory(t, devcluster.Config{Shards: 1, Window: shortWindow})
 	c.collect(c.Node("n1"), parcel)
@@ -33,8 +41,6 @@ func rehearse(t *testing.T, rehearsal func(cluster)) (c cluster, putIn func(*dev
 	for _, node := range c.Nodes() {
 		require.NoError(t, errors.Join(os.Rename(node.Dir, node.Dir+".copy"), os.Rename(node.Dir+".real", node.Dir), os.RemoveAll(memory(node))))
 	}
-	c.restart(c.Nodes()...)
-	c.collect(c.Node("n1"), parcel)
 	return c, func(node *devcluster.Node) {
 		node.Kill()
 		require.NoError(t, errors.Join(node.Wipe(), os.Rename(node.Dir+".copy", node.Dir), os.RemoveAll(memory(node))))
@@ -81,6 +87,24 @@ func TestDiskThatARehearsalAddedCondemnsNobody(t *testing.T) {
 	require.Empty(t, setAsideIn(n1))
 	c.collect(n3, parcel)
 	require.Equal(t, "12000", c.record(n1, parcel).Counters["cod_cents"])
+}
+
+// The real n3 has not run since it was copied, so its copy passes every mark. They have rebooted, and wait for it.
+func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
+	c, putIn := rehearseAndStop(t, func(c cluster) { c.collect(c.Node("n3"), parcel) })
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	putIn(n3)
+	require.NoError(t, errors.Join(n1.Restart(), n2.Restart(), n3.Restart()))
+	for _, node := range []*devcluster.Node{n1, n2} {
+		c.awaitLogged(node, "n3 remembers more of this disk")
+	}
+	c.verb(n1, "node", "do-without", "n3", "--accept-loss")
+	require.Equal(t, "4000", c.record(n1, parcel).Counters["cod_cents"])
+
+	n3.Kill()
+	require.NoError(t, n3.Wipe())
+	c.restart(n3)
+	require.Empty(t, append(setAsideIn(n1), setAsideIn(n2)...))
 }
 
 // decide waits until a rival map has stopped the nodes, sees that they say so and serve nothing, and gives them an operator's word.

@@ -8,13 +8,15 @@
 
 **Cause.** A copy is suspect, so its mark condemned nobody by itself, and the unproven n2 ignored its packets. n1 stayed suspect for want of n2's word.
 
-**Fix.** The reason to distrust a copy is that it may have run among other copies. That adds a boot to both disks. So a suspect peer is believed if its mark is of a boot that we remember, or if it has had no run but the present one since we saw it (`liveness/witness.go`). A disk in doubt then heeds it and keeps its data, as the peer needs its word. A disk that passed for proven is set aside.
+**Fix.** The reason to distrust a copy is that it may have run among other copies. That adds a boot to both disks. So a suspect peer is believed if its mark is of a boot that we remember, or if all its runs since we saw it were proven, but for the present one (`liveness/witness.go`). A disk in doubt then heeds it and keeps its data, as the peer needs its word. A disk that passed for proven is set aside.
 To heed every suspect peer would have let a rehearsal's log win once the others had rebooted.
 
-**Cost.** If the disk has gone back beyond a restart, and the copy has started twice or more since that disk saw it, the marks are those of a rehearsal. Unless another node has a mark against it, both still wait, and [an operator must say which is bad](../../docs/operators/operations.md#after-a-reboot).
+At first any restart of the witness counted against it, and we took that for unavoidable. But a copy's first start is never proven, so a disk [now notes which were](copy-of-a-stopped-node-condemns-sound-ones.md).
+
+**Cost.** If the disk has gone back beyond a restart, and the copy had already been moved or rebooted once since that disk saw it, the marks are those of a rehearsal. Unless another node has a mark against it, both still wait, and [an operator must say which is bad](../../docs/operators/operations.md#after-a-reboot).
 These two histories leave the same marks, with n3 away in both:
 
-1. n2 is snapshotted. n1 and n2 restart, and take a write. n2 is rolled back, and n1 is moved with `cp`. n1's log is the true one.
+1. n2 is snapshotted, and the two take a write. n1 is moved with `cp`, and n2 restarts. n2 is rolled back, and n1 is moved again. n1's log is the true one.
 2. n1 and n2 are copied. The copies start elsewhere, and take a write as a rehearsal. The copy of n1 is then put in the place of n1, and n2 reboots. n1's log has a write that must not apply.
 
-**Test.** `TestDiskGoesBackAndItsWitnessIsACopy` in `internal/verify/sim`, and `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`. `test/known/moved-node-and-old-disk-wait-for-ever` shows the wait, and is expected to fail.
+**Test.** `TestDiskGoesBackAndItsWitnessIsACopy` and `TestDiskGoesBackAndItsWitnessIsRestartedAndMoved` in `internal/verify/sim`, and `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`. `test/known/moved-node-and-old-disk-wait-for-ever` shows the wait, and is expected to fail.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ const (
 	DoubtWarning   = "the last writes to this disk may be lost, so each replica waits for the word of all its peers"
 	ExcusedWarning = "a peer has lost its disk, so this one is taken on trust: if it has gone back in time as well, writes may be lost"
 )
+
+// AccusedWarning is logged when a node can't tell whether its own disk is the bad one, or a peer's.
+const AccusedWarning = "this node and a peer ignore each other, and both keep their data"
 
 // doubt is what the node as a whole does about a start that was not proven.
 type doubt struct {
@@ -114,6 +118,30 @@ func (c *Core) liftDoubt() {
 	})
 }
 
+// accusation is a peer's mark that this disk fails, and that is neither believed nor refuted.
+type accusation struct {
+	by    cluster.NodeID
+	since time.Duration
+	// err is set once it has lasted. Most end within a round trip.
+	err error
+}
+
+func (c *Core) tendAccusation() {
+	switch a, by := &c.standing.accusation, c.peers.Accuser(); {
+	case by != a.by:
+		*a = accusation{by: by, since: c.now.Mono}
+	case by != 0 && a.err == nil && c.now.Mono-a.since >= timeout.Longest:
+		a.err = fmt.Errorf("%s remembers more of this disk than the disk does. Either this one has gone back in time, or that one is from a copy "+
+			"of the cluster that was tried out: start the bad one on an empty disk, and keep its directory", c.layout.NameOf(by))
+		c.config.Logger.Warn(AccusedWarning, "because", a.err)
+	}
+}
+
+// accused reports whether a disk that passed for proven must not begin to take part. No replica's doubt covers what it may have lost.
+func (c *Core) accused() bool {
+	return !c.Trusted() && !c.config.Identity.Doubted() && c.peers.Accuser() != 0
+}
+
 // Vet weighs another node's disk. It is refuted if it does not live up to our marks of it,
 // and otherwise a fellow if it votes in a shard that this node holds.
 func (c *Core) Vet(other *identity.Identity) (fellow, refuted bool) {
@@ -157,12 +185,14 @@ func (c *Core) unheard() []cluster.NodeID {
 	})
 }
 
-// Witnesses returns the peers that may yet show that a disk in doubt has gone back.
+// Witnesses returns the peers that may yet show that a disk in doubt has gone back, or that ignore it as a copy's.
 func (c *Core) Witnesses() []cluster.NodeID {
 	if !c.doubt.open {
 		return nil
 	}
-	return c.unheard()
+	return slices.DeleteFunc(slices.Clone(c.standing.watched), func(node cluster.NodeID) bool {
+		return c.peers.Answered(node) && c.peers.Accepted(node) || slices.Contains(c.doubt.waived, node)
+	})
 }
 
 // WentBack reports whether one has, and the disk is kept all the same.

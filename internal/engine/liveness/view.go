@@ -82,6 +82,9 @@ func (t *Table) Mark(id cluster.NodeID) identity.Mark { return t.lookUp(id).witn
 // Answered reports whether a node has shown us, since we started, the mark that it remembers.
 func (t *Table) Answered(id cluster.NodeID) bool { return t.lookUp(id).answered }
 
+// Accepted reports whether a node has believed a packet of this run.
+func (t *Table) Accepted(id cluster.NodeID) bool { return t.lookUp(id).ack != 0 }
+
 // Alone reports whether we watch some nodes and are in contact with none.
 func (t *Table) Alone() bool { return t.alone }
 

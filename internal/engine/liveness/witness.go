@@ -43,45 +43,76 @@ func (w *witness) see(mark identity.Mark) {
 	w.witnessed = mark
 }
 
-// weigh checks our disk against a peer's mark of it, and reports whether to heed the packet. The
-// peer may be a copy that has run with copies of the others, and remembers runs that we never made.
-// So its word alone condemns us only if it has passed our mark of it, or something else tells against us.
+// weigh checks our disk against a peer's mark of it, and reports whether to heed the packet. The peer may be
+// a copy that has run with copies of the others, and remembers runs that we never made. So its word alone condemns
+// us only if that is ruled out. Otherwise neither counts for the other, which is safe whichever disk is the bad one.
 func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
 	stale = t.identity.Check(h.Witnessed)
-	passed := h.Mark.SameBoot(p.witnessed) || h.Cleared == p.against(h.Mark)
-	credible := passed && (!h.Suspect || t.rulesOutRehearsal(p, h))
-	madeUp := credible && h.Witnessed.Boot.Count < t.identity.Mended
-	if p.accuses = stale != nil && !madeUp; !p.accuses {
+	if p.accuses = false; stale == nil {
 		return true, nil
+	}
+	id := t.identity
+	passed := h.Mark.SameBoot(p.witnessed) || h.Cleared == p.against(h.Mark)
+	genuine := t.rulesOutRehearsal(p, h)
+	if passed && genuine && h.Witnessed.Boot.Count < id.Mended {
+		return true, nil // The replicas have made up for it since.
 	}
 	if t.Recovered && p.witnessed.Disk != 0 && p.witnessed.Disk != h.Mark.Disk {
 		// It may be a disk that the recovery gave up, whose marks are of the history that went with it.
-		p.accuses = false
 		return false, nil
 	}
-	if knew := p.against(h.Mark).Disk; knew != 0 && knew != h.Mark.Disk && !t.rulesOutRehearsal(p, h) {
-		// A disk in the place of one that we knew has no mark to pass, and may be one that a rehearsal added.
-		passed, credible = false, false
-	}
-	seconded := slices.ContainsFunc(t.peers, func(other *peer) bool { return other != p && other.accuses })
-	if seconded || !h.Suspect && (passed || t.identity.InDoubt) || credible && !t.identity.Doubted() {
+	p.accuses = true
+	switch {
+	case t.outvoted():
+		return false, stale
+	case !id.Doubted():
+		// A run of this disk elsewhere needed the word of all its peers, so others will say the same.
+		// That leaves no need to rely on Strayed alone, which some rehearsals and older formats don't show.
+		if passed && genuine && (id.Remembers(h.Witnessed.Boot) || h.Mark.Boot.Count <= p.against(h.Mark).Boot.Count+1) {
+			return false, stale
+		}
+	case h.Suspect:
+		// A suspect peer needs our replicas' word, and would wait for ever if we ignored it or
+		// gave up our disk. Their doubt covers what either of us has lost.
+		heed = id.InDoubt || passed && genuine
+	case genuine && (passed || id.InDoubt):
 		return false, stale
 	}
-	// A suspect peer needs our replicas' word, and would wait for ever if we ignored it or
-	// gave up our disk. Their doubt covers what either of us has lost.
-	heed = t.identity.InDoubt || credible
 	t.wentBack = t.wentBack || heed
 	return heed, nil
+}
+
+// outvoted reports whether more peers accuse us than there are nodes that stand by us, this one included. None stands by a disk in doubt.
+func (t *Table) outvoted() bool {
+	margin := -1
+	for _, p := range t.peers {
+		if p.accuses {
+			margin++
+		} else if p.inContact && !t.identity.Doubted() {
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+// Accuser returns a peer that shows a mark which our disk fails, or 0.
+func (t *Table) Accuser() cluster.NodeID {
+	for _, p := range t.peers {
+		if p.accuses {
+			return p.id
+		}
+	}
+	return 0
 }
 
 // WentBack reports whether we keep a disk that has failed a peer's mark. Only the replicas can make up for that.
 func (t *Table) WentBack() bool { return t.wentBack }
 
-// rulesOutRehearsal reports whether a peer can't have its mark of us from a run among copies.
-// That would have added a boot to the copy of our disk, and one to its own before the present one.
+// rulesOutRehearsal reports whether a peer can't have its mark of us from a run among copies. That would have added a boot to the
+// copy of our disk, and one to its own. A disk in the place of one that we knew may be one that a rehearsal added.
 func (t *Table) rulesOutRehearsal(p *peer, h *Heartbeat) bool {
 	seen := p.against(h.Mark)
-	return t.identity.Remembers(h.Witnessed.Boot) || seen.Disk == h.Mark.Disk && h.Mark.Boot.Count <= seen.Boot.Count+1
+	return t.identity.Remembers(h.Witnessed.Boot) || (seen.Disk == 0 || seen.Disk == h.Mark.Disk) && h.Strayed <= seen.Boot.Count
 }
 
 // Refutes reports whether another node's disk fails a mark that we have of it. Nothing is said against one whose runs are not known.

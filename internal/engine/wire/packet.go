@@ -26,6 +26,7 @@ const (
 	retiredNote
 	rollNote
 	linkNote
+	strayedNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -139,6 +140,9 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Suspect {
 		buf = append(buf, suspectNote)
 	}
+	if h.Strayed != 0 {
+		buf = codec.AppendUint(append(buf, strayedNote), h.Strayed)
+	}
 	if h.Retired {
 		buf = append(buf, retiredNote)
 	}
@@ -198,6 +202,8 @@ func Unpack(data []byte) (Packet, error) {
 			h.Pace.Link = time.Duration(r.Uint())
 		case part == suspectNote:
 			h.Suspect = true
+		case part == strayedNote:
+			h.Strayed = r.Uint()
 		case part == retiredNote:
 			h.Retired = true
 		case part == clockNote:

@@ -54,3 +54,23 @@ func TestHistoryIsBounded(t *testing.T) {
 	oldestKept.Position++
 	require.ErrorIs(t, id.Check(oldestKept), identity.ErrStale)
 }
+
+func TestWhichRunsMayHaveBeenAmongCopies(t *testing.T) {
+	id := identity.New()
+	run := func(unproven, copied bool) {
+		id.Unproven, id.InDoubt = unproven, copied
+		require.NoError(t, id.Begin(1, 0))
+	}
+	strayed := func() [2]uint64 { return [2]uint64{id.Strayed(false), id.Strayed(true)} }
+	run(false, false)
+	run(false, true)
+	require.Equal(t, [2]uint64{0, 0}, strayed(), "it has only just been moved")
+	id.Clear()
+	require.Equal(t, [2]uint64{2, 2}, strayed())
+	run(true, false)
+	id.Clear()
+	run(false, false)
+	require.Equal(t, [2]uint64{3, 2}, strayed(), "a reboot is passed over if most peers believe the node")
+	run(false, true)
+	require.Equal(t, [2]uint64{3, 3}, strayed(), "unless the disk is suspect")
+}

@@ -274,6 +274,7 @@ func (c complaints) WithGroup(string) slog.Handler                  { return c }
 func (c complaints) Handle(_ context.Context, record slog.Record) error {
 	switch m := c.machine; {
 	case record.Message == core.ExcusedWarning:
+	case record.Message == core.AccusedWarning && slices.ContainsFunc(m.world.machines, func(m *machine) bool { return m.disk.harmed }):
 	case record.Message != core.DoubtWarning:
 		m.world.violate(NoPanic, "%v warns: %s", m, record.Message)
 	case !m.disk.harmed && !m.disk.garbled:

@@ -106,12 +106,17 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "any-witness-believed", breaks: HealthyDisks, script: "TestRehearsedCopyCondemnsNobody",
 		file: "engine/liveness/witness.go",
-		old:  "if seconded ||", new: "if true || seconded ||",
+		old:  "case t.outvoted():", new: "case true:",
+	},
+	{
+		name: "witness-that-passes-believed", breaks: HealthyDisks, script: "TestCopyOfAStoppedNodeCondemnsNobody",
+		file: "engine/liveness/witness.go",
+		old:  "h.Mark.Boot.Count <= p.against(h.Mark).Boot.Count+1", new: "true",
 	},
 	{
 		name: "moved-witness-ignored", breaks: Liveness, script: "TestDiskGoesBackAndItsWitnessIsACopy",
 		file: "engine/liveness/witness.go",
-		old:  " || t.rulesOutRehearsal(p, h)", new: "",
+		old:  "heed = id.InDoubt || passed && genuine", new: "heed = id.InDoubt",
 	},
 	{
 		name: "reboot-waits-for-replaced-peers", breaks: Liveness, script: "TestRebootAfterBothPeersWereReplacedInTheOldFormat",
@@ -126,6 +131,6 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestWitnessReturnsAfterTheDiskIsMended",
 		file: "engine/liveness/witness.go",
-		old:  "stale != nil && !madeUp;", new: "stale != nil && (true || !madeUp);",
+		old:  "h.Witnessed.Boot.Count < id.Mended", new: "false",
 	},
 }

@@ -75,6 +75,29 @@ func TestDiskGoesBackWhileItsMachineStaysUp(t *testing.T) {
 	})
 }
 
+// The witness has been restarted too, so it has had as many runs as a copy that was tried out. But the first of them was proven.
+func TestDiskGoesBackAndItsWitnessIsRestartedAndMoved(t *testing.T) {
+	tell(t, 3, func(s script) {
+		victim, holder, lagging := s.cast()
+		lagging.stop(killed)
+		s.runFor(time.Second)
+		victim.stop(killed)
+		victim.backUp()
+		holder.stop(killed)
+		holder.start()
+		victim.start()
+		s.awaitOwner()
+		wr := s.apply(victim)
+		s.cutPower()
+		s.runFor(time.Second)
+		s.putBack(victim)
+		holder.disk.copies++
+		s.startAll()
+		s.rest()
+		s.replays(lagging, wr)
+	})
+}
+
 // The one witness against the old disk is suspect itself, as its directory was moved.
 func TestDiskGoesBackAndItsWitnessIsACopy(t *testing.T) {
 	tell(t, 3, func(s script) {
@@ -418,6 +441,43 @@ func TestRehearsedCopyCondemnsNobody(t *testing.T) {
 		s.runFor(time.Second)
 		s.apply(owner)
 		copied.start()
+	})
+}
+
+// accuseAsACopy sends what the copy of a stopped node would, once it has run among copies and has passed our mark of it.
+func (s script) accuseAsACopy(copied, m *machine) {
+	last, err := wire.Unpack(s.network[m.id][copied.id].last)
+	s.NoError(err)
+	seen := last.Heartbeat.Witnessed
+	h := liveness.Heartbeat{
+		Mark:      identity.Mark{Disk: seen.Disk, Boot: identity.Boot{Count: seen.Boot.Count + 2, Nonce: 1}},
+		Witnessed: identity.Mark{Disk: m.disk.id, Boot: identity.Boot{Count: 2, Nonce: 1}},
+		Cleared:   seen,
+	}
+	m.process.input.Packets = append(m.process.input.Packets, core.Packet{From: copied.id, Data: wire.Pack(m.id, &h, nil)})
+}
+
+// Those that serve go on. One that starts may be an old directory on its old machine, and waits until the accuser is gone.
+func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, sound, copied := s.cast()
+		copied.stop(killed)
+		copied.disk.harmed = true
+		s.runFor(time.Second)
+		s.accuseAsACopy(copied, owner)
+		s.accuseAsACopy(copied, sound)
+		s.runFor(time.Second)
+		wr := s.apply(owner)
+
+		sound.stop(killed)
+		sound.start()
+		s.accuseAsACopy(copied, sound)
+		s.staysOwnerless()
+		s.ErrorContains(sound.process.core.Ready(), copied.String()+" remembers more of this disk")
+		s.wipe(copied)
+		copied.start()
+		s.rest()
+		s.replays(sound, wr)
 	})
 }
 
