@@ -260,6 +260,32 @@ func TestOldDisksDoNotCondemnASurvivorThatCameFromACopy(t *testing.T) {
 	require.Empty(t, setAsideIn(survivor))
 }
 
+// The copy is from after a recovery, and knows neither of the disks that have marks against it.
+func TestOldDiskRejoinsAfterARecovery(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c, memory := startWithMemory(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	old, others := c.Node("n1"), c.Nodes()[1:]
+	c.collect(old, parcel)
+	c.loseDisks(others)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	healthy := func() bool { return strings.Contains(c.verb(old, "status"), "healthy") }
+	require.Eventually(t, healthy, patience, 100*time.Millisecond)
+	old.Kill()
+	require.NoError(t, os.CopyFS(old.Dir+".copy", os.DirFS(old.Dir)))
+	c.restart(old)
+	for _, node := range others {
+		require.Eventually(t, healthy, patience, 100*time.Millisecond)
+		node.Kill()
+		require.NoError(t, node.Wipe())
+		c.restart(node)
+	}
+	c.collect(old, parcel)
+	old.Kill()
+	require.NoError(t, errors.Join(old.Wipe(), os.Rename(old.Dir+".copy", old.Dir), os.RemoveAll(memory(old))))
+	c.restart(old)
+	require.Equal(t, "8000", c.record(old, parcel).Counters["cod_cents"])
+}
+
 // loseDisks starts all nodes again, some of them on empty disks.
 func (c cluster) loseDisks(of []*devcluster.Node) {
 	c.destroy()

@@ -11,6 +11,6 @@
 **Fix.** Once a shard has been recovered, a node ignores the accusation, and the packets, of any disk but the one that it last knew under that name (`liveness/witness.go`). At the recovery those were the successors.
 The old disks [dispute](rehearsed-disk-overrules-sound-nodes.md) the survivor's map. A node that takes a recovery while it is closed or in doubt drops its marks of the peers that it has no contact with, so they can then work with the survivor.
 
-**Cost.** In a cluster that was ever recovered, a disk that has gone back is not told so by peers whose disks are newer than it knows. They ignore each other until it is emptied. A node that is in doubt during a recovery is no longer a witness against a peer that is out of contact at that moment.
+**Cost.** Disks that were later than the recovery [were ignored too](old-disk-never-rejoins-after-a-recovery.md), and before format 4 still are. A node that is in doubt during a recovery is no longer a witness against a peer that is out of contact at that moment.
 
 **Test.** `TestOldDisksDoNotCondemnASurvivorThatCameFromACopy` in `test`, `TestDisksThatARecoveryGaveUpCondemnNobody` in `internal/engine/liveness`, and its story in `internal/control/catalog`.

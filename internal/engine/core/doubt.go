@@ -60,6 +60,9 @@ func (c *Core) beginRun(end uint64) error {
 			config.Logger.Warn(DoubtWarning, "reason", "the disk falls short of the mark that this machine has kept")
 		}
 	}
+	if len(id.Runs) == 0 {
+		id.Since = lastRecovery(c.layout)
+	}
 	if err := id.Begin(config.Nonce, end); err != nil {
 		return err
 	}

@@ -113,11 +113,8 @@ func (c *Core) takeMap(next *cluster.Map) {
 			s.touch()
 		}
 	}
-	if recovery := lastRecovery(next); recovery > lastRecovery(c.layout) {
-		c.peers.Recovered = true
-		if c.layout.Retired || c.doubt.open {
-			c.peers.ForgetAbsent()
-		}
+	if lastRecovery(next) > lastRecovery(c.layout) && (c.layout.Retired || c.doubt.open) {
+		c.peers.ForgetAbsent()
 	}
 	c.layout, c.standing.rewatch = next, true
 	c.retireSuperseded()

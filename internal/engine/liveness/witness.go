@@ -57,7 +57,7 @@ func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
 	if passed && genuine && h.Witnessed.Boot.Count < id.Mended {
 		return true, nil // The replicas have made up for it since.
 	}
-	if t.Recovered && p.witnessed.Disk != 0 && p.witnessed.Disk != h.Mark.Disk {
+	if h.Since < t.Recovered && p.witnessed.Disk != 0 && p.witnessed.Disk != h.Mark.Disk {
 		// It may be a disk that the recovery gave up, whose marks are of the history that went with it.
 		return false, nil
 	}

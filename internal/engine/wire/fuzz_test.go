@@ -61,7 +61,7 @@ func FuzzPacket(f *testing.F) {
 		sent := liveness.Heartbeat{Sent: 1, Watching: true, Pace: liveness.Pace{Taken: uint64(shard % 2)}}
 		if shard%3 == 0 {
 			sent.Format, sent.Suspect, sent.Retired = cluster.AuditedFormat, true, shard%2 == 0
-			sent.Pace.Link, sent.Strayed = 5, 6
+			sent.Pace.Link, sent.Strayed, sent.Since = 5, 6, 7
 		}
 		packet := pack(&sent, []wire.Message{m, m})
 		heartbeat, messages, err := unpack(packet)

@@ -27,6 +27,7 @@ const (
 	rollNote
 	linkNote
 	strayedNote
+	sinceNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -143,6 +144,9 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Strayed != 0 {
 		buf = codec.AppendUint(append(buf, strayedNote), h.Strayed)
 	}
+	if h.Since != 0 {
+		buf = codec.AppendUint(append(buf, sinceNote), h.Since)
+	}
 	if h.Retired {
 		buf = append(buf, retiredNote)
 	}
@@ -204,6 +208,8 @@ func Unpack(data []byte) (Packet, error) {
 			h.Suspect = true
 		case part == strayedNote:
 			h.Strayed = r.Uint()
+		case part == sinceNote:
+			h.Since = r.Uint()
 		case part == retiredNote:
 			h.Retired = true
 		case part == clockNote:
