@@ -16,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 const feedPath = "/v1/history?key=feed&field=history"
@@ -136,6 +137,7 @@ func TestAReaderIsNeverSilentlyMoved(t *testing.T) {
 }
 
 func TestACursorKeepsItsPositionInASecondRestore(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	restored := func(c cluster) cluster {
 		archive, fresh := t.TempDir(), c.another(devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow})
 		begin(t, nil, "backup", "--to", archive, c.addr()).succeeds()

@@ -133,6 +133,7 @@ func (c cluster) loseMostDisks() {
 }
 
 func TestFollowingStartsAgainOnAnEmptiedDestination(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c, f := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: shortWindow}), newFollower(t)
 	c.fill(5)
 	stop := f.follow(c)
@@ -148,6 +149,7 @@ func TestFollowingStartsAgainOnAnEmptiedDestination(t *testing.T) {
 }
 
 func TestFollowingDoesNotResumeOnDamage(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c, f := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}), newFollower(t)
 	c.fill(100)
 	stop := f.follow(c)
@@ -194,6 +196,7 @@ func TestFollowingNoticesThatAnOldImageIsGone(t *testing.T) {
 
 // The log of the history that is undone is saved, though no cut of it is.
 func TestFollowingKeepsAnUndoneHistoryOutOfLaterCuts(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c, f := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}), newFollower(t)
 	c.fill(5)
 	stop := f.follow(c)
@@ -239,6 +242,7 @@ func TestFollowingGoesOnAfterARecoveryIsUndone(t *testing.T) {
 }
 
 func TestLoweringKeepFreesAFullDestination(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c, f := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}), newFollower(t)
 	c.fill(5)
 	stop := f.follow(c, func(config *backup.Config) { config.ImagesEvery = time.Millisecond })

@@ -162,6 +162,7 @@ func TestKilledBackupsAndRestoresRunAgain(t *testing.T) {
 }
 
 func TestAnInterruptedRestoreLeavesTheClusterClosed(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	// This window's fence is 8 s away.
 	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 105 * time.Second})
 	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
@@ -191,6 +192,7 @@ func TestAnInterruptedRestoreLeavesTheClusterClosed(t *testing.T) {
 }
 
 func TestARestoredClusterServesWithFewerNodesThanReplicas(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	old, archive := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: shortWindow}), t.TempDir()
 	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2, Flags: []string{"--replicas", "3"}})
 	old.fill(1)
@@ -233,6 +235,7 @@ func TestOnlyAdminsCopyData(t *testing.T) {
 }
 
 func TestRevokedTokensStaySoAfterARestore(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	old := start(t, devcluster.Config{Secure: true, Window: shortWindow})
 	rekeyed := old.another(devcluster.Config{Secure: true, Nodes: 1, Shards: 8})
 	dir := t.TempDir()
@@ -287,6 +290,7 @@ func getJSON(url string, into any) bool {
 }
 
 func TestARestoreWaitsForSlowClocks(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: shortWindow})
 	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
 	archive := t.TempDir()
@@ -307,6 +311,7 @@ func TestARestoreWaitsForSlowClocks(t *testing.T) {
 }
 
 func TestARestoreForgetsOutcomesOnlyIfItIsToldTo(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	old, archive := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: 2 * shortWindow}), t.TempDir()
 	old.fill(1)
 	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()

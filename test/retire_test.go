@@ -16,6 +16,7 @@ import (
 var replacing = []string{"WAYBILL_BESIDE_OLD=false"}
 
 func TestARestoreTakesThePlaceOnlyOfAClusterThatServesNoMore(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: shortWindow})
 	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
 	node, id, archive := old.Node("n1"), old.whereabouts().Cluster, t.TempDir()
@@ -49,6 +50,7 @@ func TestARestoreTakesThePlaceOnlyOfAClusterThatServesNoMore(t *testing.T) {
 }
 
 func TestARestoreStaysClosedIfTheOldClusterComesBack(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	// This window's fence is 8 s away.
 	old := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: 105 * time.Second})
 	fresh, archive := old.another(devcluster.Config{Nodes: 1, Shards: 1}), t.TempDir()
@@ -69,6 +71,7 @@ func TestARestoreStaysClosedIfTheOldClusterComesBack(t *testing.T) {
 }
 
 func TestRetiringNamesTheNodesThatMayNotKnow(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Shards: 2})
 	id := c.whereabouts().Cluster
 	c.Node("n3").Kill()

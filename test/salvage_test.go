@@ -112,6 +112,7 @@ func TestLastCopyComesBackFromADamagedLog(t *testing.T) {
 
 // Its peers remember that it had more, and must neither condemn it again nor take its word.
 func TestNeedlessSalvageLosesNothing(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{})
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	old := filepath.Join(t.TempDir(), "old")
@@ -157,6 +158,7 @@ func (c cluster) requireWaitForAcceptedLoss(nodes ...*devcluster.Node) {
 }
 
 func TestSalvageOfOldCopiesOnMostNodesWaitsForAnOperator(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{})
 	c.collect(c.Node("n1"), parcel)
 	old := t.TempDir()
@@ -192,6 +194,7 @@ func (c cluster) overwriteLogsEnd(node *devcluster.Node, text string, with byte)
 }
 
 func TestLoneNodeOfThreeWantedWaitsWithAGarbledLog(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c, memory := startWithMemory(t, devcluster.Config{Nodes: 1, Shards: 1, Flags: []string{"--replicas", "3"}})
 	n1 := c.Node("n1")
 	c.write(n1, write{Client: "other", Seq: c.now(n1), Key: "other", Ops: []op{event(strings.Repeat("x", 2000) + "the end")}})

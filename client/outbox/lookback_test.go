@@ -16,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client/outbox"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func backUp(t *testing.T, config outbox.Config) outbox.Config {
@@ -54,6 +55,7 @@ func TestAnOutboxOfVersion1Opens(t *testing.T) {
 }
 
 func TestARecoveryDoesNotHideAWriteFromFilesThatWentBack(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	cluster := startCluster(t, devcluster.Config{Nodes: 3})
 	config := configFor(t, cluster.Node("n1").Address())
@@ -113,6 +115,7 @@ func TestAnOutboxOpensIfItsTokenCanSendAnyOfItsWrites(t *testing.T) {
 
 // The first look-up is answered only once its id is far older than it was meant to be.
 func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	const kept = 20 * time.Second
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1, KeepOutcomes: kept}).Addresses()...)
@@ -191,6 +194,7 @@ func TestALookUpWithNoAnswerIsNoTroubleAndGetsNoPause(t *testing.T) {
 }
 
 func TestASlowLookUpIsNotGivenUpBesideDeadShards(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
 	config.MaxInFlight, config.Client.MaxInFlight = 1, 4

@@ -13,9 +13,11 @@ import (
 
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func TestReplacedNodeDoesNotCountForADrain(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	r := start(t, 4, "--replace-after", "2s")
 	r.Node("n4").Kill()
@@ -27,6 +29,7 @@ func TestReplacedNodeDoesNotCountForADrain(t *testing.T) {
 }
 
 func TestRemovedNodeEndsWellAndComesBackEvenOnAnOldDisk(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	r := start(t, 4)
 	n4, old := r.Node("n4"), filepath.Join(t.TempDir(), "old")
@@ -55,6 +58,7 @@ func TestRemovedNodeEndsWellAndComesBackEvenOnAnOldDisk(t *testing.T) {
 }
 
 func TestHalfTheNodesHaveNewAddressesAfterAStopOfAll(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	r := start(t, 6)
 	r.awaitWhole("n1", "n2", "n3")
@@ -74,6 +78,7 @@ func TestHalfTheNodesHaveNewAddressesAfterAStopOfAll(t *testing.T) {
 }
 
 func TestNodesThatAreGoneDoNotBlockAStartOfAll(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	r := start(t, 6)
 	r.succeeds("n1", "node drain n4 n5 n6", "drained")

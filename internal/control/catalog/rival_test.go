@@ -260,6 +260,7 @@ func TestEmptyDiskTakesARebuiltMapOnlyWhereItsFlagsLead(t *testing.T) {
 }
 
 func TestSuccessorLeavesARebuildToANodeThatStayed(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	n1 := found(t, 1)[0]
 	n2 := join(n1, "n2")
