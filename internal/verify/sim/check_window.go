@@ -26,7 +26,7 @@ type timeline struct {
 	// resumed is the cluster time after the latest jump or start of a majority, which was at resumedAt.
 	resumed   uint64
 	resumedAt time.Duration
-	// stepped is set once any wall clock has been stepped, and the others once over half have been ahead, or off either way.
+	// stepped is set once any wall clock has been stepped or has gained, and the others once over half have been ahead, or off either way.
 	stepped, mostAhead, mostOff bool
 	// unseen is set after one of those jumps that the nodes could not tell: most disks had never held the time, as in the older format.
 	unseen bool
