@@ -42,6 +42,8 @@ func TestSeqIsAboveTheTimeOfEveryAnswer(t *testing.T) {
 	require.EqualValues(t, epoch+5001, s.next(time.Second))
 	s.follow(epoch+3600e6, time.Second)
 	require.EqualValues(t, epoch+5002, s.next(time.Second), "a node that is far off is not followed")
+	s.follow(epoch+30e6, time.Second)
+	require.EqualValues(t, epoch+30e6+1, s.next(time.Second), "a leap may be in a log")
 }
 
 func TestASampleAgesFromItsRequest(t *testing.T) {

@@ -63,9 +63,9 @@ func (s *stamper) sample(clusterTime uint64, askedAt, heardAt time.Duration) {
 }
 
 // follow keeps later seqs above the time of an answer, also if the next sample is from a node that
-// is a little behind. That is how a cut of a backup knows the order of this client's writes to different shards.
+// is behind. That is how a cut of a backup knows the order of this client's writes to different shards.
 func (s *stamper) follow(answeredAt uint64, now time.Duration) {
-	if answeredAt <= s.estimate(now+time.Second) {
+	if !s.farAhead(answeredAt, now) {
 		s.last = max(s.last, answeredAt)
 	}
 }

@@ -17,8 +17,8 @@ And no write is logged before its seq: it waits until the owner's time has got t
 Three other ways were turned down. Logging such a write ahead, with no wait, would let any client push cluster time on. Holding every answer until all nodes' times have passed it costs each write the clocks' whole error.
 And holding all answers while each cut is marked would stall all clients every two seconds, and do nothing for `--at`.
 
-A client whose seqs come from a clock of its own that is slow, or over half a second fast, tells the second owner nothing. Its order holds only to within the difference of the nodes' times.
+A client whose seqs come from a clock of its own that is slow tells the second owner nothing. Its order holds only to within the difference of the nodes' times.
 
-**Cost.** A write whose seq is up to half a second ahead of its owner's time waits until then. With the libraries that is at most the difference between two nodes. A client on a clock of its own waits for as long as that is fast.
+**Cost.** A write whose seq is ahead of its owner's time waits. With the libraries that is at most the difference between two nodes. [A client on a fast clock of its own waits longer](cut-after-a-small-leap.md).
 
 **Test.** `owner/early_test.go`, and `TestSeqIsAboveTheTimeOfEveryAnswer` in `client/session`.

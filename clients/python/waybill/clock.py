@@ -27,8 +27,8 @@ class ClusterClock:
         """Takes the time from the answer to a request that was sent at the given uptime."""
         told, told_after, _ = self._sample
         if now > told or now and asked >= told_after:
-            # Nodes differ a little, and a backup keeps the order only if no seq is earlier than a time that was told.
-            self._sample = (told if 0 < told - now < 1e6 else now, asked, uptime())
+            # Nodes differ, by seconds if a clock has leapt, and a backup keeps the order only if no seq is earlier than a time that was told.
+            self._sample = (told if 0 < told - now < 5e6 else now, asked, uptime())
 
     def age(self) -> float:
         # Counted from the request, as its answer may have lain in the socket while the device slept.

@@ -19,8 +19,8 @@ export class ClusterClock {
   hear(now: bigint, asked: number): void {
     const behind = this.#now - now;
     if (behind < 0n || (now > 0n && asked >= this.#asked)) {
-      // Nodes differ a little, and a backup keeps the order only if no seq is earlier than a time that was told.
-      [this.#now, this.#asked, this.#heard] = [behind > 0n && behind < 1_000_000n ? this.#now : now, asked, performance.now()];
+      // Nodes differ, by seconds if a clock has leapt, and a backup keeps the order only if no seq is earlier than a time that was told.
+      [this.#now, this.#asked, this.#heard] = [behind > 0n && behind < 5_000_000n ? this.#now : now, asked, performance.now()];
     }
   }
 

@@ -129,8 +129,7 @@ const (
 
 // A backup.
 const (
-	// Early is the longest that an owner holds a write for its seq to come, so that cuts keep a client's order.
-	// Nodes' times differ by less. A seq that is further ahead was not made from an answer, and does not wait.
+	// Early is more than nodes' times differ, unless a clock has leapt. A shard whose time is further ahead takes no new write.
 	Early = 500 * time.Millisecond
 	// Barrier is how long a node waits for its shards to log the time. One that is later holds up only the cut, and not the others' log.
 	Barrier = time.Second

@@ -47,6 +47,9 @@ type Now struct {
 	Cluster uint64
 	// Stale means that the node has lost the time, and Cluster is the last that it had. That will do for the calls that had arrived by then.
 	Stale bool
+	// Logged is the latest time that is known to be in some log. It covers all writes that were acknowledged more than Unheard ago.
+	Logged  uint64
+	Unheard time.Duration
 	Doubt
 }
 
@@ -69,7 +72,9 @@ type Clock struct {
 	leapt, slept bool
 	steered      time.Duration
 
-	logged uint64
+	// logged covers what was acknowledged by heardAt.
+	logged  uint64
+	heardAt time.Duration
 	// proven is a cluster time that has been reached, whatever a minority's clocks do.
 	proven int64
 	// unchecked sums the long gaps between rounds, since a majority was last heard.
@@ -145,6 +150,7 @@ func (c *Clock) publish() {
 func (c *Clock) Now() Now {
 	now := c.last
 	now.Mono, now.Stale = c.mono, c.known && !c.sure
+	now.Logged, now.Unheard = c.logged, c.mono-c.heardAt
 	return now
 }
 
@@ -174,6 +180,7 @@ func (c *Clock) Logged(time uint64) { c.logged = max(c.logged, time) }
 func (c *Clock) Adjust(nodes []cluster.Node) {
 	c.nodes = len(nodes)
 	heard := c.hear(nodes)
+	c.heardAt = max(c.heardAt, c.lastHeardAll(heard))
 	if c.known {
 		c.prove(heard)
 	}

@@ -569,6 +569,17 @@ func TestASkipIsKeptAsLongAsTheOutcomesBeforeIt(t *testing.T) {
 	require.Zero(t, r.Now().Owed)
 }
 
+func TestLogsAreKnownAsOfWhenAllWereHeard(t *testing.T) {
+	peer := timed(noon, noon)
+	peer.Logged = noon + second
+	for heard, want := range map[int]time.Duration{4: time.Millisecond, 3: 3 * time.Second, 2: 10*time.Second + step} {
+		r := running()
+		r.listen(10*time.Second, 5, noon, slices.Repeat([]clock.Reading{peer}, heard)...)
+		require.InDelta(t, want, r.Now().Unheard, float64(step), "with %d heard", heard)
+		require.Equal(t, peer.Logged, r.Now().Logged)
+	}
+}
+
 // restarted returns the clock of the node's next run.
 func (r *rig) restarted(t *testing.T) *rig {
 	var saved clock.Saved

@@ -98,6 +98,8 @@ func (c *Clock) Read() Reading {
 type sample struct {
 	// The latest fresh reading came at this time, or 0 if none has. Its times are also here as offsets from our monotonic clock.
 	at time.Duration
+	// sentAt is the earliest that it may have been read.
+	sentAt time.Duration
 	Reading
 	wall, cluster int64
 	// reached is its latest cluster time, however late that came. Our own clock has no part in it.
@@ -120,6 +122,7 @@ func (c *Clock) Observe(peer cluster.NodeID, r Reading, age time.Duration) {
 	}
 	if age < c.maxAge() && (c.sure || age <= c.Lost()) {
 		c.Logged(r.Logged)
+		s.sentAt = c.mono - age
 		s.at, s.Reading, s.wall, s.cluster = c.mono, r, int64(r.Wall)-mono, int64(r.Cluster)-mono
 	}
 	c.samples[peer] = s
@@ -177,6 +180,22 @@ func (c *Clock) hear(nodes []cluster.Node) *hearing {
 	slices.SortStableFunc(h.sure, func(a, b sample) int { return cmp.Compare(a.cluster, b.cluster) })
 	h.median, c.few = medianBounds(h.walls, h.nodes), recent < min(len(nodes), panelSize)
 	return h
+}
+
+// lastHeardAll returns when all nodes last said what is in their logs, or 0.
+// One may be missing. It can commit nothing alone, and what its clock put ahead unnoticed has passed after maxStray.
+func (c *Clock) lastHeardAll(h *hearing) time.Duration {
+	at := c.mono
+	for _, s := range h.all {
+		at = min(at, s.sentAt)
+	}
+	switch h.nodes - len(h.walls) {
+	case 0:
+		return at
+	case 1:
+		return min(at, c.mono-time.Duration(maxStray)*time.Microsecond)
+	}
+	return 0
 }
 
 func (r *Reading) isSure() bool { return r.Cluster != 0 && !r.Unsure }

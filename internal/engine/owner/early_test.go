@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
@@ -13,8 +14,8 @@ import (
 // newEarlyRig has a first write behind it, so that later ones need no load.
 func newEarlyRig(t *testing.T) *rig {
 	r := newRig(t)
-	r.env.MaxEarly = timeout.Early
 	r.settled(r.write(start, 0)).total()
+	r.now.Unheard = time.Hour
 	return r
 }
 
@@ -30,6 +31,13 @@ func (r *rig) loggedAt() map[uint64]uint64 {
 		}
 	}
 	return times
+}
+
+func (r *rig) logsNothingFor(d time.Duration) {
+	for range d / timeout.Heartbeat {
+		r.wait(timeout.Heartbeat)
+		require.Empty(r.t, r.loggedAt())
+	}
 }
 
 func TestNoWriteIsLoggedBeforeItsSeq(t *testing.T) {
@@ -80,10 +88,33 @@ func TestAWriteJoinsNoEntryFromBeforeItsSeq(t *testing.T) {
 	require.Equal(t, map[uint64]uint64{start + 1000: start + 1000, start + 101_000: start + 101_000}, r.loggedAt())
 }
 
-func TestASeqFarAheadNeitherWaitsNorMovesTheTime(t *testing.T) {
+func TestASeqFarAheadWaitsOnlyForWhatMayBeInALog(t *testing.T) {
 	r := newEarlyRig(t)
+	refused := r.write(start+30e6, 0)
+	r.logsNothingFor(timeout.Call - 100*time.Millisecond) // Some nodes are not heard.
+	require.Equal(t, api.Cause_CLOCK_AHEAD, refused.answer().Cause)
+
+	leapt := r.now.Cluster + 2e6
+	r.now.Unheard, r.now.Logged = 100*time.Millisecond, leapt
 	r.write(start+30e6, 0)
-	require.Equal(t, map[uint64]uint64{start + 30e6: start}, r.loggedAt())
+	r.logsNothingFor(1900 * time.Millisecond)
+	r.wait(100 * time.Millisecond)
+	require.Equal(t, map[uint64]uint64{start + 30e6: leapt}, r.loggedAt())
+
+	r.write(start+31e6, 0)
+	require.Len(t, r.loggedAt(), 1, "the others have not been heard since it came")
+	r.wait(100 * time.Millisecond)
+	require.Equal(t, leapt+100_000, r.loggedAt()[start+31e6])
+}
+
+func TestAnOutcomeHasTheTimeOfALeapThatIsOver(t *testing.T) {
+	const leap = 9_000_000
+	r := newEarlyRig(t)
+	r.now.Cluster += leap
+	write := r.write(start+1, 0)
+	r.propose()
+	r.now.Cluster -= leap
+	require.EqualValues(t, start+leap, r.settled(write).response.Now)
 }
 
 func TestAnAnswerIsNoEarlierThanItsWrite(t *testing.T) {

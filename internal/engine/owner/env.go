@@ -15,14 +15,12 @@ import (
 
 // Env is what the owners on one goroutine share.
 type Env struct {
-	Now    *clock.Now
-	Policy once.Policy
-	// MaxEarly is how far ahead of cluster time a seq may be, for its write to wait until then.
-	MaxEarly time.Duration
-	Cache    Cache
-	Records  once.Records
-	WarmUp   WarmUp
-	Limits   *limit.Table
+	Now     *clock.Now
+	Policy  once.Policy
+	Cache   Cache
+	Records once.Records
+	WarmUp  WarmUp
+	Limits  *limit.Table
 	// Load runs read on another goroutine, and later done on this one.
 	Load func(shard uint32, read func(state.Reader) error, done func())
 	// Lacks is state.Store's.

@@ -63,7 +63,7 @@ func (o *Owner) releaseHeld(client once.ClientKey) {
 		held := o.held[client]
 		latest, _ := o.recent.Latest(client)
 		i := slices.IndexFunc(held, func(t *task) bool {
-			return t.call.Brief().After <= latest.Seq && !o.awaitsTime(t.call.Brief().Seq)
+			return t.call.Brief().After <= latest.Seq && !o.awaitsTime(t)
 		})
 		if i < 0 {
 			return

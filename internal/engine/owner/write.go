@@ -64,7 +64,7 @@ func (o *Owner) judge(t *task) {
 	case once.Lost, once.Superseded, once.Fenced, once.ClockAhead, once.PerhapsExpired:
 		o.answer(t, verdict.Answer())
 	case once.Waiting:
-		if o.awaitsTime(attempt.Seq) {
+		if o.awaitsTime(t) {
 			o.holdEarly(t) // Its predecessor's record would not release it.
 		} else {
 			o.hold(t, verdict)
@@ -72,7 +72,7 @@ func (o *Owner) judge(t *task) {
 	case once.Fresh:
 		o.reach.note(since, o.env.Now.Cluster)
 		switch {
-		case o.awaitsTime(attempt.Seq):
+		case o.awaitsTime(t):
 			o.holdEarly(t)
 		case o.HasRoom():
 			o.evaluate(t)

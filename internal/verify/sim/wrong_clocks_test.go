@@ -133,6 +133,56 @@ func TestLastOwnersArePausedTogether(t *testing.T) {
 	}
 }
 
+// Two of five are cut off and leap. A client takes the time from their answer, and writes to a shard of the other three.
+func TestALeapKeepsAClientsOrderInACut(t *testing.T) {
+	for name, cutOff := range map[string]time.Duration{"joined again": 4 * time.Second, "still cut off": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			shape := calmShape(5)
+			shape.shards, shape.window = 2, 5*time.Minute
+			tellOn(t, shape, func(s script) {
+				s.place(0, 1, 2, 3)
+				s.place(1, 3, 4, 5)
+				s.runFor(30 * time.Second)
+				s.rest()
+				few, most := s.machines[:2], s.machines[2:]
+				first := s.stamped(few[0])
+				for _, m := range few {
+					for _, other := range most {
+						s.cut(m, other, cutOff)
+						s.cut(other, m, cutOff)
+					}
+					m.leap(5*time.Second, false)
+				}
+				s.runFor(3 * time.Second)
+				told := s.response(s.submit(few[0], first.copy(), first, nil)).Now
+				s.runFor(2 * time.Second)
+
+				c := s.newClient()
+				c.offset = int64(told) - s.now.Microseconds()
+				second := c.draft(s.keys[1])
+				c.issue(second)
+				s.until("the second write is decided", func() bool { return second.recorded != nil })
+				s.GreaterOrEqual(second.recorded.entry.times.Time, first.recorded.entry.times.Time)
+			})
+		})
+	}
+}
+
+// A client whose own clock is fast waits only for a word from the other nodes.
+func TestAFastClientIsServed(t *testing.T) {
+	tell(t, 5, func(s script) {
+		owner, follower, _ := s.cast()
+		for _, limit := range []time.Duration{time.Second, timeout.Call} {
+			c, began := s.newClient(), s.now
+			c.offset = epoch + (1900 * time.Millisecond).Microseconds()
+			wr := c.draft(s.keys[0])
+			s.NotEqual(api.Outcome_UNKNOWN, s.ask(owner, wr.copy(), wr).Outcome)
+			s.Less(s.now-began, limit)
+			follower.stop(killed)
+		}
+	})
+}
+
 // The last two of five leap, and so does a client.
 func TestNoClientVouchesForALeap(t *testing.T) {
 	tell(t, 5, func(s script) {

@@ -12,8 +12,8 @@ final class ClusterClock {
     synchronized void hear(long now, Moment asked) {
         long behind = this.now - now;
         if (behind < 0 || now != 0 && asked.uptime >= this.asked.uptime) {
-            // Nodes differ a little, and a backup keeps the order only if no seq is earlier than a time that was told.
-            this.now = behind > 0 && behind < 1_000_000 ? this.now : now;
+            // Nodes differ, by seconds if a clock has leapt, and a backup keeps the order only if no seq is earlier than a time that was told.
+            this.now = behind > 0 && behind < 5_000_000 ? this.now : now;
             this.asked = asked;
             heard = Moment.uptime();
         }
