@@ -12,7 +12,7 @@
 //     Where not all hear all, a panel stands for them, as far as a roll call bears it out (roll.go).
 //   - A node that starts, or whose clocks may have leapt or stood still, serves nobody until others bear its time out (start.go).
 //   - Nothing is erased or expired by cluster time itself, but only by the part of it that has surely passed (doubt.go).
-//     Nor does an id age by a jump that only puts the time right (skip.go).
+//     Nor does an id or a record age by a jump that only puts the time right (skip.go).
 package clock
 
 import (
@@ -84,10 +84,10 @@ type Clock struct {
 	// stumbledAt is the end of the latest such gap. Until steadyAt, the samples may be from before it.
 	stumbledAt, steadyAt time.Duration
 	gap                  Gap
-	skip                 Skip
+	skip, behind         Skip
 	doubt                Doubt
-	// believed and behind are Saved's.
-	believed, behind uint64
+	// believed is Saved's.
+	believed uint64
 	// saved is from when the node was last sure, in this run or an earlier one.
 	saved Saved
 	// missed is the offset that others may have gone on with while the node was away, or 0. That is still to be worked out while wasAway is set.

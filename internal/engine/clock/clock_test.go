@@ -567,6 +567,17 @@ func TestASkipIsKeptAsLongAsTheOutcomesBeforeIt(t *testing.T) {
 
 	r.listen(22*time.Minute, 1, later)
 	require.Zero(t, r.Now().Owed)
+
+	r = r.restarted(t)
+	r.listen(time.Second, 1, later+hour)
+	require.InDelta(t, behind, r.Now().Skip.Since(noon+second), 1e6, "records may last for longer than outcomes")
+	require.Zero(t, r.Now().Skip.Since(noon-second))
+	require.Zero(t, r.Now().Skip.Since(later))
+
+	r.listen(step, 3, later+hour, timed(later+hour+5*second, later+hour))
+	r = r.restarted(t)
+	r.listen(time.Second, 1, later+2*hour)
+	require.InDelta(t, 5*second, r.Now().Skip.Length, 1e6, "an old skip is not added to")
 }
 
 func TestLogsAreKnownAsOfWhenAllWereHeard(t *testing.T) {
@@ -643,7 +654,7 @@ func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
 }
 
 func TestCaveatsReadBack(t *testing.T) {
-	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: 8, Skip: clock.Skip{Length: 3, End: 10}}
+	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: clock.Skip{Length: 8, Start: 12}, Skip: clock.Skip{Length: 3, Start: 1, End: 10}}
 	r := codec.NewReader(want.Append(nil))
 	require.Equal(t, want, clock.ReadCaveats(&r))
 }

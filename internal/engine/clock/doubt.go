@@ -36,6 +36,7 @@ type Doubt struct {
 	Recent uint64
 	// Owed is the skip's length, by which outcomes are kept for longer. Skipped is the same for ids, while any from before it may be in its window.
 	Owed, Skipped uint64
+	Skip          Skip
 	// Waiting is the part of Unproven that is the gap's, and Resumed is where the gap ends.
 	Waiting, Resumed uint64
 	// Tried is the longest gap whose wait would be over by now.
@@ -58,13 +59,15 @@ func (n Now) Aged(seq, shardTime uint64) (surely, perhaps uint64) {
 // Passed returns the time by which outcomes may be dropped. They outlast any gap by a window.
 func (n Now) Passed() uint64 { return n.Cluster - min(n.Cluster, max(n.Unproven, n.Recent)+n.Owed) }
 
-// Unrefuted returns the part of a shard's time that may have passed.
-func (n Now) Unrefuted(shardTime uint64) uint64 { return shardTime - min(shardTime, n.Refuted) }
+// Unrefuted returns the part of a shard's time that may have passed, for a deadline that was set as for Due.
+func (n Now) Unrefuted(set, shardTime uint64) uint64 {
+	return shardTime - min(shardTime, max(n.Refuted, n.Skip.Since(set)))
+}
 
 // Due returns the part of a shard's time by which a record may be erased. It has passed, as nearly as owners agree.
 // Set is the shard's time when the deadline was set, or 0 if that is not known. No gap before then has shortened the record's life.
 func (n Now) Due(set, shardTime uint64) uint64 {
-	return min(n.Unrefuted(shardTime), n.Cluster+tolerance-min(n.Cluster, n.unprovenSince(set)))
+	return min(n.Unrefuted(set, shardTime), n.Cluster+tolerance-min(n.Cluster, n.unprovenSince(set)))
 }
 
 // unprovenSince returns how much of the time after began may not have passed. Outages in a row are one gap, of which the first may be before it.
@@ -149,9 +152,8 @@ type Saved struct {
 	Believed uint64
 	// Ahead is how far the cluster's time may have been ahead of most wall clocks, if that is more than they usually differ.
 	Ahead uint64
-	// Behind is the same the other way, as of when most were last heard.
-	Behind uint64
-	Skip   Skip
+	// Behind is the same the other way, as of when most were last heard. It has no end yet.
+	Behind, Skip Skip
 }
 
 // Save returns what to keep.
@@ -169,7 +171,10 @@ func (c *Clock) Witnessed() uint64 { return c.believed }
 // Append appends the encoding to buf. The zeros at its end are left out.
 func (s Saved) Append(buf []byte) []byte {
 	buf = codec.AppendUint(codec.AppendUint(buf, s.Reached), s.Reached-s.Witnessed)
-	rest := []uint64{s.Ahead, s.Believed - min(s.Believed, s.Witnessed), s.Behind, uint64(s.Skip.Length), uint64(s.Skip.End)}
+	rest := []uint64{
+		s.Ahead, s.Believed - min(s.Believed, s.Witnessed),
+		uint64(s.Behind.Length), uint64(s.Skip.Length), uint64(s.Skip.End), uint64(s.Behind.Start), uint64(s.Skip.Start),
+	}
 	for len(rest) > 0 && rest[len(rest)-1] == 0 {
 		rest = rest[:len(rest)-1]
 	}
@@ -190,7 +195,9 @@ func (s *Saved) Replay(data []byte) error {
 	}
 	s.Reached = r.Uint()
 	s.Witnessed = s.Reached - r.Uint()
-	s.Ahead, s.Believed, s.Behind = next(), s.Witnessed+next(), next()
-	s.Skip = Skip{int64(next()), int64(next())}
+	s.Ahead, s.Believed = next(), s.Witnessed+next()
+	for _, n := range []*int64{&s.Behind.Length, &s.Skip.Length, &s.Skip.End, &s.Behind.Start, &s.Skip.Start} {
+		*n = int64(next())
+	}
 	return r.Err()
 }

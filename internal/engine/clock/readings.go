@@ -45,8 +45,7 @@ type Caveats struct {
 	// Believed is Saved's. It comes from a node that has a gap, or is not sure of the time.
 	Believed uint64
 	// Skip and Behind are Saved's too.
-	Skip   Skip
-	Behind uint64
+	Skip, Behind Skip
 	// These come from a node that is not sure of the time. Nodes is how many are in its map.
 	Nodes     int
 	Witnessed uint64
@@ -56,8 +55,9 @@ type Caveats struct {
 func (c *Caveats) Append(buf []byte) []byte {
 	buf = codec.AppendBool(codec.AppendBool(buf, c.Unsure), c.Gap.Tied)
 	for _, n := range [...]uint64{
-		uint64(c.Nodes), c.Lead, c.Paused, c.Witnessed, c.Believed, c.Behind,
-		uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Believed), uint64(c.Skip.Length), uint64(c.Skip.End),
+		uint64(c.Nodes), c.Lead, c.Paused, c.Witnessed, c.Believed,
+		uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Believed),
+		uint64(c.Skip.Length), uint64(c.Skip.Start), uint64(c.Skip.End), uint64(c.Behind.Length), uint64(c.Behind.Start),
 	} {
 		buf = codec.AppendUint(buf, n)
 	}
@@ -68,9 +68,10 @@ func (c *Caveats) Append(buf []byte) []byte {
 func ReadCaveats(r *codec.Reader) (c Caveats) {
 	c.Unsure, c.Gap.Tied = r.Bool(), r.Bool()
 	c.Nodes, c.Lead, c.Paused = int(cluster.NodeID(r.Uint())), r.Uint(), r.Uint()
-	c.Witnessed, c.Believed, c.Behind = r.Uint(), r.Uint(), r.Uint()
+	c.Witnessed, c.Believed = r.Uint(), r.Uint()
 	c.Gap.Length, c.Gap.End, c.Gap.Believed = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
-	c.Skip.Length, c.Skip.End = int64(r.Uint()), int64(r.Uint())
+	c.Skip = Skip{int64(r.Uint()), int64(r.Uint()), int64(r.Uint())}
+	c.Behind.Length, c.Behind.Start = int64(r.Uint()), int64(r.Uint())
 	return c
 }
 

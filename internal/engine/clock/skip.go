@@ -1,39 +1,57 @@
 package clock
 
-// Cluster time can also be behind the truth, as when one of the only two nodes that run has a slow clock. Ids are stamped
-// with it all the same, so they do not age by the jump that puts it right. Running nodes see such a jump. In a start of all
+import "cmp"
+
+// Cluster time can also be behind the truth, as when one of the only two nodes that run has a slow clock. Ids and deadlines are made
+// from it all the same, so they do not age by the jump that puts it right. Running nodes see such a jump. In a start of all
 // it looks like part of the outage, so each node notes how far the time may be behind.
 
-// Skip is cluster time that was jumped over. It is kept, also across restarts, for as long as the outcomes from before it.
+// Skip is cluster time that was jumped over, or may yet be. It outlasts restarts.
 type Skip struct {
-	// Length is in µs, and End is the cluster time at which it last grew.
-	Length, End int64
-}
-
-func (s Skip) grown(by, end int64) Skip {
-	if by <= 0 {
-		return s
-	}
-	return Skip{s.Length + by, max(s.End, end)}
+	// Length is in µs. The time may have been behind from Start, and the latest jump took it to End.
+	Length, Start, End int64
 }
 
 // covering returns a skip that does for both, as two nodes' accounts of the same jumps.
-func (s Skip) covering(other Skip) Skip {
-	return Skip{max(s.Length, other.Length), max(s.End, other.End)}
+// One that no outcome needs any more gives way, or all records in between would live for longer.
+func (c *Clock) covering(a, b Skip) Skip {
+	if a.End > b.End {
+		a, b = b, a
+	}
+	if a.Length == 0 || a.End+c.outcomesLast() < b.Start {
+		return b
+	}
+	return Skip{max(a.Length, b.Length), min(a.Start, b.Start), b.End}
+}
+
+// grown adds a jump to a skip.
+func (c *Clock) grown(s, jump Skip) Skip {
+	if jump.Length <= 0 {
+		return s
+	}
+	if s.End+c.outcomesLast() >= jump.Start {
+		jump.Length += s.Length
+	}
+	return c.covering(s, jump)
+}
+
+func (c *Clock) outcomesLast() int64 {
+	return (max(c.keepOutcomes+c.keepOutcomes/50, c.window) + c.window/15).Microseconds()
 }
 
 // skipTo jumps over time that nobody witnessed.
 func (c *Clock) skipTo(offset int64) {
 	jump := offset - c.offset
-	c.offset, c.skip = offset, c.skip.grown(jump, c.time()+jump)
+	c.offset = offset
+	c.skip = c.grown(c.skip, Skip{jump, cmp.Or(c.behind.Start, c.time()), c.time()})
 	c.gap.Length, c.gap.End = c.gap.Length+c.time()-c.proven, c.time()
 	c.proven = c.time()
 }
 
 // recallSkips follows a start of all. As much of its gap as the time may have been behind was no outage.
 func (c *Clock) recallSkips(heard *hearing) {
-	recall := func(skip Skip, behind uint64) {
-		c.skip = c.skip.covering(skip.grown(min(int64(behind), c.gap.Length), c.gap.End))
+	recall := func(skip, behind Skip) {
+		c.skip = c.covering(c.skip, c.grown(skip, Skip{min(behind.Length, c.gap.Length), behind.Start, c.gap.End}))
 	}
 	recall(c.saved.Skip, c.saved.Behind)
 	for _, s := range heard.all {
@@ -43,15 +61,27 @@ func (c *Clock) recallSkips(heard *hearing) {
 
 // weighSkip adds the skip to the doubts that the gap has raised.
 func (c *Clock) weighSkip(heard *hearing) {
-	if walls := c.panel(heard.walls); walls.exist() {
-		c.behind = unusual(walls.high - c.offset)
+	if walls := c.panel(heard.walls); walls.exist() && walls.high-c.offset > tolerance {
+		c.behind = Skip{Length: walls.high - c.offset, Start: cmp.Or(c.behind.Start, c.time()-tolerance)}
+	} else if walls.exist() {
+		c.behind = Skip{}
 	}
-	since, grace := c.proven-c.skip.End, c.window/15
-	if since-c.gap.Length > (max(c.keepOutcomes+c.keepOutcomes/50, c.window) + grace).Microseconds() {
-		c.skip = Skip{}
+	since := c.proven - c.skip.End
+	if since-c.gap.Length <= c.outcomesLast() {
+		c.doubt.Owed = uint64(c.skip.Length)
+	} else if c.skip.Start >= c.skip.End {
+		c.skip = Skip{} // No record needs it either.
 	}
-	c.doubt.Owed = uint64(c.skip.Length)
-	if since-int64(c.doubt.Waiting) < (c.window + grace).Microseconds() {
+	if since-int64(c.doubt.Waiting) < (c.window + c.window/15).Microseconds() {
 		c.doubt.Skipped = min(c.doubt.Owed, c.doubt.Recent)
 	}
+	c.doubt.Skip = c.skip
+}
+
+// Since returns how much of the skip a deadline that was set at this time has to make up for.
+func (s Skip) Since(set uint64) uint64 {
+	if int64(set) < s.Start || int64(set) >= s.End {
+		return 0
+	}
+	return uint64(s.Length)
 }

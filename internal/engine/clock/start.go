@@ -93,7 +93,7 @@ func (c *Clock) adopt(s sample) {
 // follow takes a peer's time, and its doubts with it.
 func (c *Clock) follow(s sample) {
 	c.offset, c.gap, c.believed = s.cluster, s.Gap, max(c.believed, s.Believed)
-	c.skip, c.behind = c.skip.covering(s.Skip), s.Behind
+	c.skip, c.behind = s.Skip, s.Behind
 	c.proven, c.paused = c.time()-int64(s.Lead)*1000, int64(s.Paused)*1000
 }
 

@@ -41,7 +41,7 @@ func (o *Owner) due(set uint64) uint64 { return o.env.Now.Due(set, o.times().Tim
 
 // mayHaveExpired also holds if only a time that is in doubt says so.
 func (o *Owner) mayHaveExpired(head []byte) bool {
-	return record.Marked(head) && record.Expired(head, o.env.Now.Unrefuted(o.times().Time))
+	return record.Marked(head) && record.Expired(head, o.env.Now.Unrefuted(record.DeadlineSetAt(head), o.times().Time))
 }
 
 // readyHead erases a record that has expired, before a task writes to it. If that is in doubt, it

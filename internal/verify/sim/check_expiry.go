@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/clock"
@@ -12,18 +13,34 @@ func expireOp(seconds uint32) *api.Op {
 	return &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: seconds}}}
 }
 
-func (m *model) expiresAt() uint64 {
-	if len(m.events) == 0 {
-		return 0
-	}
-	return m.events[len(m.events)-1].expiresAt
+// A deadline was set at a shard's time, by a write that was first sent at a true time, or at 0 if that is not known.
+type deadline struct {
+	expiresAt, expirySet uint64
+	expirySent           time.Duration
 }
 
-func (m *model) expired(now uint64) bool { return m.lapsed(len(m.events), now) }
+func (m *model) expiresAt() uint64 { return m.deadline().expiresAt }
 
-// lapsed reports whether the record, as it was after count writes, is past its deadline.
-func (m *model) lapsed(count int, now uint64) bool {
-	return count > 0 && m.events[count-1].expiresAt != 0 && m.events[count-1].expiresAt <= now
+func (m *model) deadline() deadline { return m.deadlineAfter(len(m.events)) }
+
+// deadlineAfter returns the record's as it was after count writes.
+func (m *model) deadlineAfter(count int) deadline {
+	if count == 0 {
+		return deadline{}
+	}
+	return m.events[count-1].deadline
+}
+
+// deadlineAt returns the latest of the key's that ends at a time, if any.
+func (m *model) deadlineAt(at uint64) deadline {
+	for ; m != nil; m = m.earlier {
+		for _, event := range slices.Backward(m.events) {
+			if event.expiresAt == at {
+				return event.deadline
+			}
+		}
+	}
+	return deadline{expiresAt: at}
 }
 
 // lives returns the records that the key has had, oldest first, less those erased by a position.
@@ -38,7 +55,7 @@ func (m *model) lives(position int) (lives []*model) {
 func (w *world) recordErasure(l *ledger, e *loggedEntry, key string) {
 	w.logf("shard %d entry %d erases %s", l.shard, e.index, key)
 	old := l.record(key)
-	w.checkErasedOnTime(key, old.expiresAt(), e)
+	w.checkErasedOnTime(key, old.deadline(), e)
 	l.written++
 	old.ended = l.written
 	l.records[key] = &model{began: l.written, earlier: old}
@@ -94,7 +111,7 @@ func (w *world) mayLiveOn(key string) bool {
 	at, _ := w.deadline(key)
 	now := w.ownersTime(key)
 	far := func(m *machine) bool { return at > m.wall()+uint64(mendTime.Microseconds()) }
-	return w.most(w.layout().Nodes, far) && at > now.Unrefuted(now.Cluster) && now.Refuted <= uint64(w.time.gap().Microseconds())
+	return w.most(w.layout().Nodes, far) && at > now.Unrefuted(0, now.Cluster) && now.Refuted <= uint64(w.time.gap().Microseconds())
 }
 
 func (w *world) checkErased(m *machine, l *ledger, key string) {

@@ -26,10 +26,10 @@ type feed struct {
 
 type version struct {
 	// position is the ledger's when it came about, and at the simulator's time.
-	position             int
-	at                   time.Duration
-	fields               map[string]feedField
-	expiresAt, expirySet uint64
+	position int
+	at       time.Duration
+	fields   map[string]feedField
+	deadline
 	// deleted has what the write behind this version deleted, with the events that it had appended first.
 	deleted []feedField
 	// ends counts the histories that each field has lost so far.
@@ -56,13 +56,10 @@ func (w *world) feed(key string) *feed {
 
 func (f *feed) latest() version { return f.versions[len(f.versions)-1] }
 
-func (v version) expired(now uint64) bool { return v.expiresAt != 0 && v.expiresAt <= now }
-
 // nextVersion returns a copy of the latest version, to be changed and added.
 func (w *world) nextVersion(key string) version {
 	latest := w.feed(key).latest()
-	next := version{position: w.ledgerOf(key).written, at: w.now, fields: make(map[string]feedField), expiresAt: latest.expiresAt}
-	next.expirySet = latest.expirySet
+	next := version{position: w.ledgerOf(key).written, at: w.now, fields: make(map[string]feedField), deadline: latest.deadline}
 	next.ends = make(map[string]int)
 	maps.Copy(next.fields, latest.fields)
 	maps.Copy(next.ends, latest.ends)
@@ -72,7 +69,7 @@ func (w *world) nextVersion(key string) version {
 // evaluateOnFeed applies a write or a follow-up, unless a condition fails. It reports whether a field is left.
 func (w *world) evaluateOnFeed(request *api.WriteRequest, now uint64) (_ *api.Answer, hasEffect bool) {
 	f, next := w.feed(request.Key), w.nextVersion(request.Key)
-	if next.expired(w.unrefuted(now)) {
+	if w.hasEnded(next.deadline, now) {
 		w.violate(OnTime, "%v is decided on a record that has expired", idOf(request))
 	}
 	answer := &api.Answer{Outcome: api.Outcome_APPLIED}
@@ -145,7 +142,7 @@ func (w *world) recordOnFeed(l *ledger, e *loggedEntry, logged *entry.Write) {
 	l.written++
 	next := w.nextVersion(key)
 	if logged.Erases() {
-		w.checkErasedOnTime(key, next.expiresAt, e)
+		w.checkErasedOnTime(key, next.deadline, e)
 		for name, field := range next.fields {
 			if field.events != nil {
 				next.ends[name]++
@@ -186,7 +183,7 @@ func (w *world) checkFeedRead(a *attempt, response *api.Response) {
 	var fitting []version
 	for i, v := range versions {
 		superseded := i+1 < len(versions) && versions[i+1].position <= a.floor
-		if !superseded && !v.expired(w.unrefuted(a.shardTime)) && v.shows(a, past, response) {
+		if !superseded && !w.hasEnded(v.deadline, a.shardTime) && v.shows(a, past, response) {
 			fitting = append(fitting, v)
 		}
 	}

@@ -26,7 +26,7 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 		}
 		return
 	}
-	if at := response.GetRecord().GetExpiresAt(); at != 0 && at <= w.unrefuted(a.shardTime) {
+	if at := response.GetRecord().GetExpiresAt(); at != 0 && at <= a.shardTime && w.hasEnded(l.record(a.request.Key()).deadlineAt(at), a.shardTime) {
 		w.violate(OnTime, "the %v gets a record that had expired before it", a)
 	}
 	for _, model := range l.record(a.request.Key()).lives(a.floor) {
@@ -35,7 +35,7 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 			least--
 		}
 		for count := least; count <= len(model.events); count++ {
-			if model.lapsed(count, w.unrefuted(a.shardTime)) || !model.shows(count, a.request, response) {
+			if w.hasEnded(model.deadlineAfter(count), a.shardTime) || !model.shows(count, a.request, response) {
 				continue
 			}
 			w.reach(ReadServed)

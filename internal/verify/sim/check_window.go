@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -26,12 +27,17 @@ type timeline struct {
 	// resumed is the cluster time after the latest jump or start of a majority, which was at resumedAt.
 	resumed   uint64
 	resumedAt time.Duration
+	// caughtUp is the latest time to which a node has jumped from one that it had been sure of, and that was behind.
+	caughtUp uint64
 	// stepped is set once any wall clock has been stepped or has gained, and the others once over half have been ahead, or off either way.
 	stepped, mostAhead, mostOff bool
 	// unseen is set after one of those jumps that the nodes could not tell: most disks had never held the time, as in the older format.
 	unseen bool
 	// refuted is the most that any node has found cluster time to be ahead of the wall clocks, after a start of all.
 	refuted uint64
+	// skip covers all that the nodes have allowed for. BehindFrom is the earliest cluster time that a wall clock has been well ahead of.
+	skip       clock.Skip
+	behindFrom uint64
 }
 
 // stamp is what was so when an id was first sent.
@@ -91,6 +97,7 @@ func (w *world) noteTime(p *process, before uint64) {
 		p.machine.tiedAt = w.now
 	}
 	p.knowsTime, w.time.refuted = true, max(w.time.refuted, now.Refuted)
+	w.noteSkip(now)
 	w.time.mostAhead = w.time.mostAhead || w.mostWereAhead(p.core.Map().Nodes)
 	w.time.mostOff = w.time.mostOff || w.most(p.core.Map().Nodes, func(m *machine) bool { return m.wasOff })
 	jump := time.Duration(int64(now.Cluster)-int64(before)) * time.Microsecond
@@ -109,11 +116,25 @@ func (w *world) noteTime(p *process, before uint64) {
 	if !w.time.mostAhead && ahead > w.mayBeAhead() {
 		w.violate(FullWindow, "a minority of the clocks has put the time of %v ahead by %v", p.machine, ahead)
 	}
+	if !first && ahead-p.ahead > time.Second/10 && p.ahead < -time.Second/2 {
+		w.time.caughtUp = max(w.time.caughtUp, min(now.Cluster, uint64(w.trueTime())))
+	}
+	p.ahead = ahead
 	w.noteWait(p, first, ahead-time.Duration(w.time.ahead)*time.Microsecond)
 	if w.time.mostOff && jump > time.Second/10 {
 		w.time.jumped += jump
 		blank := func(m *machine) bool { return m.process != nil && !m.process.savedTime }
 		w.time.unseen = w.time.unseen || w.shape.upgrades || w.most(p.core.Map().Nodes, blank)
+	}
+}
+
+func (w *world) noteSkip(now clock.Now) {
+	t := &w.time
+	if s := now.Skip; s.Length != 0 {
+		t.skip = clock.Skip{Length: max(t.skip.Length, s.Length), Start: min(cmp.Or(t.skip.Start, s.Start), s.Start), End: max(t.skip.End, s.End)}
+	}
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.wall() > now.Cluster+400_000 }) {
+		t.behindFrom = min(cmp.Or(t.behindFrom, now.Cluster), now.Cluster)
 	}
 }
 
@@ -145,7 +166,10 @@ func (t *timeline) trialEnd() time.Duration { return t.resumedAt + min(t.gap()/8
 // endsTie reports whether a node has joined others whose clocks were tied, and most wall clocks have reached its time.
 func (w *world) endsTie(p *process) bool {
 	tied := func(m *machine) bool { return m != p.machine && m.tiedAt != 0 && m.tiedAt >= p.started }
-	reached := func(m *machine) bool { return m.wall()+uint64(w.ownersDiffer().Microseconds()) >= p.clusterTime() }
+	reached := func(m *machine) bool {
+		// A reading may be from before a step back.
+		return m.wall()+uint64(w.ownersDiffer().Microseconds()) >= p.clusterTime() || m.wasAhead && m.steppedAt >= p.started
+	}
 	return slices.ContainsFunc(w.machines, tied) && w.most(p.core.Map().Nodes, reached)
 }
 
@@ -206,19 +230,29 @@ func (w *world) checkExpired(a *attempt) {
 }
 
 // checkErasedOnTime holds an erasure to the shard's time, and to true time unless most clocks have been ahead.
-func (w *world) checkErasedOnTime(key string, deadline uint64, e *loggedEntry) {
+func (w *world) checkErasedOnTime(key string, d deadline, e *loggedEntry) {
+	deadline := d.expiresAt
 	early := time.Duration(int64(deadline)-w.trueTime()) * time.Microsecond
 	if deadline == 0 || deadline > e.times.Time || !w.time.mostAhead && early > w.ownersDiffer()+time.Second/2 {
 		w.violate(OnTime, "%s is erased at %d, and its deadline is %d, in %v", key, e.times.Time, deadline, early)
 	}
+	life, lived := time.Duration(deadline-d.expirySet)*time.Microsecond, w.now-d.expirySent
+	if !w.time.mostOff && d.expirySent != 0 && lived+w.ownersDiffer()+time.Second/2 < life {
+		w.violate(OnTime, "%s is erased after %v of its %v", key, lived, life)
+	}
 }
 
-// unrefuted returns the part of a shard's time by which a record must have expired. The nodes' word counts only if most wall clocks were wrong.
-func (w *world) unrefuted(shardTime uint64) uint64 {
-	if !w.time.mostOff {
-		return shardTime
+// hasEnded reports whether a record must have expired by a shard's time. The nodes' word counts only if most wall
+// clocks were wrong, or if the deadline was set while some wall clock was ahead of the time, which has jumped since.
+func (w *world) hasEnded(d deadline, shardTime uint64) bool {
+	var late uint64
+	if w.time.mostOff {
+		late = w.time.refuted
 	}
-	return shardTime - min(shardTime, w.time.refuted)
+	if t := &w.time; t.behindFrom != 0 && d.expirySet+uint64(time.Second.Microseconds()) >= t.behindFrom && d.expirySet < t.resumed {
+		late = max(late, t.skip.Since(d.expirySet))
+	}
+	return d.expiresAt != 0 && d.expiresAt+late <= shardTime
 }
 
 // tooOld reports whether an id is 1.2 windows old on every node's clock, with a second to spare for nodes yet to start.
@@ -232,7 +266,7 @@ func (w *world) tooOld(wr *write) bool {
 	}
 	since := wr.request.Seq
 	if w.time.stepped {
-		since = max(since, w.time.resumed)
+		since = max(since, w.time.resumed, w.time.caughtUp)
 	}
 	return slowest > since+uint64((w.shape.window*6/5+time.Second).Microseconds())
 }

@@ -226,7 +226,7 @@ func (w *world) anyStep() time.Duration { return pick(w.dice, -time.Hour, 0, tim
 func (m *machine) setClock(step time.Duration) {
 	m.world.logf("%v has its wall clock off by %v", m, step)
 	m.step, m.wasAhead, m.wasOff = step, m.wasAhead || step > 0, m.wasOff || step != 0
-	m.world.time.stepped = true
+	m.world.time.stepped, m.steppedAt = true, m.world.now
 }
 
 func (w *world) stepAllClocks(*machine) {

@@ -89,8 +89,7 @@ type change struct {
 	// state is the record's after the write, if moved says that it has one.
 	state string
 	moved bool
-	// expirySet is the shard's time when that deadline was set.
-	expiresAt, expirySet uint64
+	deadline
 }
 
 func newLedger(shard uint32, founders membership.Group) *ledger {
@@ -213,7 +212,7 @@ func (w *world) evaluate(l *ledger, wr *write, now uint64) (_ *api.Answer, hasEf
 	if isFeed(wr.request.Key) {
 		return w.evaluateOnFeed(wr.request, now)
 	}
-	if l.record(wr.request.Key).expired(w.unrefuted(now)) {
+	if w.hasEnded(l.record(wr.request.Key).deadline(), now) {
 		w.violate(OnTime, "%v is decided on a record that has expired", wr)
 	}
 	answer := l.record(wr.request.Key).evaluate(wr, now)
@@ -266,7 +265,7 @@ func (m *model) evaluate(wr *write, now uint64) *api.Answer {
 			results = append(results, &api.Result{Result: &api.Result_State{State: move.To}})
 		}
 		if expire := op.GetExpire(); expire != nil {
-			next.expiresAt, next.expirySet = 0, now
+			next.deadline = deadline{expirySet: now, expirySent: wr.stamp.sent}
 			if expire.TtlSeconds > 0 {
 				next.expiresAt = now + uint64(expire.TtlSeconds)*1e6
 			}

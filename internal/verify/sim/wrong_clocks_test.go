@@ -315,6 +315,27 @@ func TestATieCostsNoIdItsWindowOrItsOutcome(t *testing.T) {
 	}
 }
 
+func TestATieCostsNoRecordItsLife(t *testing.T) {
+	for name, end := range map[string]func(script){
+		"the third returns": script.startAll,
+		"all restart":       func(s script) { s.restartAllOn(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s script) {
+				_, _, right := s.applyBehind(40 * time.Second)
+				wr := s.applyFor(right, 80*time.Second)
+				end(s)
+				s.runFor(50 * time.Second)
+				s.restartAllOn(0)
+				s.runFor(wr.stamp.sent + 79*time.Second - s.now)
+				s.NotNil(s.read(right).GetRecord())
+				s.runFor(3 * time.Second)
+				s.NotNil(s.read(right).GetNotFound())
+			})
+		})
+	}
+}
+
 func TestSteeringCostsNoOutcomeItsTime(t *testing.T) {
 	shape := calmShape(1)
 	shape.window, shape.keepOutcomes = 2*time.Second, 100*time.Second
