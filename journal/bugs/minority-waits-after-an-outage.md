@@ -16,6 +16,9 @@
 | The time in their logs | It is behind by the outage. They would serve records past their deadlines and apply ids past their window, while the other three may be running, cut off, with the right time. Every client that kept the time would get `CLOCK_AHEAD`. |
 | Their wall clocks, once a client's id bears them out | The client's clock may be wrong with theirs, or it may guess. After a pause, that [let a leap in](look-ups-let-a-leap-in.md), and was undone. |
 
+No other source can exist. In one history all five were down for an hour. In the other the two were down for a second, their clocks are an hour fast, and the three run on, cut off. The two see the same in both,
+and [the same calls need opposite answers](long-pause-stops-a-minority.md) as after a long pause.
+
 After a loss of power the gain would be smaller than it seems: a replica whose machine has rebooted [waits for all of its shard's other replicas](../../docs/operators/operations.md#after-a-reboot) anyway.
 
 **Test.** `test/known/minority-waits-after-an-outage`, which is expected to fail.
