@@ -47,7 +47,6 @@ func (s sight) judge() error {
 	case !whole && theirs.undoes(ours):
 		return errors.New("it is from before a rebuild, a recovery, a restore, a retirement or an upgrade")
 	case theirs.overrules(ours) && s.isProven():
-		// Those that an operator gave up may well be most nodes.
 		return nil
 	case theirs.overrules(ours) && isShown && was.ClientAddr == s.addr:
 		return disputed(shown)
@@ -85,8 +84,8 @@ func (s sight) judge() error {
 // isProven reports whether the other map's recovery or retirement may be taken for real.
 func (s sight) isProven() bool {
 	if s.ours.hasEarlierGeneration(s.theirs) {
-		// No one disk will do, as it may be a rehearsal's.
-		return s.theirsWorks && s.followers(s.theirs) > 1 && s.runsOnTheirs(func(answer) bool { return true })
+		// No one disk will do, nor fewer than run on our map, as they may be a rehearsal's.
+		return s.theirsWorks && s.followers(s.theirs) > max(1, s.followers(s.ours)) && s.runsOnTheirs(func(answer) bool { return true })
 	}
 	// A retirement costs no data, and can be undone.
 	return s.runsOnTheirs(func(a answer) bool { return a.fellow || s.theirsWorks })

@@ -202,6 +202,19 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.decide(n1, n2)
 			w.requireOn("first", n1, n2)
 		},
+		"two-rehearsed-disks-overrule-most-nodes": func(w *world, n1, n2, n3 *machine) {
+			n4, n5 := w.join(n1), w.join(n1)
+			w.settle()
+			copies := w.rehearse("")
+			copies[2].copied = false
+			added := w.recover(copies[2], "", copies[:2]...)
+			w.stop(append(added, copies...)...)
+			w.start(n1, n4, n5)
+			w.putIn(n3, copies[2])
+			w.putIn(n2, added[1])
+			w.decide(n1, n4, n5)
+			w.requireOn("first", n1, n4, n5)
+		},
 		"a rehearsal's disk that is a whole catalog": func(w *world, n1, n2, n3 *machine) {
 			copies := w.rehearse("")
 			copies[0].copied = false
