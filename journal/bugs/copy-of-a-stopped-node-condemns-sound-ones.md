@@ -16,7 +16,7 @@ since, and it remembers runs of their copies. On its word alone both set their d
   If it is accused as it starts, it takes no part: it may be an old directory on its old machine.
 - A disk in doubt often has just one witness, which may have restarted any number of times. So each disk notes which of its runs were proven and which began on copied files, and its packets name the latest that may have been among copies (`Identity.Strayed`).
   A copy of a volume looks like a reboot. That is passed over only while most of the peer's own peers believe it, which those whose copies ran with it do not.
-- The catalog's member on a disk in doubt also waits until the other members' nodes believe that disk.
+- The catalog's member on a disk in doubt also waits until the other members' nodes believe that disk, unless they are retired or dispute a map.
 
 **Tried.** To take every unproven start for a copy's left 2 of 30 seeds without an owner for good, after plain losses of power.
 

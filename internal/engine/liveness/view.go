@@ -82,8 +82,11 @@ func (t *Table) Mark(id cluster.NodeID) identity.Mark { return t.lookUp(id).witn
 // Answered reports whether a node has shown us, since we started, the mark that it remembers.
 func (t *Table) Answered(id cluster.NodeID) bool { return t.lookUp(id).answered }
 
-// Accepted reports whether a node has believed a packet of this run.
-func (t *Table) Accepted(id cluster.NodeID) bool { return t.lookUp(id).ack != 0 }
+// Accepted reports whether a node has believed a packet of this run, or is retired, and may not until the catalog works.
+func (t *Table) Accepted(id cluster.NodeID) bool {
+	p := t.lookUp(id)
+	return p.ack != 0 || p.retired
+}
 
 // Alone reports whether we watch some nodes and are in contact with none.
 func (t *Table) Alone() bool { return t.alone }
