@@ -156,8 +156,12 @@ func (m *move) tellDeparted() {
 		m.ownership.logTime()
 	case m.state.Applied.Index >= m.settledAt:
 		for _, id := range m.departed {
+			kind := wire.Removed
+			if id.Generation() < m.state.Replica.Generation() && m.env.Map.Formats.InUse >= cluster.AuditedFormat {
+				kind = wire.Supplanted
+			}
 			if id.Node() != m.state.Replica.Node() {
-				m.tell(id.Node(), wire.Message{Kind: wire.Removed, ID: uint64(id)})
+				m.tell(id.Node(), wire.Message{Kind: kind, ID: uint64(id)})
 			}
 		}
 		m.departed, m.unannounced = nil, false

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -536,5 +537,36 @@ func TestSnapshotOfAGenerationThatTheMapLacksReplacesNothing(t *testing.T) {
 		})
 		s.until("it is declined", func() bool { return declined })
 		s.replays(owner, wr)
+	})
+}
+
+// To a node whose map lacks it, a recovery may be a rehearsal's, and the node's replica the last true one.
+func TestOwnerOfAGenerationThatTheMapLacksDeletesNothing(t *testing.T) {
+	tell(t, 4, func(s script) {
+		survivor, first, away := s.cast()
+		away.stop(powerCut)
+		disk, layout := away.disk, away.layout
+		s.wipe(first)
+		s.wipe(away)
+		s.startAll()
+		s.recoverLost()
+		s.place(0, survivor.id, first.id, s.others()[0].id)
+		s.rest()
+
+		away.stop(powerCut)
+		deaf := *layout
+		deaf.Revision = math.MaxUint64
+		away.disk.gone, disk.gone = true, false
+		away.disk = disk
+		for away.layout != &deaf { // Most starts fetch the latest map.
+			away.stop(killed)
+			away.layout = &deaf
+			away.start()
+		}
+		s.runFor(5 * timeout.Longest)
+		s.NotNil(away.process.core.Replica(0))
+		away.stop(killed)
+		away.layout = s.layout()
+		away.start()
 	})
 }
