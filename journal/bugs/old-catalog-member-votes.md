@@ -15,6 +15,6 @@ And after any reboot the member started within a second, also if the one node wi
 A node that waits at a new address is not waited for, as it needs the catalog first.
 
 **Cost.** While one member's node is down, a reboot of another's stops the catalog, as it does the shards that they share. The same things end the wait.
-The marks are of the shards' log. So a roll-back of the last moment, which no mark shows, can still make a member forget an edit, and so can any roll-back if its node shares no shard with the other members'. That was read in the code, and not shown.
+The marks are of the shards' log. So they show no roll-back of the last moment, nor any of a node that shares no shard with the other members': see [catalog-forgets-an-edit](catalog-forgets-an-edit.md).
 
 **Test.** `TestCatalogMemberOnAnOldDiskWaitsAndIsReplaced` in `test`.

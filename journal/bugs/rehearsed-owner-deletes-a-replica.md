@@ -11,6 +11,8 @@ That generation may be a rehearsal's, and the replica the last true one.
 
 **Fix.** The owner of a later generation says `wire.Supplanted`, which a replica obeys only if its own map has superseded it. [Snapshots](rehearsed-owner-overwrites-sound-nodes.md) were already held to that.
 
+Snapshots have connections of their own, so one that is under way goes on when a dispute opens. That is left so: it holds only committed entries of a generation that the receiver's map has, and commits nothing.
+
 **Cost.** After a real recovery, an old replica stays until its node has the new map.
 
 **Test.** `TestOwnerOfAGenerationThatTheMapLacksDeletesNothing` in `internal/verify/sim`.

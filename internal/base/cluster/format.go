@@ -23,7 +23,8 @@ const (
 	//   - to a shard's summary, the lineage that it was restored or recovered from;
 	//   - to the map and to every packet, whether the cluster is retired;
 	//   - to a cursor from before the first event, the moment at which its history was empty;
-	//   - to every packet its format, and whether something tells against its sender's disk;
+	//   - to every packet its format, whether something tells against its sender's disk, where that may have run, and which recovery it is later than;
+	//   - to the word that a replica is removed, whether it comes from a later generation;
 	//   - to the answer to a replica in doubt, which replica gives it, who its group's members are, and whether its log was cut.
 	AuditedFormat Format = 4
 	// NewestFormat is the last that this program reads and writes.

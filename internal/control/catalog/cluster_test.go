@@ -41,10 +41,11 @@ type testNode struct {
 // testDisks knows the disks that it is told of. Each is a fellow, unless it is refuted.
 type testDisks struct {
 	own     cluster.DiskID
+	runs    []identity.Run
 	refuted sync.Map
 }
 
-func (d *testDisks) Own() *identity.Identity { return &identity.Identity{Disk: d.own} }
+func (d *testDisks) Own() *identity.Identity { return &identity.Identity{Disk: d.own, Runs: d.runs} }
 
 func (d *testDisks) Vet(_ context.Context, other *identity.Identity) (fellow, refuted bool, _ error) {
 	verdict, known := d.refuted.Load(other.Disk)

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -39,6 +40,9 @@ type Config struct {
 	// Credentials, if set, put mutual TLS on every connection, etcd's too.
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
+
+	// turnTime is set by tests.
+	turnTime time.Duration
 }
 
 // Founder is one of the nodes that start a cluster together.

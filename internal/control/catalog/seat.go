@@ -121,6 +121,7 @@ func (s *seat) run() {
 			select {
 			case <-untrusted:
 				untrusted = nil
+				s.standBack(ctx)
 				s.keepMending()
 			case <-newer:
 			case <-ctx.Done():

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // settled returns a cluster whose members have all stored some edits, and marked them.
@@ -132,6 +133,42 @@ func TestMemberWaitsUntilItsDiskIsTrusted(t *testing.T) {
 	}
 	close(trusted)
 	n.touch()
+}
+
+// The edit is on one member alone, and that one is the last to start.
+func TestMembersThatAreBehindDoNotElectEachOther(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	for _, n := range nodes {
+		n.voterID()
+	}
+	forgetful, away, holder := nodes[0], nodes[1], nodes[2]
+	away.stop()
+	forgetful.stop()
+	old := t.TempDir()
+	require.NoError(t, os.CopyFS(old, os.DirFS(forgetful.cfg.Dir)))
+	start(forgetful)
+	holder.touch()
+	edited := holder.State().Revision
+	forgetful.stop()
+	holder.stop()
+	require.NoError(t, os.RemoveAll(forgetful.cfg.Dir))
+	require.NoError(t, os.CopyFS(forgetful.cfg.Dir, os.DirFS(old)))
+
+	acquaint(nodes...)
+	early, late := make(chan struct{}), make(chan struct{})
+	for _, n := range nodes {
+		n.cfg.Disks.(*testDisks).runs, n.cfg.Trusted = make([]identity.Run, 1), early
+	}
+	holder.cfg.Trusted, away.cfg.turnTime = late, time.Hour
+	start(nodes...)
+	close(early)
+	for range 2 {
+		require.ErrorIs(t, away.Check(t.Context()), ErrDown)
+	}
+	close(late)
+	eventually(t, func(t *assert.CollectT) { require.NoError(t, away.Check(context.Background())) })
+	require.GreaterOrEqual(t, away.State().Revision, edited)
 }
 
 func TestSuspendAndResume(t *testing.T) {

@@ -1,0 +1,19 @@
+# catalog-forgets-an-edit
+
+**State.** Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
+
+**Found by** reading the code after [old-catalog-member-votes](old-catalog-member-votes.md), and then shown in one run of four.
+
+**How it showed.** n3 is away, and the cluster idle. n2's volume is snapshotted, a node is drained, and all lose power. n2 comes back on the snapshot.
+n2 and n3 elected one of themselves, and their map lacked the drain. n1 kept its own, and called the catalog down.
+
+**Cause.** Marks are of the shards' log, which an edit need not move. So nothing told against n2, whose member had forgotten the edit and voted for a shorter log.
+
+**Fix.** The node that has the edit shows a later map. A member whose start is unproven, and whose map is behind another member's, lets the others go first (`catalog/standback.go`).
+It starts once the catalog works without it, or at its turn, which is 5 s for each place in the list of seats. So the first majority includes the member that has the edit, and only that can win.
+
+**Cost.** If such a member is needed for a majority, the catalog returns up to 15 s later, or 25 s with five seats.
+
+**Left.** The turns go by time, as nothing tells a member that has forgotten from one that was only away. The edit can still be lost if its member wins no election within a turn, or its node is away and was done without.
+
+**Test.** `TestMembersThatAreBehindDoNotElectEachOther` in `internal/control/catalog`.
