@@ -85,4 +85,4 @@ Turns of 256 requests in place of 64 made no difference in the simulator's sweep
   Elections do not have that effect: through a kill at 80,000 writes a second the limit stayed above 1,200 calls a round, and no call waited.
 - **Forwarded calls need no credit.** They wait at the owner like any other, and are refused if its memory is full. A node's own port always keeps some room, so they can't shut its clients out.
 - **Replication is not cut short in a round.** The link's window bounds it at the sender.
-- **In the sockets, order is by turns**, of 64 requests a stream, and not by `seq`.
+- **In the sockets, order is by turns**, of 64 requests a stream, and not by `seq`. A stream that has waited for seconds [gets more](bugs/overload-leaves-requests-unanswered.md).

@@ -4,7 +4,7 @@ Short of room, [the sweep](load.md) missed a limit in a third of its runs. We th
 We could have clients keep less in flight, have nodes read in a better order, or send hub servers round a node that is behind. We built the first, and found that it cures
 one cause of five. Four small changes beside it let the same simulated machines carry 19% more. **At that higher load the sweep misses about as often as before:** 39 of 200 seeds, against 44.
 
-Since 1.0.0 the window is [each link's own](bugs/slow-node-fills-the-window.md). [A time-out](bugs/overload-leaves-requests-unanswered.md) was tried in place of the shorter turns, and undone.
+Since 1.0.0 the window is [each link's own](bugs/slow-node-fills-the-window.md). [A time-out](bugs/overload-leaves-requests-unanswered.md) was tried in place of the shorter turns, and undone. A stream whose turn is shortened now gets the rest out of turn.
 
 ## Five causes
 

@@ -36,13 +36,18 @@ const (
 	// PerByte is what each byte of such a request or its answer adds to its time: a link of 16 kbit/s needs no more.
 	PerByte = time.Second / 2000
 	// A stream that is left unread is told so after FirstNotice, well before its client takes the silence for
-	// the node's death. Each notice says that the next is NextNotice away, as there may be thousands to send.
+	// the node's death. Each notice says how far away the next is, as there may be thousands to send: see AfterNotice.
 	FirstNotice, NextNotice = 250 * time.Millisecond, time.Second
 	// LastWords is how long a stream that must end stays open, so that its client can read why.
 	LastWords = 500 * time.Millisecond
 	// Farewell is the most time over which a stopping node ends its streams. Another node can shake hands with thousands in it.
 	Farewell = 2 * time.Second
 )
+
+// AfterNotice returns the time to a stream's next notice, when it has had so many since its last turn. A notice costs about what
+// a reply does, so at a fixed pace a slow node with thousands of streams would send nothing else.
+// The Go library's throttle outlasts the longest gap. The fifth notice comes just after the 7 s at which it leaves a node that only talks.
+func AfterNotice(count int) time.Duration { return time.Duration(min(max(count-1, 1), 3)) * NextNotice }
 
 // Between nodes.
 const (

@@ -68,10 +68,11 @@ func (l *link) wantsTurn() bool {
 	return !l.closed && !l.failed.Load() && !l.resting.Load() && (l.unread || l.in.ready()) && !l.out.backedUp()
 }
 
-// receive takes a turn, and reads whenever it has no request in hand.
-func (l *link) receive(now time.Time) {
+// receive takes a turn, and reads whenever it has no request in hand. It returns how much of the turn it has used.
+func (l *link) receive(now time.Time) (used int) {
 	l.in.borrow(&l.poller.input)
 	turn := l.beginTurn(now)
+	size := turn.left
 	for reads := 0; turn.left > 0 && reads < turnReads && l.wantsTurn(); reads++ {
 		if !l.in.ready() {
 			l.fill(reads >= smallReads)
@@ -89,6 +90,7 @@ func (l *link) receive(now time.Time) {
 			l.poller.wake(l)
 		})
 	}
+	return size - turn.left
 }
 
 func (l *link) fill(bulk bool) {

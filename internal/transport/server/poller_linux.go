@@ -93,6 +93,8 @@ type poller struct {
 	links      []*link // by file descriptor
 	queue      []*link // with input, in the order of their turns
 	left       int     // how many at its front the last pass did not get to
+	owed       []*link // with input that need not wait for the queue's next lap
+	lead       int     // by how many requests the queue is ahead of those
 	gathering  []*link // with replies that wait for more
 	spare, due []*link
 }
@@ -130,7 +132,7 @@ func (p *poller) run() {
 		switch {
 		case more:
 			runtime.Gosched()
-		case owed > 0 || len(p.queue) > 0 || len(p.gathering) > 0:
+		case owed > 0 || p.hasInput() || len(p.gathering) > 0:
 			p.alarm.Reset(pollInterval + p.server.gather.polls() - time.Since(started))
 			p.passing.Unlock()
 			<-p.alarm.C
@@ -146,8 +148,10 @@ func (p *poller) receive() (more bool) {
 	events := p.epoll.poll()
 	p.note(events)
 	full := p.giveTurns()
-	return len(events) == maxEvents || len(p.queue) > 0 && !full
+	return len(events) == maxEvents || p.hasInput() && !full
 }
+
+func (p *poller) hasInput() bool { return len(p.queue)+len(p.owed) > 0 }
 
 // send is the second half. It returns the work that is still owed replies.
 func (p *poller) send(now time.Time) (owed int64) {
@@ -196,20 +200,25 @@ func (p *poller) enqueue(l *link) {
 }
 
 // giveTurns gives each link in the queue one turn, as far as the pass's time and the quota go. It reports whether the quota is full.
+// Links that are owed more get half of the reading, so they neither wait for a lap nor hold one up for long.
 func (p *poller) giveTurns() (full bool) {
 	now, done, queued := time.Now(), 0, len(p.queue)
-	for ends := now.Add(passTime); done < queued && now.Before(ends); now = time.Now() {
+	for ends := now.Add(passTime); (done < queued || len(p.owed) > 0) && now.Before(ends); now = time.Now() {
 		if full = p.quota.full(); full {
 			break
+		}
+		if len(p.owed) == 0 {
+			p.lead = 0
+		} else if p.lead > 0 || done == queued {
+			l := p.owed[0]
+			p.owed[0], p.owed = nil, p.owed[1:]
+			p.lead = max(p.lead-p.giveTurn(l, now), -turnFrames)
+			continue
 		}
 		if done+1 < queued {
 			p.queue[done+1].tls.prefetchRead()
 		}
-		l := p.queue[done]
-		l.queued = false
-		l.hold(false)
-		l.receive(now)
-		p.enqueue(l)
+		p.lead += p.giveTurn(p.queue[done], now)
 		done++
 	}
 	p.intake.flush(p.server.backend)
@@ -218,8 +227,23 @@ func (p *poller) giveTurns() (full bool) {
 		l.hold(!l.closed)
 	}
 	p.queue, p.left = slices.Delete(p.queue, 0, done), queued-done
-	p.quota.setBehind(p.left > 0)
+	p.quota.setBehind(p.left > 0 || len(p.owed) > 0)
 	return full
+}
+
+func (p *poller) giveTurn(l *link, now time.Time) (used int) {
+	l.queued = false
+	l.hold(false)
+	used = l.receive(now)
+	// If most links are owed more, the queue is the quicker way.
+	if l.owed > 0 && l.wantsTurn() && !l.crude && len(p.owed) < len(p.queue) {
+		l.hold(true)
+		l.queued, p.owed = true, append(p.owed, l)
+	} else {
+		l.owed = 0
+		p.enqueue(l)
+	}
+	return used
 }
 
 func (p *poller) welcome() {

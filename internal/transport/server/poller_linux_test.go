@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // A stream may join, and be told to hang up, within one pass of a poller that is short of CPU.
@@ -38,4 +41,55 @@ func (ps *pollers) quotas() (quotas []*quota) {
 		quotas = append(quotas, p.quota)
 	}
 	return quotas
+}
+
+// dry is a connection with nothing more to read.
+type dry struct{ net.Conn }
+
+func (dry) Read([]byte) (int, error) { return 0, errWouldBlock }
+
+// lapAfterALongWait returns the keys in the order of their reading. A stream that has had three notices is first
+// in the queue, and a thousand scanners follow with a write each.
+func lapAfterALongWait(t *testing.T, backlog int) (order []string) {
+	server := New(Config{Backend: &fakeBackend{submit: func(c *call.Call) { order = append(order, c.Request().Key()); apply(c) }}})
+	defer server.Shutdown(t.Context())
+	p := &poller{server: server, quota: &quota{all: &openWork{capacity: 1 << 20, quotas: 1}}}
+	join := func(key string, writes int) *link {
+		var sent []byte
+		for tag := range uint64(writes) {
+			sent = api.AppendFrame(sent, write(tag+1, key))
+		}
+		l := newLink(p, &pass{conn: dry{}}, new(socket), sent)
+		p.enqueue(l)
+		return l
+	}
+	join("hub", backlog).notices.Store(3)
+	for range 1000 {
+		join("scanner", 1)
+	}
+	for len(order) < backlog+1000 {
+		p.giveTurns()
+	}
+	return order
+}
+
+func TestAStreamThatHasWaitedLongIsReadWithinTheLap(t *testing.T) {
+	order := lapAfterALongWait(t, 4*turnFrames)
+	require.Equal(t, "scanner", order[len(order)-1], "the hub server's last write has waited for another lap")
+	ahead := 0
+	for _, key := range order {
+		if ahead++; key == "scanner" {
+			ahead -= 2
+		}
+		require.LessOrEqual(t, ahead, 2*turnFrames, "the scanners get half of the reading")
+	}
+}
+
+func TestAFloodIsOwedNoMoreThanItsWaitHasEarned(t *testing.T) {
+	order := lapAfterALongWait(t, 20*turnFrames)
+	lastScanner := len(order) - 1
+	for order[lastScanner] != "scanner" {
+		lastScanner--
+	}
+	require.InDelta(t, 4*turnFrames, lastScanner+1-1000, turnFrames)
 }

@@ -106,6 +106,21 @@ func TestLargeAnswersAreCountedAsTheyAreMade(t *testing.T) {
 	require.Less(t, st.server.buffered.Load(), int64(2*maxUnsent))
 }
 
+func TestNoticesGetRarerAsAStreamWaits(t *testing.T) {
+	st, began := newStream(strictServer(t), new(pass), nil, nobody{}), time.Now()
+	defer st.out.close()
+	st.watch(began)
+	st.hold(true)
+	defer st.hold(false)
+	var seconds []int
+	for waited := time.Duration(0); waited < 10*time.Second; waited += watchInterval {
+		if st.watch(began.Add(waited)); int(st.notices.Load()) > len(seconds) {
+			seconds = append(seconds, int(waited.Seconds()))
+		}
+	}
+	require.Equal(t, []int{0, 1, 2, 4, 7}, seconds, "a client leaves at the first notice after 7 s")
+}
+
 func TestTurnsShortenWhileTheyAreLongInComing(t *testing.T) {
 	st, now := newStream(strictServer(t), new(pass), nil, nobody{}), time.Now()
 	defer st.out.close()
@@ -122,5 +137,5 @@ func TestTurnsShortenWhileTheyAreLongInComing(t *testing.T) {
 	require.Equal(t, turnFrames/4, turnAfter(3*time.Second))
 	require.Equal(t, turnFrames, turnAfter(0))
 	st.notices.Store(100)
-	require.Equal(t, 1, turnAfter(0))
+	require.Equal(t, turnFrames>>maxHalvings, turnAfter(0))
 }

@@ -39,6 +39,7 @@ type stream struct {
 	failed   atomic.Bool  // it takes no more input
 	crude    bool         // its last turn met copies, on an overloaded node
 	notices  atomic.Int32 // that it waits, since its last turn
+	owed     int          // requests that it may yet submit in this lap
 	turns    atomic.Int64
 	received atomic.Int64 // bytes, ever, also those of a TLS record that is not yet whole
 	excess   int          // copies beyond fairCopies, since it was last read to its end

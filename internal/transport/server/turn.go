@@ -10,6 +10,8 @@ import (
 const (
 	// turnFrames is how many requests a stream may submit before the next has its turn.
 	turnFrames = 64
+	// maxHalvings leaves a turn long enough for all that a scanner can have sent.
+	maxHalvings = 3
 
 	// A crude client resends on a timer, so the longer its writes wait, the more copies it sends. An overloaded
 	// node reads no more of those while it has calls to answer, and hangs up once it has read maxExcess more than
@@ -34,13 +36,22 @@ func (st *stream) beginTurn(now time.Time) turn {
 	return turn{stream: st, now: now, left: st.shorten(st.turnSize()), overloaded: overloaded, cached: cachedReplies{stream: st, lastOnly: overloaded}}
 }
 
-// shorten halves a turn for each second that the stream has waited for it. With hundreds of full streams on a slow
-// node, each would otherwise hear no answer for so long that its client left, and sent all again on another connection.
+// shorten halves a turn for each notice after the first. With hundreds of full streams on a slow node, each
+// would otherwise hear no answer for so long that its client left, and sent all again on another connection.
+//
+// But the longer a lap takes, the fewer a request can afford. So each halving doubles what the stream
+// is owed before it must go to the back again, and a poller lets it have that in turns between the others'.
 func (st *stream) shorten(frames int) int {
-	if st.notices.Load() == 0 {
-		return frames
+	halvings := 0
+	if st.notices.Load() > 0 {
+		halvings = min(int(st.notices.Swap(0))-1, maxHalvings)
 	}
-	return max(frames>>(st.notices.Swap(0)-1), 1)
+	if st.owed <= 0 {
+		st.owed = frames << halvings
+	}
+	frames = max(frames>>halvings, 1)
+	st.owed -= frames
+	return frames
 }
 
 // awaitsAnswers reports whether the stream is to be left unread until its open calls are answered.

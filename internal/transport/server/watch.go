@@ -74,11 +74,11 @@ func (st *stream) watch(now time.Time) {
 		st.carrier.hangUp()
 	case now.After(seen.noticeAt):
 		// The client's pings lie unread behind its requests, and resends would too.
-		seen.noticeAt = now.Add(timeout.NextNotice)
+		next := timeout.AfterNotice(int(st.notices.Add(1)))
+		seen.noticeAt = now.Add(next)
 		notice := st.server.stamp(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response())
-		notice.RetryAfterMicros = uint32(timeout.NextNotice.Microseconds())
+		notice.RetryAfterMicros = uint32(next.Microseconds())
 		st.send(notice)
-		st.notices.Add(1)
 	case received >= seen.received+leastGrowth:
 		// The client's pings lie behind a large request, and it would take the node for dead.
 		seen.received = received

@@ -254,7 +254,7 @@ func (n *chargedNode) describe() string {
 		return "down"
 	}
 	unread := 0
-	for _, c := range n.port.readable {
+	for _, c := range n.port.waiting() {
 		unread += len(c.unread)
 	}
 	s, longest := n.core.Stats(), n.longestRound

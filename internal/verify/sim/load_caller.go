@@ -28,14 +28,17 @@ type caller struct {
 	bad     bool
 	// handshake is what its connection costs a node.
 	handshake time.Duration
+	// weight is how many real requests each of its own stands for. Scanners are thinned in number, and keep as many in flight.
+	weight int
 	// alarm is when its timer fires.
 	alarm time.Duration
 }
 
 func (r *loadRun) newCaller(config session.Config, bad bool) *caller {
-	c := &caller{run: r, bad: bad, handshake: r.costs[costHandshake], alarm: never}
+	c := &caller{run: r, bad: bad, handshake: r.costs[costHandshake], weight: 1, alarm: never}
 	if config.Direct {
 		c.handshake /= time.Duration(r.scenario.hardware.weight) // Hub servers are not thinned.
+		c.weight = r.scenario.hardware.weight
 	}
 	config.MaxQueued, config.Rand = math.MaxInt32, r.dice.Rand
 	for _, m := range r.machines {

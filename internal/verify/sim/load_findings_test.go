@@ -36,6 +36,12 @@ var (
 		h.name, h.hubsEach = "crowded", 300
 		return h
 	}()
+	// throngedNode has so many that the least which each may send is more than that.
+	throngedNode = func() hardware {
+		h := thinNode
+		h.name, h.hubsEach = "thronged", 900
+		return h
+	}()
 	// ninthNode is one of nine that share 2,000 shards, on one core.
 	ninthNode = hardware{
 		name: "ninth", cores: 1, peers: 1, weight: 1,
@@ -73,6 +79,7 @@ func auditFindings() []finding {
 		{"21", on(thinNode, 3, 0.1, 0, slowMajority(2, second, " and a pause", (*loadRun).freeze))},
 		{"drill", on(eighthNode, 3, 0.3, 0, rollingRestart)},
 		{"23", on(ninthNode, 9, 0.2, 0, outage(15*second))},
+		{"8, 10", on(throngedNode, 3, 3, 5*second, noTrigger)},
 	}
 }
 

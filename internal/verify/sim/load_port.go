@@ -14,6 +14,7 @@ import (
 // These are as in package server.
 const (
 	turnFrames            = 64
+	maxHalvings           = 3
 	passTime              = 5 * time.Millisecond
 	watchInterval         = 100 * time.Millisecond
 	fairCopies, maxExcess = 16, 512
@@ -29,7 +30,9 @@ const copyShare = 64
 type port struct {
 	node *chargedNode
 	// readable has the connections with unread requests, in the order of their turns.
-	readable []*conn
+	// Those that are owed more in this lap wait apart, and get half of the reading. lead is how far the others are ahead.
+	readable, owed []*conn
+	lead           int
 	// answered has the replies of the present round, and unsent those that wait for the port's thread.
 	answered, unsent []reply
 	// open counts the calls that the core has not answered. None is read once there are most.
@@ -49,8 +52,8 @@ type conn struct {
 	// unread is the node's socket. Unless it is read, the client is told so at noticeAt.
 	unread   []frame
 	noticeAt time.Duration
-	// notices counts those since its last turn.
-	notices int
+	// notices counts those since its last turn, and owed the requests that it may yet submit in this lap.
+	notices, owed int
 	// open has the tags that the node has read and not answered.
 	open []uint64
 	// copies has an item for each open write, with the copies that have come since.
@@ -87,15 +90,18 @@ func (p *port) start(n *chargedNode) {
 	p.watch()
 }
 
+func (p *port) waiting() []*conn { return slices.Concat(p.readable, p.owed) }
+
 // watch tells clients that they are held back, as their pings lie unread.
 func (p *port) watch() {
 	n := p.node
-	for _, c := range p.readable {
+	for _, c := range p.waiting() {
 		if n.cpu.speed > 0 && n.world.now >= c.noticeAt && len(c.unread) > 0 {
-			c.noticeAt = n.world.now + timeout.NextNotice
 			c.notices++
+			next := timeout.AfterNotice(c.notices)
+			c.noticeAt = n.world.now + next
 			notice := api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response()
-			notice.RetryAfterMicros = uint32(timeout.NextNotice.Microseconds())
+			notice.RetryAfterMicros = uint32(next.Microseconds())
 			p.unsent = append(p.unsent, reply{c, notice})
 		}
 	}
@@ -190,18 +196,22 @@ func (p *port) work() {
 	}
 	var work time.Duration
 	turns := len(p.readable)
-	for ; turns > 0 && work < passTime && p.open < min(p.most, p.room*3/4+1); turns-- {
-		c := p.readable[0]
-		p.readable = p.readable[1:]
-		if !c.crude || len(c.open) == 0 {
-			requests, copies := p.turn(c)
-			work += p.cost(requests, min(requests+copies, 1)) + n.costs.of(costRequest, uint64(copies))/copyShare
+	for turns+len(p.owed) > 0 && work < passTime && p.open < min(p.most, p.room*3/4+1) {
+		var requests, copies int
+		if len(p.owed) == 0 {
+			p.lead = 0
 		}
-		if len(c.unread) > 0 {
-			p.readable = append(p.readable, c)
+		if len(p.owed) > 0 && (p.lead > 0 || turns == 0) {
+			requests, copies = p.giveTurn(&p.owed)
+			p.lead = max(p.lead-requests, -turnFrames/n.run.scenario.hardware.weight)
+		} else {
+			requests, copies = p.giveTurn(&p.readable)
+			p.lead += requests
+			turns--
 		}
+		work += p.cost(requests, min(requests+copies, 1)) + n.costs.of(costRequest, uint64(copies))/copyShare
 	}
-	p.behind = turns > 0
+	p.behind = turns+len(p.owed) > 0
 	replies := p.unsent
 	if p.unsent = nil; len(replies) == 0 && work == 0 {
 		return
@@ -229,11 +239,33 @@ func (p *port) cost(frames, conns int) time.Duration {
 	return p.node.costs.of(costRequest, uint64(frames+2*conns)) / 6
 }
 
+// giveTurn is for the first connection of a queue.
+func (p *port) giveTurn(queue *[]*conn) (requests, copies int) {
+	c := (*queue)[0]
+	*queue = (*queue)[1:]
+	if !c.crude || len(c.open) == 0 {
+		requests, copies = p.turn(c)
+	}
+	switch {
+	case len(c.unread) == 0:
+		c.owed = 0
+	case c.owed > 0 && !c.crude && len(p.owed) < len(p.readable):
+		p.owed = append(p.owed, c)
+	default:
+		c.owed, p.readable = 0, append(p.readable, c)
+	}
+	return requests, copies
+}
+
 // turn returns how many of a connection's requests it has read, and how many copies among them.
 func (p *port) turn(c *conn) (requests, copies int) {
 	weight := p.node.run.scenario.hardware.weight
-	size := max(turnFrames/weight>>max(c.notices-1, 0), 1)
-	c.notices = 0
+	frames, halvings := turnFrames/c.caller.weight, min(max(c.notices-1, 0), maxHalvings)
+	if c.owed <= 0 {
+		c.owed = frames << halvings
+	}
+	size := max(frames>>halvings, 1)
+	c.notices, c.owed = 0, c.owed-size
 	for ; len(c.unread) > 0 && requests < size && copies < readFrames/weight; c.unread = c.unread[1:] {
 		f := c.unread[0]
 		switch others, open := c.copies[f.write]; {

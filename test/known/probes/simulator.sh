@@ -1,13 +1,15 @@
 # For bugs that the simulator shows under load, in virtual time and with its limits unchanged. Source it after lib.sh.
 go test -c -o "$T/sim.test" ./internal/verify/sim || cannot "the simulator does not build"
 MISSED=
+# A script may set this to the name of the only limit that it is about.
+LIMIT=
 
 # play NAME FLAGS... runs a test of the simulator, and notes the name if a limit is missed.
 play() {
   local name=$1; shift
   (cd internal/verify/sim && GOMAXPROCS=2 "$T/sim.test" "$@") >"$T/sim.out" 2>&1 && return
   grep MISSED "$T/sim.out" | sed "s/^[[:space:]]*/$name: /" | grep . || cannot "$name failed in another way: $(tail -3 "$T/sim.out")"
-  MISSED+=" $name,"
+  ! grep -q "MISSED $LIMIT" "$T/sim.out" || MISSED+=" $name,"
 }
 seeds() { local seed; for seed; do play "seed $seed" -test.run 'TestSweep$' -seed "$seed"; done; }
 scenarios() { play "$1" -test.run 'TestFindings$' -findings -only "$1"; }
