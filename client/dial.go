@@ -39,9 +39,9 @@ func (d *driver) Dial(dial *session.Dial) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	d.goroutines.Go(func() {
 		c, err := d.dialer.connect(ctx, dial, func() {
-			d.lock()
+			now := d.lock()
 			defer d.unlock()
-			d.session.Accepted(dial)
+			d.session.Accepted(now, dial)
 		})
 		cancel()
 		if err != nil {

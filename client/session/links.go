@@ -26,6 +26,7 @@ type Link struct {
 type Dial struct {
 	Addr string
 	// Patient means that other dials have failed, so a node that is starting should keep this one until it serves.
+	// The host reads it after Accepted.
 	Patient bool
 	// Cluster is set by the host before Dialled, to the id that the node gave. Nodes of version 1.0 give none.
 	Cluster string
@@ -50,6 +51,8 @@ type links struct {
 	// home takes whatever does not go straight to an owner. It is chosen again after any trouble.
 	home   *Link
 	search search
+	// culled is set from keepOnly until an answer. A node that is quick to accept, and never serves, must not cancel every dial to a slower one.
+	culled bool
 	// ownersAt is when it may dial owners again.
 	ownersAt time.Duration
 	// gathering is set if any connection may have requests that wait for company.
@@ -57,7 +60,13 @@ type links struct {
 }
 
 // Accepted says that d's machine has taken the connection, and the handshakes have begun.
-func (s *Session) Accepted(d *Dial) { d.accepted = true }
+func (s *Session) Accepted(now time.Duration, d *Dial) {
+	s.begin(now)
+	d.accepted = true
+	if s.links.endsSilence(d) {
+		s.wakeAt(s.links.keepOnly(d, s.now))
+	}
+}
 
 // Dialled takes the stream that d has opened, whose last handshake took roundTrip.
 // It returns nil, and closes the stream, if that is no longer wanted.
@@ -190,8 +199,11 @@ func (ls *links) endDial(d *Dial) bool {
 
 func (ls *links) cancelDials() {
 	for len(ls.pending) > 0 {
-		d := ls.pending[0]
-		ls.endDial(d)
-		d.cancel()
+		ls.cancelDial(ls.pending[0])
 	}
+}
+
+func (ls *links) cancelDial(d *Dial) {
+	ls.endDial(d)
+	d.cancel()
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -82,12 +83,16 @@ func (ls *links) nextDialAt() time.Duration {
 			shaking = oneMore(shaking)
 		}
 	}
+	failures := max(s.dials+1, eagerDials) - eagerDials
 	// If nodes talk and none serves, the cluster is probably starting, and all
 	// clients' handshakes together would keep it from ever getting done.
 	if len(ls.open) > 0 || shaking > 0 {
 		limit = longBackoff
+		if ls.culled {
+			failures = maxDoublings
+		}
 	}
-	wait := s.jitter.of(backoff(max(s.dials+1, eagerDials)-eagerDials, limit))
+	wait := s.jitter.of(backoff(failures, limit))
 	// A dead machine never answers, and a paused node accepts connections and says nothing, so dials overlap.
 	if s.latest != nil && s.latest.dialling {
 		wait = max(wait, firstBackoff)
@@ -97,6 +102,29 @@ func (ls *links) nextDialAt() time.Duration {
 		wait = max(wait, s.jitter.of(backoff(2*shaking+1, longBackoff)))
 	}
 	return s.dialledAt + wait
+}
+
+// endsSilence reports whether d is the first of a search's dials to be accepted, after an outage in which none was refused.
+func (ls *links) endsSilence(d *Dial) bool {
+	unanswered := 0
+	for _, other := range ls.pending {
+		if other == d || !other.accepted {
+			unanswered++
+		}
+	}
+	return len(ls.open) == 0 && !ls.culled && unanswered >= eagerDials && slices.Contains(ls.pending, d)
+}
+
+// keepOnly calls off the other dials, and returns when the next may be made. Those to machines without power don't fail, but pile up.
+// When it is back they would all be accepted within a second, and each would cost a node a handshake while it starts.
+func (ls *links) keepOnly(d *Dial, now time.Duration) (again time.Duration) {
+	for _, other := range slices.Clone(ls.pending) {
+		if !other.accepted {
+			ls.cancelDial(other)
+		}
+	}
+	d.Patient, ls.culled, ls.search.dialledAt = true, true, now
+	return ls.nextDialAt()
 }
 
 // dialOwner only saves a forward, so nothing waits for it. A client has no more such dials than connections:
@@ -149,6 +177,7 @@ func (ls *links) failed(n *node, now time.Duration) {
 func (ls *links) served(link *Link, now time.Duration) {
 	link.provenTo = now + proofLasts
 	link.node.failures, link.node.troubledTo, link.probe.silences, ls.search.dials = 0, 0, 0, 0
+	ls.culled = false
 }
 
 // choose returns, of the nodes that fit, one in the zone whose trouble is longest ago, since the nodes of a

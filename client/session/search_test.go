@@ -122,3 +122,39 @@ func TestAHubServerForwardsThroughANodeThatHasJustAnswered(t *testing.T) {
 	link, _ := ls.forwarder(nodes, nil, found)
 	require.Same(t, nodes[4].link, link)
 }
+
+// hubAmidSilence returns a hub server whose three dials have had no answer for seconds.
+func hubAmidSilence(t *testing.T) (s *Session, host *void, now time.Duration) {
+	s, host = hubInAnOutage(t)
+	for now = time.Second; len(s.links.pending) < eagerDials; now += firstBackoff {
+		s.Tick(now)
+	}
+	return s, host, now + 3*time.Second
+}
+
+func TestDialsThatPiledUpInASilentOutageCostOneHandshake(t *testing.T) {
+	s, _, now := hubAmidSilence(t)
+	first, second := s.links.pending[0], s.links.pending[1]
+	s.Accepted(now, first)
+	require.Equal(t, []*Dial{first}, s.links.pending)
+	require.True(t, first.Patient, "the other nodes are starting too")
+
+	s.Accepted(now, second) // It was too late to call off.
+	s.Tick(now + 2*time.Second)
+	require.Equal(t, []*Dial{first}, s.links.pending)
+
+	require.LessOrEqual(t, s.alarm, now+5*longBackoff/4, "that node may be paused")
+	s.Tick(now + 5*longBackoff/4)
+	require.Len(t, s.links.pending, 2)
+}
+
+func TestANodeThatAcceptsAndNeverServesCallsOffOtherDialsOnlyOnce(t *testing.T) {
+	s, host, now := hubAmidSilence(t)
+	s.Accepted(now, host.dial)
+	s.DialFailed(now, host.dial, io.EOF)
+	for ; len(s.links.pending) < eagerDials; now += firstBackoff {
+		s.Tick(now)
+	}
+	s.Accepted(now, host.dial)
+	require.Len(t, s.links.pending, eagerDials)
+}

@@ -1,6 +1,6 @@
 # starved-nodes-start-slowly
 
-**State.** Open, as part of [the slow recovery from an outage](outage-recovery-too-slow.md). We saw a slow start, and no start that did not end.
+**State.** Open, as part of [what starved nodes miss](overload-loses-goodput.md). We saw a slow start, and no start that did not end.
 
 **Found by** [an audit on a starved machine](../runs/audits.md#findings), before 1.0.0: a node was not ready 90 s after all had been killed.
 
@@ -16,4 +16,4 @@ Pauses of over 2 s also made each node [lose the time](../wrong-clocks.md), for 
 
 **Fix.** None. We did not profile it.
 
-**Test.** `test/known/outage-recovery-too-slow` has a recovery that is short of processors, and is expected to fail.
+**Test.** `test/known/overload-loses-goodput` has a recovery that is short of processors, and is expected to fail.

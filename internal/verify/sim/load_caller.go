@@ -128,7 +128,7 @@ func (d *dialling) connect() {
 	case n.ended:
 		d.fail()
 	default:
-		d.session.Accepted(d.dial)
+		d.session.Accepted(r.now, d.dial)
 		d.allowTime()
 		opened, began := &conn{caller: d.caller, node: n, dialling: d, copies: make(map[*write][]frame)}, r.now
 		n.port.accept(opened, func() { d.upgrade(opened, began, r.now+startWait) })

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"text/tabwriter"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -160,6 +161,20 @@ func TestAShareOfTheSweep(t *testing.T) {
 		// Nor if a fault left less of it, which would lift the promises that need room.
 		if o.load < 1 && (o.trigger.promise != 0 || o.trigger.outlier) {
 			assert.True(t, o.figures.Room, "%v", o)
+		}
+	}
+}
+
+// TestHardScenariosKeepTheLimitsThatAlwaysHold has those that once left a request unanswered, passed their
+// memory or were slow after an outage. Most have no room, and still miss other limits.
+func TestHardScenariosKeepTheLimitsThatAlwaysHold(t *testing.T) {
+	defer debug.SetGCPercent(collectOften())
+	crowded := Scenario{seed: 1, hardware: crowdedNode, nodes: 3, skew: asMeasured, load: 3, surge: 10 * time.Second, trigger: noTrigger}
+	scenarios := []Scenario{LoadScenario(1510), LoadScenario(1359), LoadScenario(873), crowded, LoadScenario(762)}
+	for _, o := range playAll(scenarios[:min(len(scenarios), mendedShare)]) {
+		assert.Nil(t, o.failure, "%v", o)
+		for _, miss := range o.figures.Misses {
+			assert.NotContains(t, []Limit{Answered, Memory, Attempts, Promised}, miss.Limit, "%v", o)
 		}
 	}
 }

@@ -11,4 +11,6 @@ var (
 	timings = effort.Of[uint64](3, 24)
 	// sweepShare bounds the scenarios under load.
 	sweepShare = effort.Of(3, 100)
+	// mendedShare does so for those that once missed a limit.
+	mendedShare = effort.Of(1, 100)
 )

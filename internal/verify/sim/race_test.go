@@ -7,4 +7,5 @@ const (
 	defaultSeeds uint64 = 30
 	timings      uint64 = 2
 	sweepShare          = 1
+	mendedShare         = 1
 )
