@@ -14,4 +14,8 @@ The busiest node is the first to fill its links, and can't tell that from bad li
 **Fix.** Late links now lengthen the lease, and no node is left behind while most are late. In four runs with links that carry 70%, that took the changes of owner from 187 to 49.
 A window for replies was not tried.
 
+**What else was tried.** Only the case in which all links share one queue, and carry 15% of the load, still changes owners. Nearly all its leases lapse at their bound of 4 s, while packets still arrive: the queue is longer than that.
+Counting the peers' late links too changed nothing, and nor did windows that start at 64 KiB and grow only as they are used. A lease of 12 s on late links passes the test.
+It was not kept: a paused node would hold its shards for over 10 s, and these writes wait for the links, whoever owns their shards.
+
 **Test.** `test/known/full-links-cost-leases`, which is expected to fail.

@@ -34,6 +34,9 @@ several such turns. Those calls are all answered `UNKNOWN` in time. Syncs that o
 A stalled disk is still left after up to 4 s if half its peers are slow or away. Its followers go on committing meanwhile, but with syncs of 0.45 s on one of them, writes waited 2.4 to 5.7 s.
 We tried four of the peers' syncs in place of eight, and then a cap of 1.75 s beside syncs of up to 0.5 s. Both made owners change when all disks turned slow at once, as one disk's first long sync looks the same.
 
+Beside syncs of 1.5 s a stall costs 12.0 s. Leaving the stalled disk after 2 s made that 12.2 s, so the wait is not in noticing it.
+The slow node also ends its own verdict then, as the stalled one is slower still. Keeping it spared 32 of 113 changes of owner, and no time.
+
 **Cost.** Where requests wait a second, each sync is 20 ms later. A vote is a few bytes longer, and is asked for twice. Until `finalize`, a candidate waits for its own disk first, as in 1.0.0.
 
 **Test.** `TestFailoverAmongBusySlowDisksKeepsTheTenSeconds` and `TestAVoteForALongerLogElectsNobody` in the simulator.
