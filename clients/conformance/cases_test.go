@@ -93,11 +93,6 @@ var ruleCases = []testCase{
 // nodesOf has the cases that need more than three nodes.
 var nodesOf = map[string]int{"outbox-dead-shard": 5, "dead-shard-holds-no-call": 5}
 
-// expectedFailures has the cases that one of our libraries is known to fail, and why.
-var expectedFailures = map[string]string{
-	"go/time-steps-back": "the shard of a write from the future takes no other until its time",
-}
-
 func runCases(t *testing.T, language, driver string) {
 	for i, c := range slices.Concat(cases, ruleCases) {
 		t.Run(c.name, func(t *testing.T) {
@@ -105,11 +100,6 @@ func runCases(t *testing.T, language, driver string) {
 				effort.SkipUnlessThorough(t)
 			}
 			t.Parallel()
-			if why, expected := expectedFailures[language+"/"+c.name]; expected {
-				_, err := runApart(c.name, driver)
-				t.Logf("expected to fail, as %s. Failed: %v", why, err != nil)
-				return
-			}
 			r := newRig(t, driver, c.window, nodesOf[c.name])
 			r.language = language
 			c.run(t, r)

@@ -115,13 +115,22 @@ func (r *rig) stepBackAtNextWrite() {
 	r.network.trap(leaving, func() { r.network.ahead.Store(0) })
 }
 
+// timeStepsBack leaves a write unknown, with an id that may still apply in an hour. A later one to its key may go only once it is shut out.
 func timeStepsBack(t *testing.T, r *rig) {
 	r.stepBackAtNextWrite()
 	d, other := r.start(object{"timeout_ms": 15_000}), keyBeside(parcel)
-	require.Equal(t, "UNKNOWN", d.write(parcel, collect("from the future")...).Outcome)
+	future := d.write(parcel, collect("from the future")...)
+	require.Equal(t, "UNKNOWN", future.Outcome)
 	requireApplied(t, d.write(other, collect("elsewhere")...), collected(1)...)
-	requireApplied(t, d.write(parcel, collect("after it")...), collected(1)...)
-	r.requireStored(parcel, "after it")
+	for range 2 {
+		if later := d.write(parcel, collect("after it")...); later.Cause != "NOT_SENT" {
+			requireApplied(t, later, collected(1)...)
+			require.Equal(t, "NOT_APPLIED", d.do("outcome", object{"id": future.ID}).Outcome, "a retry could apply it after the later write")
+			return
+		}
+	}
+	requireApplied(t, d.write(other, collect("again")...), collected(2)...)
+	r.requireStored(parcel)
 }
 
 // outboxTimeStepsBack leaves a queued write with an id that may still apply in an hour. Only its own shard waits for that.

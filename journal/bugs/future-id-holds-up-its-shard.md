@@ -4,7 +4,7 @@
 
 **Found by** the fix of [a start on slow clocks](cold-start-on-slow-clocks.md), of which this is what is left.
 
-**How it showed.** Cluster time steps back after a write has got its id. An outbox sends nothing more to that shard until the id's time has come. The Go library refuses its later writes to the shard with `ErrClockAhead`. Other shards and other clients go on.
+**How it showed.** Cluster time steps back after a write has got its id. An outbox sends nothing more to that shard until the id's time has come. The Go library refuses its later writes to the shard with `ErrClockAhead`, and the other three those to the key. Other shards and other clients go on.
 
 **Cause.** A copy of the write may still be on its way, or saved, and applies if it comes at its time. Only a cancel could shut it out, and an owner refuses that too.
 
@@ -22,9 +22,15 @@ That holds wherever the refusal is kept: in a completion record, a bounded list 
 
 A completion record would also be a weapon. It supersedes all of its identity's ids until its time. It stays in the owner's memory for as long, and after a change of owner it sends every client's first attempt to the disk (`once.Recent`).
 
-A client can't do it alone either. An outbox that took a new id would double the write if the old copy came. The Java, Python and TypeScript libraries do let a *direct* write go past a future id, which risks only their order.
-We did not give up that promise in Go, where the later write fails at once, and its program can choose to make a new `Client`.
+A client can't do it alone either, whatever it asks or keeps:
+
+1. An owner judges a copy only by the shard's times and the records of the copy's own identity (`once.Judge`). So only a record of that identity, with the same or a higher `seq`, can shut it out before it expires.
+2. No such record can be made until the id's time, as a write or a cancel with such a `seq` gets `CLOCK_AHEAD`. So whatever the client does meanwhile, a copy that arrives at that time applies.
+3. The client can't know that no copy is left. A file shows only that the id was saved, an answer speaks of one copy, and a proxy or a backup of the file may hold another.
+
+So a new id for the write may double it, a later write to its key may overtake it, and to report it as not applied may be false. Three libraries [did let a write go past](write-passes-a-future-id.md), and no longer do.
+A direct write fails at once, and its program can choose to make a new client.
 
 What could work is a new protocol, in which each attempt is good only for one term of its shard, so that a cancel needs no record. That has not been tried.
 
-**Test.** `go/time-steps-back` in `clients/conformance`, which is expected to fail. `outbox-time-steps-back` shows that only the one shard waits.
+**Test.** `test/known/future-id-holds-up-its-shard`, which is expected to fail. The conformance cases `time-steps-back` and `outbox-time-steps-back` show that all four libraries keep the order, and that other shards go on.

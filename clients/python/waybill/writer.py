@@ -72,15 +72,15 @@ class Writer:
 
     def _shut_out_doubts(self, place: Place, deadline: float) -> None:
         """A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel."""
-        for id, overtaken in list(self._doubts.items()):
+        for id in list(self._doubts):
             in_the_way = id.key == place.about and id.client != self._identity or len(self._doubts) >= _MAX_DOUBTS
-            if not in_the_way or overtaken and self._transport.clock.far_ahead(id.seq):
+            if not in_the_way:
                 continue
             try:
                 settle.cancel(self._transport, id, self._patience(place, id, deadline))
                 del self._doubts[id]
             except Unavailable as error:
-                if error.cause not in ("CLOCK_AHEAD", "FORBIDDEN"):
+                if error.cause != "FORBIDDEN":
                     raise
                 self._doubts[id] = True
             self._transport.refresh_clock(Patience(deadline))

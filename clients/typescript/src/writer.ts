@@ -96,14 +96,14 @@ export class Writer {
     for (const [name, doubt] of [...this.#doubts]) {
       const { id } = doubt;
       const inTheWay = (id.key === key && id.client !== this.#identity) || this.#doubts.size >= maxDoubts;
-      if (!inTheWay || (doubt.overtaken && this.#transport.clock.farAhead(BigInt(id.seq)))) {
+      if (!inTheWay) {
         continue;
       }
       try {
         await settle.cancel(this.#transport, id, this.#patience(id, place));
         this.#doubts.delete(name);
       } catch (error) {
-        if (!(error instanceof Unavailable && ["CLOCK_AHEAD", "FORBIDDEN"].includes(error.cause))) {
+        if (!(error instanceof Unavailable && error.cause === "FORBIDDEN")) {
           throw error;
         }
         doubt.overtaken = true;

@@ -88,14 +88,14 @@ final class Writer {
     private void shutOutDoubts(Place place, long deadline) throws WaybillException {
         for (WriteId id : doubts.keySet()) {
             boolean inTheWay = id.key.equals(place.about) && !id.client.equals(identity) || doubts.size() >= MAX_DOUBTS;
-            if (!inTheWay || doubts.get(id) && transport.clock.farAhead(id.seq)) {
+            if (!inTheWay) {
                 continue;
             }
             try {
                 Settle.cancel(transport, id, patience(place, id, deadline));
                 doubts.remove(id);
             } catch (Unavailable e) {
-                if (!e.code.equals("CLOCK_AHEAD") && !e.code.equals("FORBIDDEN")) {
+                if (!e.code.equals("FORBIDDEN")) {
                     throw e;
                 }
                 doubts.put(id, true);
