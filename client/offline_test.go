@@ -33,11 +33,11 @@ func TestAClientStartsOffline(t *testing.T) {
 	})
 }
 
-func TestAWriteAfterANapWaitsForNoSampleOfTheTime(t *testing.T) {
+func TestAWriteAfterAMinuteWaitsForNoSampleOfTheTime(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Config{})
 		f.with(func() {
-			f.slept += 20 * time.Minute
+			f.slept += time.Minute
 			f.answer = func(_ *fakeNode, r *api.Request) *api.Response {
 				if r.GetMap() != nil {
 					return refusal(api.Cause_OVERLOADED)

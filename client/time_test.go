@@ -62,3 +62,17 @@ func TestDeviceClockRuns(t *testing.T) {
 	time.Sleep(time.Millisecond)
 	require.GreaterOrEqual(t, deviceClock()-before, time.Millisecond/2)
 }
+
+// The device sleeps through an outage of all nodes. They start on slow clocks, so cluster time resumes from where it stopped.
+func TestNoIDIsInTheFutureAfterTimeHasStoodStill(t *testing.T) {
+	for _, outage := range []time.Duration{time.Minute, 64 * time.Second, 75 * time.Second, 20 * time.Minute} {
+		inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+			c := f.dial(config)
+			f.with(func() { f.slept, f.stepBack = f.slept+outage, outage })
+			a, b := issue(t.Context(), c, key, "a"), issue(t.Context(), c, key, "b")
+			a.applied(t)
+			require.Less(t, b.applied(t).took, 10*time.Second)
+			require.Equal(t, []string{"a", "b"}, f.history(key))
+		})
+	}
+}

@@ -9,7 +9,7 @@ These were weighed by argument. No number decided them.
 | `Dial` blocks while offline | `New` returns at once. `Dial` stays, for tools that want to hear of a bad address or token. |
 | `Retry` and `History` only block | `RetryAsync`, `HistoryAsync` |
 | `Retry` reports `EXPIRED`, where `Write` looks the outcome up | Both look it up. `Config.ReportExpired` is for the load generator and the command line, which want to see the window. |
-| A sample of the time went stale after a minute, and held up the next write | It is stale when its error could pass the grace: after half an hour, by default. |
+| A sample of the time went stale after a minute, and held up the next write | It is stale when its error could pass the grace: after half an hour, by default. [Since then](bugs/future-id-holds-up-its-shard.md) it is 65 s, which only a client that sleeps reaches. |
 
 After a longer sleep a write still waits for one round trip. We could stamp it from the old sample, but it might then get less than its whole window, which is a promise.
 

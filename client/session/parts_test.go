@@ -52,10 +52,10 @@ func TestASampleAgesFromItsRequest(t *testing.T) {
 	s.sample(epoch, time.Second, time.Hour)
 	require.False(t, s.fresh(time.Hour))
 	s.sample(epoch, time.Hour, time.Hour)
-	require.True(t, s.fresh(time.Hour+30*time.Minute))
-	require.False(t, s.fresh(time.Hour+35*time.Minute))
+	require.True(t, s.fresh(time.Hour+time.Minute))
+	require.False(t, s.fresh(time.Hour+70*time.Second))
 	s.window = time.Minute
-	require.False(t, s.fresh(time.Hour+3*time.Minute), "a short window has a short grace")
+	require.False(t, s.fresh(time.Hour+time.Minute), "a short window has a short grace")
 }
 
 func twoNodes() (clusterMap, *api.ShardMap) {

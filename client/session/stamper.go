@@ -78,12 +78,15 @@ func (s *stamper) farAhead(seq uint64, now time.Duration) bool {
 	return seq > s.estimate(now)+uint64((s.grace()+longestWait).Microseconds())
 }
 
-// fresh reports whether a seq would be behind by less than the grace, which by default is
-// so for half an hour. The response may have lain in the socket while the device slept, so its
-// whole round trip counts. Then an estimate loses up to 3%.
+// fresh reports whether a seq would be near enough to cluster time, which by default is so for a little over a minute.
+//
+// It must be behind by less than the grace. The response may have lain in the socket while the device slept, so its
+// whole round trip counts. Then an estimate loses up to 3%. And it must not be far ahead, though cluster time
+// may have stood still since, in an outage that ended on slow clocks: nothing can cancel such an id.
 func (s *stamper) fresh(now time.Duration) bool {
-	behind := s.heardAt - s.askedAt + (now-s.heardAt)*3/100
-	return s.clusterTime != 0 && !s.doubted && (behind <= s.grace() || now-s.askedAt <= minSampleLife)
+	age := now - s.heardAt
+	near := s.heardAt-s.askedAt+age*3/100 <= s.grace() && age <= s.grace()+longestWait/2
+	return s.clusterTime != 0 && !s.doubted && (near || now-s.askedAt <= minSampleLife)
 }
 
 // estimate errs behind: it ignores the response's way here, and counts 2% slow,

@@ -1,6 +1,6 @@
 # future-id-holds-up-its-shard
 
-**State.** Open. With ids as they are, each way out gives a wrong answer or a wrong order in place of the wait.
+**State.** Open in part. An outage that ends on slow clocks no longer leaves a library with such an id. A restore to before a start on fast clocks still can. With ids as they are, each way out then gives a wrong answer or a wrong order in place of the wait.
 
 **Found by** the fix of [a start on slow clocks](cold-start-on-slow-clocks.md), of which this is what is left.
 
@@ -33,4 +33,9 @@ A direct write fails at once, and its program can choose to make a new client.
 
 What could work is a new protocol, in which each attempt is good only for one term of its shard, so that a cancel needs no record. That has not been tried.
 
-**Test.** `test/known/future-id-holds-up-its-shard`, which is expected to fail. The conformance cases `time-steps-back` and `outbox-time-steps-back` show that all four libraries keep the order, and that other shards go on.
+**Fix.** Of how such ids came about. Cluster time never goes below what is logged, and nodes log it each second. So an id can be far in the future only if it was made from an old sample, or if the log is lost, as in a restore.
+The outboxes and the three HTTP libraries use samples of about a second. The Go library used one for half an hour, so a device that slept through an outage woke with ids up to that far ahead. It now uses one for the grace and 5 s, so a write waits about 5 s at most.
+
+**Cost.** In Go, the first write after a sleep of over 65 s, by default, takes one more round trip.
+
+**Test.** `TestNoIDIsInTheFutureAfterTimeHasStoodStill` in `client`. `test/known/future-id-holds-up-its-shard` is expected to fail. The conformance cases `time-steps-back` and `outbox-time-steps-back` show that all four libraries keep the order, and that other shards go on.

@@ -12,7 +12,7 @@ import (
 )
 
 func main() {
-	config := outbox.Config{Path: os.Getenv("T") + "/outbox", Client: client.Config{Name: "scanner-17", Addrs: addrs}}
+	config := outbox.Config{Path: os.Getenv("T") + "/outbox", Client: client.Config{Name: "scanner-17", Addrs: addrs[:1]}}
 	if len(os.Args) > 1 {
 		config.Client.Tap = lossy{request: func(r *api.Request) bool {
 			if r.GetWrite() != nil {
