@@ -10,10 +10,12 @@ from .turns import Place, Turns
 
 # A call keeps its turn for so many seconds in any case. A failover is over sooner.
 _STUCK = 3.0
-# A shard that serves answers a look-up within this and two round trips. One that did not is not asked again for as long.
+# A shard that serves answers a look-up within this and four round trips. One that did not is not asked again for as long.
 _QUICK = 1.0
 # For so long after a call has given way, each asks about its shard first, as a node would hold its write for seconds.
 _WARY = 60.0
+# Many shards may be dead then, so a look-up gets less time, and a silent shard is left alone for longer.
+_WARY_QUICK, _WARY_MEMORY = 0.25, 10.0
 
 
 class Jam:
@@ -49,13 +51,15 @@ class Jam:
         now = uptime()
         if self._turns.waiting() and now < self._silent_until.get(shard, now):
             return False
+        quick, memory = (_WARY_QUICK, _WARY_MEMORY) if now < self._wary_until else (_QUICK, _QUICK)
         try:
-            soon = Patience(min(now + _QUICK + 2 * (now - asked), deadline))
+            soon = Patience(min(now + quick + 4 * (now - asked), deadline))
             settle.look_up(self._transport, WriteID(self._client, self._transport.clock.now(), place.about), soon)
         except Unavailable:
             if uptime() >= deadline or self._transport.monitor.closed:
                 raise
-            self._silent_until[shard] = uptime() + _QUICK
+            self._silent_until[shard] = uptime() + memory
             return False
+        self._silent_until.pop(shard, None)
         place.served = True
         return True

@@ -10,10 +10,12 @@ import type { Place, Subject, Turns } from "./turns.js";
 
 /** A call keeps its turn for so many milliseconds in any case. A failover is over sooner. */
 const stuck = 3000;
-/** A shard that serves answers a look-up within this and two round trips. One that did not is not asked again for as long. */
+/** A shard that serves answers a look-up within this and four round trips. One that did not is not asked again for as long. */
 const quick = 1000;
 /** For so long after a call has given way, each asks about its shard first, as a node would hold its write for seconds. */
 const wary = 60_000;
+/** Many shards may be dead then, so a look-up gets less time, and a silent shard is left alone for longer. */
+const [waryQuick, waryMemory] = [250, 10_000];
 
 /** Only the call that has the turn uses this. */
 export class Jam {
@@ -66,19 +68,21 @@ export class Jam {
     if (this.turns.waiting().length > 0 && now < (this.#silentUntil.get(shard) ?? now)) {
       return false;
     }
+    const [limit, memory] = now < this.#waryUntil ? [waryQuick, waryMemory] : [quick, quick];
     try {
       const id = { client, seq: String(transport.clock.now()), key: subject.key };
       await withAny([signal], (soon) => {
-        const timer = setTimeout(() => soon.abort(), quick + 2 * (now - asked));
+        const timer = setTimeout(() => soon.abort(), limit + 4 * (now - asked));
         return settle.lookUp(transport, id, { signal: soon.signal }).finally(() => clearTimeout(timer));
       });
     } catch (error) {
       if (signal.aborted) {
         throw error;
       }
-      this.#silentUntil.set(shard, uptime() + quick);
+      this.#silentUntil.set(shard, uptime() + memory);
       return false;
     }
+    this.#silentUntil.delete(shard);
     return (subject.served = true);
   }
 }

@@ -13,10 +13,12 @@ import java.util.Map;
 final class Jam {
     /** A call keeps its turn for so many milliseconds in any case. A failover is over sooner. */
     private static final long STUCK = 3000;
-    /** A shard that serves answers a look-up within this and two round trips. One that did not is not asked again for as long. */
+    /** A shard that serves answers a look-up within this and four round trips. One that did not is not asked again for as long. */
     private static final long QUICK = 1000;
     /** For so long after a call has given way, each asks about its shard first, as a node would hold its write for seconds. */
     private static final long WARY = 60_000;
+    /** Many shards may be dead then, so a look-up gets less time, and a silent shard is left alone for longer. */
+    private static final long WARY_QUICK = 250, WARY_MEMORY = 10_000;
 
     private final String client;
     private final Transport transport;
@@ -70,16 +72,18 @@ final class Jam {
         if (!turns.waiting().isEmpty() && silentUntil.containsKey(shard) && now < silentUntil.get(shard)) {
             return false;
         }
+        boolean wary = now < waryUntil;
         try {
-            Patience soon = new Patience(Math.min(now + QUICK + 2 * (now - asked), deadline));
+            Patience soon = new Patience(Math.min(now + (wary ? WARY_QUICK : QUICK) + 4 * (now - asked), deadline));
             Settle.lookUp(transport, new WriteId(client, transport.clock.now(), place.about), soon);
         } catch (Unavailable e) {
             if (Moment.uptime() >= deadline || transport.monitor.stopped()) {
                 throw e;
             }
-            silentUntil.put(shard, Moment.uptime() + QUICK);
+            silentUntil.put(shard, Moment.uptime() + (wary ? WARY_MEMORY : QUICK));
             return false;
         }
+        silentUntil.remove(shard);
         place.served = true;
         return true;
     }
