@@ -27,7 +27,7 @@ type timeline struct {
 	// resumed is the cluster time after the latest jump or start of a majority, which was at resumedAt.
 	resumed   uint64
 	resumedAt time.Duration
-	// caughtUp is the latest time to which a node has jumped from one that it had been sure of, and that was behind.
+	// caughtUp is the latest time to which a node has jumped from one that it had been sure of, and that was behind, or that it has lost and then taken from the wall clocks.
 	caughtUp uint64
 	// stepped is set once any wall clock has been stepped or has gained, and the others once over half have been ahead, or off either way.
 	stepped, mostAhead, mostOff bool
@@ -116,7 +116,8 @@ func (w *world) noteTime(p *process, before uint64) {
 	if !w.time.mostAhead && ahead > w.mayBeAhead() {
 		w.violate(FullWindow, "a minority of the clocks has put the time of %v ahead by %v", p.machine, ahead)
 	}
-	if !first && ahead-p.ahead > time.Second/10 && p.ahead < -time.Second/2 {
+	fromWalls := w.now < p.machine.timelessAt+time.Second/2 && now.Cluster < now.Resumed+500_000
+	if !first && (ahead-p.ahead > time.Second/10 && p.ahead < -time.Second/3 || fromWalls) {
 		w.time.caughtUp = max(w.time.caughtUp, min(now.Cluster, uint64(w.trueTime())))
 	}
 	p.ahead = ahead
@@ -249,7 +250,7 @@ func (w *world) hasEnded(d deadline, shardTime uint64) bool {
 	if w.time.mostOff {
 		late = w.time.refuted
 	}
-	if t := &w.time; t.behindFrom != 0 && d.expirySet+uint64(time.Second.Microseconds()) >= t.behindFrom && d.expirySet < t.resumed {
+	if t := &w.time; t.behindFrom != 0 && d.expirySet+uint64(time.Second.Microseconds()) >= t.behindFrom && d.expirySet < max(t.resumed, t.caughtUp) {
 		late = max(late, t.skip.Since(d.expirySet))
 	}
 	return d.expiresAt != 0 && d.expiresAt+late <= shardTime
