@@ -1,6 +1,6 @@
 # overload-leaves-requests-unanswered
 
-**State.** Fixed in part. What is left needs clients that keep over about 7 s of work in flight when a node has asked for less.
+**State.** Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
 
 **Found by** the sweep of load, before 1.0.0.
 
@@ -23,7 +23,7 @@ The queue of admission gets what the other calls leave of the memory, and at lea
 | One real node on one processor: 9,000 streams with 32 writes in flight, and 20 with 256 | 12.6 and 15.9 s | 6.0 and 5.6 s |
 | The same with 4,000 streams of 256 that ignore notices, which is 7 to 10 s of work | 10.6, 11.2 and 16.2 s | 12.3, 11.1 and 15.6 s |
 
-The real runs were side by side on a crowded host, at equal rates, and before the notices were spaced. No order of reading can mend the last row.
+The real runs were side by side on a crowded host, at equal rates, and before the notices were spaced. With that too, the third row was 12.1 s and 5.4 s. No order of reading can mend the last row.
 
 **Cost.** A client whose stream has waited for over 2 s may notice its node's death up to 2 s later. Systems other than Linux have no second queue.
 

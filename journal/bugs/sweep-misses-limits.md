@@ -6,18 +6,21 @@
 
 **How it showed.** 485 of 2,025 seeds missed some limit on waits or goodput, 50 of them with room. None gave a wrong answer. [The simulator's page](../../docs/contributors/simulator.md#what-is-missed) has each kind.
 
-**Cause.** Several. Of 200 seeds, 42 still miss, and 24 of those have two faults at once. These are the causes of the misses with room, as far as they were read:
+**Cause.** Several. Of the first 714 seeds, 148 still miss, 18 of them with room. It was 149 and 18 before [the port's second queue](overload-leaves-requests-unanswered.md). These are the causes of the misses with room, as far as they were read:
 
 | Miss | Cause |
 |---|---|
 | A throttled node keeps its shards, and p99 is high beside it (162, 196, 434) | A node is judged by its rounds. Probably admission keeps those short, while the wait in its sockets is no part of its pace. |
 | p99 beside a slow node that has given its shards away (723) | It takes seconds to refuse its backlog, and its scanners shake hands elsewhere meanwhile. |
-| A zone dies and the links are slow too (49, 168, 1834) | A scanner takes 0.8 s to leave its dead node, and its write then waits up to 1 s at the next. |
+| A zone dies and the links are slow too (49, 168, 1834) | A scanner takes 0.8 s to leave its dead node, and its write then waits up to 1 s at the next. In seed 525 the links that are left stay full, with 0.2 s of queue each way. |
 | A crash at 60% with 2,000 shards (1192) | 667 elections compete with the load for the processors. |
-| Normal again, by a few milliseconds | Probably a checkpoint, which falls into the span that is measured at the end, and never into the calm one. |
+| Normal again, by a few milliseconds | The checkpoint of every tenth second falls into the span that is measured at the end, and never into the calm one. It shares the processors for 60 to 120 ms, and so sets the p99. With its work left unpaid, four draws of seed 19 fell from 68 to 77 ms to 36 to 41, as in the calm. |
 
 **Fix.** Two causes were found and fixed: [one node's backlog held up the others](slow-node-fills-the-window.md), and [pings swamped a slow node](pings-swamp-a-slow-node.md).
 In those 200 seeds, misses of goodput fell from 29 to 15. Seed 723's p99 fell from 1.8 s to 0.19 s, of 0.16. **The number of misses with room did not fall.** Nothing was tried for the causes in the table.
+
+So `TestAShareOfTheSweep` can miss by luck. Of 32 draws, seed 19 was once not normal again, and seed 89 once passed its ideal wait, both before and after that queue. A limit that allowed for checkpoints would be less strict, so it stands.
+
 Those figures are from when the port refused unread requests, which [has been undone](overload-leaves-requests-unanswered.md).
 
 These did not help, on 28 runs of single faults or on the 900 hub servers:
