@@ -300,4 +300,5 @@ func TestPythonPutIsInterrupted(t *testing.T) {
 	t.Parallel()
 	dir, _ := install(t, "python")
 	shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/interrupt.py", "PYTHONPATH=site")
+	shell(t, dir, "mkdir again && cd again && /usr/bin/python3 $CLIENTS/conformance/testdata/reenter.py", "PYTHONPATH=../site")
 }

@@ -14,7 +14,7 @@ from .errors import InDoubt, Locked, Unavailable
 from .monitor import Monitor
 from .ops import FollowUp, Op, content
 from .outcomes import Outcome, WriteID
-from .queue import Queue
+from .queue import Queue, this_thread_is_in_a_queue
 from .turns import Place, Turns
 
 # The client waits out the network by itself. Pauses grow only for a refusal, and for the disk.
@@ -33,6 +33,12 @@ class Settled:
     outcome: Outcome
 
 
+class _Putting(threading.local):
+    def __init__(self) -> None:
+        # Held through this thread's put. C releases it, so no signal's handler can keep that from happening.
+        self.lock = threading.Lock()
+
+
 class Outbox:
     """Takes writes while offline, and applies each once and in order, however often the program is killed.
 
@@ -46,7 +52,7 @@ class Outbox:
         self._queue = Queue(os.fspath(path))
         # Guards the queue.
         self._changed = Monitor()
-        self._puts = Turns(Monitor())
+        self._puts, self._putting = Turns(Monitor()), _Putting()
         # Why writes are not going out, or None. Being offline counts only after 30 s.
         self.trouble: Exception | None = None
         # The shards that are stuck, the shards of the keys that wait for them, and whether others were seen to serve meanwhile.
@@ -62,7 +68,7 @@ class Outbox:
         But a handler may as well run just after it has returned, so if one raises, ask last before you put the write again.
         """
         entry = {"write": content(key, ops, then), "note": text(note), "client": self._courier.new_identity()}
-        self._check_process()
+        self._check_caller()
         number = 0  # It is set for as long as the write may be in the file.
 
         def add(place: Place) -> int:
@@ -82,7 +88,8 @@ class Outbox:
             return number
 
         try:
-            return self._puts.join(None, add)
+            with self._putting.lock:
+                return self._puts.join(None, add)
         except BaseException as error:
             if not number or isinstance(error, InDoubt):
                 raise
@@ -90,13 +97,13 @@ class Outbox:
 
     def last(self) -> int:
         """The number of the latest write, which tells whether a put that was killed or in doubt took effect."""
-        self._check_process()
+        self._check_caller()
         with self._changed:
             return self._queue.last()
 
     def wait(self, number: int, *, timeout: float | None = None) -> Settled:
         """Returns one write's result, when it has one."""
-        self._check_process()
+        self._check_caller()
         with self._changed:
             if self._changed.wait_until(lambda: "outcome" in self._entry(number), deadline_in(timeout)):
                 return _settled(number, self._entry(number))
@@ -106,17 +113,23 @@ class Outbox:
 
     def results(self, limit: int = 100) -> list[Settled]:
         """Returns the oldest results. Each comes again, also after a restart, until it is forgotten."""
-        self._check_process()
+        self._check_caller()
         with self._changed:
             return [_settled(*row) for row in self._queue.select("settled = 1", limit=integer(limit))]
 
     def forget(self, number: int) -> None:
-        self._check_process()
+        self._check_caller()
         with self._changed:
             self._queue.forget(integer(number))
 
     def close(self) -> None:
-        """Stops sending. What is unsettled goes on when the file is next opened."""
+        """Stops sending. What is unsettled goes on when the file is next opened.
+
+        If a signal's handler calls it in the midst of another call, it returns at once, and the file is closed when that call has ended.
+        """
+        if os.getpid() == self._pid and self._interrupts_a_call():
+            threading.Thread(target=self.close, name="waybill close", daemon=False).start()
+            return
         self._client.close()
         if os.getpid() == self._pid:
             self._changed.close()
@@ -129,9 +142,15 @@ class Outbox:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _check_process(self) -> None:
+    def _check_caller(self) -> None:
         if os.getpid() != self._pid:
             raise Locked("this outbox was opened before a fork, and is the parent's: open it in the process that uses it")
+        if self._interrupts_a_call():
+            raise RuntimeError("reentrant call: a signal's handler or a finalizer can't use an outbox in the midst of another call")
+
+    def _interrupts_a_call(self) -> bool:
+        """The guards keep out only other threads. A signal's handler or a finalizer runs on the one that holds them."""
+        return self._putting.lock.locked() or self._changed._is_owned() or this_thread_is_in_a_queue()
 
     def _entry(self, number: int) -> dict:
         for _, entry in self._queue.select("number = ?", integer(number)):

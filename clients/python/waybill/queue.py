@@ -54,6 +54,10 @@ _no_fork = threading.RLock()
 _open: "weakref.WeakSet[Queue]" = weakref.WeakSet()
 
 
+def this_thread_is_in_a_queue() -> bool:
+    return _no_fork._is_owned()
+
+
 def _after_fork() -> None:
     global _no_fork
     _no_fork = threading.RLock()
