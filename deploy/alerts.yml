@@ -10,6 +10,14 @@ groups:
         annotations:
           summary: Some keys can't be read or written. `waybill shard list` says which nodes they need.
 
+      - alert: WaybillNoNodeReady
+        # With all nodes down, the other pages have no series to go by.
+        expr: (sum(waybill_ready) or vector(0)) == 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Every node is down or not ready. `waybill node list` says why, if one answers.
+
       - alert: WaybillWritesUnanswered
         expr: >
           sum(rate(waybill_answers_total{kind="write", outcome="UNKNOWN"}[5m]))

@@ -82,6 +82,24 @@ func TestMetricsDoNotGrowWithShardsOrClients(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutTheTimeGivesNoAgeOfTheBackup(t *testing.T) {
+	c := start(t, devcluster.Config{Shards: 1})
+	for _, node := range c.Nodes() {
+		node.Kill()
+	}
+	alone := c.Node("n1")
+	require.NoError(t, alone.Restart())
+	var text []byte
+	require.Eventually(t, func() bool {
+		if response, err := http.Get(alone.URL() + "/metrics"); err == nil {
+			defer response.Body.Close()
+			text, _ = io.ReadAll(response.Body)
+		}
+		return strings.Contains(string(text), "waybill_catalog_seats")
+	}, patience, 50*time.Millisecond)
+	require.NotContains(t, string(text), "waybill_backup_age_seconds", "the alert takes the least age of any node")
+}
+
 // ofDashboard undoes JSON's escapes, and drops the label that Prometheus adds.
 var ofDashboard = strings.NewReplacer(`job=\"$job\"`, "", `\"`, `"`)
 
