@@ -3,6 +3,7 @@ package outbox
 import (
 	"crypto/rand"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -20,7 +21,7 @@ const firstReach = 188 * time.Hour
 func newIdentity(name string) string { return name + "/" + rand.Text()[:session.SuffixSize] }
 
 // chooseID returns the id under which the write was decided, or else a new one. Its look-up also shows that
-// the token may write and the shard serves: an id that was made without that could expire unsent,
+// the token is taken and the shard serves: an id that was made without that could expire unsent,
 // or be given up by a forced recovery.
 func (d *delivery) chooseID(identity string) (client.ID, error) {
 	newID := func() (client.ID, error) {
@@ -57,11 +58,33 @@ func (d *delivery) chooseID(identity string) (client.ID, error) {
 		case !lost: // A forced recovery limits only its own shard.
 			d.reach.Store(reach)
 		}
-		if neverSent(found) {
-			return now, nil
+		if !neverSent(found) {
+			return d.recall(since)
 		}
-		return d.recall(since)
+		if err := d.proveToken(now); err != nil {
+			return client.ID{}, err
+		}
+		return newID()
 	}
+}
+
+// proveToken shows that the token may write under id's name. An admin may look up any name's ids,
+// so that takes a cancel. No write has the id that it cancels.
+func (d *delivery) proveToken(id client.ID) error {
+	name, _, _ := strings.Cut(id.Client, "/")
+	if _, proved := d.proved.Load(name); proved || d.config.Client.Token == "" && d.config.Client.RenewToken == nil {
+		return nil
+	}
+	id.Client = newIdentity(name)
+	answer, err := d.awaitAnswer(d.client.Cancel, id)
+	if err != nil {
+		return err
+	}
+	if answer.Outcome == api.Outcome_INVALID {
+		return errorOf(answer)
+	}
+	d.proved.Store(name, true)
+	return nil
 }
 
 // recall finds the record that an identity has from id on. A look-up of any earlier seq says SUPERSEDED.
@@ -85,7 +108,7 @@ func (d *delivery) recall(id client.ID) (client.ID, error) {
 }
 
 func (d *delivery) lookUp(id client.ID) (*api.Answer, error) {
-	answer, err := d.awaitOutcome(id)
+	answer, err := d.awaitAnswer(d.client.Outcome, id)
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && refusal.Cause == api.Cause_STILL_OPEN {
 		return api.Refusal(refusal.Cause, refusal.Reason), nil
 	}

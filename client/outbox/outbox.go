@@ -53,6 +53,8 @@ type Outbox struct {
 	places seats
 	// reach is what is left of firstReach, in microseconds.
 	reach atomic.Uint64
+	// proved has the names that the present token was seen to write under.
+	proved *sync.Map
 
 	mu      sync.Mutex
 	settled chan struct{} // closed and replaced at each new result
@@ -74,6 +76,13 @@ func Open(config Config) (*Outbox, error) {
 	// Each shard may have a look-up open. Those to dead shards must neither fill a slow link, nor the client's queue or its only place.
 	config.Client.MaxInFlight = max(cmp.Or(config.Client.MaxInFlight, 8*config.MaxInFlight), 2)
 	config.Client.MaxQueued = math.MaxInt32 / 2
+	proved := new(sync.Map)
+	if renew := config.Client.RenewToken; renew != nil {
+		config.Client.RenewToken = func(ctx context.Context) (string, error) {
+			defer proved.Clear()
+			return renew(ctx)
+		}
+	}
 	file, err := openFile(config)
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)
@@ -85,7 +94,7 @@ func Open(config Config) (*Outbox, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.close())
 	}
-	o := &Outbox{config: config, file: file, client: c, queued: make(chan struct{}, 1), settled: make(chan struct{})}
+	o := &Outbox{config: config, file: file, client: c, proved: proved, queued: make(chan struct{}, 1), settled: make(chan struct{})}
 	o.places = make(seats, config.MaxInFlight)
 	o.reach.Store(uint64(firstReach.Microseconds()))
 	o.life, o.stop = context.WithCancel(context.Background())

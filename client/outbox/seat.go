@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"context"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -41,14 +42,14 @@ func (d *delivery) sit() error {
 	}
 }
 
-// awaitOutcome looks an id up, however long that takes.
-func (d *delivery) awaitOutcome(id client.ID) (*api.Answer, error) {
+// awaitAnswer asks about an id, however long that takes.
+func (d *delivery) awaitAnswer(ask func(context.Context, client.ID) (client.Receipt, error), id client.ID) (*api.Answer, error) {
 	began, left := time.Now(), make(chan struct{})
 	slow := time.AfterFunc(d.patience, func() {
 		d.leave()
 		close(left)
 	})
-	answer, err := answerOf(d.client.Outcome(d.life, id))
+	answer, err := answerOf(ask(d.life, id))
 	if !slow.Stop() {
 		<-left
 	}

@@ -28,15 +28,17 @@ func requireStampedAfter(t *testing.T, got reply, back time.Time) {
 	require.Greater(t, seq, back.Add(-away/2).UnixMicro(), "the write had its id while it could not be sent")
 }
 
-// outboxRefusedToken queues a write under a token that is no good, one that may only read, and one of another name.
+// outboxRefusedToken queues a write under a token that is no good, one that may only read, one of another name, and an admin's, which may look up any name's ids.
 func outboxRefusedToken(t *testing.T, r *rig) {
 	readOnly, err := r.cluster.Token(device, token.Read, 100)
 	require.NoError(t, err)
 	anothers, err := r.cluster.Token("another", token.Write, 100)
 	require.NoError(t, err)
+	admins, err := r.cluster.Token("depot", token.Admin, 100)
+	require.NoError(t, err)
 	var outboxes []object
 	var drivers []*driver
-	for _, refused := range []string{r.token + "x", readOnly, anothers} {
+	for _, refused := range []string{r.token + "x", readOnly, anothers, admins} {
 		settings, path := withOutbox(t)
 		require.NoError(t, os.WriteFile(path+".token", []byte(refused), 0o600))
 		d := r.start(object{"outbox": path, "token": refused, "token_file": path + ".token"})

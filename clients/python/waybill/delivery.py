@@ -31,6 +31,8 @@ class Courier:
     def __init__(self, name: str, transport: Transport, save: Callable[[int, dict], None]):
         self._name, self._transport, self._save = name, transport, save
         self._reach = _FIRST_REACH
+        # The token and the name that were last seen to go together.
+        self._proved = ("", "")
 
     def new_identity(self) -> str:
         """A write keeps it from its put on, as its file may be opened under another name."""
@@ -82,6 +84,7 @@ class Courier:
                 entry["id"] = asdict(WriteID(client, named, key) if (named := _named(found)) else self._recall(client, key, since))
                 self._save(number, entry)
                 return True
+            self._prove_token(client, key)
             # The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
             if uptime() - asked < allowed:
                 entry["id"] = asdict(WriteID(client, max(floor, clock.now()), key))
@@ -92,8 +95,15 @@ class Courier:
                 self._save(number, entry)
             allowed *= 2
 
+    def _prove_token(self, client: str, key: str) -> None:
+        """An admin may look up any name's ids, so only a cancel shows that the token may write under this one. No write has the id that it cancels."""
+        token, name = self._transport.token.value, client.rpartition("/")[0]
+        if token and (token, name) != self._proved:
+            settle.cancel(self._transport, WriteID(f"{name}/{new_tag()}", self._transport.clock.now(), key), _patience())
+            self._proved = (token, name)
+
     def _look_back(self, client: str, key: str, floor: int) -> tuple[int, Response, float]:
-        """Asks whether the write's identity has a record. Any answer shows that the token may write, and that the shard serves."""
+        """Asks whether the write's identity has a record. Any answer shows that the token is taken, and that the shard serves."""
         if self._transport.clock.age() == float("inf"):
             self._transport.refresh_clock(_patience())
         reach, lost = self._reach, False

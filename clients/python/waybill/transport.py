@@ -33,7 +33,7 @@ class Patience:
 
 class Transport:
     def __init__(self, nodes: Iterable[str], tls: ssl.SSLContext | None, token: Token):
-        self._link, self._token = Link(nodes, tls), token
+        self._link, self.token = Link(nodes, tls), token
         self.clock = ClusterClock()
         self.monitor = Monitor()
         self._crowded, self._held, self._cut_off = False, 0, False
@@ -45,11 +45,11 @@ class Transport:
         backoff, moved, renewed, refused_before = _FIRST_BACKOFF, False, False, False
         last = _unknown("TIMED_OUT", "no time was left, or the client is closed")
         while uptime() < patience.deadline and not self.monitor.closed:
-            visit, token, sent = self._link.visit, self._token.value, uptime()
+            visit, token, sent = self._link.visit, self.token.value, uptime()
             last = self._ask(visit, path, token, data, patience.deadline, wait)
-            if last.cause == "UNAUTHENTICATED" and self._token.renewal and not renewed:
+            if last.cause == "UNAUTHENTICATED" and self.token.renewal and not renewed:
                 try:
-                    self._token.renew(token, self.monitor, patience.deadline)
+                    self.token.renew(token, self.monitor, patience.deadline)
                 except Unavailable:
                     self._link.leave(visit)
                     raise

@@ -27,6 +27,8 @@ const named = ({ body }: Response) => (body.cause === "LOST" ? BigInt(body.posit
 
 export class Courier {
   #reach = firstReach;
+  /** The token and the name that were last seen to go together. */
+  #proved = "";
 
   constructor(
     readonly name: string,
@@ -97,6 +99,7 @@ export class Courier {
         this.save(entry);
         return true;
       }
+      await this.#proveToken(client, entry.write.key);
       if (uptime() - asked < allowed) {
         entry.id = idAt(later(floor, this.transport.clock.now()));
         this.save(entry); // No copy leaves before its id is on disk.
@@ -109,7 +112,16 @@ export class Courier {
     }
   }
 
-  /** Asks whether the write's identity has a record. Any answer shows that the token may write, and that the shard serves. */
+  /** An admin may look up any name's ids, so only a cancel shows that the token may write under this one. No write has the id that it cancels. */
+  async #proveToken(client: string, key: string): Promise<void> {
+    const [token, name] = [this.transport.token.value, client.replace(/\/[^/]*$/, "")];
+    if (token && this.#proved !== `${token} ${name}`) {
+      await settle.cancel(this.transport, { client: `${name}/${newTag()}`, seq: String(this.transport.clock.now()), key }, this.#patience());
+      this.#proved = `${token} ${name}`;
+    }
+  }
+
+  /** Asks whether the write's identity has a record. Any answer shows that the token is taken, and that the shard serves. */
   async #lookBack(idAt: (seq: bigint) => WriteID, floor: bigint) {
     if (this.transport.clock.age() === Infinity) {
       await this.transport.refreshClock(this.#patience());

@@ -42,14 +42,14 @@ export class Transport {
   readonly #closing = new AbortController();
   readonly closed = this.#closing.signal;
   readonly #link: Link;
-  readonly #token: Token;
+  readonly token: Token;
   #crowded = false;
   #held = 0;
   #cutOff = false;
 
   constructor({ nodes, tls, token, renewToken }: TransportOptions) {
     this.#link = new Link(nodes, tls);
-    this.#token = new Token(token ?? "", renewToken);
+    this.token = new Token(token ?? "", renewToken);
   }
 
   /** Returns a node's response that no retry would change. The node may hold the request for `wait` milliseconds. */
@@ -99,11 +99,11 @@ export class Transport {
     let [backoff, moved, renewed, refusedBefore] = [firstBackoff, false, false, false];
     let last = unknown("TIMED_OUT", "the call was aborted, or the client is closed");
     while (!signal.aborted) {
-      const [visit, token, sent] = [this.#link.visit, this.#token.value, uptime()];
+      const [visit, token, sent] = [this.#link.visit, this.token.value, uptime()];
       last = await this.#ask(path, token, data, signal, wait);
       const { outcome, cause } = last.body;
-      if (cause === "UNAUTHENTICATED" && this.#token.renewal && !renewed) {
-        await this.#token.renew(token, signal).catch((error) => {
+      if (cause === "UNAUTHENTICATED" && this.token.renewal && !renewed) {
+        await this.token.renew(token, signal).catch((error) => {
           this.#link.leave(visit);
           throw error;
         });

@@ -34,6 +34,8 @@ final class Courier {
     private final Saver saver;
     /** How far back an earlier sending is looked for, in microseconds. It is halved until the cluster keeps outcomes for so long. */
     private long reach = 8 * 24 * 3600 * 1_000_000L;
+    /** The token and the name that were last seen to go together. */
+    private String proved = "";
 
     Courier(String name, Transport transport, Saver saver) {
         this.name = name;
@@ -103,6 +105,7 @@ final class Courier {
                 saveId(entry, named(look.found) != 0 ? idAt(entry, named(look.found)) : recall(entry, look.since));
                 return true;
             }
+            proveToken(entry);
             if (look.asked.age() < allowed) {
                 saveId(entry, idAt(entry, transport.clock.now())); // No copy leaves before its id is on disk.
                 if (look.asked.age() < allowed + SLOW_DISK) {
@@ -113,7 +116,16 @@ final class Courier {
         }
     }
 
-    /** Any answer shows that the token may write, and that the shard serves. */
+    /** An admin may look up any name's ids, so only a cancel shows that the token may write under this one. No write has the id that it cancels. */
+    private void proveToken(Entry entry) throws Unavailable {
+        String token = transport.token.value, its = entry.client.replaceFirst("/[^/]*$", "");
+        if (!token.isEmpty() && !proved.equals(token + " " + its)) {
+            Settle.cancel(transport, new WriteId(its + "/" + Writer.newTag(), transport.clock.now(), entry.write.key), patience());
+            proved = token + " " + its;
+        }
+    }
+
+    /** Any answer shows that the token is taken, and that the shard serves. */
     private Look lookBack(Entry entry) throws WaybillException {
         if (transport.clock.age() == Long.MAX_VALUE) {
             transport.refreshClock(patience());

@@ -23,8 +23,8 @@ final class Transport {
 
     final ClusterClock clock = new ClusterClock();
     final Monitor monitor = new Monitor();
+    final Token token;
     private final Link link;
-    private final Token token;
     private volatile boolean crowded, cutOff;
     private int held;
 
