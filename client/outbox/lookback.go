@@ -64,7 +64,15 @@ func (d *delivery) chooseID(identity string) (client.ID, error) {
 		if err := d.proveToken(now); err != nil {
 			return client.ID{}, err
 		}
-		return newID()
+		now, err = newID()
+		left := claimsOf(*d.token.Load()).lastMomentsLeft(now.Seq)
+		if err != nil || left == 0 {
+			return now, err
+		}
+		select {
+		case <-time.After(left):
+		case <-d.life.Done():
+		}
 	}
 }
 
@@ -72,7 +80,8 @@ func (d *delivery) chooseID(identity string) (client.ID, error) {
 // so that takes a cancel. No write has the id that it cancels.
 func (d *delivery) proveToken(id client.ID) error {
 	name, _, _ := strings.Cut(id.Client, "/")
-	if _, proved := d.proved.Load(name); proved || d.config.Client.Token == "" && d.config.Client.RenewToken == nil {
+	token := *d.token.Load()
+	if proved, _ := d.proved.Load(name); token == "" || proved == token {
 		return nil
 	}
 	id.Client = newIdentity(name)
@@ -83,7 +92,7 @@ func (d *delivery) proveToken(id client.ID) error {
 	if answer.Outcome == api.Outcome_INVALID {
 		return errorOf(answer)
 	}
-	d.proved.Store(name, true)
+	d.proved.Store(name, token)
 	return nil
 }
 

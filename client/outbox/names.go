@@ -1,8 +1,6 @@
 package outbox
 
 import (
-	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -16,7 +14,7 @@ func checkNames(f *file, config client.Config) error {
 		return nil
 	}
 	own, _, _ := strings.Cut(config.Name, "/")
-	subject, other, canSend := subjectOf(config.Token), "", false
+	subject, other, canSend := claimsOf(config.Token).Sub, "", false
 	err := f.eachUnsettled(0, func(_ uint64, e entry) {
 		if name, _, _ := strings.Cut(e.Identity, "/"); name == own || name != "" && name == subject {
 			canSend = true
@@ -28,14 +26,4 @@ func checkNames(f *file, config client.Config) error {
 		return fmt.Errorf("outbox: it has writes that were queued under the name %q: open it with a token for that name until they are settled", other)
 	}
 	return err
-}
-
-// subjectOf returns the name that a token claims, or "".
-func subjectOf(token string) string {
-	var claims struct{ Sub string }
-	if parts := strings.Split(token, "."); len(parts) == 3 {
-		text, _ := base64.RawURLEncoding.DecodeString(parts[1])
-		_ = json.Unmarshal(text, &claims) // Only the nodes judge a token.
-	}
-	return claims.Sub
 }

@@ -53,8 +53,9 @@ type Outbox struct {
 	places seats
 	// reach is what is left of firstReach, in microseconds.
 	reach atomic.Uint64
-	// proved has the names that the present token was seen to write under.
-	proved *sync.Map
+	token *atomic.Pointer[string]
+	// proved has, for each name, the token that was last seen to write under it.
+	proved sync.Map
 
 	mu      sync.Mutex
 	settled chan struct{} // closed and replaced at each new result
@@ -76,13 +77,7 @@ func Open(config Config) (*Outbox, error) {
 	// Each shard may have a look-up open. Those to dead shards must neither fill a slow link, nor the client's queue or its only place.
 	config.Client.MaxInFlight = max(cmp.Or(config.Client.MaxInFlight, 8*config.MaxInFlight), 2)
 	config.Client.MaxQueued = math.MaxInt32 / 2
-	proved := new(sync.Map)
-	if renew := config.Client.RenewToken; renew != nil {
-		config.Client.RenewToken = func(ctx context.Context) (string, error) {
-			defer proved.Clear()
-			return renew(ctx)
-		}
-	}
+	token := watchToken(&config.Client)
 	file, err := openFile(config)
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)
@@ -94,7 +89,7 @@ func Open(config Config) (*Outbox, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.close())
 	}
-	o := &Outbox{config: config, file: file, client: c, proved: proved, queued: make(chan struct{}, 1), settled: make(chan struct{})}
+	o := &Outbox{config: config, file: file, client: c, token: token, queued: make(chan struct{}, 1), settled: make(chan struct{})}
 	o.places = make(seats, config.MaxInFlight)
 	o.reach.Store(uint64(firstReach.Microseconds()))
 	o.life, o.stop = context.WithCancel(context.Background())

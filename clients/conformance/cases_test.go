@@ -57,6 +57,7 @@ var ruleCases = []testCase{
 	{"url-with-a-path", time.Hour, urlWithAPath},
 	{"bad-arguments", time.Hour, badArguments},
 	{"outbox-refused-token", time.Hour, outboxRefusedToken},
+	{"outbox-token-ends", time.Hour, outboxTokenEnds},
 	{"outbox-sleeps", time.Hour, outboxSleeps},
 	{"outbox-restored", time.Hour, outboxRestored},
 	{"outbox-restored-elsewhere", time.Hour, outboxRestoredElsewhere},

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/auth/token"
 )
 
@@ -55,6 +56,21 @@ func outboxRefusedToken(t *testing.T, r *rig) {
 	for _, settings := range outboxes {
 		requireStampedAfter(t, r.start(settings).wait(1), back)
 	}
+}
+
+// outboxTokenEnds queues a write in its token's last seconds, which may be over before the write leaves.
+func outboxTokenEnds(t *testing.T, r *rig) {
+	key, err := pki.ReadTokenKey(r.cluster.KeysDir())
+	require.NoError(t, err)
+	end := time.Now().Add(5 * time.Second).Truncate(time.Second)
+	ending, err := token.Issue(key, token.Claims{Name: device, Role: token.Write, Issued: end.Add(-time.Hour), Expires: end})
+	require.NoError(t, err)
+	settings, _ := withOutbox(t)
+	settings["token"] = ending
+	d := r.start(settings)
+	d.put(parcel, "queued")
+	requireStampedAfter(t, d.wait(1), end.Add(away/2))
+	r.requireStored(parcel, "queued")
 }
 
 // outboxSleeps stops the program while an answer with the time is on its way, once for each kind of request.

@@ -85,6 +85,10 @@ class Courier:
                 self._save(number, entry)
                 return True
             self._prove_token(client, key)
+            # An id that is made in a token's last moments may find it ended, and then ages until the next one comes.
+            if left := self._transport.token.last_moments_left(clock.now()):
+                self._transport.monitor.pause_until(uptime() + left)
+                continue
             # The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
             if uptime() - asked < allowed:
                 entry["id"] = asdict(WriteID(client, max(floor, clock.now()), key))

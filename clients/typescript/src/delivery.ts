@@ -7,6 +7,7 @@ import { outcomeOf, type Outcome, type WriteID } from "./outcomes.js";
 import type { Entry } from "./queue.js";
 import { nowOf, type Response } from "./response.js";
 import * as settle from "./settle.js";
+import { pause } from "./signals.js";
 import type { Patience, Transport } from "./transport.js";
 import { newTag } from "./writer.js";
 
@@ -100,7 +101,11 @@ export class Courier {
         return true;
       }
       await this.#proveToken(client, entry.write.key);
-      if (uptime() - asked < allowed) {
+      // An id that is made in a token's last moments may find it ended, and then ages until the next one comes.
+      const left = this.transport.token.lastMomentsLeft(this.transport.clock.now());
+      if (left) {
+        await pause(left, this.transport.closed);
+      } else if (uptime() - asked < allowed) {
         entry.id = idAt(later(floor, this.transport.clock.now()));
         this.save(entry); // No copy leaves before its id is on disk.
         if (uptime() - asked < allowed + slowDisk) {

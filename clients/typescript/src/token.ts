@@ -4,6 +4,8 @@ import { Unavailable } from "./errors.js";
 import { until, withAny } from "./signals.js";
 
 const renewalTimeout = 10_000;
+/** A token's last moments are so many seconds, or a quarter of its life, and one more for the nodes' clocks. */
+const lastMoments = 5;
 
 export class Token {
   value: string;
@@ -13,6 +15,17 @@ export class Token {
     readonly renewal?: () => string | Promise<string>,
   ) {
     this.value = checked(value);
+  }
+
+  /** In milliseconds, and 0 if the cluster's time is not in them, or the token does not tell. */
+  lastMomentsLeft(now: bigint): number {
+    try {
+      const { iat, exp } = JSON.parse(Buffer.from(this.value.split(".")[1] ?? "", "base64url").toString());
+      const left = exp - Number(now) / 1e6;
+      return -1 < left && left < Math.min(lastMoments, (exp - iat) / 4) ? 1000 * (left + 1) : 0;
+    } catch {
+      return 0;
+    }
   }
 
   /** Returns once there may be a better token. A renewal that is late is no longer waited for, but still counts. */

@@ -106,7 +106,11 @@ final class Courier {
                 return true;
             }
             proveToken(entry);
-            if (look.asked.age() < allowed) {
+            // An id that is made in a token's last moments may find it ended, and then ages until the next one comes.
+            long left = transport.token.lastMomentsLeft(transport.clock.now());
+            if (left > 0) {
+                transport.monitor.pauseUntil(Moment.uptime() + left);
+            } else if (look.asked.age() < allowed) {
                 saveId(entry, idAt(entry, transport.clock.now())); // No copy leaves before its id is on disk.
                 if (look.asked.age() < allowed + SLOW_DISK) {
                     return true;
