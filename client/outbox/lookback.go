@@ -77,14 +77,14 @@ func (d *delivery) chooseID(identity string) (client.ID, error) {
 }
 
 // proveToken shows that the token may write under id's name. An admin may look up any name's ids,
-// so that takes a cancel. No write has the id that it cancels.
+// so that takes a cancel. Its id is long expired, so it changes nothing.
 func (d *delivery) proveToken(id client.ID) error {
 	name, _, _ := strings.Cut(id.Client, "/")
 	token := *d.token.Load()
 	if proved, _ := d.proved.Load(name); token == "" || proved == token {
 		return nil
 	}
-	id.Client = newIdentity(name)
+	id.Client, id.Seq = newIdentity(name), api.MinSeq
 	answer, err := d.awaitAnswer(d.client.Cancel, id)
 	if err != nil {
 		return err

@@ -100,10 +100,10 @@ class Courier:
             allowed *= 2
 
     def _prove_token(self, client: str, key: str) -> None:
-        """An admin may look up any name's ids, so only a cancel shows that the token may write under this one. No write has the id that it cancels."""
+        """An admin may look up any name's ids, so only a cancel shows that the token may write under this one. Its id is long expired, so it changes nothing."""
         token, name = self._transport.token.value, client.rpartition("/")[0]
         if token and (token, name) != self._proved:
-            settle.cancel(self._transport, WriteID(f"{name}/{new_tag()}", self._transport.clock.now(), key), _patience())
+            settle.cancel(self._transport, WriteID(f"{name}/{new_tag()}", MIN_SEQ, key), _patience())
             self._proved = (token, name)
 
     def _look_back(self, client: str, key: str, floor: int) -> tuple[int, Response, float]:

@@ -117,11 +117,11 @@ export class Courier {
     }
   }
 
-  /** An admin may look up any name's ids, so only a cancel shows that the token may write under this one. No write has the id that it cancels. */
+  /** An admin may look up any name's ids, so only a cancel shows that the token may write under this one. Its id is long expired, so it changes nothing. */
   async #proveToken(client: string, key: string): Promise<void> {
     const [token, name] = [this.transport.token.value, client.replace(/\/[^/]*$/, "")];
     if (token && this.#proved !== `${token} ${name}`) {
-      await settle.cancel(this.transport, { client: `${name}/${newTag()}`, seq: String(this.transport.clock.now()), key }, this.#patience());
+      await settle.cancel(this.transport, { client: `${name}/${newTag()}`, seq: String(minSeq), key }, this.#patience());
       this.#proved = `${token} ${name}`;
     }
   }

@@ -120,11 +120,11 @@ final class Courier {
         }
     }
 
-    /** An admin may look up any name's ids, so only a cancel shows that the token may write under this one. No write has the id that it cancels. */
+    /** An admin may look up any name's ids, so only a cancel shows that the token may write under this one. Its id is long expired, so it changes nothing. */
     private void proveToken(Entry entry) throws Unavailable {
         String token = transport.token.value, its = entry.client.replaceFirst("/[^/]*$", "");
         if (!token.isEmpty() && !proved.equals(token + " " + its)) {
-            Settle.cancel(transport, new WriteId(its + "/" + Writer.newTag(), transport.clock.now(), entry.write.key), patience());
+            Settle.cancel(transport, new WriteId(its + "/" + Writer.newTag(), Checks.MIN_SEQ, entry.write.key), patience());
             proved = token + " " + its;
         }
     }
