@@ -5,46 +5,33 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
-- [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
-- [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
-- [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
-- [end-of-a-tie-drops-outcomes-early](end-of-a-tie-drops-outcomes-early.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
-- [full-bench-holds-live-shard](full-bench-holds-live-shard.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
-- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
-- [old-disk-never-rejoins-after-a-recovery](old-disk-never-rejoins-after-a-recovery.md)
 - [old-outbox-backup](old-outbox-backup.md)
-- [outbox-room-leaks](outbox-room-leaks.md)
-- [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
+- [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
-- [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
-- [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
-- [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
-- [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 
 ## Fixed in part
 
+- [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
-- [cut-after-a-small-leap](cut-after-a-small-leap.md). Fixed for writes that come once the leap has been put right. Open for a client that was told the wrong time during it.
-- [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md). Fixed, but for [a remnant](full-bench-holds-live-shard.md).
+- [cut-after-a-small-leap](cut-after-a-small-leap.md). Fixed for the Go library, for any client that keeps the rule for `seq`, and for a leap of one machine. Open for the Java, Python and TypeScript libraries, if a cut-off few leap by over 5 s.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
-- [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md). Fixed, unless all nodes start once more during the wait. It came with the wait after an outage, and is not in 1.0.0.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
-- [outage-recovery-too-slow](outage-recovery-too-slow.md). Fixed in part.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
+- [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md). Fixed for pauses of up to a thirtieth of the window. The rest is [a longer pause](long-pause-stops-a-minority.md).
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
@@ -52,7 +39,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
-- [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. Open for the folder `data` and all above it.
+- [two-rehearsed-disks-overrule-most-nodes](two-rehearsed-disks-overrule-most-nodes.md). Fixed, but for what the two disks themselves answer. They see just what the survivors of a real recovery see when old machines return.
+- [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
 
 ## Fixed
 
@@ -70,17 +58,22 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
+- [close-in-handler-loses-python-put](close-in-handler-loses-python-put.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
 - [consumer-keeps-small-pages](consumer-keeps-small-pages.md)
 - [consumer-slow-link](consumer-slow-link.md)
 - [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
 - [copy-map-takes-over](copy-map-takes-over.md)
+- [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
 - [copy-restored-in-place](copy-restored-in-place.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
+- [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
+- [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [dead-shard-slows-sqlite-outbox](dead-shard-slows-sqlite-outbox.md)
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
+- [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drill-joins-with-the-old-program](drill-joins-with-the-old-program.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
@@ -90,6 +83,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [empty-disk-joins-running-copy](empty-disk-joins-running-copy.md)
 - [empty-disk-vouches](empty-disk-vouches.md)
 - [empty-start-erases-witness](empty-start-erases-witness.md)
+- [end-of-a-tie-drops-outcomes-early](end-of-a-tie-drops-outcomes-early.md)
+- [end-of-a-tie-erases-records-early](end-of-a-tie-erases-records-early.md)
 - [expiry-of-long-histories](expiry-of-long-histories.md)
 - [expiry-of-many-histories](expiry-of-many-histories.md)
 - [export-gives-up-at-second-failover](export-gives-up-at-second-failover.md)
@@ -110,6 +105,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [follow-up-write-overtaken](follow-up-write-overtaken.md)
 - [foreign-json-taken-for-an-answer](foreign-json-taken-for-an-answer.md)
 - [founders-spelt-otherwise](founders-spelt-otherwise.md)
+- [full-bench-holds-live-shard](full-bench-holds-live-shard.md)
 - [full-disk-wedges-outbox](full-disk-wedges-outbox.md)
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
 - [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md)
@@ -142,6 +138,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [last-prints-more](last-prints-more.md)
 - [last-prints-too-few](last-prints-too-few.md)
 - [late-node](late-node.md)
+- [late-node-refuses-a-lone-client](late-node-refuses-a-lone-client.md)
 - [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
 - [learned-address-other-cluster](learned-address-other-cluster.md)
@@ -155,13 +152,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
+- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
+- [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
 - [nodes-collapse-in-handshakes](nodes-collapse-in-handshakes.md)
 - [offline-is-trouble](offline-is-trouble.md)
 - [old-catalog-member-votes](old-catalog-member-votes.md)
 - [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
+- [old-disk-never-rejoins-after-a-recovery](old-disk-never-rejoins-after-a-recovery.md)
 - [old-disks-block-recovery](old-disks-block-recovery.md)
 - [old-disks-condemn-restored-survivor](old-disks-condemn-restored-survivor.md)
 - [old-disks-refuse-recovered-map](old-disks-refuse-recovered-map.md)
@@ -182,6 +182,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
 - [outage-doubted-again](outage-doubted-again.md)
+- [outage-recovery-too-slow](outage-recovery-too-slow.md)
 - [outage-shortens-look-back](outage-shortens-look-back.md)
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
 - [outbox-crawls-after-a-new-token](outbox-crawls-after-a-new-token.md)
@@ -191,6 +192,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-path-through-a-link](outbox-path-through-a-link.md)
 - [outbox-refuses-a-covered-name](outbox-refuses-a-covered-name.md)
 - [outbox-rests-after-an-outage](outbox-rests-after-an-outage.md)
+- [outbox-room-leaks](outbox-room-leaks.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
@@ -225,15 +227,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md)
 - [rehearsed-copy](rehearsed-copy.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
+- [rehearsed-owner-deletes-a-replica](rehearsed-owner-deletes-a-replica.md)
 - [rehearsed-owner-overwrites-sound-nodes](rehearsed-owner-overwrites-sound-nodes.md)
 - [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
 - [remove-believes-a-stale-node](remove-believes-a-stale-node.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
-- [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
+- [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
 - [restore-forgets-outcomes](restore-forgets-outcomes.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
@@ -263,23 +266,29 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [settled-before-the-catalog](settled-before-the-catalog.md)
 - [settled-with-a-lost-disk](settled-with-a-lost-disk.md)
 - [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
+- [signal-handler-damages-python-outbox](signal-handler-damages-python-outbox.md)
+- [signal-handler-stops-python-outbox](signal-handler-stops-python-outbox.md)
 - [sleep-case-stops-too-late](sleep-case-stops-too-late.md)
 - [sleep-shortens-look-back](sleep-shortens-look-back.md)
 - [sleep-stamps-stale-id](sleep-stamps-stale-id.md)
 - [slewing-owner-refutes-an-outage](slewing-owner-refutes-an-outage.md)
 - [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
+- [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
 - [slow-link](slow-link.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
 - [slow-node-fills-the-window](slow-node-fills-the-window.md)
 - [slow-stream-closed-for-others](slow-stream-closed-for-others.md)
 - [small-node-never-restores](small-node-never-restores.md)
 - [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
+- [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [sound-backup-mixes-two-histories](sound-backup-mixes-two-histories.md)
 - [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
 - [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
 - [stalled-reads-keep-owner](stalled-reads-keep-owner.md)
 - [stalls-in-turn-stop-a-minority](stalls-in-turn-stop-a-minority.md)
+- [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
+- [steering-drops-outcomes-early](steering-drops-outcomes-early.md)
 - [stopped-nodes-export-and-back-up](stopped-nodes-export-and-back-up.md)
 - [store-steps-that-multiply](store-steps-that-multiply.md)
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
@@ -287,6 +296,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stuck-node-never-replaced](stuck-node-never-replaced.md)
 - [swapped-addresses](swapped-addresses.md)
 - [threads-write-out-of-order](threads-write-out-of-order.md)
+- [timeless-node-hides-old-backup](timeless-node-hides-old-backup.md)
 - [tls-setting-ignored-for-http-url](tls-setting-ignored-for-http-url.md)
 - [token-with-newline-ends-client](token-with-newline-ends-client.md)
 - [tokens-on-slow-clocks](tokens-on-slow-clocks.md)
@@ -312,4 +322,5 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
 - [woken-survivor-forgets-its-absence](woken-survivor-forgets-its-absence.md)
 - [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
+- [write-passes-a-future-id](write-passes-a-future-id.md)
 - [young-requests-refused-as-overdue](young-requests-refused-as-overdue.md)

@@ -17,3 +17,4 @@ It starts once the catalog works without it, or at its turn, which is 5 s for ea
 **Left.** The turns go by time, as nothing tells a member that has forgotten from one that was only away. The edit can still be lost if its member wins no election within a turn, or its node is away and was done without.
 
 **Test.** `TestMembersThatAreBehindDoNotElectEachOther` in `internal/control/catalog`.
+`test/known/catalog-forgets-an-edit` shows what is left, and is expected to fail.

@@ -18,3 +18,4 @@ One that ended while the node was down, or any on a node that has not opened a l
 **Cost.** After an outage of all nodes, `token revoke` waits for most of them.
 
 **Test.** `TestAnExpiredTokenStaysSoOnSlowClocks` in `internal/auth/token`, and `TestANodeWithoutTheTimeDatesNoRevocation` in `internal/control/admin`.
+`test/known/starting-node-trusts-own-clock` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # two-rehearsed-disks-overrule-most-nodes
 
-**State.** Fixed, as far as the sound nodes' data goes.
+**State.** Fixed, but for what the two disks themselves answer. They see just what the survivors of a real recovery see when old machines return.
 
 **Found by** reading the code, and then shown on five nodes.
 
@@ -17,3 +17,4 @@ n1, n4 and n5 took its map within seconds, and an acknowledged 4040 read 40.
 also to the clients of a sound node that holds no replica of it and has yet to hear of their map.
 
 **Test.** Its story in `TestStoriesOfRivalMaps` in `internal/control/catalog`.
+`test/known/two-rehearsed-disks-overrule-most-nodes` shows what is left, and is expected to fail.
