@@ -72,6 +72,11 @@ type Call struct {
 func (w *Call) Init(kind Kind, client string, seq, after uint64, key string, ops []*api.Op) {
 	w.Kind, w.minAfter = kind, after
 	w.Write.Client, w.Write.Seq, w.Write.After, w.Write.Key, w.Write.Ops = client, seq, after, key, ops
+	w.askAs(kind)
+}
+
+// askAs sets what w's next attempts send about its id.
+func (w *Call) askAs(kind Kind) {
 	switch kind {
 	case Cancel:
 		w.Request.Request = &api.Request_Cancel{Cancel: w.id()}

@@ -123,15 +123,19 @@ func (s *Session) noteTrouble(link *Link, answer *api.Answer) {
 	s.trouble = fmt.Errorf("%s said %v: %s", link.node.addr, answer.GetCause(), answer.GetReason())
 }
 
+// looksUp reports whether w's caller wants its outcome also after the window.
+func (s *Session) looksUp(w *Call) bool {
+	return w.Kind == Write || (w.Kind == Retry || w.Kind == Cancel) && !s.config.ReportExpired
+}
+
 // resolve ends w with its final answer.
 func (s *Session) resolve(w *Call, r *api.Response) {
 	outcome := r.GetAnswer().GetOutcome()
-	lookUp := w.Kind == Write || (w.Kind == Retry || w.Kind == Cancel) && !s.config.ReportExpired
-	if outcome == api.Outcome_EXPIRED && lookUp && w.state == active {
+	if outcome == api.Outcome_EXPIRED && s.looksUp(w) && w.state == active {
 		// The look-up gets a new number, so that late answers to the write are not taken for its own.
 		s.forget(w, false)
 		w.Kind, w.refusals, w.charged = Outcome, 0, false
-		w.Request.Request = &api.Request_Outcome{Outcome: w.id()}
+		w.askAs(Outcome)
 		s.start(w)
 		return
 	}

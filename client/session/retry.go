@@ -49,6 +49,7 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 	link, failures := w.link, oneMore(w.refusals)
 	parked := cause == api.Cause_NO_OWNER && s.now-w.sentAt >= failoverTime
 	w.avoid = nil
+	s.alternate(w, r, cause)
 	switch cause {
 	case api.Cause_NO_OWNER, api.Cause_NOT_SERVING:
 		// A node that has not even waited for an owner is cut off from its peers.
@@ -87,6 +88,18 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 		s.giveUp(w, r, fmt.Errorf("retry or cancel seq %d first", w.minAfter))
 	case cause == api.Cause_CLOCK_AHEAD && w.lane != nil && s.stamper.farAhead(w.Write.Seq, s.now):
 		s.giveUpFrom(w)
+	}
+}
+
+// alternate makes every other attempt a look-up, while an id that is past its window gets RESTORING. After an outage that
+// may last for minutes, though its outcome is known. The call keeps its place in its lane, as the id may prove to be still open.
+func (s *Session) alternate(w *Call, r *api.Response, cause api.Cause) {
+	switch {
+	case w.lane == nil:
+	case w.Request.GetOutcome() != nil:
+		w.askAs(w.Kind)
+	case cause == api.Cause_RESTORING && r.Now > w.Write.Seq+uint64(s.stamper.window.Microseconds()) && (s.looksUp(w) || w.state == abandoned):
+		w.askAs(Outcome)
 	}
 }
 

@@ -83,6 +83,7 @@ var ruleCases = []testCase{
 	{"dead-shard-holds-no-call", time.Hour, deadShardHoldsNoCall},
 	{"outage-ends-no-call", time.Hour, outageEndsNoCall},
 	{"outbox-renamed", time.Hour, outboxRenamed},
+	{"calls-after-an-outage", time.Hour, callsAfterAnOutage},
 	{"outbox-after-an-outage", time.Hour, outboxAfterAnOutage},
 	{"outbox-many-stuck-keys", time.Hour, outboxManyStuckKeys},
 	{"refusal-unheard", time.Hour, refusalUnheard},

@@ -328,6 +328,23 @@ func outboxManyStuckKeys(t *testing.T, r *rig) {
 	}
 }
 
+// callsAfterAnOutage has direct calls meet RESTORING: first from a shard that is about to serve, and then for good, as an old id does.
+func callsAfterAnOutage(t *testing.T, r *rig) {
+	restoring := answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"RESTORING"}`)
+	d := r.start(object{"timeout_ms": 20_000})
+	r.network.meddleWith(2, http.MethodPost, restoring)
+	first := d.write(parcel, collect("first")...)
+	requireApplied(t, first, collected(1)...)
+	r.network.meddleWith(1, http.MethodPost, restoring)
+	requireOutcome(t, d.do("retry", object{"id": first.ID, "ops": collect("another")}), "INVALID", "ID_REUSED")
+
+	r.network.trap(answered, func() { r.network.meddleWith(math.MaxInt64, http.MethodPost, restoring) })
+	requireApplied(t, d.write(parcel, collect("second")...), collected(2)...)
+	requireApplied(t, d.do("retry", object{"id": first.ID, "ops": collect("first")}), collected(1)...)
+	requireApplied(t, d.do("cancel", object{"id": first.ID}), collected(1)...)
+	r.requireStored(parcel, "first", "second")
+}
+
 // refusalUnheard lets the token lapse as a large write leaves, and hangs up on each copy, as a node does before a slow link has carried it.
 func refusalUnheard(t *testing.T, r *rig) {
 	r.issueToken(2)

@@ -7,7 +7,7 @@ from . import settle
 from .checks import MAX_SEQ, MIN_SEQ
 from .clock import FRESH, uptime
 from .errors import Unavailable
-from .outcomes import NotApplied, Outcome, WriteID, outcome_of
+from .outcomes import NotApplied, WriteID
 from .response import Response
 from .transport import Patience, Transport
 from .writer import new_tag
@@ -45,7 +45,7 @@ class Courier:
         """Returns once the result is on disk, or may_go has said no to the write's shard."""
         while "id" in entry or self._stamp(number, entry, may_go):
             id = WriteID(**entry["id"])
-            outcome = settle.impossible(id) or self._send(id, entry["write"])
+            outcome = settle.impossible(id) or settle.send(self._transport, id, entry["write"], _patience())
             # Nothing else allows a new id: any other refusal is a decision.
             if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED"):
                 entry["outcome"] = asdict(outcome) | {"kind": type(outcome).__name__}
@@ -62,15 +62,6 @@ class Courier:
         if error.cause != "FORBIDDEN" or name == self._name:
             return error
         return Unavailable(error.cause, f'write {number} was queued under the name "{name}", and waits for a token of that name: {error.reason}')
-
-    def _send(self, id: WriteID, write: dict) -> Outcome:
-        """After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome."""
-        try:
-            return settle.send(self._transport, id, write, _patience())
-        except Unavailable as error:
-            if error.cause != "RESTORING" or (found := settle.look_up(self._transport, id, _patience())).outcome == "UNKNOWN":
-                raise
-            return outcome_of(id, found.body)
 
     def _stamp(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> bool:
         clock, key, floor = self._transport.clock, entry["write"]["key"], entry.get("floor", MIN_SEQ)

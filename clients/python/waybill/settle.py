@@ -1,7 +1,7 @@
 """What each answer about an id means. These raise Unavailable while its outcome is unknown."""
 
 import contextlib
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from urllib.parse import urlencode
 
 from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, MAX_SEQ, MIN_SEQ, fits
@@ -48,10 +48,35 @@ def look_up(transport: Transport, id: WriteID, patience: Patience) -> Response:
 
 
 def _post(transport: Transport, path: str, id: WriteID, write: dict, patience: Patience) -> Outcome:
-    outcome = outcome_of(id, transport.call(path, write | asdict(id) | {"seq": str(id.seq)}, patience).body)
+    outcome = outcome_of(id, _ask(transport, path, id, write, patience).body)
     if not isinstance(outcome, Expired):
         return outcome
     found = look_up(transport, id, patience)
     if found.outcome == "UNKNOWN":
         raise Unavailable(found.cause, found.reason)
     return outcome_of(id, found.body)
+
+
+def _ask(transport: Transport, path: str, id: WriteID, write: dict, patience: Patience) -> Response:
+    """After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome.
+
+    One more copy follows the look-up: if it was the shard that did not serve, only a copy can be told ID_REUSED.
+    """
+    found, too_old = None, False
+
+    def gives_up(last: Response) -> bool:
+        nonlocal found, too_old
+        if last.cause != "RESTORING":
+            return patience.gives_up(last)
+        if too_old := found is not None:
+            return True
+        if (looked := look_up(transport, id, patience)).outcome != "UNKNOWN":
+            found = looked
+        return found is None and patience.gives_up(last)
+
+    try:
+        return transport.call(path, write | asdict(id) | {"seq": str(id.seq)}, replace(patience, gives_up=gives_up))
+    except Unavailable:
+        if not too_old:
+            raise
+        return found

@@ -3,7 +3,7 @@
 import { maxSeq, minSeq } from "./checks.js";
 import { freshFor, uptime } from "./clock.js";
 import { Unavailable } from "./errors.js";
-import { outcomeOf, type Outcome, type WriteID } from "./outcomes.js";
+import type { WriteID } from "./outcomes.js";
 import type { Entry } from "./queue.js";
 import { nowOf, type Response } from "./response.js";
 import * as settle from "./settle.js";
@@ -50,7 +50,7 @@ export class Courier {
   async deliver(entry: Entry, mayGo: (shard?: number) => boolean): Promise<void> {
     while (entry.id || (await this.#stamp(entry, mayGo))) {
       const id = entry.id!;
-      const answer = settle.impossible(id) ?? (await this.#send(id, entry));
+      const answer = settle.impossible(id) ?? (await settle.send(this.transport, id, entry.write, this.#patience()));
       // Nothing else allows a new id: any other refusal is a decision.
       if (answer.outcome !== "NOT_APPLIED" || !["NEVER_ARRIVED", "SUPERSEDED"].includes(answer.cause)) {
         entry.outcome = answer;
@@ -71,19 +71,6 @@ export class Courier {
       return error;
     }
     return new Unavailable(error.cause, `write ${entry.number} was queued under the name "${name}", and waits for a token of that name: ${error.message}`);
-  }
-
-  /** After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome. */
-  async #send(id: WriteID, { write }: Entry): Promise<Outcome> {
-    try {
-      return await settle.send(this.transport, id, write, this.#patience());
-    } catch (error) {
-      const found = error instanceof Unavailable && error.cause === "RESTORING" && (await settle.lookUp(this.transport, id, this.#patience()));
-      if (!found || found.body.outcome === "UNKNOWN") {
-        throw error;
-      }
-      return outcomeOf(id, found.body);
-    }
   }
 
   async #stamp(entry: Entry, mayGo: (shard?: number) => boolean): Promise<boolean> {

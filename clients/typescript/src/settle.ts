@@ -55,7 +55,7 @@ export async function lookUp(transport: Transport, { client, seq, key }: WriteID
 }
 
 async function post(transport: Transport, path: string, id: WriteID, write: Partial<Content>, patience: Patience): Promise<Outcome> {
-  let { body } = await transport.call(path, { ...write, client: id.client, seq: id.seq, key: id.key }, patience);
+  let { body } = await ask(transport, path, id, write, patience);
   if (body.outcome === "EXPIRED") {
     ({ body } = await lookUp(transport, id, patience));
   }
@@ -63,4 +63,34 @@ async function post(transport: Transport, path: string, id: WriteID, write: Part
     throw new Unavailable(body.cause ?? "", body.reason ?? "");
   }
   return outcomeOf(id, body);
+}
+
+/**
+ * After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome.
+ * One more copy follows the look-up: if it was the shard that did not serve, only a copy can be told ID_REUSED.
+ */
+async function ask(transport: Transport, path: string, id: WriteID, write: Partial<Content>, patience: Patience): Promise<Response> {
+  let found: Response | undefined;
+  let tooOld = false;
+  const givesUp = async (last: Response) => {
+    if (last.body.cause === "RESTORING") {
+      if (found) {
+        return (tooOld = true);
+      }
+      const looked = await lookUp(transport, id, patience);
+      if (looked.body.outcome !== "UNKNOWN") {
+        found = looked;
+        return false;
+      }
+    }
+    return (await patience.givesUp?.(last)) ?? false;
+  };
+  try {
+    return await transport.call(path, { ...write, client: id.client, seq: id.seq, key: id.key }, { ...patience, givesUp });
+  } catch (error) {
+    if (!tooOld) {
+      throw error;
+    }
+    return found!;
+  }
 }

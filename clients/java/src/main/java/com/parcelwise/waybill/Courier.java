@@ -55,7 +55,7 @@ final class Courier {
     /** Returns once the result is on disk, or the gate has said no to the write's shard. */
     void deliver(Entry entry, Gate gate) throws IOException {
         while (entry.id != null || stamp(entry, gate)) {
-            Outcome outcome = send(entry);
+            Outcome outcome = Settle.send(transport, entry.id, entry.write, patience());
             // Nothing else allows a new id: any other refusal is a decision.
             if (outcome.kind != Kind.NOT_APPLIED || !outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED")) {
                 entry.outcome = outcome;
@@ -76,19 +76,6 @@ final class Courier {
             return e;
         }
         return new Unavailable(e.code, "write " + entry.number + " was queued under the name \"" + its + "\", and waits for a token of that name: " + e.getMessage());
-    }
-
-    /** After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome. */
-    private Outcome send(Entry entry) throws Unavailable {
-        try {
-            return Settle.send(transport, entry.id, entry.write, patience());
-        } catch (Unavailable e) {
-            Response found = e.code.equals("RESTORING") ? Settle.lookUp(transport, entry.id, patience()) : null;
-            if (found == null || found.outcome.equals("UNKNOWN")) {
-                throw e;
-            }
-            return Outcome.from(entry.id, found.body);
-        }
     }
 
     private boolean stamp(Entry entry, Gate gate) throws IOException {

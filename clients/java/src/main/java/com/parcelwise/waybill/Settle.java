@@ -51,10 +51,16 @@ final class Settle {
 
     private static Outcome post(Transport transport, String path, WriteId id, String content, Patience patience) throws Unavailable {
         Response answer;
+        LookingUp looking = new LookingUp(transport, id, patience);
         try {
-            answer = transport.call(path, id.addTo(new JSONObject(content)), patience, 0);
+            answer = transport.call(path, id.addTo(new JSONObject(content)), looking, 0);
         } catch (JSONException e) {
             throw new IllegalArgumentException(e);
+        } catch (Unavailable e) {
+            if (!looking.tooOld) {
+                throw e;
+            }
+            answer = looking.found;
         }
         if (answer.outcome.equals("EXPIRED")) {
             answer = lookUp(transport, id, patience);
@@ -63,5 +69,40 @@ final class Settle {
             throw new Unavailable(answer.cause, answer.reason);
         }
         return Outcome.from(id, answer.body);
+    }
+
+    /**
+     * After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome.
+     * One more copy follows the look-up: if it was the shard that did not serve, only a copy can be told ID_REUSED.
+     */
+    private static final class LookingUp extends Patience {
+        private final Transport transport;
+        private final WriteId id;
+        private final Patience patience;
+        Response found;
+        boolean tooOld;
+
+        LookingUp(Transport transport, WriteId id, Patience patience) {
+            super(patience.deadline);
+            this.transport = transport;
+            this.id = id;
+            this.patience = patience;
+        }
+
+        @Override
+        boolean givesUp(Response last) throws Unavailable {
+            if (last.cause.equals("RESTORING")) {
+                tooOld = found != null;
+                if (tooOld) {
+                    return true;
+                }
+                Response looked = lookUp(transport, id, patience);
+                if (!looked.outcome.equals("UNKNOWN")) {
+                    found = looked;
+                    return false;
+                }
+            }
+            return patience.givesUp(last);
+        }
     }
 }
