@@ -79,6 +79,7 @@ var ruleCases = []testCase{
 	{"stuck-node", time.Hour, stuckNode},
 	{"refusing-node", time.Hour, refusingNode},
 	{"many-feeds", time.Hour, manyFeeds},
+	{"many-reads", time.Hour, manyReads},
 	{"outbox-dead-shard", time.Hour, outboxDeadShard},
 	{"dead-shard-holds-no-call", time.Hour, deadShardHoldsNoCall},
 	{"outage-ends-no-call", time.Hour, outageEndsNoCall},

@@ -345,6 +345,41 @@ func callsAfterAnOutage(t *testing.T, r *rig) {
 	r.requireStored(parcel, "first", "second")
 }
 
+// manyReads has more reads open than its token may have connections. They must take turns, and a write must not wait with them.
+func manyReads(t *testing.T, r *rig) {
+	const reads, connections = 150, 16
+	var open, refused atomic.Int64
+	flowing := make(chan struct{})
+	d := r.start(nil)
+	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
+	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path != "/v1/record" {
+			return false
+		}
+		defer open.Add(-1)
+		if open.Add(1) > connections {
+			refused.Add(1)
+			w.Header().Set("Connection", "close")
+			return answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"OVERLOADED"}`)(w, request)
+		}
+		select {
+		case <-flowing:
+		case <-request.Context().Done():
+		}
+		return false
+	})
+	var calls []func() reply
+	for range reads {
+		calls = append(calls, d.begin("get", object{"key": parcel}))
+	}
+	requireApplied(t, d.write(keyBeside(parcel), collect("beside them")...), collected(1)...)
+	close(flowing)
+	for _, join := range calls {
+		require.Equal(t, "4000", join().Counters["cents"])
+	}
+	require.Less(t, refused.Load(), int64(reads), "reads went on opening connections after a refusal")
+}
+
 // refusalUnheard lets the token lapse as a large write leaves, and hangs up on each copy, as a node does before a slow link has carried it.
 func refusalUnheard(t *testing.T, r *rig) {
 	r.issueToken(2)

@@ -136,4 +136,4 @@ class Client:
 
 
 def _within(timeout: float | None) -> Patience:
-    return Patience(deadline_in(timeout))
+    return Patience(deadline_in(timeout), in_line=True)

@@ -1,5 +1,6 @@
 """Sends one request until some node answers it, by the rules of docs/clients/retries.md."""
 
+import contextlib
 import http.client
 import json
 import random
@@ -10,6 +11,7 @@ from urllib.parse import urlencode
 
 from .clock import FRESH, ClusterClock, uptime
 from .errors import Refused, Unavailable
+from .line import Line
 from .link import Link
 from .monitor import Monitor
 from .response import Response
@@ -20,6 +22,8 @@ _TRY_ELSEWHERE = ("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE")
 # A node holds a read of a quiet feed for so many seconds, and a connection with it. Once a node has
 # refused a connection, only so many feeds are read that way, and the others are asked each second.
 _FEED_WAIT, _MAX_HELD = 10, 8
+# So many reads are out at once, and so many once a node has refused a connection. With the feeds, a write and an outbox, that makes a token's 16.
+_PLACES, _CROWDED_PLACES = 64, 6
 _LARGE = 8 << 10
 
 
@@ -29,6 +33,8 @@ class Patience:
 
     deadline: float = float("inf")
     gives_up: Callable[[Response], bool] = lambda _: False
+    # Each attempt waits for a place. That is for the calls that a program may make in any number.
+    in_line: bool = False
 
 
 class Transport:
@@ -36,6 +42,7 @@ class Transport:
         self._link, self.token = Link(nodes, tls), token
         self.clock = ClusterClock()
         self.monitor = Monitor()
+        self._line = Line(_PLACES)
         self._crowded, self._held, self._cut_off = False, 0, False
 
     def call(self, path: str, body: dict | None, patience: Patience, wait: float = 0) -> Response:
@@ -45,8 +52,11 @@ class Transport:
         backoff, moved, renewed, refused_before = _FIRST_BACKOFF, False, False, False
         last = _unknown("TIMED_OUT", "no time was left, or the client is closed")
         while uptime() < patience.deadline and not self.monitor.closed:
-            visit, token, sent = self._link.visit, self.token.value, uptime()
-            last = self._ask(visit, path, token, data, patience.deadline, wait)
+            with self._line.place(patience.deadline) if patience.in_line else contextlib.nullcontext(True) as placed:
+                if not placed or self.monitor.closed:
+                    break
+                visit, token, sent = self._link.visit, self.token.value, uptime()
+                last = self._ask(visit, path, token, data, patience.deadline, wait)
             if last.cause == "UNAUTHENTICATED" and self.token.renewal and not renewed:
                 try:
                     self.token.renew(token, self.monitor, patience.deadline)
@@ -71,7 +81,8 @@ class Transport:
             refused_before &= last.shard is None  # A node that names the shard has taken the token.
             # A node that hangs up as well has too many of this token's connections.
             crowded = last.cause == "OVERLOADED" and last.last
-            self._crowded |= crowded
+            if crowded:
+                self._crowded, self._line.places = True, _CROWDED_PLACES
             if last.cause in _TRY_ELSEWHERE or crowded:
                 self._link.leave(visit)
                 if not moved and not patience.gives_up(last):
@@ -98,7 +109,7 @@ class Transport:
             holds = not self._crowded or self._held < _MAX_HELD
             self._held += holds
         try:
-            page = self.read("/v1/history", query | {"wait": f"{_FEED_WAIT * holds}s"}, Patience(), _FEED_WAIT * holds)
+            page = self.read("/v1/history", query | {"wait": f"{_FEED_WAIT * holds}s"}, Patience(in_line=not holds), _FEED_WAIT * holds)
         finally:
             with self.monitor:
                 self._held -= holds

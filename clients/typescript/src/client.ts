@@ -70,19 +70,19 @@ export class Client {
   /** Returns a write's result if it has applied, and otherwise makes sure that it never will. */
   async cancel(id: WriteID, options: CallOptions = {}): Promise<Outcome> {
     const own = copyOf(id);
-    return settle.impossible(own) ?? settle.cancel(this.#transport, own, { signal: signalOf(options) }).catch(settle.unknown(own));
+    return settle.impossible(own) ?? settle.cancel(this.#transport, own, { signal: signalOf(options), inLine: true }).catch(settle.unknown(own));
   }
 
   /** Looks up what became of a write, and changes nothing. */
   async outcome(id: WriteID, options: CallOptions = {}): Promise<Outcome> {
     const own = copyOf(id);
-    const lookUp = async () => outcomeOf(own, (await settle.lookUp(this.#transport, own, { signal: signalOf(options) })).body);
+    const lookUp = async () => outcomeOf(own, (await settle.lookUp(this.#transport, own, { signal: signalOf(options), inLine: true })).body);
     return settle.impossible(own) ?? lookUp().catch(settle.unknown(own));
   }
 
   /** Reads a record, with every write that has been acknowledged. Undefined means never written. */
   async get(key: string, options: CallOptions = {}): Promise<StoredRecord | undefined> {
-    const body = await this.#transport.read("/v1/record", { key: text(key) }, { signal: signalOf(options) });
+    const body = await this.#transport.read("/v1/record", { key: text(key) }, { signal: signalOf(options), inLine: true });
     return body && recordOf(body);
   }
 
@@ -128,6 +128,6 @@ export class Client {
   }
 
   async #page(key: string, field: string, query: Record<string, string>, signal: AbortSignal): Promise<Body> {
-    return (await this.#transport.read("/v1/history", { key: text(key), field: text(field), cursor: "new", ...query }, { signal }))!;
+    return (await this.#transport.read("/v1/history", { key: text(key), field: text(field), cursor: "new", ...query }, { signal, inLine: true }))!;
   }
 }

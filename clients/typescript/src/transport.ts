@@ -4,6 +4,7 @@ import type { SecureContextOptions } from "node:tls";
 
 import { ClusterClock, freshFor, uptime } from "./clock.js";
 import { Refused, Unavailable } from "./errors.js";
+import { Line } from "./line.js";
 import { Link } from "./link.js";
 import type { Body } from "./outcomes.js";
 import { isFromNode, nowOf, type Response } from "./response.js";
@@ -17,6 +18,9 @@ const tryElsewhere = ["NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE"];
 // refused a connection, only so many feeds are read that way, and the others are asked each second.
 const feedWait = 10_000;
 const maxHeld = 8;
+// So many reads are out at once, and so many once a node has refused a connection. With the feeds, a write and an outbox, that makes a token's 16.
+const places = 64;
+const crowdedPlaces = 6;
 const large = 8 << 10;
 
 export interface TransportOptions {
@@ -33,6 +37,8 @@ export interface TransportOptions {
 export interface Patience {
   signal: AbortSignal;
   givesUp?: (last: Response) => boolean | Promise<boolean>;
+  /** Each attempt waits for a place. That is for the calls that a program may make in any number. */
+  inLine?: boolean;
 }
 
 const unknown = (cause: string, reason: string): Response => ({ status: 0, body: { outcome: "UNKNOWN", cause, reason } });
@@ -43,6 +49,7 @@ export class Transport {
   readonly closed = this.#closing.signal;
   readonly #link: Link;
   readonly token: Token;
+  readonly #line = new Line(places);
   #crowded = false;
   #held = 0;
   #cutOff = false;
@@ -53,9 +60,9 @@ export class Transport {
   }
 
   /** Returns a node's response that no retry would change. The node may hold the request for `wait` milliseconds. */
-  call(path: string, body: Body | undefined, { signal, givesUp }: Patience, wait = 0): Promise<Response> {
+  call(path: string, body: Body | undefined, patience: Patience, wait = 0): Promise<Response> {
     const data = body && Buffer.from(JSON.stringify(body));
-    return withAny([signal, this.closed], (either) => this.#retry(path, data, { signal: either.signal, givesUp }, wait));
+    return withAny([patience.signal, this.closed], (either) => this.#retry(path, data, { ...patience, signal: either.signal }, wait));
   }
 
   async read(path: string, query: Record<string, string>, patience: Patience, wait = 0): Promise<Body | undefined> {
@@ -70,7 +77,7 @@ export class Transport {
   async readFeed(query: Record<string, string>, signal: AbortSignal): Promise<Body> {
     const holds = Number(!this.#crowded || this.#held < maxHeld);
     this.#held += holds;
-    const reading = this.read("/v1/history", { ...query, wait: `${feedWait * holds}ms` }, { signal }, feedWait * holds);
+    const reading = this.read("/v1/history", { ...query, wait: `${feedWait * holds}ms` }, { signal, inLine: !holds }, feedWait * holds);
     const page = (await reading.finally(() => (this.#held -= holds)))!;
     if (!holds && !page.events) {
       await pause(750 + 500 * Math.random(), signal);
@@ -95,12 +102,19 @@ export class Transport {
     this.#link.close();
   }
 
-  async #retry(path: string, data: Buffer | undefined, { signal, givesUp }: Patience, wait: number): Promise<Response> {
+  async #retry(path: string, data: Buffer | undefined, { signal, givesUp, inLine }: Patience, wait: number): Promise<Response> {
     let [backoff, moved, renewed, refusedBefore] = [firstBackoff, false, false, false];
     let last = unknown("TIMED_OUT", "the call was aborted, or the client is closed");
     while (!signal.aborted) {
-      const [visit, token, sent] = [this.#link.visit, this.token.value, uptime()];
-      last = await this.#ask(path, token, data, signal, wait);
+      let [visit, token, sent] = [-1, "", 0];
+      const ask = async () => {
+        [visit, token, sent] = [this.#link.visit, this.token.value, uptime()];
+        last = await this.#ask(path, token, data, signal, wait);
+      };
+      await (inLine ? this.#line.inPlace(signal, ask) : ask());
+      if (visit < 0) {
+        break; // It got no place in time.
+      }
       const { outcome, cause } = last.body;
       if (cause === "UNAUTHENTICATED" && this.token.renewal && !renewed) {
         await this.token.renew(token, signal).catch((error) => {
@@ -130,7 +144,9 @@ export class Transport {
       refusedBefore &&= last.shard === undefined; // A node that names the shard has taken the token.
       // A node that hangs up as well has too many of this token's connections.
       const crowded = cause === "OVERLOADED" && Boolean(last.last);
-      this.#crowded ||= crowded;
+      if (crowded) {
+        [this.#crowded, this.#line.places] = [true, crowdedPlaces];
+      }
       if (tryElsewhere.includes(cause) || crowded) {
         this.#link.leave(visit);
         if (!moved && !(await givesUp?.(last))) {

@@ -50,7 +50,7 @@ public final class Client implements Closeable {
     /** Returns a write's result if it has applied, and otherwise makes sure that it never will. */
     public Outcome cancel(WriteId id) {
         try {
-            return id.isPossible() ? Settle.cancel(transport, id, new Patience(deadline())) : Outcome.impossible(id);
+            return id.isPossible() ? Settle.cancel(transport, id, new Patience(deadline(), true)) : Outcome.impossible(id);
         } catch (Unavailable e) {
             return Outcome.unknown(id, e);
         }
@@ -59,7 +59,7 @@ public final class Client implements Closeable {
     /** Looks up what became of a write, and changes nothing. */
     public Outcome outcome(WriteId id) {
         try {
-            return id.isPossible() ? Outcome.from(id, Settle.lookUp(transport, id, new Patience(deadline())).body) : Outcome.impossible(id);
+            return id.isPossible() ? Outcome.from(id, Settle.lookUp(transport, id, new Patience(deadline(), true)).body) : Outcome.impossible(id);
         } catch (Unavailable e) {
             return Outcome.unknown(id, e);
         }
@@ -67,7 +67,7 @@ public final class Client implements Closeable {
 
     /** Reads a record, with every write that has been acknowledged. Null means never written. */
     public StoredRecord get(String key) throws WaybillException {
-        JSONObject body = transport.read("/v1/record?key=" + escape(key), new Patience(deadline()), 0);
+        JSONObject body = transport.read("/v1/record?key=" + escape(key), new Patience(deadline(), true), 0);
         return body == null ? null : new StoredRecord(body);
     }
 
@@ -110,7 +110,7 @@ public final class Client implements Closeable {
     }
 
     private JSONObject page(String key, String field, String query, long deadline) throws WaybillException {
-        return transport.read(pathOf(key, field) + "&" + query, new Patience(deadline), 0);
+        return transport.read(pathOf(key, field) + "&" + query, new Patience(deadline, true), 0);
     }
 
     private static String pathOf(String key, String field) {

@@ -83,7 +83,7 @@ final class Settle {
         boolean tooOld;
 
         LookingUp(Transport transport, WriteId id, Patience patience) {
-            super(patience.deadline);
+            super(patience.deadline, patience.inLine);
             this.transport = transport;
             this.id = id;
             this.patience = patience;

@@ -20,11 +20,14 @@ final class Transport {
      * refused a connection, only so many feeds are read that way, and the others are asked each second.
      */
     private static final int FEED_WAIT = 10_000, MAX_HELD = 8;
+    /** So many reads are out at once, and so many once a node has refused a connection. With the feeds, a write and an outbox, that makes a token's 16. */
+    private static final int PLACES = 64, CROWDED_PLACES = 6;
 
     final ClusterClock clock = new ClusterClock();
     final Monitor monitor = new Monitor();
     final Token token;
     private final Link link;
+    private final Line line = new Line(PLACES);
     private volatile boolean crowded, cutOff;
     private int held;
 
@@ -39,10 +42,22 @@ final class Transport {
         int backoff = FIRST_BACKOFF;
         boolean moved = false, renewed = false, refusedBefore = false;
         Response last = new Response("TIMED_OUT", "no time was left, or the client is closed");
-        for (Moment sent = new Moment(); sent.uptime < patience.deadline && !monitor.stopped(); sent = new Moment()) {
-            long visit = link.visit;
-            String shown = token.value;
-            last = ask(visit, path, shown, data, patience.deadline, wait);
+        while (Moment.uptime() < patience.deadline && !monitor.stopped()) {
+            Monitor place = new Monitor();
+            Moment sent;
+            long visit;
+            String shown;
+            try {
+                if (patience.inLine && !line.enter(place, patience.deadline) || monitor.stopped()) {
+                    break;
+                }
+                sent = new Moment();
+                visit = link.visit;
+                shown = token.value;
+                last = ask(visit, path, shown, data, patience.deadline, wait);
+            } finally {
+                line.leave(place);
+            }
             if (last.cause.equals("UNAUTHENTICATED") && token.renewal != null && !renewed) {
                 try {
                     token.renew(shown, monitor, patience.deadline);
@@ -75,6 +90,7 @@ final class Transport {
             boolean full = last.cause.equals("OVERLOADED") && last.last;
             if (full) {
                 crowded = true;
+                line.places = CROWDED_PLACES;
             }
             if (TRY_ELSEWHERE.contains(last.cause) || full) {
                 link.leave(visit);
@@ -110,7 +126,7 @@ final class Transport {
             held += holds;
         }
         try {
-            JSONObject page = read(path + "&wait=" + FEED_WAIT * holds + "ms", new Patience(Monitor.NEVER), FEED_WAIT * holds);
+            JSONObject page = read(path + "&wait=" + FEED_WAIT * holds + "ms", new Patience(Monitor.NEVER, holds == 0), FEED_WAIT * holds);
             if (holds == 0 && !page.has("events")) {
                 monitor.pauseUntil(Moment.uptime() + 750 + (long) (500 * Math.random()));
             }
