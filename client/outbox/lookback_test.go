@@ -142,10 +142,14 @@ func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
 	require.Greater(t, reach, kept/2)
 }
 
-func TestDeadShardsHoldUpNoOthers(t *testing.T) {
+func TestDeadShardsHoldUpNoOthers(t *testing.T) { deadShardsHoldUpNoOthers(t, 4) }
+
+func TestDeadShardsDoNotFillASmallClient(t *testing.T) { deadShardsHoldUpNoOthers(t, 2) }
+
+func deadShardsHoldUpNoOthers(t *testing.T, clientsPlaces int) {
 	t.Parallel()
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
-	config.MaxInFlight, config.Client.MaxInFlight = 2, 4 // There are more dead shards than places.
+	config.MaxInFlight, config.Client.MaxInFlight = 2, clientsPlaces // There are more dead shards than places.
 	live, mended := api.ShardOf("parcel", 8), new(atomic.Bool)
 	config.Client.Tap = tap{request: func(r *api.Request) bool {
 		return r.GetOutcome() == nil || api.ShardOf(r.Key(), 8) == live || mended.Load()

@@ -35,7 +35,8 @@ type Config struct {
 	// MaxWrites and MaxBytes bound the writes that are not yet forgotten. The
 	// defaults are 100,000 and 64 MiB. They are held in memory too, with their results.
 	MaxWrites, MaxBytes int
-	// MaxInFlight bounds the writes that have an id and no result. The default is 16.
+	// MaxInFlight bounds the writes that have an id and no result. The default is 16. A lower Client.MaxInFlight
+	// lowers it, and does not bound the look-ups that wait for dead shards: there may be eight for each of these.
 	MaxInFlight int
 }
 
@@ -72,10 +73,10 @@ func Open(config Config) (*Outbox, error) {
 	}
 	config.MaxWrites = cmp.Or(config.MaxWrites, 100_000)
 	config.MaxBytes = cmp.Or(config.MaxBytes, 64<<20)
-	config.MaxInFlight = cmp.Or(config.MaxInFlight, 16)
+	config.MaxInFlight = min(cmp.Or(config.MaxInFlight, 16), cmp.Or(config.Client.MaxInFlight, math.MaxInt))
 	config.Client.ReportExpired = false
-	// Each shard may have a look-up open. Those to dead shards must neither fill a slow link, nor the client's queue or its only place.
-	config.Client.MaxInFlight = max(cmp.Or(config.Client.MaxInFlight, 8*config.MaxInFlight), 2)
+	// Each shard may have a look-up open. Those to dead shards must neither fill a slow link, nor the client's queue or its places.
+	config.Client.MaxInFlight = max(config.Client.MaxInFlight, 8*config.MaxInFlight)
 	config.Client.MaxQueued = math.MaxInt32 / 2
 	token := watchToken(&config.Client)
 	file, err := openFile(config)
