@@ -25,8 +25,9 @@ type Whereabouts struct {
 	Shards []ShardWhereabouts        `json:"shards"`
 	// Silent has the others' addresses. The node that was asked may be the one that is cut off.
 	Silent []string `json:"silent,omitempty"`
-	// Moving names those of them that wait at new addresses.
-	Moving []string `json:"moving,omitempty"`
+	// Moving names those of them that wait at new addresses. Only the catalog's Seats hear of that.
+	Moving []string         `json:"moving,omitempty"`
+	Seats  []cluster.NodeID `json:"seats,omitempty"`
 }
 
 // ShardWhereabouts has only Generation and Placement if that generation has no owner.
@@ -44,7 +45,7 @@ type ShardWhereabouts struct {
 func (h *handler) whereabouts(*http.Request) (any, error) {
 	state, seen := h.look()
 	w := Whereabouts{
-		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Format: state.Formats.InUse,
+		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Format: state.Formats.InUse, Seats: state.Seats,
 		Revision: state.Revision, Now: seen.Now(), Ahead: seen.Ahead(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
 	}
 	for _, n := range state.Nodes {

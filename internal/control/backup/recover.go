@@ -105,7 +105,8 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 			silent = append(silent, view.Names[node])
 		}
 	}
-	if len(silent) > 0 && len(silent) == len(view.Moving) {
+	unaccounted := func(name string) bool { return !slices.Contains(view.Moving, name) }
+	if len(silent) > 0 && !slices.ContainsFunc(silent, unaccounted) {
 		return nil, fmt.Errorf("%s %w", strings.Join(silent, ", "), ErrMoving)
 	}
 	if len(silent) > 0 {

@@ -64,6 +64,11 @@ func (r *remote) askOthers(ctx context.Context, asked string, seen *admin.Wherea
 	others := slices.DeleteFunc(r.addresses(), func(addr string) bool { return addr == asked })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	others = others[:min(len(others), atOnce)]
+	for _, seat := range seen.Seats {
+		if addr, answered := seen.Addrs[seat]; answered && r.scheme+addr != asked && !slices.Contains(others, r.scheme+addr) {
+			others = append(others, r.scheme+addr)
+		}
+	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -100,6 +105,7 @@ func merge(a, b *admin.Whereabouts) *admin.Whereabouts {
 			a.Addrs[node] = addr
 		}
 	}
+	a.Moving = append(a.Moving, b.Moving...)
 	for i, s := range b.Shards {
 		if to := &a.Shards[i]; s.Generation == to.Generation && !to.Serves && (s.Serves || to.Owner == 0) {
 			s.Placement, s.Whole = to.Placement, s.Whole && a.Revision == b.Revision

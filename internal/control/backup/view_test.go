@@ -57,3 +57,8 @@ func TestTheViewIsNotThatOfANodeWhichIsCutOff(t *testing.T) {
 		})
 	}
 }
+
+func TestTheViewHasTheMoversThatOnlyASeatKnowsOf(t *testing.T) {
+	asked, seat := &admin.Whereabouts{}, &admin.Whereabouts{Moving: []string{"n1", "n2"}}
+	require.Equal(t, []string{"n1", "n2"}, merge(asked, seat).Moving)
+}
