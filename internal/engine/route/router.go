@@ -18,6 +18,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
+	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -162,9 +163,10 @@ func (r *Router) outOfReach(node cluster.NodeID) bool {
 	return r.env.Peers.Down(node) || r.env.Peers.Isolated() && !r.env.Peers.Live(node)
 }
 
-// learn takes a hint if it is of a later term, and reports whether it was.
+// learn takes a hint if it is of a later term, and reports whether it was. A generation
+// that the map lacks may be a rehearsal's, whose terms no real owner would ever pass.
 func (r *Router) learn(hint Hint) bool {
-	if hint.Node == 0 || hint.Term <= r.hint.Term {
+	if hint.Node == 0 || hint.Term <= r.hint.Term || hint.Term >= membership.FirstTerm(r.env.Map.Generation(r.shard)+1) {
 		return false
 	}
 	r.hint, r.denied, r.relay = hint, false, 0

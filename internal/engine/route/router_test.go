@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
+	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -70,6 +71,14 @@ func TestCallFollowsANewerHint(t *testing.T) {
 	r.Len(*got, 1)
 	r.Equal(api.Outcome_APPLIED, (*got)[0].GetAnswer().Outcome)
 	r.False(r.Busy())
+}
+
+func TestHintOfAGenerationThatTheMapLacksIsNotKept(t *testing.T) {
+	r := newRig(t)
+	r.Told(3, route.Hint{Node: 3, Term: membership.FirstTerm(1) + 1})
+	r.Told(2, route.Hint{Node: 2, Term: 5})
+	r.submit(write(1, 1))
+	r.Len(r.sent(2, wire.Forward), 1)
 }
 
 func TestExOwnersCannotBounceACall(t *testing.T) {
