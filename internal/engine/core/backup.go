@@ -15,7 +15,7 @@ func (c *Core) Map() *cluster.Map { return c.layout }
 // Source returns this node's replica of a shard, if it may be copied.
 func (c *Core) Source(shard uint32) *shard.Replica {
 	r := c.slots[shard].replica
-	if r == nil || r.Lost() || r.Superseded() || r.Summary().Times.Fence > c.now.Cluster || c.layout.Restoring() {
+	if r == nil || r.Lost() || r.Superseded() || r.TooFew() || r.Summary().Times.Fence > c.now.Cluster || c.layout.Restoring() {
 		return nil
 	}
 	return r

@@ -77,17 +77,24 @@ func (r *Replica) Idle() bool {
 
 // countVoters keeps a new generation from serving until its majority is as large as that of a whole shard.
 func (o *ownership) countVoters() {
+	if o.owner != nil {
+		o.owner.SetTooFew(o.tooFew())
+	}
+}
+
+// TooFew reports whether the replica is of a new generation that can't serve yet. It may be a rehearsal's.
+func (r *Replica) TooFew() bool { return r.roster.tooFew() }
+
+func (r roster) tooFew() bool {
 	voters := 0
-	for _, m := range o.state.Group.Members {
+	for _, m := range r.state.Group.Members {
 		if m.Role == membership.Voter || m.Role == membership.Outgoing {
 			voters++
 		}
 	}
-	if o.owner != nil {
-		// A cluster may have fewer nodes than it wants replicas.
-		whole := min(o.env.Map.Replicas, len(o.env.Map.Nodes))
-		o.owner.SetTooFew(o.state.Replica.Generation() > 0 && voters/2 < whole/2)
-	}
+	// A cluster may have fewer nodes than it wants replicas.
+	whole := min(r.env.Map.Replicas, len(r.env.Map.Nodes))
+	return r.state.Replica.Generation() > 0 && voters/2 < whole/2
 }
 
 // openIfRestored logs the fence, once the catalog says that all shards are whole.

@@ -190,6 +190,29 @@ func TestFencedShardDoesNotCountAsServing(t *testing.T) {
 	})
 }
 
+// A rehearsal that was ended then leaves such a disk, and its copy would pass for the cluster's.
+func TestRecoveredShardGivesNoBackupFromItsOneVoter(t *testing.T) {
+	shape := calmShape(3)
+	shape.window = 15 * time.Second
+	tellOn(t, shape, func(s script) {
+		owner, first, second := s.cast()
+		s.apply(owner)
+		s.wipe(first)
+		s.wipe(second)
+		s.startAll()
+		s.runFor(5 * time.Second)
+		s.recoverLost()
+		first.stop(killed)
+		second.stop(killed)
+		s.runFor(10 * time.Second)
+		s.True(owner.process.core.Replica(0).Owns())
+		s.Nil(owner.process.core.Source(0))
+		s.startAll()
+		s.awaitAllClear()
+		s.NotNil(owner.process.core.Source(0))
+	})
+}
+
 // An alarm that sounds in ordinary work would soon be ignored, and would take nodes out of a load balancer.
 func TestWritesAndAFailoverRaiseNoFalseAlarm(t *testing.T) {
 	tell(t, 3, func(s script) {
