@@ -22,6 +22,7 @@ Nothing in Raft or in moves goes by this rule, and no packet has changed. Report
 ## What it leaves out
 
 - **A replica on its way to a node** does not make that node unready. Its shard's voters are elsewhere, and every node would leave its load balancer during a rebalance.
+  One that is [on its way from a node](bugs/ready-while-its-shard-moves-away.md) does count there, for as long as it votes.
 - **A forced recovery** still asks only whether a majority of disks is there. A shard that is merely behind must never be taken for lost.
 - **A node's readiness is about its own replicas.** Only `status` and `settled` say that no other node is down.
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -91,4 +92,26 @@ func (c cluster) awaitStatus(words string) {
 		status, _ := exec.Command(binary, "status", c.addr()).Output()
 		return bytes.Contains(status, []byte(words))
 	}, patience, 100*time.Millisecond, words)
+}
+
+// The move can't end, as the node that it goes to is down.
+func TestVoterThatIsMovingAwayIsNotReadyOnANewDisk(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 4, Shards: 1})
+	n1, leaving, target := c.Node("n1"), c.Node("n3"), c.Node("n4")
+	begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n3", c.addr()).succeeds()
+	w, original := c.collect(n1, parcel)
+	target.Kill()
+	move := begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n4", "--addr", n1.Listen)
+	c.awaitStatus("1 moving")
+
+	leaving.Kill()
+	require.NoError(t, leaving.Wipe())
+	for range 2 {
+		require.NoError(t, leaving.Restart())
+		require.Eventually(t, func() bool { return strings.Contains(readiness(leaving), "earlier disk") }, patience, 50*time.Millisecond)
+		require.Never(t, func() bool { return !strings.Contains(readiness(leaving), "earlier disk") }, 2*time.Second, 50*time.Millisecond)
+	}
+	c.restart(target)
+	move.succeeds()
+	c.requireOriginal(leaving, w, original)
 }

@@ -70,6 +70,8 @@ func (n *Node) Ready() error {
 		return err
 	case n.mono()-time.Duration(n.roundMono.Load()) > timeout.Longest:
 		return errStuck
+	case n.missed.Load():
+		return errMissed
 	case n.catalog.Mending():
 		return errMending
 	case err != nil && n.searchExcused.Load():

@@ -25,7 +25,18 @@ func (s *Survey) Missing(shard int) (nodes []cluster.NodeID) {
 	return nodes
 }
 
-// Holders counts the others.
+// HasOtherDisk reports whether a shard has a voter on that node, but not on that disk.
+func (s *Survey) HasOtherDisk(shard int, node cluster.NodeID, disk cluster.DiskID) bool {
+	seen := s.Shards[shard]
+	for i, counted := range seen.Disks {
+		if seen.Voters[i] == node && counted != disk {
+			return true
+		}
+	}
+	return false
+}
+
+// Holders counts the voters that are not missing.
 func (s *Survey) Holders(shard int) int { return len(s.Shards[shard].Disks) - len(s.Missing(shard)) }
 
 // Survives reports whether a shard has an owner and a majority of its disks, and so needs no recovery. It may not serve yet.

@@ -10,10 +10,10 @@ import (
 
 // health keeps readiness true to the present: having caught up once says nothing of what has happened since.
 type health struct {
-	// Each of these is true of some shard that is placed here, as of checked. One that is still on its way
-	// here does not count, as its voters are elsewhere.
+	// Each of these is true of some shard that is placed here or still has a voter here, as of checked.
+	// One that is on its way here does not count, as its voters are elsewhere.
 	ownerless, fenced, behind bool
-	// leftOver means that a replica is still here whose shard is placed elsewhere. Readiness says nothing of it.
+	// leftOver means that a replica is still here whose shard is placed elsewhere.
 	leftOver bool
 	checked  time.Duration
 }
@@ -31,11 +31,12 @@ func (c *Core) checkReplicas() {
 	}
 	found := health{checked: now}
 	for _, s := range c.slots {
+		placed := slices.Contains(c.layout.Placements[s.shard].Nodes, c.config.Self)
+		found.leftOver = found.leftOver || s.replica != nil && !placed
 		if s.replica == nil && s.replacing {
 			found.behind = found.behind || s.behind
-		} else if s.replica == nil || !slices.Contains(c.layout.Placements[s.shard].Nodes, c.config.Self) {
+		} else if s.replica == nil || !placed && !s.replica.Votes() {
 			s.ownerlessSince, s.behind = 0, false
-			found.leftOver = found.leftOver || s.replica != nil
 		} else {
 			ownerless := s.checkOwner(now)
 			s.checkBehind(away || ownerless)

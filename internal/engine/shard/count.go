@@ -51,6 +51,9 @@ func (r *Replica) Behind() bool {
 	return held < r.due() && r.roster.votes()
 }
 
+// Votes reports whether the replica takes itself for a voter of the shard's latest generation.
+func (r *Replica) Votes() bool { return r.roster.votes() && !r.Superseded() }
+
 // Rejoin is for a replica that may have missed anything. It is not Ready until it has heard a leader again.
 func (r *Replica) Rejoin() { r.goal = 0 }
 
