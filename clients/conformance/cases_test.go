@@ -81,7 +81,7 @@ var ruleCases = []testCase{
 	{"many-feeds", time.Hour, manyFeeds},
 	{"many-reads", time.Hour, manyReads},
 	{"outbox-dead-shard", time.Hour, outboxDeadShard},
-	{"dead-shard-holds-no-call", time.Hour, deadShardHoldsNoCall},
+	{"calls-to-a-dead-shard", time.Hour, callsToADeadShard},
 	{"outage-ends-no-call", time.Hour, outageEndsNoCall},
 	{"outbox-renamed", time.Hour, outboxRenamed},
 	{"calls-after-an-outage", time.Hour, callsAfterAnOutage},
@@ -95,7 +95,7 @@ var ruleCases = []testCase{
 }
 
 // nodesOf has the cases that need more than three nodes.
-var nodesOf = map[string]int{"outbox-dead-shard": 5, "dead-shard-holds-no-call": 5}
+var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5}
 
 func runCases(t *testing.T, language, driver string) {
 	for i, c := range slices.Concat(cases, ruleCases) {

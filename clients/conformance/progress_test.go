@@ -231,9 +231,9 @@ func outboxRenamed(t *testing.T, r *rig) {
 	r.requireStored(parcel, "1", "2")
 }
 
-// deadShardHoldsNoCall has writes wait for a shard without a majority, with no deadline to speak of. Those to another shard must not wait with them.
-// The first either keep their order, or end so that they can be issued again in order.
-func deadShardHoldsNoCall(t *testing.T, r *rig) {
+// callsToADeadShard has writes wait for a shard without a majority, with no deadline to speak of. None may end, and they keep their order.
+// Go's writes to another shard must not wait with them. Other libraries may keep the order of all their calls.
+func callsToADeadShard(t *testing.T, r *rig) {
 	other, revive := killShard(t, r)
 	d := r.start(object{"timeout_ms": time.Hour.Milliseconds()})
 	events := []string{"loaded", "out", "delivered"}
@@ -241,23 +241,20 @@ func deadShardHoldsNoCall(t *testing.T, r *rig) {
 	for _, event := range events {
 		calls = append(calls, d.beginWrite(parcel, event))
 	}
-	requireApplied(t, d.write(other, collect("first")...), collected(1)...)
-	read := d.begin("get", object{"key": parcel})
-	requireApplied(t, d.write(other, collect("second")...), collected(2)...)
-
-	revive()
-	read()
+	elsewhere := d.beginWrite(other, "first")
+	if r.language == "go" {
+		requireApplied(t, elsewhere(), collected(1)...)
+		read := d.begin("get", object{"key": parcel})
+		requireApplied(t, d.write(other, collect("second")...), collected(2)...)
+		revive()
+		read()
+	} else {
+		time.Sleep(12 * time.Second) // Long enough for NO_OWNER to come more than once.
+		revive()
+		requireApplied(t, elsewhere(), collected(1)...)
+	}
 	for i, join := range calls {
-		got := join()
-		if r.language != "" && r.language != "go" {
-			require.NotEqual(t, "APPLIED", got.Outcome, "this library promises the order of all its calls")
-		}
-		if got.Outcome == "UNKNOWN" {
-			got = d.do("retry", object{"id": got.ID, "ops": collect(events[i])})
-		} else if got.Cause == "NOT_SENT" {
-			got = d.write(parcel, collect(events[i])...)
-		}
-		requireApplied(t, got, collected(i+1)...)
+		requireApplied(t, join(), collected(i+1)...)
 	}
 	r.requireStored(parcel, events...)
 }

@@ -1,18 +1,18 @@
 # dead-shard-holds-up-calls
 
-**State.** Fixed.
+**State.** Open. A fix was undone.
 
 **Found by** an independent test of the clients.
 
-**How.** In Java, Python and TypeScript, a direct write to a shard that had no majority held up its client's later writes until its deadline, whatever their shards.
+**How it showed.** In Java, Python and TypeScript, a direct write to a shard that has no majority holds up its client's later writes until its deadline, whatever their shards. Reads and outboxes go on.
 
 **Cause.** A client has one write in flight, and promises that its writes apply in the order of the calls, across shards too.
 
-**Fix.** Such a write can't be passed, as it might then apply after a later one. But it can end, as it would at its deadline.
-After 3 s of `NO_OWNER`, a call that has others behind it makes a short look-up of its own key, and of theirs. If its shard is silent and one of theirs serves, it ends: as unknown if it has left, and else as not sent. The writes to its key that wait end unsent.
-For the next minute each call makes that look-up before it leaves. A call that holds up nobody, or whose followers could not go either, waits as before.
+**Tried.** The first write may still apply, so a later one that went ahead could come before it. Order by shard, as in Go and in the outbox, would be a weaker promise.
+So the stuck call was made to end early, as unknown or not sent, if short look-ups showed that its shard was silent and that a call behind it could go. For a minute after that, each call looked first.
+That let [a later write shut an earlier one out](retry-passes-one-that-gave-way.md), and [refused writes on a sound cluster](wary-client-refuses-live-shards.md).
+It also ended calls that had no deadline, where unknown is promised only for a time-out or a refusal.
 
-**Cost.** With concurrent calls, a write to a dead shard can end before its deadline, with the cause `NO_OWNER` if it is unknown. The first holds up the others for 5 to 10 s, and each further dead shard for a quarter of a second, once in 10 s. So writes that hold others up can be refused for 10 s after their shard is back, or was only slow.
-A call that comes while a lone one is out waits for that attempt, 4 s at most. In that minute a write takes two more round trips. It needs nodes that name the shard, which 1.0.0's don't.
+**Meanwhile,** give calls deadlines, or use the outbox, or a client for each stream of writes that needs an order.
 
-**Test.** The conformance cases `dead-shard-holds-no-call`, now on a real dead shard and with deadlines of an hour, and `outage-ends-no-call`.
+**Test.** `test/known/dead-shard-holds-up-calls`, which is expected to fail. The conformance case `calls-to-a-dead-shard` requires that Go's other calls go on.

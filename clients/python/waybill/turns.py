@@ -15,9 +15,6 @@ T = TypeVar("T")
 class Place:
     # The key of a new write, or None for another call.
     key: str | None
-    # The key of any call, and whether its shard was seen to serve.
-    about: str = ""
-    served: bool = False
     dropped: bool = False
     # Held while its call runs. C releases it, so no signal's handler can keep that from happening.
     running: "threading.Lock" = field(default_factory=threading.Lock)
@@ -28,9 +25,9 @@ class Turns:
         self._monitor = monitor
         self._line: list[Place] = []
 
-    def join(self, key: str | None, call: Callable[[Place], T], about: str = "") -> T:
+    def join(self, key: str | None, call: Callable[[Place], T]) -> T:
         """Runs a call with its place in the line."""
-        place = Place(key, about)
+        place = Place(key)
         try:
             with place.running:
                 with self._monitor:
@@ -50,15 +47,10 @@ class Turns:
             if place.dropped:
                 raise Unavailable("TIMED_OUT", "an earlier write to this key was not sent, and this one would have overtaken it")
 
-    def waiting(self) -> list[Place]:
-        """The calls behind the one that has the turn."""
-        with self._monitor:
-            return [place for place in self._line if place.running.locked()][1:]
-
     def drop_later(self, place: Place) -> None:
         """Ends the writes to its key that wait behind one that was not sent."""
         with self._monitor:
-            if place.key is not None and not place.dropped:  # Else those that came since are issued again, in order.
+            if not place.dropped:  # Else those that came since are issued again, in order.
                 for later in self._line[self._line.index(place) :]:
                     later.dropped |= later.key == place.key
                 self._monitor.notify_all()

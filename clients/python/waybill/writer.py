@@ -4,9 +4,7 @@ import secrets
 
 from . import settle
 from .errors import Refused, Unavailable
-from .jam import Jam
 from .outcomes import NotApplied, Outcome, Unknown, WriteID
-from .response import Response
 from .transport import Patience, Transport
 from .turns import Place, Turns
 
@@ -25,59 +23,54 @@ class Writer:
         self._identity, self._last_seq = f"{name}/{new_tag()}", 0
         # The writes that ended as Unknown, and whether a later one has gone ahead although they could not be cancelled.
         self._doubts: dict[WriteID, bool] = {}
-        self._jam = Jam(self._identity, transport, self._turns)
 
     def write(self, write: dict, deadline: float) -> Outcome:
         def call(place: Place) -> Outcome:
             try:
-                self._await_turn(place, deadline)
-                id = self._stamp(place, deadline)
+                self._turns.wait(place, deadline)
+                id = self._stamp(write["key"], deadline)
             except (Unavailable, Refused) as error:
                 self._turns.drop_later(place)
                 return NotApplied(None, "NOT_SENT", error.reason)
-            return self._send(place, id, write, deadline)
+            return self._send(id, write, deadline)
 
-        return self._turns.join(write["key"], call, write["key"])
+        return self._turns.join(write["key"], call)
 
     def new_id(self, key: str, deadline: float) -> WriteID:
         def call(place: Place) -> WriteID:
-            self._await_turn(place, deadline)
-            return self._stamp(place, deadline)
+            self._turns.wait(place, deadline)
+            return self._stamp(key, deadline)
 
-        return self._turns.join(None, call, key)
+        return self._turns.join(None, call)
 
     def retry(self, id: WriteID, write: dict, deadline: float) -> Outcome:
         def call(place: Place) -> Outcome:
             try:
-                self._await_turn(place, deadline)
+                self._turns.wait(place, deadline)
             except Unavailable as error:
                 self._doubts.setdefault(id, False)
                 return Unknown(id, error.cause, error.reason)
-            return self._send(place, id, write, deadline)
+            return self._send(id, write, deadline)
 
-        return self._turns.join(None, call, id.key)
+        return self._turns.join(None, call)
 
-    def _await_turn(self, place: Place, deadline: float) -> None:
-        self._turns.wait(place, deadline)
-        self._jam.enter(place, deadline)
-
-    def _stamp(self, place: Place, deadline: float) -> WriteID:
+    def _stamp(self, key: str, deadline: float) -> WriteID:
         clock = self._transport.clock
         self._transport.refresh_clock(Patience(deadline))
         if clock.far_ahead(self._last_seq):  # Time has stepped back, and an identity's seq must not.
             self._identity, self._last_seq = f"{self._name}/{new_tag()}", 0
-        self._shut_out_doubts(place, deadline)
+        self._shut_out_doubts(key, deadline)
         self._last_seq = max(self._last_seq + 1, clock.now())
-        return WriteID(self._identity, self._last_seq, place.about)
+        return WriteID(self._identity, self._last_seq, key)
 
-    def _shut_out_doubts(self, place: Place, deadline: float) -> None:
+    def _shut_out_doubts(self, key: str, deadline: float) -> None:
         """A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel."""
         for id in list(self._doubts):
-            in_the_way = id.key == place.about and id.client != self._identity or len(self._doubts) >= _MAX_DOUBTS
+            in_the_way = id.key == key and id.client != self._identity or len(self._doubts) >= _MAX_DOUBTS
             if not in_the_way:
                 continue
             try:
-                settle.cancel(self._transport, id, self._patience(place, id, deadline))
+                settle.cancel(self._transport, id, self._patience(id, deadline))
                 del self._doubts[id]
             except Unavailable as error:
                 if error.cause != "FORBIDDEN":
@@ -85,8 +78,8 @@ class Writer:
                 self._doubts[id] = True
             self._transport.refresh_clock(Patience(deadline))
 
-    def _send(self, place: Place, id: WriteID, write: dict, deadline: float) -> Outcome:
-        patience = self._patience(place, id, deadline)
+    def _send(self, id: WriteID, write: dict, deadline: float) -> Outcome:
+        patience = self._patience(id, deadline)
         try:
             if self._doubts.setdefault(id, False):
                 outcome = settle.cancel(self._transport, id, patience)
@@ -99,11 +92,6 @@ class Writer:
                 del self._doubts[earlier]
         return outcome
 
-    def _patience(self, place: Place, id: WriteID, deadline: float) -> Patience:
+    def _patience(self, id: WriteID, deadline: float) -> Patience:
         """A write whose time is far off does not keep the turn until then."""
-
-        def gives_up(last: Response) -> bool:
-            self._jam.refused(place, last, deadline)
-            return last.cause == "CLOCK_AHEAD" and self._transport.clock.far_ahead(id.seq)
-
-        return Patience(deadline, gives_up)
+        return Patience(deadline, lambda last: last.cause == "CLOCK_AHEAD" and self._transport.clock.far_ahead(id.seq))

@@ -3,14 +3,7 @@
 import { Unavailable } from "./errors.js";
 import { until, withAny } from "./signals.js";
 
-/** The key of any call, and whether its shard was seen to serve. */
-export interface Subject {
-  readonly key: string;
-  served?: boolean;
-}
-
 export interface Place {
-  readonly subject: Subject;
   /** Comes with the caller's signal, with a close, or when the write is dropped. */
   readonly signal: AbortSignal;
   /** Returns when the call has the turn. */
@@ -22,7 +15,6 @@ export interface Place {
 interface Call {
   /** The key of a new write. */
   key?: string;
-  subject: Subject;
   stop: AbortController;
   wake: () => void;
   dropped: boolean;
@@ -40,15 +32,14 @@ export class Turns {
   constructor(readonly closed: AbortSignal) {}
 
   /** Puts a call in the line, before it returns. */
-  join<T>(key: string | undefined, about: string, signal: AbortSignal, work: (place: Place) => Promise<T>): Promise<T> {
+  join<T>(key: string | undefined, signal: AbortSignal, work: (place: Place) => Promise<T>): Promise<T> {
     return withAny([signal, this.closed], async (stop) => {
       const [[woken, wake], [ended, end]] = [signalled(), signalled()];
-      const subject = { key: about };
-      const call: Call = { key, subject, stop, wake, dropped: false, ended };
+      const call: Call = { key, stop, wake, dropped: false, ended };
       this.#line.push(call);
       this.#line[0].wake();
       try {
-        return await work({ subject, signal: stop.signal, wait: () => this.#wait(call, woken), dropLater: () => this.#dropLater(call) });
+        return await work({ signal: stop.signal, wait: () => this.#wait(call, woken), dropLater: () => this.#dropLater(call) });
       } finally {
         // Writes to a key that give up together end in order, so that each caller may issue its own again.
         const ahead = this.#line.slice(0, this.#line.indexOf(call));
@@ -58,11 +49,6 @@ export class Turns {
         end();
       }
     });
-  }
-
-  /** The calls behind the one that has the turn. */
-  waiting(): Subject[] {
-    return this.#line.slice(1).filter(({ stop }) => !stop.signal.aborted).map(({ subject }) => subject);
   }
 
   async #wait(call: Call, woken: Promise<void>): Promise<void> {
@@ -76,7 +62,7 @@ export class Turns {
   }
 
   #dropLater(call: Call): void {
-    if (call.key !== undefined && !call.dropped) { // Else those that came since are issued again, in order.
+    if (!call.dropped) { // Else those that came since are issued again, in order.
       for (const later of this.#line.slice(this.#line.indexOf(call)).filter(({ key }) => key === call.key)) {
         later.dropped = true;
         later.stop.abort();

@@ -3,13 +3,11 @@
 import { randomBytes } from "node:crypto";
 
 import { Unavailable } from "./errors.js";
-import { Jam } from "./jam.js";
 import type { Content } from "./ops.js";
 import type { Outcome, WriteID } from "./outcomes.js";
-import type { Response } from "./response.js";
 import * as settle from "./settle.js";
 import type { Patience, Transport } from "./transport.js";
-import { type Place, Turns } from "./turns.js";
+import { Turns } from "./turns.js";
 
 const maxDoubts = 100_000;
 
@@ -27,7 +25,6 @@ export class Writer {
   readonly #name: string;
   readonly #transport: Transport;
   readonly #turns: Turns;
-  readonly #jam: Jam;
   readonly #doubts = new Map<string, Doubt>();
   #identity: string;
   #lastSeq = 0n;
@@ -37,35 +34,34 @@ export class Writer {
     this.#transport = transport;
     this.#turns = new Turns(transport.closed);
     this.#identity = `${name}/${newTag()}`;
-    this.#jam = new Jam(this.#identity, transport, this.#turns);
   }
 
   write(write: Content, signal: AbortSignal): Promise<Outcome> {
-    return this.#turns.join<Outcome>(write.key, write.key, signal, async (place) => {
+    return this.#turns.join<Outcome>(write.key, signal, async (place) => {
       let id: WriteID;
       try {
-        await this.#awaitTurn(place);
-        id = await this.#stamp(place);
+        await place.wait();
+        id = await this.#stamp(write.key, place.signal);
       } catch (error) {
         place.dropLater();
         return { outcome: "NOT_APPLIED", cause: "NOT_SENT", reason: (error as Error).message };
       }
-      return this.#send(id, write, place).catch(settle.unknown(id));
+      return this.#send(id, write, place.signal).catch(settle.unknown(id));
     });
   }
 
   newID(key: string, signal: AbortSignal): Promise<WriteID> {
-    return this.#turns.join(undefined, key, signal, async (place) => {
-      await this.#awaitTurn(place);
-      return this.#stamp(place);
+    return this.#turns.join(undefined, signal, async (place) => {
+      await place.wait();
+      return this.#stamp(key, place.signal);
     });
   }
 
   retry(id: WriteID, write: Content, signal: AbortSignal): Promise<Outcome> {
-    return this.#turns.join(undefined, id.key, signal, async (place) => {
+    return this.#turns.join(undefined, signal, async (place) => {
       try {
-        await this.#awaitTurn(place);
-        return await this.#send(id, write, place);
+        await place.wait();
+        return await this.#send(id, write, place.signal);
       } catch (error) {
         this.#doubt(id);
         return settle.unknown(id)(error as Error);
@@ -73,26 +69,20 @@ export class Writer {
     });
   }
 
-  async #awaitTurn(place: Place): Promise<void> {
-    await place.wait();
-    await this.#jam.enter(place);
-  }
-
-  async #stamp(place: Place): Promise<WriteID> {
-    const [{ clock }, { subject: { key }, signal }] = [this.#transport, place];
+  async #stamp(key: string, signal: AbortSignal): Promise<WriteID> {
+    const { clock } = this.#transport;
     await this.#transport.refreshClock({ signal });
     if (clock.farAhead(this.#lastSeq)) { // Time has stepped back, and an identity's seq must not.
       [this.#identity, this.#lastSeq] = [`${this.#name}/${newTag()}`, 0n];
     }
-    await this.#shutOutDoubts(place);
+    await this.#shutOutDoubts(key, signal);
     const now = clock.now();
     this.#lastSeq = now > this.#lastSeq ? now : this.#lastSeq + 1n;
     return { client: this.#identity, seq: String(this.#lastSeq), key };
   }
 
   /** A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel. */
-  async #shutOutDoubts(place: Place): Promise<void> {
-    const { subject: { key }, signal } = place;
+  async #shutOutDoubts(key: string, signal: AbortSignal): Promise<void> {
     for (const [name, doubt] of [...this.#doubts]) {
       const { id } = doubt;
       const inTheWay = (id.key === key && id.client !== this.#identity) || this.#doubts.size >= maxDoubts;
@@ -100,7 +90,7 @@ export class Writer {
         continue;
       }
       try {
-        await settle.cancel(this.#transport, id, this.#patience(id, place));
+        await settle.cancel(this.#transport, id, this.#patience(id, signal));
         this.#doubts.delete(name);
       } catch (error) {
         if (!(error instanceof Unavailable && error.cause === "FORBIDDEN")) {
@@ -112,8 +102,8 @@ export class Writer {
     }
   }
 
-  async #send(id: WriteID, write: Content, place: Place): Promise<Outcome> {
-    const patience = this.#patience(id, place);
+  async #send(id: WriteID, write: Content, signal: AbortSignal): Promise<Outcome> {
+    const patience = this.#patience(id, signal);
     const outcome = await (this.#doubt(id).overtaken
       ? settle.cancel(this.#transport, id, patience)
       : settle.send(this.#transport, id, write, patience));
@@ -133,11 +123,7 @@ export class Writer {
   }
 
   /** A write whose time is far off does not keep the turn until then. */
-  #patience(id: WriteID, place: Place): Patience {
-    const givesUp = async (last: Response) => {
-      await this.#jam.refused(place, last);
-      return last.body.cause === "CLOCK_AHEAD" && this.#transport.clock.farAhead(BigInt(id.seq));
-    };
-    return { signal: place.signal, givesUp };
+  #patience(id: WriteID, signal: AbortSignal): Patience {
+    return { signal, givesUp: (last) => last.body.cause === "CLOCK_AHEAD" && this.#transport.clock.farAhead(BigInt(id.seq)) };
   }
 }

@@ -14,30 +14,19 @@ final class Turns {
         this.monitor = monitor;
     }
 
-    /** The key is that of a new write, or null for another call. About is that of any call. */
-    Place join(String key, String about) {
-        Place place = new Place(key, about);
+    /** The key is that of a new write, or null for another call. */
+    Place join(String key) {
+        Place place = new Place(key);
         monitor.change(() -> line.add(place));
         return place;
     }
 
-    /** The calls behind the one that has the turn. */
-    List<Place> waiting() {
-        synchronized (monitor) {
-            return new ArrayList<>(line.subList(1, line.size()));
-        }
-    }
-
     final class Place implements AutoCloseable {
-        final String about;
-        /** Whether its shard was seen to serve. Guarded by the turn. */
-        boolean served;
         private final String key;
         private volatile boolean dropped;
 
-        private Place(String key, String about) {
+        private Place(String key) {
             this.key = key;
-            this.about = about;
         }
 
         void await(long deadline) throws Unavailable {
@@ -52,7 +41,7 @@ final class Turns {
         /** Ends the writes to its key that wait behind one that was not sent. */
         void dropLater() {
             monitor.change(() -> {
-                if (key != null && !dropped) { // Else those that came since are issued again, in order.
+                if (!dropped) { // Else those that came since are issued again, in order.
                     for (Place later : line.subList(line.indexOf(this), line.size())) {
                         later.dropped |= key.equals(later.key);
                     }

@@ -15,7 +15,6 @@ final class Writer {
     private final String name;
     private final Transport transport;
     private final Turns turns;
-    private final Jam jam;
     /** The writes that ended as UNKNOWN, and whether a later one has gone ahead although they could not be cancelled. */
     private final ConcurrentMap<WriteId, Boolean> doubts = new ConcurrentHashMap<>();
     /** Guarded by the turn. */
@@ -27,7 +26,6 @@ final class Writer {
         this.transport = transport;
         turns = new Turns(transport.monitor);
         identity = name + "/" + newTag();
-        jam = new Jam(identity, transport, turns);
     }
 
     /** What an identity adds to the client's name. */
@@ -36,63 +34,58 @@ final class Writer {
     }
 
     Outcome write(Write write, long deadline) {
-        try (Place place = turns.join(write.key, write.key)) {
+        try (Place place = turns.join(write.key)) {
             WriteId id;
             try {
-                awaitTurn(place, deadline);
-                id = stamp(place, deadline);
+                place.await(deadline);
+                id = stamp(write.key, deadline);
             } catch (WaybillException e) {
                 place.dropLater();
                 return new Outcome(Kind.NOT_APPLIED, null, "NOT_SENT", e.getMessage());
             }
-            return send(place, id, write, deadline);
+            return send(id, write, deadline);
         }
     }
 
     WriteId newId(String key, long deadline) throws WaybillException {
-        try (Place place = turns.join(null, key)) {
-            awaitTurn(place, deadline);
-            return stamp(place, deadline);
+        try (Place place = turns.join(null)) {
+            place.await(deadline);
+            return stamp(key, deadline);
         }
     }
 
     Outcome retry(WriteId id, Write write, long deadline) {
-        try (Place place = turns.join(null, id.key)) {
+        try (Place place = turns.join(null)) {
             try {
-                awaitTurn(place, deadline);
+                place.await(deadline);
             } catch (Unavailable e) {
                 doubts.putIfAbsent(id, false);
                 return Outcome.unknown(id, e);
             }
-            return send(place, id, write, deadline);
+            return send(id, write, deadline);
         }
     }
 
-    private void awaitTurn(Place place, long deadline) throws Unavailable {
-        place.await(deadline);
-        jam.enter(place, deadline);
-    }
-
-    private WriteId stamp(Place place, long deadline) throws WaybillException {
+    private WriteId stamp(String key, long deadline) throws WaybillException {
         transport.refreshClock(new Patience(deadline));
         if (transport.clock.farAhead(lastSeq)) { // Time has stepped back, and an identity's seq must not.
             identity = name + "/" + newTag();
             lastSeq = 0;
         }
-        shutOutDoubts(place, deadline);
+        shutOutDoubts(key, deadline);
         lastSeq = Math.max(lastSeq + 1, transport.clock.now());
-        return new WriteId(identity, lastSeq, place.about);
+        return new WriteId(identity, lastSeq, key);
     }
 
     /** A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel. */
-    private void shutOutDoubts(Place place, long deadline) throws WaybillException {
+    private void shutOutDoubts(String key, long deadline) throws WaybillException {
         for (WriteId id : doubts.keySet()) {
-            boolean inTheWay = id.key.equals(place.about) && !id.client.equals(identity) || doubts.size() >= MAX_DOUBTS;
+            boolean inTheWay = id.key.equals(key) && !id.client.equals(identity) || doubts.size() >= MAX_DOUBTS;
             if (!inTheWay) {
                 continue;
             }
             try {
-                Settle.cancel(transport, id, patience(place, id, deadline));
+                Settle.cancel(transport, id, patience(id, deadline));
                 doubts.remove(id);
             } catch (Unavailable e) {
                 if (!e.code.equals("FORBIDDEN")) {
@@ -104,9 +97,9 @@ final class Writer {
         }
     }
 
-    private Outcome send(Place place, WriteId id, Write write, long deadline) {
+    private Outcome send(WriteId id, Write write, long deadline) {
         doubts.putIfAbsent(id, false);
-        Patience patience = patience(place, id, deadline);
+        Patience patience = patience(id, deadline);
         try {
             Outcome outcome = doubts.get(id) ? Settle.cancel(transport, id, patience) : Settle.send(transport, id, write, patience);
             for (WriteId earlier : doubts.keySet()) {
@@ -121,11 +114,10 @@ final class Writer {
     }
 
     /** A write whose time is far off does not keep the turn until then. */
-    private Patience patience(Place place, WriteId id, long deadline) {
+    private Patience patience(WriteId id, long deadline) {
         return new Patience(deadline) {
             @Override
-            boolean givesUp(Response last) throws Unavailable {
-                jam.refused(place, last, deadline);
+            boolean givesUp(Response last) {
                 return last.cause.equals("CLOCK_AHEAD") && transport.clock.farAhead(id.seq);
             }
         };
