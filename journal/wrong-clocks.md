@@ -17,7 +17,7 @@ a retry gets what a look-up would: its result, or `NOT_APPLIED`, `NEVER_ARRIVED`
 We first gave the result there too, and the drill rightly called that a broken promise.
 
 A gap of over 2 s between two rounds, or shorter ones that add up to that while no majority is heard, may be a leap, and a wall clock that gains that much may mean a suspension. The node then holds new calls, and finds the time as if it had just started.
-That takes a heartbeat, or less. `CLOCK_BOOTTIME` would tell a suspension from a step, but not the pause of a virtual machine, so it is not used.
+That takes a heartbeat, or less. `CLOCK_BOOTTIME` [tells a suspension from a step](bugs/all-suspended-then-restarted.md), but not the pause of a virtual machine, so these rules do not rest on it.
 
 A node no longer jumps to every logged time. It does so only for over 3 s, if most wall clocks agree or the shard would refuse most ids, and counts that as a gap.
 

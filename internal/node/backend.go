@@ -45,7 +45,7 @@ func (n *Node) Witnessed() uint64 { return n.witnessed.Load() }
 func (n *Node) timeBy(offsetOf func(*status) uint64) uint64 {
 	roundMono, roundWall := time.Duration(n.roundMono.Load()), time.UnixMicro(n.roundWall.Load())
 	offset, now := offsetOf(n.status.Load()), time.Now()
-	mono := now.Sub(n.started)
+	mono := now.Sub(n.started) + n.slept()
 	if offset == 0 || clock.Upset(mono-roundMono, now.Sub(roundWall)) {
 		return 0
 	}

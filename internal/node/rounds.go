@@ -31,7 +31,18 @@ type status struct {
 	inDoubt bool
 }
 
-func (n *Node) mono() time.Duration { return time.Since(n.started) }
+func (n *Node) mono() time.Duration { return time.Since(n.started) + n.slept() }
+
+func (n *Node) slept() time.Duration { return time.Duration(n.sleeps.total.Load()) }
+
+// readClocks is for the rounds alone.
+func (n *Node) readClocks() (mono time.Duration, wall uint64) {
+	now := time.Now()
+	if n.sleeps.gained(now) {
+		n.sleeps.count(n.mono)
+	}
+	return now.Sub(n.started) + n.slept(), uint64(now.UnixMicro())
+}
 
 // runRounds is the one goroutine that drives the core.
 func (n *Node) runRounds() {
@@ -52,7 +63,7 @@ func (n *Node) runRounds() {
 			n.front.Receive()
 		}
 		n.inbox.swap(&in)
-		in.Mono, in.Wall = n.mono(), uint64(time.Now().UnixMicro())
+		in.Mono, in.Wall = n.readClocks()
 		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
 		in.ReadWait = n.disk.reads.wait(in.Mono)
 		if err := n.core.Round(&in); err != nil {
