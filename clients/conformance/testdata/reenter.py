@@ -2,6 +2,7 @@
 
 import contextlib
 import faulthandler
+import gc
 import itertools
 import sys
 import threading
@@ -23,10 +24,12 @@ def interrupted(call, nth, handler):
         if event in ("call", "c_return") and next(moments) == nth:
             handler()
 
+    gc.disable()  # Python drops what is raised in a collector's callback, so the program would not exit.
     with contextlib.suppress(SystemExit, InDoubt):
         sys.setprofile(profile)
         call()
     sys.setprofile(None)
+    gc.enable()
     return next(moments) > nth
 
 
