@@ -50,6 +50,8 @@ var ruleCases = []testCase{
 	{"outbox-beside-writes", time.Hour, outboxBesideWrites},
 	{"time-steps-back", time.Hour, timeStepsBack},
 	{"outbox-time-steps-back", time.Hour, outboxTimeStepsBack},
+	{"small-leap-ends", time.Minute, leapEnds(4 * time.Second)},
+	{"large-leap-ends", 15 * time.Minute, leapEnds(33 * time.Second)},
 	{"gateway-answers", time.Hour, gatewayAnswers},
 	{"another-cluster", time.Hour, anotherCluster},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},

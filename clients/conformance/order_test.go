@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -145,4 +146,34 @@ func outboxTimeStepsBack(t *testing.T, r *rig) {
 	requireApplied(t, d.wait(d.put(other, "second")), collected(2)...)
 	r.requireStored(other, "first", "second")
 	r.requireStored(parcel)
+}
+
+// leapEnds tells times that are so far ahead, and then true ones. A backup keeps the order only if no later seq follows the time back.
+func leapEnds(leap time.Duration) func(*testing.T, *rig) {
+	return func(t *testing.T, r *rig) {
+		ahead, other := uint64(leap.Microseconds()), keyBeside(parcel)
+		seqOf := func(got reply) uint64 {
+			requireOutcome(t, got, "APPLIED", "")
+			seq, err := strconv.ParseUint(got.ID.Seq, 10, 64)
+			require.NoError(t, err)
+			return seq
+		}
+
+		// Only an outcome has the leap, so the identity's last seq is no help.
+		d := r.start(nil)
+		first := d.write(parcel, collect("first")...)
+		for _, by := range []uint64{ahead, 0} {
+			r.network.ahead.Store(by)
+			requireApplied(t, d.do("retry", object{"id": first.ID, "ops": collect("first")}), collected(1)...)
+		}
+		require.GreaterOrEqual(t, seqOf(d.write(other, collect("second")...)), seqOf(first)+ahead)
+
+		settings, _ := withOutbox(t)
+		r.network.ahead.Store(ahead)
+		d = r.start(settings)
+		queued := seqOf(d.wait(d.put(parcel, "third")))
+		r.network.ahead.Store(0)
+		require.GreaterOrEqual(t, seqOf(d.wait(d.put(other, "fourth"))), queued)
+		r.requireStored(other, "second", "fourth")
+	}
 }
