@@ -150,6 +150,8 @@ paths:
       responses:
         "200":
           description: The time.
+          headers:
+            Waybill-Window: {description: "The window in whole seconds, once the node knows it. Other answers have it too.", schema: {type: integer}}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Time"}

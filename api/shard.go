@@ -43,3 +43,6 @@ func (r *Request) Key() string {
 
 // ShardHeader names the key's shard in an answer over HTTP/1.1, also if that shard has no owner.
 const ShardHeader = "Waybill-Shard"
+
+// WindowHeader gives the window in whole seconds, in an answer over HTTP/1.1. It tells a client how far clocks may have leapt.
+const WindowHeader = "Waybill-Window"

@@ -37,7 +37,7 @@ var plantedBugs = []struct {
 	},
 	{
 		"seq-from-the-wall-clock", "clock.py",
-		map[string]string{"return now + int(0.98e6 * (uptime() - heard))": "return int(time.time() * 1e6)"},
+		map[string]string{"return max(self._highest, self.now())": "return int(time.time() * 1e6)"},
 		"lost-messages", "Not equal",
 	},
 	{

@@ -1,6 +1,6 @@
 # cut-after-a-small-leap
 
-**State.** Fixed for the Go library, for any client that keeps the rule for `seq`, and for a leap of one machine. Open for the Java, Python and TypeScript libraries, if a cut-off few leap by over 5 s.
+**State.** Fixed.
 
 **Found by** an independent test of [the fix for the order in a cut](cut-is-of-no-moment.md).
 
@@ -14,16 +14,18 @@
 - An outcome's `now` passes on a leap that is in the log.
 - A write whose `seq` is ahead, by however much, waits until then, or until all nodes have been heard since it came and no log has a later time than its owner's. One silent node is made up for by 3 s.
 
-The Go library keeps its seqs above any outcome's `now`, until the wait would be so long that it takes a new identity. The other three hold on to a time for up to 5 s.
+The Go library keeps its seqs above any outcome's `now`, until the wait would be so long that it takes a new identity.
+The other three at first held on to a time for only 5 s, though a few that were paused together may have leapt by 33 s. They did not know the window, and a fixed longer hold would make ids that a cluster with a short one refuses.
+Answers over HTTP now give it in `Waybill-Window`, and they hold on for 5 s and a thirtieth of it. Only new ids go by that time: a token's end and an outbox's look back go by the latest.
 
-**What is left.** Those three follow a step back of over 5 s, and a few that were paused together may have leapt by 33 s. They don't know the window, so to hold on for longer would make writes fail after an ordinary step back.
-Nor does a write wait while its shard is further ahead than a leap can put it, as after a start on slow clocks that missed its log: that could take minutes.
+**What is left.** Those three hold on for only 5 s if they have heard no window, as from 1.0.0 or through a gateway that drops the header. No library remembers a leap across a restart of its program.
+A write does not wait while its shard is further ahead than a leap can put it, as after a start on slow clocks that missed its log: that could take minutes.
 
 The few can't prevent it themselves, as they see the same after a real pause. If they leave the pause out of their time, a write that follows one on the other side is logged before it.
 If they wait it out before each answer, every write takes as long as the pause, until a majority is back.
 
 **Cost.** After such a leap the shard takes no new write for up to 2.5 s, or 33 s by default if a cut-off few had gone on. Clients that were told of it wait as long on other shards.
 A client whose own clock is fast waits for a heartbeat or so at each write, and for 3 s while a node is down. While two are unheard, as they usually are in a cluster of over nine, it waits for its `seq`, and gets `CLOCK_AHEAD` after 3.5 s.
+After a real step back of up to 35 s, by default, the three libraries are such clients until the time has caught up, as Go's is.
 
-**Test.** `TestALeapKeepsAClientsOrderInACut` and `TestAFastClientIsServed` in `internal/verify/sim`, and `owner/early_test.go`. `test/known/cut-after-a-small-leap` shows the rest, and is expected to fail.
-It once could not set itself up. Its leap and its own pause were together within half a second of the most that a few go on after, so on a busy machine they rightly stopped. Its window is now longer.
+**Test.** `TestALeapKeepsAClientsOrderInACut` and `TestAFastClientIsServed` in `internal/verify/sim`, and `owner/early_test.go`. `small-leap-ends` and `large-leap-ends` in `clients/conformance`.

@@ -22,13 +22,19 @@ def deadline_in(timeout: float | None) -> float:
 class ClusterClock:
     def __init__(self) -> None:
         self._sample = (0, float("-inf"), 0.0)
+        # The highest time that was told, unless the time has since stepped back by more than clocks can leap.
+        self._highest = 0
+        self._window = 0
 
-    def hear(self, now: int, asked: float) -> None:
+    def hear(self, now: int, asked: float, window: int) -> None:
         """Takes the time from the answer to a request that was sent at the given uptime."""
+        self._window = window or self._window
         told, told_after, _ = self._sample
         if now > told or now and asked >= told_after:
-            # Nodes differ, by seconds if a clock has leapt, and a backup keeps the order only if no seq is earlier than a time that was told.
-            self._sample = (told if 0 < told - now < 5e6 else now, asked, uptime())
+            max_leap = 1e6 * (5 + self._window / 30)
+            if not 0 < self._highest - now < max_leap:
+                self._highest = now
+            self._sample = (now, asked, uptime())
 
     def age(self) -> float:
         # Counted from the request, as its answer may have lain in the socket while the device slept.
@@ -39,6 +45,10 @@ class ClusterClock:
         now, _, heard = self._sample
         return now + int(0.98e6 * (uptime() - heard))
 
+    def seq(self) -> int:
+        """The time for a new id. A backup keeps the order only if none is earlier than a time that was told."""
+        return max(self._highest, self.now())
+
     def far_ahead(self, seq: int) -> bool:
-        """Whether a write would surely wait over 5 s for cluster time to reach seq. That takes a step back."""
-        return seq > self._sample[0] + 1e6 * (self.age() + 5)
+        """Whether seq is surely over 5 s ahead of the time for a new id. That takes a step back."""
+        return seq > self._highest + 1e6 * (self.age() + 5)

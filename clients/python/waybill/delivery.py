@@ -91,7 +91,7 @@ class Courier:
                 continue
             # The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
             if uptime() - asked < allowed:
-                entry["id"] = asdict(WriteID(client, max(floor, clock.now()), key))
+                entry["id"] = asdict(WriteID(client, max(floor, clock.seq()), key))
                 self._save(number, entry)  # No copy leaves before its id is on disk.
                 if uptime() - asked < allowed + _SLOW_DISK:
                     return True

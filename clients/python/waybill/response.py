@@ -15,6 +15,8 @@ class Response:
     shard: int | None = None
     # Whether the node hangs up after this.
     last: bool = False
+    # The cluster's window in seconds, or 0 if the node did not say.
+    window: int = 0
 
     @property
     def outcome(self) -> str:

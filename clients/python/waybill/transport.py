@@ -73,7 +73,7 @@ class Transport:
                     break  # That says nothing of earlier copies.
                 refused_before = True
                 continue
-            self.clock.hear(last.now, sent)
+            self.clock.hear(last.now, sent, last.window)
             if last.outcome != "UNKNOWN" or last.cause == "STILL_OPEN":
                 return last
 
@@ -151,15 +151,20 @@ class Transport:
             return _unknown("UNREACHABLE", str(error))
         except http.client.HTTPException as error:
             return _unknown("UNREACHABLE", type(error).__name__)  # Its text may quote an echo of the token.
-        shard = head.getheader("Waybill-Shard", "")
+        shard, window = _number(head, "Waybill-Shard"), _number(head, "Waybill-Window")
         try:
-            response = Response(head.status, json.loads(body), int(shard) if shard.isdecimal() else None, head.will_close)
+            response = Response(head.status, json.loads(body), shard, head.will_close, window or 0)
             if response.is_from_node(path):
                 self._link.hear(visit, head.getheader("Waybill-Cluster", ""))
                 return response
         except (ValueError, RecursionError):
             pass
         return _unknown("UNREACHABLE", f"an answer with the status {head.status} did not come from a node, or not whole")
+
+
+def _number(head: http.client.HTTPResponse, name: str) -> int | None:
+    text = head.getheader(name, "")
+    return int(text) if text.isdecimal() and len(text) <= 9 else None
 
 
 def _unknown(cause: str, reason: str) -> Response:

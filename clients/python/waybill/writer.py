@@ -60,7 +60,7 @@ class Writer:
         if clock.far_ahead(self._last_seq):  # Time has stepped back, and an identity's seq must not.
             self._identity, self._last_seq = f"{self._name}/{new_tag()}", 0
         self._shut_out_doubts(key, deadline)
-        self._last_seq = max(self._last_seq + 1, clock.now())
+        self._last_seq = max(self._last_seq + 1, clock.seq())
         return WriteID(self._identity, self._last_seq, key)
 
     def _shut_out_doubts(self, key: str, deadline: float) -> None:

@@ -14,13 +14,17 @@ export class ClusterClock {
   #now = 0n;
   #asked = -Infinity;
   #heard = 0;
+  /** The highest time that was told, unless the time has since stepped back by more than clocks can leap. */
+  #highest = 0n;
+  #window = 0;
 
   /** Takes the time from the answer to a request that was sent at the given uptime. */
-  hear(now: bigint, asked: number): void {
-    const behind = this.#now - now;
-    if (behind < 0n || (now > 0n && asked >= this.#asked)) {
-      // Nodes differ, by seconds if a clock has leapt, and a backup keeps the order only if no seq is earlier than a time that was told.
-      [this.#now, this.#asked, this.#heard] = [behind > 0n && behind < 5_000_000n ? this.#now : now, asked, performance.now()];
+  hear(now: bigint, asked: number, window = 0): void {
+    this.#window = window || this.#window;
+    if (now > this.#now || (now > 0n && asked >= this.#asked)) {
+      const [behind, maxLeap] = [Number(this.#highest - now), 1e6 * (5 + this.#window / 30)];
+      this.#highest = behind > 0 && behind < maxLeap ? this.#highest : now;
+      [this.#now, this.#asked, this.#heard] = [now, asked, performance.now()];
     }
   }
 
@@ -35,8 +39,14 @@ export class ClusterClock {
     return this.#now + BigInt(Math.floor(980 * (performance.now() - this.#heard)));
   }
 
-  /** Whether a write would surely wait over 5 s for cluster time to reach seq. That takes a step back. */
+  /** The time for a new id. A backup keeps the order only if none is earlier than a time that was told. */
+  seq(): bigint {
+    const now = this.now();
+    return now > this.#highest ? now : this.#highest;
+  }
+
+  /** Whether seq is surely over 5 s ahead of the time for a new id. That takes a step back. */
   farAhead(seq: bigint): boolean {
-    return Number(seq - this.#now) > 1000 * (this.age() + 5000);
+    return Number(seq - this.#highest) > 1000 * (this.age() + 5000);
   }
 }

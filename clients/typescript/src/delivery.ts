@@ -102,7 +102,7 @@ export class Courier {
       if (left) {
         await pause(left, this.transport.closed);
       } else if (uptime() - asked < allowed) {
-        entry.id = idAt(later(floor, this.transport.clock.now()));
+        entry.id = idAt(later(floor, this.transport.clock.seq()));
         this.save(entry); // No copy leaves before its id is on disk.
         if (uptime() - asked < allowed + slowDisk) {
           return true;

@@ -10,6 +10,8 @@ export interface Response {
   shard?: number;
   /** Whether the node hangs up after this. */
   last?: boolean;
+  /** The cluster's window in seconds, if the node said. */
+  window?: number;
 }
 
 const statuses = new Map([

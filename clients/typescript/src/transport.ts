@@ -135,7 +135,7 @@ export class Transport {
         refusedBefore = true;
         continue;
       }
-      this.clock.hear(nowOf(last), sent);
+      this.clock.hear(nowOf(last), sent, last.window);
       if (outcome !== "UNKNOWN" || cause === "STILL_OPEN") {
         return last;
       }
@@ -184,11 +184,12 @@ export class Transport {
     const { visit } = this.#link;
     try {
       const { head, body } = await this.#link.exchange(path, token, data, signal, wait);
-      const shard = String(head.headers["waybill-shard"]);
+      const number = (name: string) => (/^\d{1,9}$/.test(String(head.headers[name])) ? Number(head.headers[name]) : undefined);
       const response = {
         status: head.statusCode ?? 0,
         body: parse(body),
-        shard: /^\d+$/.test(shard) ? Number(shard) : undefined,
+        shard: number("waybill-shard"),
+        window: number("waybill-window"),
         last: head.headers.connection === "close",
       };
       if (isFromNode(path, response)) {

@@ -76,8 +76,8 @@ export class Writer {
       [this.#identity, this.#lastSeq] = [`${this.#name}/${newTag()}`, 0n];
     }
     await this.#shutOutDoubts(key, signal);
-    const now = clock.now();
-    this.#lastSeq = now > this.#lastSeq ? now : this.#lastSeq + 1n;
+    const seq = clock.seq();
+    this.#lastSeq = seq > this.#lastSeq ? seq : this.#lastSeq + 1n;
     return { client: this.#identity, seq: String(this.#lastSeq), key };
   }
 

@@ -60,7 +60,7 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	return mux
 }
 
-// forThisCluster names the cluster, and turns away a request that names another. Its client has an address that was given away.
+// forThisCluster names the cluster and its window, and turns away a request that names another. Its client has an address that was given away.
 func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		cluster := s.backend.Cluster()
@@ -71,6 +71,9 @@ func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
 			// It has no time, which would be the wrong cluster's.
 			writeResponse(w, api.Refusal(api.Cause_NOT_SERVING, "this node is not known to be of the cluster that the request names: use another").Response())
 			return
+		}
+		if window := time.Duration(s.window.Load()); window != 0 {
+			w.Header().Set(api.WindowHeader, fmt.Sprint(int64(window/time.Second)))
 		}
 		next(w, r)
 	}

@@ -5,15 +5,18 @@ final class ClusterClock {
     /** A sample of cluster time is used for this many milliseconds. */
     static final long FRESH_FOR = 1000;
 
-    private long now, heard;
+    private long now, heard, window;
+    /** The highest time that was told, unless the time has since stepped back by more than clocks can leap. */
+    private long highest;
     private Moment asked;
 
     /** Takes the time from the answer to a request that was sent at the given moment. */
-    synchronized void hear(long now, Moment asked) {
-        long behind = this.now - now;
-        if (behind < 0 || now != 0 && asked.uptime >= this.asked.uptime) {
-            // Nodes differ, by seconds if a clock has leapt, and a backup keeps the order only if no seq is earlier than a time that was told.
-            this.now = behind > 0 && behind < 5_000_000 ? this.now : now;
+    synchronized void hear(long now, Moment asked, long window) {
+        this.window = window != 0 ? window : this.window;
+        if (now > this.now || now != 0 && asked.uptime >= this.asked.uptime) {
+            long behind = highest - now, maxLeap = 5_000_000 + 1_000_000 * this.window / 30;
+            highest = behind > 0 && behind < maxLeap ? highest : now;
+            this.now = now;
             this.asked = asked;
             heard = Moment.uptime();
         }
@@ -29,8 +32,13 @@ final class ClusterClock {
         return now + 980 * (Moment.uptime() - heard);
     }
 
-    /** Whether a write would surely wait over 5 s for cluster time to reach seq. That takes a step back. */
+    /** The time for a new id. A backup keeps the order only if none is earlier than a time that was told. */
+    synchronized long seq() {
+        return Math.max(highest, now());
+    }
+
+    /** Whether seq is surely over 5 s ahead of the time for a new id. That takes a step back. */
     synchronized boolean farAhead(long seq) {
-        return (seq - now) / 1000 - 5000 > age();
+        return (seq - highest) / 1000 - 5000 > age();
     }
 }

@@ -108,7 +108,7 @@ final class Courier {
             if (left > 0) {
                 transport.monitor.pauseUntil(Moment.uptime() + left);
             } else if (look.asked.age() < allowed) {
-                saveId(entry, idAt(entry, transport.clock.now())); // No copy leaves before its id is on disk.
+                saveId(entry, idAt(entry, transport.clock.seq())); // No copy leaves before its id is on disk.
                 if (look.asked.age() < allowed + SLOW_DISK) {
                     return true;
                 }

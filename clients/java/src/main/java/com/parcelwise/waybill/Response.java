@@ -15,6 +15,8 @@ final class Response {
     Integer shard;
     /** Whether the node hangs up after this. */
     boolean last;
+    /** The cluster's window in seconds, or 0 if the node did not say. */
+    long window;
 
     Response(String cause, String reason) {
         this.cause = cause;
@@ -25,13 +27,14 @@ final class Response {
         try {
             JSONObject body = new JSONObject(reply.body.toString("UTF-8"));
             Response response = new Response(body.optString("cause"), body.optString("reason"));
-            String shard = String.valueOf(reply.headers.get("waybill-shard"));
+            String shard = String.valueOf(reply.headers.get("waybill-shard")), window = String.valueOf(reply.headers.get("waybill-window"));
             long now = body.optString("now").matches("\\d{16}") ? Json.number(body, "now") : 0;
             response.status = reply.status;
             response.body = body;
             response.outcome = body.optString("outcome");
             response.now = now >= Checks.MIN_SEQ && now <= Checks.MAX_SEQ ? now : 0;
             response.shard = shard.matches("\\d{1,9}") ? Integer.valueOf(shard) : null;
+            response.window = window.matches("\\d{1,9}") ? Long.parseLong(window) : 0;
             response.last = reply.last;
             if (response.isFromNode(path)) {
                 return response;

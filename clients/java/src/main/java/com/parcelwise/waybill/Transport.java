@@ -79,7 +79,7 @@ final class Transport {
                 refusedBefore = true;
                 continue;
             }
-            clock.hear(last.now, sent);
+            clock.hear(last.now, sent, last.window);
             if (!last.outcome.equals("UNKNOWN") || last.cause.equals("STILL_OPEN")) {
                 return last;
             }

@@ -73,7 +73,7 @@ final class Writer {
             lastSeq = 0;
         }
         shutOutDoubts(key, deadline);
-        lastSeq = Math.max(lastSeq + 1, transport.clock.now());
+        lastSeq = Math.max(lastSeq + 1, transport.clock.seq());
         return new WriteId(identity, lastSeq, key);
     }
 
