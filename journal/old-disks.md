@@ -124,7 +124,8 @@ Most of that price can be saved. A process restarts far more often than a machin
 - A rehearsed copy whose original has not run since it was made passes every mark. It [can still condemn](bugs/copy-of-a-stopped-node-condemns-sound-ones.md) a sound disk that is in doubt: before format 4, or if the volumes of only a few nodes were copied.
 - A wait that needs an operator: a disk has gone back beyond a restart, and its only witness has run as a copy since that disk last saw it. A rehearsed copy looks the same.
 - A wait that `finalize` or an operator ends: a suspect disk whose shard's other members were replaced while it was away.
-- An excused voter may hide a move, if a member was away throughout it, another's disk is gone since, and a second move has only just been ordered.
+- An excused voter [may hide a move](bugs/old-disk-and-reused-former-member.md), if a member was away throughout it, and it was to a node that the old map lacks or lists as gone.
+- A wait that needs an operator: the only witness against an old disk is [a disk that has replaced another](bugs/old-disk-waits-for-a-new-one.md).
 
 No real machine was rebooted for this, and neither systemd nor Kubernetes was run: the tests delete the folder.
 

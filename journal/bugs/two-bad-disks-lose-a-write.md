@@ -12,7 +12,8 @@
 |---|---|
 | The above. | Power fails at the moment of the snapshots. |
 | The same, but one holder's disk is empty, or has a bad block. | Power fails at that moment, and harms that one disk. |
-| The same, with copies for snapshots. | All nodes stop at that moment, and two are moved with `cp`. |
+| One holder is rolled back to before [a move to a node that has joined since](old-disk-and-reused-former-member.md), and is down. The one other member that knew of the move has an empty disk. | Power fails at the moment of the snapshot, and harms that one disk. |
+| The first, with copies for snapshots. | All nodes stop at that moment, and two are moved with `cp`. |
 | The one replica is rolled back, or its log's last page turns to zeros, at a reboot. | Power fails just before that page is written. |
 | A virtual machine is put back with its memory, beside peers that have forgotten its marks. | It was paused since that moment. |
 

@@ -59,8 +59,8 @@ func (q inquiry) verdict() verdict {
 		}
 	}
 	if len(gone) > 0 || terse {
-		// Those that could have told of a move may not have. Any node of the placement may know of one.
-		for _, node := range q.env.Map.Placements[q.state.Shard].Nodes {
+		// Those that could have told of a move may not have.
+		for _, node := range q.mayKnowOfAMove(len(gone) > 0) {
 			if q.needsWordOf(node) && !q.knowsNoLater(node) && !slices.Contains(absent, node) {
 				absent = append(absent, node)
 			}
@@ -83,20 +83,28 @@ func (q inquiry) verdict() verdict {
 	case q.group.HasMajority(func(m membership.Member) bool { return q.spoke(m) || ours(m) }):
 		return verdict{awaited: gone}
 	case q.overtaken():
-		absent = slices.DeleteFunc(q.allNodes(), func(node cluster.NodeID) bool {
-			_, heard := q.words[node]
-			return heard || !q.needsWordOf(node)
-		})
-		if len(absent) == 0 && q.env.Suspect {
+		if q.env.Suspect {
 			return verdict{awaited: gone}
 		}
-		return verdict{enough: len(absent) == 0, excused: true, awaited: absent}
+		return verdict{enough: true, excused: true}
 	}
 	return verdict{} // Only a forced recovery can help.
 }
 
+// mayKnowOfAMove returns the nodes of the placement. But that may be as old as our disk, and a voter
+// that is gone may have been the only other one to know better. The shard may then be on any node.
+func (q inquiry) mayKnowOfAMove(voterGone bool) []cluster.NodeID {
+	nodes := slices.Clone(q.env.Map.Placements[q.state.Shard].Nodes)
+	if voterGone {
+		for _, node := range q.env.Map.Present(0) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
 // overtaken reports whether the shard has gone on among members that terse words can't name, while most
-// of the replica's own are gone. Any node may be one of them, so all are asked. One of them may
+// of the replica's own are gone. Any node may be one of them, and all have been asked. One of them may
 // also have lost its disk, which would not show, so if anything tells against ours, only an operator can let it go on.
 func (q inquiry) overtaken() bool {
 	left := func(m membership.Member) bool { return m.ID == q.state.Replica || q.spoke(m) || !q.forgot(m) }
@@ -106,13 +114,6 @@ func (q inquiry) overtaken() bool {
 		}
 	}
 	return false
-}
-
-func (q inquiry) allNodes() (nodes []cluster.NodeID) {
-	for _, node := range q.env.Map.Nodes {
-		nodes = append(nodes, node.ID)
-	}
-	return nodes
 }
 
 // cutWithUs returns the other voters whose logs were cut, if ours was too and together we are a majority.
@@ -150,7 +151,13 @@ func (q inquiry) needsWordOf(node cluster.NodeID) bool {
 // forgot reports whether a voter is gone for good: its node was removed, or runs without it. A tombstone shows only that the members have changed.
 func (q inquiry) forgot(m membership.Member) bool {
 	node := m.ID.Node()
-	return !q.listed(node) || q.knowsNoLater(node) && q.words[node].Replica != m.ID
+	return !q.listed(node) && !q.newerThanMap(node) || q.knowsNoLater(node) && q.words[node].Replica != m.ID
+}
+
+// newerThanMap reports whether a member's node may have joined since our map was made. Nodes' ids only rise.
+func (q inquiry) newerThanMap(node cluster.NodeID) bool {
+	m := q.env.Map
+	return node > m.Nodes[len(m.Nodes)-1].ID && q.group.Placement.Revision > m.Placements[q.state.Shard].Revision
 }
 
 // knowsNoLater reports whether a node has answered with no newer placement, and no replica that the group has not heard of.

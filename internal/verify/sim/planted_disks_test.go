@@ -74,9 +74,9 @@ var plantedDiskBugs = []plantedBug{
 		old:  "{ r.doubt.Doubt = d }", new: "{}",
 	},
 	{
-		name: "reboot-asks-no-caller", breaks: Liveness, script: "TestRebootedReplicaFindsAMemberThatItNeverKnew",
+		name: "reboot-asks-no-caller", breaks: Liveness, script: "TestRebootedReplicaIsFoundByAMemberThatItNeverKnew",
 		file: "engine/shard/doubt.go",
-		old:  "append(d.peerNodes(), d.callers...)", new: "d.peerNodes()",
+		old:  "d.peerNodes(), d.callers,", new: "d.peerNodes(),",
 	},
 	{
 		name: "reboot-waits-for-a-bad-block", breaks: Liveness, script: "TestAllRebootAndTheLongestLogHasABadBlock",
@@ -126,7 +126,17 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-asks-only-the-placement", breaks: SameEntries, script: "TestDiskGoesBackToReplacedPeersInTheOldFormat",
 		file: "engine/shard/inquiry.go",
-		old:  "enough: len(absent) == 0,", new: "enough: true,",
+		old:  "if voterGone {", new: "if false {",
+	},
+	{
+		name: "reboot-trusts-its-old-placement", breaks: SameEntries, script: "TestDiskGoesBackAndAFormerMemberIsEmpty",
+		file: "engine/shard/inquiry.go",
+		old:  "if voterGone {", new: "if false {",
+	},
+	{
+		name: "reboot-takes-a-new-node-for-removed", breaks: SameEntries, script: "TestDiskGoesBackToAMapThatLacksTheHolder",
+		file: "engine/shard/inquiry.go",
+		old:  " && !q.newerThanMap(node)", new: "",
 	},
 	{
 		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestWitnessReturnsAfterTheDiskIsMended",

@@ -570,3 +570,80 @@ func TestOwnerOfAGenerationThatTheMapLacksDeletesNothing(t *testing.T) {
 		away.start()
 	})
 }
+
+// putBackMap makes the catalog and the given stopped nodes go back to an earlier map. The function that it returns mends that.
+func (s script) putBackMap(old *cluster.Map, nodes ...*machine) (mend func()) {
+	latest := s.layout()
+	s.layouts = append(s.layouts, old)
+	for _, m := range nodes {
+		m.layout = old
+	}
+	return func() {
+		s.layouts = append(s.layouts, latest)
+		for _, m := range s.machines {
+			m.refreshLayout()
+		}
+	}
+}
+
+// The disk goes back to before a move that one member has missed. The member that left could tell of it, but has a new disk.
+func TestDiskGoesBackAndAFormerMemberIsEmpty(t *testing.T) {
+	shape := calmShape(4)
+	shape.window = 2 * time.Minute
+	tellOn(t, shape, func(s script) {
+		victim, away, leaves := s.cast()
+		holder, old := s.others()[0], s.layout()
+		away.stop(killed)
+		s.runFor(time.Second)
+		victim.backUp()
+		s.place(0, victim.id, away.id, holder.id)
+		s.until("the replica is deleted", func() bool { return leaves.process.core.Replica(0) == nil })
+		s.runFor(15 * time.Second)
+		s.wipe(leaves)
+		wr := s.apply(victim)
+		s.cutPower()
+		s.runFor(time.Second)
+		s.putBack(victim)
+		mend := s.putBackMap(old, victim, away, leaves)
+		victim.start()
+		away.start()
+		leaves.start()
+		s.staysOwnerless()
+		s.ErrorContains(victim.process.core.Ready(), "waybill node do-without "+holder.String())
+		mend()
+		s.waitsForHolder(wr, holder)
+	})
+}
+
+// The holder has joined since the map that the others have. Only a peer's group names it.
+func TestDiskGoesBackToAMapThatLacksTheHolder(t *testing.T) {
+	shape := calmShape(4)
+	shape.founders, shape.window = 3, 2*time.Minute
+	tellOn(t, shape, func(s script) {
+		victim, lagging, leaves := s.cast()
+		holder, old := s.machine(4), s.layout()
+		victim.backUp()
+		s.join(holder)
+		s.place(0, victim.id, lagging.id, holder.id)
+		s.rest()
+		s.runFor(15 * time.Second)
+		lagging.stop(powerCut)
+		wr := s.apply(victim)
+		s.cutPower()
+		s.runFor(time.Second)
+		leaves.start()
+		lagging.start()
+		s.runFor(time.Second)
+		s.forgetMarks(victim)
+		s.cutPower()
+		s.putBack(victim)
+		mend := s.putBackMap(old, victim, lagging, leaves)
+		victim.start()
+		lagging.start()
+		leaves.start()
+		s.staysOwnerless()
+		s.ErrorContains(victim.process.core.Ready(), "waybill node do-without #4")
+		mend()
+		s.waitsForHolder(wr, holder)
+	})
+}
