@@ -82,11 +82,13 @@ func (w *world) awaitThat(what string, done func() bool) {
 	const troubled = 15 * time.Second
 	before, s := w.shape, &w.shape
 	defer func() { w.shape = before }()
-	for deadline := w.now + troubled + mendTime; !done(); w.runFor(20 * time.Millisecond) {
-		if w.now > deadline-mendTime {
+	// They may stop late, as done may itself wait amid them.
+	for until, stopped := w.now+troubled, false; !done(); w.runFor(20 * time.Millisecond) {
+		if w.now > until && !stopped {
 			s.loss, s.lateness, s.slowWork, s.lateWork, s.snapshotFailure = 0, 0, 0, 0, 0
+			until, stopped = w.now+mendTime, true
 		}
-		if w.now > deadline {
+		if w.now > until {
 			w.violate(Liveness, "waited in vain until %s", what)
 		}
 	}
