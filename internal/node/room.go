@@ -30,8 +30,7 @@ func (n *Node) stage(summary shard.Summary, r io.Reader) (staged state.Staged, e
 		return nil, errors.New("the snapshot is of a shard that the cluster does not have")
 	}
 	stage := n.store.StageNewcomer
-	// A voter on an earlier disk counts too: this is a refill.
-	if slices.ContainsFunc(summary.Group.Members, func(m membership.Member) bool { return m.Votes() && m.ID.Node() == summary.Replica.Node() }) {
+	if isNeeded(summary, n.catalog.Map().Replicas) {
 		stage = n.store.Stage
 	}
 	err = n.misfits.try(summary.Shard, placements[summary.Shard].Revision, n.mono, func() (err error) {
@@ -39,6 +38,12 @@ func (n *Node) stage(summary shard.Summary, r io.Reader) (staged state.Staged, e
 		return err
 	})
 	return staged, err
+}
+
+// isNeeded reports whether a snapshot is more than a move: the node has a voter, perhaps on an earlier disk, or the shard has too few, as after a restore.
+func isNeeded(summary shard.Summary, replicas int) bool {
+	voters := slices.DeleteFunc(slices.Clone(summary.Group.Members), func(m membership.Member) bool { return !m.Votes() })
+	return len(voters) < replicas || slices.ContainsFunc(voters, func(m membership.Member) bool { return m.ID.Node() == summary.Replica.Node() })
 }
 
 // misfits are the shards whose snapshots the disk had no room for. Only a try tells whether one fits now, as its size is not known ahead.

@@ -7,8 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/store"
 )
+
+func TestARestoredShardsLearnerIsNoMereMove(t *testing.T) {
+	restored := shard.Summary{Group: membership.Refound(1, 2, 7)}
+	require.True(t, isNeeded(restored, 3))
+	require.False(t, isNeeded(restored, 1))
+}
 
 func TestMisfitIsReportedUntilItFitsOrIsNoLongerSent(t *testing.T) {
 	var ms misfits

@@ -12,13 +12,13 @@
 
 **Fix.**
 
-- A snapshot is broken off before it takes the disk's reserve: a twentieth, but from 16 MiB to 2 GiB (`store/room.go`). One for a shard that lives on the node already, as in a refill, leaves an eighth of that.
-  So do a restore's and a recovery's images. A merge that does not fit waits, where it made the node fail.
+- A snapshot is broken off before it takes the disk's reserve: a twentieth, but from 16 MiB to 2 GiB (`store/room.go`). One for a shard that lives on the node already, as in a refill, leaves 2 MiB.
+  So do a restore's and a recovery's copies.
 - The node reports each shard that did not fit, and tries it again after 10 s, or as long as the last try took, one shard at a time (`node/room.go`). `status` and `shard move` name the node.
 - The balancer calls such a move off if the old node can keep the replica, or else sends it to a node that has turned nothing away. Otherwise the move waits, and holds up no other (`placement/replicas.go`).
   The full node keeps all that it holds. For two minutes it gets only what no other node can take.
 
 **Cost.** A copy that would just have fitted now waits. A snapshot's size is not known ahead, so each try sends as much as there is room for: the evening out of a full node costs that every two minutes.
-Merges and the purge of erased records wait while they don't fit. A disk that its own shards' writes fill still makes its node fail.
+A disk that its own shards' writes or [merges](merge-waits-until-the-disk-is-full.md) fill still makes its node fail.
 
 **Test.** `room_test.go` in `store`, `node` and `placement`, and `TestCopyLeavesTheLastOfADiskAndItsMoveWaits` in `test`, which needs root.

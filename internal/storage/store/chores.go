@@ -32,7 +32,6 @@ func (s *Store) chores(v *survey, after uint64) [][]*segment {
 		wasteful(heads, v), s.headMerges(heads, len(heads) == len(v.heads)),
 		wasteful(records, v), s.merges(records, s.sizes.maxRecordSegment),
 		wasteful(texts, v), s.merges(texts, maxTexts))
-	chores = slices.DeleteFunc(chores, func(inputs []*segment) bool { return !v.fits(inputs) })
 	slices.SortStableFunc(chores, func(a, b []*segment) int { return cmp.Compare(totalSize(a), totalSize(b)) })
 	return chores
 }
@@ -79,7 +78,7 @@ func mostVacated(v *survey) (found []*segment) {
 	for _, kind := range segmentKinds {
 		segments := *v.segments(kind)
 		for i, segment := range segments {
-			if share := segment.vacatedShare(v); share >= most && v.fits(segments[i:i+1]) {
+			if share := segment.vacatedShare(v); share >= most {
 				found, most = segments[i:i+1], share
 			}
 		}

@@ -117,7 +117,7 @@
 // (stage.go). Packs keep their numbers, and only the epochs in stretches are
 // rewritten (piece.go). Replace then points the shard at the slot. A snapshot that
 // breaks off needs no undoing, by invariant 7. One that would take the disk's reserve
-// is broken off, and a rewrite that does not fit waits (room.go).
+// is broken off (room.go).
 //
 // # Damage
 //

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
@@ -68,9 +67,7 @@ func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
 	default:
 		p.from, err = s.purgeTexts(ctx, v, packEpoch(start))
 	}
-	if errors.Is(err, ErrNoRoom) {
-		return false, nil // This litter stays for the next time round.
-	} else if err != nil {
+	if err != nil {
 		return false, err
 	}
 	s.tidied.purges.Add(1)

@@ -24,9 +24,6 @@ type rewrite struct {
 }
 
 func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error {
-	if !v.fits(inputs) {
-		return ErrNoRoom
-	}
 	first, last := inputs[0], inputs[len(inputs)-1]
 	r := &rewrite{survey: v, store: s, ctx: ctx, keeps: v.live.keeper(), pace: pacer{time.Now()}}
 	r.out = s.newSegmentWriter(first.kind, first.first, last.last)

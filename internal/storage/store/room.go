@@ -5,8 +5,8 @@ import (
 	"math"
 )
 
-// A node whose log or checkpoint meets a full disk fails, with all its shards. So what can wait, a snapshot or
-// a rewrite, looks at the disk first, and never takes the last of it.
+// A node whose log or checkpoint meets a full disk fails, with all its shards. So a snapshot, which
+// can wait, looks at the disk first, and never takes the last of it. A merge can't wait: nothing else would free any room.
 
 // ErrNoRoom means that a snapshot would have taken the disk's reserve. The store is unharmed.
 var ErrNoRoom = errors.New("the disk has no room for it beyond its reserve")
@@ -15,8 +15,8 @@ const (
 	// The reserve is a twentieth of the disk, within these bounds.
 	reserveShare           = 20
 	minReserve, maxReserve = 16 << 20, 2 << 30
-	// A shard that lives here already leaves only this part of it. It has no other home, and frees its old copy.
-	residentShare = 8
+	// A shard that lives here already leaves only this much. It has no other home, may be needed for a majority, and frees its old copy.
+	residentReserve = 2 << 20
 )
 
 // space returns how much of the disk is free, and its reserve. A disk that can't tell counts as endless.
@@ -33,20 +33,7 @@ func (s *Store) space() (free, reserve uint64) {
 func (s *staged) fits(size int) bool {
 	free, reserve := s.store.space()
 	if !s.newcomer {
-		reserve /= residentShare
+		reserve = min(reserve, residentReserve)
 	}
 	return free >= reserve+uint64(size)
-}
-
-// fits reports whether the disk can hold what a rewrite keeps beside its inputs. That may take from the reserve, as it gives it back.
-func (v *survey) fits(inputs []*segment) bool {
-	room := v.free - v.free/4
-	if totalSize(inputs) <= room {
-		return true
-	}
-	kept := 0.0
-	for _, input := range inputs {
-		kept += (1 - input.garbageShare(v)) * float64(input.size)
-	}
-	return kept <= float64(room)
 }

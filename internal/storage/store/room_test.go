@@ -14,7 +14,7 @@ import (
 // onSmallDisk opens a store that does no tidying unasked, and has one shard with some checkpoints.
 func onSmallDisk(t *testing.T, free func() uint64) *Store {
 	config := testConfig(newMemDisk())
-	config.Usage = func() (vfs.DiskUsage, error) { return vfs.DiskUsage{TotalBytes: 100 << 20, AvailBytes: free()}, nil }
+	config.Usage = func() (vfs.DiskUsage, error) { return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: free()}, nil }
 	s, _ := mustOpen(t, config)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	tidyFully(t, s)
@@ -32,39 +32,24 @@ func TestSnapshotLeavesTheDisksReserve(t *testing.T) {
 	stream, err := export(s, 0)
 	require.NoError(t, err)
 
-	free.Store(minReserve + 1)
+	free.Store(minReserve)
 	_, err = s.StageNewcomer(1, bytes.NewReader(stream))
 	require.ErrorIs(t, err, ErrNoRoom)
 	_, err = s.Stage(1, bytes.NewReader(stream))
 	require.NoError(t, err, "a shard that lives here may take more")
 
-	free.Store(minReserve/residentShare + 1)
+	free.Store(residentReserve + 1)
 	_, err = s.Stage(1, bytes.NewReader(stream))
 	require.ErrorIs(t, err, ErrNoRoom)
 
-	free.Store(2 * minReserve)
+	free.Store(2 * maxReserve)
 	_, err = s.StageNewcomer(1, bytes.NewReader(stream))
 	require.NoError(t, err)
 }
 
-func TestRewriteWaitsForRoomUnlessItKeepsNothing(t *testing.T) {
-	var free atomic.Uint64
-	s := onSmallDisk(t, free.Load)
+func TestMergesGoOnOnADiskThatSeemsTooFull(t *testing.T) {
+	s := onSmallDisk(t, func() uint64 { return 1 })
 	before := len(s.current().heads)
-	tidyFully(t, s)
-	require.Len(t, s.current().heads, before)
-
-	free.Store(2 * minReserve)
-	stream, err := export(s, 0)
-	require.NoError(t, err)
-	staged, err := s.StageNewcomer(1, bytes.NewReader(stream))
-	require.NoError(t, err)
-	staged.Discard()
-	free.Store(0)
-	tidyFully(t, s)
-	require.Len(t, s.current().heads, before)
-
-	free.Store(minReserve)
 	tidyFully(t, s)
 	require.Less(t, len(s.current().heads), before)
 }

@@ -64,8 +64,6 @@ type survey struct {
 	iter      *pebble.Iterator
 	// waiting is the lateness of the chores. The higher it is, the less the tidier rests.
 	waiting int
-	// free is what the disk has left.
-	free uint64
 }
 
 func (s *Store) withSurvey(work func(*survey) error) (err error) {
@@ -74,7 +72,6 @@ func (s *Store) withSurvey(work func(*survey) error) (err error) {
 		return err
 	}
 	defer finish(v.iter, &err)
-	v.free, _ = s.space()
 	return work(v)
 }
 
