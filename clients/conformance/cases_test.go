@@ -88,7 +88,6 @@ var ruleCases = []testCase{
 	{"outbox-renamed", time.Hour, outboxRenamed},
 	{"calls-after-an-outage", time.Hour, callsAfterAnOutage},
 	{"outbox-after-an-outage", time.Hour, outboxAfterAnOutage},
-	{"outbox-many-dead-shards", time.Hour, outboxManyDeadShards},
 	{"outbox-many-stuck-keys", time.Hour, outboxManyStuckKeys},
 	{"refusal-unheard", time.Hour, refusalUnheard},
 	{"renewal-hangs", time.Hour, renewalHangs},

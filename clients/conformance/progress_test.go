@@ -377,35 +377,6 @@ func manyReads(t *testing.T, r *rig) {
 	require.Less(t, refused.Load(), int64(reads), "reads went on opening connections after a refusal")
 }
 
-// outboxManyDeadShards leaves all shards but one without an owner. A node would hold each look-up for seconds, so they must not be made one by one.
-func outboxManyDeadShards(t *testing.T, r *rig) {
-	var held atomic.Int64
-	var together atomic.Bool
-	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, r *http.Request) bool {
-		shard := api.ShardOf(r.URL.Query().Get("key"), shards)
-		if r.URL.Path != "/v1/outcome" || shard == api.ShardOf(parcel, shards) {
-			return false
-		}
-		if held.Add(1) > 1 {
-			together.Store(true)
-		}
-		time.Sleep(time.Second)
-		held.Add(-1)
-		w.Header().Set(api.ShardHeader, fmt.Sprint(shard))
-		return answerWith(http.StatusServiceUnavailable, noOwner)(w, r)
-	})
-	settings, _ := withOutbox(t)
-	d := r.start(settings)
-	for n, seen := 0, map[uint32]bool{api.ShardOf(parcel, shards): true}; len(seen) < shards; n++ {
-		if key := fmt.Sprint("parcel/", n); !seen[api.ShardOf(key, shards)] {
-			seen[api.ShardOf(key, shards)] = true
-			d.put(key, "stuck")
-		}
-	}
-	requireApplied(t, d.wait(d.put(parcel, "elsewhere")), collected(1)...)
-	require.True(t, together.Load() || r.language == "go", "dead shards were asked one at a time")
-}
-
 // refusalUnheard lets the token lapse as a large write leaves, and hangs up on each copy, as a node does before a slow link has carried it.
 func refusalUnheard(t *testing.T, r *rig) {
 	r.issueToken(2)

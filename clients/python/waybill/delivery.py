@@ -41,15 +41,6 @@ class Courier:
     def shard_of(self, key: str) -> int | None:
         return self._transport.shard_of(key, _patience())
 
-    def no_owner(self, key: str) -> Unavailable | None:
-        """Gives the key's shard as long to answer as a write would."""
-        try:
-            settle.look_up(self._transport, WriteID(self.new_identity(), self._transport.clock.now(), key), _patience())
-        except Unavailable as error:
-            if error.cause == "NO_OWNER" and error.shard is not None:
-                return error
-        return None
-
     def deliver(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> None:
         """Returns once the result is on disk, or may_go has said no to the write's shard."""
         while "id" in entry or self._stamp(number, entry, may_go):

@@ -1,6 +1,5 @@
 """A queue of writes on the device's own disk."""
 
-import contextlib
 import os
 import threading
 from dataclasses import dataclass
@@ -23,8 +22,6 @@ _FIRST_PAUSE, _MAX_PAUSE = 0.25, 30.0
 # A refusal of one shard's writes must not keep new ones to other shards waiting for longer than this.
 _MAX_SHARD_PAUSE = 3.0
 _REFUSALS = ("UNAUTHENTICATED", "FORBIDDEN", "MALFORMED", "EXPIRED")
-# A node takes seconds to say that a shard is dead. So once one is, so many look for others at once, and begin for so many seconds.
-_SCOUTS, _SCOUTING = 12, 3.0
 
 
 @dataclass(frozen=True)
@@ -62,8 +59,6 @@ class Outbox:
         self._stuck: dict[int, Unavailable] = {}
         self._shards: dict[str, int] = {}
         self._others_serve = False
-        # The stuck shard to try next, if not the one whose turn it is.
-        self._due: int | None = None
         threading.Thread(target=self._send, name="waybill outbox", daemon=True).start()
 
     def put(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), note: str = "") -> int:
@@ -189,13 +184,12 @@ class Outbox:
     def _go_round(self) -> None:
         """Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes."""
         stuck = self._stuck
-        retried = self._due if self._due in stuck else next(iter(stuck), None)  # Only one, as each costs seconds.
+        retried = next(iter(stuck), None)  # Only one, as each costs seconds.
         stuck.pop(retried, None)
-        oldest = self._due = None
 
         def may_go(shard: int | None) -> bool:
             if stuck and (shard is None or not self._others_serve):
-                self._others_serve, self._due = True, oldest  # It may be that all serve again, so the oldest gets another try first.
+                self._others_serve = True  # It may be that all serve again, so the oldest gets another try first.
                 raise next(iter(stuck.values()))
             if shard in stuck:
                 self._shards[key] = shard
@@ -208,7 +202,6 @@ class Outbox:
             if stuck and key not in self._shards and (shard := self._courier.shard_of(key)) in stuck:
                 self._shards[key] = shard
             if self._shards.get(key) in stuck:
-                oldest = self._shards[key] if oldest is None else oldest
                 continue
             try:
                 self._courier.deliver(number, entry, may_go)
@@ -219,43 +212,11 @@ class Outbox:
                 if error.shard is None or error in stuck.values():
                     raise
                 self._shards[key], self.trouble = error.shard, stuck.setdefault(error.shard, self._courier.explain(number, entry, error))
-                oldest = error.shard if oldest is None else oldest
-                if error.cause == "NO_OWNER" and error.shard != retried:
-                    stuck.update(self._scout(number))
-                    last = self.last()
             if not stuck:
                 self.trouble = None
         if stuck:
             raise next(iter(stuck.values()))
         self._shards, self._others_serve = {}, False
-
-    def _scout(self, after: int) -> dict[int, Unavailable]:
-        """Returns dead shards of the writes behind one. Each scout ends at its first, and nothing is sent meanwhile."""
-        seen, dead, end, last = set(self._stuck), {}, uptime() + _SCOUTING, self.last()
-
-        def scout() -> None:
-            nonlocal after
-            with contextlib.suppress(Exception):  # The sender will meet it too.
-                while uptime() < end:
-                    with self._changed:
-                        if not (rows := self._unsettled(after, last)):
-                            return
-                        [(after, entry)] = rows
-                    shard = self._courier.shard_of(key := entry["write"]["key"])
-                    with self._changed:
-                        if shard in seen:
-                            continue
-                        seen.add(shard)
-                    if error := self._courier.no_owner(key):
-                        dead[error.shard] = error
-                        return
-
-        scouts = [threading.Thread(target=scout, name="waybill scout", daemon=True) for _ in range(_SCOUTS)]
-        for thread in scouts:
-            thread.start()
-        for thread in scouts:
-            thread.join()
-        return dead
 
     def _unsettled(self, after: int, last: int) -> list[tuple[int, dict]]:
         with self._changed:

@@ -46,15 +46,6 @@ export class Courier {
     return this.transport.shardOf(key, this.#patience());
   }
 
-  /** Gives the key's shard as long to answer as a write would. */
-  noOwner(key: string): Promise<Unavailable | undefined> {
-    const id = { client: this.newIdentity(), seq: String(this.transport.clock.now()), key };
-    return settle.lookUp(this.transport, id, this.#patience()).then(
-      () => undefined,
-      (error) => (error instanceof Unavailable && error.cause === "NO_OWNER" && error.shard !== undefined ? error : undefined),
-    );
-  }
-
   /** Returns once the result is on disk, or mayGo has said no to the write's shard. */
   async deliver(entry: Entry, mayGo: (shard?: number) => boolean): Promise<void> {
     while (entry.id || (await this.#stamp(entry, mayGo))) {

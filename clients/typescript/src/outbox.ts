@@ -5,7 +5,6 @@ import { setImmediate } from "node:timers/promises";
 
 import { integer, text } from "./checks.js";
 import { partsOf, type Client } from "./client.js";
-import { uptime } from "./clock.js";
 import { Courier } from "./delivery.js";
 import { Unavailable } from "./errors.js";
 import { content, type FollowUp, type Op } from "./ops.js";
@@ -24,9 +23,6 @@ const maxPause = 30_000;
 /** A refusal of one shard's writes must not keep new ones to other shards waiting for longer than this. */
 const maxShardPause = 3000;
 const refusals = ["UNAUTHENTICATED", "FORBIDDEN", "MALFORMED", "EXPIRED"];
-// A node takes seconds to say that a shard is dead. So once one is, so many look for others at once, and begin for so many milliseconds.
-const scouts = 12;
-const scouting = 3000;
 
 const settledOf = ({ number, note, outcome }: Entry): Settled => ({ ...outcome!, number, note });
 
@@ -49,8 +45,6 @@ export class Outbox {
   readonly #stuck = new Map<number | undefined, Unavailable>();
   readonly #shards = new Map<string, number>();
   #othersServe = false;
-  /** The stuck shard to try next, if not the one whose turn it is. */
-  #due?: number;
 
   constructor(path: string, client: Client, { maxWrites = 100_000 } = {}) {
     const { name, transport } = partsOf(client);
@@ -139,15 +133,12 @@ export class Outbox {
   /** Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes. */
   async #goRound(): Promise<void> {
     const stuck = this.#stuck;
-    const [retried] = stuck.has(this.#due) ? [this.#due] : stuck.keys(); // Only one, as each costs seconds.
+    const [retried] = stuck.keys(); // Only one, as each costs seconds.
     stuck.delete(retried);
-    this.#due = undefined;
-    let firstPassed: number | undefined;
     const oldest = () => [...stuck.values()][0];
     const mayGo = (key: string, shard?: number) => {
       if (stuck.size > 0 && (shard === undefined || !this.#othersServe)) {
         this.#othersServe = true; // It may be that all serve again, so the oldest gets another try first.
-        this.#due = firstPassed;
         throw oldest();
       }
       if (stuck.has(shard)) {
@@ -156,8 +147,9 @@ export class Outbox {
       return !stuck.has(shard);
     };
 
-    let last = this.#queue.last();
-    for (let entry = this.#unsettled(0, last); entry; entry = this.#unsettled(entry.number, last)) {
+    const last = this.#queue.last();
+    const after = (number: number): Entry | undefined => this.#queue.select("settled = 0 AND number > ? AND number <= ?", [number, last])[0];
+    for (let entry = after(0); entry; entry = after(entry.number)) {
       const { key } = entry.write;
       if (stuck.size > 0 && !this.#shards.has(key)) {
         const shard = await this.#courier.shardOf(key);
@@ -166,7 +158,6 @@ export class Outbox {
         }
       }
       if (stuck.has(this.#shards.get(key))) {
-        firstPassed ??= this.#shards.get(key);
         await setImmediate(); // A long queue must not hold up the program.
         continue;
       }
@@ -181,11 +172,6 @@ export class Outbox {
         }
         this.#shards.set(key, error.shard);
         stuck.set(error.shard, stuck.get(error.shard) ?? this.#courier.explain(entry, error));
-        firstPassed ??= error.shard;
-        if (error.cause === "NO_OWNER" && error.shard !== retried) {
-          await this.#scout(entry.number);
-          last = this.#queue.last();
-        }
       }
       this.trouble = oldest();
     }
@@ -194,29 +180,5 @@ export class Outbox {
     }
     this.#shards.clear();
     this.#othersServe = false;
-  }
-
-  /** Finds dead shards of the writes behind one. Each scout ends at its first, and nothing is sent meanwhile. */
-  async #scout(after: number): Promise<void> {
-    const [seen, end, last] = [new Set(this.#stuck.keys()), uptime() + scouting, this.#queue.last()];
-    const scout = async () => {
-      for (let entry; uptime() < end && (entry = this.#unsettled(after, last)); ) {
-        after = entry.number;
-        const shard = await this.#courier.shardOf(entry.write.key);
-        if (!seen.has(shard)) {
-          seen.add(shard);
-          const error = await this.#courier.noOwner(entry.write.key);
-          if (error) {
-            this.#stuck.set(error.shard, error);
-            return;
-          }
-        }
-      }
-    };
-    await Promise.allSettled(Array.from({ length: scouts }, scout)); // The sender will meet their failures too.
-  }
-
-  #unsettled(after: number, last: number): Entry | undefined {
-    return this.#queue.select("settled = 0 AND number > ? AND number <= ?", [after, last])[0];
   }
 }

@@ -52,16 +52,6 @@ final class Courier {
         return transport.shardOf(key, patience());
     }
 
-    /** Gives the key's shard as long to answer as a write would. Null unless it has no owner. */
-    Unavailable noOwner(String key) {
-        try {
-            Settle.lookUp(transport, new WriteId(newIdentity(), transport.clock.now(), key), patience());
-            return null;
-        } catch (Unavailable e) {
-            return e.code.equals("NO_OWNER") && e.shard != null ? e : null;
-        }
-    }
-
     /** Returns once the result is on disk, or the gate has said no to the write's shard. */
     void deliver(Entry entry, Gate gate) throws IOException {
         while (entry.id != null || stamp(entry, gate)) {

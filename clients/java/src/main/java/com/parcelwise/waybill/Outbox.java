@@ -87,8 +87,6 @@ public final class Outbox implements Closeable {
     private final Map<Integer, Unavailable> stuck = new LinkedHashMap<>();
     private final Map<String, Integer> shards = new HashMap<>();
     private boolean othersServe;
-    /** The first shard that this round has passed over, and the stuck one to try next, if not the one whose turn it is. */
-    private Integer firstPassed, due;
 
     public Outbox(Storage storage, Client client) throws IOException {
         this.queue = new Queue(storage);
@@ -181,10 +179,6 @@ public final class Outbox implements Closeable {
         return found.isEmpty() ? null : found.get(0);
     }
 
-    private Entry unsettled(long after, long last) throws IOException {
-        return first("settled = 0 AND number > " + after + " AND number <= " + last);
-    }
-
     private synchronized void awaitUnsettled() throws IOException, InterruptedException {
         while (first("settled = 0") == null) {
             wait();
@@ -216,11 +210,10 @@ public final class Outbox implements Closeable {
 
     /** Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes. */
     private void goRound() throws IOException {
-        Integer retried = stuck.isEmpty() || stuck.containsKey(due) ? due : stuck.keySet().iterator().next(); // Only one, as each costs seconds.
+        Integer retried = stuck.isEmpty() ? null : stuck.keySet().iterator().next(); // Only one, as each costs seconds.
         stuck.remove(retried);
-        firstPassed = due = null;
-        long last = last();
-        for (Entry entry = unsettled(0, last); entry != null; entry = unsettled(entry.number, last)) {
+        String unsettledAfter = "settled = 0 AND number <= " + last() + " AND number > ";
+        for (Entry entry = first(unsettledAfter + 0); entry != null; entry = first(unsettledAfter + entry.number)) {
             String key = entry.write.key;
             if (!stuck.isEmpty() && !shards.containsKey(key)) {
                 Integer shard = courier.shardOf(key);
@@ -229,7 +222,6 @@ public final class Outbox implements Closeable {
                 }
             }
             if (stuck.containsKey(shards.get(key))) {
-                firstPassed = firstPassed == null ? shards.get(key) : firstPassed;
                 continue;
             }
             try {
@@ -244,11 +236,6 @@ public final class Outbox implements Closeable {
                 }
                 shards.put(key, e.shard);
                 stuck.put(e.shard, courier.explain(entry, e));
-                firstPassed = firstPassed == null ? e.shard : firstPassed;
-                if (e.code.equals("NO_OWNER") && !e.shard.equals(retried)) {
-                    stuck.putAll(new Scouts(courier, this::unsettled, entry.number, last(), stuck.keySet()).findDead(client.transport.monitor));
-                    last = last();
-                }
             }
             trouble = oldest();
         }
@@ -262,7 +249,6 @@ public final class Outbox implements Closeable {
     private boolean mayGo(String key, Integer shard) throws Unavailable {
         if (!stuck.isEmpty() && (shard == null || !othersServe)) {
             othersServe = true; // It may be that all serve again, so the oldest gets another try first.
-            due = firstPassed;
             throw oldest();
         }
         if (stuck.containsKey(shard)) {
