@@ -109,7 +109,7 @@ class Transport:
             holds = not self._crowded or self._held < _MAX_HELD
             self._held += holds
         try:
-            page = self.read("/v1/history", query | {"wait": f"{_FEED_WAIT * holds}s"}, Patience(in_line=not holds), _FEED_WAIT * holds)
+            page = self.read("/v1/history", query | {"wait": f"{_FEED_WAIT * holds}s"}, Patience(), _FEED_WAIT * holds)
         finally:
             with self.monitor:
                 self._held -= holds

@@ -77,7 +77,7 @@ export class Transport {
   async readFeed(query: Record<string, string>, signal: AbortSignal): Promise<Body> {
     const holds = Number(!this.#crowded || this.#held < maxHeld);
     this.#held += holds;
-    const reading = this.read("/v1/history", { ...query, wait: `${feedWait * holds}ms` }, { signal, inLine: !holds }, feedWait * holds);
+    const reading = this.read("/v1/history", { ...query, wait: `${feedWait * holds}ms` }, { signal }, feedWait * holds);
     const page = (await reading.finally(() => (this.#held -= holds)))!;
     if (!holds && !page.events) {
       await pause(750 + 500 * Math.random(), signal);

@@ -126,7 +126,7 @@ final class Transport {
             held += holds;
         }
         try {
-            JSONObject page = read(path + "&wait=" + FEED_WAIT * holds + "ms", new Patience(Monitor.NEVER, holds == 0), FEED_WAIT * holds);
+            JSONObject page = read(path + "&wait=" + FEED_WAIT * holds + "ms", new Patience(Monitor.NEVER), FEED_WAIT * holds);
             if (holds == 0 && !page.has("events")) {
                 monitor.pauseUntil(Moment.uptime() + 750 + (long) (500 * Math.random()));
             }
