@@ -75,7 +75,8 @@ func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
 		// A suspect peer needs our replicas' word, and would wait for ever if we ignored it or
 		// gave up our disk. Their doubt covers what either of us has lost.
 		heed = id.InDoubt || passed && genuine
-	case genuine && (passed || id.InDoubt):
+	case genuine && passed, id.InDoubt && id.Remembers(h.Witnessed.Boot):
+		// Strayed tells nothing of a peer that fails our mark: its boots are not those that we have counted.
 		return false, stale
 	}
 	t.wentBack = t.wentBack || heed
