@@ -13,4 +13,4 @@ A replica that votes also counts for readiness wherever its shard is placed: whe
 
 **Cost.** Such a node is not ready until those moves end. Any other new disk is ready up to a second later, or 4 s while some shard has no owner. After that, a shard whose owner it has never heard holds it up no longer.
 
-**Test.** `TestVoterThatIsMovingAwayIsNotReadyOnANewDisk` in `test`. The part in `core/health.go` has none.
+**Test.** `TestVoterThatIsMovingAwayIsNotReadyOnANewDisk` in `test`. That of [its remnant](leaving-voter-ready-while-behind.md) covers voters that keep their disks.

@@ -31,11 +31,10 @@ func (c *Core) checkReplicas() {
 	}
 	found := health{checked: now}
 	for _, s := range c.slots {
-		placed := slices.Contains(c.layout.Placements[s.shard].Nodes, c.config.Self)
-		found.leftOver = found.leftOver || s.replica != nil && !placed
+		found.leftOver = found.leftOver || s.replica != nil && !slices.Contains(c.layout.Placements[s.shard].Nodes, c.config.Self)
 		if s.replica == nil && s.replacing {
 			found.behind = found.behind || s.behind
-		} else if s.replica == nil || !placed && !s.replica.Votes() {
+		} else if s.replica == nil || !c.countsHere(s.shard) {
 			s.ownerlessSince, s.behind = 0, false
 		} else {
 			ownerless := s.checkOwner(now)

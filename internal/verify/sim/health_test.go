@@ -146,6 +146,30 @@ func TestSleeperIsNotReadyUntilItHasCaughtUp(t *testing.T) {
 	})
 }
 
+// The move can't end, as the node that it goes to is down.
+func TestVoterThatIsMovingAwayStartsUnready(t *testing.T) {
+	shape := keepingNoLog()
+	shape.nodes = 4
+	tellOn(t, shape, func(s script) {
+		owner, leaving, staying := s.cast()
+		target := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m != owner && m != leaving && m != staying })]
+		target.stop(killed)
+		s.place(0, owner.id, staying.id, target.id)
+		s.runFor(time.Second)
+		leaving.stop(killed)
+		s.runFor(2 * time.Second)
+		for range 10 {
+			s.apply(owner)
+		}
+		leaving.workDelay = 15 * time.Second
+		leaving.start()
+		s.throughout(5*time.Second, func() { s.demandUnready(leaving) })
+		leaving.workDelay = 0
+		target.start()
+		s.awaitAllClear()
+	})
+}
+
 // It has the whole log, and its node is live on the same disk. One that has lost its state to a bad block is silent alike.
 func TestReplicaThatCannotVoteDoesNotCount(t *testing.T) {
 	shape := calmShape(5)
