@@ -149,7 +149,7 @@ func TestSleeperIsNotReadyUntilItHasCaughtUp(t *testing.T) {
 // The move can't end, as the node that it goes to is down.
 func TestVoterThatIsMovingAwayStartsUnready(t *testing.T) {
 	shape := keepingNoLog()
-	shape.nodes = 4
+	shape.nodes, shape.founders = 4, 4
 	tellOn(t, shape, func(s script) {
 		owner, leaving, staying := s.cast()
 		target := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m != owner && m != leaving && m != staying })]
