@@ -5,30 +5,37 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
+- [accusation-outlives-its-copy](accusation-outlives-its-copy.md)
+- [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
+- [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
+- [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
+- [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
+- [witness-moved-once-waits](witness-moved-once-waits.md)
 
 ## Fixed in part
 
+- [all-suspended-then-restarted](all-suspended-then-restarted.md). Fixed, but for late expiry after a pause that no clock of the machine counts, where no fix is possible. 1.0.0 has it.
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
-- [cut-after-a-small-leap](cut-after-a-small-leap.md). Fixed for the Go library, for any client that keeps the rule for `seq`, and for a leap of one machine. Open for the Java, Python and TypeScript libraries, if a cut-off few leap by over 5 s.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
+- [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
@@ -39,11 +46,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
+- [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
 - [two-rehearsed-disks-overrule-most-nodes](two-rehearsed-disks-overrule-most-nodes.md). Fixed, but for what the two disks themselves answer. They see just what the survivors of a real recovery see when old machines return.
 - [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
 
 ## Fixed
 
+- [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
 - [all-at-once-deadlocks](all-at-once-deadlocks.md)
 - [applied-write-exits-1](applied-write-exits-1.md)
 - [applied-write-reported-invalid](applied-write-reported-invalid.md)
@@ -67,13 +76,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-map-takes-over](copy-map-takes-over.md)
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
 - [copy-restored-in-place](copy-restored-in-place.md)
+- [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
+- [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
 - [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
-- [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [dead-shard-slows-sqlite-outbox](dead-shard-slows-sqlite-outbox.md)
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
 - [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
+- [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drill-joins-with-the-old-program](drill-joins-with-the-old-program.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
@@ -143,16 +154,21 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [late-retry-starves-writes](late-retry-starves-writes.md)
 - [learned-address-other-cluster](learned-address-other-cluster.md)
 - [learner-says-nothing](learner-says-nothing.md)
+- [leaving-voter-ready-while-behind](leaving-voter-ready-while-behind.md)
 - [linked-outbox-left-behind](linked-outbox-left-behind.md)
 - [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
+- [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
+- [many-reads-stall-typescript-client](many-reads-stall-typescript-client.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
+- [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md)
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
+- [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
@@ -184,6 +200,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outage-doubted-again](outage-doubted-again.md)
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
 - [outage-shortens-look-back](outage-shortens-look-back.md)
+- [outage-stops-go-clients](outage-stops-go-clients.md)
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
 - [outbox-crawls-after-a-new-token](outbox-crawls-after-a-new-token.md)
 - [outbox-gives-its-room-away](outbox-gives-its-room-away.md)
@@ -206,6 +223,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
 - [ready-before-catalog-member](ready-before-catalog-member.md)
 - [ready-while-far-behind](ready-while-far-behind.md)
+- [ready-while-its-shard-moves-away](ready-while-its-shard-moves-away.md)
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md)
 - [rebuild-and-retirement-undone](rebuild-and-retirement-undone.md)
 - [rebuild-followed-late](rebuild-followed-late.md)
@@ -214,6 +232,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rebuilt-catalog-never-followed](rebuilt-catalog-never-followed.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
+- [recovery-elsewhere-needs-a-seat](recovery-elsewhere-needs-a-seat.md)
 - [recovery-elsewhere-refused](recovery-elsewhere-refused.md)
 - [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
@@ -225,7 +244,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
 - [refused-put-keeps-its-turn](refused-put-keeps-its-turn.md)
 - [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md)
+- [rehearsals-route-stays](rehearsals-route-stays.md)
 - [rehearsed-copy](rehearsed-copy.md)
+- [rehearsed-disk-gives-a-backup](rehearsed-disk-gives-a-backup.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [rehearsed-owner-deletes-a-replica](rehearsed-owner-deletes-a-replica.md)
 - [rehearsed-owner-overwrites-sound-nodes](rehearsed-owner-overwrites-sound-nodes.md)
@@ -243,12 +264,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
 - [restore-waits-for-hours-in-a-long-window](restore-waits-for-hours-in-a-long-window.md)
+- [restore-waits-for-the-whole-reserve](restore-waits-for-the-whole-reserve.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
 - [restored-outbox-after-recovery](restored-outbox-after-recovery.md)
 - [restored-outbox-applies-again](restored-outbox-applies-again.md)
 - [restored-outbox-under-another-name](restored-outbox-under-another-name.md)
 - [resumed-node-sets-the-time](resumed-node-sets-the-time.md)
 - [retired-majority-serves-again](retired-majority-serves-again.md)
+- [retry-passes-one-that-gave-way](retry-passes-one-that-gave-way.md)
 - [reused-seed-takes-clients](reused-seed-takes-clients.md)
 - [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
 - [revocation-lapses-before-its-token](revocation-lapses-before-its-token.md)
@@ -260,6 +283,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [salvaged-table-stays](salvaged-table-stays.md)
 - [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
+- [scouts-shuffle-queue-after-outage](scouts-shuffle-queue-after-outage.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)
 - [set-aside-data-cannot-come-back](set-aside-data-cannot-come-back.md)
 - [set-aside-disk-vouches](set-aside-disk-vouches.md)
@@ -268,6 +292,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
 - [signal-handler-damages-python-outbox](signal-handler-damages-python-outbox.md)
 - [signal-handler-stops-python-outbox](signal-handler-stops-python-outbox.md)
+- [simulator-gives-a-recovery-no-calm](simulator-gives-a-recovery-no-calm.md)
 - [sleep-case-stops-too-late](sleep-case-stops-too-late.md)
 - [sleep-shortens-look-back](sleep-shortens-look-back.md)
 - [sleep-stamps-stale-id](sleep-stamps-stale-id.md)
@@ -283,6 +308,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [sound-backup-mixes-two-histories](sound-backup-mixes-two-histories.md)
 - [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)
+- [sqlite-outbox-room-still-leaks](sqlite-outbox-room-still-leaks.md)
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
 - [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
 - [stalled-reads-keep-owner](stalled-reads-keep-owner.md)
@@ -318,6 +344,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [verify-races-pruning](verify-races-pruning.md)
 - [vote-kept-for-a-forgotten-term](vote-kept-for-a-forgotten-term.md)
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
+- [wary-client-refuses-live-shards](wary-client-refuses-live-shards.md)
 - [woken-node-answers-expired-id](woken-node-answers-expired-id.md)
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
 - [woken-survivor-forgets-its-absence](woken-survivor-forgets-its-absence.md)
