@@ -96,6 +96,7 @@ func (c cluster) awaitStatus(words string) {
 
 // The move can't end, as the node that it goes to is down.
 func TestVoterThatIsMovingAwayIsNotReadyOnANewDisk(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Nodes: 4, Shards: 1})
 	n1, leaving, target := c.Node("n1"), c.Node("n3"), c.Node("n4")
 	begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n3", c.addr()).succeeds()
@@ -111,7 +112,13 @@ func TestVoterThatIsMovingAwayIsNotReadyOnANewDisk(t *testing.T) {
 		require.Eventually(t, func() bool { return strings.Contains(readiness(leaving), "earlier disk") }, patience, 50*time.Millisecond)
 		require.Never(t, func() bool { return !strings.Contains(readiness(leaving), "earlier disk") }, 2*time.Second, 50*time.Millisecond)
 	}
-	c.restart(target)
+	// Nor is it while the shard has no owner to ask.
+	c.Node("n2").Kill()
+	require.NoError(t, leaving.Restart())
+	require.Eventually(t, func() bool { return strings.Contains(readiness(leaving), "earlier disk") }, patience, 50*time.Millisecond)
+	require.Never(t, func() bool { return !strings.Contains(readiness(leaving), "earlier disk") }, 8*time.Second, 50*time.Millisecond)
+
+	c.restart(target, c.Node("n2"))
 	move.succeeds()
 	c.requireOriginal(leaving, w, original)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
@@ -15,7 +14,7 @@ import (
 // A new disk knows only what is placed on it. A shard that is moving away may still have the
 // node's earlier disk as a voter, and nothing refills that. So the owners are asked, once for each disk.
 
-var errMissed = errors.New("a shard that is moving away may still count on this node's earlier disk: see `waybill shard list`")
+var errMissed = errors.New("a shard that is moving away, or has no owner, may still count on this node's earlier disk: see `waybill shard list`")
 
 // mayBeMissed reports whether the node may have had another disk, of which it has not yet asked.
 func (n *Node) mayBeMissed() bool {
@@ -24,7 +23,7 @@ func (n *Node) mayBeMissed() bool {
 	return !founded && !n.directory.NotMissed
 }
 
-// awaitOwners keeps the node from being ready while any owner counts on its earlier disk.
+// awaitOwners keeps the node from being ready until every owner has shown that it does not count on an earlier disk.
 func (n *Node) awaitOwners(ctx context.Context) {
 	for n.Ready() != errMissed {
 		if !n.missed.Load() || sleep.For(ctx, timeout.Heartbeat) != nil {
@@ -32,21 +31,17 @@ func (n *Node) awaitOwners(ctx context.Context) {
 		}
 	}
 	self, _ := n.catalog.Map().NodeNamed(n.config.Catalog.Name)
-	began := time.Now()
-	// It has no entry for a shard whose owner has never answered. That holds the node up only for as long as an election may take.
-	misses := map[int]bool{}
+	// A shard without an owner can't say whom it counts on.
+	cleared := map[int]bool{}
 	for {
 		seen := survey.Take(ctx, n.catalog, n.catalog.Map())
-		missed := false
 		for i, shard := range seen.Shards {
-			if shard.Owner != 0 {
-				misses[i] = seen.HasOtherDisk(i, self.ID, n.disks.Own().Disk)
+			if shard.Owner != 0 && !seen.HasOtherDisk(i, self.ID, n.disks.Own().Disk) {
+				cleared[i] = true
 			}
-			missed = missed || misses[i]
 		}
-		allKnown := len(misses) == len(seen.Shards)
-		n.missed.Store(missed || !allKnown && time.Since(began) < timeout.Longest)
-		if allKnown && !missed {
+		if len(cleared) == len(seen.Shards) {
+			n.missed.Store(false)
 			_ = n.directory.NoteNotMissed() // Otherwise the next start asks again.
 			return
 		}

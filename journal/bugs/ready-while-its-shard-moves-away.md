@@ -11,6 +11,6 @@
 **Fix.** A node on a new disk asks the owners, and is not ready while any has its earlier disk as a voter (`node/missed.go`). It notes the all-clear in its data, so it asks once for each disk, and founders never do.
 A replica that votes also counts for readiness wherever its shard is placed: when it is behind, or has no owner (`core/health.go`).
 
-**Cost.** Such a node is not ready until those moves end. Any other new disk is ready up to a second later, or 4 s while some shard has no owner. After that, a shard whose owner it has never heard holds it up no longer.
+**Cost.** Such a node is not ready until those moves end. Any other new disk is ready up to a second later, and [not while some shard has no owner](new-disk-ready-while-shard-is-ownerless.md).
 
 **Test.** `TestVoterThatIsMovingAwayIsNotReadyOnANewDisk` in `test`. That of [its remnant](leaving-voter-ready-while-behind.md) covers voters that keep their disks.
