@@ -25,6 +25,6 @@ Seed 1359 went from 14.8 s to 7.8, and three other draws of it took 7.7 to 7.9. 
 
 **Cost.** For those seconds, most writes of a hub server are forwarded. Where the nodes are the limit, that took a simulated outage from about 8 s to as much as 10.5.
 So a client dials at once if its node is still behind after a few seconds, and that scenario took 7.3 s (one draw).
-If the node that accepts after such a silence is paused, the client loses those 4 s.
+If the node that accepts after such a silence is paused, the client loses those 4 s, for each such node that it meets. With two of five paused, an independent test saw waits of 9.9 s, where they had been 1 s.
 
 **Test.** `TestAfterALongOutageAHubServerWaitsForANodeAndThenLetsOthersConnect` and `TestDialsThatPiledUpInASilentOutageCostOneHandshake` in `client/session`, and seed 1359 in the simulator's `TestHardScenariosKeepTheLimitsThatAlwaysHold`.

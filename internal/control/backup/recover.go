@@ -79,15 +79,22 @@ var errOldMap = errors.New("does not have the latest map yet")
 // ErrMoving means that all nodes are accounted for, but some can't answer until the catalog has their new addresses.
 var ErrMoving = errors.New("are at new addresses, which no catalog has recorded. --accept-loss first rebuilds it, as does `waybill catalog rebuild`")
 
-// MendCatalog follows ErrMoving.
+// MendCatalog follows ErrMoving. It waits for the nodes to take the new map, and to start at their new addresses.
 func MendCatalog(ctx context.Context, client *admin.Client, say func(string)) error {
 	r, err := connect(ctx, client)
 	if err != nil {
 		return err
 	}
 	defer r.close()
-	_, err = r.mendCatalog(ctx, say)
-	return err
+	if _, err := r.mendCatalog(ctx, say); err != nil {
+		return err
+	}
+	for began := time.Now(); len(r.view().Addrs) < len(r.view().Names) && time.Since(began) < mapPatience; {
+		if err := errors.Join(sleep.For(ctx, retryPause), r.look(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // losses needs the word of every node. One that is only away may hold the rest of a majority, or a later part of the log.
