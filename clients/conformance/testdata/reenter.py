@@ -3,11 +3,12 @@
 import contextlib
 import faulthandler
 import gc
+import http.server
 import itertools
 import sys
 import threading
 
-from waybill import Client, InDoubt, Outbox, add
+from waybill import Client, InDoubt, Outbox, Unavailable, add
 
 ops = [add("cents", 1)]
 
@@ -16,12 +17,12 @@ def open_outbox(path="outbox.db"):
     return Outbox(path, Client("scanner-17", ["http://127.0.0.1:1"]))
 
 
-def interrupted(call, nth, handler):
-    """Returns whether the call had so many moments."""
+def interrupted(call, nth, handler, only=""):
+    """Returns whether the call had so many moments, in the files whose names end so."""
     moments = itertools.count(1)
 
-    def profile(_, event, __):
-        if event in ("call", "c_return") and next(moments) == nth:
+    def profile(frame, event, _):
+        if event in ("call", "c_return") and frame.f_code.co_filename.endswith(only) and next(moments) == nth:
             handler()
 
     gc.disable()  # Python drops what is raised in a collector's callback, so the program would not exit.
@@ -66,3 +67,30 @@ for nth in itertools.count(1):
             if thread.name == "waybill close":
                 thread.join()
 assert nth > 50
+
+
+class Node(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        self.send_response_only(503)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+
+
+def read():
+    with contextlib.suppress(Unavailable):
+        client.get("parcel", timeout=0.02)
+
+
+# A handler that closes the outbox, and returns, in the midst of a call to its client or of another close.
+node = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node)
+node.handle_error = lambda *_: None
+threading.Thread(target=node.serve_forever, daemon=True).start()
+for call in (read, lambda: outbox.close()):
+    for nth in itertools.count(1):
+        client = Client("scanner-17", [f"http://127.0.0.1:{node.server_port}"])
+        with Outbox("idle.db", client) as outbox:
+            if not interrupted(call, nth, outbox.close, only="/waybill/link.py"):
+                break
+    assert nth > 1

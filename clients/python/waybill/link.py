@@ -35,7 +35,7 @@ class Link:
             raise ValueError("with TLS, every node's URL must begin with https://")
         random.shuffle(self._nodes)
         self._tls = (tls or ssl.create_default_context()) if "https" in schemes else None
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A signal's handler may close the link while its own thread holds this.
         # Counts the nodes that were left.
         self.visit = 0
         self._idle: list[socket.socket] = []
@@ -103,17 +103,21 @@ class Link:
         with self._lock:
             if visit == self.visit:  # Else another thread has left it already.
                 self.visit += 1
-                while self._idle:
-                    self._idle.pop().close()
+                self._drop_idle()
 
     def close(self) -> None:
         with self._lock:
             self._closed = True
-            while self._idle:
-                self._idle.pop().close()
+            self._drop_idle()
             for sock in self._busy:
                 with contextlib.suppress(OSError):
                     socket.socket.shutdown(sock, socket.SHUT_RDWR)  # SSLSocket's own would let its user go on in the clear.
+
+    def _drop_idle(self) -> None:
+        """It leaves the list as it is, as the call that a handler has interrupted may be about to take from it."""
+        idle, self._idle = self._idle, []
+        for sock in idle:
+            sock.close()
 
     def _connect(self, host: str, port: int | None, timeout: float) -> socket.socket:
         sock = socket.create_connection((host, port or (443 if self._tls else 80)), timeout)
@@ -124,7 +128,7 @@ class Link:
 
     def _take(self, visit: int) -> socket.socket | None:
         with self._lock:
-            return self._idle.pop() if visit == self.visit and self._idle else None
+            return idle.pop() if visit == self.visit and (idle := self._idle) else None
 
     def _give_back(self, visit: int, sock: socket.socket, reusable: bool) -> None:
         with self._lock:
