@@ -75,6 +75,7 @@ var ruleCases = []testCase{
 	{"outbox-refused-put", time.Hour, outboxRefusedPut},
 	{"outbox-beside-a-log", time.Hour, outboxBesideALog},
 	{"outbox-large-beside-a-log", time.Hour, outboxLargeBesideALog},
+	{"outbox-keeps-its-journal", time.Hour, outboxKeepsItsJournal},
 	{"slow-link", time.Hour, slowLink},
 	{"silent-node", time.Hour, silentNode},
 	{"leaves-its-connections", time.Hour, leavesItsConnections},

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bytes"
+	endian "encoding/binary"
 	"fmt"
 	"math"
 	"net/http"
@@ -257,6 +258,34 @@ func outboxLargeBesideALog(t *testing.T, r *rig) {
 	}
 	r.requireStored(parcel, events...)
 	require.Equal(t, kept, room())
+}
+
+// outboxKeepsItsJournal leaves SQLite's journal as a kill does when a commit has just begun. Its length is the room for a large write.
+func outboxKeepsItsJournal(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	r.network.setOnline(false)
+	d, large := r.start(settings), strings.Repeat("x", 60_000)
+	d.put(parcel, large)
+	d.kill()
+	if journal, err := os.ReadFile(path + "-journal"); err == nil { // Else this library keeps the room in another way.
+		database, err := os.Stat(path)
+		require.NoError(t, err)
+		const sector, page = 512, 4096
+		header := []byte("\xd9\xd5\x05\xf9\x20\xa1\x63\xd7")
+		for _, field := range []uint32{0, 0, uint32(database.Size() / page), sector, page} {
+			header = endian.BigEndian.AppendUint32(header, field)
+		}
+		copy(journal, header)
+		require.NoError(t, os.WriteFile(path+"-journal", journal, 0o600))
+		defer func() {
+			after, err := os.Stat(path + "-journal")
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, after.Size(), int64(len(journal)))
+		}()
+	}
+	r.network.setOnline(true)
+	requireApplied(t, r.start(settings).wait(1), collected(1)...)
+	r.requireStored(parcel, large)
 }
 
 // TestOutboxesOfTheFirstRelease opens files that 1.0.0 left: the first write is forgotten, the second has its result, and two wait.

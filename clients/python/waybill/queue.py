@@ -13,7 +13,11 @@ from typing import Iterator, NamedTuple
 from . import files
 from .errors import Damaged, InDoubt, Locked, OutboxFull
 
-_SETTINGS = "PRAGMA journal_mode = PERSIST; PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON"
+# Setting the journal's mode rolls back what a kill left. Only under an exclusive lock does that keep the journal, and so its room.
+_SETTINGS = (
+    "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = PERSIST; PRAGMA locking_mode = NORMAL; "
+    "PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON"
+)
 _TABLES = [
     "CREATE TABLE IF NOT EXISTS writes ("
     "number INTEGER PRIMARY KEY AUTOINCREMENT, settled INTEGER NOT NULL, entry TEXT NOT NULL, checksum INTEGER NOT NULL)",

@@ -20,7 +20,10 @@ export interface Entry {
   outcome?: Outcome;
 }
 
-const settings = "PRAGMA journal_mode = PERSIST; PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON";
+// Setting the journal's mode rolls back what a kill left. Only under an exclusive lock does that keep the journal, and so its room.
+const settings = `
+PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = PERSIST; PRAGMA locking_mode = NORMAL;
+PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON`;
 const tables = `
 CREATE TABLE IF NOT EXISTS writes (
     number INTEGER PRIMARY KEY AUTOINCREMENT, settled INTEGER NOT NULL, entry TEXT NOT NULL, checksum INTEGER NOT NULL);

@@ -18,7 +18,10 @@ import java.util.zip.CRC32;
 final class Queue {
     private static final String[] SETTINGS = {
         "PRAGMA busy_timeout = 2000", // A backup may be reading it.
+        // Setting the journal's mode rolls back what a kill left. Only under an exclusive lock does that keep the journal, and so its room.
+        "PRAGMA locking_mode = EXCLUSIVE",
         "PRAGMA journal_mode = PERSIST",
+        "PRAGMA locking_mode = NORMAL",
         "PRAGMA synchronous = EXTRA",
         "PRAGMA fullfsync = ON",
     };
