@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 
 	"github.com/parcelwise/waybill/client/outbox/internal/mirror"
@@ -47,6 +48,10 @@ func openFile(config Config) (*file, error) {
 			return nil, errors.Join(fmt.Errorf("%w: %v", ErrDamaged, err), log.Close())
 		}
 		f.queue.apply(r)
+	}
+	// Some earlier builds kept the room in a file of its own. What does not fit now is asked for again by the next Put.
+	if os.Remove(config.Path+".room") == nil {
+		_ = log.Reserve(f.queue.roomFor(nil))
 	}
 	return f, nil
 }

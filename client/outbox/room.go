@@ -11,8 +11,8 @@ import (
 const (
 	// resultRoom is for a usual write's id and result. Larger ones use up the headroom, until results are forgotten.
 	resultRoom = 256
-	// forgetRoom is left by all other records, and holds one that forgets forgetsAtOnce results.
-	forgetRoom, forgetsAtOnce = 32 << 10, 1000
+	// All other records leave room for one that forgets the results, up to forgetsAtOnce of them. It takes forgetRoom for each.
+	forgetRoom, forgetsAtOnce = 32, 1000
 )
 
 // roomFor returns how long the files must be for the queue to empty, with these new steps.
@@ -27,7 +27,8 @@ func (q *queue) roomFor(steps []step) int {
 
 // reserveFor comes before r is appended, with this length.
 func (f *file) reserveFor(r record, length int) error {
-	room := f.log.Size() + length + forgetRoom
+	results := min(len(f.queue.settled)+len(r.Steps), forgetsAtOnce)
+	room := f.log.Size() + length + 2*stepOverhead + forgetRoom*results
 	switch {
 	case r.Last > f.queue.last:
 		return f.log.Reserve(max(room, f.queue.roomFor(r.Steps)))

@@ -73,6 +73,31 @@ func TestAnOutboxEmptiesBesideALog(t *testing.T) {
 	require.Equal(t, before, info.Size(), "the outbox gave some of its room away")
 }
 
+// The files of 1.0.0 end in at most 32 KiB of zeros, and the disk is full when they are first opened.
+func TestAnOutboxWithLittleRoomSendsWhatFits(t *testing.T) {
+	t.Parallel()
+	dir := smallDisk(t)
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	config.Path = filepath.Join(dir, "outbox.db")
+	offline := config
+	offline.Client.Dialer = noNetwork
+	box := open(t, offline)
+	const queued = 20
+	for range queued {
+		_, err := box.Put(outbox.Write{Key: "parcel", Ops: []client.Op{client.Add("cod", 4000)}})
+		require.NoError(t, err)
+	}
+	require.NoError(t, box.Close())
+	require.NoError(t, errors.Join(os.Truncate(config.Path, 32<<10), os.Truncate(config.Path+".copy", 32<<10)))
+	require.ErrorIs(t, os.WriteFile(filepath.Join(dir, "photos"), make([]byte, 3<<20), 0o600), syscall.ENOSPC)
+
+	box = open(t, config)
+	require.NoError(t, await(t, box, queued).Err)
+	for number := range uint64(queued) {
+		require.NoError(t, box.Forget(number+1))
+	}
+}
+
 func TestAnOutboxThatHasFilledItsDiskCanEmpty(t *testing.T) {
 	t.Parallel()
 	dir := smallDisk(t)
