@@ -82,6 +82,7 @@ var ruleCases = []testCase{
 	{"stuck-node", time.Hour, stuckNode},
 	{"refusing-node", time.Hour, refusingNode},
 	{"many-feeds", time.Hour, manyFeeds},
+	{"dead-feeds", time.Hour, deadFeeds},
 	{"many-reads", time.Hour, manyReads},
 	{"outbox-dead-shard", time.Hour, outboxDeadShard},
 	{"calls-to-a-dead-shard", time.Hour, callsToADeadShard},

@@ -408,3 +408,31 @@ func renewalHangs(t *testing.T, r *rig) {
 	r.issueToken(2)
 	requireApplied(t, d.wait(number), collected(1)...)
 }
+
+// deadFeeds follows many feeds that get no answer, after a node has refused a connection. A read of another key must not wait for them.
+func deadFeeds(t *testing.T, r *rig) {
+	const feeds = 20
+	var refusals, held atomic.Int64
+	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path != "/v1/history" {
+			return false
+		}
+		if refusals.Add(1) > 1 {
+			held.Add(1)
+			defer held.Add(-1)
+			<-request.Context().Done()
+			return true
+		}
+		w.Header().Set("Connection", "close")
+		return answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"OVERLOADED"}`)(w, request)
+	})
+	d := r.start(nil)
+	requireApplied(t, d.write(parcel, collect("live")...), collected(1)...)
+	for n := range feeds {
+		d.begin("follow", object{"key": fmt.Sprint("feed/", n), "field": "history", "cursor": ""})
+		if r.language != "go" { // Its feeds share one stream.
+			require.Eventually(t, func() bool { return held.Load() > int64(n) }, patience, time.Millisecond, "feed %d waits for the others", n)
+		}
+	}
+	d.do("get", object{"key": parcel})
+}

@@ -12,4 +12,4 @@
 
 **Cost.** Many reads of dead shards can still delay a client's other reads, until their deadlines.
 
-**Test.** None, as that code is gone.
+**Test.** The conformance case `dead-feeds`.
