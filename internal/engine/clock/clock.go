@@ -86,6 +86,8 @@ type Clock struct {
 	gap                  Gap
 	skip, behind         Skip
 	doubt                Doubt
+	// borneAt is the cluster time when most wall clocks last agreed with it, or else the first of this run. It may have been behind ever since.
+	borneAt int64
 	// believed is Saved's.
 	believed uint64
 	// saved is from when the node was last sure, in this run or an earlier one.

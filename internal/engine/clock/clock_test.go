@@ -580,6 +580,16 @@ func TestASkipIsKeptAsLongAsTheOutcomesBeforeIt(t *testing.T) {
 	require.InDelta(t, 5*second, r.Now().Skip.Length, 1e6, "an old skip is not added to")
 }
 
+func TestALagMayHaveBegunBeforeItShowed(t *testing.T) {
+	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+	r.listen(20*time.Second, 1, noon-hour)
+	r.listen(5*time.Second, 1, noon+100*second)
+
+	r = r.restarted(t)
+	r.listen(time.Second, 1, noon+130*second)
+	require.InDelta(t, 100*second, r.Now().Skip.Since(noon+5*second), 2e6, "a deadline from while the clocks were slow")
+}
+
 func TestLogsAreKnownAsOfWhenAllWereHeard(t *testing.T) {
 	peer := timed(noon, noon)
 	peer.Logged = noon + second

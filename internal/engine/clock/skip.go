@@ -61,8 +61,12 @@ func (c *Clock) recallSkips(heard *hearing) {
 
 // weighSkip adds the skip to the doubts that the gap has raised.
 func (c *Clock) weighSkip(heard *hearing) {
-	if walls := c.panel(heard.walls); walls.exist() && walls.high-c.offset > tolerance {
-		c.behind = Skip{Length: walls.high - c.offset, Start: cmp.Or(c.behind.Start, c.time()-tolerance)}
+	walls := c.panel(heard.walls)
+	if c.borneAt == 0 || walls.exist() && abs(walls.high-c.offset) <= tolerance {
+		c.borneAt = c.time()
+	}
+	if walls.exist() && walls.high-c.offset > tolerance {
+		c.behind = Skip{Length: walls.high - c.offset, Start: cmp.Or(c.behind.Start, min(c.borneAt, c.time())-tolerance)}
 	} else if walls.exist() {
 		c.behind = Skip{}
 	}

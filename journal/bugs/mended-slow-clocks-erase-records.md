@@ -1,0 +1,15 @@
+# mended-slow-clocks-erase-records
+
+**State.** Fixed. 1.0.0 has it.
+
+**Found by** an independent test of the fixes for ties, which had missed it.
+
+**How it showed.** All nodes started on slow clocks after an outage, and a record got 60 s to live. The operator mended the clocks and restarted all, as the documents say. The record was erased after 18 s.
+
+**Cause.** Only deadlines that were set after the lag was first seen made up for the jump.
+
+**Fix.** All do that were set since most wall clocks last agreed with the time, or since the node's start (`clock/skip.go`). A record from before a restart on the same slow clocks is not covered.
+
+**Cost.** Some records that were not affected live longer by the jump.
+
+**Test.** `TestALagMayHaveBegunBeforeItShowed` in `internal/engine/clock`.
