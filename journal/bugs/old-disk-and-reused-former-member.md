@@ -10,13 +10,13 @@ D is down, and A reboots on its snapshot. A and B served the shard as it was bef
 **Cause.** C's disk was gone, so it was excused, once the nodes of the placement had answered. But the placement came from a map as old as A's disk, and C was the one other node that could have told of the move.
 Likewise a voter counted as removed if that map did not list it, though it might have joined since.
 
-**Fix.** No lost voter is excused until every node of the map has answered, but for those that are listed as gone. A voter that is newer than all the map's nodes is waited for, if the shard has acted on a later placement than the map's (`shard/inquiry.go`).
+**Fix.** No lost voter is excused until every node of the map has answered, [even one that is listed as gone](time-out-excuses-the-holder.md). A voter that is newer than all the map's nodes is waited for, if the shard has acted on a later placement than the map's (`shard/inquiry.go`).
 That takes the place of the like rule for [terse answers](upgraded-node-waits-for-removed-peers.md).
 
 **Cost.** A rebooted replica one of whose peers has lost its disk waits for **any** node that is down, and not only for those of its shard. `status` names it, and `do-without` ends the wait.
 A reboot of all machines with one empty disk heals by itself, as before.
 
-**Left.** The old map may not lead to D at all: D joined after the snapshot, or was then listed as gone, and no node that answers has heard of the move. Every disk that runs is then as after a loss of power at the snapshot that destroyed C's, which must heal.
+**Left.** The old map may not lead to D at all: D joined after the snapshot, and no node that answers has heard of the move. Every disk that runs is then as after a loss of power at the snapshot that destroyed C's, which must heal.
 See [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md). An operator who does without C, while it is down, also gives up what it knew of the move.
 
 **Test.** `TestDiskGoesBackAndAFormerMemberIsEmpty`, `TestDiskGoesBackToAMapThatLacksTheHolder` and `TestAllRebootAndOneDiskIsEmptyWhileAStrangerIsDown` in `internal/verify/sim`,

@@ -92,11 +92,11 @@ func (q inquiry) verdict() verdict {
 }
 
 // mayKnowOfAMove returns the nodes of the placement. But that may be as old as our disk, and a voter
-// that is gone may have been the only other one to know better. The shard may then be on any node.
+// that is gone may have been the only other one to know better. The shard may then be on any node, even one that so old a catalog lists as gone.
 func (q inquiry) mayKnowOfAMove(voterGone bool) []cluster.NodeID {
 	nodes := slices.Clone(q.env.Map.Placements[q.state.Shard].Nodes)
 	if voterGone {
-		for _, node := range q.env.Map.Present(0) {
+		for _, node := range q.env.Map.Nodes {
 			nodes = append(nodes, node.ID)
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -604,7 +605,11 @@ func TestDiskGoesBackAndAFormerMemberIsEmpty(t *testing.T) {
 		s.cutPower()
 		s.runFor(time.Second)
 		s.putBack(victim)
-		mend := s.putBackMap(old, victim, away, leaves)
+		// By that map the holder has nothing, so such a catalog lists it as gone in time.
+		stale := *old
+		stale.Nodes = slices.Clone(old.Nodes)
+		stale.Nodes[slices.IndexFunc(old.Nodes, func(n cluster.Node) bool { return n.ID == holder.id })].Gone = true
+		mend := s.putBackMap(&stale, victim, away, leaves)
 		victim.start()
 		away.start()
 		leaves.start()
