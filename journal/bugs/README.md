@@ -10,6 +10,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
+- [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
@@ -17,10 +18,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-outbox-backup](old-outbox-backup.md)
+- [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
+- [restore-forgets-a-tie](restore-forgets-a-tie.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
@@ -166,11 +169,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
+- [mended-slow-clocks-erase-records](mended-slow-clocks-erase-records.md)
 - [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md)
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
+- [new-disk-ready-while-shard-is-ownerless](new-disk-ready-while-shard-is-ownerless.md)
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
 - [nodes-collapse-in-handshakes](nodes-collapse-in-handshakes.md)
@@ -230,6 +235,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rebuild-on-a-successor-blocks-recovery](rebuild-on-a-successor-blocks-recovery.md)
 - [rebuild-on-an-unasked-node](rebuild-on-an-unasked-node.md)
 - [rebuilt-catalog-never-followed](rebuilt-catalog-never-followed.md)
+- [recover-gives-up-after-its-rebuild](recover-gives-up-after-its-rebuild.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
 - [recovery-elsewhere-needs-a-seat](recovery-elsewhere-needs-a-seat.md)
@@ -288,6 +294,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [set-aside-data-cannot-come-back](set-aside-data-cannot-come-back.md)
 - [set-aside-disk-vouches](set-aside-disk-vouches.md)
 - [settled-before-the-catalog](settled-before-the-catalog.md)
+- [settled-while-a-member-stands-back](settled-while-a-member-stands-back.md)
 - [settled-with-a-lost-disk](settled-with-a-lost-disk.md)
 - [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
 - [signal-handler-damages-python-outbox](signal-handler-damages-python-outbox.md)
@@ -320,8 +327,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
 - [stuck-node-never-replaced](stuck-node-never-replaced.md)
+- [suspended-few-erase-records](suspended-few-erase-records.md)
 - [swapped-addresses](swapped-addresses.md)
 - [threads-write-out-of-order](threads-write-out-of-order.md)
+- [time-out-excuses-the-holder](time-out-excuses-the-holder.md)
 - [timeless-node-hides-old-backup](timeless-node-hides-old-backup.md)
 - [tls-setting-ignored-for-http-url](tls-setting-ignored-for-http-url.md)
 - [token-with-newline-ends-client](token-with-newline-ends-client.md)

@@ -22,7 +22,8 @@ const (
 	crashLimit = 2
 	calmSpell  = time.Minute
 	// mendingLimit is how long a repair may hold up the node's readiness while the other members don't answer.
-	mendingLimit = 15 * time.Second
+	// The last of five may stand back for all its turns first.
+	mendingLimit = 5*turnTime + 15*time.Second
 )
 
 // seat runs this node's etcd member, if it should have one, and repairs it.

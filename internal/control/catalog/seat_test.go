@@ -281,6 +281,16 @@ func TestRepairHoldsUpReadinessForAsLongAsTheCatalogIsUp(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) { require.False(t, victim.Mending()) })
 }
 
+func TestAnEmptySeatIsWaitedForThroughTheOthersTurns(t *testing.T) {
+	t.Parallel()
+	n := found(t, 1)[0]
+	n.stop()
+	n.cfg.Trusted = make(chan struct{})
+	start(n)
+	n.seat.brokenSince.Store(new(time.Now().Add(-5 * turnTime)))
+	require.True(t, n.Seating())
+}
+
 func TestNewSeatIsWaitedForUntilItsMemberVotes(t *testing.T) {
 	t.Parallel()
 	nodes := found(t, 4)
