@@ -15,12 +15,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
+- [merge-after-a-drain-fills-the-disk](merge-after-a-drain-fills-the-disk.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
+- [removal-excuses-the-holder](removal-excuses-the-holder.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restore-forgets-a-tie](restore-forgets-a-tie.md)
@@ -70,6 +72,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
+- [close-in-handler-hangs-python](close-in-handler-hangs-python.md)
 - [close-in-handler-loses-python-put](close-in-handler-loses-python-put.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
@@ -141,6 +144,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
 - [java-large-write-hangs](java-large-write-hangs.md)
 - [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
+- [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
 - [lapsed-token-drops-after](lapsed-token-drops-after.md)
 - [lapsed-token-expires-queued-write](lapsed-token-expires-queued-write.md)
@@ -348,6 +352,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [unreadable-folder-never-mended](unreadable-folder-never-mended.md)
 - [unreadable-tail-loses-writes](unreadable-tail-loses-writes.md)
 - [unsynced-id-applies-twice](unsynced-id-applies-twice.md)
+- [upgraded-go-outbox-sends-nothing](upgraded-go-outbox-sends-nothing.md)
 - [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md)
 - [url-path-dropped](url-path-dropped.md)
 - [verify-races-pruning](verify-races-pruning.md)

@@ -10,6 +10,6 @@
 
 **Fix.** They are (`shard/inquiry.go`).
 
-**Cost.** A rebooted replica one of whose peers has lost its disk also waits for a dead node that was replaced, until `node remove` or `do-without`. So remove dead nodes.
+**Cost.** A rebooted replica one of whose peers has lost its disk also waits for a dead node that was replaced, until `do-without`. So remove dead nodes in good time, but [not during such a wait](removal-excuses-the-holder.md).
 
 **Test.** `TestDiskGoesBackAndAFormerMemberIsEmpty` in `internal/verify/sim`.
