@@ -22,7 +22,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
-- [removal-excuses-the-holder](removal-excuses-the-holder.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restore-forgets-a-tie](restore-forgets-a-tie.md)
