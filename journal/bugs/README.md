@@ -11,6 +11,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
+- [id-outlives-its-window](id-outlives-its-window.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
@@ -29,6 +30,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
+- [unusable-node-breaks-the-form](unusable-node-breaks-the-form.md)
 - [witness-moved-once-waits](witness-moved-once-waits.md)
 
 ## Fixed in part
