@@ -11,6 +11,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
+	"github.com/parcelwise/waybill/internal/transport/server"
 )
 
 // A node that can't open its directory can't tell a dead disk from storage that is away for a
@@ -37,12 +38,17 @@ func awaitDisk(ctx context.Context, config Config, listen Listen, claim func(Con
 	if listenErr != nil {
 		return nil, errors.Join(err, listenErr)
 	}
+	reason := func() string { return why.Load().(string) }
+	forClients := server.RefuseAll(reason)
+	forPeers := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, reason(), http.StatusInsufficientStorage)
+	})}
 	if c := config.Credentials; c != nil {
-		clients = handshake.New(clients, handshake.Config{TLS: c.ForClients(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond})
+		clients = handshake.New(clients, handshake.Config{TLS: server.WithProtocols(c.ForClients()), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond})
 		peers = handshake.New(peers, handshake.Config{TLS: c.ForNodes(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond})
 	}
-	defer refuseAll(config, clients, http.StatusServiceUnavailable, &why)()
-	defer refuseAll(config, peers, http.StatusInsufficientStorage, &why)()
+	defer serveBriefly(config, clients, forClients)()
+	defer serveBriefly(config, peers, forPeers)()
 
 	for tries := 0; errors.Is(err, errUnusable); tries++ {
 		why.Store(err.Error())
@@ -57,18 +63,14 @@ func awaitDisk(ctx context.Context, config Config, listen Listen, claim func(Con
 	return n, err
 }
 
-// refuseAll gives every request the same answer. The port is free again once stop has returned.
-func refuseAll(config Config, port net.Listener, status int, why *atomic.Value) (stop func()) {
-	server := &http.Server{
-		Handler:     http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, why.Load().(string), status) }),
-		ReadTimeout: timeout.Dial,
-		ErrorLog:    handshake.ErrorLog(config.Logger),
-	}
-	server.SetKeepAlivesEnabled(false)
+// serveBriefly keeps no connection open. The port is free again once stop has returned.
+func serveBriefly(config Config, port net.Listener, s *http.Server) (stop func()) {
+	s.ReadTimeout, s.ErrorLog = timeout.Dial, handshake.ErrorLog(config.Logger)
+	s.SetKeepAlivesEnabled(false)
 	served := make(chan error)
-	go func() { served <- server.Serve(port) }()
+	go func() { served <- s.Serve(port) }()
 	return func() {
-		_ = server.Close() // Nothing is lost with it.
+		_ = s.Close() // Nothing is lost with it.
 		<-served
 	}
 }

@@ -33,9 +33,9 @@ func allowHTTP2(server *http.Server) {
 	}
 }
 
-// withProtocols prefers HTTP/1.1, which alone has the stream's upgrade. A gRPC
+// WithProtocols prefers HTTP/1.1, which alone has the stream's upgrade. A gRPC
 // client offers only HTTP/2, and so gets that.
-func withProtocols(config *tls.Config) *tls.Config {
+func WithProtocols(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	if config != nil {
 		config.NextProtos = []string{"http/1.1", "h2"}

@@ -109,7 +109,7 @@ func New(config Config) *Server {
 		backend:        config.Backend,
 		gather:         config.Gather,
 		overloaded:     config.Overloaded,
-		tls:            withProtocols(config.TLS),
+		tls:            WithProtocols(config.TLS),
 		tokens:         config.Tokens,
 		hostNames:      config.HostNames,
 		accounts:       accounts{byName: map[string]*account{}},
