@@ -1,6 +1,6 @@
 # merge-after-a-drain-fills-the-disk
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the fix of [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md), which brought it back.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Snapshots leave the reserve, but the merge of what they brought needs more than that. It meets a full disk at each start.
 
-**Fix.** To have merges wait by an estimate of their size filled every disk in plain use, and was undone. A merge could instead be broken off when the disk is nearly full. That has not been tried.
+**Fix.** To have merges wait by an estimate of their size filled every disk in plain use, and was undone. Now every rewrite begins, and is broken off once only a quarter of the reserve is left, or of what was free as it began (`store/room.go`).
+It is put off for 10 s, or four times as long as it ran, and smaller ones go on. The drain then left the node alive in 8 runs of 8, where it failed in 4 of 5 beside them.
 
-**Test.** `test/known/merge-after-a-drain-fills-the-disk`, which is expected to fail.
+**Cost.** A merge that would just have fitted waits, and so does the purge of erased records. Reads are slower meanwhile. Each try writes as much as there is room for. The node logs a warning.
+
+**Test.** `TestAMergeThatWouldFillTheDiskIsPutOff` in `internal/storage/store`.

@@ -8,8 +8,8 @@
 
 **Cause.** A merge waited unless its inputs would fit, though most of them had been overwritten. Nothing else frees room.
 
-**Fix.** That part of the fix is undone: merges and purges never wait.
+**Fix.** That part of the fix is undone: merges and purges always begin.
 
-**Cost.** A merge that really does not fit makes its node fail, as in 1.0.0.
+**Cost.** A merge that really did not fit made its node fail, as in 1.0.0, until [it was broken off instead](merge-after-a-drain-fills-the-disk.md).
 
 **Test.** `TestMergesGoOnOnADiskThatSeemsTooFull` in `internal/storage/store`. It replaces the test that merges wait.

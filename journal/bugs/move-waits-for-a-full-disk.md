@@ -19,6 +19,6 @@
   The full node keeps all that it holds. For two minutes it gets only what no other node can take.
 
 **Cost.** A copy that would just have fitted now waits. A snapshot's size is not known ahead, so each try sends as much as there is room for: the evening out of a full node costs that every two minutes.
-A disk that its own shards' writes or [merges](merge-waits-until-the-disk-is-full.md) fill still makes its node fail.
+A disk that its own shards' writes fill still makes its node fail.
 
 **Test.** `room_test.go` in `store`, `node` and `placement`, and `TestCopyLeavesTheLastOfADiskAndItsMoveWaits` in `test`, which needs root.

@@ -32,6 +32,7 @@ func (s *Store) chores(v *survey, after uint64) [][]*segment {
 		wasteful(heads, v), s.headMerges(heads, len(heads) == len(v.heads)),
 		wasteful(records, v), s.merges(records, s.sizes.maxRecordSegment),
 		wasteful(texts, v), s.merges(texts, maxTexts))
+	chores = slices.DeleteFunc(chores, func(inputs []*segment) bool { return inputs[0].isPutOff() })
 	slices.SortStableFunc(chores, func(a, b []*segment) int { return cmp.Compare(totalSize(a), totalSize(b)) })
 	return chores
 }
@@ -78,7 +79,7 @@ func mostVacated(v *survey) (found []*segment) {
 	for _, kind := range segmentKinds {
 		segments := *v.segments(kind)
 		for i, segment := range segments {
-			if share := segment.vacatedShare(v); share >= most {
+			if share := segment.vacatedShare(v); share >= most && !segment.isPutOff() {
 				found, most = segments[i:i+1], share
 			}
 		}
@@ -115,7 +116,7 @@ func (s *Store) headMerges(segments []*segment, hasOldest bool) (chores [][]*seg
 			growth = min(growth, oldestHeadsGrowth)
 		}
 		total += size
-		if total >= growth*size {
+		if total >= growth*size && !segments[i].isPutOff() {
 			chores = [][]*segment{segments[i:]}
 		}
 	}

@@ -107,6 +107,7 @@
 // estimates from 32 to 64 samples: expired records at a half or more, and shards
 // that have moved away at a tenth. Last comes the purge, which rewrites the tables
 // that still hold an erased record or trimmed events (expiry.go, drop.go, purge.go).
+// A rewrite that is about to fill the disk is broken off, and tried again later (room.go).
 //
 // # Snapshots
 //

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,13 +20,19 @@ type rewrite struct {
 	out   *segmentWriter
 	keeps func(slot, uint64) bool
 
-	effort int
-	pace   pacer
+	effort      int
+	pace        pacer
+	freeAtFirst uint64
 }
 
 func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error {
 	first, last := inputs[0], inputs[len(inputs)-1]
-	r := &rewrite{survey: v, store: s, ctx: ctx, keeps: v.live.keeper(), pace: pacer{time.Now()}}
+	if first.isPutOff() {
+		return ErrNoRoom
+	}
+	began := time.Now()
+	r := &rewrite{survey: v, store: s, ctx: ctx, keeps: v.live.keeper(), pace: pacer{began}}
+	r.freeAtFirst, _ = s.space()
 	r.out = s.newSegmentWriter(first.kind, first.first, last.last)
 	// The oldest heads are those that most reads go to.
 	hasOldestHeads := len(v.heads) > 0 && v.heads[0] == first
@@ -42,6 +49,9 @@ func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error
 	}
 	output := r.out.end()
 	paths, err := closeTables(r.out.tableWriter)
+	if errors.Is(err, ErrNoRoom) {
+		s.putOff(first, time.Since(began))
+	}
 	if err != nil {
 		return err
 	}
@@ -120,7 +130,7 @@ func (r *rewrite) did(effort int) error {
 	if !r.pace.due() {
 		return nil
 	}
-	err := cmp.Or(r.ctx.Err(), r.out.err, r.giveWay())
+	err := cmp.Or(r.ctx.Err(), r.out.err, r.giveWay(), r.checkRoom())
 	r.pace.rest(r.waiting - 1)
 	return err
 }

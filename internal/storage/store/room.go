@@ -3,12 +3,14 @@ package store
 import (
 	"errors"
 	"math"
+	"time"
 )
 
 // A node whose log or checkpoint meets a full disk fails, with all its shards. So a snapshot, which
-// can wait, looks at the disk first, and never takes the last of it. A merge can't wait: nothing else would free any room.
+// can wait, looks at the disk first, and never takes the last of it. A rewrite always begins, as nothing
+// else would free any room and its size is not known ahead. It is broken off if the disk is about to fill.
 
-// ErrNoRoom means that a snapshot would have taken the disk's reserve. The store is unharmed.
+// ErrNoRoom means that a snapshot or a rewrite would have taken the disk's reserve. The store is unharmed.
 var ErrNoRoom = errors.New("the disk has no room for it beyond its reserve")
 
 const (
@@ -17,6 +19,10 @@ const (
 	minReserve, maxReserve = 16 << 20, 2 << 30
 	// A shard that lives here already leaves only this much. It has no other home, may be needed for a majority, and frees its old copy.
 	residentReserve = 2 << 20
+	// A rewrite leaves this share of the reserve, or of what was free if that is less.
+	rewriteShare = 4
+	// One that was broken off waits so many times as long as it ran, and at least minPutOff.
+	putOffFactor, minPutOff = 4, 10 * time.Second
 )
 
 // space returns how much of the disk is free, and its reserve. A disk that can't tell counts as endless.
@@ -37,3 +43,22 @@ func (s *staged) fits(size int) bool {
 	}
 	return free >= reserve+uint64(size)
 }
+
+// checkRoom returns ErrNoRoom if the rewrite must be broken off.
+func (r *rewrite) checkRoom() error {
+	free, reserve := r.store.space()
+	if free < min(r.freeAtFirst, reserve)/rewriteShare {
+		return ErrNoRoom
+	}
+	return nil
+}
+
+// putOff leaves a segment out of the chores for a while, so that the tidier goes on to those that fit.
+func (s *Store) putOff(first *segment, ran time.Duration) {
+	wait := max(putOffFactor*ran, minPutOff)
+	s.failure.log.Warn("the disk is nearly full, so a merge in the store is put off", "for", wait.Round(time.Second))
+	first.putOffUntil = time.Now().Add(wait)
+	time.AfterFunc(wait, s.wakeTidier)
+}
+
+func (s *segment) isPutOff() bool { return time.Now().Before(s.putOffUntil) }

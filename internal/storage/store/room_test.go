@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -12,9 +13,9 @@ import (
 )
 
 // onSmallDisk opens a store that does no tidying unasked, and has one shard with some checkpoints.
-func onSmallDisk(t *testing.T, free func() uint64) *Store {
+func onSmallDisk(t *testing.T, size uint64, free func() uint64) *Store {
 	config := testConfig(newMemDisk())
-	config.Usage = func() (vfs.DiskUsage, error) { return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: free()}, nil }
+	config.Usage = func() (vfs.DiskUsage, error) { return vfs.DiskUsage{TotalBytes: size, AvailBytes: free()}, nil }
 	s, _ := mustOpen(t, config)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	tidyFully(t, s)
@@ -28,28 +29,67 @@ func onSmallDisk(t *testing.T, free func() uint64) *Store {
 
 func TestSnapshotLeavesTheDisksReserve(t *testing.T) {
 	var free atomic.Uint64
-	s := onSmallDisk(t, free.Load)
-	stream, err := export(s, 0)
-	require.NoError(t, err)
+	for size, reserve := range map[uint64]uint64{100 << 20: 16 << 20, 20 << 30: 1 << 30, 100 << 30: 2 << 30} {
+		s := onSmallDisk(t, size, free.Load)
+		stream, err := export(s, 0)
+		require.NoError(t, err)
 
-	free.Store(minReserve)
-	_, err = s.StageNewcomer(1, bytes.NewReader(stream))
-	require.ErrorIs(t, err, ErrNoRoom)
-	_, err = s.Stage(1, bytes.NewReader(stream))
-	require.NoError(t, err, "a shard that lives here may take more")
+		free.Store(reserve + 1)
+		_, err = s.StageNewcomer(1, bytes.NewReader(stream))
+		require.ErrorIs(t, err, ErrNoRoom)
+		_, err = s.Stage(1, bytes.NewReader(stream))
+		require.NoError(t, err, "a shard that lives here may take more")
 
-	free.Store(residentReserve + 1)
-	_, err = s.Stage(1, bytes.NewReader(stream))
-	require.ErrorIs(t, err, ErrNoRoom)
+		free.Store(residentReserve + 1)
+		_, err = s.Stage(1, bytes.NewReader(stream))
+		require.ErrorIs(t, err, ErrNoRoom)
 
-	free.Store(2 * maxReserve)
-	_, err = s.StageNewcomer(1, bytes.NewReader(stream))
-	require.NoError(t, err)
+		free.Store(reserve + 1<<20)
+		_, err = s.StageNewcomer(1, bytes.NewReader(stream))
+		require.NoError(t, err)
+	}
 }
 
 func TestMergesGoOnOnADiskThatSeemsTooFull(t *testing.T) {
-	s := onSmallDisk(t, func() uint64 { return 1 })
+	s := onSmallDisk(t, 100<<20, func() uint64 { return 1 })
 	before := len(s.current().heads)
 	tidyFully(t, s)
 	require.Less(t, len(s.current().heads), before)
+}
+
+func TestAMergeThatWouldFillTheDiskIsPutOff(t *testing.T) {
+	var tight atomic.Bool
+	looks := 0
+	s := onSmallDisk(t, 100<<20, func() uint64 {
+		if !tight.Load() {
+			return minReserve
+		}
+		// Each rewrite looks as it begins, and finds the room gone after its first stint.
+		time.Sleep(stint)
+		looks++
+		return uint64(looks%2) * minReserve
+	})
+	sizes := *s.sizes
+	sizes.glance, s.sizes = 1, &sizes
+	before, oldest := len(s.current().heads), s.current().heads[0]
+	stream, err := export(s, 0)
+	require.NoError(t, err)
+
+	tight.Store(true)
+	tidyFully(t, s)
+	require.NoError(t, s.failure.check())
+	require.Contains(t, s.current().heads, oldest)
+	left, err := s.fs.List(s.fs.PathJoin(s.dir, scratchDir))
+	require.NoError(t, err)
+	require.Empty(t, left)
+
+	tight.Store(false)
+	for _, segment := range s.current().heads {
+		segment.putOffUntil = time.Time{}
+	}
+	tidyFully(t, s)
+	require.Less(t, len(s.current().heads), before)
+	after, err := export(s, 0)
+	require.NoError(t, err)
+	require.Equal(t, stream, after)
 }

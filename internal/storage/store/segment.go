@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,6 +25,8 @@ type segment struct {
 	// vacated is their share in slots that have gone, as of vacatedAt. Only the tidier uses these.
 	vacated   float64
 	vacatedAt vacancies
+	// putOffUntil is the tidier's too. No rewrite begins with the segment before then.
+	putOffUntil time.Time
 
 	// Heads have a filter. The one in memory may have been folded to fewer words than are on disk.
 	// That takes Store.writing, and readers use their view's.

@@ -53,6 +53,9 @@ func (s *Store) tidy(ctx context.Context) (more bool, err error) {
 		}
 		return err
 	})
+	if errors.Is(err, ErrNoRoom) {
+		return more, nil
+	}
 	return more, err
 }
 
