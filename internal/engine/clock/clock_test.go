@@ -580,6 +580,25 @@ func TestASkipIsKeptAsLongAsTheOutcomesBeforeIt(t *testing.T) {
 	require.InDelta(t, 5*second, r.Now().Skip.Length, 1e6, "an old skip is not added to")
 }
 
+func TestAStartRefutesOnlyClocksThatItHasNotReached(t *testing.T) {
+	for name, test := range map[string]struct {
+		heard        []uint64
+		start, skips uint64
+	}{
+		"one was fast":              {[]uint64{noon, noon + hour}, noon + 30*second, 0},
+		"one may have been right":   {[]uint64{noon, noon + 20*second}, noon + 30*second, 20 * second},
+		"one of two may have been":  {[]uint64{noon + 20*second, noon + hour}, noon + 30*second, 29 * second},
+		"the start is on slow ones": {[]uint64{noon, noon + hour}, noon - hour, second},
+	} {
+		r := running()
+		r.listen(time.Second, 5, noon, timed(test.heard[0], noon), timed(test.heard[1], noon))
+		r = r.restarted(t)
+		r.Logged(noon + 2*second)
+		r.hear(1, test.start)
+		require.InDelta(t, test.skips, r.Now().Skip.Since(noon+second/2), 2e5, name)
+	}
+}
+
 func TestALagMayHaveBegunBeforeItShowed(t *testing.T) {
 	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
 	r.listen(20*time.Second, 1, noon-hour)
@@ -664,7 +683,7 @@ func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
 }
 
 func TestCaveatsReadBack(t *testing.T) {
-	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: clock.Skip{Length: 8, Start: 12}, Skip: clock.Skip{Length: 3, Start: 1, End: 10}}
+	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: clock.Skip{Length: 8, Start: 12, End: 13}, Skip: clock.Skip{Length: 3, Start: 1, End: 10}}
 	r := codec.NewReader(want.Append(nil))
 	require.Equal(t, want, clock.ReadCaveats(&r))
 }

@@ -152,7 +152,7 @@ type Saved struct {
 	Believed uint64
 	// Ahead is how far the cluster's time may have been ahead of most wall clocks, if that is more than they usually differ.
 	Ahead uint64
-	// Behind is the same the other way, as of when most were last heard. It has no end yet.
+	// Behind is the same the other way, as of when most were last heard. Its End is a true time that had been reached by then, if the time was behind at all.
 	Behind, Skip Skip
 }
 
@@ -173,7 +173,7 @@ func (s Saved) Append(buf []byte) []byte {
 	buf = codec.AppendUint(codec.AppendUint(buf, s.Reached), s.Reached-s.Witnessed)
 	rest := []uint64{
 		s.Ahead, s.Believed - min(s.Believed, s.Witnessed),
-		uint64(s.Behind.Length), uint64(s.Skip.Length), uint64(s.Skip.End), uint64(s.Behind.Start), uint64(s.Skip.Start),
+		uint64(s.Behind.Length), uint64(s.Skip.Length), uint64(s.Skip.End), uint64(s.Behind.Start), uint64(s.Skip.Start), uint64(s.Behind.End),
 	}
 	for len(rest) > 0 && rest[len(rest)-1] == 0 {
 		rest = rest[:len(rest)-1]
@@ -196,7 +196,7 @@ func (s *Saved) Replay(data []byte) error {
 	s.Reached = r.Uint()
 	s.Witnessed = s.Reached - r.Uint()
 	s.Ahead, s.Believed = next(), s.Witnessed+next()
-	for _, n := range []*int64{&s.Behind.Length, &s.Skip.Length, &s.Skip.End, &s.Behind.Start, &s.Skip.Start} {
+	for _, n := range []*int64{&s.Behind.Length, &s.Skip.Length, &s.Skip.End, &s.Behind.Start, &s.Skip.Start, &s.Behind.End} {
 		*n = int64(next())
 	}
 	return r.Err()

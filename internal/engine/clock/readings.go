@@ -57,7 +57,7 @@ func (c *Caveats) Append(buf []byte) []byte {
 	for _, n := range [...]uint64{
 		uint64(c.Nodes), c.Lead, c.Paused, c.Witnessed, c.Believed,
 		uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Believed),
-		uint64(c.Skip.Length), uint64(c.Skip.Start), uint64(c.Skip.End), uint64(c.Behind.Length), uint64(c.Behind.Start),
+		uint64(c.Skip.Length), uint64(c.Skip.Start), uint64(c.Skip.End), uint64(c.Behind.Length), uint64(c.Behind.Start), uint64(c.Behind.End),
 	} {
 		buf = codec.AppendUint(buf, n)
 	}
@@ -71,7 +71,7 @@ func ReadCaveats(r *codec.Reader) (c Caveats) {
 	c.Witnessed, c.Believed = r.Uint(), r.Uint()
 	c.Gap.Length, c.Gap.End, c.Gap.Believed = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	c.Skip = Skip{int64(r.Uint()), int64(r.Uint()), int64(r.Uint())}
-	c.Behind.Length, c.Behind.Start = int64(r.Uint()), int64(r.Uint())
+	c.Behind = Skip{int64(r.Uint()), int64(r.Uint()), int64(r.Uint())}
 	return c
 }
 

@@ -1,6 +1,9 @@
 package clock
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
 
 // Cluster time can also be behind the truth, as when one of the only two nodes that run has a slow clock. Ids and deadlines are made
 // from it all the same, so they do not age by the jump that puts it right. Running nodes see such a jump. In a start of all
@@ -51,12 +54,35 @@ func (c *Clock) skipTo(offset int64) {
 // recallSkips follows a start of all. As much of its gap as the time may have been behind was no outage.
 func (c *Clock) recallSkips(heard *hearing) {
 	recall := func(skip, behind Skip) {
+		if refutes(c.mono.Microseconds()+heard.median.high, behind) {
+			behind = Skip{}
+		}
 		c.skip = c.covering(c.skip, c.grown(skip, Skip{min(behind.Length, c.gap.Length), behind.Start, c.gap.End}))
 	}
 	recall(c.saved.Skip, c.saved.Behind)
 	for _, s := range heard.all {
 		recall(s.Skip, s.Behind)
 	}
+}
+
+// refutes reports whether the clocks that were ahead of the time were all fast: most have not yet reached what those showed then.
+// Clocks that have gone back to before it all began prove nothing.
+func refutes(walls int64, behind Skip) bool {
+	return behind.Start <= walls && walls+tolerance < behind.End
+}
+
+// leastAhead returns the earliest reading of the wall clocks that are ahead of the time. If that is behind, one of them is right.
+func (c *Clock) leastAhead(heard *hearing) int64 {
+	least := int64(math.MaxInt64)
+	if c.ownWall()-c.offset > tolerance {
+		least = int64(c.wall)
+	}
+	for _, s := range heard.all {
+		if s.wall-c.offset > tolerance {
+			least = min(least, int64(s.Wall))
+		}
+	}
+	return least
 }
 
 // weighSkip adds the skip to the doubts that the gap has raised.
@@ -66,7 +92,7 @@ func (c *Clock) weighSkip(heard *hearing) {
 		c.borneAt = c.time()
 	}
 	if walls.exist() && walls.high-c.offset > tolerance {
-		c.behind = Skip{Length: walls.high - c.offset, Start: cmp.Or(c.behind.Start, min(c.borneAt, c.time())-tolerance)}
+		c.behind = Skip{Length: walls.high - c.offset, Start: cmp.Or(c.behind.Start, min(c.borneAt, c.time())-tolerance), End: c.leastAhead(heard)}
 	} else if walls.exist() {
 		c.behind = Skip{}
 	}

@@ -77,7 +77,7 @@ func (w *world) spoilClock(m *machine) {
 func (m *machine) slew(rate float64) {
 	m.world.logf("%v runs its clocks at %v", m, rate)
 	m.world.reach(Slewed)
-	m.wrongClock, m.rate, m.world.time.stepped = true, rate, m.world.time.stepped || rate > 1
+	m.wrongClock, m.rate = true, rate
 	m.runAt(rate)
 }
 
@@ -85,7 +85,7 @@ func (m *machine) slew(rate float64) {
 func (m *machine) leap(by time.Duration, mended bool) {
 	m.world.logf("%v leaps by %v; its wall clock is mended: %v", m, by, mended)
 	m.world.reach(Leapt)
-	m.wrongClock, m.world.time.stepped = true, m.world.time.stepped || !mended
+	m.wrongClock = true
 	if m.crystal.showed += by; mended {
 		m.corrected -= by
 	}

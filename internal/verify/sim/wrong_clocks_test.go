@@ -336,6 +336,23 @@ func TestATieCostsNoRecordItsLife(t *testing.T) {
 	}
 }
 
+func TestOneFastClockMakesNoOutageAJump(t *testing.T) {
+	tell(t, 3, func(s script) {
+		right, fast, away := s.cast()
+		away.stop(killed)
+		fast.setClock(time.Hour)
+		s.runFor(4 * time.Second)
+		wr := s.applyFor(right, 15*time.Second)
+		s.runFor(2 * time.Second)
+		s.stopAll()
+		s.runFor(s.shape.window * 3 / 2)
+		s.restartAllOn(0)
+		s.runFor(s.shape.window / 4)
+		s.Equal(api.Outcome_EXPIRED, s.ask(right, wr.copy(), wr).Outcome)
+		s.NotNil(s.read(right).GetNotFound())
+	})
+}
+
 func TestSteeringCostsNoOutcomeItsTime(t *testing.T) {
 	shape := calmShape(1)
 	shape.window, shape.keepOutcomes = 2*time.Second, 100*time.Second
