@@ -11,9 +11,9 @@ type sleeps struct {
 	// sinceBoot counts suspensions too, or gives 0. It gave atStart when the node started.
 	sinceBoot func() time.Duration
 	atStart   time.Duration
-	// last is the previous reading of the clocks.
-	last  time.Time
-	total atomic.Int64
+	// These are the previous readings of the two clocks.
+	lastWall, lastMono time.Time
+	total              atomic.Int64
 }
 
 // leastSleep is more than the clocks differ by, for being read one after the other.
@@ -21,9 +21,9 @@ const leastSleep = 100 * time.Millisecond
 
 // gained reports whether the wall clock has run ahead of the monotonic one since the last call. Only then is sinceBoot worth its system call.
 func (s *sleeps) gained(now time.Time) bool {
-	last := s.last
-	s.last = now
-	return now.Round(0).Sub(last)-now.Sub(last) > leastSleep
+	gain := now.Sub(s.lastWall) - now.Sub(s.lastMono)
+	s.lastWall, s.lastMono = now.Round(0), now
+	return gain > leastSleep
 }
 
 // count reads the monotonic clock last, so that a pause in between adds nothing.

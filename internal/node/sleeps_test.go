@@ -10,13 +10,16 @@ import (
 func TestASuspensionCountsOnceAsTime(t *testing.T) {
 	n := &Node{started: time.Now()}
 	n.sleeps.atStart = time.Hour
-	n.sleeps.sinceBoot = func() time.Duration { return time.Hour }
-	n.sleeps.count(n.mono)
-	require.Zero(t, n.sleeps.total.Load(), "a step of the wall clock is no suspension")
-
-	n.sleeps.sinceBoot = func() time.Duration { return 9 * time.Hour }
+	// wake reads the clocks as a round does, after the wall clock has gained on the monotonic one.
+	wake := func(sinceBoot time.Duration) time.Duration {
+		n.sleeps.sinceBoot = func() time.Duration { return sinceBoot }
+		n.sleeps.lastWall, n.sleeps.lastMono = time.Now().Add(-8*time.Hour).Round(0), time.Now()
+		mono, _ := n.readClocks()
+		return mono.Round(time.Hour)
+	}
+	require.Zero(t, wake(time.Hour), "a step of the wall clock is no suspension")
 	for range 2 {
-		n.sleeps.count(n.mono)
-		require.Equal(t, 8*time.Hour, n.mono().Truncate(time.Hour))
+		require.Equal(t, 8*time.Hour, wake(9*time.Hour))
+		require.Equal(t, 8*time.Hour, n.mono().Round(time.Hour))
 	}
 }
