@@ -10,6 +10,6 @@
 
 **Fix.** The jump is a **skip** (`engine/clock/skip.go`). It is in each node's notes of the time and in its heartbeats, and is taken off the age of every outcome, until all from before it have had their time.
 
-**Cost.** For `--keep-outcomes` after such a jump, outcomes are kept longer by it. A backup does not carry the skip, so a cluster that is restored counts it as it does the time since the cut.
+**Cost.** For `--keep-outcomes` after such a jump, outcomes are kept longer by it.
 
 **Test.** `TestATieCostsNoIdItsWindowOrItsOutcome` in `internal/verify/sim`, and `TestASkipIsKeptAsLongAsTheOutcomesBeforeIt` in `internal/engine/clock`.

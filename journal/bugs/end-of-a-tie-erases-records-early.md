@@ -11,7 +11,7 @@
 **Fix.** A skip says from when the time may have been behind (`engine/clock/skip.go`). A deadline that was set between then and the jump is put off by it. The latest skip is kept for good, as records may last for years.
 To add the doubt to each deadline as it is set was turned down: beside one fast clock, with a node down, records would then live on by any length, though the time never jumped.
 
-**Cost.** Such a record is served after its `expiresAt`, by up to the jump. That may also happen if the time was right, after a start of all while one clock was fast and a node was down. From then on, heartbeats are about 35 bytes longer.
-A skip gives way to one that begins over `--keep-outcomes` later, and a backup carries none. The records that it covered then end at their `expiresAt`.
+**Cost.** Such a record is served after its `expiresAt`, by up to the jump. That [may also happen](one-fast-clock-revives-old-ids.md) if the time was right, after a start of all while one clock was fast and a node was down. From then on, heartbeats are about 35 bytes longer.
+A skip gives way to one that begins over `--keep-outcomes` later. The records that it covered then end at their `expiresAt`.
 
 **Test.** `TestATieCostsNoRecordItsLife` in `internal/verify/sim`, whose seeds now hold each record to its life in true time.

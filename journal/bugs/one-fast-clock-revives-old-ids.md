@@ -1,13 +1,20 @@
 # one-fast-clock-revives-old-ids
 
-**State.** Open. No release has it.
+**State.** Fixed where the start shows that the clock was fast. Open where it does not. No release has it.
 
 **Found by** an independent test of the fixes for ties, which caused it.
 
-**How it showed.** One node of three was down, and another's wall clock was fast. After an outage of all, an id got its outcome at four windows, and a record was served past its deadline. Nothing was lost, or applied twice.
+**How it showed.** One node of three was down, and another's wall clock was an hour fast. After an outage of all, an id got its outcome at four windows, and a record was served past its deadline. Nothing was lost, or applied twice.
 
 **Cause.** With a node unheard, the one fast clock may be the right one, so the outage may have been a jump (`clock/skip.go`). The nodes err towards keeping.
 
-**Fix.** None has been tried yet. The fixes that caused it stay, as [the old bugs](start-after-a-tie-expires-ids-early.md) ended things early. The simulator's check of the window allows this lateness.
+**Fix.** Nodes also note what the earliest of the clocks that are ahead showed. If most wall clocks have not reached that at the next start, none of those was right, and the whole gap is an outage.
+The simulator's check of the window no longer excuses a clock that has gained. It may therefore meet what is left, though 17,000 seeds did not.
 
-**Test.** `test/known/one-fast-clock-revives-old-ids`, which is expected to fail.
+**Left.** A clock that is fast by less than the outage lasts still keeps ids and records for that much longer. So does one that is still fast at the start, while the third node is still down, by up to the outage.
+The first can't be fixed in general. Two nodes start, one 30 s fast, stop for a minute, and start on right clocks. Or the other was 30 s slow, and they stop for half a minute. Their disks and clocks are the same in both,
+and a record that must be gone in the first must live in the second. A clock that is stepped while its node runs could be told apart. That was not built: it reads the same as the mending of a slow one, and a mistake there [ends things early](start-after-a-tie-expires-ids-early.md).
+
+**Cost.** If one of the only two clocks is slow and the other fast, a start of all counts the lag as an outage. Most clocks are wrong then.
+
+**Test.** `TestOneFastClockMakesNoOutageAJump` in `internal/verify/sim`, and `TestAStartRefutesOnlyClocksThatItHasNotReached` in `internal/engine/clock`. `test/known/one-fast-clock-revives-old-ids` shows what is left, and is expected to fail.

@@ -1,13 +1,18 @@
 # restore-forgets-a-tie
 
-**State.** Open.
+**State.** Fixed, in format 4.
 
 **Found by** an independent test of the fixes for ties, which had missed it.
 
 **How it showed.** After an outage, two nodes of three started, one on a slow clock, and a record got 80 s to live. The third returned, the time jumped, and the record rightly lived on. A restore of a later backup erased it 55 s early.
+So did one of a backup from before the jump.
 
-**Cause.** Only each node's own log has the jump that such deadlines make up for (`clock.Saved`). No backup has it. Outcomes probably go early in the same way.
+**Cause.** Only each node's own log had the jump that such deadlines, ids and outcomes make up for (`clock.Saved`).
 
-**Fix.** None has been tried yet. The manifest could carry the jump, as it does how far the time is ahead.
+**Fix.** A manifest has the **lag**: the skip, and how far the time may still be behind. A restore treats that as a start of all would (`engine/clock/lag.go`), and puts the resulting skip into the new cluster's map. That cluster's backups carry it on.
+A backup also looks at the nodes anew after a failure, so that its next cut tells how the clocks stand after an outage.
 
-**Test.** `test/known/restore-forgets-a-tie`, which is expected to fail.
+**Cost.** Those of [any skip](end-of-a-tie-erases-records-early.md), now in the restored cluster too. [One fast clock](one-fast-clock-revives-old-ids.md) can bring one about, if a node was down at the cut.
+With `--follow`, a manifest's word may be 30 s old, so it may miss a lag that began since without any failure.
+
+**Test.** `TestARestoreMakesUpForTheOldClustersLag` in `internal/engine/clock`, and `TestARestoreKeepsWhatTheOldTimeWasBehind` in `test`.

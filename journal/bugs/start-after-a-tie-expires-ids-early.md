@@ -10,6 +10,6 @@
 
 **Fix.** Each note of the time says how far it may be behind the median of the wall clocks, as of when most were last heard. Starting nodes tell each other, and that much of the gap is a [skip](end-of-a-tie-drops-outcomes-early.md).
 
-**Cost.** With one node of three down, a fast wall clock looks the same as a slow one beside a right one. If all then restart, an id that ended in the outage may get its outcome for one more window, where `EXPIRED` is owed. That outcome is true.
+**Cost.** With one node of three down, a fast wall clock looks the same as a slow one beside a right one. If all then restart, [and nothing refutes it](one-fast-clock-revives-old-ids.md), an id that ended in the outage may get its outcome for one more window, where `EXPIRED` is owed. That outcome is true.
 
 **Test.** `TestATieCostsNoIdItsWindowOrItsOutcome` in `internal/verify/sim`, and `TestASkipIsKeptAsLongAsTheOutcomesBeforeIt` in `internal/engine/clock`.

@@ -21,6 +21,7 @@ const (
 	//   - to a vote, the log that it takes, which lets a candidate ask before its own vote is synced;
 	//   - to a forwarded call, who sent it;
 	//   - to a shard's summary, the lineage that it was restored or recovered from;
+	//   - to a restore's record in the map, the old cluster's skip;
 	//   - to the map and to every packet, whether the cluster is retired;
 	//   - to a cursor from before the first event, the moment at which its history was empty;
 	//   - to every packet its format, whether something tells against its sender's disk, where that may have run, and which recovery it is later than;

@@ -26,6 +26,8 @@ type Origin struct {
 	Settings cluster.Settings `json:"settings"`
 	// Generation is the highest of any shard in it.
 	Generation uint64 `json:"generation"`
+	// Skip is for the catalog's record. It needs format 4.
+	Skip cluster.Skip `json:"skip,omitzero"`
 }
 
 // Began reports whether a catalog's record is of restoring o.
@@ -171,7 +173,7 @@ func (h *handler) issue(r *http.Request, req *RestoreRequest) (any, error) {
 		}
 		issued.Generation = s.NewGeneration(shards, o.Generation)
 		if restore.Last = issued.Generation; anew {
-			restore.Source, restore.Cut, restore.First = o.Cluster, o.Cut, issued.Generation
+			restore.Source, restore.Cut, restore.Skip, restore.First = o.Cluster, o.Cut, o.Skip, issued.Generation
 		}
 		s.Restore = &restore
 		return nil

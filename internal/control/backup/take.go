@@ -185,6 +185,9 @@ func (t *taker) makeCuts(ctx context.Context) error {
 		t.startAgainIfSpoilt()
 		// A node that is only slow must get the time that it needs in the end.
 		more, err := t.followLogs(ctx, min(timeout.Extract<<(failures/3), timeout.Stuck))
+		if err == nil && failures > 0 {
+			_ = t.cluster.look(ctx) // After an outage the clocks may stand otherwise, and the manifest must say so.
+		}
 		cut, failure := t.cut(ctx)
 		if cut && !t.Follow {
 			return nil
@@ -249,7 +252,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	view := t.cluster.view()
-	m.Addrs, m.Ahead = nodeAddrs(view), view.Ahead
+	m.Addrs, m.Ahead, m.Lag = nodeAddrs(view), view.Ahead, view.Lag
 	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading the list of revoked tokens: %w", err)
 	}

@@ -58,7 +58,7 @@ func (n Now) Sure() bool { return n.Cluster != 0 && !n.Stale }
 
 // Clock is one node's cluster time.
 type Clock struct {
-	window, keepOutcomes time.Duration
+	keeping
 	// mono and wall are what the clocks showed at the last Tick.
 	mono time.Duration
 	wall uint64
@@ -86,6 +86,8 @@ type Clock struct {
 	gap                  Gap
 	skip, behind         Skip
 	doubt                Doubt
+	// inherited is in the map, so it is neither saved nor told to peers.
+	inherited Skip
 	// borneAt is the cluster time when most wall clocks last agreed with it, or else the first of this run. It may have been behind ever since.
 	borneAt int64
 	// believed is Saved's.
@@ -115,7 +117,7 @@ type Clock struct {
 // New returns a clock that does not know the time yet.
 func New(window, keepOutcomes time.Duration, saved Saved) *Clock {
 	return &Clock{
-		window: window, keepOutcomes: keepOutcomes, logged: saved.Reached, saved: saved, believed: max(saved.Believed, saved.Witnessed), ahead: saved.Ahead,
+		keeping: keeping{window, keepOutcomes}, logged: saved.Reached, saved: saved, believed: max(saved.Believed, saved.Witnessed), ahead: saved.Ahead,
 		lostAt: -1, samples: make(map[cluster.NodeID]sample),
 	}
 }

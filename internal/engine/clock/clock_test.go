@@ -599,6 +599,46 @@ func TestAStartRefutesOnlyClocksThatItHasNotReached(t *testing.T) {
 	}
 }
 
+func TestARestoreMakesUpForTheOldClustersLag(t *testing.T) {
+	const behind, set = 1000 * second, noon + second/2
+	settings, later := cluster.Settings{Window: window, KeepOutcomes: keep}, noon+behind+20*second
+	for name, test := range map[string]struct {
+		ahead, skips uint64
+		jumps        bool
+	}{
+		"after the jump":        {behind, behind, true},
+		"before it":             {behind, behind, false},
+		"beside one fast clock": {hour, 0, false},
+	} {
+		old := running()
+		old.listen(time.Second, 3, noon, timed(noon+test.ahead, noon))
+		if test.jumps {
+			old = old.restarted(t)
+			old.hear(1, later)
+		}
+		var lag cluster.Lag
+		for _, node := range []*rig{running(), old.restarted(t), running()} {
+			lag = clock.MergeLags(settings, lag, node.Lag())
+		}
+
+		r := starting(clock.Saved{})
+		r.Inherit(clock.SkipOf(settings, lag, int64(later)))
+		r.hear(1, later)
+		now := r.Now()
+		surely, _ := now.Aged(set, now.Cluster)
+		for _, passed := range []uint64{surely, now.Passed(), now.Due(set, now.Cluster)} {
+			require.LessOrEqual(t, passed, now.Cluster-test.skips, name)
+		}
+		require.Equal(t, now.Cluster-test.skips, now.Due(set, now.Cluster), name)
+		require.Equal(t, now.Cluster, now.Due(now.Cluster, now.Cluster), "a new deadline makes up for nothing")
+
+		r.listen(window+window/10, 1, later)
+		require.Zero(t, r.Now().Recent, name)
+		require.Equal(t, test.skips, r.Now().Owed, name)
+		require.Equal(t, test.skips, r.Lag().Skip.Since(set), name)
+	}
+}
+
 func TestALagMayHaveBegunBeforeItShowed(t *testing.T) {
 	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
 	r.listen(20*time.Second, 1, noon-hour)

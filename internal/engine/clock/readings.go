@@ -70,8 +70,8 @@ func ReadCaveats(r *codec.Reader) (c Caveats) {
 	c.Nodes, c.Lead, c.Paused = int(cluster.NodeID(r.Uint())), r.Uint(), r.Uint()
 	c.Witnessed, c.Believed = r.Uint(), r.Uint()
 	c.Gap.Length, c.Gap.End, c.Gap.Believed = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
-	c.Skip = Skip{int64(r.Uint()), int64(r.Uint()), int64(r.Uint())}
-	c.Behind = Skip{int64(r.Uint()), int64(r.Uint()), int64(r.Uint())}
+	c.Skip.Length, c.Skip.Start, c.Skip.End = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
+	c.Behind.Length, c.Behind.Start, c.Behind.End = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	return c
 }
 

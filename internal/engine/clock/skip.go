@@ -3,6 +3,9 @@ package clock
 import (
 	"cmp"
 	"math"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // Cluster time can also be behind the truth, as when one of the only two nodes that run has a slow clock. Ids and deadlines are made
@@ -10,43 +13,43 @@ import (
 // it looks like part of the outage, so each node notes how far the time may be behind.
 
 // Skip is cluster time that was jumped over, or may yet be. It outlasts restarts.
-type Skip struct {
-	// Length is in µs. The time may have been behind from Start, and the latest jump took it to End.
-	Length, Start, End int64
-}
+type Skip = cluster.Skip
+
+// keeping is how long ids and outcomes last.
+type keeping struct{ window, keepOutcomes time.Duration }
 
 // covering returns a skip that does for both, as two nodes' accounts of the same jumps.
 // One that no outcome needs any more gives way, or all records in between would live for longer.
-func (c *Clock) covering(a, b Skip) Skip {
+func (k keeping) covering(a, b Skip) Skip {
 	if a.End > b.End {
 		a, b = b, a
 	}
-	if a.Length == 0 || a.End+c.outcomesLast() < b.Start {
+	if a.Length == 0 || a.End+k.outcomesLast() < b.Start {
 		return b
 	}
-	return Skip{max(a.Length, b.Length), min(a.Start, b.Start), b.End}
+	return Skip{Length: max(a.Length, b.Length), Start: min(a.Start, b.Start), End: b.End}
 }
 
 // grown adds a jump to a skip.
-func (c *Clock) grown(s, jump Skip) Skip {
+func (k keeping) grown(s, jump Skip) Skip {
 	if jump.Length <= 0 {
 		return s
 	}
-	if s.End+c.outcomesLast() >= jump.Start {
+	if s.End+k.outcomesLast() >= jump.Start {
 		jump.Length += s.Length
 	}
-	return c.covering(s, jump)
+	return k.covering(s, jump)
 }
 
-func (c *Clock) outcomesLast() int64 {
-	return (max(c.keepOutcomes+c.keepOutcomes/50, c.window) + c.window/15).Microseconds()
+func (k keeping) outcomesLast() int64 {
+	return (max(k.keepOutcomes+k.keepOutcomes/50, k.window) + k.window/15).Microseconds()
 }
 
 // skipTo jumps over time that nobody witnessed.
 func (c *Clock) skipTo(offset int64) {
 	jump := offset - c.offset
 	c.offset = offset
-	c.skip = c.grown(c.skip, Skip{jump, cmp.Or(c.behind.Start, c.time()), c.time()})
+	c.skip = c.grown(c.skip, Skip{Length: jump, Start: cmp.Or(c.behind.Start, c.time()), End: c.time()})
 	c.gap.Length, c.gap.End = c.gap.Length+c.time()-c.proven, c.time()
 	c.proven = c.time()
 }
@@ -57,7 +60,7 @@ func (c *Clock) recallSkips(heard *hearing) {
 		if refutes(c.mono.Microseconds()+heard.median.high, behind) {
 			behind = Skip{}
 		}
-		c.skip = c.covering(c.skip, c.grown(skip, Skip{min(behind.Length, c.gap.Length), behind.Start, c.gap.End}))
+		c.skip = c.covering(c.skip, c.grown(skip, Skip{Length: min(behind.Length, c.gap.Length), Start: behind.Start, End: c.gap.End}))
 	}
 	recall(c.saved.Skip, c.saved.Behind)
 	for _, s := range heard.all {
@@ -96,22 +99,20 @@ func (c *Clock) weighSkip(heard *hearing) {
 	} else if walls.exist() {
 		c.behind = Skip{}
 	}
-	since := c.proven - c.skip.End
+	window := (c.window + c.window/15).Microseconds()
+	// The inherited jump is in no gap of this cluster's.
+	if c.proven-c.inherited.End-int64(c.doubt.Waiting) < window {
+		c.doubt.Recent += uint64(c.inherited.Length)
+	}
+	skip := c.covering(c.skip, c.inherited)
+	since := c.proven - skip.End
 	if since-c.gap.Length <= c.outcomesLast() {
-		c.doubt.Owed = uint64(c.skip.Length)
+		c.doubt.Owed = uint64(skip.Length)
 	} else if c.skip.Start >= c.skip.End {
 		c.skip = Skip{} // No record needs it either.
 	}
-	if since-int64(c.doubt.Waiting) < (c.window + c.window/15).Microseconds() {
+	if since-int64(c.doubt.Waiting) < window {
 		c.doubt.Skipped = min(c.doubt.Owed, c.doubt.Recent)
 	}
-	c.doubt.Skip = c.skip
-}
-
-// Since returns how much of the skip a deadline that was set at this time has to make up for.
-func (s Skip) Since(set uint64) uint64 {
-	if int64(set) < s.Start || int64(set) >= s.End {
-		return 0
-	}
-	return uint64(s.Length)
+	c.doubt.Skip = c.covering(c.skip, c.inherited)
 }

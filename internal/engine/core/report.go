@@ -36,7 +36,7 @@ func (c *Core) Report() cluster.Report {
 	if c.now.Sure() {
 		report.Now, report.Ahead = c.now.Cluster, c.clock.Ahead()
 	}
-	report.Slow, report.Waits = c.Slow(), c.waits()
+	report.Slow, report.Waits, report.Lag = c.Slow(), c.waits(), c.clock.Lag()
 	report.DiskStuck = c.syncs.stalled || c.standing.stuck.reason != nil
 	for _, l := range c.lanes {
 		report.Traffic.Duplicates += l.shards.Owners.Stats.Duplicates

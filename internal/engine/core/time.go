@@ -26,6 +26,9 @@ func (c *Core) adjustClock() {
 	if c.layout.Formats.InUse >= cluster.AuditedFormat {
 		c.clock.CallRoll(c.config.Self, nodes)
 	}
+	if c.layout.Restore != nil {
+		c.clock.Inherit(c.layout.Restore.Skip)
+	}
 	c.clock.Adjust(nodes)
 	c.now = c.clock.Now()
 	c.clock.ToAsk(c.config.Self, nodes, c.peers.Suspect)

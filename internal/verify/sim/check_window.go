@@ -29,7 +29,7 @@ type timeline struct {
 	resumedAt time.Duration
 	// caughtUp is the latest time to which a node has jumped from one that it had been sure of, and that was behind, or that it has lost and then taken from the wall clocks.
 	caughtUp uint64
-	// stepped is set once any wall clock has been stepped or has gained, and the others once over half have been ahead, or off either way.
+	// stepped is set once any wall clock has been stepped, and the others once over half have been ahead, or off either way.
 	stepped, mostAhead, mostOff bool
 	// unseen is set after one of those jumps that the nodes could not tell: most disks had never held the time, as in the older format.
 	unseen bool
