@@ -8,13 +8,13 @@
 
 **Cause.** With a node unheard, the one fast clock may be the right one, so the outage may have been a jump (`clock/skip.go`). The nodes err towards keeping.
 
-**Fix.** Nodes also note what the earliest of the clocks that are ahead showed. If most wall clocks have not reached that at the next start, none of those was right, and the whole gap is an outage.
+**Fix.** Nodes also note what the earliest of the clocks that are ahead showed, if another agrees with the time. If most wall clocks have not reached that at the next start, none of those was right, and the whole gap is an outage.
 The simulator's check of the window no longer excuses a clock that has gained. It may therefore meet what is left, though 17,000 seeds did not.
 
 **Left.** A clock that is fast by less than the outage lasts still keeps ids and records for that much longer. So does one that is still fast at the start, while the third node is still down, by up to the outage.
 The first can't be fixed in general. Two nodes start, one 30 s fast, stop for a minute, and start on right clocks. Or the other was 30 s slow, and they stop for half a minute. Their disks and clocks are the same in both,
 and a record that must be gone in the first must live in the second. A clock that is stepped while its node runs could be told apart. That was not built: it reads the same as the mending of a slow one, and a mistake there [ends things early](start-after-a-tie-expires-ids-early.md).
 
-**Cost.** If one of the only two clocks is slow and the other fast, a start of all counts the lag as an outage. Most clocks are wrong then.
+**Cost.** If the time goes by a slow clock, and the only other one is fast, a start of all counts the lag as an outage. Most clocks are wrong then.
 
 **Test.** `TestOneFastClockMakesNoOutageAJump` in `internal/verify/sim`, and `TestAStartRefutesOnlyClocksThatItHasNotReached` in `internal/engine/clock`. `test/known/one-fast-clock-revives-old-ids` shows what is left, and is expected to fail.

@@ -588,10 +588,11 @@ func TestAStartRefutesOnlyClocksThatItHasNotReached(t *testing.T) {
 		"one was fast":              {[]uint64{noon, noon + hour}, noon + 30*second, 0},
 		"one may have been right":   {[]uint64{noon, noon + 20*second}, noon + 30*second, 20 * second},
 		"one of two may have been":  {[]uint64{noon + 20*second, noon + hour}, noon + 30*second, 29 * second},
+		"none bore the time out":    {[]uint64{noon - hour, noon + hour}, noon + 30*second, 29 * second},
 		"the start is on slow ones": {[]uint64{noon, noon + hour}, noon - hour, second},
 	} {
 		r := running()
-		r.listen(time.Second, 5, noon, timed(test.heard[0], noon), timed(test.heard[1], noon))
+		r.listen(time.Second, 5, min(noon, test.heard[0]), timed(test.heard[0], noon), timed(test.heard[1], noon))
 		r = r.restarted(t)
 		r.Logged(noon + 2*second)
 		r.hear(1, test.start)

@@ -3,6 +3,7 @@ package clock
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -75,7 +76,11 @@ func refutes(walls int64, behind Skip) bool {
 }
 
 // leastAhead returns the earliest reading of the wall clocks that are ahead of the time. If that is behind, one of them is right.
+// It returns 0 if no clock agrees with the time, as then all may be wrong.
 func (c *Clock) leastAhead(heard *hearing) int64 {
+	if !slices.ContainsFunc(heard.walls, func(wall int64) bool { return abs(wall-c.offset) <= tolerance }) {
+		return 0
+	}
 	least := int64(math.MaxInt64)
 	if c.ownWall()-c.offset > tolerance {
 		least = int64(c.wall)
