@@ -1,0 +1,16 @@
+# rolling-upgrade-loses-writes
+
+**State.** Fixed in part: the documented upgrade no longer meets it. One that goes node by node still does, as the fault is in the program that is being replaced.
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The upgrade from 1.0.0 was done as the documents then said, node by node, under load and with no fault. Three acknowledged "collect $40" totalled $80, for good, in 8 of 20 parcels, in 5 runs of 5.
+
+**Cause.** [same-size-patch-is-lost](same-size-patch-is-lost.md), in 1.0.0. It takes a change of owner, and a node of 1.0.0 that is stopped hands its shards to others of 1.0.0.
+
+**Fix.** The new program can do nothing, as none of it runs yet at that first stop. So [the upgrade from 1.0.0](../../docs/operators/operations.md#from-100) now keeps clients away, stops all nodes, and starts all with the new program.
+That lost nothing in the tester's 7 runs, one of them under steady load.
+
+**Cost.** That upgrade is an outage, of a few seconds with small stores, and needs every node to come back.
+
+**Test.** `test/known/rolling-upgrade-loses-writes`, which is expected to fail. With `CONTROL=1` it takes the documented way, and passes.
