@@ -98,10 +98,19 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 	for _, node := range []*devcluster.Node{n1, n2} {
 		c.awaitLogged(node, "n3 remembers more of this disk")
 	}
-	c.verb(n1, "node", "do-without", "n3", "--accept-loss")
+	// The nodes can't tell this from two disks that have gone back, with n3 as the last to hold a write.
+	c.awaitStatus("n3 remembers more of the disk of n1,n2")
+	require.Eventually(t, func() bool {
+		return strings.Contains(c.verb(n1, "node", "do-without", "n3"), "n3 runs")
+	}, patience, 100*time.Millisecond)
+	n3.Kill()
+	// The latest survey may still have it up.
+	require.Eventually(t, func() bool {
+		c.verb(n1, "node", "do-without", "n3", "--accept-loss")
+		return !strings.Contains(readiness(n1)+readiness(n2), "do-without")
+	}, patience, 100*time.Millisecond)
 	require.Equal(t, "4000", c.record(n1, parcel).Counters["cod_cents"])
 
-	n3.Kill()
 	require.NoError(t, n3.Wipe())
 	c.restart(n3)
 	require.Empty(t, append(setAsideIn(n1), setAsideIn(n2)...))

@@ -99,7 +99,10 @@ func TestLastCopyComesBackFromADamagedLog(t *testing.T) {
 			if stale == "is left" {
 				c.awaitWait(n1, n2)
 				require.Equal(t, "UNKNOWN", try(n3, "/v1/record?key="+parcel, nil).Outcome)
-				c.verb(n1, "node", "do-without", "n2", "--accept-loss")
+				// That is refused while n2 is only starting.
+				require.Eventually(t, func() bool {
+					return strings.Contains(c.verb(n1, "node", "do-without", "n2", "--accept-loss"), "n1 goes on without n2")
+				}, patience, 100*time.Millisecond)
 			} else {
 				begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
 			}

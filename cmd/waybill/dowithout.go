@@ -15,7 +15,8 @@ func newDoWithoutCommand() *cobra.Command {
 		Short: "Let rebooted nodes go on without the word of absent ones",
 		Long: "After a reboot a node can't show that its disk has not gone back in time, so each of its replicas waits for all its peers.\n" +
 			"This lets those that wait now for the named nodes go on. If their disks are sound, nothing is lost. If one is an old copy,\n" +
-			"or has undone its last writes, the acknowledged writes that only it and an absent node had are gone.\n\n" +
+			"or has undone its last writes, the acknowledged writes that only it and an absent node had are gone.\n" +
+			"It refuses a node that is up, but is ignored, is cut off or takes no part. If that one is on a wrong disk, stop it first.\n\n" +
 			"Without --accept-loss it only says who waits.",
 		Args: someArgs("node"),
 	}

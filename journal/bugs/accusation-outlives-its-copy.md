@@ -1,13 +1,19 @@
 # accusation-outlives-its-copy
 
-**State.** Open.
+**State.** `status` names the wait, and `do-without` ends it. It does not end by itself, as that would not be safe.
 
 **Found by** an independent test of the fix of [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md), which caused it. No release has it.
 
-**How it showed.** n3 runs on a rehearsal's directory, and the sound n1 is restarted and waits. The operator stops the copy. n1 waits on, and `do-without n3` is no help.
+**How it showed.** n3 runs on a rehearsal's directory, and the sound n1 is restarted and waits. The operator stops the copy. n1 waited on, `status` did not say why, and `do-without n3` was no help.
 
-**Cause.** A node that is accused as it starts takes no part, and only a later packet of the accuser's ends that (`core/doubt.go`).
+**Cause.** A node that is accused as it starts takes no part, and only a later packet of the accuser's ended that (`core/doubt.go`). It was not among the node's waits.
 
-**Fix.** None has been tried yet. Restart the node that waits, once the copy is stopped.
+**Fix.** It is a wait like the others. Once the accuser is stopped, `status` advises `do-without`, which makes the node forget the accusation.
 
-**Test.** `test/known/accusation-outlives-its-copy`, which is expected to fail.
+**What is left.** The accuser's silence ends nothing, as n1 sees the same in this history. n2 is down. n1's directory is copied to another machine, does without n2, and takes a write with n3, which then restarts twice.
+The old directory is started on the old machine, and passes for proven. n3 accuses it and dies, and n2 returns. To go on would lose the write.
+Nor does the accuser's removal end it, as an old disk's map may only lack that node. The accusation is not kept on disk, so a restart of n1 ends the wait too, at the same risk as `do-without`.
+
+**Cost.** None.
+
+**Test.** `TestAccusedNodeGoesOnOnceAnOperatorDoesWithoutTheAccuser` in `internal/verify/sim`. `test/known/accusation-outlives-its-copy` shows the wait, and is expected to fail.

@@ -1,6 +1,6 @@
 # old-disk-waits-for-a-new-one
 
-**State.** Open. It is the cost of the fix of [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md). Nothing is lost.
+**State.** Open. It is the cost of the fix of [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md). Nothing is lost, and `status` [names the two nodes](witness-moved-once-waits.md).
 
 **Found by** the simulator, in seeds 1000000000003007363 and 4000000000000101230.
 
@@ -9,8 +9,9 @@
 **Cause.** A new disk in the place of a known one may be one that a rehearsal added, so its mark of a run that we don't remember condemns nobody by itself (`rulesOutRehearsal` in `liveness/witness.go`). No second witness comes.
 
 **Tried.** With such a disk believed, both seeds pass. But that is the rule by which one disk from a rehearsal emptied sound nodes, so it was not kept. That the other nodes believe the new disk proves nothing, as they believe any disk of which they have no mark.
-Not tried: to let the disk in doubt set its data aside once all its shards are seen to have an owner and a majority without it.
+Not tried: to let the disk in doubt set its data aside once all its shards are seen to have an owner and a majority without it. That would be one more rule that empties disks, and it would rest on the word of peers that may be from the rehearsal.
 
 **Way out.** [Start the rolled-back node on an empty disk](../../docs/operators/operations.md#after-a-reboot), and keep its directory.
+If the new disk has yet to be filled, that would leave one replica of three. Then stop its node, `do-without` it, and start it empty once more.
 
 **Test.** `test/known/old-disk-waits-for-a-new-one`, which is expected to fail.

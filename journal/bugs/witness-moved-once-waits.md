@@ -1,14 +1,24 @@
 # witness-moved-once-waits
 
-**State.** Open.
+**State.** The advice that lost a write is fixed. The wait is open.
 
 **Found by** an independent test of the fix of [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). It came with earlier rules for copied disks, and 1.0.0 serves.
 
 **How it showed.** n3 is away, n2's volume is snapshotted, and n2 restarts. n1's directory is moved with `cp -a`, and n1 starts. All lose power, and n2 comes back on the snapshot. All three run, and nothing serves.
-`status` advises `do-without` for two nodes that are up, and **to take that advice lost an acknowledged write** in one run of five.
+`status` advised `do-without` for two nodes that are up, and **to take that advice lost an acknowledged write** in one run of five.
 
 **Cause.** n1 alone remembers n2's lost run, and has itself run on copied files since. A rehearsed copy looks the same, so n2 neither believes nor heeds it (`liveness/witness.go`).
+`status` knew only who was waited for, and `do-without` took any such node for absent. So n2 could go on without n1, and elect an old log with n3.
 
-**Fix.** None has been tried yet. The wait may be unavoidable, but `status` should name the accusation, and not offer to do without a node that is up. Start the rolled-back node on an empty disk, and keep its directory.
+**Fix.** A node's report names its accuser, and says whether each node that it waits for is live to it. `status` names the accusation. It does not advise `do-without` for a node that is up
+but is ignored, is cut off or takes no part, and the command refuses that (`admin/dowithout.go`). A node that is up and heard can still be done without, as an empty or a damaged disk needs.
 
-**Test.** `test/known/witness-moved-once-waits`, which is expected to fail.
+**Cost.** A node that runs on a wrong or a stalled disk must be stopped before `do-without`. One that is only starting, or has only just stopped, is refused for a moment.
+
+**What is left.** The wait. A run on copied files counts against n1 even if its disk never left doubt. To pass over such a run was considered, and not built: replicas leave doubt one by one,
+so a rehearsal with some of the nodes may have taken writes on such a disk. It would take a note on disk before any replica goes on.
+A node whose report does not reach the one that is asked counts as down. `/readyz` and `node list` have each node's own words, which may still offer the command that is then refused.
+
+**Way out.** Start the rolled-back node on an empty disk, and keep its directory. `status` then advises `do-without` for that node alone, which loses nothing.
+
+**Test.** `TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard` in `internal/control/admin`, and `TestCopyOfAStoppedNodeCondemnsNobody` in `test`. `test/known/witness-moved-once-waits` shows the wait, and is expected to fail.

@@ -29,8 +29,10 @@ type Report struct {
 	Reason string `json:"reason,omitempty"`
 	// Disputes is true if that is a rival map, which waits for an operator.
 	Disputes bool `json:"disputes,omitempty"`
-	// Waits are those of its replicas that are in doubt.
+	// Waits are those of its replicas that are in doubt, and its own for an accuser.
 	Waits []Wait `json:"waits,omitempty"`
+	// Accuser last showed a mark that its disk fails, and that it can neither believe nor refute.
+	Accuser NodeID `json:"accuser,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.
 	Searching bool `json:"searching,omitempty"`
 	// Seating is true while it has a seat in the catalog that it is about to fill.

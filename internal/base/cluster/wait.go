@@ -10,6 +10,8 @@ type Wait struct {
 	For NodeID `json:"for"`
 	// Shards are in order.
 	Shards []uint32 `json:"shards"`
+	// Silent is set if that node is not live to the one that waits: it is down, ignored or cut off, or takes no part.
+	Silent bool `json:"silent,omitempty"`
 }
 
 // DescribeWaits tells an operator who is waited for, and how to end that.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -42,6 +43,9 @@ func (h *handler) doWithout(r *http.Request) (any, error) {
 	if err := checkNoneKnowsMore(state, seen, req.Nodes); err != nil {
 		return nil, err
 	}
+	if err := checkNoneRunsUnheard(state, seen, req.Nodes); err != nil {
+		return nil, err
+	}
 	found := []Waiting{}
 	var calls errgroup.Group
 	calls.SetLimit(64)
@@ -75,6 +79,60 @@ func checkNoneKnowsMore(state *catalog.State, seen *survey.Survey, absent []stri
 		}
 	}
 	return nil
+}
+
+// checkNoneRunsUnheard refuses to do without a node that runs, and whose word or vote is lacking. Its writes are there to be had.
+func checkNoneRunsUnheard(state *catalog.State, seen *survey.Survey, absent []string) error {
+	for _, id := range runUnheard(state, seen) {
+		if name := state.NameOf(id); slices.Contains(absent, name) {
+			return refuse(http.StatusConflict, "%s runs, so nothing was changed: %s", name, describeWaits(state, seen))
+		}
+	}
+	return nil
+}
+
+// runUnheard returns the nodes that are up, and yet silent to one that waits for them.
+func runUnheard(state *catalog.State, seen *survey.Survey) (nodes []cluster.NodeID) {
+	for _, node := range state.Nodes {
+		for _, w := range seen.Reports[node.ID].Waits {
+			if w.Silent && seen.Answered(w.For) {
+				nodes = append(nodes, w.For)
+			}
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// describeWaits says why nodes wait, or returns "". It offers to do without only those for which that would be allowed.
+func describeWaits(state *catalog.State, seen *survey.Survey) string {
+	parts, unheard := accusations(state, seen), runUnheard(state, seen)
+	if len(unheard) > 0 {
+		parts = append(parts, fmt.Sprintf("others wait for %s: up, but ignored, cut off or taking no part, and perhaps with writes that no other node has. "+
+			"Stop a node only if its disk is wrong or has failed", strings.Join(names(state, unheard), ",")))
+	}
+	if waits := slices.DeleteFunc(allWaits(seen), func(w cluster.Wait) bool { return slices.Contains(unheard, w.For) }); len(waits) > 0 {
+		parts = append(parts, state.DescribeWaits(waits))
+	}
+	return strings.Join(parts, "; ")
+}
+
+// accusations names the nodes that ignore each other. One that holds nobody up is left out, as it may be long over.
+func accusations(state *catalog.State, seen *survey.Survey) (list []string) {
+	accused := map[cluster.NodeID][]cluster.NodeID{}
+	for _, node := range state.Nodes {
+		report := seen.Reports[node.ID]
+		by := report.Accuser
+		if seen.Answered(by) && !seen.Reports[by].Ready || slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return w.For == by }) {
+			accused[by] = append(accused[by], node.ID)
+		}
+	}
+	for _, by := range slices.Sorted(maps.Keys(accused)) {
+		list = append(list, fmt.Sprintf("%[1]s remembers more of the disk of %[2]s than that does, so they ignore each other. "+
+			"Either the disk of %[2]s has gone back in time, or %[1]s is from a copy of the cluster that was tried out: "+
+			"start the bad one on an empty disk, and keep its directory", state.NameOf(by), strings.Join(names(state, accused[by]), ",")))
+	}
+	return list
 }
 
 // allWaits puts the nodes' waits together.

@@ -19,3 +19,31 @@ func TestNobodyDoesWithoutANodeThatRunsOnALaterMap(t *testing.T) {
 	seen.Reports[1] = cluster.Report{Node: 1, Revision: 6}
 	require.ErrorContains(t, checkNoneKnowsMore(state, seen, []string{"n1"}), "n1 runs, and has a later map than n2")
 }
+
+func TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard(t *testing.T) {
+	state := &catalog.State{Map: cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}}}
+	seen := &survey.Survey{Reports: map[cluster.NodeID]cluster.Report{
+		1: {Node: 1, Waits: []cluster.Wait{{For: 2, Silent: true}, {For: 3, Silent: true}}},
+		2: {Node: 2, Waits: []cluster.Wait{{For: 1, Silent: true}}, Accuser: 1},
+	}}
+	const accusation = "n1 remembers more of the disk of n2"
+	require.Contains(t, describeWaits(state, seen), accusation)
+	require.Contains(t, describeWaits(state, seen), "do-without n3 --accept-loss")
+	require.NoError(t, checkNoneRunsUnheard(state, seen, []string{"n3"}))
+	for _, name := range []string{"n1", "n2"} {
+		require.ErrorContains(t, checkNoneRunsUnheard(state, seen, []string{"n3", name}), name+" runs")
+	}
+
+	delete(seen.Reports, 1)
+	require.Contains(t, describeWaits(state, seen), accusation, "it is still waited for")
+	require.NoError(t, checkNoneRunsUnheard(state, seen, []string{"n1"}))
+
+	// A node that is heard can only be on an empty or a damaged disk.
+	seen.Reports[1] = cluster.Report{Node: 1}
+	seen.Reports[2] = cluster.Report{Node: 2, Waits: []cluster.Wait{{For: 1}}}
+	require.Contains(t, describeWaits(state, seen), "do-without n1 --accept-loss")
+	require.NoError(t, checkNoneRunsUnheard(state, seen, []string{"n1"}))
+
+	seen.Reports[2] = cluster.Report{Node: 2, Ready: true, Accuser: 3}
+	require.Empty(t, describeWaits(state, seen))
+}

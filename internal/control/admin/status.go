@@ -29,7 +29,7 @@ type Status struct {
 	Health Health `json:"health"`
 	// Problems says in words why it is not Healthy.
 	Problems []string `json:"problems,omitempty"`
-	// Waits is the one of them that says whom replicas in doubt wait for.
+	// Waits is the one of them that says whom replicas in doubt wait for, and which nodes ignore each other.
 	Waits string `json:"waits,omitempty"`
 
 	Cluster      string `json:"cluster"`
@@ -132,8 +132,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 	status.Problems = append(disputes(state, seen), status.problems()...)
 	status.Problems = append(status.Problems, failedDisks(state, seen)...)
 	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)
-	if waits := allWaits(seen); len(waits) > 0 {
-		status.Waits = state.DescribeWaits(waits)
+	if status.Waits = describeWaits(state, seen); status.Waits != "" {
 		status.Problems = append(status.Problems, status.Waits)
 	}
 	switch {

@@ -159,6 +159,9 @@ func (c *Core) Vet(other *identity.Identity) (fellow, refuted bool) {
 
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {
+	if c.accused() && c.hasWaited() {
+		return []cluster.Wait{{For: c.peers.Accuser(), Silent: true}}
+	}
 	if !c.doubt.open || !c.hasWaited() {
 		return nil
 	}
@@ -176,7 +179,7 @@ func (c *Core) waits() (waits []cluster.Wait) {
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(shards)) {
-		waits = append(waits, cluster.Wait{For: node, Shards: shards[node]})
+		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: node != c.config.Self && !c.peers.Live(node)})
 	}
 	return waits
 }
@@ -206,6 +209,10 @@ func (c *Core) WentBack() bool { return c.peers.WentBack() }
 func (c *Core) DoWithout(node cluster.NodeID) bool {
 	if !slices.ContainsFunc(c.waits(), func(w cluster.Wait) bool { return w.For == node }) {
 		return false
+	}
+	if c.accused() {
+		c.peers.Dismiss(node)
+		return true
 	}
 	c.doubt.waived, c.doubt.checked = append(c.doubt.waived, node), 0
 	for _, l := range c.lanes {

@@ -37,6 +37,9 @@ func (c *Core) Report() cluster.Report {
 		report.Now, report.Ahead = c.now.Cluster, c.clock.Ahead()
 	}
 	report.Slow, report.Waits, report.Lag = c.Slow(), c.waits(), c.clock.Lag()
+	if a := c.standing.accusation; a.err != nil {
+		report.Accuser = a.by
+	}
 	report.DiskStuck = c.syncs.stalled || c.standing.stuck.reason != nil
 	for _, l := range c.lanes {
 		report.Traffic.Duplicates += l.shards.Owners.Stats.Duplicates

@@ -106,6 +106,9 @@ func (t *Table) Accuser() cluster.NodeID {
 	return 0
 }
 
+// Dismiss forgets a peer's accusation, until it makes that again.
+func (t *Table) Dismiss(id cluster.NodeID) { t.peer(id).accuses = false }
+
 // WentBack reports whether we keep a disk that has failed a peer's mark. Only the replicas can make up for that.
 func (t *Table) WentBack() bool { return t.wentBack }
 

@@ -483,6 +483,31 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 	})
 }
 
+// The accuser may be the last to hold a write, so its silence ends nothing.
+func TestAccusedNodeGoesOnOnceAnOperatorDoesWithoutTheAccuser(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, sound, copied := s.cast()
+		copied.stop(killed)
+		copied.disk.harmed = true
+		s.runFor(time.Second)
+		wr := s.apply(owner)
+		sound.stop(killed)
+		sound.start()
+		s.accuseAsACopy(copied, sound)
+		s.staysOwnerless()
+
+		report := sound.process.core.Report()
+		s.Equal(copied.id, report.Accuser)
+		s.Equal([]cluster.Wait{{For: copied.id, Silent: true}}, report.Waits)
+		s.False(sound.process.core.DoWithout(owner.id))
+		s.True(sound.process.core.DoWithout(copied.id))
+		s.until("it is ready", func() bool { return sound.process.core.Ready() == nil })
+		s.replays(sound, wr)
+		s.wipe(copied)
+		copied.start()
+	})
+}
+
 // The disk had lost nothing that mattered, and has made up for it. Then the peer that it did without returns with a mark against it.
 func TestWitnessReturnsAfterTheDiskIsMended(t *testing.T) {
 	tell(t, 3, func(s script) {
