@@ -76,3 +76,25 @@ func TestNoIDIsInTheFutureAfterTimeHasStoodStill(t *testing.T) {
 		})
 	}
 }
+
+// As before, but owners take no seq that is seconds ahead, as when two nodes are unheard.
+func TestAnIDFromBeforeTimeStoodStillHoldsUpOnlyItsShard(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		config.MaxInFlight = 1
+		c := f.dial(config)
+		f.refuse(api.Cause_CLOCK_AHEAD, func(_ *fakeNode, w *api.WriteRequest) bool { return w.Seq > f.now()+4e6 })
+		f.with(func() { f.slept, f.stepBack = 45*time.Second, 45*time.Second })
+		a, elsewhere := issue(t.Context(), c, key, "a"), issue(t.Context(), c, keyOn(1), "elsewhere")
+		require.Less(t, elsewhere.applied(t).took, time.Second)
+		a.saved(t)
+		require.ErrorIs(t, a.err, ErrClockAhead)
+		early := issue(t.Context(), c, key, "too early")
+		requireOnly(t, early.wait(t), ErrNotSent)
+		require.ErrorIs(t, early.err, ErrClockAhead)
+
+		// It goes on as soon as its owner takes it.
+		f.with(func() { f.answer = nil })
+		require.Less(t, issue(t.Context(), c, key, "b").applied(t).took, 2*time.Second)
+		require.Equal(t, []string{"a", "b"}, f.history(key))
+	})
+}

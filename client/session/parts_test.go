@@ -46,6 +46,22 @@ func TestSeqIsAboveTheTimeOfEveryAnswer(t *testing.T) {
 	require.EqualValues(t, epoch+30e6+1, s.next(time.Second), "a leap may be in a log")
 }
 
+func TestANewIdentityKeepsAboveALeap(t *testing.T) {
+	s := newStamper("scanner", rand.New(rand.NewPCG(1, 2)))
+	s.window = 15 * time.Minute
+	first := s.identity
+	s.sample(epoch+30e6, 0, 0)
+	s.follow(epoch+30e6, 0)
+	s.sample(epoch, 0, 0)
+	require.Equal(t, first, s.identity, "a leap is waited out")
+
+	s.sample(epoch+30e6, 0, 0)
+	s.next(15 * time.Second)
+	s.sample(epoch+15e6, 15*time.Second, 15*time.Second)
+	require.NotEqual(t, first, s.identity, "what the device has added to it is not")
+	require.EqualValues(t, epoch+30e6+1, s.next(15*time.Second))
+}
+
 func TestASampleAgesFromItsRequest(t *testing.T) {
 	s := stamper{window: 15 * time.Minute}
 	require.False(t, s.fresh(0))

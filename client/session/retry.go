@@ -86,7 +86,7 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 	switch {
 	case w.waits == maxWaits && w.state == active:
 		s.giveUp(w, r, fmt.Errorf("retry or cancel seq %d first", w.minAfter))
-	case cause == api.Cause_CLOCK_AHEAD && w.lane != nil && s.stamper.farAhead(w.Write.Seq, s.now):
+	case cause == api.Cause_CLOCK_AHEAD && w.lane != nil && s.stamper.refusedForLong(w.Write.Seq, r.Now, s.now):
 		s.giveUpFrom(w)
 	}
 }

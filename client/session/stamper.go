@@ -23,6 +23,7 @@ type stamper struct {
 	rand     *rand.Rand
 	identity string
 	last     uint64 // the identity's highest seq
+	followed uint64 // the latest time of an answer, which a new identity keeps above too
 
 	window      time.Duration
 	clusterTime uint64        // in microseconds, or 0
@@ -43,7 +44,7 @@ func (s *stamper) newIdentity() {
 	for i := range suffix {
 		suffix[i] = digits[s.rand.IntN(len(digits))]
 	}
-	s.identity, s.last = s.name+"/"+string(suffix[:]), 0
+	s.identity, s.last = s.name+"/"+string(suffix[:]), s.followed
 }
 
 func (s *stamper) sample(clusterTime uint64, askedAt, heardAt time.Duration) {
@@ -56,8 +57,11 @@ func (s *stamper) sample(clusterTime uint64, askedAt, heardAt time.Duration) {
 	}
 	s.clusterTime, s.askedAt, s.heardAt = clusterTime, askedAt, heardAt
 	s.doubted = false
+	if s.farAhead(s.followed, heardAt) {
+		s.followed = 0
+	}
 	// An identity's seqs must rise, or a new write could be taken for a retry. So it cannot follow the time back.
-	if s.farAhead(s.last, heardAt) {
+	if s.overshot(s.last, heardAt) {
 		s.newIdentity()
 	}
 }
@@ -66,7 +70,7 @@ func (s *stamper) sample(clusterTime uint64, askedAt, heardAt time.Duration) {
 // is behind. That is how a cut of a backup knows the order of this client's writes to different shards.
 func (s *stamper) follow(answeredAt uint64, now time.Duration) {
 	if !s.farAhead(answeredAt, now) {
-		s.last = max(s.last, answeredAt)
+		s.last, s.followed = max(s.last, answeredAt), max(s.followed, answeredAt)
 	}
 }
 
@@ -76,6 +80,17 @@ func (s *stamper) grace() time.Duration { return s.window / 15 }
 // farAhead reports whether owners will refuse seq for longer than a write should wait.
 func (s *stamper) farAhead(seq uint64, now time.Duration) bool {
 	return seq > s.estimate(now)+uint64((s.grace()+longestWait).Microseconds())
+}
+
+// overshot reports whether they may, and a new seq would fare better. While two nodes are unheard, owners give no grace.
+func (s *stamper) overshot(seq uint64, now time.Duration) bool {
+	return s.farAhead(seq, now) || seq > max(s.estimate(now), s.followed)+uint64(longestWait.Microseconds())
+}
+
+// refusedForLong judges a seq that got CLOCK_AHEAD. If it was well within the grace, its owner gives none.
+func (s *stamper) refusedForLong(seq, refusedAt uint64, now time.Duration) bool {
+	graceless := seq+uint64(time.Second.Microseconds()) < refusedAt+uint64(s.grace().Microseconds())
+	return s.farAhead(seq, now) || graceless && s.overshot(seq, now)
 }
 
 // fresh reports whether a seq would be near enough to cluster time, which by default is so for a little over a minute.

@@ -1,14 +1,20 @@
 # go-client-waits-for-its-own-seq
 
-**State.** Open. No release has it.
+**State.** Fixed. No release has it.
 
 **Found by** an independent test of the fix of [cut-after-a-small-leap](cut-after-a-small-leap.md), which caused it.
 
 **How it showed.** Five nodes lost power for 45 s, and three came back, one on a slow clock. A Go client that had made an id just before then waited 44 s with a new write to any shard.
-Likewise a client that takes `seq` from a clock that is 20 s fast waits 20 s, in a cluster of twelve with one node down.
 
-**Cause.** While two nodes are unheard, an owner holds a `seq` that is ahead (`owner/early.go`). The library still takes a minute ahead to be accepted, and keeps its identity (`session/stamper.go`).
+**Cause.** While two nodes are unheard, an owner holds a `seq` that is ahead (`owner/early.go`). The library still took a minute ahead to be accepted, and kept its identity (`session/stamper.go`).
 
-**Fix.** None has been tried yet. The library could take a new identity once an owner says `CLOCK_AHEAD` for over 10 s.
+**Fix.** The library tells the time that an answer gave it, which carries its order through a backup's cut, from what its own clock has added to that.
+If the second part puts its last `seq` over 10 s ahead, it takes a new identity, whose seqs still lie above every answer's time.
+If an owner refuses such a `seq` though it is within the grace, that write and those behind it end in `ErrClockAhead`, as they would hold the places of other shards' writes.
 
-**Test.** `test/known/go-client-waits-for-its-own-seq`, which is expected to fail.
+**Cost.** Those writes end as unknown or not sent, where they applied after the wait. An outbox tries them again by itself.
+
+**What is left** is the cost of that other fix. While two nodes are unheard, a client that takes `seq` from a fast clock of its own waits for it.
+So does one that was told a time which the cluster has since gone back on, as that may be a leap: in Go for up to 70 s, by default.
+
+**Test.** `TestAnIDFromBeforeTimeStoodStillHoldsUpOnlyItsShard` in `client`, and `TestANewIdentityKeepsAboveALeap` in `client/session`.
