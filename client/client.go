@@ -114,7 +114,7 @@ func newDriver(config Config) *driver {
 	d.dialer.config, d.dialer.token = &d.config, config.Token
 	d.session = session.New(session.Config{
 		Name: config.Name, Addrs: config.Addrs, Direct: config.Direct, ReportExpired: config.ReportExpired,
-		MaxInFlight: config.MaxInFlight, MaxQueued: config.MaxQueued,
+		MaxInFlight: config.MaxInFlight, MaxQueued: config.MaxQueued, RenewsToken: config.RenewToken != nil,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, d)
 	d.timer = time.AfterFunc(math.MaxInt64, func() {

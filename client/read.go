@@ -141,10 +141,6 @@ func (c *conn) deliver(buf []byte, r *api.Response) (rest []byte, need int, err 
 		if tap := d.config.Tap; tap != nil && !tap.Response(tapped{c}, r) {
 			continue
 		}
-		if answer := r.GetAnswer(); d.dialer.renewsAfter(answer.GetCause()) {
-			// The next dial gets a new token, and what was out on this connection is sent again.
-			return nil, 0, refused(answer).text()
-		}
 		now = d.lockAt(now)
 		c.pardon()
 		d.session.Received(now, c.link, r)

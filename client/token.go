@@ -28,7 +28,7 @@ func (d *dialer) connect(ctx context.Context, dial *session.Dial, accepted func(
 	} else if errors.Is(err, errGatewayWantsToken) {
 		cause = api.Cause_UNAUTHENTICATED
 	}
-	if !d.renewsAfter(cause) {
+	if cause != api.Cause_UNAUTHENTICATED || d.config.RenewToken == nil {
 		return c, err
 	}
 	if token, err = d.renew(ctx, token); err != nil {
@@ -36,10 +36,6 @@ func (d *dialer) connect(ctx context.Context, dial *session.Dial, accepted func(
 		return nil, session.Obstacle{Err: fmt.Errorf("renewing the token: %v", err)}
 	}
 	return d.connectWith(ctx, dial, token, accepted)
-}
-
-func (d *dialer) renewsAfter(cause api.Cause) bool {
-	return cause == api.Cause_UNAUTHENTICATED && d.config.RenewToken != nil
 }
 
 // renew replaces a refused token, unless another dial has done so already.

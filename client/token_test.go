@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,4 +67,55 @@ func TestAGatewaysRefusalSettlesNothing(t *testing.T) {
 		require.NotContains(t, err.Error(), "secret")
 		require.Equal(t, status == http.StatusUnauthorized, errors.Is(err, errGatewayWantsToken))
 	}
+}
+
+func TestTheEndOfATokenDropsNoOutcome(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		var renewable atomic.Bool
+		config.RenewToken = func(context.Context) (string, error) {
+			if !renewable.Load() {
+				return "", errors.New("the token service is away")
+			}
+			return "new", nil
+		}
+		c := f.dial(config)
+		f.with(func() { f.nodes[0].health = ownerless })
+		open := issue(t.Context(), c, key, "open")
+		time.Sleep(fakeCommit)
+		f.with(func() {
+			f.token = "new"
+			f.answer = func(*fakeNode, *api.Request) *api.Response { return refusal(api.Cause_UNAUTHENTICATED) }
+		})
+		refused := issue(t.Context(), c, key, "refused")
+		time.Sleep(time.Second)
+		// It must get no id, which would only age.
+		requireOnly(t, issue(within(t, time.Second), c, keyOn(3), "late").wait(t), ErrNotSent)
+		f.with(func() { f.nodes[0].health = healthy })
+		open.applied(t)
+
+		time.Sleep(fakeCommit)
+		require.Zero(t, f.count(connections), "nothing more is owed")
+		f.with(func() { f.answer = nil })
+		renewable.Store(true)
+		refused.applied(t)
+		require.Equal(t, []string{"open", "refused"}, f.history(key))
+	})
+}
+
+func TestAConnectionThatGoesSilentAtATokensEndIsLeft(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{RenewToken: func(context.Context) (string, error) { return "new", nil }})
+		f.with(func() { f.nodes[0].health = ownerless })
+		ctx, giveUp := context.WithCancel(t.Context())
+		go c.Cancel(ctx, ID{Client: "scanner", Seq: fakeEpoch, Key: key})
+		time.Sleep(fakeCommit)
+		f.with(func() {
+			f.reply(&fakeCall{node: f.nodes[0], request: &api.Request{}, out: f.waiting[0].out}, refusal(api.Cause_UNAUTHENTICATED))
+			f.nodes[0].health = paused
+		})
+		time.Sleep(fakeCommit)
+		giveUp()
+		time.Sleep(fakeCommit)
+		issue(t.Context(), c, keyOn(1), "a").applied(t)
+	})
 }

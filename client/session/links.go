@@ -20,6 +20,18 @@ type Link struct {
 	throttle  throttle
 	probe     probe
 	flow      flow
+	// lapsed is the refusal of a token that the next dial will renew. The link then takes no calls, and
+	// stays open only for the outcomes that it owes: they may be forgotten before a new token comes.
+	lapsed error
+}
+
+func (l *Link) owesOutcome() bool {
+	for w := l.out.first; w != nil; w = l.out.next(w) {
+		if w.lane != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Dial is a connection that is being opened.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,10 +20,16 @@ func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 	if limit, stale := s.cluster.takeHint(r.Hint); stale {
 		s.refreshWithin(limit)
 	}
+	if answer := r.GetAnswer(); answer.GetCause() == api.Cause_UNAUTHENTICATED && s.config.RenewsToken {
+		link.lapsed = errors.New(answer.Reason)
+	}
 	if r.Tag == 0 || r.Tag&pingTag != 0 {
 		s.takeStatus(link, r)
 	} else if w, open := s.calls.byNumber.Get(r.Tag >> attemptBits); open {
 		s.takeAnswer(w, link, r)
+	}
+	if link.lapsed != nil && !link.owesOutcome() {
+		s.linkFailed(link, link.lapsed)
 	}
 	s.release(link)
 	s.wakeAt(link.probeAt(&s.pace))
@@ -68,6 +75,10 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 		answer = s.takeMap(r)
 	}
 	switch {
+	case lapsed && s.config.RenewsToken:
+		if latest && w.link == link {
+			s.sendAt(w, s.now) // It waits for the next connection.
+		}
 	case lapsed && w.isWrite():
 		// That settles nothing, so it keeps its place in the lane, as any write whose outcome is unknown.
 		s.resend(w, s.now+maxBackoff)

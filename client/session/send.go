@@ -87,6 +87,11 @@ func (s *Session) send(w *Call) bool {
 	switch link := s.pick(w); {
 	case link == nil:
 		s.stalled.add(w, 0)
+	case link.lapsed != nil:
+		// It must be watched, also if all that it owed has been given up.
+		link.probe.asked(s.now)
+		s.wakeAt(link.probeAt(&s.pace))
+		s.sendAt(w, s.now+shortPause)
 	case w.Kind != Cancel && w.earlier != nil && w.earlier.link != link:
 		// By another way it might arrive first, be refused for that, and go to the back.
 		w.behind = true

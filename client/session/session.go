@@ -16,6 +16,8 @@ type Config struct {
 	Addrs                  []string
 	Direct, ReportExpired  bool
 	MaxInFlight, MaxQueued int
+	// RenewsToken says that a dial replaces a token that is refused.
+	RenewsToken bool
 	// Rand makes every choice, the identity among them.
 	Rand *rand.Rand
 }
