@@ -82,7 +82,7 @@ func newTokenRevokeCommand() *cobra.Command {
 		Args: exactArgs(1),
 	}
 	client := adminClient(cmd)
-	until := cmd.Flags().Time("issued-until", time.Time{}, []string{time.RFC3339}, "spare the tokens issued after this time, in RFC 3339")
+	until := cmd.Flags().Time("issued-until", time.Time{}, []string{time.RFC3339}, "spare the tokens dated after this time, in RFC 3339; --replace dates them up to five minutes ahead")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if until.IsZero() {
 			// Tokens are dated to the second, and a replacement must fall in a later one.

@@ -1,15 +1,26 @@
 # revoked-token-expires-queued-write
 
-**State.** Open.
+**State.** Open. A fix was tried, and doubled writes. No library can mend it alone.
 
 **Found by** an independent test of the clients, as part of [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md).
 
 **How it showed.** A token is revoked, or its key retired, while an outbox is emptying its queue, and the next comes more than `--keep-outcomes` later. A write that had just got its id ends as `EXPIRED`, which is honest, and never applies.
+A busy Go outbox has up to 16 writes in flight, and 6 to 12 ended so at each of eight revocations. None did when the next token came in time.
 
 **Cause.** A revocation can't be foreseen, so it may fall between a write's look-up and its first copy.
 
-**What was weighed.** To drop an id that this process made, if each copy that it sent got a node's 401. That can double a write. A gateway sends a copy to one node, where it applies, loses the answer,
-and sends it to another, which has heard of the revocation by then. The device sees one copy and one 401, just as if nothing had applied. When the next token comes, no record is left to tell the two apart.
-A fix would have to let a revoked token look up its own ids.
+**Tried.** The Go outbox dropped an id that it had just made, if the token was refused after at most one copy had left. That passed the test below, and doubled writes in two ways:
 
-**Test.** `test/known/revoked-token-expires-queued-write`.
+- The copy applied, its answer was lost, and then the token was revoked. The total was 8,000 for 4,000. The device sees the same as in the test: a copy leaves, gets no answer, and the token is refused.
+  Once outcomes are forgotten, nothing tells the two apart. So whatever a library does, it loses the write in one case or doubles it in the other.
+- With a new token a second later, 24 writes were doubled in four revocations. By reading, the client sends a write that was given up again before the next to its shard.
+
+The second could be mended, and an id dropped only if each copy had a refusal of its own. That would help on Go's stream alone, as over HTTP a gateway may have sent the copy to another node first.
+It would not pass the test, and would end the rule that only `NEVER_ARRIVED` allows a new id.
+
+**What was weighed.** The cluster could let a revoked token look up its own ids. But a revocation promises that every request is refused. A stolen token could then read the results of its name's writes,
+the replacement's too, and load the owners. Nor would it help after a key is retired. Or the cluster could keep a revoked name's outcomes until it writes again, which has no bound.
+
+**Meanwhile,** give a device that is still in use its next token within `--keep-outcomes`.
+
+**Test.** `test/known/revoked-token-expires-queued-write`, which is expected to fail.
