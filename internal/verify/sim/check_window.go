@@ -76,6 +76,17 @@ func (w *world) frontier() uint64 {
 	return w.time.highest
 }
 
+// front is the frontier and the fastest node's lead, as of before a round. An answer that is checked within the round moves the timeline's on.
+type front struct {
+	highest uint64
+	ahead   time.Duration
+}
+
+func (w *world) front() front {
+	highest := w.frontier()
+	return front{highest, time.Duration(w.time.ahead) * time.Microsecond}
+}
+
 func (w *world) stamp(seq uint64) stamp {
 	// Half the grace is left for steering and drift.
 	lag := uint64(w.shape.window.Microseconds()) / 30
@@ -86,8 +97,8 @@ func (w *world) stamp(seq uint64) stamp {
 	return s
 }
 
-// noteTime sees a node's cluster time after a round. Before is the frontier from before the round.
-func (w *world) noteTime(p *process, before uint64) {
+// noteTime sees a node's cluster time after a round.
+func (w *world) noteTime(p *process, before front) {
 	now, first := p.core.Now(), !p.knowsTime
 	if !now.Sure() {
 		p.machine.timelessAt = w.now
@@ -100,7 +111,7 @@ func (w *world) noteTime(p *process, before uint64) {
 	w.noteSkip(now)
 	w.time.mostAhead = w.time.mostAhead || w.mostWereAhead(p.core.Map().Nodes)
 	w.time.mostOff = w.time.mostOff || w.most(p.core.Map().Nodes, func(m *machine) bool { return m.wasOff })
-	jump := time.Duration(int64(now.Cluster)-int64(before)) * time.Microsecond
+	jump := time.Duration(int64(now.Cluster)-int64(before.highest)) * time.Microsecond
 	ahead := time.Duration(int64(now.Cluster)-w.trueTime()) * time.Microsecond
 	if first {
 		w.logf("%v takes the time to be true time %+v, with the doubts %+v", p.machine, ahead, now.Doubt)
@@ -121,7 +132,7 @@ func (w *world) noteTime(p *process, before uint64) {
 		w.time.caughtUp = max(w.time.caughtUp, min(now.Cluster, uint64(w.trueTime())))
 	}
 	p.ahead = ahead
-	w.noteWait(p, first, ahead-time.Duration(w.time.ahead)*time.Microsecond)
+	w.noteWait(p, first, ahead-before.ahead)
 	if w.time.mostOff && jump > time.Second/10 {
 		w.time.jumped += jump
 		blank := func(m *machine) bool { return m.process != nil && !m.process.savedTime }

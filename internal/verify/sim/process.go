@@ -109,7 +109,7 @@ func (p *process) round() {
 		p.input.Packets, in.Packets = in.Packets, nil
 	}
 	// The round may log this time, and then give it up for its peers'.
-	frontier := w.frontier()
+	before := w.front()
 	in.Mono, in.Wall, in.ReadWait = p.mono(), p.machine.wall(), p.machine.readWait
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
@@ -124,5 +124,5 @@ func (p *process) round() {
 	if len(p.input.Packets) > 0 {
 		p.wake()
 	}
-	w.inspect(p, frontier)
+	w.inspect(p, before)
 }

@@ -315,6 +315,29 @@ func TestATieCostsNoIdItsWindowOrItsOutcome(t *testing.T) {
 	}
 }
 
+// The owner ends a tie, on fast clocks, in a round in which it also answers EXPIRED. The checkers must see that jump like any other.
+func TestAJumpBesideAnExpiredIdIsSeen(t *testing.T) {
+	shape := calmShape(3)
+	shape.window = 10 * time.Second
+	tellOn(t, shape, func(s script) {
+		old, slow, right := s.applyBehind(40 * time.Second)
+		s.runFor(2 * shape.window)
+		owner := s.owner(0)
+		owner.setClock(time.Hour)
+		s.runFor(time.Second)
+		young := s.apply(owner)
+		slow.setClock(time.Hour)
+		right.setClock(time.Hour)
+		for range 100 {
+			owner.process.pause(20 * time.Millisecond)
+			s.Equal(api.Outcome_EXPIRED, s.ask(owner, old.copy(), old).Outcome)
+		}
+		s.Greater(owner.process.ahead, 59*time.Minute)
+		s.replays(owner, young)
+		s.startAll()
+	})
+}
+
 func TestATieCostsNoRecordItsLife(t *testing.T) {
 	for name, end := range map[string]func(script){
 		"the third returns": script.startAll,
