@@ -77,8 +77,8 @@ type Clock struct {
 	heardAt time.Duration
 	// proven is a cluster time that has been reached, whatever a minority's clocks do.
 	proven int64
-	// unchecked sums the long gaps between rounds, since a majority was last heard.
-	unchecked time.Duration
+	// unchecked sums the long gaps between rounds, since a majority was last heard. The first of them ended at uncheckedAt.
+	unchecked, uncheckedAt time.Duration
 	// paused is the part of the lead, in µs, that came of such gaps, and that no peer ran through.
 	paused int64
 	// stumbledAt is the end of the latest such gap. Until steadyAt, the samples may be from before it.
@@ -130,6 +130,9 @@ func Upset(mono, wall time.Duration) bool { return max(mono, wall) > maxUnchecke
 func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	passed, walled := mono-c.mono, time.Duration(wall-c.wall)*time.Microsecond
 	if surely(passed) == 0 {
+		if c.unchecked == 0 {
+			c.uncheckedAt = mono
+		}
 		c.unchecked, c.paused = c.unchecked+passed, c.paused+passed.Microseconds()
 		c.stumble(mono)
 	}

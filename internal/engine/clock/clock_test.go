@@ -281,6 +281,21 @@ func TestSmallLeapsAddUpWhileNobodyIsHeard(t *testing.T) {
 	}
 }
 
+func TestReadingsFromBeforeALeapDoNotBearItOut(t *testing.T) {
+	for _, heardBetween := range []bool{false, true} {
+		r := running()
+		r.listen(time.Second, 3, noon, timed(noon, noon))
+		r.mono += 1500 * time.Millisecond
+		r.hear(3, noon)
+		if heardBetween {
+			r.hear(3, noon, timed(noon, noon))
+		}
+		r.mono += 1500 * time.Millisecond
+		r.hear(3, noon)
+		require.Equal(t, heardBetween, r.Now().Sure())
+	}
+}
+
 func TestASmallLeapAtAStartMovesNoTime(t *testing.T) {
 	const leap = 1_500_000
 	r := starting(clock.Saved{})

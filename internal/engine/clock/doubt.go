@@ -93,7 +93,7 @@ func (c *Clock) lead() uint64 { return uint64(c.time() - c.proven) }
 func (c *Clock) prove(heard *hearing) {
 	times := append(heard.reached, c.time())
 	reached := c.panel(times).low
-	if reached != unbounded.low && !c.rollStalled(2*rollOverdue) {
+	if c.panel(append(heard.checking, c.time())).exist() && !c.rollStalled(2*rollOverdue) {
 		c.unchecked = 0
 	}
 	if c.roll.on {

@@ -146,6 +146,8 @@ type hearing struct {
 	all, sure []sample
 	// walls has the offsets of their wall clocks and of ours, and reached the times of all that have one.
 	walls, reached []int64
+	// checking are those of reached that have come since the first unchecked gap.
+	checking []int64
 	// skippedTo is the latest of theirs.
 	skippedTo int64
 	// nodes is the size of the largest map that anyone has. Ours may be from before the cluster grew.
@@ -165,6 +167,9 @@ func (c *Clock) hear(nodes []cluster.Node) *hearing {
 		s := c.samples[node.ID]
 		if s.reached != 0 {
 			h.reached, h.skippedTo = append(h.reached, s.reached), max(h.skippedTo, s.skippedTo)
+			if s.reachedAt >= c.uncheckedAt {
+				h.checking = append(h.checking, s.reached)
+			}
 		}
 		if c.within(s.reachedAt, sampleLife/2) {
 			recent++
