@@ -166,13 +166,16 @@ func TestAShareOfTheSweep(t *testing.T) {
 }
 
 // TestHardScenariosKeepTheLimitsThatAlwaysHold has those that once left a request unanswered, passed their
-// memory or were slow after an outage. Most have no room, and still miss other limits.
+// memory or were slow after an outage. Two must keep every limit. The others have no room, and still miss some.
 func TestHardScenariosKeepTheLimitsThatAlwaysHold(t *testing.T) {
 	defer debug.SetGCPercent(collectOften())
 	crowded := Scenario{seed: 1, hardware: crowdedNode, nodes: 3, skew: asMeasured, load: 3, surge: 10 * time.Second, trigger: noTrigger}
 	scenarios := []Scenario{LoadScenario(1510), LoadScenario(1359), LoadScenario(873), crowded, LoadScenario(762)}
 	for _, o := range playAll(scenarios[:min(len(scenarios), mendedShare)]) {
 		assert.Nil(t, o.failure, "%v", o)
+		if o.seed == 1359 || o.seed == 873 {
+			assert.Empty(t, o.figures.Misses, "%v", o)
+		}
 		for _, miss := range o.figures.Misses {
 			assert.NotContains(t, []Limit{Answered, Memory, Attempts, Promised}, miss.Limit, "%v", o)
 		}
