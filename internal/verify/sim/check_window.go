@@ -127,11 +127,13 @@ func (w *world) noteTime(p *process, before front) {
 	if !w.time.mostAhead && ahead > w.mayBeAhead() {
 		w.violate(FullWindow, "a minority of the clocks has put the time of %v ahead by %v", p.machine, ahead)
 	}
-	fromWalls := w.now < p.machine.timelessAt+time.Second/2 && now.Cluster < now.Resumed+500_000
-	if !first && (ahead-p.ahead > time.Second/10 && p.ahead < -time.Second/3 || fromWalls) {
+	// The node's word that it went by the wall clocks is needed, but is never enough.
+	fromWalls := w.resumesWithMost(p) && now.Cluster < now.Resumed+500_000
+	if !first && (ahead-p.ahead > time.Second*2/5 && p.ahead < -time.Second/3 || fromWalls) {
 		w.time.caughtUp = max(w.time.caughtUp, min(now.Cluster, uint64(w.trueTime())))
 	}
-	p.ahead = ahead
+	w.checkSkip(p, now.Skip, ahead)
+	p.ahead, p.sureAt = ahead, w.now
 	w.noteWait(p, first, ahead-before.ahead)
 	if w.time.mostOff && jump > time.Second/10 {
 		w.time.jumped += jump
@@ -149,6 +151,15 @@ func (w *world) noteSkip(now clock.Now) {
 		t.behindFrom = min(cmp.Or(t.behindFrom, now.Cluster), now.Cluster)
 	}
 }
+
+// resumesWithMost reports whether a node has only just found the time, and most have been without it meanwhile.
+func (w *world) resumesWithMost(p *process) bool {
+	since := max(p.started, p.sureAt)
+	timeless := func(m *machine) bool { return m == p.machine || m.timelessAt >= since }
+	return p.justFoundTime() && w.most(p.core.Map().Present(p.machine.id), timeless)
+}
+
+func (p *process) justFoundTime() bool { return p.sureAt == 0 || p.machine.timelessAt > p.sureAt }
 
 // noteWait follows the wait after a jump. A node has just moved the time on by skip.
 func (w *world) noteWait(p *process, first bool, skip time.Duration) {
@@ -179,8 +190,8 @@ func (t *timeline) trialEnd() time.Duration { return t.resumedAt + min(t.gap()/8
 func (w *world) endsTie(p *process) bool {
 	tied := func(m *machine) bool { return m != p.machine && m.tiedAt != 0 && m.tiedAt >= p.started }
 	reached := func(m *machine) bool {
-		// A reading may be from before a step back.
-		return m.wall()+uint64(w.ownersDiffer().Microseconds()) >= p.clusterTime() || m.wasAhead && m.steppedAt >= p.started
+		// A reading counts for 2 s, and may be from before a step back.
+		return m.wall()+uint64(w.ownersDiffer().Microseconds()) >= p.clusterTime() || m.wasAhead && m.steppedAt >= max(p.started, w.now-3*time.Second)
 	}
 	return slices.ContainsFunc(w.machines, tied) && w.most(p.core.Map().Nodes, reached)
 }

@@ -104,6 +104,7 @@ func (m *machine) suspend(d time.Duration, mended bool) {
 	w.reach(Suspended)
 	m.wrongClock, m.asleep, w.time.stepped = true, true, w.time.stepped || !mended
 	m.runAt(0)
+	m.course.slept += d
 	p.pause(d)
 	p.atEnd = append(p.atEnd, func() {
 		w.time.stepped = w.time.stepped || m.asleep // Its wall clock stays behind.

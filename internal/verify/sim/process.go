@@ -35,9 +35,9 @@ type process struct {
 
 	// These are what the checkers saw after the last round.
 	knowsTime bool
-	// ahead is how far its time was ahead of true time, when it was last sure.
-	ahead time.Duration
-	seen  []sighting
+	// ahead is how far its time was ahead of true time at sureAt, when it was last sure.
+	ahead, sureAt time.Duration
+	seen          []sighting
 }
 
 func newProcess(m *machine) *process {
