@@ -15,6 +15,9 @@ The simulator's check of the window no longer excuses a clock that has gained. I
 The first can't be fixed in general. Two nodes start, one 30 s fast, stop for a minute, and start on right clocks. Or the other was 30 s slow, and they stop for half a minute. Their disks and clocks are the same in both,
 and a record that must be gone in the first must live in the second. A clock that is stepped while its node runs could be told apart. That was not built: it reads the same as the mending of a slow one, and a mistake there [ends things early](start-after-a-tie-expires-ids-early.md).
 
+The simulator meets the same lateness in two other ways. In seed 8905154 one node of five wakes from a suspension 1.9 s behind, and notes that just before all stop: an id then gets its outcome for 1.7 s too long.
+In seed 1000000000004003824 a lone node starts on a slow clock and then on a fast one, and a deadline makes up for a lag from before any clock showed it.
+
 **Cost.** If the time goes by a slow clock, and the only other one is fast, a start of all counts the lag as an outage. Most clocks are wrong then.
 
 **Test.** `TestOneFastClockMakesNoOutageAJump` in `internal/verify/sim`, and `TestAStartRefutesOnlyClocksThatItHasNotReached` in `internal/engine/clock`. `test/known/one-fast-clock-revives-old-ids` shows what is left, and is expected to fail.

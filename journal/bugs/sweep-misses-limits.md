@@ -20,6 +20,10 @@
 In those 200 seeds, misses of goodput fell from 29 to 15. Seed 723's p99 fell from 1.8 s to 0.19 s, of 0.16. **The number of misses with room did not fall.** Nothing was tried for the causes in the table.
 
 So `TestAShareOfTheSweep` can miss by luck. Of 32 draws, seed 19 was once not normal again, and seed 89 once passed its ideal wait, both before and after that queue. A limit that allowed for checkpoints would be less strict, so it stands.
+The test replays exactly, so the luck is a commit's and not a run's. In 40 more draws of each of its four overloads, the same two missed, once each: 78 ms of 76, and 3.96 s of 3.81.
+
+Seed 89's miss has nothing to do with checkpoints. The calls for a paused node fill a hub server's window, so only one or two are out on its other links when their nodes send a notice. That cuts both throttles to 2 (`session/throttle.go`).
+The paused node is given up 0.1 s later, and its calls take 2.3 s to get through those places.
 
 Those figures are from when the port refused unread requests, which [has been undone](overload-leaves-requests-unanswered.md).
 
@@ -30,6 +34,7 @@ These did not help, on 28 runs of single faults or on the 900 hub servers:
 | A throttle grows only by answers to what was sent since the last notice | 1% more goodput, but some clients fall behind the others |
 | A notice leaves one more than half; or halves the bound, and not what is out | No difference |
 | A throttle goes down to 1, or only to 4 | Less goodput; or a request lies unread for 11 s |
+| A notice is ignored while another link holds calls and has missed two pings | Seed 89's draw passes, and 23 others wait as before. Not kept: an earlier notice would still cut as deep, and it was not run on the heavy overloads. |
 | Scanners are throttled too | In a long overload one waits 32 s, where others wait 20 |
 
 [The journal on load](../load.md#what-is-still-missed) has what was tried before.

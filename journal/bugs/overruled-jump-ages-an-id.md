@@ -1,0 +1,16 @@
+# overruled-jump-ages-an-id
+
+**State.** Open. Nothing is lost, or applied twice.
+
+**Found by** the simulator, in seed 5005922.
+
+**How it showed.** An id got `EXPIRED` after 1.8 s of a window of 2 s.
+
+**Cause.** The only running node of three was suspended for 1.1 s, which its monotonic clock left out. As the others started, the time jumped to the wall clocks. But one of them was overruled by readings from before
+that jump, went back, and was left alone. It stamped the id, and made the jump again 1.7 s later, by following a peer (`keepWithMost` in `engine/clock/clock.go`).
+It took that peer's account of the jump, by which ids are spared for a window from the first time. So the id aged by 1.1 s. With the default window, it would take a lag of over a minute.
+
+**Tried.** A node that follows a peer forward dated the jump and the gap anew. The seed then passes, and so did 3,000 others. It was not kept: it spares the id only while that node owns its shard,
+and a node whose clock keeps falling behind could renew the wait of all ids.
+
+**Test.** `test/known/overruled-jump-ages-an-id`, which is expected to fail.
