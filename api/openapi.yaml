@@ -202,7 +202,7 @@ components:
       description: "`NOT_APPLIED`: no copy of this id has applied, and none ever will."
       content: *answer
     Expired:
-      description: "`EXPIRED`: the id is older than the window or, for a look-up, than the outcomes kept. It may have applied."
+      description: "`EXPIRED`: the id is older than the window or, for a look-up, than the outcomes kept; or a forced recovery has lost it (`LOST`). It may have applied."
       content: *answer
     Invalid:
       description: "`INVALID`: this message did nothing. That says nothing about other copies of the id."
@@ -240,7 +240,7 @@ components:
         then: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/FollowUp"}}
     FollowUp:
       description: |
-        A change to another record. If the write applies, it applies exactly once, a little later.
+        A change to another record. If the write applies, it applies exactly once, a little later, or is listed if its record refuses it.
         Its operations may have no condition: no `move`, `min` or `max`.
       type: object
       additionalProperties: false

@@ -33,7 +33,7 @@ const (
 	Outcome_NOT_APPLIED Outcome = 2
 	// Outcome unknown: retry the same id.
 	Outcome_UNKNOWN Outcome = 3
-	// Older than the window. The original may have applied.
+	// Older than the window, or lost by a forced recovery. The original may have applied.
 	Outcome_EXPIRED Outcome = 4
 	// This message did nothing, and says nothing about other copies of the id.
 	Outcome_INVALID Outcome = 5
@@ -226,7 +226,7 @@ type WriteRequest struct {
 	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Key   string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Ops   []*Op  `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
-	// If the write applies, each of these applies exactly once, a little later. If not, none does.
+	// If the write applies, each of these applies exactly once, a little later, or is listed if its record refuses it. If not, none does.
 	Then          []*FollowUp `protobuf:"bytes,6,rep,name=then,proto3" json:"then,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

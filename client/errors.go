@@ -12,7 +12,7 @@ import (
 var (
 	// ErrNotApplied means that no copy of the write has applied, and none ever will.
 	ErrNotApplied = errors.New("waybill: not applied")
-	// ErrExpired means that the id is too old to retry. The write may have applied.
+	// ErrExpired means that the id is too old to retry, or that a forced recovery has lost it. The write may have applied.
 	ErrExpired = errors.New("waybill: expired")
 	// ErrInvalid means that the request is malformed or not allowed, and did nothing.
 	ErrInvalid = errors.New("waybill: invalid")

@@ -11,7 +11,7 @@ import (
 // until it has a final answer or ctx ends.
 //
 // If the window closes meanwhile, as when the device sleeps, Write looks the
-// outcome up. So it returns ErrExpired only once outcomes are no longer kept.
+// outcome up. So it returns ErrExpired only once outcomes are no longer kept, or after a forced recovery.
 //
 // If ctx ends before the write is sent, the later writes to its key end in ErrNotSent too.
 func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, error) {
