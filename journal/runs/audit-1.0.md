@@ -80,7 +80,7 @@ Not audited: S3, Kubernetes and the packages, the libraries for Java, TypeScript
 
 ## The passes
 
-All above this heading is the plan. [The audit's page](../../docs/audit.md) has the last pass in detail. A pass takes about 14 minutes.
+All above this heading is the plan. [The last pass](#the-last-pass) is below in detail, and [the audit's page](../../docs/audit.md) is now of later code. A pass takes about 14 minutes.
 The counts leave out the two drills, which passed each time, with about 670,000 writes.
 
 | Pass | Commit | Writes | Faults | Result |
@@ -107,6 +107,48 @@ The longest waits on the idle machine, in seconds:
 
 The two runs that hung left no output. Run 1 then hung on the crowded machine too, from finding 3, and none has since that was mended.
 The waits were not measured again on `f3518ab`, whose program differs only for shards with a single voter.
+
+## The last pass
+
+**The last pass was of commit `f3518ab`, version 1.0.0. It found no lost data, wrong answer, crash or lasting stall.** It had 1.29 million writes by HTTP, gRPC, the stream and the Go library, and 81 faults:
+kills, pauses, cuts, losses of power, empty, old and damaged disks, moves, lost zones, floods and slow readers. Two [drills](../../docs/contributors/drills.md) added 670,000 writes and 73 faults.
+Unless a row says otherwise, its cases come from the 1.29 million writes and span those 81 faults.
+
+"Held" means only that those runs showed no failure. The last column names a bug that a later test found in 1.0.0.
+
+| Promise | How it was checked | How many writes and faults | Verdict | Broken later by |
+|---|---|---|---|---|
+| An acknowledged write survives the loss of any minority, or of all power | Each was read back at the end. Power was cut by dropping all that a file system had not synced. | 1.13 million writes; 7 losses of power, 3 of them on all nodes | held | [rolled-back-volume](../bugs/rolled-back-volume.md), [same-size-patch-is-lost](../bugs/same-size-patch-is-lost.md) |
+| An id applies at most once | Each write leaves a unique event, or adds 1 to a counter. Copies came by other protocols, to all nodes at once, and up to 45 s late. | 1.29 million ids | held | [copy-restored-in-place](../bugs/copy-restored-in-place.md) |
+| Every retry, cancel and look-up gets the original result | Each final answer was compared with the id's first. | 100,000 repeated answers | held | [follow-up-id-looks-unapplied](../bugs/follow-up-id-looks-unapplied.md) |
+| `NOT_APPLIED` is final and true | No such write is stored. A failed condition must have failed in a state that the record had at the time. | 158,000 refusals | held | [recovery-applies-a-refused-write](../bugs/recovery-applies-a-refused-write.md) |
+| An id lasts for the window, is then `EXPIRED`, and can be looked up | Ids were sent again at all ages up to 2.5 windows of 30 s, with a second's allowance at each edge. | 150,000 answers inside it, 8,800 past it | held | [one-slewing-clock](../bugs/one-slewing-clock.md) |
+| An id with other content is `INVALID` | Operations or follow-ups were changed. | 12,000 | held | [id-reused-on-another-shard](../bugs/id-reused-on-another-shard.md) |
+| A client's writes to a shard apply in issue order | Positions in histories, and across keys the order of follow-ups. | 807,000 pairs on a key, 436,000 on a shard | held | [one-context-reorders](../bugs/one-context-reorders.md) |
+| Reads are strong, and writes are atomic | Each key's order was replayed in a model, and compared with every result and read, and with their times. | 175,000 reads, 1.13 million results | held | [moved-shard-comes-back](../bugs/moved-shard-comes-back.md) |
+| A follow-up applies once if its write does, in order | Its event was looked for in the target. | 657,000 follow-ups | held | [one-token-stops-follow-ups](../bugs/one-token-stops-follow-ups.md) |
+| A feed gives each event once, and never moves a reader in silence | What consumers got was compared with what is stored. Histories were trimmed, deleted, expired and restored under a cursor. | 24 consumers; 10 lost places | held | [first-cursor-skips](../bugs/first-cursor-skips.md) |
+| A record lives until its deadline, and no longer | Reads across the deadline, then a retry and a new write. | 690 records | held | [one-clock-leaps](../bugs/one-clock-leaps.md) |
+| The outbox applies each write once, in order | Its process was killed every few seconds, and one of its files often damaged. | 6 outboxes, 19,500 checks of events and results | held | [two-names-one-outbox](../bugs/two-names-one-outbox.md) |
+| A backup is one moment, with its ids and follow-ups | Backups that were taken under faults were restored, read whole, and compared with the record. Each object of one was damaged in turn. | 4 restores, 14,000 look-ups, 19 damaged objects | held | [sound-backup-mixes-two-histories](../bugs/sound-backup-mixes-two-histories.md) |
+| An export is complete | It was compared with the final reads. | 31,000 records | held | [export-misnames-the-deadline](../bugs/export-misnames-the-deadline.md) |
+| A forced recovery keeps what survives, and says `LOST` of the rest | Two disks of three were lost, and the third was behind. | 40 writes kept and 40 lost, beside 3,000 older records | held | [recovery-on-one-slow-clock](../bugs/recovery-on-one-slow-clock.md) |
+| An upgrade rolls, rolls back and is finalized under load | From the last program of format 2. | 25,000 writes, 8 restarts and faults | held | [older-owner-drops-a-field](../bugs/older-owner-drops-a-field.md) |
+| An empty, old or damaged disk is repaired unasked, and no node crashes | The cluster had to be healthy again within 180 s. Stores were small. | 18 faults of disks; the slowest took 12 s | held | [unreadable-block-never-mended](../bugs/unreadable-block-never-mended.md) |
+| Limits are exact, and malformed requests do nothing | Each limit at its edge by each protocol, bad JSON, a gzip bomb and mutated frames. | 336 probes, 20,000 frames | held | [two-kinds-in-one-op](../bugs/two-kinds-in-one-op.md) |
+| A token does only what it may | Forged, expired, revoked and misused tokens, and strangers on the nodes' ports. | 229 probes | held | [token-dated-ahead](../bugs/token-dated-ahead.md) |
+| A hostile client does not stop others | Floods, readers that never read, and requests that dribble in. | 364 such connections at once | **limited**: [two hostile tokens, or any client of a cluster without tokens](../../docs/operators/secure-cluster.md#limits-on-one-client), can hold up others. Writes waited 4 to 16 s. | [backdated-ids-starve](../bugs/backdated-ids-starve.md) |
+| An operator's mistake loses nothing | Wrong directories, flags, moves, drains and restores. The 13 bugs of earlier outside reviews were tried again. | 13 refusals, 13 reproductions | held | [rehearsed-copy](../bugs/rehearsed-copy.md) |
+| With room, a write waits at most 0.5 s after a crash or a stop | On an idle machine, at 10,000 writes a second; a storm of 5,000 clients at 20,000. | 8 faults; longest 0.07 s, and 0.15 s in the storm | held | [sweep-misses-limits](../bugs/sweep-misses-limits.md) |
+| It waits at most 2 s after a silent fault | The same, with a pause, cuts, a frozen disk, a loss of power and a zone cut off. | 7 faults; longest 1.07 s | held | [stalled-reads-keep-owner](../bugs/stalled-reads-keep-owner.md) |
+| It waits at most 10 s after an outage | The same, with TLS and 300 clients. | 3 outages; longest 1.74 s | held | [outage-recovery-too-slow](../bugs/outage-recovery-too-slow.md) |
+
+### What it did not show
+
+- **Waits at scale.** These were measured at a light load on one machine, at `4d83913`. The one later change to the program concerns shards with a single voter. [The fleet](../../docs/operators/fleet.md) has longer waits, and its misses.
+- **A link that is slow but not cut.** With one node of five behind a link of 2 Mbit/s for 12 s, some writes waited 9 to 10.5 s in every pass. That was on a crowded machine, so it is not judged, but take it as a weakness.
+- **Rare interleavings.** Shortly before the release, [the simulator](../../docs/contributors/simulator.md) found [a bug that could lose a write during a restore](../bugs.md#a-lone-voter-committed-what-its-disk-did-not-hold). Three passes of this audit had not. It is mended in `f3518ab`.
+- S3, Kubernetes, the packages, the console, and the libraries for Java, TypeScript and Python were not audited.
 
 ## The findings
 
