@@ -98,6 +98,7 @@ func newRootCommand() *cobra.Command {
 		newAuditCommand(),
 	)
 	root.AddCommand(newVersionCommand(), newGateCommand())
+	readDecimals(root)
 	return root
 }
 
