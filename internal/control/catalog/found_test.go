@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"os"
 	"sync"
 	"testing"
@@ -172,6 +174,28 @@ func TestJoin(t *testing.T) {
 	me, _ = nodes[0].Map().Node(4)
 	require.Equal(t, n4.cfg.Listen, me.ClientAddr)
 	require.Len(t, nodes[0].Map().Nodes, 4)
+}
+
+func TestRemovedNodeJoinsAnewThroughOneThatMissedTheRemoval(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	n4 := join(nodes[0], "n4")
+	old := n4.State()
+	n4.wipe()
+	eventually(t, func(c *assert.CollectT) {
+		_, err := nodes[0].Edit(t.Context(), func(s *State) error { s.Nodes = s.Nodes[:3]; return nil })
+		require.NoError(c, err)
+	})
+
+	n4.cfg.Join = freeAddr(t)
+	l, err := net.Listen("tcp", withPort(n4.cfg.Join, peerPort))
+	require.NoError(t, err)
+	stale := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(old.encoded) })}
+	go stale.Serve(l)
+	defer stale.Close()
+	start(n4)
+	me, _ := n4.self(n4.State())
+	require.EqualValues(t, 5, me.ID)
 }
 
 func TestParseFounders(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -82,6 +83,7 @@ func (c *Catalog) tryFindCluster(ctx context.Context) error {
 	if err := c.checkSettings(s.Settings, "the cluster"); err != nil {
 		return err
 	}
+	s = c.allowForRemoval(ctx, s)
 	if _, listed := c.self(s); !listed {
 		if s, err = c.enrol(ctx, s); err != nil {
 			return err
@@ -97,6 +99,43 @@ func (c *Catalog) tryFindCluster(ctx context.Context) error {
 		return errRollCall
 	}
 	return c.beginLocked(s)
+}
+
+// allowForRemoval returns a later map, if some node has one from which this node was removed since s. Whoever gave s may have
+// missed that, and a new directory that took the old number would be told to stop. It needs no catalog, as a refill must not.
+func (c *Catalog) allowForRemoval(ctx context.Context, s *State) *State {
+	was, listed := c.self(s)
+	if !listed {
+		return s
+	}
+	var seats, others []string
+	for _, n := range s.Nodes {
+		switch {
+		case n.ID == was.ID:
+		case s.Seated(n.ID):
+			seats = append(seats, n.ClientAddr)
+		case !n.Gone:
+			others = append(others, n.ClientAddr)
+		}
+	}
+	latest := s
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, addr := range append(seats, sample(others)...) {
+		calls.Go(func() {
+			later, err := c.fetch(ctx, addr, s, 0)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && later.ID == s.ID && later.Charter.ID == s.Charter.ID && later.Revision > latest.Revision {
+				latest = later
+			}
+		})
+	}
+	calls.Wait()
+	if is, _ := c.self(latest); is.ID != was.ID {
+		return latest
+	}
+	return s
 }
 
 func (c *Catalog) whyNoMap() string {
