@@ -66,6 +66,8 @@ func printShards(w io.Writer, shards []admin.Shard) {
 			note = "being searched for damage on " + strings.Join(s.Searching, ",")
 		case len(s.Seating) > 0:
 			note = "the catalog waits for its member on " + strings.Join(s.Seating, ",")
+		case s.SeatsLacking > 0:
+			note = "the catalog is short of a seat"
 		case s.Pinned:
 			note = "placed by hand"
 		}

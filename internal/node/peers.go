@@ -79,7 +79,8 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	}
 	report.Disputes = n.catalog.Disputed() != nil
 	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
-	report.Suspended, report.Seating, report.Searching = n.catalog.Suspended(), n.catalog.Seating(), !n.store.Checked()
+	report.Suspended, report.Seating, report.Voteless = n.catalog.Suspended(), n.catalog.Seating(), n.catalog.Voteless()
+	report.Searching = !n.store.Checked()
 	report.NoRoomFor = n.misfits.list(n.mono())
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()

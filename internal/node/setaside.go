@@ -34,7 +34,8 @@ func (n *Node) dropSetAside(ctx context.Context) {
 			continue
 		}
 		// Until this node is ready no shard of its is whole, and a survey would be wasted.
-		if (filling || n.Ready() == nil) && mayDrop(survey.Take(ctx, n.catalog, n.catalog.Map()), filling) {
+		state := n.catalog.State()
+		if (filling || n.Ready() == nil) && mayDrop(survey.Take(ctx, n.catalog, &state.Map).CountSeats(state.Seats), filling) {
 			if err := n.directory.DropSetAside(); err != nil {
 				n.config.Logger.Warn("could not delete data that was set aside", "error", err)
 			}

@@ -8,7 +8,7 @@
 
 **Cause.** An empty seat [holds those up](settled-before-the-catalog.md) for only 15 s while the catalog is down.
 
-**Fix.** That limit now outlasts the last turn by 15 s.
+**Fix.** That limit now outlasts the last turn by 15 s. For `settled` it has [since gone](settled-with-an-empty-seat-after-a-long-wait.md).
 
 **Cost.** While the catalog is down for good, a refilled member's node is not ready for 40 s.
 

@@ -35,8 +35,9 @@ type Report struct {
 	Accuser NodeID `json:"accuser,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.
 	Searching bool `json:"searching,omitempty"`
-	// Seating is true while it has a seat in the catalog that it is about to fill.
-	Seating bool `json:"seating,omitempty"`
+	// Seating is true while its member of the catalog is in repair, and Voteless while it has none that has ever voted.
+	Seating  bool `json:"seating,omitempty"`
+	Voteless bool `json:"voteless,omitempty"`
 	// DiskStuck is true while its own disk ends no sync, answers no read, or is too far behind for any write.
 	DiskStuck bool `json:"disk_stuck,omitempty"`
 	// NoRoomFor has the shards whose snapshots have lately not fitted on its disk, each with the revision of its placement then.

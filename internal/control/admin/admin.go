@@ -108,7 +108,7 @@ func (h *handler) look() (*catalog.State, *survey.Survey) {
 	h.latest.Lock()
 	defer h.latest.Unlock()
 	if state := h.catalog.State(); state != h.latest.state || time.Since(h.latest.taken) > surveyLife {
-		h.latest.state, h.latest.survey = state, survey.Take(context.Background(), h.catalog, &state.Map)
+		h.latest.state, h.latest.survey = state, survey.Take(context.Background(), h.catalog, &state.Map).CountSeats(state.Seats)
 		h.latest.taken = time.Now()
 	}
 	return h.latest.state, h.latest.survey

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -39,7 +41,43 @@ func TestStatusAndTheListAgreeOnWhatIsSafe(t *testing.T) {
 		for _, report := range c.change(all) {
 			seen.Add(report)
 		}
+		seen.CountSeats(ids)
 		require.Equal(t, c.health, sumUp(state, seen, catalog.Health{Voters: ids}).Health, name)
 		require.Equal(t, c.settled, describeShard(state, seen, 0).Settled, name)
+	}
+}
+
+// The one shard is sound throughout, on nodes 1 to 3. Every node has just started.
+func TestNoAllClearWhileTheCatalogIsShortOfAVote(t *testing.T) {
+	type ids = []cluster.NodeID
+	for name, c := range map[string]struct {
+		replicas                        int
+		seats, voters, silent, voteless ids
+		health                          Health
+		settled                         bool
+	}{
+		"all vote":                {3, ids{1, 2, 4}, ids{1, 2, 4}, nil, ids{3}, Healthy, true},
+		"a member is starting":    {3, ids{1, 2, 4}, ids{1, 2}, nil, ids{3}, Healthy, true},
+		"a seat has no node":      {3, ids{1, 2}, ids{1, 2}, nil, ids{3, 4}, Degraded, false},
+		"a seat is new":           {3, ids{1, 2, 4}, ids{1, 2}, nil, ids{3, 4}, Degraded, false},
+		"a seat's node is silent": {3, ids{1, 2, 4}, ids{1, 2}, ids{4}, ids{3}, Degraded, false},
+		"one replica needs one":   {1, ids{1}, ids{1}, nil, ids{2, 3, 4}, Healthy, true},
+	} {
+		state := &catalog.State{Seats: c.seats}
+		state.Shards, state.Replicas, state.Placements = 1, c.replicas, []cluster.Placement{{Nodes: ids{1, 2, 3}}}
+		seen := survey.New(&state.Map)
+		for id := cluster.NodeID(1); id <= 4; id++ {
+			state.Nodes = append(state.Nodes, cluster.Node{ID: id})
+			report := cluster.Report{Node: id, Disk: cluster.DiskID(id), Ready: true, Voteless: slices.Contains(c.voteless, id)}
+			if id == 1 {
+				report.Owned = []cluster.OwnedShard{{Voters: ids{1, 2, 3}, Disks: []cluster.DiskID{1, 2, 3}, Settled: true}}
+			}
+			if !slices.Contains(c.silent, id) {
+				seen.Add(report)
+			}
+		}
+		seen.CountSeats(c.seats)
+		assert.Equal(t, c.health, sumUp(state, seen, catalog.Health{Voters: c.voters}).Health, name)
+		assert.Equal(t, c.settled, describeShard(state, seen, 0).Settled, name)
 	}
 }

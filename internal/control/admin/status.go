@@ -81,6 +81,8 @@ type CatalogStatus struct {
 	Voters   []string `json:"voters"`
 	Down     []string `json:"down,omitempty"`
 	Balancer string   `json:"balancer,omitempty"`
+	// Lacking counts the seats that no node has.
+	Lacking int `json:"lacking,omitempty"`
 }
 
 func (h *handler) status(r *http.Request) (any, error) {
@@ -195,13 +197,14 @@ func sumUpCatalog(state *catalog.State, seen *survey.Survey, health catalog.Heal
 			continue
 		}
 		down = append(down, id)
-		if report, ok := seen.Reports[id]; ok && !report.Suspended && report.Traffic.Uptime < electionSeconds {
+		if report, ok := seen.Reports[id]; ok && !report.Suspended && !report.Voteless && report.Traffic.Uptime < electionSeconds {
 			young++
 		}
 	}
 	return CatalogStatus{
 		Up: len(health.Voters) > 0, Starting: young > 0 && young == len(down), Balancer: health.Balancer,
 		Seats: names(state, state.Seats), Voters: names(state, health.Voters), Down: names(state, down),
+		Lacking: seen.SeatsLacking,
 	}
 }
 
@@ -233,5 +236,6 @@ func (s *Status) problems() (list []string) {
 	case len(c.Down) > 0:
 		list = append(list, "the catalog's member is down on "+strings.Join(c.Down, ","))
 	}
+	add(s.Catalog.Lacking, s.Catalog.Lacking+len(s.Catalog.Seats), "seats in the catalog have no node")
 	return list
 }

@@ -202,6 +202,16 @@ func TestDrainingMemberKeepsItsSeatUntilItsSuccessorVotes(t *testing.T) {
 	require.ElementsMatch(t, []cluster.NodeID{2, 3, 4}, w.Seats)
 }
 
+func TestDrainingMemberKeepsItsSeatWhileItHasNoSuccessor(t *testing.T) {
+	w := newWorld(4)
+	w.Nodes[2].Draining, w.dead = true, []cluster.NodeID{4}
+	w.run(time.Hour)
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, 3}, w.Seats)
+	w.dead = nil
+	w.run(time.Minute)
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, 4}, w.Seats)
+}
+
 func TestOperatorsMoveStandsForAWhile(t *testing.T) {
 	w := newWorld(6)
 	sameZone := []cluster.NodeID{1, 4, 2}

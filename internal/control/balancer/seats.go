@@ -38,7 +38,7 @@ func nextSeats(state *catalog.State, nodes []placement.Node, seen *survey.Survey
 	if len(missing) > 0 {
 		return append(slices.Clone(state.Seats), missing[0])
 	}
-	if len(surplus) > 0 {
+	if len(surplus) > 0 && len(state.Seats) > placement.SeatsNeeded(&state.Map) {
 		if rest := without(voters, surplus[0]); len(live(rest)) > len(rest)/2 {
 			return without(state.Seats, surplus[0])
 		}

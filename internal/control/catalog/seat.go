@@ -40,6 +40,8 @@ type seat struct {
 	suspendedUntil atomic.Pointer[time.Time]
 	// brokenSince is set from when the member is found missing or broken until it votes again. It is renewed while a repair is possible.
 	brokenSince atomic.Pointer[time.Time]
+	// empty is set from when the node has no member, with or without a seat, until one votes.
+	empty atomic.Bool
 	// readAt is when the member last gave a state that a majority vouched for.
 	readAt atomic.Pointer[time.Time]
 	// reachedAt is when this node last reached the other members, which it does only while its own does not work.
@@ -78,11 +80,16 @@ func (c *Catalog) Mending() bool {
 	return c.seated(c.State())
 }
 
-// Seating reports whether the catalog waits for this node's vote: its member is being replaced, or it has a new seat.
+// Seating reports whether this node's member is being replaced, or fails while the others work.
+// Unlike Mending it never gives up, as the seat is just as empty when the catalog returns.
 func (c *Catalog) Seating() bool {
 	at := c.seat.reachedAt.Load()
-	return c.Mending() || at != nil && time.Since(*at) < mendingLimit && c.seated(c.State()) && !c.MemberWorks()
+	leftOut := at != nil && time.Since(*at) < mendingLimit && !c.MemberWorks()
+	return c.seated(c.State()) && (c.seat.brokenSince.Load() != nil || leftOut)
 }
+
+// Voteless reports whether this node knows of no seat of its own, or has a new member that does not vote yet.
+func (c *Catalog) Voteless() bool { return !c.seated(c.State()) || c.seat.empty.Load() }
 
 // MemberWorks reports whether this node runs a member that has lately reached a majority. It asks nobody.
 func (c *Catalog) MemberWorks() bool {
@@ -114,6 +121,9 @@ func (s *seat) run() {
 	for failures := 0; ctx.Err() == nil; {
 		state, newer := s.c.Watch()
 		cl, isMember := s.claimFor(state.Charter)
+		if !isMember {
+			s.empty.Store(true)
+		}
 		var err error
 		switch {
 		case s.suspended():

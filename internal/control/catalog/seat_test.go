@@ -288,6 +288,11 @@ func TestAnEmptySeatIsWaitedForThroughTheOthersTurns(t *testing.T) {
 	n.cfg.Trusted = make(chan struct{})
 	start(n)
 	n.seat.brokenSince.Store(new(time.Now().Add(-5 * turnTime)))
+	require.True(t, n.Mending())
+
+	// The node may then be ready, but the seat is no less empty.
+	n.seat.brokenSince.Store(new(time.Now().Add(-2 * mendingLimit)))
+	require.False(t, n.Mending())
 	require.True(t, n.Seating())
 }
 
@@ -297,6 +302,7 @@ func TestNewSeatIsWaitedForUntilItsMemberVotes(t *testing.T) {
 	i := slices.IndexFunc(nodes, func(n *testNode) bool { return !n.seated(n.State()) })
 	newcomer := nodes[i]
 	require.False(t, newcomer.Seating())
+	require.True(t, newcomer.Voteless())
 	squatter, err := net.Listen("tcp", withPort(newcomer.cfg.Listen, etcdClientPort))
 	require.NoError(t, err)
 	defer squatter.Close()
@@ -313,8 +319,9 @@ func TestNewSeatIsWaitedForUntilItsMemberVotes(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) { require.NotEmpty(t, newcomer.seat.readClaim().Charter) })
 	newcomer.seat.brokenSince.Store(nil) // It need not have failed yet.
 	require.True(t, newcomer.Seating())
+	require.True(t, newcomer.Voteless())
 
 	squatter.Close()
 	newcomer.voterID()
-	eventually(t, func(t *assert.CollectT) { require.False(t, newcomer.Seating()) })
+	eventually(t, func(t *assert.CollectT) { require.False(t, newcomer.Seating() || newcomer.Voteless()) })
 }

@@ -101,6 +101,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 		}
 		strikes = 0
 		s.brokenSince.Store(nil)
+		s.empty.Store(false)
 		s.readAt.Store(new(time.Now()))
 		s.c.adopt(own.state)
 		if !slices.Equal(seats, own.state.Seats) {

@@ -38,3 +38,6 @@ func SeatCount(replicas int) int {
 	}
 	return 3
 }
+
+// SeatsNeeded is the size below which the catalog is short of a seat. With few replicas it is less than SeatCount, as there need be no more nodes.
+func SeatsNeeded(m *cluster.Map) int { return min(SeatCount(m.Replicas), m.Replicas, len(m.Nodes)) }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/placement"
 )
 
 // Every all-clear comes from here: `status`, `settled`, the console, and the deletion of data that was set aside.
@@ -63,9 +64,19 @@ func (s *Survey) Searching(shard int) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(s.Shards[shard].Voters), func(id cluster.NodeID) bool { return !s.Reports[id].Searching })
 }
 
+// CountSeats adds the catalog's seats, which the map does not have, to a finished survey.
+func (s *Survey) CountSeats(seats []cluster.NodeID) *Survey {
+	s.Seating = slices.DeleteFunc(slices.Clone(seats), func(id cluster.NodeID) bool {
+		report, answered := s.Reports[id]
+		return answered && !report.Seating && !report.Voteless
+	})
+	s.SeatsLacking = max(0, placement.SeatsNeeded(s.Map)-len(seats))
+	return s
+}
+
 // Settled reports whether a shard can stand the loss of as many disks as is promised, and the catalog with it.
 func (s *Survey) Settled(shard int) bool {
-	return s.Whole(shard) && len(s.Searching(shard)) == 0 && len(s.Seating) == 0
+	return s.Whole(shard) && len(s.Searching(shard)) == 0 && len(s.Seating)+s.SeatsLacking == 0
 }
 
 // All reports whether every shard passes a test.

@@ -32,8 +32,10 @@ type Survey struct {
 	Failed map[cluster.NodeID]cluster.DiskError
 	// Shards is indexed by shard.
 	Shards []Shard
-	// Seating are the nodes that have yet to fill their seats in the catalog.
-	Seating []cluster.NodeID
+	// Seating are the nodes whose seats in the catalog are not known to be filled, and SeatsLacking
+	// counts the seats that no node has. Both come from CountSeats.
+	Seating      []cluster.NodeID
+	SeatsLacking int
 }
 
 // Shard is a shard as its owner sees it. Owner is zero if no node claims it.
@@ -78,9 +80,6 @@ func Take(ctx context.Context, reporter Reporter, m *cluster.Map) *Survey {
 // Add believes, of two nodes that claim a shard, the one with the later term.
 func (s *Survey) Add(report cluster.Report) {
 	s.Reports[report.Node] = report
-	if report.Seating {
-		s.Seating = append(s.Seating, report.Node)
-	}
 	for _, owned := range report.Owned {
 		if int(owned.Shard) < len(s.Shards) && owned.Term >= s.Shards[owned.Shard].Term {
 			s.Shards[owned.Shard] = Shard{Owner: report.Node, OwnedShard: owned}

@@ -52,10 +52,10 @@ function explain(answer) {
 async function refreshStatus() {
   const { status, body } = await get("/v1/admin/status");
   if (status !== 200) return;
-  const { up, starting, voters, down = [], balancer = "being elected" } = body.catalog;
+  const { up, starting, voters, down = [], lacking = 0, balancer = "being elected" } = body.catalog;
   $("settings").textContent =
     `${counted(body.replicas, "replica")} · window ${goDuration(body.window)} · outcomes kept ${goDuration(body.keep_outcomes)}`;
-  if (starting || down.length === 0) catalogTrouble = "";
+  if (starting || down.length === 0) catalogTrouble = lacking > 0 ? "The catalog is short of a seat" : "";
   else catalogTrouble = up ? `catalog member down on ${down.join(", ")}` : "The catalog is down";
   $("catalog").classList.toggle("warn", catalogTrouble !== "");
   if (up) $("catalog").textContent = [`catalog on ${voters.join(", ")}`, catalogTrouble, `balancer ${balancer}`].filter(Boolean).join(" · ");
