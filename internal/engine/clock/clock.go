@@ -84,7 +84,8 @@ type Clock struct {
 	// stumbledAt is the end of the latest such gap. Until steadyAt, the samples may be from before it.
 	stumbledAt, steadyAt time.Duration
 	gap                  Gap
-	skip, behind         Skip
+	skip                 Skip
+	behind               Jump
 	doubt                Doubt
 	// inherited is in the map, so it is neither saved nor told to peers.
 	inherited Skip

@@ -638,7 +638,7 @@ func TestARestoreMakesUpForTheOldClustersLag(t *testing.T) {
 		}
 
 		r := starting(clock.Saved{})
-		r.Inherit(clock.SkipOf(settings, lag, int64(later)))
+		r.Inherit(clock.SkipOf(settings, lag, int64(later)), later)
 		r.hear(1, later)
 		now := r.Now()
 		surely, _ := now.Aged(set, now.Cluster)
@@ -663,6 +663,93 @@ func TestALagMayHaveBegunBeforeItShowed(t *testing.T) {
 	r = r.restarted(t)
 	r.listen(time.Second, 1, noon+130*second)
 	require.InDelta(t, 100*second, r.Now().Skip.Since(noon+5*second), 2e6, "a deadline from while the clocks were slow")
+}
+
+func TestMendedClocksMayHaveBeenSlowAllAlong(t *testing.T) {
+	for name, test := range map[string]struct {
+		slow     uint64
+		restarts bool
+	}{
+		"by less than the outage":  {40 * second, false},
+		"and through a restart":    {40 * second, true},
+		"by more, through another": {hour, true},
+	} {
+		const right = noon + 100*second
+		r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+		r.listen(time.Second, 1, right-test.slow)
+		set, behind := r.Now().Cluster, right-r.time()
+		r.listen(9*time.Second, 1, right-test.slow)
+		wall := right
+		if test.restarts {
+			r, wall = r.restarted(t), wall+10*second
+			r.listen(10*time.Second, 1, wall-test.slow)
+		}
+		r.listen(5*time.Second, 1, wall)
+		for range 2 {
+			r, wall = r.restarted(t), wall+30*second
+			r.listen(time.Second, 1, wall)
+			require.InDelta(t, behind, r.Now().Skip.Since(set), 1e6, name)
+			require.Zero(t, r.Now().Skip.Since(r.Now().Cluster), name)
+			require.Zero(t, r.Now().Skip.Since(0), "the patrol goes by that")
+		}
+	}
+}
+
+func TestATieOutlastsARestart(t *testing.T) {
+	const right = noon + 100*second
+	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+	r.listen(6*time.Second, 3, right, wall(noon-hour))
+	set := r.Now().Cluster
+	r.listen(4*time.Second, 3, right, wall(noon-hour))
+
+	saved := r.Save()
+	saved.Witnessed = saved.Reached
+	r = starting(saved)
+	r.listen(6*time.Second, 3, right+10*second, wall(noon-hour))
+	behind := right + 10*second - r.time()
+	r.hear(3, right+10*second, wall(noon-hour), wall(right+10*second))
+	require.InDelta(t, behind, r.Now().Skip.Since(set), 1e6)
+	require.Zero(t, r.Now().Skip.Since(noon-second), "one slow clock holds up no older deadline")
+}
+
+func TestEachDeadlineMakesUpForItsOwnJump(t *testing.T) {
+	r, right := running(), noon
+	var sets []uint64
+	jump := func(length uint64) {
+		r.listen(time.Second, 3, right, timed(right+length, right))
+		sets = append(sets, r.Now().Cluster)
+		r, right = r.restarted(t), r.Now().Cluster+length+second
+		r.hear(1, right)
+		r, right = r.restarted(t), right+2*hour
+		r.hear(1, right)
+	}
+	jump(100 * second)
+	jump(5 * second)
+	require.InDelta(t, 100*second, r.Now().Skip.Since(sets[0]), 1e6)
+	require.InDelta(t, 5*second, r.Now().Skip.Since(sets[1]), 1e6)
+	require.Zero(t, r.Now().Skip.Since(sets[0]+hour))
+
+	stale := r.Lag()
+	jump(20 * second)
+	merged := clock.MergeLags(cluster.Settings{Window: window, KeepOutcomes: keep}, r.Lag(), stale)
+	require.Equal(t, r.Now().Skip, merged.Skip)
+	for i, want := range []uint64{105 * second, 105 * second, 20 * second} {
+		require.InDelta(t, want, merged.Skip.Since(sets[i]), 1e6, "all but the latest count as one")
+	}
+}
+
+func TestARestoredClustersOwnJumpsCountFromItsFence(t *testing.T) {
+	jump := func(length, end uint64) clock.Skip {
+		return clock.Skip{Jump: clock.Jump{Length: int64(length), Start: int64(end - length), End: int64(end), Undated: true}}
+	}
+	for fence, want := range map[uint64]uint64{noon - 60*second: 50 * second, noon: 30 * second} {
+		r := starting(clock.Saved{Reached: noon, Witnessed: noon, Skip: jump(20*second, noon-second)})
+		for range 2 {
+			r.Inherit(jump(30*second, noon-100*second), fence)
+			r.hear(1, noon)
+		}
+		require.Equal(t, want, r.Now().Skip.Since(noon-110*second))
+	}
 }
 
 func TestLogsAreKnownAsOfWhenAllWereHeard(t *testing.T) {
@@ -739,7 +826,8 @@ func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
 }
 
 func TestCaveatsReadBack(t *testing.T) {
-	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: clock.Skip{Length: 8, Start: 12, End: 13}, Skip: clock.Skip{Length: 3, Start: 1, End: 10}}
+	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: clock.Jump{Length: 8, Start: 12, End: 13, Undated: true}}
+	want.Skip = clock.Skip{Jump: clock.Jump{Length: 3, Start: 1, End: 10}, Earlier: clock.Jump{Length: 14, Start: 15, End: 16, Undated: true}}
 	r := codec.NewReader(want.Append(nil))
 	require.Equal(t, want, clock.ReadCaveats(&r))
 }

@@ -153,7 +153,8 @@ type Saved struct {
 	// Ahead is how far the cluster's time may have been ahead of most wall clocks, if that is more than they usually differ.
 	Ahead uint64
 	// Behind is the same the other way, as of when most were last heard. Its End is a true time that had been reached by then, if the time was behind at all.
-	Behind, Skip Skip
+	Behind Jump
+	Skip   Skip
 }
 
 // Save returns what to keep.
@@ -174,6 +175,7 @@ func (s Saved) Append(buf []byte) []byte {
 	rest := []uint64{
 		s.Ahead, s.Believed - min(s.Believed, s.Witnessed),
 		uint64(s.Behind.Length), uint64(s.Skip.Length), uint64(s.Skip.End), uint64(s.Behind.Start), uint64(s.Skip.Start), uint64(s.Behind.End),
+		undated(s.Behind, s.Skip), uint64(s.Skip.Earlier.Length), uint64(s.Skip.Earlier.Start), uint64(s.Skip.Earlier.End),
 	}
 	for len(rest) > 0 && rest[len(rest)-1] == 0 {
 		rest = rest[:len(rest)-1]
@@ -199,5 +201,22 @@ func (s *Saved) Replay(data []byte) error {
 	for _, n := range []*int64{&s.Behind.Length, &s.Skip.Length, &s.Skip.End, &s.Behind.Start, &s.Skip.Start, &s.Behind.End} {
 		*n = int64(next())
 	}
+	flags := next()
+	s.Skip.Earlier = Jump{Length: int64(next()), Start: int64(next()), End: int64(next())}
+	setUndated(flags, &s.Behind, &s.Skip)
 	return r.Err()
+}
+
+// undated returns a bit for each of the jumps that is so.
+func undated(behind Jump, skip Skip) (flags uint64) {
+	for i, j := range [...]Jump{behind, skip.Jump, skip.Earlier} {
+		if j.Undated {
+			flags |= 1 << i
+		}
+	}
+	return flags
+}
+
+func setUndated(flags uint64, behind *Jump, skip *Skip) {
+	behind.Undated, skip.Undated, skip.Earlier.Undated = flags&1 != 0, flags&2 != 0, flags&4 != 0
 }

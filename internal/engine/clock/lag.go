@@ -8,18 +8,16 @@ import "github.com/parcelwise/waybill/internal/base/cluster"
 // Lag returns the node's account for a backup.
 func (c *Clock) Lag() cluster.Lag {
 	saved := c.Save()
-	return cluster.Lag{Skip: c.covering(saved.Skip, c.inherited), Behind: saved.Behind}
+	return cluster.Lag{Skip: c.withInherited(saved.Skip), Behind: saved.Behind}
 }
 
 // MergeLags returns a lag that does for two accounts of one cluster.
 func MergeLags(s cluster.Settings, a, b cluster.Lag) cluster.Lag {
-	if a.Behind.Length == 0 {
-		a.Behind = b.Behind
-	} else if b.Behind.Length != 0 {
-		a.Behind = Skip{Length: max(a.Behind.Length, b.Behind.Length), Start: min(a.Behind.Start, b.Behind.Start), End: min(a.Behind.End, b.Behind.End)}
+	behind := either(a.Behind, b.Behind)
+	if a.Behind.Length != 0 && b.Behind.Length != 0 {
+		behind.End = min(a.Behind.End, b.Behind.End)
 	}
-	a.Skip = keeping{s.Window, s.KeepOutcomes}.covering(a.Skip, b.Skip)
-	return a
+	return cluster.Lag{Skip: keeping{s.Window, s.KeepOutcomes}.covering(a.Skip, b.Skip), Behind: behind}
 }
 
 // SkipOf returns what a lag comes to, if the time goes on from what the wall clocks show.
@@ -27,9 +25,18 @@ func SkipOf(s cluster.Settings, lag cluster.Lag, walls int64) Skip {
 	if refutes(walls, lag.Behind) {
 		return lag.Skip
 	}
-	jump := Skip{Length: min(lag.Behind.Length, walls-lag.Behind.Start), Start: lag.Behind.Start, End: walls}
+	jump := lag.Behind
+	jump.Length, jump.End = min(jump.Length, walls-jump.Start), walls
 	return keeping{s.Window, s.KeepOutcomes}.grown(lag.Skip, jump)
 }
 
-// Inherit takes the skip of the cluster that this one is restored from.
-func (c *Clock) Inherit(skip Skip) { c.inherited = skip }
+// Inherit takes the skip of the cluster that this one is restored from. Nothing was made from this one's time before the fence.
+func (c *Clock) Inherit(skip Skip, fence uint64) {
+	if c.inherited = skip; c.skip.End <= int64(fence) {
+		c.skip = Skip{}
+	}
+}
+
+func (c *Clock) withInherited(own Skip) Skip {
+	return c.grown(c.grown(c.inherited, own.Earlier), own.Jump)
+}

@@ -45,7 +45,8 @@ type Caveats struct {
 	// Believed is Saved's. It comes from a node that has a gap, or is not sure of the time.
 	Believed uint64
 	// Skip and Behind are Saved's too.
-	Skip, Behind Skip
+	Skip   Skip
+	Behind Jump
 	// These come from a node that is not sure of the time. Nodes is how many are in its map.
 	Nodes     int
 	Witnessed uint64
@@ -58,6 +59,7 @@ func (c *Caveats) Append(buf []byte) []byte {
 		uint64(c.Nodes), c.Lead, c.Paused, c.Witnessed, c.Believed,
 		uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Believed),
 		uint64(c.Skip.Length), uint64(c.Skip.Start), uint64(c.Skip.End), uint64(c.Behind.Length), uint64(c.Behind.Start), uint64(c.Behind.End),
+		uint64(c.Skip.Earlier.Length), uint64(c.Skip.Earlier.Start), uint64(c.Skip.Earlier.End), undated(c.Behind, c.Skip),
 	} {
 		buf = codec.AppendUint(buf, n)
 	}
@@ -72,6 +74,8 @@ func ReadCaveats(r *codec.Reader) (c Caveats) {
 	c.Gap.Length, c.Gap.End, c.Gap.Believed = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	c.Skip.Length, c.Skip.Start, c.Skip.End = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	c.Behind.Length, c.Behind.Start, c.Behind.End = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
+	c.Skip.Earlier = Jump{Length: int64(r.Uint()), Start: int64(r.Uint()), End: int64(r.Uint())}
+	setUndated(r.Uint(), &c.Behind, &c.Skip)
 	return c
 }
 

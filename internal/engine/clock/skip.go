@@ -13,33 +13,56 @@ import (
 // from it all the same, so they do not age by the jump that puts it right. Running nodes see such a jump. In a start of all
 // it looks like part of the outage, so each node notes how far the time may be behind.
 
-// Skip is cluster time that was jumped over, or may yet be. It outlasts restarts.
-type Skip = cluster.Skip
+type (
+	// Jump is cluster time that was jumped over, or may yet be.
+	Jump = cluster.Jump
+	// Skip is all the jumps so far. It outlasts restarts.
+	Skip = cluster.Skip
+)
 
 // keeping is how long ids and outcomes last.
 type keeping struct{ window, keepOutcomes time.Duration }
 
+// either returns a jump that does for both, as two accounts of the same.
+func either(a, b Jump) Jump {
+	if a.Length == 0 {
+		return b
+	} else if b.Length == 0 {
+		return a
+	}
+	return Jump{Length: max(a.Length, b.Length), Start: min(a.Start, b.Start), End: max(a.End, b.End), Undated: a.Undated || b.Undated}
+}
+
+// both returns one that does for two different jumps.
+func both(a, b Jump) Jump {
+	sum := either(a, b)
+	sum.Length = a.Length + b.Length
+	return sum
+}
+
+// apart reports whether no outcome needs a any more by the start of b. They are then not made one, or all records in between would live for longer.
+func (k keeping) apart(a, b Jump) bool { return a.End+k.outcomesLast() < b.Start }
+
 // covering returns a skip that does for both, as two nodes' accounts of the same jumps.
-// One that no outcome needs any more gives way, or all records in between would live for longer.
 func (k keeping) covering(a, b Skip) Skip {
 	if a.End > b.End {
 		a, b = b, a
 	}
-	if a.Length == 0 || a.End+k.outcomesLast() < b.Start {
-		return b
+	if k.apart(a.Jump, b.Jump) {
+		a = Skip{Earlier: both(a.Earlier, a.Jump)}
 	}
-	return Skip{Length: max(a.Length, b.Length), Start: min(a.Start, b.Start), End: b.End}
+	return Skip{Jump: either(a.Jump, b.Jump), Earlier: either(a.Earlier, b.Earlier)}
 }
 
 // grown adds a jump to a skip.
-func (k keeping) grown(s, jump Skip) Skip {
-	if jump.Length <= 0 {
+func (k keeping) grown(s Skip, jump Jump) Skip {
+	switch {
+	case jump.Length <= 0:
 		return s
+	case k.apart(s.Jump, jump):
+		return Skip{Jump: jump, Earlier: both(s.Earlier, s.Jump)}
 	}
-	if s.End+k.outcomesLast() >= jump.Start {
-		jump.Length += s.Length
-	}
-	return k.covering(s, jump)
+	return Skip{Jump: both(s.Jump, jump), Earlier: s.Earlier}
 }
 
 func (k keeping) outcomesLast() int64 {
@@ -50,18 +73,21 @@ func (k keeping) outcomesLast() int64 {
 func (c *Clock) skipTo(offset int64) {
 	jump := offset - c.offset
 	c.offset = offset
-	c.skip = c.grown(c.skip, Skip{Length: jump, Start: cmp.Or(c.behind.Start, c.time()), End: c.time()})
+	c.skip = c.grown(c.skip, Jump{Length: jump, Start: cmp.Or(c.behind.Start, c.time()), End: c.time(), Undated: c.behind.Undated})
 	c.gap.Length, c.gap.End = c.gap.Length+c.time()-c.proven, c.time()
 	c.proven = c.time()
 }
 
 // recallSkips follows a start of all. As much of its gap as the time may have been behind was no outage.
+// The time may still be behind, and then has been since before this start.
 func (c *Clock) recallSkips(heard *hearing) {
-	recall := func(skip, behind Skip) {
+	recall := func(skip Skip, behind Jump) {
 		if refutes(c.mono.Microseconds()+heard.median.high, behind) {
-			behind = Skip{}
+			behind = Jump{}
 		}
-		c.skip = c.covering(c.skip, c.grown(skip, Skip{Length: min(behind.Length, c.gap.Length), Start: behind.Start, End: c.gap.End}))
+		c.behind = either(c.behind, behind)
+		behind.Length, behind.End = min(behind.Length, c.gap.Length), c.gap.End
+		c.skip = c.covering(c.skip, c.grown(skip, behind))
 	}
 	recall(c.saved.Skip, c.saved.Behind)
 	for _, s := range heard.all {
@@ -71,7 +97,7 @@ func (c *Clock) recallSkips(heard *hearing) {
 
 // refutes reports whether the clocks that were ahead of the time were all fast: most have not yet reached what those showed then.
 // Clocks that have gone back to before it all began prove nothing.
-func refutes(walls int64, behind Skip) bool {
+func refutes(walls int64, behind Jump) bool {
 	return behind.Start <= walls && walls+tolerance < behind.End
 }
 
@@ -100,24 +126,28 @@ func (c *Clock) weighSkip(heard *hearing) {
 		c.borneAt = c.time()
 	}
 	if walls.exist() && walls.high-c.offset > tolerance {
-		c.behind = Skip{Length: walls.high - c.offset, Start: cmp.Or(c.behind.Start, min(c.borneAt, c.time())-tolerance), End: c.leastAhead(heard)}
+		c.behind = Jump{
+			Length: walls.high - c.offset, Start: cmp.Or(c.behind.Start, min(c.borneAt, c.time())-tolerance), End: c.leastAhead(heard),
+			// Clocks that have been mended were slow for who knows how long, and bore nothing out by agreeing. Any less may be one wrong clock's doing.
+			Undated: c.behind.Undated || heard.median.low > c.offset+maxStray,
+		}
 	} else if walls.exist() {
-		c.behind = Skip{}
+		c.behind = Jump{}
 	}
 	window := (c.window + c.window/15).Microseconds()
 	// The inherited jump is in no gap of this cluster's.
 	if c.proven-c.inherited.End-int64(c.doubt.Waiting) < window {
 		c.doubt.Recent += uint64(c.inherited.Length)
 	}
-	skip := c.covering(c.skip, c.inherited)
+	skip := c.withInherited(c.skip)
 	since := c.proven - skip.End
 	if since-c.gap.Length <= c.outcomesLast() {
 		c.doubt.Owed = uint64(skip.Length)
 	} else if c.skip.Start >= c.skip.End {
-		c.skip = Skip{} // No record needs it either.
+		c.skip = Skip{Jump: c.skip.Earlier} // No record needs it either.
 	}
 	if since-int64(c.doubt.Waiting) < window {
 		c.doubt.Skipped = min(c.doubt.Owed, c.doubt.Recent)
 	}
-	c.doubt.Skip = c.covering(c.skip, c.inherited)
+	c.doubt.Skip = c.withInherited(c.skip)
 }

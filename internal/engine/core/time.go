@@ -27,7 +27,7 @@ func (c *Core) adjustClock() {
 		c.clock.CallRoll(c.config.Self, nodes)
 	}
 	if c.layout.Restore != nil {
-		c.clock.Inherit(c.layout.Restore.Skip)
+		c.clock.Inherit(c.layout.Restore.Skip, c.layout.Restore.Fence)
 	}
 	c.clock.Adjust(nodes)
 	c.now = c.clock.Now()

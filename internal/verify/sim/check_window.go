@@ -38,6 +38,8 @@ type timeline struct {
 	// skip covers all that the nodes have allowed for. BehindFrom is the earliest cluster time that a wall clock has been well ahead of.
 	skip       clock.Skip
 	behindFrom uint64
+	// overtaken is set once most wall clocks have been seconds ahead of a node's time. Nothing tells since when that was behind.
+	overtaken bool
 }
 
 // stamp is what was so when an id was first sent.
@@ -108,7 +110,7 @@ func (w *world) noteTime(p *process, before front) {
 		p.machine.tiedAt = w.now
 	}
 	p.knowsTime, w.time.refuted = true, max(w.time.refuted, now.Refuted)
-	w.noteSkip(now)
+	w.noteSkip(p, now)
 	w.time.mostAhead = w.time.mostAhead || w.mostWereAhead(p.core.Map().Nodes)
 	w.time.mostOff = w.time.mostOff || w.most(p.core.Map().Nodes, func(m *machine) bool { return m.wasOff })
 	jump := time.Duration(int64(now.Cluster)-int64(before.highest)) * time.Microsecond
@@ -142,10 +144,12 @@ func (w *world) noteTime(p *process, before front) {
 	}
 }
 
-func (w *world) noteSkip(now clock.Now) {
+func (w *world) noteSkip(p *process, now clock.Now) {
 	t := &w.time
+	t.overtaken = t.overtaken || w.most(p.core.Map().Present(p.machine.id), func(m *machine) bool { return m.wall() > now.Cluster+2_500_000 })
 	if s := now.Skip; s.Length != 0 {
-		t.skip = clock.Skip{Length: max(t.skip.Length, s.Length), Start: min(cmp.Or(t.skip.Start, s.Start), s.Start), End: max(t.skip.End, s.End)}
+		t.skip.Length, t.skip.Start, t.skip.End = max(t.skip.Length, s.Length), min(cmp.Or(t.skip.Start, s.Start), s.Start), max(t.skip.End, s.End)
+		t.skip.Undated = t.skip.Undated || s.Undated && t.overtaken
 	}
 	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.wall() > now.Cluster+400_000 }) {
 		t.behindFrom = min(cmp.Or(t.behindFrom, now.Cluster), now.Cluster)
@@ -267,12 +271,15 @@ func (w *world) checkErasedOnTime(key string, d deadline, e *loggedEntry) {
 
 // hasEnded reports whether a record must have expired by a shard's time. The nodes' word counts only if most wall
 // clocks were wrong, or if the deadline was set while some wall clock was ahead of the time, which has jumped since.
+// If most were, it may have been set before that too.
 func (w *world) hasEnded(d deadline, shardTime uint64) bool {
 	var late uint64
 	if w.time.mostOff {
 		late = w.time.refuted
 	}
-	if t := &w.time; t.behindFrom != 0 && d.expirySet+uint64(time.Second.Microseconds()) >= t.behindFrom && d.expirySet < max(t.resumed, t.caughtUp) {
+	t := &w.time
+	behind := t.skip.Undated || t.behindFrom != 0 && d.expirySet+uint64(time.Second.Microseconds()) >= t.behindFrom
+	if behind && d.expirySet < max(t.resumed, t.caughtUp) {
 		late = max(late, t.skip.Since(d.expirySet))
 	}
 	return d.expiresAt != 0 && d.expiresAt+late <= shardTime
