@@ -226,7 +226,7 @@ func (c *Clock) keepWithMost(heard *hearing) {
 	if times.tight() {
 		agreed = times.nearest(c.offset)
 	}
-	if abs(agreed-c.offset) > tolerance {
+	if abs(agreed-c.offset) > tolerance && !c.leadsOutOfTie(heard, agreed) {
 		c.follow(closest(heard.sure, agreed))
 		c.moveTo(agreed)
 	}

@@ -712,6 +712,26 @@ func TestATieOutlastsARestart(t *testing.T) {
 	require.Zero(t, r.Now().Skip.Since(noon-second), "one slow clock holds up no older deadline")
 }
 
+func TestTheJumpThatEndsATieIsMadeOnce(t *testing.T) {
+	const right = noon + 100*second
+	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+	r.listen(6*time.Second, 3, noon-hour, wall(right))
+	tied := timed(right, r.time())
+	tied.Gap.Tied, tied.Behind = true, r.Save().Behind
+	r.hear(3, noon-hour, tied, tied)
+	require.Equal(t, right, r.time())
+
+	set := r.Now().Cluster
+	r.listen(time.Second, 3, noon-hour, tied, tied)
+	require.Equal(t, right, r.time())
+	require.Zero(t, r.Now().Skip.Since(set))
+	require.InDelta(t, right-tied.Cluster, r.Now().Skip.Length, 2e5)
+
+	tied.Gap.Tied = false
+	r.hear(3, noon-hour, tied, tied)
+	require.InDelta(t, tied.Cluster, r.time(), 1e4, "a majority that has run all along overrules it")
+}
+
 func TestEachDeadlineMakesUpForItsOwnJump(t *testing.T) {
 	r, right := running(), noon
 	var sets []uint64

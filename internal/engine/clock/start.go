@@ -153,6 +153,14 @@ func (c *Clock) hasWaited(median bounds) bool {
 	return c.Lost() >= timeout.Contact
 }
 
+// leadsOutOfTie reports whether the node has made the jump that ends a tie, and those at an earlier time have yet to.
+// If it went back to them it would jump again at once, and the deadlines that it had set since would count as from before.
+func (c *Clock) leadsOutOfTie(heard *hearing, earlier int64) bool {
+	reached := heard.median.exist() && abs(heard.median.low-c.offset) <= tolerance
+	jumped := c.gap.Tied && c.skip.Length != 0 && c.skip.End == c.gap.End
+	return jumped && reached && earlier < c.offset && isTied(closest(heard.sure, earlier))
+}
+
 // endTie finishes a start that took the earliest of clocks that disagreed, once more are heard or they are mended.
 func (c *Clock) endTie(heard *hearing) {
 	if !c.gap.Tied {
