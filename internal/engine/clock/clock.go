@@ -87,8 +87,9 @@ type Clock struct {
 	skip                 Skip
 	behind               Jump
 	doubt                Doubt
-	// inherited is in the map, so it is neither saved nor told to peers.
+	// inherited is in the map, so it is neither saved nor told to peers. So is the restore's fence.
 	inherited Skip
+	fence     int64
 	// borneAt is the cluster time when most wall clocks last agreed with it, or else the first of this run. It may have been behind ever since.
 	borneAt int64
 	// believed is Saved's.
@@ -205,6 +206,7 @@ func (c *Clock) Adjust(nodes []cluster.Node) {
 	}
 	c.endTie(heard)
 	c.keepUpWithLogs(heard.median)
+	c.learnSkip(heard)
 	c.weighGap(heard)
 	c.weighSkip(heard)
 	c.walls = heard.median.nearest(c.offset)

@@ -732,6 +732,19 @@ func TestTheJumpThatEndsATieIsMadeOnce(t *testing.T) {
 	require.InDelta(t, tied.Cluster, r.time(), 1e4, "a majority that has run all along overrules it")
 }
 
+func TestANodeLearnsOfAJumpThatMostMadeWithoutIt(t *testing.T) {
+	const behind = 50 * second
+	r, plain, jumped := running(), timed(noon, noon), timed(noon, noon)
+	jumped.Skip.Jump = clock.Jump{Length: int64(behind), Start: int64(noon - behind - second), End: int64(noon)}
+	jumped.Gap = clock.Gap{Length: int64(behind), End: int64(noon)}
+	r.listen(time.Second, 3, noon, jumped, plain)
+	require.Zero(t, r.Now().Skip, "one node's word is not enough")
+
+	r.hear(3, noon, jumped, jumped)
+	require.Equal(t, behind, r.Now().Skip.Since(noon-behind))
+	require.Equal(t, behind, r.Now().Skipped)
+}
+
 func TestEachDeadlineMakesUpForItsOwnJump(t *testing.T) {
 	r, right := running(), noon
 	var sets []uint64

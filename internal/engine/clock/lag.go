@@ -31,11 +31,7 @@ func SkipOf(s cluster.Settings, lag cluster.Lag, walls int64) Skip {
 }
 
 // Inherit takes the skip of the cluster that this one is restored from. Nothing was made from this one's time before the fence.
-func (c *Clock) Inherit(skip Skip, fence uint64) {
-	if c.inherited = skip; c.skip.End <= int64(fence) {
-		c.skip = Skip{}
-	}
-}
+func (c *Clock) Inherit(skip Skip, fence uint64) { c.inherited, c.fence = skip, int64(fence) }
 
 func (c *Clock) withInherited(own Skip) Skip {
 	return c.grown(c.grown(c.inherited, own.Earlier), own.Jump)

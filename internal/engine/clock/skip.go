@@ -95,6 +95,24 @@ func (c *Clock) recallSkips(heard *hearing) {
 	}
 }
 
+// learnSkip is for a node that kept the right time while most fell behind and jumped. It has no cause to follow them, but holds their ids and deadlines.
+func (c *Clock) learnSkip(heard *hearing) {
+	var jumped []sample
+	for _, s := range heard.sure {
+		if s.Skip.End > max(c.skip.End+maxStray, c.fence) && abs(s.cluster-c.offset) <= tolerance {
+			jumped = append(jumped, s)
+		}
+	}
+	if 2*len(jumped) <= max(len(heard.walls), min(c.nodes, panelSize)) {
+		return
+	}
+	for _, s := range jumped {
+		if c.skip = c.covering(c.skip, s.Skip); s.Gap.Length > c.gap.Length {
+			c.gap = s.Gap
+		}
+	}
+}
+
 // refutes reports whether the clocks that were ahead of the time were all fast: most have not yet reached what those showed then.
 // Clocks that have gone back to before it all began prove nothing.
 func refutes(walls int64, behind Jump) bool {
@@ -133,6 +151,9 @@ func (c *Clock) weighSkip(heard *hearing) {
 		}
 	} else if walls.exist() {
 		c.behind = Jump{}
+	}
+	if c.skip.End <= c.fence {
+		c.skip = Skip{}
 	}
 	window := (c.window + c.window/15).Microseconds()
 	// The inherited jump is in no gap of this cluster's.
