@@ -22,15 +22,18 @@ const timeError = time.Second
 
 // checkSkip sees a node that is sure of a time, which is so far ahead of true time.
 func (w *world) checkSkip(p *process, skip clock.Skip, ahead time.Duration) {
-	c := p.machine.course
-	if p.justFoundTime() || c.slept > 0 || (ahead-c.ahead).Abs() > time.Second/10 {
+	c, length := p.machine.course, time.Duration(skip.Length)*time.Microsecond
+	// It may have learnt of a jump that most have made without it.
+	jumped := func(m *machine) bool { return m.course.jumps+timeError >= length }
+	learnt := !jumped(p.machine) && w.most(p.core.Map().Present(p.machine.id), jumped)
+	if learnt || p.justFoundTime() || c.slept > 0 || (ahead-c.ahead).Abs() > time.Second/10 {
 		for _, m := range w.machines {
 			from := w.courseFrom(m, p, ahead)
 			c.jumps, c.unwitnessed = max(c.jumps, from.jumps), max(c.unwitnessed, from.unwitnessed)
 		}
 	}
 	p.machine.course = course{at: w.now, ahead: ahead, jumps: c.jumps, unwitnessed: c.unwitnessed}
-	if length := time.Duration(skip.Length) * time.Microsecond; length > c.jumps+timeError {
+	if length > c.jumps+timeError {
 		w.violate(OnTime, "%v allows for jumps of %v, and they came to %v at most", p.machine, length, c.jumps)
 	}
 }

@@ -359,6 +359,26 @@ func TestATieCostsNoRecordItsLife(t *testing.T) {
 	}
 }
 
+func TestSlightlySlowClocksCostNoRecordItsLife(t *testing.T) {
+	tell(t, 3, func(s script) {
+		m, _, _ := s.cast()
+		s.stopAll()
+		s.runFor(25 * time.Second)
+		s.restartAllOn(-20 * time.Second)
+		wr := s.applyFor(m, 30*time.Second)
+		s.runFor(2 * time.Second)
+		for _, m := range s.machines {
+			m.setClock(0)
+		}
+		s.runFor(3 * time.Second)
+		s.restartAllOn(0)
+		s.runFor(wr.stamp.sent + 29*time.Second - s.now)
+		s.NotNil(s.read(m).GetRecord())
+		s.runFor(3 * time.Second)
+		s.NotNil(s.read(m).GetNotFound())
+	})
+}
+
 func TestOneFastClockMakesNoOutageAJump(t *testing.T) {
 	tell(t, 3, func(s script) {
 		right, fast, away := s.cast()
