@@ -60,7 +60,7 @@ Whatever part of the gap most wall clocks deny by then, if that is over 3 s, sta
 - A node that is paused for 2 s serves again only once a peer that is sure of the time, or a majority, is heard. A few that were
   [paused together](bugs/paused-pair-never-serves-again.md) go on after a second, if their pauses add up to a thirtieth of the window at most. [Longer ones stop them](bugs/long-pause-stops-a-minority.md). If it was a leap, their time is ahead by it until they hear the others. It counts as lead.
 - After a start on fast clocks that are then mended, new records outlive their time by what is left of the error. So they do if slow clocks are mended, the time jumps, and most then go back again: the nodes see the same.
-- Heartbeats are up to 80 bytes longer while their sender has doubts, and the log takes a dozen bytes a second. Both need format 4. Before `finalize`, a start of all has no gap, and a starting node can't tell a peer's doubts or the size of its map.
+- Heartbeats are up to 110 bytes longer while their sender has doubts, and the log takes a dozen bytes a second. Both need format 4. Before `finalize`, a start of all has no gap, and a starting node can't tell a peer's doubts or the size of its map.
 
 ## Why the tests missed it
 

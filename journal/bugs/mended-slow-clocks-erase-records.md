@@ -8,7 +8,7 @@
 
 **Cause.** Only deadlines that were set after the lag was first seen made up for the jump.
 
-**Fix.** All do that were set since most wall clocks last agreed with the time, or since the node's start (`clock/skip.go`). A record from before a restart on the same slow clocks is not covered.
+**Fix.** All do that were set since most wall clocks last agreed with the time, or since the node's start (`clock/skip.go`). That missed [clocks that are only a little slow](slightly-slow-clocks-erase-records.md), and [a restart on the same slow clocks](restart-on-slow-clocks-erases-records.md).
 
 **Cost.** Some records that were not affected live longer by the jump.
 

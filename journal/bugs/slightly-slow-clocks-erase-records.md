@@ -1,0 +1,19 @@
+# slightly-slow-clocks-erase-records
+
+**State.** Fixed, in format 4, but for 3 s. 1.0.0 has it.
+
+**Found by** an independent test of the fix for [mended slow clocks](mended-slow-clocks-erase-records.md). Its script was lost, and written again from the name.
+
+**How it showed.** After an outage of 50 s all nodes started on clocks that were 45 s slow, and a record got 60 s to live. The operator mended the clocks and restarted all, as the documents say. The record was erased after 15 s.
+
+**Cause.** A lag was dated from when most wall clocks last agreed with the time. Clocks that are slow by less than the outage set the time, so they agree with it until they are mended.
+
+**Fix.** Once most wall clocks are over 3 s ahead of the time, the lag is **undated**: nothing tells when it began, so every deadline from before the jump makes up for it (`clock/skip.go`).
+Any less may be one wrong clock's doing, and is dated as before. So a record may still lose up to 3 s.
+
+A restored cluster forgets the jumps that it made before its fence. They would put off all the restored deadlines, which were not made from its time.
+
+**Cost.** After such a jump, records from before the clocks went wrong also outlast their `expiresAt` by it. They were that late already while the time was behind, and now stay so.
+The same goes for a lag that a suspension left, unseen by the monotonic clocks. The simulator's checker allows for this once it has itself seen most wall clocks 2.5 s ahead of a node's time.
+
+**Test.** `TestMendedClocksMayHaveBeenSlowAllAlong` and `TestARestoredClustersOwnJumpsCountFromItsFence` in `internal/engine/clock`, and `TestSlightlySlowClocksCostNoRecordItsLife` in `internal/verify/sim`.
