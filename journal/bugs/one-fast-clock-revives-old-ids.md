@@ -17,6 +17,7 @@ and a record that must be gone in the first must live in the second. A clock tha
 
 The simulator meets the same lateness in two other ways. In seed 8905154 one node of five wakes from a suspension 1.9 s behind, and notes that just before all stop: an id then gets its outcome for 1.7 s too long.
 In seed 1000000000004003824 a lone node starts on a slow clock and then on a fast one, and a deadline makes up for a lag from before any clock showed it.
+Seed 1000000000000201451 looks the same, and was not traced: after one clock has been slewed fast, a start of all counts 1.7 s as a jump, and an id outlasts its window.
 
 **Cost.** If the time goes by a slow clock, and the only other one is fast, a start of all counts the lag as an outage. Most clocks are wrong then.
 
