@@ -55,10 +55,10 @@ class Outbox:
         self._puts, self._putting = Turns(Monitor()), _Putting()
         # Why writes are not going out, or None. Being offline counts only after 30 s.
         self.trouble: Exception | None = None
-        # The shards that are stuck, the shards of the keys that wait for them, and whether others were seen to serve meanwhile.
+        # The shards that are stuck, the shards of the keys that wait for them, and those that may be passed if they are stuck.
         self._stuck: dict[int, Unavailable] = {}
         self._shards: dict[str, int] = {}
-        self._others_serve = False
+        self._passable: set[int] = set()
         threading.Thread(target=self._send, name="waybill outbox", daemon=True).start()
 
     def put(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), note: str = "") -> int:
@@ -182,15 +182,28 @@ class Outbox:
                 pause = min(2 * pause, _MAX_PAUSE)
 
     def _go_round(self) -> None:
-        """Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes."""
-        stuck = self._stuck
+        """Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes.
+
+        It may have been stuck only in an outage of all. So before a write passes it, it gets another try, in the order of the queue.
+        """
+        stuck, passable = self._stuck, self._passable
+        passable.intersection_update(stuck)
         retried = next(iter(stuck), None)  # Only one, as each costs seconds.
         stuck.pop(retried, None)
 
         def may_go(shard: int | None) -> bool:
-            if stuck and (shard is None or not self._others_serve):
-                self._others_serve = True  # It may be that all serve again, so the oldest gets another try first.
+            nonlocal number, retried
+            if stuck and shard is None:
                 raise next(iter(stuck.values()))
+            if retried is not None and shard == retried:  # The others may be back too.
+                retried = None
+                passable.clear()
+            if again := stuck.keys() - passable:
+                for other in again:
+                    del stuck[other]
+                passable.update(again)
+                number = 0
+                return False
             if shard in stuck:
                 self._shards[key] = shard
             return shard not in stuck
@@ -205,18 +218,18 @@ class Outbox:
                 continue
             try:
                 self._courier.deliver(number, entry, may_go)
-                if stuck and retried not in (None, *stuck) and self._shards.get(key) == retried:
-                    stuck.clear()  # The others may be back too.
-                    return
             except Unavailable as error:
                 if error.shard is None or error in stuck.values():
                     raise
                 self._shards[key], self.trouble = error.shard, stuck.setdefault(error.shard, self._courier.explain(number, entry, error))
-            if not stuck:
-                self.trouble = None
+            if "outcome" in entry:
+                if self._shards.get(key) in passable:  # An outage has ended, and whatever fails from now on may be in the next.
+                    passable.intersection_update(stuck)
+                if not stuck:
+                    self.trouble = None
         if stuck:
             raise next(iter(stuck.values()))
-        self._shards, self._others_serve = {}, False
+        self._shards = {}
 
     def _unsettled(self, after: int, last: int) -> list[tuple[int, dict]]:
         with self._changed:

@@ -41,10 +41,10 @@ export class Outbox {
   readonly #maxWrites: number;
   readonly #changes = new EventEmitter().setMaxListeners(0);
   readonly #closing = new AbortController();
-  // The shards that are stuck, the shards of the keys that wait for them, and whether others were seen to serve meanwhile.
+  // The shards that are stuck, the shards of the keys that wait for them, and those that may be passed if they are stuck.
   readonly #stuck = new Map<number | undefined, Unavailable>();
   readonly #shards = new Map<string, number>();
-  #othersServe = false;
+  #passable = new Set<number | undefined>();
 
   constructor(path: string, client: Client, { maxWrites = 100_000 } = {}) {
     const { name, transport } = partsOf(client);
@@ -130,16 +130,34 @@ export class Outbox {
     }
   }
 
-  /** Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes. */
+  /**
+   * Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes.
+   * It may have been stuck only in an outage of all. So before a write passes it, it gets another try, in the order of the queue.
+   */
   async #goRound(): Promise<void> {
     const stuck = this.#stuck;
-    const [retried] = stuck.keys(); // Only one, as each costs seconds.
+    const passOnlyStuck = () => (this.#passable = new Set([...this.#passable].filter((shard) => stuck.has(shard))));
+    passOnlyStuck();
+    let [retried] = stuck.keys(); // Only one, as each costs seconds.
     stuck.delete(retried);
+    let number = 0;
     const oldest = () => [...stuck.values()][0];
     const mayGo = (key: string, shard?: number) => {
-      if (stuck.size > 0 && (shard === undefined || !this.#othersServe)) {
-        this.#othersServe = true; // It may be that all serve again, so the oldest gets another try first.
+      if (stuck.size > 0 && shard === undefined) {
         throw oldest();
+      }
+      if (retried !== undefined && shard === retried) { // The others may be back too.
+        retried = undefined;
+        this.#passable.clear();
+      }
+      const again = [...stuck.keys()].filter((other) => !this.#passable.has(other));
+      if (again.length > 0) {
+        for (const other of again) {
+          stuck.delete(other);
+          this.#passable.add(other);
+        }
+        number = 0;
+        return false;
       }
       if (stuck.has(shard)) {
         this.#shards.set(key, shard!);
@@ -148,8 +166,9 @@ export class Outbox {
     };
 
     const last = this.#queue.last();
-    const after = (number: number): Entry | undefined => this.#queue.select("settled = 0 AND number > ? AND number <= ?", [number, last])[0];
-    for (let entry = after(0); entry; entry = after(entry.number)) {
+    const next = (): Entry | undefined => this.#queue.select("settled = 0 AND number > ? AND number <= ?", [number, last])[0];
+    for (let entry = next(); entry; entry = next()) {
+      number = entry.number;
       const { key } = entry.write;
       if (stuck.size > 0 && !this.#shards.has(key)) {
         const shard = await this.#courier.shardOf(key);
@@ -163,8 +182,11 @@ export class Outbox {
       }
       try {
         await this.#courier.deliver(entry, (shard) => mayGo(key, shard));
-        if (stuck.size > 0 && retried !== undefined && !stuck.has(retried) && this.#shards.get(key) === retried) {
-          return stuck.clear(); // The others may be back too.
+        if (!entry.outcome) {
+          continue;
+        }
+        if (this.#passable.has(this.#shards.get(key))) { // An outage has ended, and whatever fails from now on may be in the next.
+          passOnlyStuck();
         }
       } catch (error) {
         if (!(error instanceof Unavailable) || error.shard === undefined || error === oldest()) {
@@ -179,6 +201,5 @@ export class Outbox {
       throw oldest();
     }
     this.#shards.clear();
-    this.#othersServe = false;
   }
 }

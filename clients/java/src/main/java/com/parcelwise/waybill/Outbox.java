@@ -5,10 +5,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -83,10 +85,13 @@ public final class Outbox implements Closeable {
     private final Client client;
     private final Courier courier;
     private volatile Exception trouble;
-    /** The shards that are stuck, the shards of the keys that wait for them, and whether others were seen to serve meanwhile. */
+    /** The shards that are stuck, the shards of the keys that wait for them, and those that may be passed if they are stuck. */
     private final Map<Integer, Unavailable> stuck = new LinkedHashMap<>();
     private final Map<String, Integer> shards = new HashMap<>();
-    private boolean othersServe;
+    private final Set<Integer> passable = new HashSet<>();
+    /** The stuck shard that this round tries again, and the number of the write that it has come to. */
+    private Integer retried;
+    private long reached;
 
     public Outbox(Storage storage, Client client) throws IOException {
         this.queue = new Queue(storage);
@@ -208,12 +213,17 @@ public final class Outbox implements Closeable {
         }
     }
 
-    /** Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes. */
+    /**
+     * Sends what is queued, in order. A shard that is stuck is passed over, with all of its later writes.
+     * It may have been stuck only in an outage of all. So before a write passes it, it gets another try, in the order of the queue.
+     */
     private void goRound() throws IOException {
-        Integer retried = stuck.isEmpty() ? null : stuck.keySet().iterator().next(); // Only one, as each costs seconds.
+        passable.retainAll(stuck.keySet());
+        retried = stuck.isEmpty() ? null : stuck.keySet().iterator().next(); // Only one, as each costs seconds.
         stuck.remove(retried);
         String unsettledAfter = "settled = 0 AND number <= " + last() + " AND number > ";
-        for (Entry entry = first(unsettledAfter + 0); entry != null; entry = first(unsettledAfter + entry.number)) {
+        for (Entry entry = first(unsettledAfter + 0); entry != null; entry = first(unsettledAfter + reached)) {
+            reached = entry.number;
             String key = entry.write.key;
             if (!stuck.isEmpty() && !shards.containsKey(key)) {
                 Integer shard = courier.shardOf(key);
@@ -226,9 +236,11 @@ public final class Outbox implements Closeable {
             }
             try {
                 courier.deliver(entry, shard -> mayGo(key, shard));
-                if (!stuck.isEmpty() && retried != null && !stuck.containsKey(retried) && retried.equals(shards.get(key))) {
-                    stuck.clear(); // The others may be back too.
-                    return;
+                if (entry.outcome == null) {
+                    continue;
+                }
+                if (passable.contains(shards.get(key))) { // An outage has ended, and whatever fails from now on may be in the next.
+                    passable.retainAll(stuck.keySet());
                 }
             } catch (Unavailable e) {
                 if (e.shard == null || e == oldest()) {
@@ -243,13 +255,23 @@ public final class Outbox implements Closeable {
             throw oldest();
         }
         shards.clear();
-        othersServe = false;
     }
 
     private boolean mayGo(String key, Integer shard) throws Unavailable {
-        if (!stuck.isEmpty() && (shard == null || !othersServe)) {
-            othersServe = true; // It may be that all serve again, so the oldest gets another try first.
+        if (!stuck.isEmpty() && shard == null) {
             throw oldest();
+        }
+        if (shard != null && shard.equals(retried)) { // The others may be back too.
+            retried = null;
+            passable.clear();
+        }
+        Set<Integer> again = new HashSet<>(stuck.keySet());
+        again.removeAll(passable);
+        if (!again.isEmpty()) {
+            stuck.keySet().removeAll(again);
+            passable.addAll(again);
+            reached = 0;
+            return false;
         }
         if (stuck.containsKey(shard)) {
             shards.put(key, shard);
