@@ -8,7 +8,7 @@
 
 **Cause.** Each poll of a dead shard kept one of the six places for reads for 4 s, and queued again at once.
 
-**Fix.** Feeds take no such place, as before.
+**Fix.** Feeds take no such place. That [let them take all connections](dead-feeds-starve-writes.md), so they now have places of their own.
 
 **Cost.** Many reads of dead shards can still delay a client's other reads, until their deadlines.
 

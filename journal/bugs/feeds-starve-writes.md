@@ -8,7 +8,7 @@
 
 **Cause.** Each feed held one of the 16 connections that a node allows a name, and the refusal of the next is `OVERLOADED`, for which they stayed.
 
-**Fix.** They leave a node that hangs up with that refusal. From then on at most 8 feeds wait at a node, and the others are asked each second.
+**Fix.** They leave a node that hangs up with that refusal. From then on only a few feeds wait at a node, and the others are asked each second, [a few at a time](polled-feeds-starve-writes.md).
 
 **Cost.** Those others hear of an event up to a second late. The first write that is refused may wait 10 s.
 

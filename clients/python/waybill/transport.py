@@ -5,8 +5,9 @@ import http.client
 import json
 import random
 import ssl
+import sys
 from dataclasses import dataclass
-from typing import Callable, Iterable
+from typing import Callable, Iterable, Iterator
 from urllib.parse import urlencode
 
 from .clock import FRESH, ClusterClock, uptime
@@ -19,11 +20,11 @@ from .tokens import Token
 
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.25, 1.0
 _TRY_ELSEWHERE = ("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE")
-# A node holds a read of a quiet feed for so many seconds, and a connection with it. Once a node has
-# refused a connection, only so many feeds are read that way, and the others are asked each second.
-_FEED_WAIT, _MAX_HELD = 10, 8
-# So many reads are out at once, and so many once a node has refused a connection. With the feeds, a write and an outbox, that makes a token's 16.
-_PLACES, _CROWDED_PLACES = 64, 6
+# A node holds a read of a quiet feed for so many seconds, and a connection with it. One that takes _HELD to fail was kept waiting for its shard.
+_FEED_WAIT, _HELD = 10, 2
+# So many reads are out at once, and so many once a node has refused a connection. From then on, feeds have so many places
+# to be held in, and as many to poll from. With a write and an outbox, that makes a token's 16.
+_PLACES, _CROWDED_PLACES, _FEED_PLACES = 64, 6, 4
 _LARGE = 8 << 10
 
 
@@ -35,6 +36,8 @@ class Patience:
     gives_up: Callable[[Response], bool] = lambda _: False
     # Each attempt waits for a place. That is for the calls that a program may make in any number.
     in_line: bool = False
+    # It reads a feed, and each attempt asks the node to wait for an event if there is a place for that.
+    feed: bool = False
 
 
 class Transport:
@@ -42,21 +45,21 @@ class Transport:
         self._link, self.token = Link(nodes, tls), token
         self.clock = ClusterClock()
         self.monitor = Monitor()
-        self._line = Line(_PLACES)
-        self._crowded, self._held, self._cut_off = False, 0, False
+        self._line, self._holds, self._polls = Line(_PLACES), Line(sys.maxsize), Line(_FEED_PLACES)
+        self._crowded = self._cut_off = False
 
-    def call(self, path: str, body: dict | None, patience: Patience, wait: float = 0) -> Response:
-        """Returns a node's response that no retry would change. The node may hold the request for wait seconds."""
+    def call(self, path: str, body: dict | None, patience: Patience) -> Response:
+        """Returns a node's response that no retry would change."""
         # An outbox of 1.0.0 may hold half of a surrogate pair. It goes as JSON's escape, and is refused.
         data = b"" if body is None else json.dumps(body, ensure_ascii=False).encode(errors="backslashreplace")
-        backoff, moved, renewed, refused_before = _FIRST_BACKOFF, False, False, False
+        backoff, moved, renewed, refused_before, stuck = _FIRST_BACKOFF, False, False, False, False
         last = _unknown("TIMED_OUT", "no time was left, or the client is closed")
         while uptime() < patience.deadline and not self.monitor.closed:
-            with self._line.place(patience.deadline) if patience.in_line else contextlib.nullcontext(True) as placed:
+            with self._place(patience, stuck) as (placed, wait):
                 if not placed or self.monitor.closed:
                     break
                 visit, token, sent = self._link.visit, self.token.value, uptime()
-                last = self._ask(visit, path, token, data, patience.deadline, wait)
+                last = self._ask(visit, f"{path}&wait={wait}s" if wait else path, token, data, patience.deadline, wait)
             if last.cause == "UNAUTHENTICATED" and self.token.renewal and not renewed:
                 try:
                     self.token.renew(token, self.monitor, patience.deadline)
@@ -79,10 +82,11 @@ class Transport:
 
             renewed = False
             refused_before &= last.shard is None  # A node that names the shard has taken the token.
+            stuck |= last.cause != "UNREACHABLE" and uptime() - sent > _HELD
             # A node that hangs up as well has too many of this token's connections.
             crowded = last.cause == "OVERLOADED" and last.last
             if crowded:
-                self._crowded, self._line.places = True, _CROWDED_PLACES
+                self._crowded, self._line.places, self._holds.places = True, _CROWDED_PLACES, _FEED_PLACES
             if last.cause in _TRY_ELSEWHERE or crowded:
                 self._link.leave(visit)
                 if not moved and not patience.gives_up(last):
@@ -97,24 +101,18 @@ class Transport:
         error.shard = last.shard
         raise error
 
-    def read(self, path: str, query: dict, patience: Patience, wait: float = 0) -> dict | None:
-        response = self.call(f"{path}?{urlencode(query)}", None, patience, wait)
+    def read(self, path: str, query: dict, patience: Patience) -> dict | None:
+        response = self.call(f"{path}?{urlencode(query)}", None, patience)
         if response.outcome:
             raise Refused(response.cause, response.reason, int(response.body.get("position", 0)))
         return response.body if response.status == 200 else None
 
     def read_feed(self, query: dict) -> dict:
         """Returns a page, which is empty if no event has come for a while."""
-        with self.monitor:
-            holds = not self._crowded or self._held < _MAX_HELD
-            self._held += holds
-        try:
-            page = self.read("/v1/history", query | {"wait": f"{_FEED_WAIT * holds}s"}, Patience(), _FEED_WAIT * holds)
-        finally:
-            with self.monitor:
-                self._held -= holds
-        if not holds and not page.get("events"):
-            self.monitor.pause_until(uptime() + random.uniform(0.75, 1.25))
+        began = uptime()
+        page = self.read("/v1/history", query, Patience(feed=True))
+        if not page.get("events"):
+            self.monitor.pause_until(began + random.uniform(0.75, 1.25))
         return page
 
     def shard_of(self, key: str, patience: Patience) -> int | None:
@@ -131,6 +129,21 @@ class Transport:
     def close(self) -> None:
         self.monitor.close()
         self._link.close()
+
+    @contextlib.contextmanager
+    def _place(self, patience: Patience, stuck: bool) -> Iterator[tuple[bool, int]]:
+        """Yields whether an attempt has its place, and for how many seconds the node may hold it."""
+        line = self._line if patience.in_line else None
+        if patience.feed and stuck and self._crowded:
+            line = self._holds  # The node would hold it anyway, and the polls of other feeds must not wait for that.
+        elif patience.feed:
+            with self._holds.place(uptime()) as placed:
+                if placed:
+                    yield True, _FEED_WAIT
+                    return
+            line = self._polls
+        with line.place(patience.deadline) if line else contextlib.nullcontext(True) as placed:
+            yield placed, 0
 
     def _ask(self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float) -> Response:
         """A node that refuses a request by its head hangs up, and a sender may never hear why. So after a large one is cut off, a small one goes first."""

@@ -8,6 +8,10 @@ export class Line {
 
   constructor(public places: number) {}
 
+  hasRoom(): boolean {
+    return this.#placed.size < this.places;
+  }
+
   /** Does work once it has a place, unless the signal comes first. */
   async inPlace(signal: AbortSignal, work: () => Promise<void>): Promise<void> {
     let call!: () => void;
@@ -28,7 +32,7 @@ export class Line {
 
   #admit(): void {
     for (const call of this.#waiting) {
-      if (this.#placed.size >= this.places) {
+      if (!this.hasRoom()) {
         return;
       }
       this.#waiting.delete(call);

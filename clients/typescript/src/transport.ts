@@ -14,13 +14,14 @@ import { Token } from "./token.js";
 const firstBackoff = 250;
 const maxBackoff = 1000;
 const tryElsewhere = ["NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE"];
-// A node holds a read of a quiet feed for so many milliseconds, and a connection with it. Once a node has
-// refused a connection, only so many feeds are read that way, and the others are asked each second.
+// A node holds a read of a quiet feed for so many milliseconds, and a connection with it. One that takes `held` to fail was kept waiting for its shard.
 const feedWait = 10_000;
-const maxHeld = 8;
-// So many reads are out at once, and so many once a node has refused a connection. With the feeds, a write and an outbox, that makes a token's 16.
+const held = 2000;
+// So many reads are out at once, and so many once a node has refused a connection. From then on, feeds have so many places
+// to be held in, and as many to poll from. With a write and an outbox, that makes a token's 16.
 const places = 64;
 const crowdedPlaces = 6;
+const feedPlaces = 4;
 const large = 8 << 10;
 
 export interface TransportOptions {
@@ -39,6 +40,8 @@ export interface Patience {
   givesUp?: (last: Response) => boolean | Promise<boolean>;
   /** Each attempt waits for a place. That is for the calls that a program may make in any number. */
   inLine?: boolean;
+  /** It reads a feed, and each attempt asks the node to wait for an event if there is a place for that. */
+  feed?: boolean;
 }
 
 const unknown = (cause: string, reason: string): Response => ({ status: 0, body: { outcome: "UNKNOWN", cause, reason } });
@@ -50,8 +53,9 @@ export class Transport {
   readonly #link: Link;
   readonly token: Token;
   readonly #line = new Line(places);
+  readonly #holds = new Line(Infinity);
+  readonly #polls = new Line(feedPlaces);
   #crowded = false;
-  #held = 0;
   #cutOff = false;
 
   constructor({ nodes, tls, token, renewToken }: TransportOptions) {
@@ -59,14 +63,14 @@ export class Transport {
     this.token = new Token(token ?? "", renewToken);
   }
 
-  /** Returns a node's response that no retry would change. The node may hold the request for `wait` milliseconds. */
-  call(path: string, body: Body | undefined, patience: Patience, wait = 0): Promise<Response> {
+  /** Returns a node's response that no retry would change. */
+  call(path: string, body: Body | undefined, patience: Patience): Promise<Response> {
     const data = body && Buffer.from(JSON.stringify(body));
-    return withAny([patience.signal, this.closed], (either) => this.#retry(path, data, { ...patience, signal: either.signal }, wait));
+    return withAny([patience.signal, this.closed], (either) => this.#retry(path, data, { ...patience, signal: either.signal }));
   }
 
-  async read(path: string, query: Record<string, string>, patience: Patience, wait = 0): Promise<Body | undefined> {
-    const { status, body } = await this.call(`${path}?${new URLSearchParams(query)}`, undefined, patience, wait);
+  async read(path: string, query: Record<string, string>, patience: Patience): Promise<Body | undefined> {
+    const { status, body } = await this.call(`${path}?${new URLSearchParams(query)}`, undefined, patience);
     if (body.outcome) {
       throw new Refused(body.cause ?? "", body.reason ?? "", BigInt(body.position ?? 0));
     }
@@ -75,12 +79,10 @@ export class Transport {
 
   /** Returns a page, which is empty if no event has come for a while. */
   async readFeed(query: Record<string, string>, signal: AbortSignal): Promise<Body> {
-    const holds = Number(!this.#crowded || this.#held < maxHeld);
-    this.#held += holds;
-    const reading = this.read("/v1/history", { ...query, wait: `${feedWait * holds}ms` }, { signal }, feedWait * holds);
-    const page = (await reading.finally(() => (this.#held -= holds)))!;
-    if (!holds && !page.events) {
-      await pause(750 + 500 * Math.random(), signal);
+    const began = uptime();
+    const page = (await this.read("/v1/history", query, { signal, feed: true }))!;
+    if (!page.events) {
+      await pause(began + 750 + 500 * Math.random() - uptime(), signal);
     }
     return page;
   }
@@ -102,16 +104,18 @@ export class Transport {
     this.#link.close();
   }
 
-  async #retry(path: string, data: Buffer | undefined, { signal, givesUp, inLine }: Patience, wait: number): Promise<Response> {
-    let [backoff, moved, renewed, refusedBefore] = [firstBackoff, false, false, false];
+  async #retry(path: string, data: Buffer | undefined, patience: Patience): Promise<Response> {
+    const { signal, givesUp } = patience;
+    let [backoff, moved, renewed, refusedBefore, stuck] = [firstBackoff, false, false, false, false];
     let last = unknown("TIMED_OUT", "the call was aborted, or the client is closed");
     while (!signal.aborted) {
       let [visit, token, sent] = [-1, "", 0];
+      const [line, wait] = this.#place(patience, stuck);
       const ask = async () => {
         [visit, token, sent] = [this.#link.visit, this.token.value, uptime()];
-        last = await this.#ask(path, token, data, signal, wait);
+        last = await this.#ask(wait ? `${path}&wait=${wait}ms` : path, token, data, signal, wait);
       };
-      await (inLine ? this.#line.inPlace(signal, ask) : ask());
+      await (line ? line.inPlace(signal, ask) : ask());
       if (visit < 0) {
         break; // It got no place in time.
       }
@@ -142,10 +146,11 @@ export class Transport {
 
       renewed = false;
       refusedBefore &&= last.shard === undefined; // A node that names the shard has taken the token.
+      stuck ||= cause !== "UNREACHABLE" && uptime() - sent > held;
       // A node that hangs up as well has too many of this token's connections.
       const crowded = cause === "OVERLOADED" && Boolean(last.last);
       if (crowded) {
-        [this.#crowded, this.#line.places] = [true, crowdedPlaces];
+        [this.#crowded, this.#line.places, this.#holds.places] = [true, crowdedPlaces, feedPlaces];
       }
       if (tryElsewhere.includes(cause) || crowded) {
         this.#link.leave(visit);
@@ -162,6 +167,17 @@ export class Transport {
       }
     }
     throw new Unavailable(last.body.cause ?? "", last.body.reason ?? "", last.shard);
+  }
+
+  /** Returns the line in which an attempt waits for a place, and for how long the node may hold it. */
+  #place({ inLine, feed }: Patience, stuck: boolean): [Line | undefined, number] {
+    if (!feed) {
+      return [inLine ? this.#line : undefined, 0];
+    }
+    if (stuck && this.#crowded) {
+      return [this.#holds, 0]; // The node would hold it anyway, and the polls of other feeds must not wait for that.
+    }
+    return this.#holds.hasRoom() ? [this.#holds, feedWait] : [this.#polls, 0];
   }
 
   /** A node that refuses a request by its head hangs up, and a sender may never hear why. So after a large one is cut off, a small one goes first. */

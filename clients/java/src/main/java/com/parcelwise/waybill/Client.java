@@ -67,7 +67,7 @@ public final class Client implements Closeable {
 
     /** Reads a record, with every write that has been acknowledged. Null means never written. */
     public StoredRecord get(String key) throws WaybillException {
-        JSONObject body = transport.read("/v1/record?key=" + escape(key), new Patience(deadline(), true), 0);
+        JSONObject body = transport.read("/v1/record?key=" + escape(key), new Patience(deadline(), true));
         return body == null ? null : new StoredRecord(body);
     }
 
@@ -110,7 +110,7 @@ public final class Client implements Closeable {
     }
 
     private JSONObject page(String key, String field, String query, long deadline) throws WaybillException {
-        return transport.read(pathOf(key, field) + "&" + query, new Patience(deadline, true), 0);
+        return transport.read(pathOf(key, field) + "&" + query, new Patience(deadline, true));
     }
 
     private static String pathOf(String key, String field) {

@@ -25,6 +25,11 @@ final class Line {
         return call.await(() -> isPlaced(call), deadline);
     }
 
+    /** Returns whether a place was free. Only then must the call leave. */
+    synchronized boolean enterIfRoom(Monitor call) {
+        return calls.size() < places && calls.add(call);
+    }
+
     void leave(Monitor call) {
         Monitor lastPlaced;
         synchronized (this) {

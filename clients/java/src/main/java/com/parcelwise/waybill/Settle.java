@@ -42,7 +42,7 @@ final class Settle {
     }
 
     static Response lookUp(Transport transport, WriteId id, Patience patience) throws Unavailable {
-        Response found = transport.call("/v1/outcome?client=" + escape(id.client) + "&seq=" + id.seq + "&key=" + escape(id.key), null, patience, 0);
+        Response found = transport.call("/v1/outcome?client=" + escape(id.client) + "&seq=" + id.seq + "&key=" + escape(id.key), null, patience);
         if (found.outcome.equals("INVALID")) {
             throw new Unavailable(found.cause, found.reason);
         }
@@ -53,7 +53,7 @@ final class Settle {
         Response answer;
         LookingUp looking = new LookingUp(transport, id, patience);
         try {
-            answer = transport.call(path, id.addTo(new JSONObject(content)), looking, 0);
+            answer = transport.call(path, id.addTo(new JSONObject(content)), looking);
         } catch (JSONException e) {
             throw new IllegalArgumentException(e);
         } catch (Unavailable e) {

@@ -15,48 +15,50 @@ import org.json.JSONObject;
 final class Transport {
     private static final int FIRST_BACKOFF = 250, MAX_BACKOFF = 1000;
     private static final List<String> TRY_ELSEWHERE = Arrays.asList("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE");
+    /** A node holds a read of a quiet feed for so long, and a connection with it. One that takes HELD to fail was kept waiting for its shard. */
+    private static final int FEED_WAIT = 10_000, HELD = 2000;
     /**
-     * A node holds a read of a quiet feed for so long, and a connection with it. Once a node has
-     * refused a connection, only so many feeds are read that way, and the others are asked each second.
+     * So many reads are out at once, and so many once a node has refused a connection. From then on, feeds have so many places
+     * to be held in, and as many to poll from. With a write and an outbox, that makes a token's 16.
      */
-    private static final int FEED_WAIT = 10_000, MAX_HELD = 8;
-    /** So many reads are out at once, and so many once a node has refused a connection. With the feeds, a write and an outbox, that makes a token's 16. */
-    private static final int PLACES = 64, CROWDED_PLACES = 6;
+    private static final int PLACES = 64, CROWDED_PLACES = 6, FEED_PLACES = 4;
 
     final ClusterClock clock = new ClusterClock();
     final Monitor monitor = new Monitor();
     final Token token;
     private final Link link;
-    private final Line line = new Line(PLACES);
+    private final Line line = new Line(PLACES), holds = new Line(Integer.MAX_VALUE), polls = new Line(FEED_PLACES);
     private volatile boolean crowded, cutOff;
-    private int held;
 
     Transport(Config config) {
         link = new Link(config.nodes, config.tls, monitor);
         token = new Token(config.token, config.renewToken);
     }
 
-    /** Returns a node's response that no retry would change. The node may hold the request for {@code wait}. */
-    Response call(String path, JSONObject body, Patience patience, int wait) throws Unavailable {
+    /** Returns a node's response that no retry would change. */
+    Response call(String path, JSONObject body, Patience patience) throws Unavailable {
         byte[] data = body == null ? new byte[0] : body.toString().getBytes(UTF_8);
         int backoff = FIRST_BACKOFF;
-        boolean moved = false, renewed = false, refusedBefore = false;
+        boolean moved = false, renewed = false, refusedBefore = false, stuck = false;
         Response last = new Response("TIMED_OUT", "no time was left, or the client is closed");
         while (Moment.uptime() < patience.deadline && !monitor.stopped()) {
             Monitor place = new Monitor();
             Moment sent;
             long visit;
             String shown;
+            int wait = patience.feed && !(stuck && crowded) && holds.enterIfRoom(place) ? FEED_WAIT : 0;
+            // The node would hold a stuck feed anyway, and the polls of others must not wait for that.
+            Line its = !patience.feed ? line : wait > 0 || stuck && crowded ? holds : polls;
             try {
-                if (patience.inLine && !line.enter(place, patience.deadline) || monitor.stopped()) {
+                if (patience.inLine && wait == 0 && !its.enter(place, patience.deadline) || monitor.stopped()) {
                     break;
                 }
                 sent = new Moment();
                 visit = link.visit;
                 shown = token.value;
-                last = ask(visit, path, shown, data, patience.deadline, wait);
+                last = ask(visit, wait > 0 ? path + "&wait=" + wait + "ms" : path, shown, data, patience.deadline, wait);
             } finally {
-                line.leave(place);
+                its.leave(place);
             }
             if (last.cause.equals("UNAUTHENTICATED") && token.renewal != null && !renewed) {
                 try {
@@ -86,11 +88,13 @@ final class Transport {
 
             renewed = false;
             refusedBefore &= last.shard == null; // A node that names the shard has taken the token.
+            stuck |= !last.cause.equals("UNREACHABLE") && Moment.uptime() - sent.uptime > HELD;
             // A node that hangs up as well has too many of this token's connections.
             boolean full = last.cause.equals("OVERLOADED") && last.last;
             if (full) {
                 crowded = true;
                 line.places = CROWDED_PLACES;
+                holds.places = FEED_PLACES;
             }
             if (TRY_ELSEWHERE.contains(last.cause) || full) {
                 link.leave(visit);
@@ -110,8 +114,8 @@ final class Transport {
     }
 
     /** Null means never written. */
-    JSONObject read(String path, Patience patience, int wait) throws WaybillException {
-        Response response = call(path, null, patience, wait);
+    JSONObject read(String path, Patience patience) throws WaybillException {
+        Response response = call(path, null, patience);
         if (!response.outcome.isEmpty()) {
             throw new Refused(response.cause, response.reason, Json.number(response.body, "position"));
         }
@@ -120,33 +124,23 @@ final class Transport {
 
     /** Returns a page, which is empty if no event has come for a while. */
     JSONObject readFeed(String path) throws WaybillException {
-        int holds;
-        synchronized (this) {
-            holds = !crowded || held < MAX_HELD ? 1 : 0;
-            held += holds;
+        long began = Moment.uptime();
+        JSONObject page = read(path, Patience.FEED);
+        if (!page.has("events")) {
+            monitor.pauseUntil(began + 750 + (long) (500 * Math.random()));
         }
-        try {
-            JSONObject page = read(path + "&wait=" + FEED_WAIT * holds + "ms", new Patience(Monitor.NEVER), FEED_WAIT * holds);
-            if (holds == 0 && !page.has("events")) {
-                monitor.pauseUntil(Moment.uptime() + 750 + (long) (500 * Math.random()));
-            }
-            return page;
-        } finally {
-            synchronized (this) {
-                held -= holds;
-            }
-        }
+        return page;
     }
 
     /** Any node says so at once, where it would hold a look-up for a shard that is stuck. */
     Integer shardOf(String key, Patience patience) throws Unavailable {
-        return call("/v1/time?key=" + escape(key), null, patience, 0).shard;
+        return call("/v1/time?key=" + escape(key), null, patience).shard;
     }
 
     /** An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow. */
     void refreshClock(Patience patience) throws WaybillException {
         for (long allowed = ClusterClock.FRESH_FOR / 2; clock.age() >= Math.max(allowed, ClusterClock.FRESH_FOR); allowed *= 2) {
-            read("/v1/time", patience, 0);
+            read("/v1/time", patience);
         }
     }
 
