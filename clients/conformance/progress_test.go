@@ -250,6 +250,9 @@ func callsToADeadShard(t *testing.T, r *rig) {
 		read()
 	} else {
 		time.Sleep(12 * time.Second) // Long enough for NO_OWNER to come more than once.
+		if r.language != "" {
+			r.requireStored(other) // These libraries promise the order of all their calls.
+		}
 		revive()
 		requireApplied(t, elsewhere(), collected(1)...)
 	}
@@ -294,6 +297,56 @@ func outboxAfterAnOutage(t *testing.T, r *rig) {
 	settings, _ := withOutbox(t)
 	d := r.start(settings)
 	requireApplied(t, d.wait(d.put(parcel, "in flight")), collected(1)...)
+}
+
+// outboxKeepsOrderInAnOutage has no shard serve until the outbox has tried so many in turn. The first stayDead of them stay so.
+// The others come back together, so none has been stuck while another served, and their writes must go in order.
+func outboxKeepsOrderInAnOutage(tries, stayDead int) func(*testing.T, *rig) {
+	return func(t *testing.T, r *rig) {
+		if r.language == "go" || r.language == "" {
+			return // Order within a shard is all that the rules ask for.
+		}
+		var keys []string
+		places := map[string]int{}
+		for n := 0; len(keys) < 3; n++ {
+			key := fmt.Sprint("parcel/", n)
+			if !slices.ContainsFunc(keys, func(other string) bool { return api.ShardOf(other, shards) == api.ShardOf(key, shards) }) {
+				places[key], keys = len(keys), append(keys, key)
+			}
+		}
+		var latest string
+		var tried int
+		r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, request *http.Request) bool {
+			key, serves := request.URL.Query().Get("key"), request.URL.Path != "/v1/outcome"
+			if !serves {
+				r.network.change(func() {
+					if key != latest {
+						latest, tried = key, tried+1
+					}
+					serves = tried > tries && places[key] >= stayDead
+				})
+			}
+			if serves {
+				return false
+			}
+			w.Header().Set(api.ShardHeader, fmt.Sprint(api.ShardOf(key, shards)))
+			return answerWith(http.StatusServiceUnavailable, noOwner)(w, request)
+		})
+		r.network.setOnline(false)
+		settings, _ := withOutbox(t)
+		d := r.start(settings)
+		for _, key := range keys {
+			d.put(key, "queued")
+		}
+		r.network.setOnline(true)
+		var seqs []string
+		for i := stayDead; i < len(keys); i++ {
+			got := d.wait(i + 1)
+			requireApplied(t, got, collected(1)...)
+			seqs = append(seqs, got.ID.Seq)
+		}
+		require.IsIncreasing(t, seqs)
+	}
 }
 
 // outboxManyStuckKeys refuses all that needs the owner of one shard. A node would hold each for seconds, so they must not be made for every key.
@@ -342,6 +395,12 @@ func callsAfterAnOutage(t *testing.T, r *rig) {
 	r.requireStored(parcel, "first", "second")
 }
 
+// refuseConnection answers as a node does to a token that has all of its connections open.
+func refuseConnection(w http.ResponseWriter, r *http.Request) bool {
+	w.Header().Set("Connection", "close")
+	return answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"OVERLOADED"}`)(w, r)
+}
+
 // manyReads has more reads open than its token may have connections. They must take turns, and a write must not wait with them.
 func manyReads(t *testing.T, r *rig) {
 	const reads, connections = 150, 16
@@ -356,8 +415,7 @@ func manyReads(t *testing.T, r *rig) {
 		defer open.Add(-1)
 		if open.Add(1) > connections {
 			refused.Add(1)
-			w.Header().Set("Connection", "close")
-			return answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"OVERLOADED"}`)(w, request)
+			return refuseConnection(w, request)
 		}
 		select {
 		case <-flowing:
@@ -409,30 +467,91 @@ func renewalHangs(t *testing.T, r *rig) {
 	requireApplied(t, d.wait(number), collected(1)...)
 }
 
-// deadFeeds follows many feeds that get no answer, after a node has refused a connection. A read of another key must not wait for them.
-func deadFeeds(t *testing.T, r *rig) {
-	const feeds = 20
-	var refusals, held atomic.Int64
-	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, request *http.Request) bool {
-		if request.URL.Path != "/v1/history" {
-			return false
-		}
-		if refusals.Add(1) > 1 {
-			held.Add(1)
-			defer held.Add(-1)
-			<-request.Context().Done()
+// neverEnds keeps an answer coming, so that no time-out frees its connection.
+func neverEnds(w http.ResponseWriter, r *http.Request) bool {
+	for {
+		_, _ = w.Write([]byte(" "))
+		w.(http.Flusher).Flush()
+		select {
+		case <-r.Context().Done():
 			return true
-		}
-		w.Header().Set("Connection", "close")
-		return answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"OVERLOADED"}`)(w, request)
-	})
-	d := r.start(nil)
-	requireApplied(t, d.write(parcel, collect("live")...), collected(1)...)
-	for n := range feeds {
-		d.begin("follow", object{"key": fmt.Sprint("feed/", n), "field": "history", "cursor": ""})
-		if r.language != "go" { // Its feeds share one stream.
-			require.Eventually(t, func() bool { return held.Load() > int64(n) }, patience, time.Millisecond, "feed %d waits for the others", n)
+		case <-time.After(apart):
 		}
 	}
-	d.do("get", object{"key": parcel})
+}
+
+// deadFeeds follows many feeds, each of which is refused a connection and then gets no answer. They are begun one by one, or are all out before the first refusal.
+// They must leave some of the token's connections, and a write and a read must not wait for them.
+func deadFeeds(together bool) func(*testing.T, *rig) {
+	return func(t *testing.T, r *rig) {
+		const feeds, connections = 40, 16
+		var asked sync.Map
+		var begun, open atomic.Int64
+		var full atomic.Bool
+		r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, request *http.Request) bool {
+			if request.URL.Path != "/v1/history" {
+				return false
+			}
+			if _, again := asked.LoadOrStore(request.URL.Query().Get("key"), true); again {
+				defer open.Add(-1)
+				if open.Add(1) >= connections {
+					full.Store(true)
+				}
+				return neverEnds(w, request)
+			}
+			begun.Add(1)
+			for end := time.Now().Add(5 * apart); together && begun.Load() < feeds && time.Now().Before(end); {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return refuseConnection(w, request)
+		})
+		d := r.start(nil)
+		requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
+		for n := range feeds {
+			d.begin("follow", object{"key": fmt.Sprint("feed/", n), "field": "history", "cursor": ""})
+			if !together {
+				time.Sleep(apart / 20)
+			}
+		}
+		if r.language != "go" { // Its feeds share one stream.
+			require.Eventually(t, func() bool { return open.Load() > 0 }, patience, time.Millisecond)
+		}
+		time.Sleep(2 * apart)
+		requireApplied(t, d.write(parcel, collect("beside them")...), collected(2)...)
+		require.Equal(t, "8000", d.do("get", object{"key": parcel}).Counters["cents"])
+		require.False(t, full.Load(), "feeds took all of the token's connections")
+	}
+}
+
+// feedBesideDeadOnes has feeds that are refused a connection, then wait in vain for their shard, and then get no answer. Another feed must go on.
+func feedBesideDeadOnes(t *testing.T, r *rig) {
+	const dead = 10
+	var waited atomic.Int64
+	asked := map[string]int{}
+	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, request *http.Request) bool {
+		key, times := request.URL.Query().Get("key"), 0
+		if !strings.HasPrefix(key, "feed/") {
+			return false
+		}
+		r.network.change(func() { asked[key]++; times = asked[key] })
+		switch times {
+		case 1:
+			return refuseConnection(w, request)
+		case 2:
+			defer waited.Add(1)
+			time.Sleep(3 * time.Second)
+			return answerWith(http.StatusServiceUnavailable, noOwner)(w, request)
+		}
+		return neverEnds(w, request)
+	})
+	d := r.start(nil)
+	for n := range dead {
+		d.begin("follow", object{"key": fmt.Sprint("feed/", n), "field": "history", "cursor": ""})
+	}
+	if r.language != "go" { // Its feeds share one stream.
+		require.Eventually(t, func() bool { return waited.Load() == dead }, patience, time.Millisecond)
+	}
+	live := d.begin("follow", object{"key": parcel, "field": "history", "cursor": ""})
+	requireApplied(t, d.write(parcel, collect("live")...), collected(1)...)
+	require.Equal(t, []string{"live"}, texts(live()))
 }
