@@ -14,21 +14,30 @@ import (
 
 func (n *Node) newLinks(layout *cluster.Map, self cluster.Node) *peer.Links {
 	return peer.New(peer.Config{
-		Cluster: layout.ID,
-		Self:    self.ID,
-		At:      self.PeerAddr,
-		Address: n.peerAddress,
-		LocalIP: listenIP(n.config.Catalog.Listen),
-		TLS:     n.peerTLS(),
-		Vouch:   n.vouch,
-		Handler: peerHandler{n},
-		Logger:  n.config.Logger,
+		Cluster:    layout.ID,
+		Self:       self.ID,
+		At:         self.PeerAddr,
+		Address:    n.peerAddress,
+		Generation: n.latestGeneration,
+		Behind:     n.catalog.NoteRecovery,
+		LocalIP:    listenIP(n.config.Catalog.Listen),
+		TLS:        n.peerTLS(),
+		Vouch:      n.vouch,
+		Handler:    peerHandler{n},
+		Logger:     n.config.Logger,
 	})
 }
 
 func (n *Node) peerAddress(id cluster.NodeID) (string, bool) {
 	node, ok := n.catalog.Map().Node(id)
 	return node.PeerAddr, ok
+}
+
+func (n *Node) latestGeneration() (latest uint64) {
+	for _, generation := range n.catalog.Map().Generations {
+		latest = max(latest, generation)
+	}
+	return latest
 }
 
 // listenIP returns the one address that a node listens on, or nil if it listens on all.

@@ -66,7 +66,7 @@ type Catalog struct {
 	movers  movers
 	// started is true once the node has its place in the map.
 	started atomic.Bool
-	// rebuilt signals that this node has rebuilt the catalog, and news has the address of another that has.
+	// rebuilt signals that this node has rebuilt the catalog, and news has the address of another that has, or that knows of a recovery.
 	rebuilt chan struct{}
 	news    chan string
 	// waiting is why Start has not returned yet.

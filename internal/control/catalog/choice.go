@@ -22,6 +22,8 @@ type sight struct {
 	name, addr   string
 	hints        []string
 	ours, theirs *State
+	// from is the address of the node that passed the other on.
+	from string
 	// These say whether each map's catalog could take an edit.
 	oursWorks, theirsWorks bool
 	// answers has an entry for each address that was asked.
@@ -138,7 +140,11 @@ func (s sight) runsOn(node cluster.Node, m *State) bool {
 }
 
 // shownBy returns a node of our own map that has the other at the address that we know, on whatever disk. A survivor's may be a copy.
+// It may also have moved since, so for a recovery the node that passed the map on will do, wherever it runs.
 func (s sight) shownBy() (name string, found bool) {
+	if a := s.answers[s.from]; a.charter == s.theirs.Charter.ID && s.ours.hasEarlierGeneration(s.theirs) {
+		return a.name, true
+	}
 	for _, n := range s.others(s.ours) {
 		if a := s.answers[n.ClientAddr]; a.name == n.Name && a.charter == s.theirs.Charter.ID {
 			return n.Name, true

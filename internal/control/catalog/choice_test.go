@@ -160,6 +160,22 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.requireOn(n3.charter(), n3)
 			w.require(n1.replaced && n2.replaced, "old machines serve")
 		},
+		"old-machines-serve-beside-a-survivor": func(w *world, n1, n2, n3 *machine) {
+			successors := w.recover(n3, "", n1, n2)
+			w.edit(n3, "move", func(s *State) { s.Nodes[2].ClientAddr, n3.addr = "n3'", "n3'" })
+			w.stop(successors...)
+			w.start(n1, n2)
+			w.decide(n1, n2)
+			w.requireOn(n3.charter(), n1, n2, n3)
+		},
+		"old machines whose flags name a survivor that has moved": func(w *world, n1, n2, n3 *machine) {
+			w.recover(n3, "'", n1, n2)
+			w.edit(n3, "move", func(s *State) { s.Nodes[2].ClientAddr, n3.addr = "n3'", "n3'" })
+			n1.hints, n2.hints, n3.hints = []string{n3.addr}, []string{n3.addr}, nil
+			w.start(n1, n2)
+			w.decide(n1, n2)
+			w.require(n1.replaced && n2.replaced, "old machines serve")
+		},
 		"a dispute ends when the recovery's catalog works": func(w *world, n1, n2, n3 *machine) {
 			successors := w.recover(n3, "'", n1, n2)
 			w.stop(successors...)

@@ -62,7 +62,7 @@ func (c *Catalog) tryMoving(ctx context.Context) error {
 }
 
 func (c *Catalog) enrolDisplaced(ctx context.Context) error {
-	seen, err := c.poll(ctx, c.State())
+	seen, err := c.poll(ctx, offer{State: c.State()})
 	if err != nil {
 		return err
 	}

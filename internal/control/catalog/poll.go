@@ -15,8 +15,8 @@ import (
 const witnesses = 15
 
 // poll asks the nodes of our map, of another and of the flags which charter they run on.
-func (c *Catalog) poll(ctx context.Context, theirs *State) (sight, error) {
-	seen := sight{name: c.cfg.Name, addr: c.cfg.Advertise, hints: c.cfg.hints(), ours: c.State(), theirs: theirs, answers: map[string]answer{}}
+func (c *Catalog) poll(ctx context.Context, theirs offer) (sight, error) {
+	seen := c.newSight(theirs)
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, addr := range seen.toAsk() {
@@ -29,6 +29,13 @@ func (c *Catalog) poll(ctx context.Context, theirs *State) (sight, error) {
 	}
 	calls.Wait()
 	return seen, ctx.Err()
+}
+
+func (c *Catalog) newSight(theirs offer) sight {
+	return sight{
+		name: c.cfg.Name, addr: c.cfg.Advertise, hints: c.cfg.hints(),
+		ours: c.State(), theirs: theirs.State, from: theirs.addr, answers: map[string]answer{},
+	}
 }
 
 // toAsk returns a sample of each map and of the hints, and of the nodes that share a shard with this one.
@@ -56,6 +63,9 @@ func (s sight) toAsk() []string {
 	addrs := slices.Concat(sampleOf(s.ours, present), sampleOf(s.theirs, present), sample(s.hints),
 		sampleOf(s.ours, func(n cluster.Node) bool { return shares[n.ID] }),
 		sampleOf(s.theirs, func(n cluster.Node) bool { return s.theirs.Seated(n.ID) }))
+	if s.from != "" && s.ours.hasEarlierGeneration(s.theirs) {
+		addrs = append(addrs, s.from)
+	}
 	slices.Sort(addrs)
 	return slices.Compact(addrs)
 }

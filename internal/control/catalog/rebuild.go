@@ -47,7 +47,7 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 		return err
 	}
 	if c.Displaced() {
-		seen, err := c.poll(ctx, c.State())
+		seen, err := c.poll(ctx, offer{State: c.State()})
 		if err := cmp.Or(err, seen.checkRebuild()); err != nil {
 			return err
 		}
@@ -83,7 +83,7 @@ func (c *Catalog) refresh(ctx context.Context) ([]offer, error) {
 	})
 	offers = slices.CompactFunc(offers, func(a, b offer) bool { return a.Charter.ID == b.Charter.ID })
 	for _, o := range offers {
-		_ = c.consider(ctx, o.State) // The caller goes by the map that the node then has.
+		_ = c.consider(ctx, o) // The caller goes by the map that the node then has.
 	}
 	return offers, ctx.Err()
 }
@@ -148,12 +148,23 @@ func (c *Catalog) announceRebuilds() {
 
 func (c *Catalog) serveRebuilt(w http.ResponseWriter, r *http.Request) {
 	if caller := r.Header.Get(callerHeader); checkAddr(caller) == nil {
-		select {
-		case c.news <- caller:
-		default:
-		}
+		c.expectNews(caller)
 	}
 	_, _ = io.WriteString(w, "{}")
+}
+
+// NoteRecovery has the node ask a peer for its map at once, which that peer says has a recovery that ours lacks.
+func (c *Catalog) NoteRecovery(peerAddr string) {
+	if addr := withPort(peerAddr, -peerPort); checkAddr(addr) == nil && c.Disputed() == nil {
+		c.expectNews(addr)
+	}
+}
+
+func (c *Catalog) expectNews(addr string) {
+	select {
+	case c.news <- addr:
+	default:
+	}
 }
 
 func (c *Catalog) followNews() {

@@ -11,13 +11,13 @@ import (
 )
 
 // consider takes a map that another node has passed on, or says why not.
-func (c *Catalog) consider(ctx context.Context, s *State) error {
-	ours := c.State()
+func (c *Catalog) consider(ctx context.Context, o offer) error {
+	ours, s := c.State(), o.State
 	switch {
 	case s.ID != ours.ID:
 		return errors.New("it is of another cluster")
 	case s.Charter.ID != ours.Charter.ID:
-		return c.considerRival(ctx, s)
+		return c.considerRival(ctx, o)
 	case s.Revision <= ours.Revision:
 		return nil
 	case s.LastNode < ours.LastNode:
@@ -34,11 +34,11 @@ func (c *Catalog) consider(ctx context.Context, s *State) error {
 }
 
 // considerRefuted never takes a map on its disk's word. But that disk may be a survivor that was put back from a copy.
-func (c *Catalog) considerRefuted(ctx context.Context, s *State) {
-	switch ours := c.State(); {
+func (c *Catalog) considerRefuted(ctx context.Context, o offer) {
+	switch ours, s := c.State(), o.State; {
 	case s.ID != ours.ID || !s.overrules(ours):
 	case s.Charter.ID != ours.Charter.ID:
-		_ = c.considerRival(ctx, s)
+		_ = c.considerRival(ctx, o)
 	default:
 		_ = c.confirm(ctx, s)
 	}
@@ -68,17 +68,18 @@ func (c *Catalog) checkMade(s *State) error {
 	return nil
 }
 
-func (c *Catalog) considerRival(ctx context.Context, s *State) error {
+func (c *Catalog) considerRival(ctx context.Context, o offer) error {
 	c.weighing.Lock()
 	defer c.weighing.Unlock()
-	ours := c.State()
+	ours, s := c.State(), o.State
 	if s.Charter.ID == ours.Charter.ID {
 		return nil
 	}
 	if slices.Contains(c.dispute.Load().Rehearsed, s.Charter.ID) {
 		return errors.New("an operator has called it a rehearsal's")
 	}
-	seen, err := c.look(ctx, s)
+	c.disputeRecovery(ctx, o)
+	seen, err := c.look(ctx, o)
 	if err != nil {
 		return err
 	}
@@ -105,14 +106,27 @@ func (c *Catalog) considerRival(ctx context.Context, s *State) error {
 	return nil
 }
 
+// disputeRecovery goes by one node's word, as an old machine would acknowledge writes for the seconds that it takes
+// to look for proof. To take the map ends the dispute.
+func (c *Catalog) disputeRecovery(ctx context.Context, o offer) {
+	seen := c.newSight(o)
+	if !seen.ours.hasEarlierGeneration(o.State) {
+		return
+	}
+	seen.answers[o.addr] = c.ask(ctx, o.addr)
+	if why, ok := errors.AsType[disputed](seen.judge()); ok {
+		c.openDispute(o.State, why)
+	}
+}
+
 // look gathers all that the choice between our map and another rests on.
-func (c *Catalog) look(ctx context.Context, theirs *State) (sight, error) {
+func (c *Catalog) look(ctx context.Context, theirs offer) (sight, error) {
 	var oursWorks bool
 	var checking sync.WaitGroup
 	checking.Go(func() { oursWorks = c.Check(ctx) == nil })
-	conn, down := c.connect(ctx, theirs, 0)
+	conn, down := c.connect(ctx, theirs.State, 0)
 	if down == nil {
-		theirs = conn.state
+		theirs.State = conn.state
 		conn.Close()
 	}
 	checking.Wait()

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -87,8 +88,8 @@ func TestCopyThatRanAtTheSameAddressesThrowsNobodyOut(t *testing.T) {
 	recovered.NewGeneration([]uint32{0}, 0)
 	for _, s := range []*State{early, late, recovered} {
 		s.Revision += 100
-		require.Error(t, n4.consider(t.Context(), s.seal()))
-		require.Error(t, nodes[1].consider(t.Context(), s))
+		require.Error(t, n4.consider(t.Context(), offer{State: s.seal()}))
+		require.Error(t, nodes[1].consider(t.Context(), offer{State: s}))
 	}
 	requireListed(append(nodes, n4)...)
 
@@ -234,13 +235,54 @@ func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
 					charter = recovered.Charter.ID
 				}
 				for _, n := range old {
-					_ = n.consider(t.Context(), recovered)
+					_ = n.consider(t.Context(), offer{recovered, survivor.cfg.Listen})
 					require.NoError(t, n.Disputed())
 					require.Equal(t, charter, n.State().Charter.ID)
 				}
 				require.Empty(t, old[0].Decide(t.Context(), !isReal))
 			})
 		}
+	}
+}
+
+func TestSurvivorAtAnUnknownAddressStopsANodeBeforeItLooksForProof(t *testing.T) {
+	for _, by := range []string{"a call", "a handshake"} {
+		t.Run(by, func(t *testing.T) {
+			t.Parallel()
+			old, addr := found(t, 1)[0], freeAddr(t)
+			recovered := old.State().draft()
+			recovered.Charter.ID, recovered.Seats = "rebuilt", nil
+			recovered.NewGeneration([]uint32{0}, 0)
+			recovered.seal()
+
+			// Each greeting notes whether the old node had stopped by then.
+			stopped := make(chan bool, 100)
+			mux := http.NewServeMux()
+			mux.HandleFunc("/catalog/state", func(w http.ResponseWriter, _ *http.Request) { w.Write(recovered.encoded) })
+			mux.HandleFunc("/catalog/hello", func(w http.ResponseWriter, _ *http.Request) {
+				stopped <- old.Disputed() != nil
+				json.NewEncoder(w).Encode(hello{Name: "n2", Cluster: recovered.ID, Charter: recovered.Charter.ID})
+			})
+			l, err := net.Listen("tcp", withPort(addr, peerPort))
+			require.NoError(t, err)
+			survivor := &http.Server{Handler: mux}
+			go survivor.Serve(l)
+			defer survivor.Close()
+
+			if by == "a call" {
+				old.NoteCaller(&http.Request{Header: http.Header{callerHeader: {addr}}})
+			} else {
+				old.NoteRecovery(withPort(addr, peerPort))
+			}
+			eventually(t, func(t *assert.CollectT) { require.Len(t, stopped, 2) })
+			require.Equal(t, []bool{false, true}, []bool{<-stopped, <-stopped})
+
+			// A node that follows this one must ask elsewhere. One that is about to act still gets the map.
+			_, err = old.fetch(t.Context(), old.cfg.Listen, old.State(), holdFor)
+			require.ErrorContains(t, err, "n2 has a map")
+			_, err = old.fetch(t.Context(), old.cfg.Listen, nil, 0)
+			require.NoError(t, err)
+		})
 	}
 }
 
@@ -394,7 +436,7 @@ func TestRecoveryOnACopyThatHasMovedOffDisplacesNobody(t *testing.T) {
 	copies[0].change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
 	start(nodes...)
 	for _, n := range nodes {
-		require.Error(t, n.consider(t.Context(), copies[0].State()))
+		require.Error(t, n.consider(t.Context(), offer{copies[0].State(), copies[0].cfg.Listen}))
 	}
 }
 
@@ -435,7 +477,7 @@ func TestNodeLeavesNobodyBehindWhileItsCatalogStarts(t *testing.T) {
 	n4, n5 := join(survivor, "n4"), join(survivor, "n5")
 	survivor.cfg.Trusted = make(chan struct{})
 	meet(old, n4, n5, survivor)
-	require.Error(t, survivor.consider(t.Context(), old[0].State()))
+	require.Error(t, survivor.consider(t.Context(), offer{old[0].State(), old[0].cfg.Listen}))
 }
 
 func TestNodeOfADeadCatalogFollowsARebuildThatMissedAnEdit(t *testing.T) {

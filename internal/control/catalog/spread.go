@@ -43,6 +43,11 @@ func (c *Catalog) serveState(w http.ResponseWriter, r *http.Request) {
 			_, _ = w.Write(s.encoded)
 			return
 		}
+		if err := c.Disputed(); err != nil && wait > 0 {
+			// A follower would take silence to mean that all is well, and serve on.
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		select {
 		case <-newer:
 			continue
@@ -95,8 +100,8 @@ func (c *Catalog) forgetCaller(caller string) {
 	}
 }
 
-// callersOffer returns the map of an unknown node that has called, if it has edits for this one. Its charter
-// must be ours or an earlier one: a copy that has moved off calls the nodes that it has left behind.
+// callersOffer returns the map of an unknown node that has called, if it has edits for this one. Its charter must be ours or
+// an earlier one, as a copy that has moved off calls the nodes that it has left behind. But none recovers a shard without them.
 func (c *Catalog) callersOffer(ctx context.Context) offer {
 	ours, caller := c.State(), c.caller()
 	if caller == "" {
@@ -107,7 +112,7 @@ func (c *Catalog) callersOffer(ctx context.Context) offer {
 	if err != nil || s.ID != ours.ID {
 		return offer{}
 	}
-	if _, forked := ours.forkFrom(s); s.Charter.ID != ours.Charter.ID && !forked {
+	if _, forked := ours.forkFrom(s); s.Charter.ID != ours.Charter.ID && !forked && !ours.hasEarlierGeneration(s) {
 		return offer{}
 	}
 	return offer{s, caller}
@@ -146,12 +151,12 @@ func (c *Catalog) pull(addr string) error {
 	case errors.Is(err, errNothingNewer):
 		return nil
 	case errors.Is(err, errRefuted):
-		c.considerRefuted(c.ctx, s)
+		c.considerRefuted(c.ctx, offer{s, addr})
 		return err
 	case err != nil:
 		return err
 	}
-	return c.consider(c.ctx, s)
+	return c.consider(c.ctx, offer{s, addr})
 }
 
 // follow keeps this node's state fresh. When its parent fails it asks any
@@ -161,7 +166,7 @@ func (c *Catalog) follow() {
 	hints := c.cfg.hints()
 	for turn := 1; c.ctx.Err() == nil; turn++ {
 		if o := c.callersOffer(c.ctx); o.State != nil {
-			_ = c.consider(c.ctx, o.State)
+			_ = c.consider(c.ctx, o)
 		}
 		s := c.State()
 		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Name == c.cfg.Name })

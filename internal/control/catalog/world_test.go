@@ -185,7 +185,7 @@ func (w *world) rebuild(m *machine) bool {
 			offers = append(offers, offer{State: other.state})
 		}
 	}
-	if !m.up || w.works(m.state) || checkBasis(m.state, offers) != nil || w.poll(m, m.state).checkRebuild() != nil {
+	if !m.up || w.works(m.state) || checkBasis(m.state, offers) != nil || w.poll(m, m.state, "").checkRebuild() != nil {
 		return false
 	}
 	w.recharter(m, m)
@@ -303,8 +303,8 @@ func (w *world) decideAny() {
 	}
 }
 
-func (w *world) poll(m *machine, theirs *State) sight {
-	seen := sight{name: m.name, addr: m.addr, hints: m.hints, ours: m.state, theirs: theirs, answers: map[string]answer{}}
+func (w *world) poll(m *machine, theirs *State, from string) sight {
+	seen := sight{name: m.name, addr: m.addr, hints: m.hints, ours: m.state, theirs: theirs, from: from, answers: map[string]answer{}}
 	for _, addr := range seen.toAsk() {
 		seen.answers[addr] = answer{}
 		if other := w.at(addr); other != nil && other.runs() && other.name != m.name {
@@ -318,7 +318,7 @@ func (w *world) poll(m *machine, theirs *State) sight {
 // meet has a node consider the map of one that it would ask, or that would call it. It reports whether anything changed.
 func (w *world) meet(m, other *machine) bool {
 	_, descends := m.state.forkFrom(other.state)
-	calls := other.knows(m) && (descends || m.charter() == other.charter())
+	calls := other.knows(m) && (descends || m.charter() == other.charter() || m.state.hasEarlierGeneration(other.state))
 	if !m.up || !w.hears(m, other) || !m.knows(other) && !calls || slices.Contains(m.Rehearsed, other.charter()) {
 		return false
 	}
@@ -329,7 +329,7 @@ func (w *world) meet(m, other *machine) bool {
 	if w.works(theirs) {
 		theirs = w.latest[theirs.Charter.ID]
 	}
-	seen := w.poll(m, theirs)
+	seen := w.poll(m, theirs, other.addr)
 	seen.oursWorks, seen.theirsWorks = w.works(m.state), w.works(theirs)
 	_, isDisputed := errors.AsType[disputed](seen.judge())
 	switch {
@@ -338,7 +338,7 @@ func (w *world) meet(m, other *machine) bool {
 		m.Rival = theirs
 	case m.charter() == theirs.Charter.ID && theirs.Revision > m.state.Revision, m.charter() != theirs.Charter.ID && seen.judge() == nil:
 		w.take(m, theirs)
-	case !m.runs() && w.works(m.state) && w.poll(m, m.state).checkEnrolment() == nil:
+	case !m.runs() && w.works(m.state) && w.poll(m, m.state, "").checkEnrolment() == nil:
 		w.require(!w.rehearsed[m.charter()] || m.lab, "a real machine enrols with a rehearsal")
 	}
 	return m.state != before

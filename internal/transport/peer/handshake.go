@@ -24,6 +24,8 @@ const (
 	maxAnswer   = 4 << 10
 	// sharedKey, in the query, says that the dialer also takes packets on its link. Older programs do not.
 	sharedKey = "shared"
+	// generationHeader, in both directions, has the sender's Config.Generation. Older programs send none.
+	generationHeader = "Waybill-Generation"
 )
 
 // errRejected means that something answered, but would not be the peer.
@@ -38,8 +40,8 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 		"to":      {strconv.Itoa(int(to))},
 		sharedKey: {"1"},
 	}
-	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n",
-		path, query.Encode(), address, protocol)
+	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
+		path, query.Encode(), address, protocol, generationHeader, l.generation())
 	if err != nil {
 		return nil, err
 	}
@@ -51,6 +53,7 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 	if err != nil {
 		return nil, err
 	}
+	l.compareGenerations(answer.Header, address)
 	if answer.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := io.ReadAll(answer.Body)
 		return nil, fmt.Errorf("%w: %s: %s", errRejected, answer.Status, bytes.TrimSpace(reason))
@@ -60,6 +63,19 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 	}
 	early, _ := in.Peek(in.Buffered())
 	return io.MultiReader(bytes.NewReader(early), conn), nil
+}
+
+func (l *Links) generation() uint64 {
+	if l.config.Generation == nil {
+		return 0
+	}
+	return l.config.Generation()
+}
+
+func (l *Links) compareGenerations(theirs http.Header, address string) {
+	if shown, err := strconv.ParseUint(theirs.Get(generationHeader), 10, 64); err == nil && l.config.Behind != nil && shown > l.generation() {
+		l.config.Behind(address)
+	}
 }
 
 // identify returns the node that made a request, or why it is not welcome.
@@ -89,6 +105,11 @@ func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 // admit checks a request and takes its connection from the HTTP server, or
 // else answers with an error.
 func (l *Links) admit(w http.ResponseWriter, r *http.Request) (from cluster.NodeID, conn net.Conn, ok bool) {
+	// A machine that a recovery gave up and its survivor may each know the other at another address, and so refuse it.
+	if query := r.URL.Query(); query.Get("cluster") == l.config.Cluster && (l.config.TLS == nil || r.TLS != nil) {
+		w.Header().Set(generationHeader, strconv.FormatUint(l.generation(), 10))
+		l.compareGenerations(r.Header, query.Get("at"))
+	}
 	from, err := l.identify(r)
 	if err != nil {
 		l.warn("rejected a peer's handshake", "remote", r.RemoteAddr, "error", err)
@@ -108,7 +129,8 @@ func (l *Links) admit(w http.ResponseWriter, r *http.Request) (from cluster.Node
 }
 
 // welcome completes the handshake of an admitted connection.
-func welcome(conn io.Writer) error {
-	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+func (l *Links) welcome(conn io.Writer) error {
+	_, err := fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
+		protocol, generationHeader, l.generation())
 	return err
 }

@@ -56,6 +56,32 @@ func TestHandshakeSaysWhatIsWrong(t *testing.T) {
 	require.Less(t, strings.Count(log.String(), "\n"), tries/4)
 }
 
+func TestHandshakeTellsOfALaterGeneration(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		var w network
+		told := make(chan string, 10)
+		start := func(id cluster.NodeID, clusterID string, generation uint64) *node {
+			return w.start(t, id, func(n *node) {
+				if n.config.At = n.server.Listener.Addr().String(); refused {
+					n.config.At = fmt.Sprint("moved:", id)
+				}
+				n.config.Cluster, n.config.Generation = clusterID, func() uint64 { return generation }
+				n.config.Behind = func(address string) { told <- fmt.Sprint(id, " asks ", address) }
+			})
+		}
+		old, survivor, stranger := start(1, "test", 0), start(2, "test", 7), start(3, "other", 9)
+
+		_, err := old.OpenStream(t.Context(), 2)
+		require.Equal(t, refused, err != nil)
+		require.Equal(t, "1 asks "+survivor.server.Listener.Addr().String(), await(t, told))
+		survivor.OpenStream(t.Context(), 1)
+		require.Equal(t, "1 asks "+survivor.config.At, await(t, told))
+		old.OpenStream(t.Context(), 3)
+		stranger.OpenStream(t.Context(), 1)
+		require.Empty(t, told)
+	}
+}
+
 func withTLS(n *node) {
 	n.server.EnableHTTP2 = true
 	n.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelInfo)

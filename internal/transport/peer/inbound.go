@@ -32,7 +32,7 @@ func (l *Links) acceptPackets(w http.ResponseWriter, r *http.Request) {
 
 	// A goroutine of our own lets the HTTP server free its buffers.
 	l.spawn(func() {
-		if err := welcome(k.conn); err != nil {
+		if err := l.welcome(k.conn); err != nil {
 			k.end(err)
 			return
 		}

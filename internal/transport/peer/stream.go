@@ -50,7 +50,7 @@ func (l *Links) acceptStream(w http.ResponseWriter, r *http.Request) {
 	}
 	started := l.spawn(func() {
 		defer finish()
-		if welcome(conn) == nil {
+		if l.welcome(conn) == nil {
 			l.config.Handler.Stream(from, conn)
 		}
 	})
