@@ -46,7 +46,8 @@ func newTokenIssueCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%w\n`waybill certs` makes the keys, and --keys says where they are", err)
 		}
-		claims := token.Claims{Name: args[0], Role: role, Issued: time.Now(), Clients: *clients}
+		now := time.Now()
+		claims := token.Claims{Name: args[0], Role: role, Issued: now, Clients: *clients}
 		if *replace {
 			claims.Issued = claims.Issued.Add(token.MaxAhead)
 			claims.Follows = claims.Issued
@@ -55,6 +56,9 @@ func newTokenIssueCommand() *cobra.Command {
 		} else if wait := claims.Follows.Sub(claims.Issued); wait > 0 {
 			// The revocation still covers today's date.
 			claims.Issued = claims.Issued.Add(min(wait, token.MaxAhead))
+		}
+		if claims.Issued.After(now) {
+			claims.Made = now
 		}
 		claims.Expires = claims.Issued.Add(*lifetime)
 		text, err := token.Issue(key, claims)
@@ -82,13 +86,11 @@ func newTokenRevokeCommand() *cobra.Command {
 		Args: exactArgs(1),
 	}
 	client := adminClient(cmd)
-	until := cmd.Flags().Time("issued-until", time.Time{}, []string{time.RFC3339}, "spare the tokens dated after this time, in RFC 3339; --replace dates them up to five minutes ahead")
+	until := cmd.Flags().Time("issued-until", time.Time{}, []string{time.RFC3339}, "spare the tokens issued after this time, in RFC 3339")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if until.IsZero() {
-			// Tokens are dated to the second, and a replacement must fall in a later one.
-			defer time.Sleep(time.Second)
-		}
-		answer, err := client.Revoke(cmd.Context(), admin.RevokeRequest{Name: args[0], Until: *until, AnyDate: until.IsZero()})
+		// Tokens are dated to the second, and a replacement must fall in a later one.
+		defer time.Sleep(time.Second)
+		answer, err := client.Revoke(cmd.Context(), admin.RevokeRequest{Name: args[0], Until: *until, Made: *until, AnyDate: until.IsZero()})
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"log/slog"
+	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -9,20 +12,49 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/revocation"
 )
+
+func issueToken(t *testing.T, keys string, args ...string) token.Claims {
+	var out strings.Builder
+	cmd := newTokenIssueCommand()
+	cmd.SetOut(&out)
+	cmd.SetArgs(append(args, "--role", "write", "--keys", keys))
+	require.NoError(t, cmd.Execute())
+	claims, err := token.Peek(strings.TrimSpace(out.String()))
+	require.NoError(t, err)
+	return claims
+}
+
+func TestIssuedUntilEndsTheTokensThatWereDatedAhead(t *testing.T) {
+	for _, ahead := range []time.Duration{0, time.Minute} {
+		keys := t.TempDir()
+		_, err := pki.OpenAuthority(keys)
+		require.NoError(t, err)
+		list := revocation.Open(filepath.Join(keys, "revocations"), slog.Default())
+		node := httptest.NewServer(admin.Revocations(&revocation.Spreader{List: list, Others: func() []cluster.Node { return nil }}, new(token.Checker)))
+		defer node.Close()
+		replacement, renewal := issueToken(t, keys, "van", "--replace"), issueToken(t, keys, "van")
+
+		revoke := newTokenRevokeCommand()
+		revoke.SetOut(t.Output())
+		revoke.SetArgs([]string{"van", "--addr", node.URL, "--issued-until", time.Now().Add(ahead).Format(time.RFC3339)})
+		require.NoError(t, revoke.Execute())
+		require.True(t, list.Revoked(replacement))
+		require.True(t, list.Revoked(renewal))
+		require.False(t, list.Revoked(issueToken(t, keys, "van")))
+		require.False(t, list.Revoked(issueToken(t, keys, "van", "--replace")))
+	}
+}
 
 func TestRenewalsFollowTheLastReplacement(t *testing.T) {
 	keys := t.TempDir()
 	_, err := pki.OpenAuthority(keys)
 	require.NoError(t, err)
 	follows := func(args ...string) time.Time {
-		var out strings.Builder
-		cmd := newTokenIssueCommand()
-		cmd.SetOut(&out)
-		cmd.SetArgs(append(args, "--role", "write", "--keys", keys))
-		require.NoError(t, cmd.Execute())
-		claims, err := token.Peek(strings.TrimSpace(out.String()))
-		require.NoError(t, err)
+		claims := issueToken(t, keys, args...)
 		require.False(t, claims.Issued.Before(claims.Follows))
 		return claims.Follows
 	}

@@ -64,6 +64,8 @@ type Claims struct {
 	// Follows is when the name was last given a token in place of revoked ones, if ever. Renewals
 	// keep it, so no clock can carry them past a later revocation, as it can their time of issue.
 	Follows time.Time
+	// Made is what the issuer's clock showed, if the token was dated ahead of that to pass a revocation.
+	Made time.Time
 }
 
 // payload is Claims as a JWT has them.
@@ -72,6 +74,7 @@ type payload struct {
 	Role    string           `json:"role"`
 	Clients int              `json:"clients,omitempty"`
 	Follows *jwt.NumericDate `json:"follows,omitempty"`
+	Made    *jwt.NumericDate `json:"made,omitempty"`
 }
 
 // CheckName says why a token can't have a name, or returns nil.
@@ -113,6 +116,9 @@ func Issue(key ed25519.PrivateKey, c Claims) (string, error) {
 	if !c.Follows.IsZero() {
 		p.Follows = jwt.NewNumericDate(c.Follows)
 	}
+	if !c.Made.IsZero() {
+		p.Made = jwt.NewNumericDate(c.Made)
+	}
 	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, p).SignedString(key)
 }
 
@@ -127,6 +133,9 @@ func (p *payload) claims() (Claims, error) {
 	c := Claims{Name: p.Subject, Role: role, Issued: p.IssuedAt.Time, Expires: p.ExpiresAt.Time, Clients: cmp.Or(p.Clients, 1)}
 	if p.Follows != nil {
 		c.Follows = p.Follows.Time
+	}
+	if p.Made != nil {
+		c.Made = p.Made.Time
 	}
 	return c, c.check()
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/auth/token"
@@ -69,6 +70,8 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 	if request.Until.After(latest) {
 		return Revoked{}, refuse(http.StatusBadRequest, "%s is in the future, by the cluster's clocks", request.Until.Format(time.RFC3339))
 	}
+	// A replacement must work at once.
+	request.Made = slices.MinFunc([]time.Time{request.Made, request.Until, latest.Add(-token.MaxAhead)}, time.Time.Compare)
 	missed, err := spreader.Revoke(r.Context(), request)
 	if errors.Is(err, revocation.ErrFull) {
 		err = refuse(http.StatusConflict, "%v", err)

@@ -107,3 +107,15 @@ func TestARestoreCarriesOverARevocationOfEveryDate(t *testing.T) {
 	require.NoError(t, r.revoke(t.Context(), r.revokeLast.Revocations()))
 	require.Equal(t, r.revoked, r.list.Entries())
 }
+
+func TestARestoreCarriesOverARevocationOfTokensThatWereDatedAhead(t *testing.T) {
+	now := time.Now()
+	r, then := newRevoking(t, now, nil), now.Add(-time.Minute)
+	// An earlier revocation covers the same dates.
+	r.revoked = revocation.Revocation{Name: "lost", Until: then, Made: then}.Entries().With(revocation.Entries{"lost": now.Unix()})
+	require.NoError(t, r.revokeAgain(t.Context()))
+	require.Equal(t, r.revoked, r.list.Entries())
+	require.Equal(t, 1, r.list.Entries().Names())
+	require.True(t, r.list.Revoked(token.Claims{Name: "lost", Issued: then.Add(token.MaxAhead), Made: then}))
+	require.False(t, r.list.Revoked(token.Claims{Name: "lost", Issued: now.Add(token.MaxAhead), Made: now}))
+}

@@ -12,11 +12,15 @@ import (
 // Entries gives, for each name, the second since 1970 up to which its tokens are revoked.
 //
 // A token's time of issue is only its issuer's word. So a name may have a second entry, under the name and
-// anyDate, which ends each token that does not follow that second. Nodes of 1.0.0 pass it on as one more name.
+// anyDate, which ends each token that does not follow that second. A third, under the name and made, ends those that were
+// made up to that second and dated ahead on purpose. Nodes of 1.0.0 pass these on as more names.
 type Entries map[string]int64
 
-// anyDate is in no token's name.
-const anyDate = "/"
+// These are in no token's name.
+const (
+	anyDate = "/"
+	made    = "/made"
+)
 
 // Revocation is what Entries say of one name.
 type Revocation struct {
@@ -25,21 +29,30 @@ type Revocation struct {
 	Until time.Time `json:"until,omitzero"`
 	// AnyDate also ends those that are dated later, unless they follow a later time.
 	AnyDate bool `json:"any_date,omitempty"`
+	// Made, which is no later than Until, also ends those that are dated later, and say that they were made up to then.
+	Made time.Time `json:"made,omitzero"`
 }
 
 // Entries returns the list of r alone.
 func (r Revocation) Entries() Entries {
+	e := Entries{r.Name: r.Until.Unix()}
 	if r.AnyDate {
-		return Entries{r.Name: r.Until.Unix(), r.Name + anyDate: r.Until.Unix()}
+		e[r.Name+anyDate] = r.Until.Unix()
 	}
-	return Entries{r.Name: r.Until.Unix()}
+	if !r.Made.IsZero() {
+		e[r.Name+made] = r.Made.Unix()
+	}
+	return e
 }
 
 // Revocations returns the fewest that make up the list, by name.
 func (e Entries) Revocations() (all []Revocation) {
 	for _, key := range slices.Sorted(maps.Keys(e)) {
-		if name, whole := strings.CutSuffix(key, anyDate); whole || e[key] > e[key+anyDate] {
-			all = append(all, Revocation{Name: name, Until: time.Unix(e[key], 0), AnyDate: whole})
+		until := time.Unix(e[key], 0)
+		if name, ok := strings.CutSuffix(key, made); ok {
+			all = append(all, Revocation{Name: name, Until: until, Made: until})
+		} else if name, whole := strings.CutSuffix(key, anyDate); whole || e[key] > max(e[key+anyDate], e[key+made]) {
+			all = append(all, Revocation{Name: name, Until: until, AnyDate: whole})
 		}
 	}
 	return all
@@ -47,14 +60,20 @@ func (e Entries) Revocations() (all []Revocation) {
 
 // Has reports whether r would add nothing.
 func (e Entries) Has(r Revocation) bool {
-	return e[r.Name] >= r.Until.Unix() && (!r.AnyDate || e[r.Name+anyDate] >= r.Until.Unix())
+	for key, until := range r.Entries() {
+		if e[key] < until {
+			return false
+		}
+	}
+	return true
 }
 
 // Ends reports whether a token is revoked.
 func (e Entries) Ends(c token.Claims) bool {
 	until, listed := e[c.Name]
 	since, whole := e[c.Name+anyDate]
-	return listed && c.Issued.Unix() <= until || whole && c.Follows.Unix() <= since
+	return listed && c.Issued.Unix() <= until || whole && c.Follows.Unix() <= since ||
+		!c.Made.IsZero() && c.Made.Unix() <= e[c.Name+made]
 }
 
 // Names counts the names.
@@ -73,7 +92,7 @@ func (e Entries) ofAnyDate(key string) bool {
 	return has
 }
 
-func isName(key string) bool { return !strings.HasSuffix(key, anyDate) }
+func isName(key string) bool { return !strings.Contains(key, "/") }
 
 // With returns a new list, which has the later time for each name of either.
 func (e Entries) With(other Entries) Entries {
