@@ -129,7 +129,7 @@ Maps and addresses can be the same in both. Disks tell more: a copy that has run
 | any other, such as one that a rehearsal added | is the same, but for a retirement too that catalog must work |
 
 But disks don't settle it either. A rehearsal on the copy of a stopped node [passes every mark](bugs/rehearsed-disk-overrules-sound-nodes.md), and a real survivor that came from a copy [fails them](bugs/old-machines-refute-restored-survivor.md).
-Any rule that chooses is wrong in one of two histories that look the same. So there is a third verdict: a node that is shown a recovery at an address that it knows, without proof, **disputes** it (`catalog/dispute.go`).
+Any rule that chooses is wrong in one of two histories that look the same. So there is a third verdict: a node that is shown a recovery, [from whatever address](bugs/old-machines-serve-beside-a-survivor.md) but without proof, **disputes** it (`catalog/dispute.go`).
 It notes that on disk, gives its core the map as if retired, and waits for proof or for an operator. That costs availability, which can be had back. A wrong guess costs writes, or gives an id two outcomes.
 
 The choice is a pure function of what a node has seen (`catalog/choice.go`). `choice_test.go` plays each story that an independent test has found, and 4,000 generated ones, in a model with no processes. In all of them no real disk takes a rehearsal's map,

@@ -13,6 +13,6 @@ They refused the recovery's map and served for good: a read gave 40 where 4040 w
 
 The first fix looked for a successor at another address. So old machines that had not rebooted, and whose successors had their very addresses, went on serving beside the survivor, which 1.0.0 did not.
 
-**Cost.** None in speed. Old machines still serve for the seconds that it takes to ask, and [while they reach no survivor](old-disks-serve-after-recovery.md).
+**Cost.** None in speed. Old machines [were slow to hear](old-machines-serve-beside-a-survivor.md), and still serve [while they reach no survivor](old-disks-serve-after-recovery.md).
 
 **Test.** `TestOldMachinesStopServingOnceTheyReachTheSurvivor` in `test`. `TestOldMachinesGiveWayToTheirSuccessorsAfterARecovery`, `TestRecoveryOnACopyThatHasMovedOffDisplacesNobody` and `TestGeneratedRecoveriesStopAllThatReachTheSurvivor` in `internal/control/catalog`.
