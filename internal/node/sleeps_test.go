@@ -15,11 +15,12 @@ func TestASuspensionCountsOnceAsTime(t *testing.T) {
 		n.sleeps.sinceBoot = func() time.Duration { return sinceBoot }
 		n.sleeps.lastWall, n.sleeps.lastMono = time.Now().Add(-8*time.Hour).Round(0), time.Now()
 		mono, _ := n.readClocks()
-		return mono.Round(time.Hour)
+		return mono
 	}
-	require.Zero(t, wake(time.Hour), "a step of the wall clock is no suspension")
+	wake(time.Hour)
+	require.Zero(t, n.sleeps.total.Load(), "a step of the wall clock is no suspension")
 	for range 2 {
-		require.Equal(t, 8*time.Hour, wake(9*time.Hour))
-		require.Equal(t, 8*time.Hour, n.mono().Round(time.Hour))
+		off := wake(9*time.Hour) - 8*time.Hour
+		require.LessOrEqual(t, off.Abs(), time.Since(n.started), "no more than the test itself has taken")
 	}
 }

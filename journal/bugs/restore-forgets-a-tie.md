@@ -10,9 +10,8 @@ So did one of a backup from before the jump.
 **Cause.** Only each node's own log had the jump that such deadlines, ids and outcomes make up for (`clock.Saved`).
 
 **Fix.** A manifest has the **lag**: the skip, and how far the time may still be behind. A restore treats that as a start of all would (`engine/clock/lag.go`), and puts the resulting skip into the new cluster's map. That cluster's backups carry it on.
-A backup also looks at the nodes anew after a failure, so that its next cut tells how the clocks stand after an outage.
+A backup [asks the nodes anew for each cut](follow-misses-a-tie-between-cuts.md).
 
 **Cost.** Those of [any skip](end-of-a-tie-erases-records-early.md), now in the restored cluster too. [One fast clock](one-fast-clock-revives-old-ids.md) can bring one about, if a node was down at the cut.
-With `--follow`, a manifest's word may be 30 s old, so it may miss a lag that began since without any failure.
 
 **Test.** `TestARestoreMakesUpForTheOldClustersLag` in `internal/engine/clock`, and `TestARestoreKeepsWhatTheOldTimeWasBehind` in `test`.

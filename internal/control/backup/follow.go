@@ -88,8 +88,6 @@ func (t *taker) keepTelling(ctx context.Context) error {
 		if t.Follow && cut > told {
 			t.tell(ctx, cut)
 			told, pause = cut, every
-			// Manifests say how the clocks stand. If this fails, they go by the last view.
-			_ = t.cluster.look(ctx)
 		}
 		if err := sleep.For(ctx, pause); err != nil {
 			return err

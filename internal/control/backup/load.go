@@ -35,6 +35,9 @@ func (r *restorer) fill(ctx context.Context) error {
 		if begun && view.Restore.Fence != 0 {
 			return true, nil
 		}
+		if !begun && r.issued != 0 && view.Restore != nil && view.Restore.First > r.issued {
+			return false, final{errors.New("another restore, of another cut, has taken the cluster over. Let that one end, or stop it and run this again")}
+		}
 		var missing []uint32
 		whole.Store(0)
 		for i, s := range view.Shards {
@@ -74,6 +77,7 @@ func (r *restorer) load(ctx context.Context, shards []uint32, loaded func(shard 
 	if err := r.step(ctx, "issue", shards, &issued); err != nil {
 		return final{err}
 	}
+	r.issued = issued.Generation
 	view, byNode := r.cluster.view(), map[cluster.NodeID][]uint32{}
 	for _, shard := range shards {
 		placement := view.Shards[shard].Placement

@@ -52,6 +52,8 @@ type restorer struct {
 	// lastCut is the old cluster's latest, at which its time was so far ahead of its wall clocks.
 	lastCut  uint64
 	wasAhead time.Duration
+	// issued is the latest generation that this run has got, if any.
+	issued uint64
 	// fence is 0 until all shards are whole.
 	fence uint64
 	spool *spool

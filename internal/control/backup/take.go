@@ -185,9 +185,6 @@ func (t *taker) makeCuts(ctx context.Context) error {
 		t.startAgainIfSpoilt()
 		// A node that is only slow must get the time that it needs in the end.
 		more, err := t.followLogs(ctx, min(timeout.Extract<<(failures/3), timeout.Stuck))
-		if err == nil && failures > 0 {
-			_ = t.cluster.look(ctx) // After an outage the clocks may stand otherwise, and the manifest must say so.
-		}
 		cut, failure := t.cut(ctx)
 		if cut && !t.Follow {
 			return nil
@@ -250,6 +247,10 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	m, needs, complete := t.draft()
 	if !complete {
 		return false, nil
+	}
+	// The manifest must tell of any outage or jump of the time that its log has passed.
+	if err := t.cluster.look(ctx); err != nil {
+		return false, fmt.Errorf("asking how the clocks stand: %w", err)
 	}
 	view := t.cluster.view()
 	m.Addrs, m.Ahead, m.Lag = nodeAddrs(view), view.Ahead, view.Lag

@@ -1,14 +1,60 @@
 package backup
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 )
 
 func TestTheLogIsReadOftenWhileNewImagesHoldUpTheCut(t *testing.T) {
 	taker := &taker{Config: Config{Interval: time.Hour}, saved: 1, shards: []shardState{{wanted: true}}}
 	require.Equal(t, time.Hour, taker.pause(0, true, nil))
 	require.Less(t, taker.pause(0, false, nil), time.Second)
+}
+
+// nodeThatAnswers connects to a node whose answers are those of a function.
+func nodeThatAnswers(t *testing.T, answer func(verb string) any) *remote {
+	var mu sync.Mutex
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		admin.Respond(w, answer(path.Base(r.URL.Path)), nil)
+	}))
+	t.Cleanup(server.Close)
+	r, err := connect(t.Context(), &admin.Client{Addr: server.Listener.Addr().String()})
+	require.NoError(t, err)
+	t.Cleanup(r.close)
+	return r
+}
+
+func TestAManifestHasTheClocksAsTheyStandAtItsCut(t *testing.T) {
+	view := admin.Whereabouts{Cluster: "c", Now: 1e15, Settings: cluster.Settings{Shards: 1}}
+	later := view
+	later.Ahead, later.Lag.Behind.Length, later.Lag.Skip.Length = 3, 40, 50
+	source := nodeThatAnswers(t, func(string) any {
+		defer func() { view = later }()
+		return view
+	})
+	to, err := bucket.Open(t.TempDir())
+	require.NoError(t, err)
+	taker, err := newTaker(t.Context(), Config{To: to}, source)
+	require.NoError(t, err)
+	taker.tokenless, taker.shards[0] = true, shardState{following: true, current: true, reached: 2e15, image: &archive.Image{Stamp: 1e15}}
+
+	_, err = taker.cut(t.Context())
+	require.NoError(t, err)
+	m, err := taker.series.Latest(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, later.Ahead, m.Ahead)
+	require.Equal(t, later.Lag, m.Lag)
 }

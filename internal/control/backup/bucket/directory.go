@@ -70,8 +70,12 @@ func (d directory) List(_ context.Context, folder string) (items []Item, err err
 		return nil, nil
 	}
 	for _, e := range entries {
-		if info, err := e.Info(); err == nil {
-			items = append(items, Item{Name: e.Name(), Folder: e.IsDir(), Size: info.Size()})
+		// Put follows links, so this does too.
+		switch info, err := os.Stat(filepath.Join(d.path(folder), e.Name())); {
+		case err == nil:
+			items = append(items, Item{Name: e.Name(), Folder: info.IsDir(), Size: info.Size()})
+		case !errors.Is(err, fs.ErrNotExist) || e.Type() == fs.ModeSymlink:
+			return nil, err
 		}
 	}
 	return items, err
