@@ -96,6 +96,34 @@ func retryKeepsOrder(t *testing.T, r *rig) {
 	}
 }
 
+// retriesKeepOrder retries the writes of two earlier lives, and leaves the first unknown. It must apply before the second, or never.
+func retriesKeepOrder(t *testing.T, r *rig) {
+	save := func(event string) object {
+		return object{"id": leaveUnknown(t, r, leaving, event), "ops": collect(event)}
+	}
+	received, sorted, loaded, delivered := save("received"), save("sorted"), save("loaded"), save("delivered")
+	d := r.start(object{"timeout_ms": 10_000})
+	retryOffline := func(saved object) {
+		r.network.setOnline(false)
+		defer r.network.setOnline(true)
+		require.Equal(t, "UNKNOWN", d.do("retry", saved).Outcome)
+	}
+
+	// The earlier one must not shut out the later.
+	retryOffline(received)
+	retryOffline(sorted)
+	requireApplied(t, d.do("retry", received), collected(1)...)
+	requireApplied(t, d.do("retry", sorted), collected(2)...)
+
+	retryOffline(loaded)
+	require.Equal(t, "APPLIED", d.do("retry", delivered).Outcome)
+	if r.start(nil).do("retry", loaded).Outcome == "APPLIED" {
+		r.requireStored(parcel, "received", "sorted", "loaded", "delivered")
+	} else {
+		r.requireStored(parcel, "received", "sorted", "delivered")
+	}
+}
+
 // outboxBesideWrites has a direct write to the same key go while a queued one has its id.
 func outboxBesideWrites(t *testing.T, r *rig) {
 	settings, _ := withOutbox(t)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
@@ -149,6 +150,28 @@ func refusalUnconfirmed(t *testing.T, r *rig) {
 	d := r.start(settings)
 	requireApplied(t, d.wait(d.put(parcel, "sound")), collected(1)...)
 	r.requireStored(parcel, "sound")
+}
+
+// tooLargeForAGateway puts writes that no node would take, behind a gateway that keeps them from hearing so. The largest that a node does take must go.
+func tooLargeForAGateway(t *testing.T, r *rig) {
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, r *http.Request) bool {
+		return r.ContentLength > 1<<20 && answerWith(http.StatusRequestEntityTooLarge, `{}`)(w, r)
+	})
+	settings, _ := withOutbox(t)
+	d, photo := r.start(settings), strings.Repeat("x", 1_200_000)
+	for _, op := range []object{appendEvent("history", photo), move("state", "", photo), appendEvent("history", strings.Repeat("\\", 600_000))} {
+		if got, _ := d.ask("put", object{"key": parcel, "ops": []object{op}, "note": ""}); got.Error == "" {
+			require.Equal(t, "INVALID", d.wait(got.Number).Outcome)
+		}
+	}
+	requireApplied(t, d.wait(d.put(parcel, "behind them")), collected(1)...)
+
+	field, state := strings.Repeat("f", api.MaxFieldSize), strings.Repeat("s", api.MaxStateSize)
+	ops := slices.Repeat([]object{appendEvent("history", strings.Repeat("\"/\\\n", api.MaxEventSize/4))}, api.MaxWriteSize/api.MaxEventSize)
+	ops = append(ops, move(field, "", state))
+	ops = append(ops, slices.Repeat([]object{move(field, state, state)}, api.MaxOps-len(ops))...)
+	largest := d.do("put", object{"key": strings.Repeat("k", api.MaxKeySize), "ops": ops, "note": ""})
+	require.Equal(t, "APPLIED", d.wait(largest.Number).Outcome)
 }
 
 // urlWithAPath names a gateway's path, where its root may lead to another cluster. A library may refuse that, or keep to the path.

@@ -1,6 +1,7 @@
 """The operations of a write, in the form that goes over HTTP."""
 
 import json
+import re
 from typing import Any, Iterable
 
 from .checks import MAX_KEY_BYTES, fits, integer, text
@@ -8,8 +9,9 @@ from .checks import MAX_KEY_BYTES, fits, integer, text
 Op = dict[str, dict[str, Any]]
 FollowUp = dict[str, Any]
 
-# That fits the largest write, even if JSON escapes every byte of it.
-_MAX_WRITE_BYTES = 2_000_000
+# That fits the largest write, if each of JSON's escapes counts as one byte.
+_MAX_WRITE_BYTES = 300_000
+_ESCAPE = re.compile(rb"\\u....|\\.")
 
 
 def add(field: str, amount: int, *, min: int | None = None, max: int | None = None) -> Op:
@@ -57,8 +59,8 @@ def content(key: str, ops: Iterable[Op], then: Iterable[FollowUp]) -> dict:
     """Returns a write without its id, as a copy that the caller can no longer change."""
     write = {"key": key, "ops": list(ops), "then": list(then)}
     data = json.dumps(write, ensure_ascii=False, allow_nan=False).encode()
-    # A node may hang up on such a write, which would look like an outage.
-    if not fits(key, MAX_KEY_BYTES) or len(data) > _MAX_WRITE_BYTES:
+    # A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
+    if not fits(key, MAX_KEY_BYTES) or len(_ESCAPE.sub(b"?", data)) > _MAX_WRITE_BYTES:
         raise ValueError(f"a key has 1 to {MAX_KEY_BYTES} bytes, and a write at most {_MAX_WRITE_BYTES}")
     return json.loads(data, object_hook=_without_none)
 

@@ -47,6 +47,9 @@ class Writer:
         def call(place: Place) -> Outcome:
             try:
                 self._turns.wait(place, deadline)
+                for doubt in list(self._doubts):
+                    if self._would_pass(id, doubt):
+                        self._shut_out(doubt, deadline)
             except Unavailable as error:
                 self._doubts.setdefault(id, False)
                 return Unknown(id, error.cause, error.reason)
@@ -69,14 +72,24 @@ class Writer:
             in_the_way = id.key == key and id.client != self._identity or len(self._doubts) >= _MAX_DOUBTS
             if not in_the_way:
                 continue
-            try:
-                settle.cancel(self._transport, id, self._patience(id, deadline))
-                del self._doubts[id]
-            except Unavailable as error:
-                if error.cause != "FORBIDDEN":
-                    raise
-                self._doubts[id] = True
+            self._shut_out(id, deadline)
             self._transport.refresh_clock(Patience(deadline))
+
+    def _would_pass(self, id: WriteID, doubt: WriteID) -> bool:
+        """Whether doubt is an earlier write to id's key, of another identity. One from the future was made before time stepped back."""
+        if doubt.key != id.key or doubt.client == id.client:
+            return False
+        ahead = self._transport.clock.far_ahead(doubt.seq)
+        return doubt.seq < id.seq if ahead == self._transport.clock.far_ahead(id.seq) else ahead
+
+    def _shut_out(self, id: WriteID, deadline: float) -> None:
+        try:
+            settle.cancel(self._transport, id, self._patience(id, deadline))
+            del self._doubts[id]
+        except Unavailable as error:
+            if error.cause != "FORBIDDEN":
+                raise
+            self._doubts[id] = True
 
     def _send(self, id: WriteID, write: dict, deadline: float) -> Outcome:
         patience = self._patience(id, deadline)

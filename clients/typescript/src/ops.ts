@@ -17,8 +17,8 @@ export interface Content {
   then: FollowUp[];
 }
 
-/** That fits the largest write, even if JSON escapes every byte of it. */
-const maxWriteBytes = 2_000_000;
+/** That fits the largest write, if each of JSON's escapes counts as one byte. */
+const maxWriteBytes = 300_000;
 
 /** Adds to a counter, unless the total would pass min or max. The result is the total. */
 export function add(field: string, amount: Integer, bounds: { min?: Integer; max?: Integer } = {}): Op {
@@ -70,8 +70,8 @@ function unchanged(_: string, value: unknown): unknown {
 /** Returns a copy that the caller can no longer change. */
 export function content(key: string, ops: readonly Op[], then: readonly FollowUp[] = []): Content {
   const json = JSON.stringify({ key: text(key), ops, then }, unchanged);
-  // A node may hang up on such a write, which would look like an outage.
-  if (!fits(key, maxKeyBytes) || Buffer.byteLength(json) > maxWriteBytes) {
+  // A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
+  if (!fits(key, maxKeyBytes) || Buffer.byteLength(json.replace(/\\u....|\\./g, "?")) > maxWriteBytes) {
     throw new RangeError(`a key has 1 to ${maxKeyBytes} bytes, and a write at most ${maxWriteBytes}`);
   }
   return JSON.parse(json);

@@ -61,6 +61,11 @@ export class Writer {
     return this.#turns.join(undefined, signal, async (place) => {
       try {
         await place.wait();
+        for (const [name, doubt] of [...this.#doubts]) {
+          if (this.#wouldPass(id, doubt.id)) {
+            await this.#shutOut(name, doubt, place.signal);
+          }
+        }
         return await this.#send(id, write, place.signal);
       } catch (error) {
         this.#doubt(id);
@@ -89,16 +94,30 @@ export class Writer {
       if (!inTheWay) {
         continue;
       }
-      try {
-        await settle.cancel(this.#transport, id, this.#patience(id, signal));
-        this.#doubts.delete(name);
-      } catch (error) {
-        if (!(error instanceof Unavailable && error.cause === "FORBIDDEN")) {
-          throw error;
-        }
-        doubt.overtaken = true;
-      }
+      await this.#shutOut(name, doubt, signal);
       await this.#transport.refreshClock({ signal });
+    }
+  }
+
+  /** Whether doubt is an earlier write to id's key, of another identity. One from the future was made before time stepped back. */
+  #wouldPass(id: WriteID, doubt: WriteID): boolean {
+    if (doubt.key !== id.key || doubt.client === id.client) {
+      return false;
+    }
+    const { clock } = this.#transport;
+    const ahead = clock.farAhead(BigInt(doubt.seq));
+    return ahead === clock.farAhead(BigInt(id.seq)) ? BigInt(doubt.seq) < BigInt(id.seq) : ahead;
+  }
+
+  async #shutOut(name: string, doubt: Doubt, signal: AbortSignal): Promise<void> {
+    try {
+      await settle.cancel(this.#transport, doubt.id, this.#patience(doubt.id, signal));
+      this.#doubts.delete(name);
+    } catch (error) {
+      if (!(error instanceof Unavailable && error.cause === "FORBIDDEN")) {
+        throw error;
+      }
+      doubt.overtaken = true;
     }
   }
 

@@ -58,6 +58,11 @@ final class Writer {
         try (Place place = turns.join(null)) {
             try {
                 place.await(deadline);
+                for (WriteId doubt : doubts.keySet()) {
+                    if (wouldPass(id, doubt)) {
+                        shutOut(doubt, deadline);
+                    }
+                }
             } catch (Unavailable e) {
                 doubts.putIfAbsent(id, false);
                 return Outcome.unknown(id, e);
@@ -84,16 +89,29 @@ final class Writer {
             if (!inTheWay) {
                 continue;
             }
-            try {
-                Settle.cancel(transport, id, patience(id, deadline));
-                doubts.remove(id);
-            } catch (Unavailable e) {
-                if (!e.code.equals("FORBIDDEN")) {
-                    throw e;
-                }
-                doubts.put(id, true);
-            }
+            shutOut(id, deadline);
             transport.refreshClock(new Patience(deadline));
+        }
+    }
+
+    /** Whether doubt is an earlier write to id's key, of another identity. One from the future was made before time stepped back. */
+    private boolean wouldPass(WriteId id, WriteId doubt) {
+        if (!doubt.key.equals(id.key) || doubt.client.equals(id.client)) {
+            return false;
+        }
+        boolean ahead = transport.clock.farAhead(doubt.seq);
+        return ahead == transport.clock.farAhead(id.seq) ? doubt.seq < id.seq : ahead;
+    }
+
+    private void shutOut(WriteId id, long deadline) throws Unavailable {
+        try {
+            Settle.cancel(transport, id, patience(id, deadline));
+            doubts.remove(id);
+        } catch (Unavailable e) {
+            if (!e.code.equals("FORBIDDEN")) {
+                throw e;
+            }
+            doubts.put(id, true);
         }
     }
 
