@@ -199,18 +199,19 @@ func (p *pass) allows(b *call.Brief) bool {
 	return p.grant == nil || b.Kind == call.Read || p.grant.ForbidsClient(codec.ViewString(b.Client())) == nil
 }
 
-// watchToken ends a stream whose token has expired or been revoked. The
+// watchLapse ends a stream whose token has expired or been revoked, or that was sent away. The
 // requests that it has open are answered first.
-func (st *stream) watchToken(now time.Time) {
+func (st *stream) watchLapse(now time.Time) {
 	switch {
-	case st.pass.grant == nil:
-	case st.lapsed.Load() == nil:
+	case st.lapsed.Load() != nil:
+		if st.open.Load() == 0 {
+			st.failed.Store(true)
+		}
+	case st.pass.grant != nil:
 		if refusal := st.server.tokens.Lapsed(st.pass.grant, now); refusal != nil {
 			st.lapsed.Store(refusal)
 			st.notify(refusal)
 			st.server.metrics.dropped(droppedLapsed)
 		}
-	case st.open.Load() == 0:
-		st.failed.Store(true)
 	}
 }

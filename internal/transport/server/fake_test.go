@@ -44,7 +44,7 @@ const (
 type fakeBackend struct {
 	submit              func(*call.Call)
 	starting, searching atomic.Bool
-	unfounded           atomic.Bool
+	unfounded, retired  atomic.Bool
 	gather              atomic.Int64
 	overloaded          atomic.Bool
 }
@@ -72,6 +72,9 @@ func (b *fakeBackend) Now() uint64 {
 func (b *fakeBackend) Ready() error {
 	if b.starting.Load() {
 		return errors.New("still starting")
+	}
+	if b.retired.Load() {
+		return cluster.ErrRetired
 	}
 	if b.searching.Load() {
 		return cluster.ErrMostSearch

@@ -210,6 +210,9 @@ func (c *httpCall) count(sign int64) {
 
 // conclude gives a response the time, if it lacks that, and counts it.
 func (s *Server) conclude(k kind, response *api.Response) *api.Response {
+	if response.GetAnswer().GetCause() == api.Cause_RESTORING && s.retired() {
+		response = s.stamp(retiredRefusal().Response())
+	}
 	if response.Now == 0 {
 		response.Now = s.awaitTime()
 	}

@@ -61,6 +61,9 @@ func newRPCService(s *Server) *rpcService {
 }
 
 func (service *rpcService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if service.server.retired() {
+		w.Header().Set("Connection", "close")
+	}
 	service.serve(w, r, nil)
 }
 

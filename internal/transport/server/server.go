@@ -236,6 +236,9 @@ func (s *Server) keepHouse() {
 		select {
 		case now := <-watch.C:
 			s.eachStream(func(st *stream) { st.watch(now) })
+			if s.retired() {
+				s.eachStream((*stream).sendAway)
+			}
 			s.dropHoarders()
 			s.accounts.sweep()
 		case <-s.stopped:

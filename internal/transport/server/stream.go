@@ -28,7 +28,7 @@ type carrier interface {
 type stream struct {
 	server   *Server
 	pass     pass
-	lapsed   atomic.Pointer[api.Answer] // why its token no longer holds
+	lapsed   atomic.Pointer[api.Answer] // why it takes no more requests
 	carrier  carrier
 	open     atomic.Int64 // the work of its open calls
 	quota    *quota       // its reader's

@@ -32,6 +32,10 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 		writeResponse(w, s.refusal(api.Cause_NOT_SERVING, unknownCluster))
 		return
 	}
+	if s.retired() {
+		writeResponse(w, s.stamp(retiredRefusal().Response()))
+		return
+	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		writeResponse(w, s.refusal(api.Cause_MALFORMED, "the stream needs HTTP/1.1"))

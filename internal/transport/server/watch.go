@@ -41,7 +41,7 @@ func (p *progress) note(now time.Time, bytes int64, excused bool) {
 // watchInterval. A client that vanishes while idle is left to TCP's keep-alive.
 func (st *stream) watch(now time.Time) {
 	st.copies.expire(now, st.server.backend.Now, st.held.Load() || st.behind.Load())
-	st.watchToken(now)
+	st.watchLapse(now)
 	seen := &st.seen
 	first := seen.healthy.IsZero()
 	sent, turns, received := st.out.sent.Load(), st.turns.Load(), st.received.Load()
