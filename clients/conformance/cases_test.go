@@ -174,8 +174,8 @@ func lostMessages(t *testing.T, r *rig) {
 // leaveUnknown has a device go offline at that moment of a write, give up, and end.
 func leaveUnknown(t *testing.T, r *rig, at moment, event string) writeID {
 	d := r.start(hasty)
+	defer r.network.comeBack()
 	defer d.kill()
-	defer r.network.setOnline(true)
 	// On a crowded machine a cold program's first handshake can take all of its time, and no write would leave.
 	for range 5 {
 		if warm, _ := d.ask("get", object{"key": parcel}); warm.Error == "" {

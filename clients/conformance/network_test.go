@@ -9,6 +9,7 @@ import (
 	"log"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -47,6 +48,8 @@ type network struct {
 	ahead atomic.Uint64
 	// rate, if it is set, is the bytes a second that each connection carries each way.
 	rate atomic.Int64
+	// era counts the calls of comeBack. A connection carries requests only in the one in which it began.
+	era atomic.Int64
 
 	mu sync.Mutex
 	// online ends when the device goes offline.
@@ -70,6 +73,9 @@ func newNetwork(t *testing.T, cluster *devcluster.Cluster) *network {
 	for _, node := range cluster.Nodes() {
 		proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.serve(w, r, node) }))
 		proxy.Config.ErrorLog = log.New(io.Discard, "", 0) // Killed devices leave handshakes unfinished.
+		proxy.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, beganIn{}, n.era.Load())
+		}
 		proxy.Listener = slowListener{proxy.Listener, &n.rate}
 		proxy.StartTLS()
 		t.Cleanup(proxy.Close)
@@ -103,6 +109,15 @@ func (n *network) setOnline(online bool) {
 			n.online, n.goOffline = context.WithCancel(n.t.Context())
 		}
 	})
+}
+
+// beganIn is the key, in a connection's context, of its era.
+type beganIn struct{}
+
+// comeBack goes online, and loses what the device sent in its last moment offline, which a proxy may not have read yet.
+func (n *network) comeBack() {
+	n.era.Add(1)
+	n.setOnline(true)
 }
 
 // trap loses the next write at that moment, and runs act first.
@@ -192,6 +207,9 @@ func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster
 		}
 	}
 
+	if r.Context().Value(beganIn{}) != n.era.Load() {
+		hangUpIf(true)
+	}
 	if meddle != nil && meddle(w, r) {
 		return
 	}

@@ -105,7 +105,7 @@ func retriesKeepOrder(t *testing.T, r *rig) {
 	d := r.start(object{"timeout_ms": 10_000})
 	retryOffline := func(saved object) {
 		r.network.setOnline(false)
-		defer r.network.setOnline(true)
+		defer r.network.comeBack()
 		require.Equal(t, "UNKNOWN", d.do("retry", saved).Outcome)
 	}
 
