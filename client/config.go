@@ -37,7 +37,8 @@ type Config struct {
 
 	// MaxInFlight bounds the requests that are sent and unanswered. The default is 256.
 	// The client sends fewer to a node that says that it is behind. Unless it is 1, requests to shards
-	// without an owner take turns at a part of it, and count towards MaxQueued meanwhile.
+	// without an owner, and those that get RESTORING or QUEUE_FULL, take turns at a part of it,
+	// and count towards MaxQueued meanwhile.
 	MaxInFlight int
 
 	// MaxQueued bounds the requests that wait behind those. One more is

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,4 +112,108 @@ func TestWritesKeepTheirOrderWhileShardsComeAndGo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func ignore(*api.Record, error) {}
+
+func TestCallsWhoseRefusalsLastLeavePlacesForOthers(t *testing.T) {
+	for _, cause := range []api.Cause{api.Cause_RESTORING, api.Cause_QUEUE_FULL} {
+		inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+			config.MaxInFlight = 32
+			c := f.dial(config)
+			f.refuse(cause, func(_ *fakeNode, w *api.WriteRequest) bool { return eventOf(w) == "0" })
+			var events []string
+			var held []*future
+			for i := range 100 {
+				events = append(events, fmt.Sprint(i))
+				held = append(held, issue(t.Context(), c, keyOn(1), events[i]))
+			}
+			time.Sleep(fakeHold)
+			for range 100 {
+				require.Less(t, issue(t.Context(), c, key, "a").applied(t).took, 100*time.Millisecond)
+				time.Sleep(100 * time.Millisecond)
+			}
+			f.with(func() { f.answer = nil })
+			for _, w := range held {
+				w.applied(t)
+			}
+			require.Equal(t, events, f.history(keyOn(1)))
+		})
+	}
+}
+
+func TestReadsOfADoubtedRecordLeavePlacesAndResendsForOthers(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		c := f.dial(config)
+		reads, refused := 0, map[uint64]bool{}
+		f.with(func() {
+			f.answer = func(_ *fakeNode, r *api.Request) *api.Response {
+				if w := r.GetWrite(); w != nil && !refused[w.Seq] {
+					refused[w.Seq] = true
+					return refusal(api.Cause_TIMED_OUT)
+				}
+				if r.GetRecord() != nil {
+					reads++
+					return refusal(api.Cause_RESTORING)
+				}
+				return nil
+			}
+		})
+		var ended atomic.Int64
+		for range 1000 {
+			require.NoError(t, c.GetAsync(t.Context(), key, func(*api.Record, error) { ended.Add(1) }))
+		}
+		time.Sleep(10 * time.Second)
+		for range 10 {
+			require.Less(t, issue(t.Context(), c, key, "a").applied(t).took, time.Second)
+		}
+		f.with(func() { f.answer = nil })
+		time.Sleep(5 * time.Second)
+		require.EqualValues(t, 1000, ended.Load())
+		require.Less(t, reads, 1000+266+20*16, "the budget bounds their resends")
+	})
+}
+
+func TestAStreamOfReadsToADeadShardLeavesPlacesForOthers(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		config.MaxInFlight = 16
+		c := f.dial(config)
+		f.with(func() { f.nodes[1].health = killed })
+		var sound []*future
+		for i := range 600 {
+			require.NoError(t, c.GetAsync(within(t, 15*time.Second), keyOn(1), ignore))
+			// The first reads hold their places for one attempt, or two if the client moves to another node.
+			if time.Sleep(50 * time.Millisecond); f.elapsed() > 3*fakePark && i%10 == 0 {
+				sound = append(sound, issue(t.Context(), c, key, "a"))
+			}
+		}
+		for _, w := range sound {
+			require.Less(t, w.applied(t).took, time.Second)
+		}
+	})
+}
+
+// The line for seats is longer than any read of the shard waits.
+func TestReadsFindThatTheirShardIsBackBesideOneThatIsNot(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Config{MaxInFlight: 16})
+		f.with(func() { f.nodes[1].health, f.nodes[2].health = killed, killed })
+		for range 100 {
+			require.NoError(t, c.GetAsync(t.Context(), keyOn(2), ignore))
+		}
+		time.Sleep(time.Minute)
+		var served atomic.Int64
+		for i := range 60 {
+			if i == 10 {
+				f.with(func() { f.nodes[1].health = healthy })
+			}
+			require.NoError(t, c.GetAsync(within(t, 5*time.Second), keyOn(1), func(_ *api.Record, err error) {
+				if errors.Is(err, ErrNotFound) {
+					served.Add(1)
+				}
+			}))
+			time.Sleep(time.Second)
+		}
+		require.Greater(t, served.Load(), int64(20))
+	})
 }

@@ -51,6 +51,7 @@ type Call struct {
 
 	lane           *lane
 	earlier, later *Call
+	dead           *deadShard // that it waits for, if it has no lane
 
 	// Where the call is: at most one of these is set.
 	link   *Link

@@ -21,7 +21,7 @@
 //	pace, probe when to ping, and when to give up     probe.go
 //	budget      how many resends                      retry.go
 //	window      how many calls in flight              window.go
-//	bench       calls to shards without an owner      sideline.go
+//	bench       calls whose refusals will last        sideline.go
 //	throttle    how many to a node that is behind     throttle.go
 //
 // A Session moves calls between them. A call that has started is at any time in one
@@ -30,7 +30,7 @@
 //	out      on a link, until an answer or evidence
 //	timed    until its delay is over, or a retry has a place in flight
 //	held     until its link's throttle has a place for it
-//	benched  until its turn among the calls to shards without an owner
+//	benched  until its turn among the calls whose refusals will last
 //	unpaid   until the budget has a resend for it
 //	stalled  until there is a connection, or a fresh sample of cluster time
 //	behind   until its predecessor in the lane is answered, or out on the same link

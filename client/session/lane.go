@@ -18,7 +18,7 @@ type lane struct {
 	last *Call
 	// wanted counts the writes that a caller waits for.
 	wanted int
-	// stuck says that its shard had no owner, and has given no answer since.
+	// stuck says that a write got a refusal that is likely to last, and none has had a final answer since.
 	stuck bool
 }
 

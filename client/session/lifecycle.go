@@ -42,7 +42,7 @@ type calls struct {
 }
 
 func newCalls() calls {
-	return calls{byNumber: newTable[uint64, *Call](), spare: callList{hook: bySpare}}
+	return calls{byNumber: newTable[uint64, *Call](), spare: callList{hook: bySpare}, bench: bench{dead: map[uint32]*deadShard{}}}
 }
 
 func (cs *calls) inFlight() int { return cs.lists[active].size - cs.maps - cs.waiting[active] }
@@ -54,6 +54,7 @@ func (cs *calls) move(w *Call, to callState) {
 		cs.bench.active--
 	}
 	w.benched = w.benched && to == abandoned
+	cs.bench.leaveShard(w)
 	if w.awaitsEvent() {
 		cs.waiting[w.state]--
 		cs.waiting[to]++
@@ -145,6 +146,9 @@ func (s *Session) start(w *Call) {
 		if s.lanes.join(w, s.stamper.identity); w.lane.stuck {
 			s.calls.putOnBench(w)
 		}
+	} else if w.takesPlace() && s.calls.bench.dead[w.shard] != nil {
+		s.calls.putOnBench(w)
+		s.calls.bench.awaitOwner(w)
 	}
 	// A retry takes over from the abandoned call. The lane knows better than the saved write what is ahead of it.
 	if p := w.earlier; w.Kind == Retry && p != nil && p.state == abandoned && p.sameID(w) {

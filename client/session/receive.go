@@ -92,9 +92,7 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 		link.throttle.answered(s.now - askedAt)
 		s.stamper.follow(r.Now, s.now)
 		s.noteService(w, link)
-		if w.lane != nil && w.lane.stuck {
-			s.recall(w.lane)
-		}
+		s.recall(w)
 		s.resolve(w, r)
 	case latest && w.link != nil:
 		s.noteTrouble(link, answer)

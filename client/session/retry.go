@@ -65,6 +65,8 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 		if w.state == active && w.lacksPredecessor() {
 			w.waits++
 		}
+	case api.Cause_RESTORING, api.Cause_QUEUE_FULL:
+		s.sideline(w)
 	}
 
 	// The time for which the node kept the attempt is backoff enough.
@@ -78,7 +80,10 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 	if parked {
 		// The node has set the pace, and only a call that is parked there hears at once of a new owner.
 		w.charged = false
-		if s.sideline(w); w.benched && r.RetryAfterMicros == 0 {
+		if s.sideline(w); w.benched && w.lane == nil {
+			s.calls.bench.awaitOwner(w)
+		}
+		if w.benched && r.RetryAfterMicros == 0 {
 			s.awaitSeat(w)
 		}
 	}

@@ -11,9 +11,9 @@ func (s *Session) sendNext() bool {
 		s.sendFrom(s.timed.take())
 		return true
 	}
-	if s.unpaid.first() != nil && s.budget.spend(s.now) {
-		w := s.unpaid.take()
-		w.charged = false
+	if unpaid := s.nextUnpaid(); unpaid.first() != nil && s.budget.spend(s.now) {
+		w := unpaid.take()
+		w.charged, s.calls.bench.paidLast = false, unpaid != &s.unpaid
 		s.sendFrom(w)
 		return true
 	}
@@ -72,7 +72,11 @@ func (s *Session) send(w *Call) bool {
 		return false
 	}
 	if w.charged {
-		s.unpaid.add(w, s.now) // In turn, or old calls to a dead shard would take every token.
+		unpaid := &s.unpaid
+		if w.stuck() {
+			unpaid = &s.calls.bench.unpaid
+		}
+		unpaid.add(w, s.now) // In turn, or old calls to a dead shard would take every token.
 		return false
 	}
 	if w.benched && !s.hasSeat(w) {
@@ -164,6 +168,9 @@ func (s *Session) transmit(w *Call, link *Link) {
 	}
 	if w.benched {
 		s.calls.bench.out++
+	}
+	if w.dead != nil {
+		w.dead.triedAt = s.now
 	}
 	link.probe.asked(s.now)
 	s.wakeAt(link.probeAt(&s.pace))

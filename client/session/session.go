@@ -160,7 +160,7 @@ func (s *Session) run() {
 	if w := s.timed.first(); w != nil {
 		s.wakeAt(w.due)
 	}
-	if s.unpaid.first() != nil {
+	if s.nextUnpaid().first() != nil {
 		s.wakeAt(s.budget.nextAt())
 	}
 }

@@ -1,15 +1,28 @@
 package session
 
-// bench has the calls that wait for a shard without an owner. That may take days, so they hold
-// a place only while they are out, and take turns at a part of the places.
+import "time"
+
+// bench has the calls that wait for a shard without an owner, or for the end of RESTORING or QUEUE_FULL.
+// That may take days, so they hold a place only while they are out, and take turns at a part of the places.
 type bench struct {
 	// active counts them, and out those that are on a link.
 	active, out int
 	// line has those that wait for a seat. Those whose shard is back come first.
 	line callHeap
+	// unpaid has the stuck that wait for the budget. They may be thousands, so they get every other resend while others wait.
+	unpaid   callHeap
+	paidLast bool
+	dead     map[uint32]*deadShard
 }
 
-// sideline follows an attempt that a node has kept in vain. No later write of w's lane can end sooner.
+// deadShard is to reads what a stuck lane is to writes. It lasts until the shard answers, or no read waits for it.
+type deadShard struct {
+	reads int
+	// triedAt is their place in the line. So the shard gets its turn even if each read gives up sooner.
+	triedAt time.Duration
+}
+
+// sideline follows a refusal that is likely to last. No later write of w's lane can end sooner.
 func (s *Session) sideline(w *Call) {
 	switch {
 	case s.config.MaxInFlight == 1 || !w.takesPlace(): // A program with one place may count on the order of all its calls.
@@ -36,11 +49,38 @@ func (cs *calls) putOnBench(w *Call) {
 	}
 }
 
-// recall is for a lane whose shard has answered.
-func (s *Session) recall(l *lane) {
+// awaitOwner is for a benched call without a lane, whose shard has no owner.
+func (b *bench) awaitOwner(w *Call) {
+	b.leaveShard(w)
+	if b.dead[w.shard] == nil {
+		b.dead[w.shard] = &deadShard{triedAt: w.sentAt}
+	}
+	w.dead = b.dead[w.shard]
+	w.dead.reads++
+}
+
+func (b *bench) leaveShard(w *Call) {
+	if w.dead == nil {
+		return
+	}
+	if w.dead.reads--; w.dead.reads == 0 && b.dead[w.shard] == w.dead {
+		delete(b.dead, w.shard)
+	}
+	w.dead = nil
+}
+
+// recall follows w's final answer, which shows that its shard serves.
+func (s *Session) recall(w *Call) {
+	b, l := &s.calls.bench, w.lane
+	if w.Kind != Map {
+		delete(b.dead, w.shard)
+	}
+	if l == nil || !l.stuck {
+		return
+	}
 	l.stuck = false
 	for p := l.last; p != nil; p = p.earlier {
-		if p.heap == &s.calls.bench.line {
+		if p.heap == &b.line || p.heap == &b.unpaid {
 			s.sendAt(p, s.now)
 		}
 	}
@@ -50,11 +90,23 @@ func (w *Call) stuck() bool { return w.benched && (w.lane == nil || w.lane.stuck
 
 // awaitSeat puts w at the end of the line, or ahead of all that are stuck.
 func (s *Session) awaitSeat(w *Call) {
-	if s.detach(w); w.stuck() {
-		s.calls.bench.line.add(w, s.now)
-	} else {
-		s.calls.bench.line.add(w, 0)
+	s.detach(w)
+	switch line := &s.calls.bench.line; {
+	case w.dead != nil:
+		line.add(w, w.dead.triedAt)
+	case w.stuck():
+		line.add(w, s.now)
+	default:
+		line.add(w, 0)
 	}
+}
+
+// nextUnpaid returns the calls whose turn it is at the budget.
+func (s *Session) nextUnpaid() *callHeap {
+	if b := &s.calls.bench; b.unpaid.first() != nil && (!b.paidLast || s.unpaid.first() == nil) {
+		return &b.unpaid
+	}
+	return &s.unpaid
 }
 
 // hasSeat leaves a few places free for new calls, and half of them once calls queue.
