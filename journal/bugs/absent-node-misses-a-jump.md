@@ -1,6 +1,6 @@
 # absent-node-misses-a-jump
 
-**State.** Fixed, in format 4, if the node then hears most of the others.
+**State.** Fixed, in format 4.
 
 **Found by** looking for [the forgotten jump](second-jump-forgets-the-first.md) elsewhere, and shown on real processes.
 
@@ -10,6 +10,9 @@
 
 **Fix.** A node takes the skip and the gap of its peers, if a majority has its time and tells of a later jump than it knows (`learnSkip` in `clock/skip.go`). One node's word is not enough, or one wrong clock could put off deadlines everywhere.
 
-**Left.** If so many of those that jumped are down by its return that the rest are no majority, it does not learn of the jump until they are back. It may erase early meanwhile.
+That still erased the record if one of the two had stopped by then. So a node also tells whether it has heard most allow for its skip, and then its word alone is taken.
+To allow for any one node's skip while others are unheard was tried first. That put off deadlines for a minority's jump, in 8 seeds of 20,000.
 
-**Test.** `TestANodeLearnsOfAJumpThatMostMadeWithoutIt` in `internal/engine/clock`. The simulator's checker now lets a node allow for jumps that most machines have made.
+**Cost.** A byte more in a heartbeat that has doubts. A node does not keep on disk that it has heard most. So if it restarts, and hears nobody else who jumped, its word is not taken.
+
+**Test.** `TestANodeLearnsOfAJumpThatMostMadeWithoutIt` and `TestOneNodeTellsOfAJumpThatItHasHeardMostMake` in `internal/engine/clock`. The simulator's checker now lets a node allow for jumps that most machines have made.

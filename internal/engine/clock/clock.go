@@ -87,6 +87,8 @@ type Clock struct {
 	skip                 Skip
 	behind               Jump
 	doubt                Doubt
+	// shared is what skip was when most nodes were last heard to allow for it.
+	shared Skip
 	// inherited is in the map, so it is neither saved nor told to peers. So is the restore's fence.
 	inherited Skip
 	fence     int64

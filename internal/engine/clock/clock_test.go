@@ -745,6 +745,24 @@ func TestANodeLearnsOfAJumpThatMostMadeWithoutIt(t *testing.T) {
 	require.Equal(t, behind, r.Now().Skipped)
 }
 
+func TestOneNodeTellsOfAJumpThatItHasHeardMostMake(t *testing.T) {
+	const behind = 50 * second
+	jumped := timed(noon, noon)
+	jumped.Skip.Jump = clock.Jump{Length: int64(behind), Start: int64(noon - behind - second), End: int64(noon)}
+	for peer, want := range map[clock.Reading]uint64{jumped: behind, timed(noon, noon): 0} {
+		witness := starting(clock.Saved{Reached: noon, Witnessed: noon, Skip: jumped.Skip})
+		witness.listen(time.Second, 3, noon, wall(noon), wall(noon))
+		witness.listen(time.Second, 3, noon, peer)
+		witness.listen(5*time.Second, 3, noon) // That peer is down.
+
+		away, word := running(), timed(noon, noon)
+		word.Skip, word.Shared = witness.Read().Skip, witness.Read().Shared
+		require.Equal(t, jumped.Skip, word.Skip)
+		away.listen(5*time.Second, 3, noon, word)
+		require.Equal(t, want, away.Now().Skip.Since(noon-behind))
+	}
+}
+
 func TestEachDeadlineMakesUpForItsOwnJump(t *testing.T) {
 	r, right := running(), noon
 	var sets []uint64
@@ -859,7 +877,7 @@ func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
 }
 
 func TestCaveatsReadBack(t *testing.T) {
-	want := clock.Caveats{Nodes: 5, Unsure: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: clock.Jump{Length: 8, Start: 12, End: 13, Undated: true}}
+	want := clock.Caveats{Nodes: 5, Unsure: true, Shared: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: clock.Jump{Length: 8, Start: 12, End: 13, Undated: true}}
 	want.Skip = clock.Skip{Jump: clock.Jump{Length: 3, Start: 1, End: 10}, Earlier: clock.Jump{Length: 14, Start: 15, End: 16, Undated: true}}
 	r := codec.NewReader(want.Append(nil))
 	require.Equal(t, want, clock.ReadCaveats(&r))

@@ -47,6 +47,8 @@ type Caveats struct {
 	// Skip and Behind are Saved's too.
 	Skip   Skip
 	Behind Jump
+	// Shared means that the sender has heard most nodes allow for that skip.
+	Shared bool
 	// These come from a node that is not sure of the time. Nodes is how many are in its map.
 	Nodes     int
 	Witnessed uint64
@@ -54,7 +56,7 @@ type Caveats struct {
 
 // Append appends the caveats' encoding to buf.
 func (c *Caveats) Append(buf []byte) []byte {
-	buf = codec.AppendBool(codec.AppendBool(buf, c.Unsure), c.Gap.Tied)
+	buf = codec.AppendBool(codec.AppendBool(codec.AppendBool(buf, c.Unsure), c.Gap.Tied), c.Shared)
 	for _, n := range [...]uint64{
 		uint64(c.Nodes), c.Lead, c.Paused, c.Witnessed, c.Believed,
 		uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Believed),
@@ -68,7 +70,7 @@ func (c *Caveats) Append(buf []byte) []byte {
 
 // ReadCaveats reads what Append wrote.
 func ReadCaveats(r *codec.Reader) (c Caveats) {
-	c.Unsure, c.Gap.Tied = r.Bool(), r.Bool()
+	c.Unsure, c.Gap.Tied, c.Shared = r.Bool(), r.Bool(), r.Bool()
 	c.Nodes, c.Lead, c.Paused = int(cluster.NodeID(r.Uint())), r.Uint(), r.Uint()
 	c.Witnessed, c.Believed = r.Uint(), r.Uint()
 	c.Gap.Length, c.Gap.End, c.Gap.Believed = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
@@ -89,7 +91,7 @@ func (c *Clock) Read() Reading {
 		r.Caveats = Caveats{Unsure: c.known, Nodes: c.nodes, Witnessed: c.saved.Witnessed, Believed: c.believed, Skip: c.saved.Skip, Behind: c.saved.Behind}
 		return r
 	}
-	r.Skip, r.Behind = c.skip, c.behind
+	r.Skip, r.Behind, r.Shared = c.skip, c.behind, c.skip.Length != 0 && c.skip == c.shared
 	if r.Gap = c.gap; c.gap.Length != 0 {
 		r.Believed = c.believed
 	}

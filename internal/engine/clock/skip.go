@@ -96,17 +96,25 @@ func (c *Clock) recallSkips(heard *hearing) {
 }
 
 // learnSkip is for a node that kept the right time while most fell behind and jumped. It has no cause to follow them, but holds their ids and deadlines.
+// It needs the word of most, or of one that has heard most: the others may be down by now.
 func (c *Clock) learnSkip(heard *hearing) {
 	var jumped []sample
+	alike, nodes := 1, max(len(heard.walls), min(c.nodes, panelSize))
 	for _, s := range heard.sure {
 		if s.Skip.End > max(c.skip.End+maxStray, c.fence) && abs(s.cluster-c.offset) <= tolerance {
 			jumped = append(jumped, s)
 		}
+		if s.Skip.End+maxStray >= c.skip.End && s.Skip.Length+tolerance >= c.skip.Length {
+			alike++
+		}
 	}
-	if 2*len(jumped) <= max(len(heard.walls), min(c.nodes, panelSize)) {
-		return
+	if 2*alike > nodes {
+		c.shared = c.skip
 	}
 	for _, s := range jumped {
+		if !s.Shared && 2*len(jumped) <= nodes {
+			continue
+		}
 		if c.skip = c.covering(c.skip, s.Skip); s.Gap.Length > c.gap.Length {
 			c.gap = s.Gap
 		}
