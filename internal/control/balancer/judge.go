@@ -101,7 +101,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		s := placement.Shard{
 			Nodes: state.Placements[i].Nodes, Owner: shard.Owner, Pinned: pinned,
 			Moving: !seen.Placed(i), Arriving: seen.Arriving(i), Load: j.loads[i].load,
-			NoRoom: seen.NoRoom(i), Departing: seen.Departing(i),
+			NoRoom: seen.NoRoom(i), Departing: seen.Departing(i), Missing: seen.Missing(i),
 		}
 		view.Shards = append(view.Shards, s)
 		allAnswered := !slices.ContainsFunc(s.Nodes, func(id cluster.NodeID) bool { return !seen.Answered(id) })

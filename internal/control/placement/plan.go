@@ -37,6 +37,8 @@ type Shard struct {
 	Arriving []cluster.NodeID
 	// NoRoom lists the nodes whose disks can't take it, and Departing those that hold it only until it has moved.
 	NoRoom, Departing []cluster.NodeID
+	// Missing lists its voters that don't count.
+	Missing []cluster.NodeID
 	// Pinned shards were placed by hand, and move only off leaving nodes.
 	Pinned bool
 	// Load is in requests a second.

@@ -184,3 +184,29 @@ func TestSeats(t *testing.T) {
 	require.Equal(t, []cluster.NodeID{1, 4, 5}, Seats(nodes, []cluster.NodeID{1, 2, 4}, 3))
 	require.Equal(t, []cluster.NodeID{1, 2}, Seats(nodes[:2], nil, 3))
 }
+
+func TestDrainOfTwoZonesNodesCrowdsNeither(t *testing.T) {
+	for _, status := range []Status{Up, Down} {
+		w := newWorld(t, inTurn(3, 3), 24, 3)
+		w.add(0, 1, 2)
+		w.Nodes[0].Status, w.Nodes[1].Status, w.Nodes[3].Status = Leaving, Leaving, status
+		for !w.step(always) {
+			for _, s := range w.Shards {
+				zones := map[string]bool{}
+				for _, id := range s.Nodes {
+					zones[w.Nodes[id-1].Zone] = true
+				}
+				require.Len(t, zones, 3, "%v", s.Nodes)
+			}
+		}
+		held, _ := w.counts()
+		require.Equal(t, 24, held[4])
+	}
+}
+
+func TestDeadReplicaIsReplacedWhereverThereIsANode(t *testing.T) {
+	w := newWorld(t, inTurn(5, 3), 1, 3)
+	w.Nodes[0].Status, w.Nodes[1].Status, w.Nodes[3].Status = Leaving, Leaving, Down
+	w.Shards[0] = Shard{Nodes: []cluster.NodeID{3, 1, 2}, Owner: 3, Missing: []cluster.NodeID{1}}
+	require.Equal(t, []Change{{Nodes: []cluster.NodeID{3, 5, 2}}}, Next(w.View))
+}

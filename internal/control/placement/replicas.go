@@ -25,10 +25,24 @@ func (l *layout) repair() (work bool) {
 		}
 		work = true
 		if l.hasRoom(s, to) {
-			l.move(i, from, to)
+			l.move(i, l.makesWay(s, from, to), to)
 		}
 	}
 	return work
+}
+
+// makesWay picks, of several leaving nodes, one in the newcomer's zone. It would otherwise share that
+// with the newcomer until its own turn came. A replica that does not count still goes first.
+func (l *layout) makesWay(s *Shard, from cluster.NodeID, to *holder) cluster.NodeID {
+	if from == 0 || l.node(from).Status != Leaving || slices.Contains(s.Missing, from) {
+		return from
+	}
+	for _, id := range s.Nodes {
+		if h := l.node(id); h.Status == Leaving && h.Zone == to.Zone {
+			return id
+		}
+	}
+	return from
 }
 
 // defect says whether a shard needs a new replica, and in whose place.

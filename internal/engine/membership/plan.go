@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -16,6 +17,8 @@ type Situation struct {
 	Disk func(cluster.NodeID) cluster.DiskID
 	// CaughtUp reports whether a member is live and has nearly all of the log.
 	CaughtUp func(Member) bool
+	// Zone returns the zone that a node is in.
+	Zone func(cluster.NodeID) string
 }
 
 // Step is what the owner should do next. The zero Step is to wait.
@@ -86,10 +89,10 @@ func (s *Situation) Plan() Step {
 		return Step{}
 	case len(surplus) == 0:
 		return Step{Settled: true}
-	case s.firstToGo(surplus) == s.Owner:
+	case s.firstToGo(s.Group, surplus) == s.Owner:
 		return Step{StepAside: true}
 	default:
-		return s.change(func(g *Group) { g.setRole(s.firstToGo(surplus), Outgoing) })
+		return s.change(func(g *Group) { g.setRole(s.firstToGo(g, surplus), Outgoing) })
 	}
 }
 
@@ -115,13 +118,28 @@ func (s *Situation) promote(learner Member, surplus []Member) Step {
 	return s.change(func(g *Group) {
 		g.setRole(learner.ID, Incoming)
 		if len(surplus) > 0 {
-			g.setRole(s.firstToGo(surplus), Outgoing)
+			g.setRole(s.firstToGo(g, surplus), Outgoing)
 		}
 	})
 }
 
-// firstToGo prefers a voter that is of no use, and takes the owner last.
-func (s *Situation) firstToGo(surplus []Member) ReplicaID {
+// firstToGo prefers a voter that is down, and then one of the zone with the most votes in g. So a move of
+// several replicas crowds no zone on its way. Among equals it prefers one that lags, and takes the owner last.
+func (s *Situation) firstToGo(g *Group, surplus []Member) ReplicaID {
+	up := func(m Member) int {
+		if m.ID == s.Owner || s.Disk(m.ID.Node()) == m.Disk {
+			return 1
+		}
+		return 0
+	}
+	votesInZone := func(m Member) (votes int) {
+		for _, other := range g.Members {
+			if other.Votes() && s.Zone(other.ID.Node()) == s.Zone(m.ID.Node()) {
+				votes++
+			}
+		}
+		return votes
+	}
 	worth := func(m Member) int {
 		switch {
 		case m.ID == s.Owner:
@@ -132,7 +150,9 @@ func (s *Situation) firstToGo(surplus []Member) ReplicaID {
 			return 0
 		}
 	}
-	return slices.MinFunc(surplus, func(a, b Member) int { return worth(a) - worth(b) }).ID
+	return slices.MinFunc(surplus, func(a, b Member) int {
+		return cmp.Or(up(a)-up(b), votesInZone(b)-votesInZone(a), worth(a)-worth(b))
+	}).ID
 }
 
 // change returns the step to an edited copy of the group, unless the members

@@ -42,6 +42,7 @@ func newShard(t *rapid.T, replicas int) *shard {
 		return s.disks[node]
 	}
 	s.CaughtUp = func(m membership.Member) bool { return s.up(m) && !s.lagging[m.ID.Node()] }
+	s.Zone = func(node cluster.NodeID) string { return string(rune('a' + (node-1)%3)) }
 
 	storage := raft.NewMemoryStorage()
 	founded := &pb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: group.ConfState()}
@@ -150,5 +151,49 @@ func TestPlanIsSafeAndArrives(t *testing.T) {
 			s.Placement = cluster.Placement{Nodes: allNodes[:3], Revision: acted.Revision - 1}
 			require.Equal(t, acted, s.Target())
 		}
+	})
+}
+
+// Between two placements that each survive the loss of a zone, so does every step, whoever catches up first.
+func TestNoStepOfAMoveCrowdsAZone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		replicas := rapid.SampledFrom([]int{3, 5}).Draw(t, "replicas")
+		s := newShard(t, replicas)
+		t.Repeat(map[string]func(*rapid.T){
+			"advance": func(t *rapid.T) {
+				for range rapid.IntRange(1, 6).Draw(t, "steps") {
+					s.advance(t)
+					for _, zone := range []string{"a", "b", "c"} {
+						elsewhere := func(m membership.Member) bool { return s.Zone(m.ID.Node()) != zone }
+						require.True(t, s.Group.HasMajority(elsewhere), "%v needs zone %s", s.Group.Members, zone)
+					}
+				}
+			},
+			"place": func(t *rapid.T) {
+				var nodes []cluster.NodeID
+				held := map[string]int{}
+				for _, node := range rapid.Permutation(allNodes).Draw(t, "nodes") {
+					if held[s.Zone(node)]++; held[s.Zone(node)] <= replicas/2 {
+						nodes = append(nodes, node)
+					}
+				}
+				s.Placement = cluster.Placement{Nodes: nodes[:replicas], Revision: s.Placement.Revision + 1}
+			},
+			"lag": func(t *rapid.T) {
+				s.lagging[rapid.SampledFrom(allNodes).Draw(t, "node")] = rapid.Bool().Draw(t, "lags")
+			},
+		})
+	})
+}
+
+func TestAVoterThatIsDownGoesFirstWhateverItsZone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := newShard(t, 3)
+		s.Placement = cluster.Placement{Nodes: []cluster.NodeID{4, 5, 3}, Revision: 1}
+		s.down[2], s.lagging[5] = true, true
+		for range 10 {
+			s.advance(t)
+		}
+		require.Equal(t, 1, s.Group.Spare(s.up))
 	})
 }

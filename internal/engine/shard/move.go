@@ -81,6 +81,10 @@ func (m *move) plan() membership.Step {
 			return peers.Disk(node)
 		},
 		CaughtUp: func(member membership.Member) bool { return m.holds(m.raft, member, m.recentCommit()) },
+		Zone: func(id cluster.NodeID) string {
+			node, _ := m.env.Map.Node(id)
+			return node.Zone
+		},
 	}
 	return situation.Plan()
 }
