@@ -147,7 +147,7 @@ func (c *Client) Remove(ctx context.Context, names ...string) error {
 	if err := c.Drain(ctx, names...); err != nil {
 		return err
 	}
-	for _, name := range names {
+	for _, name := range c.askedLast(ctx, names) {
 		addrs := c.addrs()
 		err := c.await(ctx, func() (string, bool, error) {
 			asked, err := c.callAny(ctx, addrs, "DELETE", "nodes/"+url.PathEscape(name), nil, new(Edited))
@@ -161,6 +161,20 @@ func (c *Client) Remove(ctx context.Context, names ...string) error {
 		}
 	}
 	return nil
+}
+
+// askedLast puts the node that answers at the end of names. It stops once it is removed, and may be the only one that we can reach.
+func (c *Client) askedLast(ctx context.Context, names []string) []string {
+	if len(names) < 2 {
+		return names
+	}
+	nodes, _ := c.Nodes(ctx) // The removals wait out a failure, or report it.
+	for _, n := range nodes {
+		if n.Asked && slices.Contains(names, n.Name) {
+			return append(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == n.Name }), n.Name)
+		}
+	}
+	return names
 }
 
 // RebuildCatalog starts a new catalog on the client's node, and returns when it works.

@@ -33,6 +33,8 @@ type Node struct {
 	Load     float64 `json:"load"`
 	// Empty is true when the cluster is known to do without the node.
 	Empty bool `json:"empty"`
+	// Asked marks the node that gave the list.
+	Asked bool `json:"asked,omitempty"`
 }
 
 // Shard is one row of the list of shards.
@@ -68,7 +70,11 @@ func (h *handler) nodes(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listNodes(state, seen), nil
+	list := listNodes(state, seen)
+	for i := range list {
+		list[i].Asked = list[i].Name == h.catalog.Name()
+	}
+	return list, nil
 }
 
 func listNodes(state *catalog.State, seen *survey.Survey) []Node {

@@ -90,6 +90,22 @@ func TestRemoveEndsIfAnotherWasFirst(t *testing.T) {
 	require.NoError(t, client.Remove(ctx, "n4"))
 }
 
+func TestRemoveTakesTheNodeThatItAsksLast(t *testing.T) {
+	removed := make(chan string, 3)
+	node := answers{
+		"POST nodes/drain": always(admin.Edited{Revision: 7}),
+		"GET nodes": always([]admin.Node{
+			{Name: "n1", Draining: true, Empty: true}, {Name: "n2", Draining: true, Empty: true, Asked: true}, {Name: "n3", Draining: true, Empty: true},
+		}),
+	}
+	for _, name := range []string{"n1", "n2", "n3"} {
+		node["DELETE nodes/"+name] = func(*http.Request) (any, error) { removed <- name; return admin.Edited{}, nil }
+	}
+	ctx, client := clientOf(t, node)
+	require.NoError(t, client.Remove(ctx, "n2", "n1", "n3"))
+	require.Equal(t, []string{"n1", "n3", "n2"}, []string{<-removed, <-removed, <-removed})
+}
+
 func TestMoveGoesRoundANodeWithAnOldMap(t *testing.T) {
 	to := []string{"n2", "n3", "n4"}
 	ctx, client := clientOf(t, answers{"GET shards/0": always(admin.Shard{Revision: 6})}, answers{
@@ -106,6 +122,9 @@ func TestNodeThatMayLagSaysSo(t *testing.T) {
 	defer c.Close()
 	client := &admin.Client{Addr: c.Node("n1").URL()}
 	require.Eventually(t, func() bool { return client.SuspendCatalog(t.Context(), time.Hour) == nil }, patience, 100*time.Millisecond)
+	nodes, err := client.Nodes(t.Context())
+	require.NoError(t, err)
+	require.True(t, nodes[0].Asked)
 	for path, method := range map[string]string{"nodes?revision=1000": "GET", "nodes/n4": "DELETE"} {
 		require.Eventually(t, func() bool {
 			_, err := client.Open(t.Context(), client.Addr, method, path, nil)

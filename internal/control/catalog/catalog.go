@@ -212,6 +212,9 @@ func (c *Catalog) Close() error {
 // State returns the newest state that this node has seen, or nil if none.
 func (c *Catalog) State() *State { return c.state.Load() }
 
+// Name returns this node's.
+func (c *Catalog) Name() string { return c.cfg.Name }
+
 // Map returns the newest map that this node has seen, or nil if none.
 func (c *Catalog) Map() *cluster.Map {
 	if s := c.State(); s != nil {
