@@ -123,3 +123,11 @@ func TestAnAnswerIsNoEarlierThanItsWrite(t *testing.T) {
 	r.now.Cluster -= 1000
 	require.Equal(t, uint64(start), r.settled(r.write(start, 0)).response.Now)
 }
+
+func TestAnEarlyWriteThatMeetsAPauseBlamesNoPredecessor(t *testing.T) {
+	r := newEarlyRig(t)
+	early := r.write(start+1000, 0)
+	require.Empty(t, r.loggedAt())
+	r.wait(2 * time.Second)
+	require.Equal(t, api.Cause_TIMED_OUT, early.answer().Cause)
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/once"
 )
@@ -28,7 +29,7 @@ func (o *Owner) hold(t *task, why once.Verdict) (isHeld bool) {
 		o.prefetchHead(string(b.Key()))
 	}
 	o.holding++
-	t.heldUntil = o.env.Now.Mono + holdTime
+	t.heldUntil, t.heldEarly = o.env.Now.Mono+holdTime, why == once.ClockAhead
 	// It must not keep its own predecessor from being admitted.
 	o.tasks.charge = o.tasks.charge.Minus(t.call.Charge())
 	i, _ := slices.BinarySearchFunc(held, t.call.Brief().Seq, func(other *task, seq uint64) int {
@@ -36,6 +37,14 @@ func (o *Owner) hold(t *task, why once.Verdict) (isHeld bool) {
 	})
 	o.held[client] = slices.Insert(held, i, t)
 	return true
+}
+
+// heldInVain is the answer after holdTime. An early write is looked at far more often than that, so the delay is this node's.
+func heldInVain(t *task) *api.Answer {
+	if t.heldEarly {
+		return timedOut()
+	}
+	return once.Waiting.Answer()
 }
 
 // unhold takes t out of the held writes, if it is among them.

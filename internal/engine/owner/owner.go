@@ -156,7 +156,7 @@ func (o *Owner) Tick() {
 		switch {
 		case t.heldUntil != 0 && now.Mono >= t.heldUntil && o.caughtUpAt() == 0:
 			o.unhold(t)
-			o.answer(t, once.Waiting.Answer())
+			o.answer(t, heldInVain(t))
 		case now.Mono >= t.call.Deadline:
 			o.unhold(t)
 			o.answer(t, timedOut())
