@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -259,17 +260,29 @@ func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
 	if h.whole || !h.empty() {
 		b.heads.add(&h)
 	}
-	// A table takes keys in order, and each only once. A history that has begun anew may use an old one again.
-	gone := before.gone
-	for i := range stretches {
-		if s := &stretches[i]; s.first > earlyEvents {
-			b.key, b.value = stretchKey(b.key[:0], b.slot, key, s.field, s.last()), s.appendTo(b.value[:0])
-			for ; len(gone) > 0 && bytes.Compare(gone[0], b.key) <= 0; gone = gone[1:] {
-				if !bytes.Equal(gone[0], b.key) {
-					b.lists.delete(gone[0])
-				}
-			}
+	b.addLate(key, stretches, before.gone)
+}
+
+// addLate lists the stretches of late events, and deletes the keys that are gone. A table takes keys in order, and each only once.
+func (b *batch) addLate(key []byte, stretches []stretch, gone [][]byte) {
+	// Positions go back in a history whose head has lost a write, so stretches may be out of order, or end together.
+	late := slices.DeleteFunc(stretches, func(s stretch) bool { return s.first <= earlyEvents })
+	inOrder := func(a, b stretch) int { return cmp.Or(compareNames(a.field, b.field), cmp.Compare(a.last(), b.last())) }
+	slices.SortFunc(late, inOrder)
+	for len(late) > 0 {
+		s := late[0]
+		b.key, b.value = stretchKey(b.key[:0], b.slot, key, s.field, s.last()), b.value[:0]
+		for ; len(late) > 0 && inOrder(late[0], s) == 0; late = late[1:] {
+			b.value = late[0].appendTo(b.value)
+		}
+		for ; len(gone) > 0 && bytes.Compare(gone[0], b.key) < 0; gone = gone[1:] {
+			b.lists.delete(gone[0])
+		}
+		if len(gone) > 0 && bytes.Equal(gone[0], b.key) { // The history has begun anew.
+			gone = gone[1:]
 			b.lists.set(b.key, b.value)
+		} else {
+			b.lists.extend(b.key, b.value)
 		}
 	}
 	for _, key := range gone {

@@ -55,7 +55,8 @@
 //     patches, which large records log (head.go).
 //   - Events adds up the stretches in all of the record's heads, and fetches their
 //     packs. A head lists only the first 32 events of a history. The later ones'
-//     stretches are in the lists, so a head stays small (history.go).
+//     stretches are in the lists, so a head stays small (history.go). If two events
+//     have one position, the one that was written later counts.
 //   - Find looks through the last few entries, then in the tapes' indexes, and then
 //     seeks once in each segment that is recent enough (find.go).
 //

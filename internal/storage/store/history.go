@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -16,6 +17,9 @@ import (
 // earlyEvents is how many events of each history are listed with the head. It
 // bounds the head's value, and is part of the disk format.
 const earlyEvents = 32
+
+// longestStretch is how many events fit in a pack, if they have neither a client nor a text.
+const longestStretch = largestPack/10 + 1
 
 // A stretch says where some consecutive events of a history are: side by side
 // in one pack of texts. Its events are either all early or all late.
@@ -113,7 +117,8 @@ func (p *page) add(event *api.Event) {
 	p.next++
 }
 
-// Events implements state.Reader.
+// Events implements state.Reader. At each position it takes the newest event. An older one is of a history since
+// erased or deleted, or of a write that 1.0.0 has lost from the head: journal/bugs/upgraded-record-swallows-new-events.md.
 func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ []*api.Event, err error) {
 	r, err := s.read(shard)
 	if err != nil {
@@ -121,21 +126,36 @@ func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ [
 	}
 	defer r.finish(&err)
 	p := &page{key: key, field: field, next: first, last: last}
-	// The disk has the older events, so a page that starts in the buffers ends there.
-	r.fillFromBuffers(p)
-	if !p.full() {
-		if err := r.fillFromDisk(p); err != nil {
+	if r.fillFromBuffers(p); p.full() {
+		return p.events, nil
+	}
+	texts, err := r.texts()
+	if err != nil {
+		return nil, err
+	}
+	defer finish(texts.iter, &err)
+	list, err := r.stretchesFor(p)
+	if err != nil {
+		return nil, err
+	}
+	for newest := newestAt(list, p.next, p.last); !p.full(); {
+		from := newest[p.next]
+		if from == nil {
+			return nil, fmt.Errorf("history %q of %q has %w %d", field, key, state.ErrNoEvent, p.next)
+		}
+		err := texts.fetch(*from, func(e event) {
+			if e.position == p.next && !p.full() && newest[p.next] == from {
+				p.add(&api.Event{Position: e.position, Event: string(e.text), Client: string(e.client), Seq: e.seq})
+				r.fillFromBuffers(p)
+			}
+		})
+		if err != nil {
 			return nil, err
 		}
-		r.fillFromBuffers(p)
-	}
-	if !p.full() {
-		return nil, fmt.Errorf("history %q of %q has %w %d", field, key, state.ErrNoEvent, p.next)
 	}
 	return p.events, nil
 }
 
-// fillFromBuffers takes the newest event at each position. An older one is of a history since erased or deleted.
 func (r *reading) fillFromBuffers(p *page) {
 	for !p.full() {
 		var event *api.Event
@@ -149,49 +169,51 @@ func (r *reading) fillFromBuffers(p *page) {
 	}
 }
 
-func (r *reading) fillFromDisk(p *page) (err error) {
-	texts, err := r.texts()
-	if err != nil {
-		return err
+// stretchesFor returns all the stretches that have one of the events which a page wants, and perhaps some others of its history.
+func (r *reading) stretchesFor(p *page) (list []stretch, _ error) {
+	field := codec.View(p.field)
+	add := func(stretches []byte) error {
+		in := codec.NewReader(stretches)
+		for in.More() {
+			if s := readStretch(&in); bytes.Equal(s.field, field) {
+				s.field = field
+				list = append(list, s)
+			}
+		}
+		if in.Err() != nil {
+			return damaged("a list of events: %v", in.Err())
+		}
+		return nil
 	}
-	defer finish(texts.iter, &err)
 	if p.next <= earlyEvents {
 		head, err := r.view.gatherHead(r.iter, r.slot, codec.View(p.key))
-		if err != nil {
-			return err
-		}
-		if err := p.fill(texts, head.stretches); err != nil || p.full() || p.next <= earlyEvents {
-			return err
+		if err := cmp.Or(err, add(head.stretches)); err != nil || p.last <= earlyEvents {
+			return list, err
 		}
 	}
 	// Without bounds, a step past the history's end would pass the tombstones of all the records that follow it.
 	r.iter.SetBounds(stretchKey(nil, r.slot, p.key, p.field, p.next), stretchKey(nil, r.slot, p.key, p.field, math.MaxUint64))
+	// They come in order of their ends, so one that begins in the page may follow others that lie beyond it.
 	for r.iter.First(); r.iter.Valid(); r.iter.Next() {
-		if err := p.fill(texts, r.iter.Value()); err != nil || p.full() {
-			return err
+		if err := add(r.iter.Value()); err != nil {
+			return nil, err
+		}
+		if end := stretchEnd(r.iter.Key()); end > p.last && end-p.last > longestStretch {
+			break
 		}
 	}
-	return r.iter.Error()
+	return list, r.iter.Error()
 }
 
-// fill adds the events that the page wants from a list of stretches.
-func (p *page) fill(texts *textReader, stretches []byte) error {
-	list, err := parseStretches(stretches)
-	if err != nil {
-		return err
-	}
-	for _, s := range list {
-		if p.full() || string(s.field) != p.field || s.last() < p.next {
-			continue
-		}
-		err := texts.fetch(s, func(e event) {
-			if e.position == p.next && !p.full() {
-				p.add(&api.Event{Position: e.position, Event: string(e.text), Client: string(e.client), Seq: e.seq})
-			}
-		})
-		if err != nil {
-			return err
+// newestAt returns the stretch that was written last, for each position from first to last that has any.
+func newestAt(list []stretch, first, last uint64) map[uint64]*stretch {
+	slices.SortFunc(list, func(a, b stretch) int { return cmp.Or(cmp.Compare(a.pack, b.pack), cmp.Compare(a.offset, b.offset)) })
+	newest := map[uint64]*stretch{}
+	for i := range list {
+		s := &list[i]
+		for position := max(s.first, first); position <= min(s.last(), last); position++ {
+			newest[position] = s
 		}
 	}
-	return nil
+	return newest
 }

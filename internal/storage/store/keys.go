@@ -12,7 +12,7 @@ import (
 //	e epoch                        that epoch erased heads, which a merge has yet to drop
 //	f slot epoch                   likewise for the slot's lists, and a compaction
 //	g epoch slot number offset     a hole: how many erased events start there, in that pack of texts
-//	h slot key field position      a stretch of later events, up to that position
+//	h slot key field position      the stretches of later events that end at that position
 //	h slot 0xff time key           a deadline
 //	m                              the last epoch, the last slot, ReplayFrom and the next pack's number
 //	n shard                        the shard's slot, and whether that is lost
@@ -82,6 +82,8 @@ func stretchBounds(slot slot, key []byte) (start, end []byte) {
 func stretchKey[T name](buf []byte, slot slot, key, field T, last uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendName(stretchPrefix(buf, slot, key), field), last)
 }
+
+func stretchEnd(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 // deadlinePrefix sorts after a slot's stretches, as no key is that long.
 func deadlinePrefix(slot slot) []byte { return append(listPrefix(nil, slot), 0xff) }

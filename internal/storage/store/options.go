@@ -22,6 +22,9 @@ const (
 	compactAtTables = 24
 )
 
+// largestPack bounds how far a read of a history looks ahead, so it must never be lowered.
+const largestPack = 4 << 10
+
 // sizes are in bytes. None is part of the disk format, and tests shrink them.
 type sizes struct {
 	// pack is when a pack of heads, records or texts ends.
@@ -51,7 +54,7 @@ type sizes struct {
 }
 
 var defaultSizes = sizes{
-	pack:             4 << 10,
+	pack:             largestPack,
 	listTable:        16 << 20,
 	packTable:        128 << 20,
 	decoded:          2 << 10,

@@ -118,6 +118,13 @@ func (w *tableWriter) set(key, value []byte) {
 	}
 }
 
+// extend joins value to what the key already has, if anything. Pebble does that as it reads or compacts.
+func (w *tableWriter) extend(key, value []byte) {
+	if w.ready(key, value) {
+		w.err = w.table.Merge(key, value)
+	}
+}
+
 func (w *tableWriter) delete(key []byte) {
 	if w.ready(key, nil) {
 		w.err = w.table.Delete(key)
