@@ -110,6 +110,11 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 
 func TestRecoveryTakesNodesAtNewAddresses(t *testing.T) {
 	effort.SkipUnlessThorough(t)
+	t.Run("through the survivor", func(t *testing.T) { recoverAtNewAddresses(t, false) })
+	t.Run("through a new machine", func(t *testing.T) { recoverAtNewAddresses(t, true) })
+}
+
+func recoverAtNewAddresses(t *testing.T, throughNew bool) {
 	c := start(t, devcluster.Config{Shards: 2, Window: shortWindow})
 	survivor := c.Node("n1")
 	ports, err := devcluster.ReservePorts(2)
@@ -123,7 +128,11 @@ func TestRecoveryTakesNodesAtNewAddresses(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return len(c.whereabouts().Moving) == 2 }, patience, 50*time.Millisecond)
 	begin(t, nil, "shard", "recover", "--addr", survivor.Listen).fails("n2, n3 are at new addresses")
-	begin(t, nil, "shard", "recover", "--accept-loss", "--addr", survivor.Listen).succeeds()
+	addr := survivor.Listen
+	if throughNew {
+		addr = fmt.Sprint("127.0.0.1:", ports.First+10, ",", addr)
+	}
+	begin(t, nil, "shard", "recover", "--accept-loss", "--addr", addr).succeeds()
 	require.Equal(t, "4000", c.record(survivor, "parcel").Counters["cod_cents"])
 }
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -169,7 +170,10 @@ func (h *handler) suspend(r *http.Request) (any, error) {
 }
 
 func (h *handler) rebuild(r *http.Request) (any, error) {
-	if err := h.catalog.Rebuild(r.Context()); err != nil {
+	switch err := h.catalog.Rebuild(r.Context()); {
+	case errors.Is(err, catalog.ErrNewAddress): // The client then asks the next node.
+		return nil, refuse(http.StatusServiceUnavailable, "%v", err)
+	case err != nil:
 		return nil, refuse(http.StatusConflict, "%v", err)
 	}
 	return Edited{h.catalog.State().Revision}, nil

@@ -123,7 +123,7 @@ func (s sight) checkRebuild() error {
 	me, _ := s.ours.NodeNamed(s.name)
 	for _, n := range s.others(s.ours) {
 		if me.ClientAddr != s.addr && s.runsOn(n, s.ours) {
-			return fmt.Errorf("this node has a new address, and the others might not follow it: run that on %s, at %s", n.Name, n.ClientAddr)
+			return fmt.Errorf("%w, and the others might not follow it: run that on %s, at %s", ErrNewAddress, n.Name, n.ClientAddr)
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -23,6 +24,9 @@ const (
 	nodeLeap     = 100
 )
 
+// ErrNewAddress is wrapped by a refusal to rebuild that holds only for the node that was asked.
+var ErrNewAddress = errors.New("this node has a new address")
+
 // Rebuild starts a new etcd cluster on this node, from the newest map that any
 // node will give it. It is an operator's last resort, for when most members
 // have lost their disks. The balancer then fills the other seats.
@@ -30,7 +34,7 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 	c.chartering.Lock()
 	defer c.chartering.Unlock()
 	if c.Displaced() && !c.vacated.Load() {
-		return errors.New("this node may still run at its old address")
+		return fmt.Errorf("%w, and may still run at its old address", ErrNewAddress)
 	}
 	offers, err := c.refresh(ctx)
 	if err != nil {
