@@ -53,6 +53,12 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
 		o.incarnate(t, request, h)
 		return
 	}
+	o.serveHistory(t, start, history)
+}
+
+// serveHistory is for a read whose start has been checked.
+func (o *Owner) serveHistory(t *task, start api.Cursor, history sight) {
+	request := t.call.History()
 	first := cmp.Or(start.Position, history.First)
 	count := uint64(min(cmp.Or(request.Last, request.Limit, api.DefaultPageEvents), api.MaxPageEvents))
 	if request.Last != 0 {
@@ -121,26 +127,41 @@ func (o *Owner) readPage(t *task, history sight, first, last uint64) {
 	request := t.call.History()
 	key, field := request.Key, request.Field
 	var events []*api.Event
-	var missing error
+	var gap *state.Gap
 	read := func(store state.Reader) (err error) {
 		events, err = store.Events(o.shard, key, field, first, last)
-		if errors.Is(err, state.ErrNoEvent) {
-			missing, err = err, nil
+		if errors.As(err, &gap) {
+			return nil
 		}
 		return err
 	}
 	lost := o.watchLosses(historyOf(t.call))
 	o.load(read, func() {
 		switch loss := lost(); {
-		case loss == replaced || loss == trimmed && missing != nil:
+		case t.answered():
+		case loss == replaced || loss == trimmed && gap != nil:
 			o.read(t)
-		case missing != nil:
-			// Nothing excuses it, so it stops the node as any failed read does.
-			o.load(func(state.Reader) error { return missing }, func() {})
-		case !t.answered():
+		case gap == nil:
 			o.reply(t, o.page(request, history, first, events))
+		case gap.First > first && request.Last == 0:
+			o.readPage(t, history, first, gap.First-1)
+		default:
+			o.readAfterGap(t, history, gap)
 		}
 	})
+}
+
+// readAfterGap is for events that the head has, and the store has not: 1.0.0 could lose a trim from the head alone.
+// The read goes as if the head knew of it. See journal/bugs/upgraded-record-fails-every-node.md.
+func (o *Owner) readAfterGap(t *task, history sight, gap *state.Gap) {
+	history.First = min(gap.Next, history.Length+1)
+	start, _ := t.call.History().Start()
+	if refusal := o.checkStart(start, history.History); refusal != nil {
+		refusal.Reason = fmt.Sprintf("the events from position %d were trimmed or lost under version 1.0.0, and the history goes on at %d", gap.First, history.First)
+		o.answer(t, refusal)
+	} else {
+		o.serveHistory(t, start, history)
+	}
 }
 
 func (o *Owner) page(request *api.HistoryRequest, history sight, first uint64, events []*api.Event) *api.Response {

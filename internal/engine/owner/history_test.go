@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 func (r *rig) apply(seq uint64, ops ...client.Op) *attempt {
@@ -78,5 +80,65 @@ func TestAHistoryEndsAfterWhatItsLastWriteAppended(t *testing.T) {
 		cursor := r.follow(api.NewCursor, 0).response.GetHistory().Cursor
 		r.settled(r.apply(start+1, client.Append("events", "closing"), client.Delete("events")))
 		require.EqualValues(t, 2, r.follow(cursor, 0).answer().GetPosition())
+	}
+}
+
+// gappedStore lacks the events of a gap, which the head knows nothing of.
+type gappedStore struct {
+	state.Reader
+	gap state.Gap
+}
+
+func (s gappedStore) Events(shard uint32, key, field string, first, last uint64) ([]*api.Event, error) {
+	if last >= s.gap.First && first < s.gap.Next {
+		return nil, &state.Gap{First: max(first, s.gap.First), Next: s.gap.Next}
+	}
+	return s.Reader.Events(shard, key, field, first, last)
+}
+
+// 1.0.0 could lose a trim from a head. A load that returns an error stops the node, and fails the rig.
+func TestEventsThatTheStoreLacksCountAsTrimmed(t *testing.T) {
+	start4, middle, all := state.Gap{First: 1, Next: 4}, state.Gap{First: 3, Next: 5}, state.Gap{First: 1, Next: math.MaxUint64}
+	for i, c := range []struct {
+		gap           state.Gap
+		request       *api.HistoryRequest
+		positions     []uint64
+		next, trimmed uint64
+		waits         bool
+	}{
+		{gap: start4, request: &api.HistoryRequest{}, positions: []uint64{4, 5, 6}},
+		{gap: start4, request: &api.HistoryRequest{Limit: 2, Cursor: api.NewCursor}, positions: []uint64{4, 5}, next: 6},
+		{gap: start4, request: &api.HistoryRequest{Last: 5}, positions: []uint64{4, 5, 6}},
+		{gap: start4, request: &api.HistoryRequest{From: 2}, trimmed: 4},
+		{gap: middle, request: &api.HistoryRequest{}, positions: []uint64{1, 2}, next: 3},
+		{gap: middle, request: &api.HistoryRequest{From: 3}, trimmed: 5},
+		{gap: middle, request: &api.HistoryRequest{Last: 6}, positions: []uint64{5, 6}},
+		{gap: all, request: &api.HistoryRequest{}},
+		{gap: all, request: &api.HistoryRequest{From: 6}, trimmed: 7},
+		{gap: all, request: &api.HistoryRequest{WaitMillis: 1000}, waits: true},
+	} {
+		r := newRig(t)
+		for n := range uint64(6) {
+			r.settled(r.apply(start+n, client.Append("events", "x")))
+		}
+		r.env.Load = func(_ uint32, read func(state.Reader) error, done func()) {
+			r.loads = append(r.loads, load{func(store state.Reader) error { return read(gappedStore{store, c.gap}) }, done})
+		}
+		c.request.Key, c.request.Field = "hub", "events"
+		a := r.settled(r.submit(&api.Request{Request: &api.Request_History{History: c.request}}))
+		for _, woken := range r.owner.TakeWoken() { // A read that may wait is admitted again for its page.
+			r.owner.Submit(woken)
+			r.settle()
+		}
+		require.Equal(t, c.waits, r.owner.HasReaders(), "case %d", i)
+		require.Equal(t, c.waits, a.response == nil, "case %d", i)
+		var positions []uint64
+		for _, event := range a.response.GetHistory().GetEvents() {
+			positions = append(positions, event.Position)
+		}
+		require.Equal(t, c.positions, positions, "case %d", i)
+		require.Equal(t, c.next, a.response.GetHistory().GetNext(), "case %d", i)
+		require.Equal(t, c.trimmed != 0, a.response.GetAnswer().GetCause() == api.Cause_TRIMMED, "case %d", i)
+		require.Equal(t, c.trimmed, a.response.GetAnswer().GetPosition(), "case %d", i)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
@@ -114,10 +115,13 @@ func (s *memoryShard) page(id historyID, first, last uint64) ([]*api.Event, erro
 	var page []*api.Event
 	for position, size := first, 0; position <= last && size < api.MaxPageSize; position++ {
 		i := place(history, position)
-		if i == len(history) || history[i].position != position {
-			return nil, fmt.Errorf("history %q has %w %d", id, ErrNoEvent, position)
+		if i == len(history) {
+			return nil, &Gap{position, math.MaxUint64}
 		}
 		event := history[i]
+		if event.position != position {
+			return nil, &Gap{position, event.position}
+		}
 		page = append(page, &api.Event{Position: position, Event: event.text, Client: event.client, Seq: event.seq})
 		size += len(event.text)
 	}

@@ -5,6 +5,7 @@ package state
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/parcelwise/waybill/api"
@@ -18,8 +19,15 @@ var ErrDamaged = errors.New("the store is damaged")
 // It then has all its shards but those whose summaries say Lost.
 var ErrBadBlock = errors.New("the store has a block that cannot be read")
 
-// ErrNoEvent is wrapped by the error for an event that does not exist.
+// ErrNoEvent is wrapped by the error for an event that does not exist, which is a *Gap.
 var ErrNoEvent = errors.New("no event")
+
+// Gap says that a history lacks the events from First on. Next is the next that it has, or math.MaxUint64.
+type Gap struct{ First, Next uint64 }
+
+func (g *Gap) Error() string { return fmt.Sprintf("the history has %v %d", ErrNoEvent, g.First) }
+
+func (g *Gap) Unwrap() error { return ErrNoEvent }
 
 // Reader reads applied state. Its methods may wait for the disk, and may run on
 // any goroutine at any time. Each sees at least the entries applied before it was called.
@@ -31,8 +39,8 @@ type Reader interface {
 	// prefers those written last. It stops once it has read limit bytes of keys and heads.
 	Latest(shard uint32, limit int) ([]Head, error)
 
-	// Events returns the events of a history from position first to last, which
-	// all exist. It stops early once their texts come to api.MaxPageSize.
+	// Events returns the events of a history from position first to last, or a *Gap
+	// for the first that is missing. It stops early once their texts come to api.MaxPageSize.
 	// If the history is erased or deleted meanwhile, it may return any events, or ErrNoEvent.
 	// If it is only trimmed, it returns the right ones or ErrNoEvent.
 	Events(shard uint32, key, field string, first, last uint64) ([]*api.Event, error)

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 
@@ -11,6 +10,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -141,7 +141,7 @@ func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ [
 	for newest := newestAt(list, p.next, p.last); !p.full(); {
 		from := newest[p.next]
 		if from == nil {
-			return nil, fmt.Errorf("history %q of %q has %w %d", field, key, state.ErrNoEvent, p.next)
+			return nil, r.gap(p)
 		}
 		err := texts.fetch(*from, func(e event) {
 			if e.position == p.next && !p.full() && newest[p.next] == from {
@@ -191,10 +191,8 @@ func (r *reading) stretchesFor(p *page) (list []stretch, _ error) {
 			return list, err
 		}
 	}
-	// Without bounds, a step past the history's end would pass the tombstones of all the records that follow it.
-	r.iter.SetBounds(stretchKey(nil, r.slot, p.key, p.field, p.next), stretchKey(nil, r.slot, p.key, p.field, math.MaxUint64))
 	// They come in order of their ends, so one that begins in the page may follow others that lie beyond it.
-	for r.iter.First(); r.iter.Valid(); r.iter.Next() {
+	for r.firstList(p); r.iter.Valid(); r.iter.Next() {
 		if err := add(r.iter.Value()); err != nil {
 			return nil, err
 		}
@@ -203,6 +201,50 @@ func (r *reading) stretchesFor(p *page) (list []stretch, _ error) {
 		}
 	}
 	return list, r.iter.Error()
+}
+
+// firstList moves to the first list of late events that ends at the page's next position or later.
+func (r *reading) firstList(p *page) bool {
+	// Without bounds, a step past the history's end would pass the tombstones of all the records that follow it.
+	r.iter.SetBounds(stretchKey(nil, r.slot, p.key, p.field, p.next), stretchKey(nil, r.slot, p.key, p.field, math.MaxUint64))
+	return r.iter.First()
+}
+
+// gap returns the error for a page whose next event is missing.
+func (r *reading) gap(p *page) error {
+	// The first list from there on has a later event, and so bounds the search.
+	rest := &page{key: p.key, field: p.field, next: p.next, last: math.MaxUint64}
+	if r.firstList(p) {
+		rest.last = stretchEnd(r.iter.Key())
+	}
+	if err := r.iter.Error(); err != nil {
+		return err
+	}
+	r.iter.SetBounds(nil, nil)
+	list, err := r.stretchesFor(rest)
+	if err != nil {
+		return err
+	}
+	gap := &state.Gap{First: p.next, Next: math.MaxUint64}
+	note := func(position uint64) {
+		if position > gap.First {
+			gap.Next = min(gap.Next, position)
+		}
+	}
+	for _, s := range list {
+		note(s.first)
+	}
+	var w entry.Write
+	for _, b := range r.backlogs {
+		for range b.blocks.walk(b.entries, &w) {
+			for _, e := range w.Events {
+				if string(w.Key) == p.key && string(e.Field) == p.field {
+					note(e.Position)
+				}
+			}
+		}
+	}
+	return gap
 }
 
 // newestAt returns the stretch that was written last, for each position from first to last that has any.

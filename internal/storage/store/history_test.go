@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -59,4 +60,35 @@ func TestTheNewestEventHasAPositionThatWasGivenOutTwice(t *testing.T) {
 		}
 		require.NoError(t, s.Close())
 	}
+}
+
+func TestAGapSaysWhereTheHistoryGoesOn(t *testing.T) {
+	t.Parallel()
+	s, _ := mustOpen(t, testConfig(newMemDisk()))
+	defer s.Close()
+	positions := []uint64{3, 20, 40, 5000, 6000}
+	gap := func(first, last uint64) (gap *state.Gap) {
+		_, err := s.Events(0, "key", "field", first, last)
+		require.ErrorAs(t, err, &gap)
+		return gap
+	}
+	check := func() {
+		first := uint64(1)
+		for _, next := range append(positions, math.MaxUint64) {
+			for _, last := range []uint64{first, first + 1000} {
+				require.Equal(t, &state.Gap{First: first, Next: next}, gap(first, last))
+			}
+			first = next + 1
+		}
+		require.Equal(t, &state.Gap{First: 41, Next: 5000}, gap(40, 50))
+	}
+	for i, position := range positions {
+		applyEvents(s, entry.Event{Field: []byte("field"), Position: position}, entry.Event{Field: []byte("other"), Position: position - 1})
+		if i == 3 {
+			require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+		}
+	}
+	check()
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	check()
 }

@@ -29,14 +29,14 @@ var plantedFeedBugs = []plantedBug{
 		old:  "\tstart, _ := request.Start()\n", new: "\tstart, _ := request.Start()\n\tstart.Position = max(start.Position, history.First)\n",
 	},
 	{
-		name: "trim-races-a-page", breaks: NoPanic, seeds: FeedSeeds,
+		name: "trim-races-a-page", breaks: StrongReads, seeds: FeedSeeds,
 		file: "engine/owner/history.go",
-		old:  "loss == replaced || loss == trimmed && missing != nil", new: "loss == replaced",
+		old:  "loss == replaced || loss == trimmed && gap != nil", new: "loss == replaced",
 	},
 	{
 		name: "delete-races-a-page", breaks: StrongReads, seeds: FeedSeeds,
 		file: "engine/owner/history.go",
-		old:  "loss == replaced || loss == trimmed && missing != nil", new: "loss != intact && missing != nil",
+		old:  "loss == replaced || loss == trimmed && gap != nil", new: "loss != intact && gap != nil",
 	},
 	{
 		name: "trim-beyond-the-end", breaks: RightResults, seeds: FeedSeeds,
