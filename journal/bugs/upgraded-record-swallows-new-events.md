@@ -17,3 +17,4 @@ A checkpoint sorts the stretches, and adds each to what its key already has, by 
 The lost write stays lost. If 1.0.0 has already put one stretch in another's key, that replica lacks the other's earlier events, and [says so](upgraded-record-fails-every-node.md).
 
 **Test.** `TestTheNewestEventHasAPositionThatWasGivenOutTwice` in `store`. The way back was tried by hand, with the real 1.0.0.
+The planted bug `store-keeps-a-deleted-history` no longer changes what a read gets, so `TestADeletedHistoryLeavesTheDiskThoughItsSuccessorIsTrimmed`, which fails with it, has taken its place.

@@ -52,3 +52,26 @@ func TestPurgeSparesWhatTrimsKeep(t *testing.T) {
 	w.dropping = true
 	purgeSpares(t, w)
 }
+
+// No read shows such events, as the new history's take their positions.
+func TestADeletedHistoryLeavesTheDiskThoughItsSuccessorIsTrimmed(t *testing.T) {
+	t.Parallel()
+	const deleted = "Zq8vXw2J"
+	disk := newMemDisk()
+	config := testConfig(disk)
+	config.sizes = &defaultSizes
+	s, _ := mustOpen(t, config)
+	defer s.Close()
+	field := []byte("field")
+	for position := range uint64(3) {
+		applyEvents(s, entry.Event{Field: field, Position: position + 1, Text: []byte(deleted)})
+	}
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	require.True(t, onDisk(t, disk, deleted))
+
+	applyEvents(s, entry.Drop(field, entry.All), entry.Event{Field: field, Position: 1}, entry.Drop(field, 2))
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	_, err := s.Events(0, "key", "field", 3, 3)
+	require.ErrorIs(t, err, state.ErrNoEvent)
+	requireGone(t, disk, deleted)
+}

@@ -79,11 +79,6 @@ var plantedFeedBugs = []plantedBug{
 		old:  "s.last() < drops[string(s.field)]", new: "s.first < drops[string(s.field)]",
 	},
 	{
-		name: "store-keeps-a-deleted-history", breaks: TrueStore, seeds: FeedSeeds,
-		file: "storage/store/drop.go",
-		old:  "d.before > sum[string(d.field)]", new: "sum[string(d.field)] == 0",
-	},
-	{
 		name: "end-of-a-history-not-noted", breaks: TrueCursors, seeds: FeedSeeds,
 		file: "engine/owner/history_end.go",
 		old:  "o.logPrivate(followup.EndKey(ended.Incarnation), noted)", new: "_ = noted",
