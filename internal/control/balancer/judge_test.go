@@ -212,6 +212,38 @@ func TestDrainingMemberKeepsItsSeatWhileItHasNoSuccessor(t *testing.T) {
 	require.ElementsMatch(t, []cluster.NodeID{1, 2, 4}, w.Seats)
 }
 
+func TestDrainingNodeTakesASeatThatNoOtherCan(t *testing.T) {
+	w := newWorld(4)
+	w.Nodes[2].Draining, w.dead = true, []cluster.NodeID{3, 4}
+	w.run(time.Second)
+	require.ElementsMatch(t, []cluster.NodeID{1, 2}, w.Seats, "a dead node could not be removed")
+	w.dead = []cluster.NodeID{4}
+	w.run(time.Second)
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, 3}, w.Seats)
+	require.Zero(t, w.run(time.Hour))
+
+	w.Seats = []cluster.NodeID{1} // As a rebuild leaves them.
+	w.run(time.Second)
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, 3}, w.Seats)
+
+	w.dead = nil
+	w.run(time.Minute)
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, 4}, w.Seats)
+	require.Zero(t, w.run(time.Hour))
+}
+
+func TestDrainingMemberKeepsItsSeatIfItsSuccessorDiesBeforeItVotes(t *testing.T) {
+	w := newWorld(4)
+	w.Nodes[2].Draining, w.slow = true, []cluster.NodeID{4}
+	w.run(time.Minute)
+	w.dead = []cluster.NodeID{4}
+	w.run(time.Hour)
+	require.Subset(t, w.Seats, []cluster.NodeID{1, 2, 3})
+	w.dead, w.slow = nil, nil
+	w.run(time.Minute)
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, 4}, w.Seats)
+}
+
 func TestOperatorsMoveStandsForAWhile(t *testing.T) {
 	w := newWorld(6)
 	sameZone := []cluster.NodeID{1, 4, 2}

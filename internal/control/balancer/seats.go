@@ -38,8 +38,15 @@ func nextSeats(state *catalog.State, nodes []placement.Node, seen *survey.Survey
 	if len(missing) > 0 {
 		return append(slices.Clone(state.Seats), missing[0])
 	}
-	if len(surplus) > 0 && len(state.Seats) > placement.SeatsNeeded(&state.Map) {
-		if rest := without(voters, surplus[0]); len(live(rest)) > len(rest)/2 {
+	needed := placement.SeatsNeeded(&state.Map)
+	// A seat that no other node can take goes to a draining one, which may have lost it by a short silence.
+	for _, n := range state.Nodes {
+		if len(state.Seats) < needed && n.Draining && seen.Answered(n.ID) && !state.Seated(n.ID) {
+			return append(slices.Clone(state.Seats), n.ID)
+		}
+	}
+	if len(surplus) > 0 {
+		if rest := without(voters, surplus[0]); len(rest) >= needed && len(live(rest)) > len(rest)/2 {
 			return without(state.Seats, surplus[0])
 		}
 	}
