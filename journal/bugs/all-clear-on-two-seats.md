@@ -20,4 +20,4 @@ The balancer wanted only as many seats as it had candidates.
 A drain waits until some node can take the seat. A node of 1.0.0 that answers is believed to vote.
 
 **Test.** `TestNoAllClearWhileTheCatalogIsShortOfAVote` in `internal/control/admin`, `TestDrainingMemberKeepsItsSeatWhileItHasNoSuccessor` in `internal/control/balancer`,
-and `TestNewSeatIsWaitedForUntilItsMemberVotes` in `internal/control/catalog`.
+and `TestNewSeatIsWaitedForUntilItsMemberVotes` in `internal/control/catalog`. `TestAllClearWaitsForEverySeat` in `test` sees that the nodes use all this.

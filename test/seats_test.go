@@ -1,0 +1,61 @@
+package test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	base "github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
+)
+
+// n3 has a seat and no replica, and n4 a replica and no seat. So only the catalog misses n3.
+func TestAllClearWaitsForEverySeat(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Nodes: 4, Shards: 1})
+	n1, n3, n4 := c.Node("n1"), c.Node("n3"), c.Node("n4")
+	c.awaitStatus("up on n1,n2,n3")
+	begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n4", c.addr()).succeeds()
+	c.collect(n1, parcel)
+	awaitShard := func(is func(admin.Shard) bool) (shard admin.Shard) {
+		t.Helper()
+		require.Eventually(t, func() bool {
+			shard = admin.Shard{}
+			return getJSON(n1.URL()+admin.Prefix+"shards/0", &shard) && is(shard)
+		}, patience, 50*time.Millisecond)
+		return shard
+	}
+	settled := func(s admin.Shard) bool { return s.Settled }
+	awaitShard(settled)
+
+	// A node that has yet to hear of its seat says the same, and that is too short a time to catch.
+	require.True(t, c.report(n4).Voteless)
+	require.False(t, c.report(n3).Voteless)
+
+	n3.Kill()
+	c.spoilIdentity(n4)
+	require.NoError(t, n4.Restart())
+	require.NoError(t, n4.WaitReady(t.Context()))
+	require.Never(t, func() bool { return len(setAsideIn(n4)) == 0 }, 6*time.Second, 50*time.Millisecond, "the data that was set aside is gone")
+	shard := awaitShard(func(s admin.Shard) bool { return s.Placed && len(slices.Concat(s.Missing, s.Searching)) == 0 })
+	require.Contains(t, shard.Seating, "n3")
+	require.False(t, shard.Settled)
+
+	c.restart(n3)
+	awaitShard(settled)
+	require.Eventually(t, func() bool { return len(setAsideIn(n4)) == 0 }, patience, 50*time.Millisecond)
+}
+
+// report asks a node as a survey does, at the port after its clients'.
+func (c cluster) report(node *devcluster.Node) (report base.Report) {
+	addr := netip.MustParseAddrPort(node.Listen)
+	url := fmt.Sprintf("http://%s:%d/report", addr.Addr(), addr.Port()+1)
+	require.Eventually(c.t, func() bool { return getJSON(url, &report) }, patience, 50*time.Millisecond)
+	return report
+}
