@@ -112,6 +112,15 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 	}, patience, 100*time.Millisecond)
 	require.Equal(t, "4000", c.record(n1, parcel).Counters["cod_cents"])
 
+	// They go on beside the copy. Nothing shows that its packets were ignored, so they are given the time to read some.
+	require.NoError(t, n3.Restart())
+	c.awaitAnswering(n1)
+	require.Never(t, func() bool { return len(setAsideIn(n1))+len(setAsideIn(n2)) > 0 }, 2*time.Second, 50*time.Millisecond)
+	for _, node := range []*devcluster.Node{n1, n2} {
+		require.Equal(t, "4000", c.record(node, parcel).Counters["cod_cents"])
+	}
+
+	n3.Kill()
 	require.NoError(t, n3.Wipe())
 	c.restart(n3)
 	require.Empty(t, append(setAsideIn(n1), setAsideIn(n2)...))
