@@ -2,7 +2,7 @@
 
 **State.** Open. It is the cost of the fix of [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md). Nothing is lost, and `status` [names the two nodes](witness-moved-once-waits.md).
 
-**Found by** the simulator, in seeds 1000000000003007363, 4000000000000101230 and 8916086. The first two now play otherwise, and 1000000000005003582 shows what they did.
+**Found by** the simulator, in seeds 1000000000003007363, 4000000000000101230, 8916086 and 7702459. The first two now play otherwise, and 1000000000005003582 shows what they did.
 
 **How it showed.** In the first, n2's disk is replaced. n5 is then rolled back, to before it knew of that disk, and only n2 remembers the run that it has lost. The two ignore each other, and n5's replicas wait for n2's word for ever. Their shards serve without them.
 In the third, **a shard of five replicas has no owner for good**: the rolled-back one has the longest log, and two others, which were rebooted, vote for no shorter one.
