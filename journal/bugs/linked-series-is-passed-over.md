@@ -8,8 +8,8 @@
 
 **Cause.** Writes followed links, and the listing of a directory did not.
 
-**Fix.** The listing follows them. A link that leads nowhere is an error, and so is an entry that can't be read, which was left out too.
+**Fix.** The listing follows them. A link that is named as a cluster or a series, and leads nowhere, is an error. So is an entry that can't be read, which was left out too.
 
-**Cost.** A stray dead link at the destination must be removed before a restore. The error names it.
+**Cost.** Such a link must be mended or removed before a restore. The error names it.
 
-**Test.** `TestALinkIsListedAsWhatItLeadsTo` in `internal/control/backup/bucket`.
+**Test.** `TestASeriesIsFoundThroughLinksAndOnce` in `internal/control/backup/archive`.

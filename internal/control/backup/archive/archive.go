@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -236,20 +237,36 @@ func (s Series) Latest(ctx context.Context) (*Manifest, error) {
 	return nil, err
 }
 
+var clusterID = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+
+func deadLink(name string) error {
+	return fmt.Errorf("the link %s leads to no folder that can be read: bring its volume back, or remove it", name)
+}
+
 // AllSeries returns the series in a bucket, in order of name.
 func AllSeries(ctx context.Context, b bucket.Bucket) (all []Series, err error) {
 	clusters, err := b.List(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	for _, c := range slices.DeleteFunc(clusters, func(item bucket.Item) bool { return !item.Folder }) {
+	for _, c := range clusters {
+		// Any other link is the operator's own name for something.
+		if c.Link && !clusterID.MatchString(c.Name) || !c.Link && !c.Folder {
+			continue
+		} else if !c.Folder {
+			return nil, deadLink(c.Name)
+		}
 		items, err := b.List(ctx, c.Name)
 		if err != nil {
 			return nil, err
 		}
 		for _, item := range items {
-			if item.Folder && (item.Name == Following || stampOf(item.Name) != 0) {
+			switch {
+			case item.Name != Following && stampOf(item.Name) == 0:
+			case item.Folder:
 				all = append(all, Series{Bucket: b, Cluster: c.Name, Name: item.Name})
+			case item.Link:
+				return nil, deadLink(path.Join(c.Name, item.Name))
 			}
 		}
 	}

@@ -26,7 +26,9 @@ type Bucket interface {
 type Item struct {
 	Name   string
 	Folder bool
-	Size   int64
+	// Link marks a symbolic link. Folder and Size are of what it leads to, if anything.
+	Link bool
+	Size int64
 }
 
 // Open returns the bucket at a directory's path, or at s3://BUCKET/PREFIX.

@@ -71,10 +71,13 @@ func (d directory) List(_ context.Context, folder string) (items []Item, err err
 	}
 	for _, e := range entries {
 		// Put follows links, so this does too.
+		link := e.Type() == fs.ModeSymlink
 		switch info, err := os.Stat(filepath.Join(d.path(folder), e.Name())); {
 		case err == nil:
-			items = append(items, Item{Name: e.Name(), Folder: info.IsDir(), Size: info.Size()})
-		case !errors.Is(err, fs.ErrNotExist) || e.Type() == fs.ModeSymlink:
+			items = append(items, Item{Name: e.Name(), Folder: info.IsDir(), Link: link, Size: info.Size()})
+		case link:
+			items = append(items, Item{Name: e.Name(), Link: true})
+		case !errors.Is(err, fs.ErrNotExist):
 			return nil, err
 		}
 	}
