@@ -175,6 +175,7 @@ func TestTheNewestEventsMayTakeSeveralPages(t *testing.T) {
 }
 
 func TestNoneOfTheNewestEventsIsNone(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
 	library, err := client.Dial(t.Context(), client.Config{Name: "billing", Addrs: c.Addresses()})
 	require.NoError(t, err)

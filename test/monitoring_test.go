@@ -17,6 +17,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // fetch returns a page's status and text.
@@ -83,6 +84,7 @@ func TestMetricsDoNotGrowWithShardsOrClients(t *testing.T) {
 }
 
 func TestNodeWithoutTheTimeGivesNoAgeOfTheBackup(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Shards: 1})
 	for _, node := range c.Nodes() {
 		node.Kill()

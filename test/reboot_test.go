@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // startWithMemory gives each node a run folder of its own.
@@ -65,6 +66,7 @@ func (c cluster) awaitWait(node, absent *devcluster.Node) {
 }
 
 func TestRestartedProcessesNeedNoDeadPeer(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{})
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	w, original := c.collect(n1, parcel)
@@ -76,6 +78,7 @@ func TestRestartedProcessesNeedNoDeadPeer(t *testing.T) {
 }
 
 func TestRebootedNodesWaitUntilAnOperatorDoesWithoutTheDeadOne(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c, reboot := startRebootable(t)
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	w, original := c.collect(n1, parcel)
@@ -107,6 +110,7 @@ func TestRebootedNodesWaitUntilAnOperatorDoesWithoutTheDeadOne(t *testing.T) {
 }
 
 func TestAllRebootAndOneDiskIsEmpty(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c, reboot := startRebootable(t)
 	owner, others := c.roles(parcel)
 	w, original := c.collect(owner, parcel)
@@ -120,6 +124,7 @@ func TestAllRebootAndOneDiskIsEmpty(t *testing.T) {
 
 // A volume's snapshot keeps the files' inodes, so the identity keeps its own.
 func TestVolumeIsRolledBackWhileTheOtherHolderIsDown(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{})
 	victim, holder, lagging := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	c.collect(victim, parcel)
@@ -151,6 +156,7 @@ func TestVolumeIsRolledBackWhileTheOtherHolderIsDown(t *testing.T) {
 
 // The old member would make up a majority with one that has missed the same edits.
 func TestCatalogMemberOnAnOldDiskWaitsAndIsReplaced(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c, reboot := startRebootable(t)
 	witness, victim, lagging := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	lagging.Kill()

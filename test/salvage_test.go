@@ -207,6 +207,7 @@ func TestLoneNodeOfThreeWantedWaitsWithAGarbledLog(t *testing.T) {
 }
 
 func TestSalvageRemembersThatOnlyAPeerKnewTheLogToBeShort(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	c, reboot := startRebootable(t)
 	n1, data, old := c.Node("n1"), filepath.Join(c.Node("n1").Dir, "data"), filepath.Join(t.TempDir(), "old")
 	n1.Kill()

@@ -27,6 +27,7 @@ func backUp(t *testing.T, config outbox.Config) outbox.Config {
 }
 
 func TestFilesThatGoBackInTimeApplyNothingTwice(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
 	// In the backup, the first has an id that is never to arrive, and the second has none.
@@ -171,6 +172,7 @@ func deadShardsHoldUpNoOthers(t *testing.T, clientsPlaces int) {
 }
 
 func TestALookUpWithNoAnswerIsNoTroubleAndGetsNoPause(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
 	var away atomic.Bool

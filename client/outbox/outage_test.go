@@ -9,10 +9,12 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // Were the shard recovered, an id from the outage would end as lost, though no owner ever saw it.
 func TestAWriteGetsNoIDWhileItsShardDoesNotServe(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	cluster := startCluster(t, devcluster.Config{Nodes: 3})
 	config := configFor(t, cluster.Node("n1").Address())

@@ -19,6 +19,7 @@ import (
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func smallDisk(t *testing.T) string {
@@ -32,6 +33,7 @@ func smallDisk(t *testing.T) string {
 
 // Another program takes whatever is free after each commit, and the outbox is opened again after a kill between its two writes.
 func TestAnOutboxEmptiesBesideALog(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	dir := smallDisk(t)
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
@@ -99,6 +101,7 @@ func TestAnOutboxWithLittleRoomSendsWhatFits(t *testing.T) {
 }
 
 func TestAnOutboxThatHasFilledItsDiskCanEmpty(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	dir := smallDisk(t)
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)

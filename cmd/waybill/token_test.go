@@ -15,6 +15,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/revocation"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func issueToken(t *testing.T, keys string, args ...string) token.Claims {
@@ -29,6 +30,7 @@ func issueToken(t *testing.T, keys string, args ...string) token.Claims {
 }
 
 func TestIssuedUntilEndsTheTokensThatWereDatedAhead(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	for _, ahead := range []time.Duration{0, time.Minute} {
 		keys := t.TempDir()
 		_, err := pki.OpenAuthority(keys)

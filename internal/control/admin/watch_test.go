@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // answers are a made-up node's, by method and path. It can't reach the catalog for any other.
@@ -116,6 +117,7 @@ func TestMoveGoesRoundANodeWithAnOldMap(t *testing.T) {
 }
 
 func TestNodeThatMayLagSaysSo(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	c, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: binary, Nodes: 1, Shards: 1})
 	require.NoError(t, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/placement"
 	"github.com/parcelwise/waybill/internal/control/survey"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // world is a cluster whose owners and members carry out every edit at once.
@@ -157,6 +158,7 @@ func (w *world) relapse(id cluster.NodeID, d time.Duration) (tries int) {
 }
 
 func TestNodeThatIsStuckWithEachShareIsTriedEverMoreRarely(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	w := newWorld(4)
 	require.Equal(t, 4, w.relapse(1, 3*time.Hour), "at once, and after 4, 16 and 64 minutes")
 	require.Zero(t, w.holds(1))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // Each story begins with three founders, and its name is that of a page in journal/bugs, where it has one.
@@ -345,6 +346,7 @@ func TestGeneratedRecoveriesStopAllThatReachTheSurvivor(t *testing.T) {
 }
 
 func TestGeneratedRehearsalsChangeNothing(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	eachHistory(t, func(w *world, r *rand.Rand) {
 		originals, suffix := slices.Clone(w.machines), []string{"", "'"}[r.IntN(2)]
 		copies := w.rehearse(suffix)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func TestFoundersAgreeAndEditsSpread(t *testing.T) {
@@ -177,6 +178,7 @@ func TestJoin(t *testing.T) {
 }
 
 func TestRemovedNodeJoinsAnewThroughOneThatMissedTheRemoval(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := found(t, 3)
 	n4 := join(nodes[0], "n4")
@@ -255,6 +257,7 @@ func TestFoundingSurvivesCrashes(t *testing.T) {
 }
 
 func TestProgramThatIsTooOldDoesNotJoin(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	founder := found(t, 1)[0]
 	founder.change(func(s *State) { s.Formats.Required = cluster.NewestFormat + 1 })

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // copyOf returns a node that has not started, on a copy of a stopped one's directory.
@@ -166,6 +168,7 @@ func TestClusterMovesWithoutAFounderOnlyOnAnOperatorsWord(t *testing.T) {
 }
 
 func TestNodesSwapAddressesWhileTheCatalogWorks(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := found(t, 5)
 	awaitRevision(nodes[0].touch(), nodes...)
@@ -186,6 +189,7 @@ func TestNodesSwapAddressesWhileTheCatalogWorks(t *testing.T) {
 }
 
 func TestFoundersMustBeSpeltAsTheyAdvertise(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	respell := func(n *testNode) {
 		n.cfg.Founders = []Founder{{"n1", strings.Replace(n.cfg.Listen, "127.0.0.1", "localhost", 1)}}

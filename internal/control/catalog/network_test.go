@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func TestStrangerDoesNotAnswerForANode(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	for _, saysCluster := range []bool{true, false} { // 1.0.0 does not.
 		ours, stranger := found(t, 1)[0], found(t, 1)[0]

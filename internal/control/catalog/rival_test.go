@@ -77,6 +77,7 @@ func TestNodeOnARehearsedCopyTakesTheRealMap(t *testing.T) {
 }
 
 func TestCopyThatRanAtTheSameAddressesThrowsNobodyOut(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := found(t, 3)
 	early := nodes[0].State().draft()
@@ -130,6 +131,7 @@ func leftBehind(t *testing.T) (stale *testNode, rest []*testNode) {
 }
 
 func TestStaleNodeLearnsFromThoseThatCallIt(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	stale, rest := leftBehind(t)
 	start(stale)
@@ -355,6 +357,7 @@ func TestDiskFromARunningCopyDoesNotJoinIt(t *testing.T) {
 }
 
 func TestRebuildIsAnnounced(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	n1 := found(t, 1)[0]
 	n2 := join(n1, "n2")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // settled returns a cluster whose members have all stored some edits, and marked them.
@@ -137,6 +138,7 @@ func TestMemberWaitsUntilItsDiskIsTrusted(t *testing.T) {
 
 // The edit is on one member alone, and that one is the last to start.
 func TestMembersThatAreBehindDoNotElectEachOther(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := found(t, 3)
 	for _, n := range nodes {
@@ -253,6 +255,7 @@ func TestMemberThatCannotStartComesBackWhenItCan(t *testing.T) {
 }
 
 func TestRepairHoldsUpReadinessForAsLongAsTheCatalogIsUp(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := found(t, 3)
 	for _, n := range nodes {
@@ -297,6 +300,7 @@ func TestAnEmptySeatIsWaitedForThroughTheOthersTurns(t *testing.T) {
 }
 
 func TestNewSeatIsWaitedForUntilItsMemberVotes(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := found(t, 4)
 	i := slices.IndexFunc(nodes, func(n *testNode) bool { return !n.seated(n.State()) })

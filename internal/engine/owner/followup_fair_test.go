@@ -9,9 +9,11 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func TestNamesThatFillTheQueueLeaveRoomForOthers(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	r := newRig(t)
 	r.catchDeliveries(2)
 	large := []*api.Op{{Op: &api.Op_Append{Append: &api.Append{Field: "h", Event: strings.Repeat("x", 60<<10)}}}}

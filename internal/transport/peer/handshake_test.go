@@ -18,6 +18,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func TestHandshakeSaysWhatIsWrong(t *testing.T) {
@@ -154,6 +155,7 @@ func TestBadPacketBreaksItsLink(t *testing.T) {
 
 // So do all nodes when many start together on few processors. Each try that is given up adds to their work.
 func TestNodeThatIsAlwaysSlowToShakeHandsIsReached(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	var w network
 	a, b := w.start(t, 1), w.start(t, 2, func(n *node) {
@@ -170,6 +172,7 @@ func TestNodeThatIsAlwaysSlowToShakeHandsIsReached(t *testing.T) {
 }
 
 func TestLateHandshakesTakeTurnsAndHoldUpNoNodeThatDials(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	var w network
 	a := w.start(t, 1)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // These are the stories of journal/bugs/slow-link.md.
@@ -89,6 +91,7 @@ func playLinks(triggers ...trigger) []outcome {
 }
 
 func TestANodeWithBadLinksGivesItsShardsAway(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	const short, long = 8 * time.Second, 25 * time.Second
 	in, out, both := ways{in: true}, ways{out: true}, ways{in: true, out: true}
 	for _, o := range playLinks(
@@ -107,6 +110,7 @@ func TestANodeWithBadLinksGivesItsShardsAway(t *testing.T) {
 }
 
 func TestANodeThatSendsClientsAwayIsNotReady(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	const d = 10 * time.Second
 	var during, after error
 	o := playLinks(trigger{name: "one node late", play: func(r *loadRun) {
@@ -124,6 +128,7 @@ func TestANodeThatSendsClientsAwayIsNotReady(t *testing.T) {
 }
 
 func TestLinksThatAreAllLateStillCarryTheLoad(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	const d = 12 * time.Second
 	for _, o := range playLinks(
 		allLinksBad("late", lateBy(200*time.Millisecond), d),
@@ -152,6 +157,7 @@ func blamingNobody(t trigger) trigger {
 }
 
 func TestNoSoundNodeGivesWayForThinLinks(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	const d = 15 * time.Second
 	oneLink := trigger{name: "one thin link", play: func(r *loadRun) {
 		thinTo(0.5)(r, r.machines[:2], r.machines[:2], d)

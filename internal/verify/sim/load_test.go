@@ -22,6 +22,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 var (
@@ -168,6 +170,7 @@ func TestAShareOfTheSweep(t *testing.T) {
 // TestHardScenariosKeepTheLimitsThatAlwaysHold has those that once left a request unanswered, passed their
 // memory or were slow after an outage. Two must keep every limit. The others have no room, and still miss some.
 func TestHardScenariosKeepTheLimitsThatAlwaysHold(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	defer debug.SetGCPercent(collectOften())
 	crowded := Scenario{seed: 1, hardware: crowdedNode, nodes: 3, skew: asMeasured, load: 3, surge: 10 * time.Second, trigger: noTrigger}
 	scenarios := []Scenario{LoadScenario(1510), LoadScenario(1359), LoadScenario(873), crowded, LoadScenario(762)}

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // These are the stories of journal/wrong-clocks.md.
@@ -475,6 +476,7 @@ func (s script) restartAllOn(step time.Duration) {
 }
 
 func TestStartOnFastClocksDestroysNothing(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	tell(t, 3, func(s script) {
 		owner, _, _ := s.cast()
 		wr := s.applyFor(owner, day/2)

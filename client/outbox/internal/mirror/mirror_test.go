@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // disk is the two files. A nil one does not exist.
@@ -165,6 +167,7 @@ func TestAFailedAppendDoesNotComeBack(t *testing.T) {
 
 // The disk may have got any of the sectors of a rewrite in place. They are tiny here, so that each edge is tried.
 func TestALossOfPowerInARewriteInPlaceLosesNothing(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	old := written(t, "put", "id")
 	snapshot := padded(appendFrame([]byte(magic), 2, []byte("both")), int64(len(old[0])))
 	for at := range snapshot {
