@@ -1,6 +1,6 @@
 # accusation-outlives-its-copy
 
-**State.** `status` names the wait, and `do-without` ends it. It does not end by itself, as that would not be safe.
+**State.** Fixed in part: `status` names the wait, and `do-without` ends it. It does not end by itself, as that would not be safe.
 
 **Found by** an independent test of the fix of [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md), which caused it. No release has it.
 

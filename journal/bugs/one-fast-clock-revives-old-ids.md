@@ -1,6 +1,6 @@
 # one-fast-clock-revives-old-ids
 
-**State.** Fixed where the start shows that the clock was fast. Open where it does not. No release has it.
+**State.** Fixed in part: where the start shows that the clock was fast. Open where it does not. No release has it.
 
 **Found by** an independent test of the fixes for ties, which caused it.
 

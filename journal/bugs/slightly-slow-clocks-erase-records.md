@@ -1,6 +1,6 @@
 # slightly-slow-clocks-erase-records
 
-**State.** Fixed, in format 4, but for 3 s. 1.0.0 has it.
+**State.** Fixed, but for 3 s, in format 4. 1.0.0 has it.
 
 **Found by** an independent test of the fix for [mended slow clocks](mended-slow-clocks-erase-records.md). Its script was lost, and written again from the name.
 

@@ -1,6 +1,6 @@
 # witness-moved-once-waits
 
-**State.** The advice that lost a write is fixed. The wait is open.
+**State.** Fixed in part: the advice that lost a write is, and the wait is open.
 
 **Found by** an independent test of the fix of [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). It came with earlier rules for copied disks, and 1.0.0 serves.
 
