@@ -22,14 +22,19 @@ const timeError = time.Second
 
 // checkSkip sees a node that is sure of a time, which is so far ahead of true time.
 func (w *world) checkSkip(p *process, skip clock.Skip, ahead time.Duration) {
-	c, length := p.machine.course, time.Duration(skip.Length)*time.Microsecond
-	// It may have learnt of a jump that most have made without it.
-	jumped := func(m *machine) bool { return m.course.jumps+timeError >= length }
-	learnt := !jumped(p.machine) && w.most(p.core.Map().Present(p.machine.id), jumped)
-	if learnt || p.justFoundTime() || c.slept > 0 || (ahead-c.ahead).Abs() > time.Second/10 {
+	c, length := p.machine.course, time.Duration(skip.Length+skip.Earlier.Length)*time.Microsecond
+	if p.justFoundTime() || c.slept > 0 || (ahead-c.ahead).Abs() > time.Second/10 {
 		for _, m := range w.machines {
 			from := w.courseFrom(m, p, ahead)
 			c.jumps, c.unwitnessed = max(c.jumps, from.jumps), max(c.unwitnessed, from.unwitnessed)
+		}
+	}
+	// It may have learnt of a jump that most have made without it, and of no longer one.
+	jumped := func(m *machine) bool { return m.course.jumps+timeError >= length }
+	if length > c.jumps+timeError && w.most(p.core.Map().Present(p.machine.id), jumped) {
+		c.jumps = length - timeError
+		for _, m := range w.machines {
+			c.unwitnessed = max(c.unwitnessed, m.course.unwitnessed)
 		}
 	}
 	p.machine.course = course{at: w.now, ahead: ahead, jumps: c.jumps, unwitnessed: c.unwitnessed}

@@ -40,6 +40,8 @@ type timeline struct {
 	behindFrom uint64
 	// overtaken is set once most wall clocks have been seconds ahead of a node's time. Nothing tells since when that was behind.
 	overtaken bool
+	// stood is set once a machine has been suspended and left with its wall clock behind. To the others, that is as if all had been slow.
+	stood bool
 }
 
 // stamp is what was so when an id was first sent.
@@ -110,9 +112,9 @@ func (w *world) noteTime(p *process, before front) {
 		p.machine.tiedAt = w.now
 	}
 	p.knowsTime, w.time.refuted = true, max(w.time.refuted, now.Refuted)
-	w.noteSkip(p, now)
 	w.time.mostAhead = w.time.mostAhead || w.mostWereAhead(p.core.Map().Nodes)
 	w.time.mostOff = w.time.mostOff || w.most(p.core.Map().Nodes, func(m *machine) bool { return m.wasOff })
+	w.noteSkip(p, now)
 	jump := time.Duration(int64(now.Cluster)-int64(before.highest)) * time.Microsecond
 	ahead := time.Duration(int64(now.Cluster)-w.trueTime()) * time.Microsecond
 	if first {
@@ -149,7 +151,10 @@ func (w *world) noteSkip(p *process, now clock.Now) {
 	t.overtaken = t.overtaken || w.most(p.core.Map().Present(p.machine.id), func(m *machine) bool { return m.wall() > now.Cluster+2_500_000 })
 	if s := now.Skip; s.Length != 0 {
 		t.skip.Length, t.skip.Start, t.skip.End = max(t.skip.Length, s.Length), min(cmp.Or(t.skip.Start, s.Start), s.Start), max(t.skip.End, s.End)
-		t.skip.Undated = t.skip.Undated || s.Undated && t.overtaken
+		t.skip.Undated = t.skip.Undated || s.Undated
+	}
+	if (now.Skip.Undated || now.Skip.Earlier.Undated) && !(t.overtaken && (t.mostOff || t.stood)) {
+		w.violate(OnTime, "%v puts off all earlier deadlines, though most wall clocks were never wrong, or never ahead of the time", p.machine)
 	}
 	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.wall() > now.Cluster+400_000 }) {
 		t.behindFrom = min(cmp.Or(t.behindFrom, now.Cluster), now.Cluster)

@@ -103,11 +103,12 @@ func (m *machine) suspend(d time.Duration, mended bool) {
 	w.logf("%v is suspended; its wall clock will be mended: %v", m, mended)
 	w.reach(Suspended)
 	m.wrongClock, m.asleep, w.time.stepped = true, true, w.time.stepped || !mended
+	w.time.stood = w.time.stood || !mended
 	m.runAt(0)
 	m.course.slept += d
 	p.pause(d)
 	p.atEnd = append(p.atEnd, func() {
-		w.time.stepped = w.time.stepped || m.asleep // Its wall clock stays behind.
+		w.time.stepped, w.time.stood = w.time.stepped || m.asleep, w.time.stood || m.asleep // Its wall clock stays behind.
 		m.resume()
 	})
 	p.after(d, func() {
