@@ -6,13 +6,16 @@ type Jump struct {
 	Length int64 `json:"length"`
 	Start  int64 `json:"start"`
 	End    int64 `json:"end"`
-	// Undated means that most wall clocks were wrong, so the time may have been behind before Start too.
-	Undated bool `json:"undated,omitempty"`
+	// Undated is the part of Length by which the time may have been behind before Start too, as most wall clocks may have been wrong.
+	Undated int64 `json:"undated,omitempty"`
 }
 
 func (j Jump) since(set int64) int64 {
-	if set == 0 || set < j.Start && !j.Undated || set >= j.End {
+	switch {
+	case set == 0 || set >= j.End:
 		return 0
+	case set < j.Start:
+		return j.Undated
 	}
 	return j.Length
 }

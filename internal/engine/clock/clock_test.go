@@ -695,6 +695,27 @@ func TestMendedClocksMayHaveBeenSlowAllAlong(t *testing.T) {
 	}
 }
 
+func TestAnOldDeadlineMakesUpForUndatedJumpsAlone(t *testing.T) {
+	r := running()
+	old := r.Now().Cluster
+	r.listen(5*time.Second, 1, noon)
+	r.listen(2*time.Second, 1, noon+5*second)
+	r = r.restarted(t)
+	r.listen(time.Second, 1, noon+20*second)
+	require.InDelta(t, 5*second, r.Now().Skip.Since(old), 1e5)
+
+	for _, right := range []uint64{noon + 60*second, noon + 3*hour, noon + 6*hour} {
+		r = r.restarted(t)
+		r.listen(time.Second, 1, right-40*second)
+		r = r.restarted(t)
+		r.listen(6*time.Second, 3, right, wall(noon-hour))
+		set := r.Now().Cluster
+		r.hear(3, right, wall(noon-hour), wall(right))
+		require.Greater(t, r.Now().Skip.Since(set), 35*second)
+		require.InDelta(t, 5*second, r.Now().Skip.Since(old), 1e5)
+	}
+}
+
 func TestATieOutlastsARestart(t *testing.T) {
 	const right = noon + 100*second
 	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
@@ -791,7 +812,7 @@ func TestEachDeadlineMakesUpForItsOwnJump(t *testing.T) {
 
 func TestARestoredClustersOwnJumpsCountFromItsFence(t *testing.T) {
 	jump := func(length, end uint64) clock.Skip {
-		return clock.Skip{Jump: clock.Jump{Length: int64(length), Start: int64(end - length), End: int64(end), Undated: true}}
+		return clock.Skip{Jump: clock.Jump{Length: int64(length), Start: int64(end - length), End: int64(end), Undated: int64(length)}}
 	}
 	for fence, want := range map[uint64]uint64{noon - 60*second: 50 * second, noon: 30 * second} {
 		r := starting(clock.Saved{Reached: noon, Witnessed: noon, Skip: jump(20*second, noon-second)})
@@ -877,8 +898,8 @@ func TestSlowClocksThatWereMendedDoNotPutAFenceAhead(t *testing.T) {
 }
 
 func TestCaveatsReadBack(t *testing.T) {
-	want := clock.Caveats{Nodes: 5, Unsure: true, Shared: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: clock.Jump{Length: 8, Start: 12, End: 13, Undated: true}}
-	want.Skip = clock.Skip{Jump: clock.Jump{Length: 3, Start: 1, End: 10}, Earlier: clock.Jump{Length: 14, Start: 15, End: 16, Undated: true}}
+	want := clock.Caveats{Nodes: 5, Unsure: true, Shared: true, Lead: 7, Paused: 6, Witnessed: noon, Believed: 4, Gap: clock.Gap{Length: 9, End: 11, Believed: 2}, Behind: clock.Jump{Length: 8, Start: 12, End: 13, Undated: 5}}
+	want.Skip = clock.Skip{Jump: clock.Jump{Length: 3, Start: 1, End: 10, Undated: 2}, Earlier: clock.Jump{Length: 14, Start: 15, End: 16, Undated: 6}}
 	r := codec.NewReader(want.Append(nil))
 	require.Equal(t, want, clock.ReadCaveats(&r))
 }

@@ -175,7 +175,8 @@ func (s Saved) Append(buf []byte) []byte {
 	rest := []uint64{
 		s.Ahead, s.Believed - min(s.Believed, s.Witnessed),
 		uint64(s.Behind.Length), uint64(s.Skip.Length), uint64(s.Skip.End), uint64(s.Behind.Start), uint64(s.Skip.Start), uint64(s.Behind.End),
-		undated(s.Behind, s.Skip), uint64(s.Skip.Earlier.Length), uint64(s.Skip.Earlier.Start), uint64(s.Skip.Earlier.End),
+		uint64(s.Behind.Undated), uint64(s.Skip.Undated),
+		uint64(s.Skip.Earlier.Length), uint64(s.Skip.Earlier.Start), uint64(s.Skip.Earlier.End), uint64(s.Skip.Earlier.Undated),
 	}
 	for len(rest) > 0 && rest[len(rest)-1] == 0 {
 		rest = rest[:len(rest)-1]
@@ -201,22 +202,7 @@ func (s *Saved) Replay(data []byte) error {
 	for _, n := range []*int64{&s.Behind.Length, &s.Skip.Length, &s.Skip.End, &s.Behind.Start, &s.Skip.Start, &s.Behind.End} {
 		*n = int64(next())
 	}
-	flags := next()
-	s.Skip.Earlier = Jump{Length: int64(next()), Start: int64(next()), End: int64(next())}
-	setUndated(flags, &s.Behind, &s.Skip)
+	s.Behind.Undated, s.Skip.Undated = int64(next()), int64(next())
+	s.Skip.Earlier = Jump{Length: int64(next()), Start: int64(next()), End: int64(next()), Undated: int64(next())}
 	return r.Err()
-}
-
-// undated returns a bit for each of the jumps that is so.
-func undated(behind Jump, skip Skip) (flags uint64) {
-	for i, j := range [...]Jump{behind, skip.Jump, skip.Earlier} {
-		if j.Undated {
-			flags |= 1 << i
-		}
-	}
-	return flags
-}
-
-func setUndated(flags uint64, behind *Jump, skip *Skip) {
-	behind.Undated, skip.Undated, skip.Earlier.Undated = flags&1 != 0, flags&2 != 0, flags&4 != 0
 }

@@ -61,7 +61,8 @@ func (c *Caveats) Append(buf []byte) []byte {
 		uint64(c.Nodes), c.Lead, c.Paused, c.Witnessed, c.Believed,
 		uint64(c.Gap.Length), uint64(c.Gap.End), uint64(c.Gap.Believed),
 		uint64(c.Skip.Length), uint64(c.Skip.Start), uint64(c.Skip.End), uint64(c.Behind.Length), uint64(c.Behind.Start), uint64(c.Behind.End),
-		uint64(c.Skip.Earlier.Length), uint64(c.Skip.Earlier.Start), uint64(c.Skip.Earlier.End), undated(c.Behind, c.Skip),
+		uint64(c.Skip.Earlier.Length), uint64(c.Skip.Earlier.Start), uint64(c.Skip.Earlier.End),
+		uint64(c.Behind.Undated), uint64(c.Skip.Undated), uint64(c.Skip.Earlier.Undated),
 	} {
 		buf = codec.AppendUint(buf, n)
 	}
@@ -77,7 +78,7 @@ func ReadCaveats(r *codec.Reader) (c Caveats) {
 	c.Skip.Length, c.Skip.Start, c.Skip.End = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	c.Behind.Length, c.Behind.Start, c.Behind.End = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	c.Skip.Earlier = Jump{Length: int64(r.Uint()), Start: int64(r.Uint()), End: int64(r.Uint())}
-	setUndated(r.Uint(), &c.Behind, &c.Skip)
+	c.Behind.Undated, c.Skip.Undated, c.Skip.Earlier.Undated = int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
 	return c
 }
 

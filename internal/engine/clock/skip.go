@@ -30,13 +30,13 @@ func either(a, b Jump) Jump {
 	} else if b.Length == 0 {
 		return a
 	}
-	return Jump{Length: max(a.Length, b.Length), Start: min(a.Start, b.Start), End: max(a.End, b.End), Undated: a.Undated || b.Undated}
+	return Jump{Length: max(a.Length, b.Length), Start: min(a.Start, b.Start), End: max(a.End, b.End), Undated: max(a.Undated, b.Undated)}
 }
 
 // both returns one that does for two different jumps.
 func both(a, b Jump) Jump {
 	sum := either(a, b)
-	sum.Length = a.Length + b.Length
+	sum.Length, sum.Undated = a.Length+b.Length, a.Undated+b.Undated
 	return sum
 }
 
@@ -56,6 +56,7 @@ func (k keeping) covering(a, b Skip) Skip {
 
 // grown adds a jump to a skip.
 func (k keeping) grown(s Skip, jump Jump) Skip {
+	jump.Undated = min(jump.Undated, jump.Length)
 	switch {
 	case jump.Length <= 0:
 		return s
@@ -71,9 +72,13 @@ func (k keeping) outcomesLast() int64 {
 
 // skipTo jumps over time that nobody witnessed.
 func (c *Clock) skipTo(offset int64) {
-	jump := offset - c.offset
+	jump := Jump{Length: offset - c.offset}
 	c.offset = offset
-	c.skip = c.grown(c.skip, Jump{Length: jump, Start: cmp.Or(c.behind.Start, c.time()), End: c.time(), Undated: c.behind.Undated})
+	jump.Start, jump.End = cmp.Or(c.behind.Start, c.time()), c.time()
+	if c.behind.Undated != 0 {
+		jump.Undated = jump.Length
+	}
+	c.skip = c.grown(c.skip, jump)
 	c.gap.Length, c.gap.End = c.gap.Length+c.time()-c.proven, c.time()
 	c.proven = c.time()
 }
@@ -152,10 +157,11 @@ func (c *Clock) weighSkip(heard *hearing) {
 		c.borneAt = c.time()
 	}
 	if walls.exist() && walls.high-c.offset > tolerance {
-		c.behind = Jump{
-			Length: walls.high - c.offset, Start: cmp.Or(c.behind.Start, min(c.borneAt, c.time())-tolerance), End: c.leastAhead(heard),
-			// Clocks that have been mended were slow for who knows how long, and bore nothing out by agreeing. Any less may be one wrong clock's doing.
-			Undated: c.behind.Undated || heard.median.low > c.offset+maxStray,
+		// Clocks that have been mended were slow for who knows how long, and bore nothing out by agreeing. Any less may be one wrong clock's doing.
+		undated := c.behind.Undated != 0 || heard.median.low > c.offset+maxStray
+		c.behind = Jump{Length: walls.high - c.offset, Start: cmp.Or(c.behind.Start, min(c.borneAt, c.time())-tolerance), End: c.leastAhead(heard)}
+		if undated {
+			c.behind.Undated = c.behind.Length
 		}
 	} else if walls.exist() {
 		c.behind = Jump{}

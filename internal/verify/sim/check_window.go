@@ -151,9 +151,9 @@ func (w *world) noteSkip(p *process, now clock.Now) {
 	t.overtaken = t.overtaken || w.most(p.core.Map().Present(p.machine.id), func(m *machine) bool { return m.wall() > now.Cluster+2_500_000 })
 	if s := now.Skip; s.Length != 0 {
 		t.skip.Length, t.skip.Start, t.skip.End = max(t.skip.Length, s.Length), min(cmp.Or(t.skip.Start, s.Start), s.Start), max(t.skip.End, s.End)
-		t.skip.Undated = t.skip.Undated || s.Undated
+		t.skip.Undated = max(t.skip.Undated, s.Undated)
 	}
-	if (now.Skip.Undated || now.Skip.Earlier.Undated) && !(t.overtaken && (t.mostOff || t.stood)) {
+	if now.Skip.Undated+now.Skip.Earlier.Undated != 0 && !(t.overtaken && (t.mostOff || t.stood)) {
 		w.violate(OnTime, "%v puts off all earlier deadlines, though most wall clocks were never wrong, or never ahead of the time", p.machine)
 	}
 	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.wall() > now.Cluster+400_000 }) {
@@ -283,7 +283,7 @@ func (w *world) hasEnded(d deadline, shardTime uint64) bool {
 		late = w.time.refuted
 	}
 	t := &w.time
-	behind := t.skip.Undated || t.behindFrom != 0 && d.expirySet+uint64(time.Second.Microseconds()) >= t.behindFrom
+	behind := t.skip.Undated != 0 || t.behindFrom != 0 && d.expirySet+uint64(time.Second.Microseconds()) >= t.behindFrom
 	if behind && d.expirySet < max(t.resumed, t.caughtUp) {
 		late = max(late, t.skip.Since(d.expirySet))
 	}
