@@ -11,7 +11,7 @@ Likewise, a restored cluster went by the longer of its own skip and the old clus
 
 **Fix.** A skip has two parts: the latest jump, and the sum of all earlier ones (`base/cluster/lag.go`). A deadline makes up for each that covers it. Notes of the time, heartbeats, manifests and the map carry both.
 
-**Cost.** From the third jump on, the earlier ones count as one: a deadline that was set anywhere from the first to the last of them is put off by their sum.
+**Cost.** From the third jump on, the earlier ones count as one: a deadline that was set anywhere from the first to the last of them is put off by their sum. So do two jumps within `--keep-outcomes`, of which one may be from before a restore.
 Heartbeats that tell of doubts are 4 bytes longer, and about 20 more after a second jump.
 
 **Test.** `TestEachDeadlineMakesUpForItsOwnJump` and `TestARestoredClustersOwnJumpsCountFromItsFence` in `internal/engine/clock`.

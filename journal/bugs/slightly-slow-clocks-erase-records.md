@@ -14,6 +14,6 @@ Any less may be one wrong clock's doing, and is dated as before. So a record may
 A restored cluster forgets the jumps that it made before its fence. They would put off all the restored deadlines, which were not made from its time.
 
 **Cost.** After such a jump, records from before the clocks went wrong also outlast their `expiresAt` by it. They were that late already while the time was behind, and now stay so.
-The same goes for a lag that a suspension left, unseen by the monotonic clocks. The simulator's checker allows for this once it has itself seen most wall clocks 2.5 s ahead of a node's time.
+The same goes for a lag that a suspension left, unseen by the monotonic clocks. The simulator's checker allows for this once it has itself seen most wall clocks 2.5 s ahead of a node's time, and most have been wrong or [one was left behind](one-paused-machine-puts-off-all-deadlines.md).
 
 **Test.** `TestMendedClocksMayHaveBeenSlowAllAlong` and `TestARestoredClustersOwnJumpsCountFromItsFence` in `internal/engine/clock`, and `TestSlightlySlowClocksCostNoRecordItsLife` in `internal/verify/sim`.

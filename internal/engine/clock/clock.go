@@ -16,6 +16,7 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -87,8 +88,10 @@ type Clock struct {
 	skip                 Skip
 	behind               Jump
 	doubt                Doubt
-	// shared is what skip was when most nodes were last heard to allow for it.
+	// shared is what skip was when most nodes were last known to need it.
 	shared Skip
+	// mostTied is set if most nodes were heard to be in this node's tie. One wrong clock can put a single node in one.
+	mostTied bool
 	// inherited is in the map, so it is neither saved nor told to peers. So is the restore's fence.
 	inherited Skip
 	fence     int64
@@ -207,6 +210,7 @@ func (c *Clock) Adjust(nodes []cluster.Node) {
 		return
 	}
 	c.endTie(heard)
+	c.weighTie(heard)
 	c.keepUpWithLogs(heard.median)
 	c.learnSkip(heard)
 	c.weighGap(heard)
@@ -231,8 +235,11 @@ func (c *Clock) keepWithMost(heard *hearing) {
 		agreed = times.nearest(c.offset)
 	}
 	if abs(agreed-c.offset) > tolerance && !c.leadsOutOfTie(heard, agreed) {
+		// A node that is taken back has not run all along with the others, and must not end their tie as if it had.
+		tied := agreed < c.offset && (c.gap.Tied || slices.ContainsFunc(heard.sure, isTied))
 		c.follow(closest(heard.sure, agreed))
 		c.moveTo(agreed)
+		c.gap.Tied = c.gap.Tied || tied
 	}
 }
 

@@ -784,6 +784,89 @@ func TestOneNodeTellsOfAJumpThatItHasHeardMostMake(t *testing.T) {
 	}
 }
 
+// inTie returns a node that has started beside a slow clock, with the third node unheard. The slow one has stopped since.
+func inTie(right uint64) *rig {
+	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+	r.listen(6*time.Second, 3, right, wall(noon-hour))
+	peer := timed(noon-hour, r.time())
+	peer.Gap.Tied = true
+	r.hear(3, right, peer)
+	r.listen(3*time.Second, 3, right)
+	return r
+}
+
+func TestAJumpOutlastsMeetingANodeThatWasCutOff(t *testing.T) {
+	const right = noon + 100*second
+	for name, test := range map[string]struct{ jumps, restarts bool }{
+		"in the tie":               {false, false},
+		"after the jump":           {true, false},
+		"after a stop in the tie":  {false, true},
+		"after a jump, and a stop": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, now := inTie(right), right
+			set, behind := r.Now().Cluster, right-r.time()
+			if test.jumps {
+				r.hear(3, now, wall(now))
+			}
+			if test.restarts {
+				r, now = r.restarted(t), now+20*second
+			}
+			r.listen(time.Second, 3, now, timed(now, now))
+			require.Equal(t, now, r.time())
+
+			away, word := starting(clock.Saved{}), r.Read()
+			word.Wall, word.Cluster = now, now
+			away.hear(1, now)
+			away.hear(3, now, word)
+			for _, n := range []clock.Now{r.Now(), away.Now()} {
+				require.InDelta(t, behind, n.Skip.Since(set), 1e6)
+				require.InDelta(t, behind, n.Skipped, 1e6)
+				require.Zero(t, n.Skip.Since(noon-second))
+			}
+			require.Zero(t, r.Now().Skip.Since(r.Now().Cluster))
+		})
+	}
+}
+
+func TestAStartKeepsNoJumpThatMostHadNoPartIn(t *testing.T) {
+	const later = noon + 100*second
+	jump := clock.Jump{Length: int64(50 * second), Start: int64(noon - 60*second), End: int64(noon)}
+	fast := clock.Jump{Length: int64(hour), Start: int64(noon - 60*second), End: int64(noon + hour)}
+	for name, saved := range map[string]clock.Saved{
+		"its own":               {Skip: clock.Skip{Jump: jump}},
+		"a clock ahead, no tie": {Behind: jump},
+		"a tie by a fast clock": {Behind: fast, Tied: true},
+	} {
+		saved.Reached, saved.Witnessed = noon, noon
+		r := starting(saved)
+		r.hear(3, later, timed(later, later))
+		require.Equal(t, later, r.time(), name)
+		require.Zero(t, r.Now().Skip, name)
+	}
+}
+
+func TestATieThatMostWereNotInLeavesNoJump(t *testing.T) {
+	const right = noon + 100*second
+	r := starting(clock.Saved{Reached: noon, Witnessed: noon})
+	r.listen(6*time.Second, 3, right, wall(noon-hour))
+	r.hear(3, right, timed(noon-hour, right), timed(right, right))
+	require.Equal(t, right, r.time())
+	require.Zero(t, r.Now().Skip)
+}
+
+func TestANodeThatIsTakenBackEndsNoTie(t *testing.T) {
+	const right = noon + 30*second
+	r, paused, tied := starting(clock.Saved{Reached: noon, Witnessed: noon}), timed(noon, noon), timed(right, noon+1000)
+	tied.Gap.Tied = true
+	r.listen(2*time.Second, 3, right, paused, wall(right))
+	require.Equal(t, right, r.time())
+
+	r.listen(time.Second, 3, right, tied, timed(noon, noon+2000))
+	require.Equal(t, right, r.time(), "only the paused one has run all along")
+	require.InDelta(t, 30*second, r.Now().Skip.Length, 1e6)
+}
+
 func TestEachDeadlineMakesUpForItsOwnJump(t *testing.T) {
 	r, right := running(), noon
 	var sets []uint64

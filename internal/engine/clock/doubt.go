@@ -155,6 +155,8 @@ type Saved struct {
 	// Behind is the same the other way, as of when most were last heard. Its End is a true time that had been reached by then, if the time was behind at all.
 	Behind Jump
 	Skip   Skip
+	// Shared is as in Caveats. Tied means that the node was in a tie, and had heard most be in it.
+	Shared, Tied bool
 }
 
 // Save returns what to keep.
@@ -162,7 +164,10 @@ func (c *Clock) Save() Saved {
 	if !c.sure {
 		return c.saved
 	}
-	return Saved{Reached: uint64(c.proven), Witnessed: uint64(c.proven - c.gap.Length), Believed: c.believed, Ahead: c.ahead, Behind: c.behind, Skip: c.skip}
+	return Saved{
+		Reached: uint64(c.proven), Witnessed: uint64(c.proven - c.gap.Length), Believed: c.believed, Ahead: c.ahead,
+		Behind: c.behind, Skip: c.skip, Shared: c.isShared(), Tied: c.mostTied,
+	}
 }
 
 // Witnessed returns the latest time that was ever taken to have passed, even if the node does not know the present one. It may be 0.
@@ -175,7 +180,7 @@ func (s Saved) Append(buf []byte) []byte {
 	rest := []uint64{
 		s.Ahead, s.Believed - min(s.Believed, s.Witnessed),
 		uint64(s.Behind.Length), uint64(s.Skip.Length), uint64(s.Skip.End), uint64(s.Behind.Start), uint64(s.Skip.Start), uint64(s.Behind.End),
-		uint64(s.Behind.Undated), uint64(s.Skip.Undated),
+		bit(s.Shared), bit(s.Tied), uint64(s.Behind.Undated), uint64(s.Skip.Undated),
 		uint64(s.Skip.Earlier.Length), uint64(s.Skip.Earlier.Start), uint64(s.Skip.Earlier.End), uint64(s.Skip.Earlier.Undated),
 	}
 	for len(rest) > 0 && rest[len(rest)-1] == 0 {
@@ -202,7 +207,15 @@ func (s *Saved) Replay(data []byte) error {
 	for _, n := range []*int64{&s.Behind.Length, &s.Skip.Length, &s.Skip.End, &s.Behind.Start, &s.Skip.Start, &s.Behind.End} {
 		*n = int64(next())
 	}
+	s.Shared, s.Tied = next() != 0, next() != 0
 	s.Behind.Undated, s.Skip.Undated = int64(next()), int64(next())
 	s.Skip.Earlier = Jump{Length: int64(next()), Start: int64(next()), End: int64(next()), Undated: int64(next())}
 	return r.Err()
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
 }

@@ -47,7 +47,7 @@ type Caveats struct {
 	// Skip and Behind are Saved's too.
 	Skip   Skip
 	Behind Jump
-	// Shared means that the sender has heard most nodes allow for that skip.
+	// Shared means that the sender has heard most nodes allow for that skip, or that it ended a tie, which most were in.
 	Shared bool
 	// These come from a node that is not sure of the time. Nodes is how many are in its map.
 	Nodes     int
@@ -92,7 +92,7 @@ func (c *Clock) Read() Reading {
 		r.Caveats = Caveats{Unsure: c.known, Nodes: c.nodes, Witnessed: c.saved.Witnessed, Believed: c.believed, Skip: c.saved.Skip, Behind: c.saved.Behind}
 		return r
 	}
-	r.Skip, r.Behind, r.Shared = c.skip, c.behind, c.skip.Length != 0 && c.skip == c.shared
+	r.Skip, r.Behind, r.Shared = c.skip, c.behind, c.isShared()
 	if r.Gap = c.gap; c.gap.Length != 0 {
 		r.Believed = c.believed
 	}

@@ -100,6 +100,25 @@ func (c *Clock) recallSkips(heard *hearing) {
 	}
 }
 
+// keepSkip is for a node that has taken the time of a peer, which may have been cut off while most fell behind.
+// If that one knows of no jump since, the node's own account stands. If that is of a tie, it has only now jumped out of it.
+func (c *Clock) keepSkip(own Saved) {
+	skip, jump, shared := own.Skip, own.Behind, own.Shared
+	jump.Length, jump.End = min(jump.Length, c.time()-int64(own.Reached)), c.time()
+	if own.Tied && jump.Length > tolerance && c.skip.End <= max(skip.End+maxStray, jump.Start) && !refutes(c.time(), own.Behind) {
+		skip, shared = c.grown(skip, jump), true
+	}
+	if !shared || skip.End <= c.skip.End+maxStray || skip.End > c.time() {
+		return
+	}
+	c.skip = c.covering(c.skip, skip)
+	c.shared = c.skip
+	// Ids are spared for no more than the gap. The peer has witnessed this one, so nothing waits for it.
+	c.gap.Length, c.gap.Believed, c.gap.End = c.gap.Length+skip.Length, c.gap.Believed+skip.Length, max(c.gap.End, skip.End)
+}
+
+func (c *Clock) isShared() bool { return c.skip.Length != 0 && c.skip == c.shared }
+
 // learnSkip is for a node that kept the right time while most fell behind and jumped. It has no cause to follow them, but holds their ids and deadlines.
 // It needs the word of most, or of one that has heard most: the others may be down by now.
 func (c *Clock) learnSkip(heard *hearing) {

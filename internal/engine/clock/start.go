@@ -92,9 +92,14 @@ func (c *Clock) adopt(s sample) {
 
 // follow takes a peer's time, and its doubts with it.
 func (c *Clock) follow(s sample) {
+	own, back := c.Save(), c.known && s.cluster < c.offset
 	c.offset, c.gap, c.believed = s.cluster, s.Gap, max(c.believed, s.Believed)
-	c.skip, c.behind = s.Skip, s.Behind
+	c.skip, c.behind, c.mostTied = s.Skip, s.Behind, false
 	c.proven, c.paused = c.time()-int64(s.Lead)*1000, int64(s.Paused)*1000
+	// A jump that is undone will be made again. And a tie begins with a start of most, which recalls their jumps.
+	if !back && !isTied(s) {
+		c.keepSkip(own)
+	}
 }
 
 // takeFromFew takes the time of a minority, as far as the others' wall clocks let it stand.
@@ -173,8 +178,21 @@ func (c *Clock) endTie(heard *hearing) {
 	}
 	if heard.median.low > c.offset+tolerance {
 		c.skipTo(heard.median.low)
+		if c.mostTied {
+			c.shared = c.skip
+		}
 	}
 	// Until most nodes have come along, they may yet overrule this one.
 	times := c.panel(append(offsetsOf(heard.sure), c.offset))
 	c.gap.Tied = !heard.median.tight() || times.low < c.offset-tolerance
+}
+
+// weighTie notes whether most nodes are in this one's tie. They may be down by the time that it ends.
+func (c *Clock) weighTie(heard *hearing) {
+	if !c.gap.Tied {
+		c.mostTied = false
+		return
+	}
+	with := slices.DeleteFunc(slices.Clone(heard.sure), func(s sample) bool { return !isTied(s) || abs(s.cluster-c.offset) > tolerance })
+	c.mostTied = c.mostTied || c.panel(append(offsetsOf(with), c.offset)).exist()
 }
