@@ -217,3 +217,67 @@ func TestReadsFindThatTheirShardIsBackBesideOneThatIsNot(t *testing.T) {
 		require.Greater(t, served.Load(), int64(20))
 	})
 }
+
+// The writes behind it wait for it at the node, so their places come free only once it has applied.
+func TestARefusedWriteIsResentWhileThoseBehindItAreOut(t *testing.T) {
+	for _, cause := range []api.Cause{api.Cause_RESTORING, api.Cause_QUEUE_FULL} {
+		inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+			config.MaxInFlight = 32
+			c := f.dial(config)
+			most, refused := 0, map[string]bool{}
+			f.refuse(cause, func(_ *fakeNode, w *api.WriteRequest) bool {
+				most = max(most, len(f.waiting)+1)
+				event := eventOf(w)
+				defer func() { refused[event] = true }()
+				return (event == "0" || event == "50") && !refused[event]
+			})
+			var events []string
+			var writes []*future
+			for i := range 100 {
+				events = append(events, fmt.Sprint(i))
+				writes = append(writes, issue(t.Context(), c, keyOn(1), events[i]))
+			}
+			for _, w := range writes {
+				require.Less(t, w.applied(t).took, fakeHold)
+			}
+			require.Equal(t, events, f.history(keyOn(1)))
+			f.with(func() { require.LessOrEqual(t, most, config.MaxInFlight) })
+		})
+	}
+}
+
+// A place that is kept for a refused write must come back, however that write and those behind it end.
+func TestRefusalsThatComeAndGoNeitherLoseNorAddPlaces(t *testing.T) {
+	for seed := range uint64(10) {
+		onFake(t, func(t *testing.T, f *fakeCluster) {
+			random, dice := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
+			config := Config{MaxInFlight: 2 + random.IntN(20), Direct: seed%2 == 0}
+			c, most := f.dial(config), 0
+			f.refuse(api.Cause_QUEUE_FULL, func(*fakeNode, *api.WriteRequest) bool {
+				most = max(most, len(f.waiting)+1)
+				return dice.IntN(4) == 0
+			})
+			for i := range 200 {
+				issue(within(t, time.Duration(1+random.IntN(5000))*time.Millisecond), c, keyOn(random.Uint32N(3)), fmt.Sprintf("%03d", i))
+				time.Sleep(time.Duration(random.IntN(50)) * time.Millisecond)
+			}
+			time.Sleep(time.Minute)
+			f.with(func() { require.LessOrEqual(t, most, config.MaxInFlight) })
+			for shard := range uint32(3) {
+				require.IsIncreasing(t, f.history(keyOn(shard)))
+			}
+
+			open := f.mostOpen()
+			f.with(func() {
+				for _, n := range f.nodes {
+					n.health = ownerless
+				}
+			})
+			for range config.MaxInFlight {
+				require.NoError(t, c.GetAsync(t.Context(), keyOn(1), ignore))
+			}
+			time.Sleep(fakePark / 2)
+			f.with(func() { require.Equal(t, config.MaxInFlight, *open) })
+		})
+	}
+}

@@ -66,6 +66,7 @@ type Call struct {
 	refusals            uint8         // for the backoff
 	waits               uint8         // WAITING answers
 	benched             bool          // it holds no place while it is not out
+	keepsPlace          bool          // but for now it does, as its successor waits for it at a node
 	charged             bool          // the next attempt comes out of the budget
 }
 

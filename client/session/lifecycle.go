@@ -47,7 +47,7 @@ func newCalls() calls {
 
 func (cs *calls) inFlight() int { return cs.lists[active].size - cs.maps - cs.waiting[active] }
 
-func (cs *calls) placesHeld() int { return cs.inFlight() - cs.bench.active + cs.bench.out }
+func (cs *calls) placesHeld() int { return cs.inFlight() - cs.bench.active + cs.bench.seated() }
 
 func (cs *calls) move(w *Call, to callState) {
 	if w.benched && w.state == active {
@@ -199,6 +199,7 @@ func (s *Session) forget(w *Call, recorded bool) {
 
 func (s *Session) drop(w *Call) {
 	s.detach(w)
+	s.calls.bench.freePlace(w)
 	if w.lane != nil {
 		s.lanes.leave(w)
 	}

@@ -67,6 +67,7 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 		}
 	case api.Cause_RESTORING, api.Cause_QUEUE_FULL:
 		s.sideline(w)
+		s.calls.bench.keepPlace(w)
 	}
 
 	// The time for which the node kept the attempt is backoff enough.

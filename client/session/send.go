@@ -35,6 +35,7 @@ func (s *Session) detach(w *Call) {
 		if w.benched {
 			s.calls.bench.out--
 		}
+		s.calls.bench.freePlace(w.earlier)
 	case w.heap != nil:
 		w.heap.remove(w)
 	}
@@ -69,6 +70,7 @@ func (s *Session) sendFrom(w *Call) {
 // send makes an attempt at w, or else puts it where it waits for what stands in its way.
 func (s *Session) send(w *Call) bool {
 	if !s.isNext(w) {
+		s.calls.bench.freePlace(w)
 		return false
 	}
 	if w.charged {
@@ -79,7 +81,7 @@ func (s *Session) send(w *Call) bool {
 		unpaid.add(w, s.now) // In turn, or old calls to a dead shard would take every token.
 		return false
 	}
-	if w.benched && !s.hasSeat(w) {
+	if kept := s.calls.bench.freePlace(w); w.benched && !(kept && s.hasPlace()) && !s.hasSeat(w) {
 		s.awaitSeat(w)
 		return false
 	}
@@ -103,7 +105,7 @@ func (s *Session) send(w *Call) bool {
 		link.throttle.held.add(w, 0)
 		s.wakeAt(link.throttle.cutAt + regrowth)
 	case link.conn.Full(), w.Kind == Retry && s.links.out()-s.calls.waiting[active] >= s.window.size(s.now),
-		s.calls.bench.out > 0 && w.takesPlace() && s.links.placesTaken() >= s.window.size(s.now):
+		s.calls.bench.seated() > 0 && w.takesPlace() && !s.hasPlace():
 		s.sendAt(w, s.now+shortPause)
 	case w.unstamped() && !s.stamp(w):
 	default:

@@ -7,6 +7,8 @@ import "time"
 type bench struct {
 	// active counts them, and out those that are on a link.
 	active, out int
+	// kept counts those that are not, and keep their places.
+	kept int
 	// line has those that wait for a seat. Those whose shard is back come first.
 	line callHeap
 	// unpaid has the stuck that wait for the budget. They may be thousands, so they get every other resend while others wait.
@@ -48,6 +50,27 @@ func (cs *calls) putOnBench(w *Call) {
 		cs.bench.out++
 	}
 }
+
+// keepPlace is for a refused write whose successor is out. That holds its place until w has applied, or the node gives up on it.
+// If w gave up its own, the next in the lane would take it, and the lane would wait for itself.
+func (b *bench) keepPlace(w *Call) {
+	if w.benched && !w.keepsPlace && w.later != nil && w.later.link != nil {
+		w.keepsPlace = true
+		b.kept++
+	}
+}
+
+// freePlace reports whether w had kept one.
+func (b *bench) freePlace(w *Call) bool {
+	if w == nil || !w.keepsPlace {
+		return false
+	}
+	w.keepsPlace = false
+	b.kept--
+	return true
+}
+
+func (b *bench) seated() int { return b.out + b.kept }
 
 // awaitOwner is for a benched call without a lane, whose shard has no owner.
 func (b *bench) awaitOwner(w *Call) {
@@ -116,5 +139,9 @@ func (s *Session) hasSeat(w *Call) bool {
 	if s.calls.lists[queued].size > 0 {
 		seats = size / 2
 	}
-	return (!w.stuck() || s.calls.bench.out < seats) && s.links.placesTaken() < size
+	return (!w.stuck() || s.calls.bench.seated() < seats) && s.hasPlace()
+}
+
+func (s *Session) hasPlace() bool {
+	return s.links.placesTaken()+s.calls.bench.kept < s.window.size(s.now)
 }
