@@ -63,6 +63,11 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 // forThisCluster names the cluster and its window, and turns away a request that names another. Its client has an address that was given away.
 func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if s.retired() {
+			// As if it had stopped: a new client would take this cluster for its own, and make ids from its time.
+			writeResponse(w, retiredRefusal().Response())
+			return
+		}
 		cluster := s.backend.Cluster()
 		if cluster != "" {
 			w.Header().Set(api.ClusterHeader, cluster)

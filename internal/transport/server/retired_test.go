@@ -55,3 +55,17 @@ func TestARetiredNodeOpensNoStream(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 }
+
+// A new client takes the first cluster that it hears of for its own.
+func TestARetiredNodeNamesNoClusterAndNoTime(t *testing.T) {
+	r := startRig(t, transports[0], restoring)
+	require.NotEmpty(t, r.fetch("/v1/time", "").header.Get(api.ClusterHeader))
+
+	r.backend.retired.Store(true)
+	for path, body := range map[string]string{"/v1/time": "", "/v1/record?key=k": "", "/v1/write": goodWrite} {
+		reply := r.fetch(path, body)
+		require.Empty(t, reply.header.Get(api.ClusterHeader), path)
+		require.Equal(t, api.Cause_NOT_SERVING, reply.answer(t).Cause, path)
+		require.Zero(t, reply.answer(t).Now, path)
+	}
+}
