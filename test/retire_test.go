@@ -84,6 +84,19 @@ func TestRetiringNamesTheNodesThatMayNotKnow(t *testing.T) {
 	}
 }
 
+func TestVerbsSayThatTheClusterIsRetired(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
+	id := c.whereabouts().Cluster
+	begin(t, nil, "retire", id, c.addr()).succeeds()
+	begin(t, nil, "get", "parcel", c.addr()).fails("the cluster that took its place")
+	begin(t, nil, "refused", "list", c.addr()).fails("the cluster that was restored from it")
+	begin(t, nil, "refused", "clear", "0", "--through", "1", c.addr()).fails("the cluster that was restored from it")
+
+	begin(t, nil, "retire", id, "--undo", c.addr()).succeeds()
+	begin(t, nil, "refused", "list", c.addr()).succeeds()
+}
+
 func TestARetiredClusterCanBeRecoveredForItsLastBackup(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow})

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // dialTimeout is short because the library keeps trying, and the usual cause is a wrong address.
@@ -53,6 +54,9 @@ func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
 	})
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && errors.Is(err, client.ErrInvalid) {
 		return nil, fmt.Errorf("%s\nGive a token with --token-file, from `waybill token issue`", refusal.Reason)
+	}
+	if err != nil && strings.Contains(err.Error(), cluster.ErrRetired.Error()) {
+		return nil, fmt.Errorf("no node serves at %s: %s\nName a node of the cluster that took its place with --addr or WAYBILL_ADDR", f.addr, plain(err))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("no node answers at %s: %s\n%s", f.addr, plain(err), cmp.Or(adviceOn(err), noNodeAdvice))

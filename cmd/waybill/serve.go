@@ -188,7 +188,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	extra := http.NewServeMux()
 	extra.Handle(admin.Prefix, admin.Handler(n.Catalog()))
 	extra.Handle(admin.Prefix+feed.Prefix, n.Feed())
-	extra.Handle(admin.RefusedPath, admin.RefusedFollowUps(n.Submit))
+	extra.Handle(admin.RefusedPath, admin.RefusedFollowUps(n.Submit, n.Ready))
 	extra.HandleFunc("/debug/pprof/", pprof.Index)
 	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -21,10 +22,13 @@ import (
 const RefusedPath = Prefix + "refused/"
 
 // RefusedFollowUps serves each shard's list of the follow-ups that could not apply, from the shard's owner.
-func RefusedFollowUps(submit func(...*call.Call)) http.Handler {
+func RefusedFollowUps(submit func(...*call.Call), ready func() error) http.Handler {
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		var page json.RawMessage
 		request, err := refusedRequest(r)
+		if err == nil && ready() == cluster.ErrRetired { // A 503 would be waited out.
+			err = refuse(http.StatusConflict, "%v, and its shards answer nobody: ask the cluster that was restored from it", cluster.ErrRetired)
+		}
 		if err == nil {
 			page, err = askOwner(r.Context(), submit, request)
 		}
