@@ -72,13 +72,13 @@ func (k keeping) outcomesLast() int64 {
 
 // skipTo jumps over time that nobody witnessed.
 func (c *Clock) skipTo(offset int64) {
-	jump := Jump{Length: offset - c.offset}
+	jump := offset - c.offset
 	c.offset = offset
-	jump.Start, jump.End = cmp.Or(c.behind.Start, c.time()), c.time()
+	var undated int64
 	if c.behind.Undated != 0 {
-		jump.Undated = jump.Length
+		undated = jump
 	}
-	c.skip = c.grown(c.skip, jump)
+	c.skip = c.grown(c.skip, Jump{Length: jump, Start: cmp.Or(c.behind.Start, c.time()), End: c.time(), Undated: undated})
 	c.gap.Length, c.gap.End = c.gap.Length+c.time()-c.proven, c.time()
 	c.proven = c.time()
 }
