@@ -1,13 +1,17 @@
 package test
 
 import (
+	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
@@ -95,6 +99,32 @@ func TestVerbsSayThatTheClusterIsRetired(t *testing.T) {
 
 	begin(t, nil, "retire", id, "--undo", c.addr()).succeeds()
 	begin(t, nil, "refused", "list", c.addr()).succeeds()
+}
+
+func TestARetiredNodeNamesNoClusterWhileItStopsOrStarts(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
+	node := c.Node("n1")
+	begin(t, nil, "retire", c.whereabouts().Cluster, c.addr()).succeeds()
+	var done, named atomic.Bool
+	var asking sync.WaitGroup
+	defer func() {
+		done.Store(true)
+		asking.Wait()
+		require.False(t, named.Load())
+	}()
+	asking.Go(func() {
+		for ; !done.Load(); time.Sleep(time.Millisecond) {
+			if response, err := http.Get(node.URL() + "/v1/time"); err == nil {
+				io.Copy(io.Discard, response.Body)
+				response.Body.Close()
+				named.CompareAndSwap(false, response.Header.Get(api.ClusterHeader) != "")
+			}
+		}
+	})
+	require.NoError(t, node.Stop())
+	require.NoError(t, node.Restart())
+	require.Eventually(t, func() bool { return strings.Contains(readiness(node), "retired") }, patience, 20*time.Millisecond)
 }
 
 func TestARetiredClusterCanBeRecoveredForItsLastBackup(t *testing.T) {

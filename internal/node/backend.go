@@ -109,5 +109,8 @@ func (n *Node) Cluster() string {
 	if !n.running.Load() {
 		return ""
 	}
-	return n.catalog.Map().ID
+	if m := n.catalog.Map(); !m.Retired {
+		return m.ID
+	}
+	return "" // Ready does not tell of that while the node starts or stops.
 }

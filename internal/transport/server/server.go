@@ -35,7 +35,7 @@ type Backend interface {
 	Ready() error
 	// Map returns nil while the map is unknown. The server does not change the result.
 	Map(owners bool) *api.ShardMap
-	// Cluster returns the cluster's id, or "" while the map is unknown.
+	// Cluster returns the cluster's id, or "" while the map is unknown or has it retired.
 	Cluster() string
 }
 

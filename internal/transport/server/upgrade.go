@@ -26,14 +26,14 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 			`this path is for the client library, and needs the header "Upgrade: `+api.StreamProtocol+`"`))
 		return
 	}
+	if s.retired() {
+		writeResponse(w, s.stamp(retiredRefusal().Response()))
+		return
+	}
 	cluster := s.backend.Cluster()
 	if cluster == "" {
 		// It may yet become a node of any cluster, and a client checks that only here.
 		writeResponse(w, s.refusal(api.Cause_NOT_SERVING, unknownCluster))
-		return
-	}
-	if s.retired() {
-		writeResponse(w, s.stamp(retiredRefusal().Response()))
 		return
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
