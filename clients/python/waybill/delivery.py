@@ -69,13 +69,14 @@ class Courier:
         allowed = FRESH
         while True:
             since, found, asked = self._look_back(client, key, floor)
+            if _never_sent(found):  # First, as a shard that refuses the write must not pass for one that is back.
+                self._prove_token(client, key)
             if not may_go(found.shard):
                 return False
             if not _never_sent(found):  # The file has gone back in time, or is a copy.
                 entry["id"] = asdict(WriteID(client, named, key) if (named := _named(found)) else self._recall(client, key, since))
                 self._save(number, entry)
                 return True
-            self._prove_token(client, key)
             # An id that is made in a token's last moments may find it ended, and then ages until the next one comes.
             if left := self._transport.token.last_moments_left(clock.now()):
                 self._transport.monitor.pause_until(uptime() + left)

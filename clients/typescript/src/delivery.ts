@@ -79,6 +79,9 @@ export class Courier {
     // The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
     for (let allowed = freshFor; ; allowed *= 2) {
       const { since, found, asked } = await this.#lookBack(idAt, floor);
+      if (neverSent(found)) { // First, as a shard that refuses the write must not pass for one that is back.
+        await this.#proveToken(client, entry.write.key);
+      }
       if (!mayGo(found.shard)) {
         return false;
       }
@@ -87,7 +90,6 @@ export class Courier {
         this.save(entry);
         return true;
       }
-      await this.#proveToken(client, entry.write.key);
       // An id that is made in a token's last moments may find it ended, and then ages until the next one comes.
       const left = this.transport.token.lastMomentsLeft(this.transport.clock.now());
       if (left) {

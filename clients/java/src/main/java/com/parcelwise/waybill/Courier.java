@@ -85,6 +85,9 @@ final class Courier {
         // The device may sleep at any moment, and an id must not. More is allowed each time, in case the link or the disk is slow.
         for (long allowed = ClusterClock.FRESH_FOR; ; allowed *= 2) {
             Look look = lookBack(entry);
+            if (neverSent(look.found)) { // First, as a shard that refuses the write must not pass for one that is back.
+                proveToken(entry);
+            }
             if (!gate.mayGo(look.found.shard)) {
                 return false;
             }
@@ -92,7 +95,6 @@ final class Courier {
                 saveId(entry, named(look.found) != 0 ? idAt(entry, named(look.found)) : recall(entry, look.since));
                 return true;
             }
-            proveToken(entry);
             // An id that is made in a token's last moments may find it ended, and then ages until the next one comes.
             long left = transport.token.lastMomentsLeft(transport.clock.now());
             if (left > 0) {
