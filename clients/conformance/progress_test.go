@@ -231,6 +231,56 @@ func outboxRenamed(t *testing.T, r *rig) {
 	r.requireStored(parcel, "1", "2")
 }
 
+// outboxRenamedAdmin is outboxRenamed with an admin's token, whose look-ups under the old name are answered. That must not pass for a shard that is back:
+// once a write has passed the stuck shards, the next must not go back to them between its look-up and its sending.
+func outboxRenamedAdmin(t *testing.T, r *rig) {
+	if r.language == "go" || r.language == "" {
+		return // Only these libraries have one sender for all shards.
+	}
+	dead, live := keyBeside(parcel), parcel
+	for n := 0; slices.Contains([]uint32{api.ShardOf(parcel, shards), api.ShardOf(dead, shards)}, api.ShardOf(live, shards)); n++ {
+		live = fmt.Sprint("parcel/", n)
+	}
+	settings, path := withOutbox(t)
+	queueOffline(r, settings, 1)
+	var mayLeave atomic.Bool
+	var retries, wentBack atomic.Int64
+	r.network.meddleWith(math.MaxInt64, "", func(w http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path == "/v1/write" {
+			mayLeave.Store(false)
+		}
+		// The id that proves a token is looked up too.
+		if request.URL.Path != "/v1/outcome" || request.URL.Query().Get("seq") == fmt.Sprint(uint64(api.MinSeq)) {
+			return false
+		}
+		key := request.URL.Query().Get("key")
+		if mayLeave.Swap(key == live) && key != live {
+			wentBack.Add(1)
+		}
+		if key == parcel {
+			retries.Add(1)
+			return false
+		}
+		w.Header().Set(api.ShardHeader, fmt.Sprint(api.ShardOf(key, shards)))
+		if key == dead {
+			return answerWith(http.StatusServiceUnavailable, noOwner)(w, request)
+		}
+		return answerWith(http.StatusServiceUnavailable, fmt.Sprintf(`{"outcome":"UNKNOWN","cause":"STILL_OPEN","now":"%d"}`, time.Now().UnixMicro()))(w, request)
+	})
+	r.network.setOnline(true)
+	admins, err := r.cluster.Token("renamed", token.Admin, 100)
+	require.NoError(t, err)
+	d := r.start(object{"outbox": path, "name": "renamed", "token": admins})
+	d.put(dead, "stuck")
+	requireApplied(t, d.wait(d.put(live, "first")), collected(1)...)
+
+	wentBack.Store(0)
+	retries.Store(0)
+	require.Eventually(t, func() bool { return retries.Load() > 0 }, patience, time.Millisecond)
+	requireApplied(t, d.wait(d.put(live, "second")), collected(2)...)
+	require.Zero(t, wentBack.Load(), "stuck shards were asked again before a write could pass them")
+}
+
 // callsToADeadShard has writes wait for a shard without a majority, with no deadline to speak of. None may end, and they keep their order.
 // Go's writes to another shard must not wait with them. Other libraries may keep the order of all their calls.
 func callsToADeadShard(t *testing.T, r *rig) {
@@ -554,4 +604,45 @@ func feedBesideDeadOnes(t *testing.T, r *rig) {
 	live := d.begin("follow", object{"key": parcel, "field": "history", "cursor": ""})
 	requireApplied(t, d.write(parcel, collect("live")...), collected(1)...)
 	require.Equal(t, []string{"live"}, texts(live()))
+}
+
+// feedBehindADeadShard has many feeds of one shard refused a connection. A few attempts then wait in vain for it, and the rest get no answer.
+// A feed of another shard must not wait for each of them to have its turn.
+func feedBehindADeadShard(t *testing.T, r *rig) {
+	const feeds, answered = 40, 16
+	dead, live := api.ShardOf(parcel, shards), keyBeside(parcel)
+	var asked sync.Map
+	var attempts, waited atomic.Int64
+	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, request *http.Request) bool {
+		key := request.URL.Query().Get("key")
+		if request.URL.Path != "/v1/history" || key == live {
+			return false
+		}
+		if _, again := asked.LoadOrStore(key, true); !again {
+			return refuseConnection(w, request)
+		}
+		if attempts.Add(1) > answered {
+			return neverEnds(w, request)
+		}
+		defer waited.Add(1)
+		time.Sleep(3 * time.Second)
+		w.Header().Set(api.ShardHeader, fmt.Sprint(dead))
+		return answerWith(http.StatusServiceUnavailable, noOwner)(w, request)
+	})
+	d := r.start(nil)
+	for n := 0; d.tickets < feeds; n++ {
+		if key := fmt.Sprint("feed/", n); api.ShardOf(key, shards) == dead {
+			d.begin("follow", object{"key": key, "field": "history", "cursor": ""})
+		}
+	}
+	if r.language != "go" { // Its feeds share one stream.
+		require.Eventually(t, func() bool { return waited.Load() > 0 }, patience, time.Millisecond)
+	}
+	var page reply
+	for i, event := range []string{"first", "second"} {
+		join := d.begin("follow", object{"key": live, "field": "history", "cursor": page.Cursor})
+		requireApplied(t, d.write(live, collect(event)...), collected(i+1)...)
+		page = join()
+		require.Equal(t, []string{event}, texts(page))
+	}
 }

@@ -10,6 +10,6 @@
 
 **Fix.** [Polls have 4 places](polled-feeds-starve-writes.md). A feed that a node has kept for 2 s in vain is retried in the 4 places for waiting, so that it does not hold up the polls of live ones.
 
-**Cost.** Each feed whose shard dies keeps a place for polls once, which delays the others by a second. When its shard is back, it may wait for a place: up to 10 s, or a second for each feed that is still dead.
+**Cost.** Each feed whose shard died kept a place for polls once, which [delayed the others by a second](dead-feeds-silence-live-ones.md). That now goes by shards. When its shard is back, a feed may wait for a place: up to 10 s, or a second for each shard that is still dead.
 
 **Test.** The conformance cases `dead-feeds` and `feed-beside-dead-ones`.

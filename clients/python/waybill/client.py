@@ -12,7 +12,7 @@ from .ops import FollowUp, Op, content
 from .outcomes import Outcome, Unknown, WriteID, outcome_of
 from .reads import Page, Record, page_of, record_of
 from .tokens import Token
-from .transport import Patience, Transport
+from .transport import Feed, Patience, Transport
 from .writer import Writer, new_tag
 
 _MAX_PAGE_EVENTS = 1000
@@ -100,8 +100,9 @@ class Client:
     def follow(self, key: str, field: str, cursor: str | None = None) -> Iterator[Page]:
         """Yields a feed's events as they come, from a saved cursor or else from the first, and waits out any outage."""
         query = {"key": text(key), "field": text(field), "cursor": text(cursor or "new")}
+        feed = Feed(query["key"])
         while True:
-            body = self._parts().transport.read_feed(query)
+            body = self._parts().transport.read_feed(feed, query)
             page = page_of(body, body["cursor"])
             query["cursor"] = page.cursor
             if page.events:

@@ -31,6 +31,11 @@ class Response:
         return str(self.body.get("reason", ""))
 
     @property
+    def crowded(self) -> bool:
+        """A node that hangs up as well has too many of this token's connections."""
+        return self.cause == "OVERLOADED" and self.last
+
+    @property
     def now(self) -> int:
         now = str(self.body.get("now"))
         return int(now) if now.isdecimal() and MIN_SEQ <= int(now) <= MAX_SEQ else 0

@@ -28,6 +28,14 @@ _PLACES, _CROWDED_PLACES, _FEED_PLACES = 64, 6, 4
 _LARGE = 8 << 10
 
 
+@dataclass
+class Feed:
+    """What is kept from one read of a feed to the next."""
+
+    key: str
+    shard: int | None = None
+
+
 @dataclass(frozen=True)
 class Patience:
     """How long a call is retried. The deadline also ends an attempt. gives_up is asked between them, with the last answer."""
@@ -37,7 +45,7 @@ class Patience:
     # Each attempt waits for a place. That is for the calls that a program may make in any number.
     in_line: bool = False
     # It reads a feed, and each attempt asks the node to wait for an event if there is a place for that.
-    feed: bool = False
+    feed: Feed | None = None
 
 
 class Transport:
@@ -46,6 +54,8 @@ class Transport:
         self.clock = ClusterClock()
         self.monitor = Monitor()
         self._line, self._holds, self._polls = Line(_PLACES), Line(sys.maxsize), Line(_FEED_PLACES)
+        # The shards for which a feed was kept waiting in vain. The feeds of each ask one at a time, until one has an answer.
+        self._stuck: dict[int | None, Line] = {}
         self._crowded = self._cut_off = False
 
     def call(self, path: str, body: dict | None, patience: Patience) -> Response:
@@ -60,6 +70,8 @@ class Transport:
                     break
                 visit, token, sent = self._link.visit, self.token.value, uptime()
                 last = self._ask(visit, f"{path}&wait={wait}s" if wait else path, token, data, patience.deadline, wait)
+                if patience.feed:  # Before the next feed gets this place.
+                    stuck |= self._learn(patience.feed, last, sent)
             if last.cause == "UNAUTHENTICATED" and self.token.renewal and not renewed:
                 try:
                     self.token.renew(token, self.monitor, patience.deadline)
@@ -82,12 +94,9 @@ class Transport:
 
             renewed = False
             refused_before &= last.shard is None  # A node that names the shard has taken the token.
-            stuck |= last.cause != "UNREACHABLE" and uptime() - sent > _HELD
-            # A node that hangs up as well has too many of this token's connections.
-            crowded = last.cause == "OVERLOADED" and last.last
-            if crowded:
+            if last.crowded:
                 self._crowded, self._line.places, self._holds.places = True, _CROWDED_PLACES, _FEED_PLACES
-            if last.cause in _TRY_ELSEWHERE or crowded:
+            if last.cause in _TRY_ELSEWHERE or last.crowded:
                 self._link.leave(visit)
                 if not moved and not patience.gives_up(last):
                     moved = True
@@ -107,10 +116,10 @@ class Transport:
             raise Refused(response.cause, response.reason, int(response.body.get("position", 0)))
         return response.body if response.status == 200 else None
 
-    def read_feed(self, query: dict) -> dict:
+    def read_feed(self, feed: Feed, query: dict) -> dict:
         """Returns a page, which is empty if no event has come for a while."""
         began = uptime()
-        page = self.read("/v1/history", query, Patience(feed=True))
+        page = self.read("/v1/history", query, Patience(feed=feed))
         if not page.get("events"):
             self.monitor.pause_until(began + random.uniform(0.75, 1.25))
         return page
@@ -133,17 +142,43 @@ class Transport:
     @contextlib.contextmanager
     def _place(self, patience: Patience, stuck: bool) -> Iterator[tuple[bool, int]]:
         """Yields whether an attempt has its place, and for how many seconds the node may hold it."""
-        line = self._line if patience.in_line else None
-        if patience.feed and stuck and self._crowded:
-            line = self._holds  # The node would hold it anyway, and the polls of other feeds must not wait for that.
-        elif patience.feed:
+        line, feed = self._line if patience.in_line else None, patience.feed
+        while feed:
+            gate = self._stuck.get(feed.shard)
+            if (gate or stuck) and self._crowded:  # The node would hold it anyway, and the polls of other feeds must not wait for that.
+                with gate.place(patience.deadline) if gate else contextlib.nullcontext():
+                    if self._stuck.get(feed.shard) is not gate:
+                        continue
+                    with self._holds.place(patience.deadline) as placed:
+                        yield placed, 0
+                        return
             with self._holds.place(uptime()) as placed:
                 if placed:
                     yield True, _FEED_WAIT
                     return
-            line = self._polls
+            with self._polls.place(patience.deadline) as placed:
+                if not self._is_on_a_stuck_shard(feed, patience.deadline):
+                    yield placed, 0
+                    return
         with line.place(patience.deadline) if line else contextlib.nullcontext(True) as placed:
             yield placed, 0
+
+    def _is_on_a_stuck_shard(self, feed: Feed, deadline: float) -> bool:
+        if self._stuck and feed.shard is None and not self.monitor.closed:
+            feed.shard = self._attempt(self._link.visit, "/v1/time?" + urlencode({"key": feed.key}), self.token.value, b"", deadline, 0).shard
+        return feed.shard in self._stuck
+
+    def _learn(self, feed: Feed, answer: Response, sent: float) -> bool:
+        """Notes what an answer says of the feed's shard. Returns whether the feed is stuck, on a shard that the node did not name."""
+        held = answer.outcome == "UNKNOWN" and answer.cause != "UNREACHABLE" and not answer.crowded and uptime() - sent > _HELD
+        if answer.shard is None:
+            return held
+        feed.shard = answer.shard
+        if held:
+            self._stuck.setdefault(answer.shard, Line(1))
+        elif answer.outcome != "UNKNOWN":
+            self._stuck.pop(answer.shard, None)
+        return False
 
     def _ask(self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float) -> Response:
         """A node that refuses a request by its head hangs up, and a sender may never hear why. So after a large one is cut off, a small one goes first."""

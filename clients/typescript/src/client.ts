@@ -112,8 +112,9 @@ export class Client {
   async *follow(key: string, field: string, options: CallOptions & { cursor?: string } = {}): AsyncGenerator<Page, never> {
     const query = { key: text(key), field: text(field), cursor: text(options.cursor || "new") };
     const signal = options.signal ?? new AbortController().signal;
+    const feed = { key: query.key };
     for (;;) {
-      const body = await this.#transport.readFeed(query, signal);
+      const body = await this.#transport.readFeed(feed, query, signal);
       const page = pageOf(body, body.cursor);
       query.cursor = body.cursor;
       if (page.events.length > 0) {

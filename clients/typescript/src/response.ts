@@ -27,6 +27,9 @@ export function nowOf({ body }: Response): bigint {
   return now >= minSeq && now <= maxSeq ? now : 0n;
 }
 
+/** A node that hangs up as well has too many of this token's connections. */
+export const isCrowded = ({ body, last }: Response) => body.cause === "OVERLOADED" && Boolean(last);
+
 const isObject = (value: unknown) => typeof value === "object" && value !== null && !Array.isArray(value);
 
 export function isFromNode(path: string, response: Response): boolean {

@@ -7,7 +7,7 @@ import { Refused, Unavailable } from "./errors.js";
 import { Line } from "./line.js";
 import { Link } from "./link.js";
 import type { Body } from "./outcomes.js";
-import { isFromNode, nowOf, type Response } from "./response.js";
+import { isCrowded, isFromNode, nowOf, type Response } from "./response.js";
 import { pause, withAny } from "./signals.js";
 import { Token } from "./token.js";
 
@@ -34,6 +34,12 @@ export interface TransportOptions {
   renewToken?: () => string | Promise<string>;
 }
 
+/** What is kept from one read of a feed to the next. */
+export interface Feed {
+  readonly key: string;
+  shard?: number;
+}
+
 /** How long a call is retried. The signal also ends an attempt. givesUp is asked between them, with the last answer. */
 export interface Patience {
   signal: AbortSignal;
@@ -41,7 +47,7 @@ export interface Patience {
   /** Each attempt waits for a place. That is for the calls that a program may make in any number. */
   inLine?: boolean;
   /** It reads a feed, and each attempt asks the node to wait for an event if there is a place for that. */
-  feed?: boolean;
+  feed?: Feed;
 }
 
 const unknown = (cause: string, reason: string): Response => ({ status: 0, body: { outcome: "UNKNOWN", cause, reason } });
@@ -55,6 +61,8 @@ export class Transport {
   readonly #line = new Line(places);
   readonly #holds = new Line(Infinity);
   readonly #polls = new Line(feedPlaces);
+  // The shards for which a feed was kept waiting in vain. The feeds of each ask one at a time, until one has an answer.
+  readonly #stuck = new Map<number | undefined, Line>();
   #crowded = false;
   #cutOff = false;
 
@@ -78,9 +86,9 @@ export class Transport {
   }
 
   /** Returns a page, which is empty if no event has come for a while. */
-  async readFeed(query: Record<string, string>, signal: AbortSignal): Promise<Body> {
+  async readFeed(feed: Feed, query: Record<string, string>, signal: AbortSignal): Promise<Body> {
     const began = uptime();
-    const page = (await this.read("/v1/history", query, { signal, feed: true }))!;
+    const page = (await this.read("/v1/history", query, { signal, feed }))!;
     if (!page.events) {
       await pause(began + 750 + 500 * Math.random() - uptime(), signal);
     }
@@ -105,19 +113,20 @@ export class Transport {
   }
 
   async #retry(path: string, data: Buffer | undefined, patience: Patience): Promise<Response> {
-    const { signal, givesUp } = patience;
+    const { signal, givesUp, feed } = patience;
     let [backoff, moved, renewed, refusedBefore, stuck] = [firstBackoff, false, false, false, false];
     let last = unknown("TIMED_OUT", "the call was aborted, or the client is closed");
     while (!signal.aborted) {
       let [visit, token, sent] = [-1, "", 0];
-      const [line, wait] = this.#place(patience, stuck);
-      const ask = async () => {
+      await this.#inPlace(patience, stuck, async (wait) => {
         [visit, token, sent] = [this.#link.visit, this.token.value, uptime()];
         last = await this.#ask(wait ? `${path}&wait=${wait}ms` : path, token, data, signal, wait);
-      };
-      await (line ? line.inPlace(signal, ask) : ask());
+        if (feed && this.#learn(feed, last, sent)) { // Before the next feed gets this place.
+          stuck = true;
+        }
+      });
       if (visit < 0) {
-        break; // It got no place in time.
+        continue; // It got no place in time, or belongs in another line by now.
       }
       const { outcome, cause } = last.body;
       if (cause === "UNAUTHENTICATED" && this.token.renewal && !renewed) {
@@ -146,9 +155,7 @@ export class Transport {
 
       renewed = false;
       refusedBefore &&= last.shard === undefined; // A node that names the shard has taken the token.
-      stuck ||= cause !== "UNREACHABLE" && uptime() - sent > held;
-      // A node that hangs up as well has too many of this token's connections.
-      const crowded = cause === "OVERLOADED" && Boolean(last.last);
+      const crowded = isCrowded(last);
       if (crowded) {
         [this.#crowded, this.#line.places, this.#holds.places] = [true, crowdedPlaces, feedPlaces];
       }
@@ -169,15 +176,51 @@ export class Transport {
     throw new Unavailable(last.body.cause ?? "", last.body.reason ?? "", last.shard);
   }
 
-  /** Returns the line in which an attempt waits for a place, and for how long the node may hold it. */
-  #place({ inLine, feed }: Patience, stuck: boolean): [Line | undefined, number] {
+  /** Makes an attempt once it has a place, and tells it for how long the node may hold it. It makes none if a feed's shard has died or come back meanwhile. */
+  #inPlace({ signal, inLine, feed }: Patience, stuck: boolean, ask: (wait: number) => Promise<void>): Promise<void> {
     if (!feed) {
-      return [inLine ? this.#line : undefined, 0];
+      return inLine ? this.#line.inPlace(signal, () => ask(0)) : ask(0);
     }
-    if (stuck && this.#crowded) {
-      return [this.#holds, 0]; // The node would hold it anyway, and the polls of other feeds must not wait for that.
+    const gate = this.#stuck.get(feed.shard);
+    if ((gate || stuck) && this.#crowded) { // The node would hold it anyway, and the polls of other feeds must not wait for that.
+      const apart = async () => {
+        if (this.#stuck.get(feed.shard) === gate) {
+          await this.#holds.inPlace(signal, () => ask(0));
+        }
+      };
+      return gate ? gate.inPlace(signal, apart) : apart();
     }
-    return this.#holds.hasRoom() ? [this.#holds, feedWait] : [this.#polls, 0];
+    if (this.#holds.hasRoom()) {
+      return this.#holds.inPlace(signal, () => ask(feedWait));
+    }
+    return this.#polls.inPlace(signal, async () => {
+      if (!(await this.#isOnAStuckShard(feed, signal))) {
+        await ask(0);
+      }
+    });
+  }
+
+  async #isOnAStuckShard(feed: Feed, signal: AbortSignal): Promise<boolean> {
+    if (this.#stuck.size > 0 && feed.shard === undefined) {
+      feed.shard = (await this.#attempt(`/v1/time?${new URLSearchParams({ key: feed.key })}`, this.token.value, undefined, signal, 0)).shard;
+    }
+    return this.#stuck.has(feed.shard);
+  }
+
+  /** Notes what an answer says of the feed's shard. Returns whether the feed is stuck, on a shard that the node did not name. */
+  #learn(feed: Feed, answer: Response, sent: number): boolean {
+    const { body, shard } = answer;
+    const wasHeld = body.outcome === "UNKNOWN" && body.cause !== "UNREACHABLE" && !isCrowded(answer) && uptime() - sent > held;
+    if (shard === undefined) {
+      return wasHeld;
+    }
+    feed.shard = shard;
+    if (wasHeld) {
+      this.#stuck.set(shard, this.#stuck.get(shard) ?? new Line(1));
+    } else if (body.outcome !== "UNKNOWN") {
+      this.#stuck.delete(shard);
+    }
+    return false;
   }
 
   /** A node that refuses a request by its head hangs up, and a sender may never hear why. So after a large one is cut off, a small one goes first. */

@@ -93,8 +93,9 @@ public final class Client implements Closeable {
 
     /** Returns a feed's next events after a cursor, or from the first if that is null or empty. It waits for one, through any outage. */
     public Page awaitEvents(String key, String field, String cursor) throws WaybillException {
+        Feed feed = new Feed(key);
         for (cursor = cursor == null || cursor.isEmpty() ? "new" : cursor; ; ) {
-            JSONObject body = transport.readFeed(pathOf(key, field) + "&cursor=" + escape(cursor));
+            JSONObject body = transport.readFeed(feed, pathOf(key, field) + "&cursor=" + escape(cursor));
             Page page = new Page(body, body.optString("cursor"));
             if (!page.events.isEmpty()) {
                 return page;

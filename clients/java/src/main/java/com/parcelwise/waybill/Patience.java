@@ -2,24 +2,26 @@ package com.parcelwise.waybill;
 
 /** How long a call is retried. */
 class Patience {
-    static final Patience FEED = new Patience(Monitor.NEVER, true, true);
-
     /** It also ends an attempt. */
     final long deadline;
     /** Each attempt waits for a place. That is for the calls that a program may make in any number. */
     final boolean inLine;
     /** It reads a feed, and each attempt asks the node to wait for an event if there is a place for that. */
-    final boolean feed;
+    final Feed feed;
 
     Patience(long deadline) {
         this(deadline, false);
     }
 
     Patience(long deadline, boolean inLine) {
-        this(deadline, inLine, false);
+        this(deadline, inLine, null);
     }
 
-    private Patience(long deadline, boolean inLine, boolean feed) {
+    Patience(Feed feed) {
+        this(Monitor.NEVER, true, feed);
+    }
+
+    private Patience(long deadline, boolean inLine, Feed feed) {
         this.deadline = deadline;
         this.inLine = inLine;
         this.feed = feed;

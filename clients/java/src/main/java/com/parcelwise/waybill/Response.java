@@ -45,6 +45,11 @@ final class Response {
         throw new IOException("an answer with the status " + reply.status + " did not come from a node");
     }
 
+    /** A node that hangs up as well has too many of this token's connections. */
+    boolean isCrowded() {
+        return cause.equals("OVERLOADED") && last;
+    }
+
     private boolean isFromNode(String path) {
         if (!outcome.isEmpty()) { // A node that is starting has no time, and then settles nothing.
             boolean plain = outcome.equals(outcomeOf(status)) && (now > 0 || status == 401 || status == 403 || status == 503);

@@ -9,6 +9,8 @@ import java.io.UnsupportedEncodingException;
 import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import org.json.JSONObject;
 
 /** Sends one request until some node answers it, by the rules of docs/clients/retries.md. Times are in milliseconds. */
@@ -28,6 +30,8 @@ final class Transport {
     final Token token;
     private final Link link;
     private final Line line = new Line(PLACES), holds = new Line(Integer.MAX_VALUE), polls = new Line(FEED_PLACES);
+    /** The shards for which a feed was kept waiting in vain. The feeds of each ask one at a time, until one has an answer. */
+    private final ConcurrentMap<Integer, Line> stuckShards = new ConcurrentHashMap<>();
     private volatile boolean crowded, cutOff;
 
     Transport(Config config) {
@@ -46,19 +50,34 @@ final class Transport {
             Moment sent;
             long visit;
             String shown;
-            int wait = patience.feed && !(stuck && crowded) && holds.enterIfRoom(place) ? FEED_WAIT : 0;
+            Feed feed = patience.feed;
+            Line gate = feed != null && crowded ? stuckShards.get(feed.shard) : null;
             // The node would hold a stuck feed anyway, and the polls of others must not wait for that.
-            Line its = !patience.feed ? line : wait > 0 || stuck && crowded ? holds : polls;
+            boolean apart = gate != null || stuck && crowded;
+            int wait = feed != null && !apart && holds.enterIfRoom(place) ? FEED_WAIT : 0;
+            Line its = feed == null ? line : wait > 0 || apart ? holds : polls;
             try {
+                if (gate != null && (!gate.enter(place, patience.deadline) || stuckShards.get(feed.shard) != gate)) {
+                    continue;
+                }
                 if (patience.inLine && wait == 0 && !its.enter(place, patience.deadline) || monitor.stopped()) {
                     break;
+                }
+                if (its == polls && isOnAStuckShard(feed, patience.deadline)) {
+                    continue;
                 }
                 sent = new Moment();
                 visit = link.visit;
                 shown = token.value;
                 last = ask(visit, wait > 0 ? path + "&wait=" + wait + "ms" : path, shown, data, patience.deadline, wait);
+                if (feed != null) { // Before the next feed gets this place.
+                    stuck |= learn(feed, last, sent);
+                }
             } finally {
                 its.leave(place);
+                if (gate != null) {
+                    gate.leave(place);
+                }
             }
             if (last.cause.equals("UNAUTHENTICATED") && token.renewal != null && !renewed) {
                 try {
@@ -88,15 +107,12 @@ final class Transport {
 
             renewed = false;
             refusedBefore &= last.shard == null; // A node that names the shard has taken the token.
-            stuck |= !last.cause.equals("UNREACHABLE") && Moment.uptime() - sent.uptime > HELD;
-            // A node that hangs up as well has too many of this token's connections.
-            boolean full = last.cause.equals("OVERLOADED") && last.last;
-            if (full) {
+            if (last.isCrowded()) {
                 crowded = true;
                 line.places = CROWDED_PLACES;
                 holds.places = FEED_PLACES;
             }
-            if (TRY_ELSEWHERE.contains(last.cause) || full) {
+            if (TRY_ELSEWHERE.contains(last.cause) || last.isCrowded()) {
                 link.leave(visit);
                 if (!moved && !patience.givesUp(last)) {
                     moved = true;
@@ -123,9 +139,9 @@ final class Transport {
     }
 
     /** Returns a page, which is empty if no event has come for a while. */
-    JSONObject readFeed(String path) throws WaybillException {
+    JSONObject readFeed(Feed feed, String path) throws WaybillException {
         long began = Moment.uptime();
-        JSONObject page = read(path, Patience.FEED);
+        JSONObject page = read(path, new Patience(feed));
         if (!page.has("events")) {
             monitor.pauseUntil(began + 750 + (long) (500 * Math.random()));
         }
@@ -147,6 +163,30 @@ final class Transport {
     void close() {
         monitor.close();
         link.dropIdle();
+    }
+
+    private boolean isOnAStuckShard(Feed feed, long deadline) {
+        if (!stuckShards.isEmpty() && feed.shard < 0) {
+            Integer named = attempt(link.visit, "/v1/time?key=" + escape(feed.key), token.value, new byte[0], deadline, 0).shard;
+            feed.shard = named == null ? -1 : named;
+        }
+        return stuckShards.containsKey(feed.shard);
+    }
+
+    /** Notes what an answer says of the feed's shard. Returns whether the feed is stuck, on a shard that the node did not name. */
+    private boolean learn(Feed feed, Response answer, Moment sent) {
+        boolean unknown = answer.outcome.equals("UNKNOWN");
+        boolean held = unknown && !answer.cause.equals("UNREACHABLE") && !answer.isCrowded() && Moment.uptime() - sent.uptime > HELD;
+        if (answer.shard == null) {
+            return held;
+        }
+        feed.shard = answer.shard;
+        if (held) {
+            stuckShards.putIfAbsent(answer.shard, new Line(1));
+        } else if (!unknown) {
+            stuckShards.remove(answer.shard);
+        }
+        return false;
     }
 
     /** A node that refuses a request by its head hangs up, and a sender may never hear why. So after a large one is cut off, a small one goes first. */

@@ -1,0 +1,12 @@
+package com.parcelwise.waybill;
+
+/** What is kept from one read of a feed to the next. */
+final class Feed {
+    final String key;
+    /** It is -1 until a node has named it. */
+    int shard = -1;
+
+    Feed(String key) {
+        this.key = key;
+    }
+}
