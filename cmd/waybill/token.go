@@ -94,6 +94,14 @@ func newTokenRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !answer.Whole {
+			const byDates = "that node runs 1.0.0, and has revoked by dates alone"
+			if !until.IsZero() {
+				return fmt.Errorf("%s: a token from --replace, and its renewals, may still work.\n"+
+					"Run this again with --addr of an upgraded node, or without --issued-until", byDates)
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s: a token from an issuer whose clock was fast may come to work. Run this again with --addr of an upgraded node\n", byDates)
+		}
 		if len(answer.Missed) == 0 {
 			fmt.Fprintln(cmd.OutOrStdout(), "revoked on every node")
 		} else {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
@@ -49,6 +50,20 @@ func TestIssuedUntilEndsTheTokensThatWereDatedAhead(t *testing.T) {
 		require.False(t, list.Revoked(issueToken(t, keys, "van")))
 		require.False(t, list.Revoked(issueToken(t, keys, "van", "--replace")))
 	}
+}
+
+func TestIssuedUntilFailsThroughANodeThatGoesByDatesAlone(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		admin.Respond(w, map[string]time.Time{"until": time.Now()}, nil)
+	}))
+	defer node.Close()
+	revoke := newTokenRevokeCommand()
+	revoke.SetOut(t.Output())
+	revoke.SetErr(t.Output())
+	revoke.SetArgs([]string{"van", "--addr", node.URL, "--issued-until", time.Now().Format(time.RFC3339)})
+	require.ErrorContains(t, revoke.Execute(), "by dates alone")
 }
 
 func TestRenewalsFollowTheLastReplacement(t *testing.T) {

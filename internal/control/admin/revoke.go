@@ -26,6 +26,8 @@ type Revoked struct {
 	Until time.Time `json:"until"`
 	// Missed lists the nodes that did not confirm. They learn it from the others.
 	Missed []string `json:"missed,omitempty"`
+	// Whole means that the node has heeded AnyDate and Made. One of 1.0.0 drops them.
+	Whole bool `json:"whole,omitempty"`
 }
 
 // Revocations serves the list of revoked tokens, which is nil on a node without TLS.
@@ -76,7 +78,7 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 	if errors.Is(err, revocation.ErrFull) {
 		err = refuse(http.StatusConflict, "%v", err)
 	}
-	return Revoked{Until: request.Until, Missed: missed}, err
+	return Revoked{Until: request.Until, Missed: missed, Whole: true}, err
 }
 
 // Revoke revokes tokens on every node. It does not need the catalog.
