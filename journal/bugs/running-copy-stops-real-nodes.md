@@ -1,0 +1,15 @@
+# running-copy-stops-real-nodes
+
+**State.** Open. It is the cost of [a fix for lost writes](old-machines-serve-beside-a-survivor.md), and 1.0.0 does not have it.
+
+**Found by** an independent test of that fix.
+
+**How it showed.** A recovery is rehearsed on a copy at other addresses. The copy then runs with flags that name real nodes, and can reach them. Those stop serving within seconds, and with two of three stopped no read is answered.
+No data is lost, and `waybill catalog decide rehearsal` ends it.
+
+**Cause.** A recovery is disputed on the word of any caller that runs on its map (`shownBy` in `catalog/choice.go`, and `callersOffer` in `catalog/spread.go`).
+
+**Fix.** None. To the nodes that it calls, such a copy looks just like the survivor of a real recovery that has moved since. They used to ignore both, and lost the writes that they then acknowledged.
+Keep a copy on a network that can't reach the cluster.
+
+**Test.** `test/known/running-copy-stops-real-nodes` is expected to fail.
