@@ -131,12 +131,12 @@ func (n *Node) logChanges(was, is status) {
 	}
 }
 
-// layout returns the map for the core. A node that disputes another's acts as a retired one: it serves nobody, and makes up no majority.
+// layout returns the map for the core. A node that disputes or can't confirm another's acts as a retired one: it serves nobody, and makes up no majority.
 func (n *Node) layout() *cluster.Map {
 	// In this order, a dispute that a new map ends can't open the old one.
-	disputed := n.catalog.Disputed() != nil
+	halted := n.catalog.Halted()
 	layout := n.catalog.Map()
-	if disputed {
+	if halted {
 		closed := *layout
 		closed.Retired = true
 		return &closed

@@ -19,7 +19,7 @@ A recovery by another catalog is disputed on the word of any node that runs on i
 **Cost.** None in speed. A copy on which a recovery was rehearsed now also stops the real nodes that it calls, as it does if its flags still name them, until `waybill catalog decide rehearsal`.
 An old disk that knows none of the others' present addresses needs `waybill catalog decide real`, even if its flags name one.
 
-**Left.** A write can be acknowledged in the few round trips after the first handshake. If the recovery needed no new catalog, and the old machines can't reach that, they stop only after three tries, or 6 s.
-Two sides that have each recovered a shard which the other has not refuse each other's maps, and both serve. These three are from reading the code.
+**Left.** A write can be acknowledged in the few round trips after the first handshake. Two more gaps were found and narrowed later: [while the catalog is down](old-machines-serve-while-they-confirm.md),
+and [if each side has a recovery](two-recoveries-both-serve.md). The cost has [its own page](running-copy-stops-real-nodes.md).
 
 **Test.** `TestSurvivorAtAnUnknownAddressStopsANodeBeforeItLooksForProof` and two stories in `internal/control/catalog`, and `TestHandshakeTellsOfALaterGeneration` in `internal/transport/peer`.

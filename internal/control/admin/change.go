@@ -195,6 +195,9 @@ func (h *handler) decide(r *http.Request) (any, error) {
 		return nil, err
 	}
 	nodes := h.catalog.Decide(r.Context(), req.Real)
+	if why := h.catalog.Disputed(); why != nil && len(nodes) == 0 {
+		return nil, refuse(http.StatusConflict, "%v", why)
+	}
 	if len(nodes) == 0 {
 		return nil, refuse(http.StatusConflict, "no node that this one reaches waits for a decision: give --addr of one that does")
 	}

@@ -78,6 +78,8 @@ type Catalog struct {
 	refused  string
 	// dispute is changed only under weighing.
 	dispute atomic.Pointer[dispute]
+	// unconfirmed is a map with a recovery, while the catalog is slow to say whether it has made that.
+	unconfirmed atomic.Pointer[State]
 
 	mu struct {
 		sync.Mutex

@@ -46,6 +46,9 @@ func (s sight) judge() error {
 	_, descends := ours.forkFrom(theirs)
 	shown, isShown := s.shownBy()
 	switch {
+	case ours.clashesWith(theirs) && isShown && was.ClientAddr == s.addr:
+		// It can't be taken, whatever the proof. But if both sides refused, both would serve.
+		return disputed(shown)
 	case !whole && theirs.undoes(ours):
 		return errors.New("it is from before a rebuild, a recovery, a restore, a retirement or an upgrade")
 	case theirs.overrules(ours) && s.isProven():

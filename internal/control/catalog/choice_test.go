@@ -169,6 +169,24 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.decide(n1, n2)
 			w.requireOn(n3.charter(), n1, n2, n3)
 		},
+		"two-recoveries-both-serve": func(w *world, n1, n2, n3 *machine) {
+			n1.state.Shards, n1.state.Placements = 2, append(n1.state.Placements, cluster.Placement{}) // All have this one map.
+			w.stop(append(w.recover(n3, "", n1, n2), n3)...)
+			w.start(n1)
+			w.recharter(n1)
+			w.edit(n1, "recover another shard", func(s *State) { s.NewGeneration([]uint32{1}, 0) })
+			w.start(n3)
+			w.settle()
+			w.require(n1.disputes() && n3.disputes(), "both sides serve")
+		},
+		"old machines that have finalized an upgrade": func(w *world, n1, n2, n3 *machine) {
+			w.stop(append(w.recover(n3, "", n1, n2), n3)...)
+			w.start(n1, n2)
+			w.edit(n1, "finalize", func(s *State) { s.Formats.Required++ })
+			w.start(n3)
+			w.requireOn(n3.charter(), n3)
+			w.require(n1.disputes() && n2.disputes(), "old machines serve")
+		},
 		"old machines whose flags name a survivor that has moved": func(w *world, n1, n2, n3 *machine) {
 			w.recover(n3, "'", n1, n2)
 			w.edit(n3, "move", func(s *State) { s.Nodes[2].ClientAddr, n3.addr = "n3'", "n3'" })

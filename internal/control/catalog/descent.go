@@ -56,3 +56,8 @@ func (s *State) hasEarlierGeneration(other *State) bool {
 func (s *State) overrules(other *State) bool {
 	return other.hasEarlierGeneration(s) || s.Retired && !other.Retired && !other.includes(s)
 }
+
+// clashesWith reports whether another catalog's map has a recovery that s lacks, and yet may not be taken in its place.
+func (s *State) clashesWith(other *State) bool {
+	return s.Charter.ID != other.Charter.ID && s.hasEarlierGeneration(other) && !other.includes(s) && other.undoes(s)
+}

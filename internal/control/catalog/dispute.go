@@ -29,6 +29,14 @@ func (d disputed) Error() string {
 		"Nodes that can't tell which keep their data, and serve nothing until you run `waybill catalog decide real` or `waybill catalog decide rehearsal`", string(d))
 }
 
+// clash is the same for a map that can't be taken even if it is real.
+type clash string
+
+func (c clash) Error() string {
+	return fmt.Sprintf("%s has a map with a recovery that this node lacks, but without this node's own recovery, retirement or upgrade. Only one side can be kept. "+
+		"Stop the other side's nodes, and then run `waybill catalog decide rehearsal` with --addr of a node that is kept", string(c))
+}
+
 // dispute is what a node keeps of such maps. It is never changed once shared.
 type dispute struct {
 	// Rival is the last that was disputed, and Shown the node that ran on it.
@@ -54,10 +62,21 @@ func (c *Catalog) loadDispute() {
 
 // Disputed returns why the node must not serve, or nil. Changed signals when that changes.
 func (c *Catalog) Disputed() error {
-	if d, ours := c.dispute.Load(), c.State(); d.Rival != nil && ours != nil && d.Rival.overrules(ours) {
+	switch d, ours := c.dispute.Load(), c.State(); {
+	case d.Rival == nil || ours == nil || !d.Rival.overrules(ours):
+		return nil
+	case ours.clashesWith(d.Rival):
+		return clash(d.Shown)
+	default:
 		return disputed(d.Shown)
 	}
-	return nil
+}
+
+// Halted reports whether the node disputes a map, or waits for its catalog to confirm a recovery. Changed signals when that changes.
+func (c *Catalog) Halted() bool {
+	// In this order, there is no gap where the wait ends in a dispute.
+	s := c.unconfirmed.Load()
+	return s != nil && s.overrules(c.State()) || c.Disputed() != nil
 }
 
 // openDispute is for the holder of weighing.
@@ -66,8 +85,8 @@ func (c *Catalog) openDispute(rival *State, why disputed) {
 	if c.Disputed() != nil && was.Rival.includes(rival) {
 		return
 	}
-	c.log.Error("this node stops serving", "because", why)
 	c.setDispute(&dispute{Rival: rival, Shown: string(why), Rehearsed: was.Rehearsed})
+	c.log.Error("this node stops serving", "because", c.Disputed())
 }
 
 // setDispute holds for this run even on a full disk.
@@ -79,14 +98,18 @@ func (c *Catalog) setDispute(d *dispute) {
 	c.signalChange()
 }
 
-// settle takes an operator's word, and reports whether the node was waiting for it.
-func (c *Catalog) settle(isReal bool) bool {
+// settle takes an operator's word, given at a node of some charter, and reports whether this node was waiting for it.
+func (c *Catalog) settle(isReal bool, charter string) bool {
 	c.weighing.Lock()
 	defer c.weighing.Unlock()
 	if c.Disputed() == nil {
 		return false
 	}
-	d := c.dispute.Load()
+	d, ours := c.dispute.Load(), c.State()
+	if ours.clashesWith(d.Rival) && (isReal || charter != ours.Charter.ID) {
+		// The word reaches both sides, and only the one where it was given may go on.
+		return false
+	}
 	c.log.Warn("an operator has decided on a rival map", "real", isReal)
 	if !isReal {
 		c.setDispute(&dispute{Rehearsed: append(slices.Clone(d.Rehearsed), d.Rival.Charter.ID)})
@@ -104,13 +127,13 @@ func (c *Catalog) serveDecide(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "want a decision for the cluster that runs here", http.StatusBadRequest)
 		return
 	}
-	_ = json.NewEncoder(w).Encode(c.settle(isReal))
+	_ = json.NewEncoder(w).Encode(c.settle(isReal, r.FormValue("charter")))
 }
 
 // Decide tells all nodes of the map whether the one that they dispute is real. It returns the names of those that were waiting for that.
 func (c *Catalog) Decide(ctx context.Context, isReal bool) []string {
 	s := c.State()
-	path := fmt.Sprintf("/catalog/decide?real=%t&cluster=%s", isReal, url.QueryEscape(s.ID))
+	path := fmt.Sprintf("/catalog/decide?real=%t&cluster=%s&charter=%s", isReal, url.QueryEscape(s.ID), url.QueryEscape(s.Charter.ID))
 	waited := make([]bool, len(s.Nodes))
 	var calls errgroup.Group
 	calls.SetLimit(64)
@@ -129,7 +152,7 @@ func (c *Catalog) Decide(ctx context.Context, isReal bool) []string {
 	var names []string
 	for i, n := range s.Nodes {
 		// This node comes last, as the other map may stop it.
-		if waited[i] || n.Name == c.cfg.Name && c.settle(isReal) {
+		if waited[i] || n.Name == c.cfg.Name && c.settle(isReal, s.Charter.ID) {
 			names = append(names, n.Name)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 )
 
 // consider takes a map that another node has passed on, or says why not.
@@ -46,7 +47,22 @@ func (c *Catalog) considerRefuted(ctx context.Context, o offer) {
 
 // confirm takes a recovery of our own charter only from the catalog, and disputes it while that is down.
 func (c *Catalog) confirm(ctx context.Context, s *State) error {
-	const tries = 3 // One slow answer must not stop a sound node.
+	const (
+		// Every recovery and restore comes this way, and should halt nobody. But what an old machine acknowledges meanwhile is lost.
+		grace = 100 * time.Millisecond
+		tries = 3 // One slow answer must not leave a sound node to an operator.
+	)
+	brief, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	if c.Check(brief) == nil {
+		return c.checkMade(s)
+	}
+	if !slices.Contains(c.dispute.Load().Rehearsed, s.Charter.ID) {
+		c.unconfirmed.Store(s)
+		c.signalChange()
+		defer c.signalChange()
+		defer c.unconfirmed.CompareAndSwap(s, nil)
+	}
 	for range tries {
 		if c.Check(ctx) == nil {
 			return c.checkMade(s)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -537,4 +538,52 @@ func TestRecoveryIsDisputedUntilOurOwnCatalogConfirmsIt(t *testing.T) {
 			require.NotZero(t, n2.State().Generation(0))
 		})
 	}
+}
+
+// unstarted returns a catalog that has a map of two shards, whose one seat is at an address where nothing answers.
+func unstarted(t *testing.T, charter string, recovered ...uint32) *Catalog {
+	c, err := New(newFounders(t, 1)[0].cfg)
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	s := &State{Seats: []cluster.NodeID{1}, Charter: Charter{ID: charter, Revision: 1}}
+	s.Revision, s.Shards, s.Placements = 1, 2, make([]cluster.Placement, 2)
+	s.Nodes = []cluster.Node{{ID: 1, Name: "away", ClientAddr: freeAddr(t)}}
+	s.NewGeneration(recovered, 0)
+	c.state.Store(s.seal())
+	return c
+}
+
+func TestOnlyOneOfTwoRecoveredSidesGoesOn(t *testing.T) {
+	t.Parallel()
+	kept, other := unstarted(t, "kept", 0), unstarted(t, "other", 1)
+	kept.openDispute(other.State(), "n3")
+	other.openDispute(kept.State(), "n1")
+	for _, c := range []*Catalog{kept, other} {
+		require.False(t, c.settle(true, "kept"), "a recovery is undone")
+		require.Equal(t, c == kept, c.settle(false, "kept"))
+	}
+	require.NoError(t, kept.Disputed())
+	require.ErrorContains(t, other.Disputed(), "Only one side can be kept")
+}
+
+func TestNodeHaltsWhileItWaitsForARecoveryToBeConfirmed(t *testing.T) {
+	t.Parallel()
+	c := unstarted(t, "first")
+	recovered := c.State().draft()
+	recovered.NewGeneration([]uint32{0}, 0)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// The lock keeps the wait from ending in a dispute.
+	c.weighing.Lock()
+	ended := make(chan error, 1)
+	go func() { ended <- c.confirm(ctx, recovered.seal()) }()
+	eventually(t, func(t *assert.CollectT) { require.Len(t, c.Changed(), 1) })
+	require.True(t, c.Halted())
+
+	<-c.Changed()
+	cancel()
+	c.weighing.Unlock()
+	require.ErrorIs(t, <-ended, ErrDown)
+	require.False(t, c.Halted())
+	require.Len(t, c.Changed(), 1)
 }

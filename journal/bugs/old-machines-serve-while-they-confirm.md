@@ -1,0 +1,17 @@
+# old-machines-serve-while-they-confirm
+
+**State.** Fixed, but for the writes that old machines take in the first 0.1 s. Those are lost, as are the ones [before they meet a survivor](old-disks-serve-after-recovery.md).
+
+**Found by** an independent test of [an earlier fix](old-machines-serve-beside-a-survivor.md).
+
+**How it showed.** Two replicas are cut off, and their shard is recovered with the same catalog. Most of its members then die, and the cut heals. The old machines acknowledged 37 to 39 writes in 6 s, which the survivor never had.
+
+**Cause.** A node served on through three tries of 2 s to have its catalog confirm the recovery, so that one slow answer would not leave it to an operator.
+
+**Fix.** If the catalog has not answered within 0.1 s, the node halts for the rest of those tries (`confirm` in `catalog/rival.go`). That is kept only in memory, and ends with any answer of the catalog, or with the recovery's map.
+
+**Cost.** A sound node that hears of a recovery or a restore while its catalog is slow serves nobody until that answers. Meanwhile it says that the cluster is retired.
+
+**Left.** Up to two writes were still lost in each run, and the answer to one may come a second after the halt. To halt at once would not end that, as a write may come just before the handshake, and it would halt all nodes in each recovery and restore.
+
+**Test.** `TestNodeHaltsWhileItWaitsForARecoveryToBeConfirmed` in `internal/control/catalog`.
