@@ -5,61 +5,74 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
-- [accusation-outlives-its-copy](accusation-outlives-its-copy.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
+- [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
+- [expired-record-holds-follow-ups](expired-record-holds-follow-ups.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
+- [full-queues-stop-go-outbox](full-queues-stop-go-outbox.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
-- [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
-- [id-outlives-its-window](id-outlives-its-window.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
+- [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
-- [merge-after-a-drain-fills-the-disk](merge-after-a-drain-fills-the-disk.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
+- [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
 - [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-outbox-backup](old-outbox-backup.md)
-- [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md)
+- [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
+- [overruled-jump-ages-an-id](overruled-jump-ages-an-id.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
-- [restore-forgets-a-tie](restore-forgets-a-tie.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
+- [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
-- [unusable-node-breaks-the-form](unusable-node-breaks-the-form.md)
-- [witness-moved-once-waits](witness-moved-once-waits.md)
+- [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 
 ## Fixed in part
 
+- [accusation-outlives-its-copy](accusation-outlives-its-copy.md). Fixed in part: `status` names the wait, and `do-without` ends it. It does not end by itself, as that would not be safe.
 - [all-suspended-then-restarted](all-suspended-then-restarted.md). Fixed, but for late expiry after a pause that no clock of the machine counts, where no fix is possible. 1.0.0 has it.
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
+- [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) still delay the others.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
+- [old-machines-serve-while-they-confirm](old-machines-serve-while-they-confirm.md). Fixed, but for the writes that old machines take in the first 0.1 s. Those are lost, as are the ones [before they meet a survivor](old-disks-serve-after-recovery.md).
+- [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md). Fixed in part: where the start shows that the clock was fast. Open where it does not. No release has it.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md). Fixed for pauses of up to a thirtieth of the window. The rest is [a longer pause](long-pause-stops-a-minority.md).
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
+- [rejoined-node-is-removed-again](rejoined-node-is-removed-again.md). Fixed, unless all nodes that know of the removal are out of reach. 1.0.0 has it.
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
+- [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md). Fixed in part: the documented upgrade no longer meets it. One that goes node by node still does, as the fault is in the program that is being replaced.
+- [slightly-slow-clocks-erase-records](slightly-slow-clocks-erase-records.md). Fixed, but for 3 s, in format 4. 1.0.0 has it.
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
+- [small-leaps-add-up](small-leaps-add-up.md). Fixed, but for a remnant.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
+- [two-recoveries-both-serve](two-recoveries-both-serve.md). Fixed, but for the seconds until the side with the later recovery asks the other.
 - [two-rehearsed-disks-overrule-most-nodes](two-rehearsed-disks-overrule-most-nodes.md). Fixed, but for what the two disks themselves answer. They see just what the survivors of a real recovery see when old machines return.
 - [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
+- [witness-moved-once-waits](witness-moved-once-waits.md). Fixed in part: the advice that lost a write is, and the wait is open.
 
 ## Fixed
 
+- [absent-node-misses-a-jump](absent-node-misses-a-jump.md)
 - [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
 - [all-at-once-deadlocks](all-at-once-deadlocks.md)
+- [all-clear-on-two-seats](all-clear-on-two-seats.md)
 - [applied-write-exits-1](applied-write-exits-1.md)
 - [applied-write-reported-invalid](applied-write-reported-invalid.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
@@ -73,6 +86,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
+- [clients-stay-on-retired-cluster](clients-stay-on-retired-cluster.md)
 - [close-in-handler-hangs-python](close-in-handler-hangs-python.md)
 - [close-in-handler-loses-python-put](close-in-handler-loses-python-put.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
@@ -86,13 +100,17 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
+- [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
+- [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
 - [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
 - [dead-shard-slows-sqlite-outbox](dead-shard-slows-sqlite-outbox.md)
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
 - [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
+- [doubted-records-stop-go-client](doubted-records-stop-go-client.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
+- [drained-node-loses-a-needed-seat](drained-node-loses-a-needed-seat.md)
 - [drill-joins-with-the-old-program](drill-joins-with-the-old-program.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
 - [echo-proves-a-minoritys-gain](echo-proves-a-minoritys-gain.md)
@@ -111,9 +129,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [failures-seen-once](failures-seen-once.md)
 - [feed-ends-too-early](feed-ends-too-early.md)
 - [feed-readers-refused](feed-readers-refused.md)
+- [feeds-begun-together-starve-writes](feeds-begun-together-starve-writes.md)
 - [feeds-starve-writes](feeds-starve-writes.md)
 - [first-cursor-skips](first-cursor-skips.md)
 - [five-clocks-leap](five-clocks-leap.md)
+- [follow-misses-a-tie-between-cuts](follow-misses-a-tie-between-cuts.md)
 - [follow-never-cuts-again](follow-never-cuts-again.md)
 - [follow-resumes-on-damage](follow-resumes-on-damage.md)
 - [follow-says-saved-onto-nothing](follow-says-saved-onto-nothing.md)
@@ -127,20 +147,26 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-disk-wedges-outbox](full-disk-wedges-outbox.md)
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
 - [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md)
+- [full-queue-stops-go-client](full-queue-stops-go-client.md)
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
+- [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
+- [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
 - [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
 - [history-mixes-two-histories](history-mixes-two-histories.md)
+- [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
 - [interrupted-put-applies](interrupted-put-applies.md)
 - [interrupted-restore-opens](interrupted-restore-opens.md)
+- [issued-until-misses-a-replacement](issued-until-misses-a-replacement.md)
+- [issued-until-through-an-old-node](issued-until-through-an-old-node.md)
 - [java-changes-broken-text](java-changes-broken-text.md)
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
 - [java-large-write-hangs](java-large-write-hangs.md)
@@ -151,6 +177,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lapsed-token-expires-queued-write](lapsed-token-expires-queued-write.md)
 - [large-write-never-renews-token](large-write-never-renews-token.md)
 - [large-write-slow-link](large-write-slow-link.md)
+- [last-copy-passes-the-test-proxy](last-copy-passes-the-test-proxy.md)
 - [last-follow-changes-history](last-follow-changes-history.md)
 - [last-gives-older-events](last-gives-older-events.md)
 - [last-manifest-lost-unseen](last-manifest-lost-unseen.md)
@@ -163,7 +190,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [learned-address-other-cluster](learned-address-other-cluster.md)
 - [learner-says-nothing](learner-says-nothing.md)
 - [leaving-voter-ready-while-behind](leaving-voter-ready-while-behind.md)
+- [link-to-a-cluster-stops-restore](link-to-a-cluster-stops-restore.md)
 - [linked-outbox-left-behind](linked-outbox-left-behind.md)
+- [linked-series-is-passed-over](linked-series-is-passed-over.md)
 - [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
@@ -175,11 +204,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [many-trimmed-histories](many-trimmed-histories.md)
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
 - [mended-slow-clocks-erase-records](mended-slow-clocks-erase-records.md)
+- [merge-after-a-drain-fills-the-disk](merge-after-a-drain-fills-the-disk.md)
 - [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md)
+- [move-crowds-a-zone](move-crowds-a-zone.md)
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
+- [new-clients-keep-to-a-retired-cluster](new-clients-keep-to-a-retired-cluster.md)
 - [new-disk-ready-while-shard-is-ownerless](new-disk-ready-while-shard-is-ownerless.md)
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
@@ -196,13 +228,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-machines-displace-successors](old-machines-displace-successors.md)
 - [old-machines-never-hear-of-recovery](old-machines-never-hear-of-recovery.md)
 - [old-machines-refute-restored-survivor](old-machines-refute-restored-survivor.md)
+- [old-machines-serve-beside-a-survivor](old-machines-serve-beside-a-survivor.md)
 - [old-map-trusts-two-clocks](old-map-trusts-two-clocks.md)
 - [old-program-leaves-a-dead-entry](old-program-leaves-a-dead-entry.md)
 - [older-owner-drops-a-field](older-owner-drops-a-field.md)
 - [one-clock-leaps](one-clock-leaps.md)
 - [one-context-reorders](one-context-reorders.md)
 - [one-cut-link-empties-two-nodes](one-cut-link-empties-two-nodes.md)
+- [one-doubted-record-stops-a-hub](one-doubted-record-stops-a-hub.md)
 - [one-full-node-fills-the-others](one-full-node-fills-the-others.md)
+- [one-paused-machine-holds-time-back](one-paused-machine-holds-time-back.md)
 - [one-slewing-clock](one-slewing-clock.md)
 - [one-suspended-node](one-suspended-node.md)
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
@@ -210,6 +245,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outage-doubted-again](outage-doubted-again.md)
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
 - [outage-shortens-look-back](outage-shortens-look-back.md)
+- [outage-shuffles-sqlite-outbox](outage-shuffles-sqlite-outbox.md)
 - [outage-stops-go-clients](outage-stops-go-clients.md)
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
 - [outbox-crawls-after-a-new-token](outbox-crawls-after-a-new-token.md)
@@ -222,11 +258,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-room-leaks](outbox-room-leaks.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
+- [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md)
+- [padded-limit-is-octal](padded-limit-is-octal.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
+- [polled-feeds-starve-writes](polled-feeds-starve-writes.md)
 - [pong-overtakes-refusals](pong-overtakes-refusals.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
@@ -240,6 +279,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rebuild-on-a-successor-blocks-recovery](rebuild-on-a-successor-blocks-recovery.md)
 - [rebuild-on-an-unasked-node](rebuild-on-an-unasked-node.md)
 - [rebuilt-catalog-never-followed](rebuilt-catalog-never-followed.md)
+- [recover-fails-through-a-new-machine](recover-fails-through-a-new-machine.md)
 - [recover-gives-up-after-its-rebuild](recover-gives-up-after-its-rebuild.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
@@ -254,6 +294,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [refusals-lengthen-the-longest-wait](refusals-lengthen-the-longest-wait.md)
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
 - [refused-put-keeps-its-turn](refused-put-keeps-its-turn.md)
+- [refused-write-waits-for-its-followers](refused-write-waits-for-its-followers.md)
 - [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md)
 - [rehearsals-route-stays](rehearsals-route-stays.md)
 - [rehearsed-copy](rehearsed-copy.md)
@@ -264,12 +305,17 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
 - [remove-believes-a-stale-node](remove-believes-a-stale-node.md)
+- [remove-loses-its-own-node](remove-loses-its-own-node.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
+- [renamed-admin-outbox-asks-dead-shards-again](renamed-admin-outbox-asks-dead-shards-again.md)
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
+- [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
+- [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
 - [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
+- [restore-forgets-a-tie](restore-forgets-a-tie.md)
 - [restore-forgets-outcomes](restore-forgets-outcomes.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
@@ -283,6 +329,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [resumed-node-sets-the-time](resumed-node-sets-the-time.md)
 - [retired-majority-serves-again](retired-majority-serves-again.md)
 - [retry-passes-one-that-gave-way](retry-passes-one-that-gave-way.md)
+- [retry-passes-unknown-retry](retry-passes-unknown-retry.md)
 - [reused-seed-takes-clients](reused-seed-takes-clients.md)
 - [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
 - [revocation-lapses-before-its-token](revocation-lapses-before-its-token.md)
@@ -296,11 +343,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
 - [scouts-shuffle-queue-after-outage](scouts-shuffle-queue-after-outage.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)
+- [second-jump-forgets-the-first](second-jump-forgets-the-first.md)
+- [second-start-in-a-tie-erases-records](second-start-in-a-tie-erases-records.md)
 - [set-aside-data-cannot-come-back](set-aside-data-cannot-come-back.md)
 - [set-aside-disk-vouches](set-aside-disk-vouches.md)
 - [settled-before-the-catalog](settled-before-the-catalog.md)
 - [settled-while-a-member-stands-back](settled-while-a-member-stands-back.md)
 - [settled-with-a-lost-disk](settled-with-a-lost-disk.md)
+- [settled-with-a-seat-too-few](settled-with-a-seat-too-few.md)
+- [settled-with-an-empty-seat-after-a-long-wait](settled-with-an-empty-seat-after-a-long-wait.md)
 - [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
 - [signal-handler-damages-python-outbox](signal-handler-damages-python-outbox.md)
 - [signal-handler-stops-python-outbox](signal-handler-stops-python-outbox.md)
@@ -326,6 +377,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stalled-reads-keep-owner](stalled-reads-keep-owner.md)
 - [stalls-in-turn-stop-a-minority](stalls-in-turn-stop-a-minority.md)
 - [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
+- [start-forgets-a-jump](start-forgets-a-jump.md)
 - [steering-drops-outcomes-early](steering-drops-outcomes-early.md)
 - [stopped-nodes-export-and-back-up](stopped-nodes-export-and-back-up.md)
 - [store-steps-that-multiply](store-steps-that-multiply.md)
@@ -338,27 +390,35 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [time-out-excuses-the-holder](time-out-excuses-the-holder.md)
 - [timeless-node-hides-old-backup](timeless-node-hides-old-backup.md)
 - [tls-setting-ignored-for-http-url](tls-setting-ignored-for-http-url.md)
+- [token-end-drops-answers](token-end-drops-answers.md)
 - [token-with-newline-ends-client](token-with-newline-ends-client.md)
 - [tokens-on-slow-clocks](tokens-on-slow-clocks.md)
 - [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
+- [two-restores-never-end](two-restores-never-end.md)
 - [two-targets-take-the-reserve](two-targets-take-the-reserve.md)
 - [typescript-retry-keeps-callers-id](typescript-retry-keeps-callers-id.md)
 - [typescript-silent-node-costs-40s](typescript-silent-node-costs-40s.md)
 - [unchecked-input](unchecked-input.md)
 - [unconfirmed-refusal-called-invalid](unconfirmed-refusal-called-invalid.md)
+- [undated-jump-spreads](undated-jump-spreads.md)
 - [unread-answers](unread-answers.md)
 - [unreadable-block-never-mended](unreadable-block-never-mended.md)
 - [unreadable-folder-never-mended](unreadable-folder-never-mended.md)
 - [unreadable-tail-loses-writes](unreadable-tail-loses-writes.md)
 - [unsynced-id-applies-twice](unsynced-id-applies-twice.md)
+- [unusable-node-breaks-the-form](unusable-node-breaks-the-form.md)
 - [upgraded-go-outbox-sends-nothing](upgraded-go-outbox-sends-nothing.md)
 - [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md)
+- [upgraded-record-fails-every-node](upgraded-record-fails-every-node.md)
+- [upgraded-record-swallows-new-events](upgraded-record-swallows-new-events.md)
 - [url-path-dropped](url-path-dropped.md)
+- [verbs-mislead-on-a-retired-cluster](verbs-mislead-on-a-retired-cluster.md)
 - [verify-races-pruning](verify-races-pruning.md)
 - [vote-kept-for-a-forgotten-term](vote-kept-for-a-forgotten-term.md)
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
+- [waiting-without-after](waiting-without-after.md)
 - [wary-client-refuses-live-shards](wary-client-refuses-live-shards.md)
 - [woken-node-answers-expired-id](woken-node-answers-expired-id.md)
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
