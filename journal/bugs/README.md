@@ -27,6 +27,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
+- [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
@@ -36,6 +37,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Fixed in part
 
+- [absent-node-misses-a-jump](absent-node-misses-a-jump.md). Fixed, unless [the only witness is restarted](restarted-witness-tells-no-jump.md).
 - [accusation-outlives-its-copy](accusation-outlives-its-copy.md). Fixed in part: `status` names the wait, and `do-without` ends it. It does not end by itself, as that would not be safe.
 - [all-suspended-then-restarted](all-suspended-then-restarted.md). Fixed, but for late expiry after a pause that no clock of the machine counts, where no fix is possible. 1.0.0 has it.
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
@@ -69,7 +71,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Fixed
 
-- [absent-node-misses-a-jump](absent-node-misses-a-jump.md)
 - [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
 - [all-at-once-deadlocks](all-at-once-deadlocks.md)
 - [all-clear-on-two-seats](all-clear-on-two-seats.md)

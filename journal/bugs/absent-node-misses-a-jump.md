@@ -1,6 +1,6 @@
 # absent-node-misses-a-jump
 
-**State.** Fixed, in format 4.
+**State.** Fixed, unless [the only witness is restarted](restarted-witness-tells-no-jump.md).
 
 **Found by** looking for [the forgotten jump](second-jump-forgets-the-first.md) elsewhere, and shown on real processes.
 
