@@ -78,13 +78,17 @@ func TestRetiringNamesTheNodesThatMayNotKnow(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Shards: 2})
 	id := c.whereabouts().Cluster
+	// A retired cluster doesn't tell the time.
+	late := write{Client: "late", Seq: c.now(c.Node("n1")), Key: "parcel", Ops: []op{add(1)}}
 	c.Node("n3").Kill()
 	begin(t, nil, "retire", id, c.addr()).fails("no word from n3")
 	require.NoError(t, c.Node("n3").Restart())
 	require.Eventually(t, func() bool { return len(c.whereabouts().Addrs) == 3 }, patience, 50*time.Millisecond)
 	begin(t, nil, "retire", id, c.addr()).succeeds()
 	for _, node := range c.Nodes() {
-		require.Equal(t, "UNKNOWN", try(node, "/v1/write", write{Client: "late", Seq: c.now(node), Key: "parcel", Ops: []op{add(1)}}).Outcome)
+		answer := try(node, "/v1/write", late)
+		require.Equal(t, "UNKNOWN", answer.Outcome)
+		require.Contains(t, answer.Reason, "retired")
 	}
 }
 
