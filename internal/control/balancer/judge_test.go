@@ -246,6 +246,20 @@ func TestDrainingMemberKeepsItsSeatIfItsSuccessorDiesBeforeItVotes(t *testing.T)
 	require.ElementsMatch(t, []cluster.NodeID{1, 2, 4}, w.Seats)
 }
 
+func TestSuccessorThatDiesBeforeItVotesMakesRoom(t *testing.T) {
+	for nodes, want := range map[int][]cluster.NodeID{4: {1, 2, 3}, 5: {2, 3, 5}} {
+		w := newWorld(nodes)
+		w.Nodes[0].Draining, w.slow = true, []cluster.NodeID{4}
+		w.run(time.Second)
+		require.ElementsMatch(t, []cluster.NodeID{1, 2, 3, 4}, w.Seats)
+		w.dead = []cluster.NodeID{1, 4} // The draining node is restarted.
+		w.run(time.Second)
+		w.dead = []cluster.NodeID{4}
+		w.run(time.Second)
+		require.ElementsMatch(t, want, w.Seats)
+	}
+}
+
 func TestOperatorsMoveStandsForAWhile(t *testing.T) {
 	w := newWorld(6)
 	sameZone := []cluster.NodeID{1, 4, 2}

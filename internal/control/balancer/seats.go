@@ -14,7 +14,8 @@ import (
 func nextSeats(state *catalog.State, nodes []placement.Node, seen *survey.Survey, voters []cluster.NodeID) []cluster.NodeID {
 	var candidates []cluster.Node
 	for i, n := range nodes {
-		if n.Status == placement.Up || n.Status == placement.Down && state.Seated(n.ID) {
+		// A silent node is waited for only if it votes. Otherwise its seat is empty, and keeps others out.
+		if n.Status == placement.Up || n.Status == placement.Down && state.Seated(n.ID) && slices.Contains(voters, n.ID) {
 			candidates = append(candidates, state.Nodes[i])
 		}
 	}
