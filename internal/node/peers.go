@@ -18,8 +18,8 @@ func (n *Node) newLinks(layout *cluster.Map, self cluster.Node) *peer.Links {
 		Self:       self.ID,
 		At:         self.PeerAddr,
 		Address:    n.peerAddress,
-		Generation: n.latestGeneration,
-		Behind:     n.catalog.NoteRecovery,
+		Recoveries: func() uint64 { return n.catalog.Map().SumGenerations() },
+		Differs:    n.catalog.NoteRecovery,
 		LocalIP:    listenIP(n.config.Catalog.Listen),
 		TLS:        n.peerTLS(),
 		Vouch:      n.vouch,
@@ -31,13 +31,6 @@ func (n *Node) newLinks(layout *cluster.Map, self cluster.Node) *peer.Links {
 func (n *Node) peerAddress(id cluster.NodeID) (string, bool) {
 	node, ok := n.catalog.Map().Node(id)
 	return node.PeerAddr, ok
-}
-
-func (n *Node) latestGeneration() (latest uint64) {
-	for _, generation := range n.catalog.Map().Generations {
-		latest = max(latest, generation)
-	}
-	return latest
 }
 
 // listenIP returns the one address that a node listens on, or nil if it listens on all.

@@ -13,7 +13,7 @@
 **Cause.** A node heard of a recovery only by asking at random, at the addresses that it knew. It took a caller with a later catalog for a copy that has moved off. One with a parent asked another node once in 30 s, and a parent
 that [disputed](rehearsed-disk-overrules-sound-nodes.md) a map said only that it had nothing newer. And a node served on while it looked for proof.
 
-**Fix.** Each handshake between nodes, also one that is refused, tells both ends the other's latest generation (`peer/handshake.go`). A node that is behind asks that peer for its map at once.
+**Fix.** Each handshake between nodes, also one that is refused, tells both ends the other's recoveries, as a digest (`peer/handshake.go`). A node that is shown others than its own asks that peer for its map at once.
 A recovery by another catalog is disputed on the word of any node that runs on it, wherever that is, and before the search for proof (`catalog/rival.go`). A node that disputes a map sends its followers elsewhere.
 
 **Cost.** None in speed. A copy on which a recovery was rehearsed now also stops the real nodes that it calls, as it does if its flags still name them, until `waybill catalog decide rehearsal`.
@@ -22,4 +22,4 @@ An old disk that knows none of the others' present addresses needs `waybill cata
 **Left.** A write can be acknowledged in the few round trips after the first handshake. Two more gaps were found and narrowed later: [while the catalog is down](old-machines-serve-while-they-confirm.md),
 and [if each side has a recovery](two-recoveries-both-serve.md). The cost has [its own page](running-copy-stops-real-nodes.md).
 
-**Test.** `TestSurvivorAtAnUnknownAddressStopsANodeBeforeItLooksForProof` and two stories in `internal/control/catalog`, and `TestHandshakeTellsOfALaterGeneration` in `internal/transport/peer`.
+**Test.** `TestSurvivorAtAnUnknownAddressStopsANodeBeforeItLooksForProof` and two stories in `internal/control/catalog`, and `TestHandshakeTellsOfOtherRecoveries` in `internal/transport/peer`.

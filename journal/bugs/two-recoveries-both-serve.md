@@ -1,6 +1,6 @@
 # two-recoveries-both-serve
 
-**State.** Fixed, but for the seconds until the side with the later recovery asks the other.
+**State.** Fixed, but for [the round trips after the first handshake](old-machines-serve-while-they-confirm.md), as with one recovery.
 
 **Found by** an independent test of [an earlier fix](old-machines-serve-beside-a-survivor.md).
 
@@ -10,9 +10,12 @@
 
 **Fix.** Such a map is [disputed](rehearsed-disk-overrules-sound-nodes.md), and never taken, not even on `catalog decide real` (`clashesWith` in `catalog/descent.go`). A decision reaches the nodes of both sides,
 so `catalog decide rehearsal` now frees only those of the catalog where it was given.
+A handshake told only the latest generation, so the side with the later recovery served on for seconds, and both did if the two were of the same minute. It now has a digest of all generations, and both ends ask if theirs differ.
+All four nodes had stopped 0.3 to 0.5 s after the second pair was started, where that took 3 to 6 s.
 
 **Cost.** Both sides stop until an operator keeps one, and the other's writes are given up. A disk from a rehearsed recovery now also stops a cluster that has been recovered, retired or finalized since the copy was made.
+A node also asks a peer that is only behind it for its map, if that peer's has any recovery.
 
-**Left.** A handshake tells only the latest generation. So the side with the later recovery serves until it asks a node of the other for its map, which each node does in turn. Nodes of 1.0.0 dispute nothing.
+**Left.** Nodes of 1.0.0 dispute nothing. Two sides that recovered the very same shards in the same minute may have the same generations, and then neither sees a recovery that it lacks. That was not tried.
 
-**Test.** Two stories in `TestStoriesOfRivalMaps`, and `TestOnlyOneOfTwoRecoveredSidesGoesOn`, in `internal/control/catalog`.
+**Test.** Two stories in `TestStoriesOfRivalMaps`, and `TestOnlyOneOfTwoRecoveredSidesGoesOn`, in `internal/control/catalog`. `TestHandshakeTellsOfOtherRecoveries` in `internal/transport/peer`.

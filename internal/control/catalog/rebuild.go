@@ -157,7 +157,7 @@ func (c *Catalog) serveRebuilt(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.WriteString(w, "{}")
 }
 
-// NoteRecovery has the node ask a peer for its map at once, which that peer says has a recovery that ours lacks.
+// NoteRecovery has the node ask a peer for its map at once, which may have a recovery that ours lacks.
 func (c *Catalog) NoteRecovery(peerAddr string) {
 	if addr := withPort(peerAddr, -peerPort); checkAddr(addr) == nil && c.Disputed() == nil {
 		c.expectNews(addr)

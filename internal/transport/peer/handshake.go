@@ -24,8 +24,8 @@ const (
 	maxAnswer   = 4 << 10
 	// sharedKey, in the query, says that the dialer also takes packets on its link. Older programs do not.
 	sharedKey = "shared"
-	// generationHeader, in both directions, has the sender's Config.Generation. Older programs send none.
-	generationHeader = "Waybill-Generation"
+	// recoveriesHeader, in both directions, has the sender's Config.Recoveries. Older programs send none.
+	recoveriesHeader = "Waybill-Recoveries"
 )
 
 // errRejected means that something answered, but would not be the peer.
@@ -41,7 +41,7 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 		sharedKey: {"1"},
 	}
 	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
-		path, query.Encode(), address, protocol, generationHeader, l.generation())
+		path, query.Encode(), address, protocol, recoveriesHeader, l.recoveries())
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 	if err != nil {
 		return nil, err
 	}
-	l.compareGenerations(answer.Header, address)
+	l.compareRecoveries(answer.Header, address)
 	if answer.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := io.ReadAll(answer.Body)
 		return nil, fmt.Errorf("%w: %s: %s", errRejected, answer.Status, bytes.TrimSpace(reason))
@@ -65,16 +65,16 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 	return io.MultiReader(bytes.NewReader(early), conn), nil
 }
 
-func (l *Links) generation() uint64 {
-	if l.config.Generation == nil {
+func (l *Links) recoveries() uint64 {
+	if l.config.Recoveries == nil {
 		return 0
 	}
-	return l.config.Generation()
+	return l.config.Recoveries()
 }
 
-func (l *Links) compareGenerations(theirs http.Header, address string) {
-	if shown, err := strconv.ParseUint(theirs.Get(generationHeader), 10, 64); err == nil && l.config.Behind != nil && shown > l.generation() {
-		l.config.Behind(address)
+func (l *Links) compareRecoveries(theirs http.Header, address string) {
+	if shown, err := strconv.ParseUint(theirs.Get(recoveriesHeader), 10, 64); err == nil && l.config.Differs != nil && shown != 0 && shown != l.recoveries() {
+		l.config.Differs(address)
 	}
 }
 
@@ -107,8 +107,8 @@ func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 func (l *Links) admit(w http.ResponseWriter, r *http.Request) (from cluster.NodeID, conn net.Conn, ok bool) {
 	// A machine that a recovery gave up and its survivor may each know the other at another address, and so refuse it.
 	if query := r.URL.Query(); query.Get("cluster") == l.config.Cluster && (l.config.TLS == nil || r.TLS != nil) {
-		w.Header().Set(generationHeader, strconv.FormatUint(l.generation(), 10))
-		l.compareGenerations(r.Header, query.Get("at"))
+		w.Header().Set(recoveriesHeader, strconv.FormatUint(l.recoveries(), 10))
+		l.compareRecoveries(r.Header, query.Get("at"))
 	}
 	from, err := l.identify(r)
 	if err != nil {
@@ -131,6 +131,6 @@ func (l *Links) admit(w http.ResponseWriter, r *http.Request) (from cluster.Node
 // welcome completes the handshake of an admitted connection.
 func (l *Links) welcome(conn io.Writer) error {
 	_, err := fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
-		protocol, generationHeader, l.generation())
+		protocol, recoveriesHeader, l.recoveries())
 	return err
 }

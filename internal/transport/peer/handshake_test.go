@@ -57,17 +57,17 @@ func TestHandshakeSaysWhatIsWrong(t *testing.T) {
 	require.Less(t, strings.Count(log.String(), "\n"), tries/4)
 }
 
-func TestHandshakeTellsOfALaterGeneration(t *testing.T) {
+func TestHandshakeTellsOfOtherRecoveries(t *testing.T) {
 	for _, refused := range []bool{false, true} {
 		var w network
 		told := make(chan string, 10)
-		start := func(id cluster.NodeID, clusterID string, generation uint64) *node {
+		start := func(id cluster.NodeID, clusterID string, recoveries uint64) *node {
 			return w.start(t, id, func(n *node) {
 				if n.config.At = n.server.Listener.Addr().String(); refused {
 					n.config.At = fmt.Sprint("moved:", id)
 				}
-				n.config.Cluster, n.config.Generation = clusterID, func() uint64 { return generation }
-				n.config.Behind = func(address string) { told <- fmt.Sprint(id, " asks ", address) }
+				n.config.Cluster, n.config.Recoveries = clusterID, func() uint64 { return recoveries }
+				n.config.Differs = func(address string) { told <- fmt.Sprint(id, " asks ", address) }
 			})
 		}
 		old, survivor, stranger := start(1, "test", 0), start(2, "test", 7), start(3, "other", 9)
@@ -79,6 +79,13 @@ func TestHandshakeTellsOfALaterGeneration(t *testing.T) {
 		require.Equal(t, "1 asks "+survivor.config.At, await(t, told))
 		old.OpenStream(t.Context(), 3)
 		stranger.OpenStream(t.Context(), 1)
+		require.Empty(t, told)
+
+		// Each may have a recovery that the other lacks.
+		rival := start(4, "test", 5)
+		rival.OpenStream(t.Context(), 2)
+		require.ElementsMatch(t, []string{"2 asks " + rival.config.At, "4 asks " + survivor.server.Listener.Addr().String()}, []string{await(t, told), await(t, told)})
+		start(5, "test", 7).OpenStream(t.Context(), 2)
 		require.Empty(t, told)
 	}
 }

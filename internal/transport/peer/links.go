@@ -53,10 +53,10 @@ type Config struct {
 	// Address returns the host and port of a node's peer port. It is asked
 	// before every dial, from many goroutines.
 	Address func(cluster.NodeID) (string, bool)
-	// Generation, if set, returns the latest in this node's map. Behind is then given the address of any node that shows a
-	// later one in a handshake, whether or not that ends in a link. It must not block.
-	Generation func() uint64
-	Behind     func(address string)
+	// Recoveries, if set, returns a digest of those in this node's map, or 0 for none. Differs is then given the address of any
+	// node that shows others in a handshake, whether or not that ends in a link. It must not block.
+	Recoveries func() uint64
+	Differs    func(address string)
 	// LocalIP, if set, is the address to dial from.
 	LocalIP net.IP
 	// TLS, if set, is used for dialing, and links that come without TLS are
