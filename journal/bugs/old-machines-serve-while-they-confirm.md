@@ -13,5 +13,7 @@
 **Cost.** A sound node that hears of a recovery or a restore while its catalog is slow serves nobody until that answers. Meanwhile it says that the cluster is retired.
 
 **Left.** Up to two writes were still lost in each run, and the answer to one may come a second after the halt. To halt at once would not end that, as a write may come just before the handshake, and it would halt all nodes in each recovery and restore.
+In the expected failure, the one lost write is acknowledged within 0.1 s of the cut's end. Until a handshake has told them, the old machines are a majority that can't know of the recovery.
+Only a lease from the catalog would stop them in time, and the catalog would then be on every write's path.
 
-**Test.** `TestNodeHaltsWhileItWaitsForARecoveryToBeConfirmed` in `internal/control/catalog`.
+**Test.** `TestNodeHaltsWhileItWaitsForARecoveryToBeConfirmed` in `internal/control/catalog`. `test/known/old-machines-serve-while-they-confirm` shows what is left, and is expected to fail.
