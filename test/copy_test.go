@@ -107,7 +107,10 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 	n3.Kill()
 	// The latest survey may still have it up.
 	require.Eventually(t, func() bool {
-		c.verb(n1, "node", "do-without", "n3", "--accept-loss")
+		return strings.Contains(c.verb(n1, "node", "do-without", "n3", "--accept-loss"), "Give --anyway only if")
+	}, patience, 100*time.Millisecond)
+	require.Eventually(t, func() bool {
+		c.verb(n1, "node", "do-without", "n3", "--accept-loss", "--anyway")
 		return !strings.Contains(readiness(n1)+readiness(n2), "do-without")
 	}, patience, 100*time.Millisecond)
 	require.Equal(t, "4000", c.record(n1, parcel).Counters["cod_cents"])

@@ -8,7 +8,7 @@
 
 **Cause.** A node that is accused as it starts takes no part, and only a later packet of the accuser's ended that (`core/doubt.go`). It was not among the node's waits.
 
-**Fix.** It is a wait like the others. Once the accuser is stopped, `status` advises `do-without`, which makes the node forget the accusation.
+**Fix.** It is a wait like the others. Once the accuser is stopped, `do-without` with [`--anyway`](do-without-gives-up-a-paused-witness.md) makes the node forget the accusation.
 
 **What is left.** The accuser's silence ends nothing, as n1 sees the same in this history. n2 is down. n1's directory is copied to another machine, does without n2, and takes a write with n3, which then restarts twice.
 The old directory is started on the old machine, and passes for proven. n3 accuses it and dies, and n2 returns. To go on would lose the write.

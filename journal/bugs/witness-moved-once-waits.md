@@ -17,8 +17,7 @@ but is ignored, is cut off or takes no part, and the command refuses that (`admi
 
 **What is left.** The wait. A run on copied files counts against n1 even if its disk never left doubt. To pass over such a run was considered, and not built: replicas leave doubt one by one,
 so a rehearsal with some of the nodes may have taken writes on such a disk. It would take a note on disk before any replica goes on.
-A node whose report does not reach the one that is asked counts as down. So **with the only witness paused, `status` advises `do-without` for it, and that loses acknowledged writes**:
-the total was 40 of 80 in 2 runs of 2 of an independent test. It takes `--accept-loss`, and `status` names the accusation beside the advice.
+The advice for a witness that is paused or down was [mended later](do-without-gives-up-a-paused-witness.md).
 `/readyz` and `node list` have each node's own words, which may still offer the command that is then refused.
 
 **Way out.** Start the rolled-back node on an empty disk, and keep its directory. `status` then advises `do-without` for that node alone, which loses nothing.

@@ -12,18 +12,27 @@ type Wait struct {
 	Shards []uint32 `json:"shards"`
 	// Silent is set if that node is not live to the one that waits: it is down, ignored or cut off, or takes no part.
 	Silent bool `json:"silent,omitempty"`
+	// Accuses is set if that node is silent, and has shown that it remembers more of the waiting disk than that does.
+	Accuses bool `json:"accuses,omitempty"`
 }
 
 // DescribeWaits tells an operator who is waited for, and how to end that.
 func (m *Map) DescribeWaits(waits []Wait) string {
-	var parts, names []string
+	var parts, names, accusers []string
 	for _, w := range waits {
 		names = append(names, m.NameOf(w.For))
 		parts = append(parts, fmt.Sprintf("%s for %s", describeWaiting(w.Shards), m.NameOf(w.For)))
+		if w.Accuses {
+			accusers = append(accusers, m.NameOf(w.For))
+		}
 	}
-	return fmt.Sprintf("after a reboot or on an old disk, %s, which may hold writes that no other node has. "+
-		"Start %s on its own disk, or if that is gone for good or damaged too, run `waybill node do-without %s --accept-loss`",
-		strings.Join(parts, ", and "), strings.Join(names, " and "), strings.Join(names, " "))
+	text := fmt.Sprintf("after a reboot or on an old disk, %s, which may hold writes that no other node has. Start or resume %s on its own disk",
+		strings.Join(parts, ", and "), strings.Join(names, " and "))
+	if len(accusers) > 0 {
+		return fmt.Sprintf("%s. %s has shown that a waiting disk lacks something, so unless it is from a copy of the cluster, "+
+			"`waybill node do-without %s` is likely to lose acknowledged writes, and refuses", text, strings.Join(accusers, " and "), strings.Join(accusers, " "))
+	}
+	return fmt.Sprintf("%s, or if that is gone for good or damaged too, give up any such writes with `waybill node do-without %s --accept-loss`", text, strings.Join(names, " "))
 }
 
 func describeWaiting(shards []uint32) string {

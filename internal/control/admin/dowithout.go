@@ -19,6 +19,8 @@ import (
 type DoWithoutRequest struct {
 	Nodes      []string `json:"nodes"`
 	AcceptLoss bool     `json:"accept_loss"`
+	// Anyway passes over the signs that a node is only paused, or has writes that the waiting ones lack.
+	Anyway bool `json:"anyway,omitempty"`
 }
 
 // Waiting is a node that was found waiting for one of those.
@@ -45,6 +47,12 @@ func (h *handler) doWithout(r *http.Request) (any, error) {
 	}
 	if err := checkNoneRunsUnheard(state, seen, req.Nodes); err != nil {
 		return nil, err
+	}
+	if !req.Anyway {
+		hangs := func(node cluster.Node) bool { return h.catalog.Hangs(r.Context(), node) }
+		if err := checkNoneWorthWaitingFor(state, seen, req.Nodes, hangs); err != nil {
+			return nil, err
+		}
 	}
 	found := []Waiting{}
 	var calls errgroup.Group
@@ -91,6 +99,30 @@ func checkNoneRunsUnheard(state *catalog.State, seen *survey.Survey, absent []st
 	return nil
 }
 
+// checkNoneWorthWaitingFor refuses to do without a node that gives no report, if it has spoken against a waiting disk, or is still there.
+func checkNoneWorthWaitingFor(state *catalog.State, seen *survey.Survey, absent []string, hangs func(cluster.Node) bool) error {
+	var checks errgroup.Group
+	checks.SetLimit(64)
+	for _, w := range allWaits(seen) {
+		name := state.NameOf(w.For)
+		if !slices.Contains(absent, name) {
+			continue
+		}
+		checks.Go(func() error {
+			if w.Accuses {
+				return refuse(http.StatusConflict, "%s remembers more of a waiting node's disk than that does, so nothing was changed: it is likely to have acknowledged writes "+
+					"that no other node has. Start or resume it. Give --anyway only if it is from a copy of the cluster, or its disk is gone for good", name)
+			}
+			if node, listed := state.Node(w.For); listed && !seen.Answered(w.For) && hangs(node) {
+				return refuse(http.StatusConflict, "%s takes connections and does not answer, so nothing was changed: it may be paused or starting, with writes "+
+					"that no other node has. Resume it, or wait. If its disk has failed, stop it first, or give --anyway", name)
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
+}
+
 // runUnheard returns the nodes that are up, and yet silent to one that waits for them.
 func runUnheard(state *catalog.State, seen *survey.Survey) (nodes []cluster.NodeID) {
 	for _, node := range state.Nodes {
@@ -104,7 +136,7 @@ func runUnheard(state *catalog.State, seen *survey.Survey) (nodes []cluster.Node
 	return slices.Compact(nodes)
 }
 
-// describeWaits says why nodes wait, or returns "". It offers to do without only those for which that would be allowed.
+// describeWaits says why nodes wait, or returns "". It does not offer to do without one that runs, or has spoken against a waiting disk.
 func describeWaits(state *catalog.State, seen *survey.Survey) string {
 	parts, unheard := accusations(state, seen), runUnheard(state, seen)
 	if len(unheard) > 0 {
@@ -137,15 +169,16 @@ func accusations(state *catalog.State, seen *survey.Survey) (list []string) {
 
 // allWaits puts the nodes' waits together.
 func allWaits(seen *survey.Survey) (waits []cluster.Wait) {
-	shards := map[cluster.NodeID][]uint32{}
+	shards, accuses := map[cluster.NodeID][]uint32{}, map[cluster.NodeID]bool{}
 	for _, report := range seen.Reports {
 		for _, w := range report.Waits {
 			shards[w.For] = append(shards[w.For], w.Shards...)
+			accuses[w.For] = accuses[w.For] || w.Accuses
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(shards)) {
 		slices.Sort(shards[node])
-		waits = append(waits, cluster.Wait{For: node, Shards: slices.Compact(shards[node])})
+		waits = append(waits, cluster.Wait{For: node, Shards: slices.Compact(shards[node]), Accuses: accuses[node]})
 	}
 	return waits
 }

@@ -20,6 +20,25 @@ func TestNobodyDoesWithoutANodeThatRunsOnALaterMap(t *testing.T) {
 	require.ErrorContains(t, checkNoneKnowsMore(state, seen, []string{"n1"}), "n1 runs, and has a later map than n2")
 }
 
+func TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk(t *testing.T) {
+	state := &catalog.State{Map: cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}}}
+	seen := &survey.Survey{Reports: map[cluster.NodeID]cluster.Report{
+		2: {Node: 2, Waits: []cluster.Wait{{For: 1, Silent: true}}},
+		3: {Node: 3, Waits: []cluster.Wait{{For: 1, Silent: true}}},
+	}}
+	check := func(name string, hangs bool) error {
+		return checkNoneWorthWaitingFor(state, seen, []string{name}, func(cluster.Node) bool { return hangs })
+	}
+	require.NoError(t, check("n1", false))
+	require.ErrorContains(t, check("n1", true), "paused")
+
+	seen.Reports[2].Waits[0].Accuses = true
+	require.ErrorContains(t, check("n1", false), "n1 remembers more")
+	require.NoError(t, check("n2", true))
+	require.NotContains(t, describeWaits(state, seen), "--accept-loss")
+	require.Contains(t, describeWaits(state, seen), "likely to lose acknowledged writes")
+}
+
 func TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard(t *testing.T) {
 	state := &catalog.State{Map: cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}}}
 	seen := &survey.Survey{Reports: map[cluster.NodeID]cluster.Report{

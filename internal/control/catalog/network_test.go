@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/json"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -11,6 +12,18 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
+
+func TestOnlyAPortThatTakesConnectionsAndStaysSilentHangs(t *testing.T) {
+	t.Parallel()
+	c, node := unstarted(t, "first"), cluster.Node{ClientAddr: freeAddr(t)}
+	node.PeerAddr = withPort(node.ClientAddr, peerPort)
+	require.False(t, c.Hangs(t.Context(), node))
+
+	l, err := net.Listen("tcp", node.PeerAddr)
+	require.NoError(t, err)
+	defer l.Close()
+	require.True(t, c.Hangs(t.Context(), node))
+}
 
 func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 	effort.SkipUnlessThorough(t)

@@ -160,7 +160,7 @@ func (c *Core) Vet(other *identity.Identity) (fellow, refuted bool) {
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {
 	if c.accused() && c.hasWaited() {
-		return []cluster.Wait{{For: c.peers.Accuser(), Silent: true}}
+		return []cluster.Wait{{For: c.peers.Accuser(), Silent: true, Accuses: true}}
 	}
 	if !c.doubt.open || !c.hasWaited() {
 		return nil
@@ -179,7 +179,8 @@ func (c *Core) waits() (waits []cluster.Wait) {
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(shards)) {
-		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: node != c.config.Self && !c.peers.Live(node)})
+		silent := node != c.config.Self && !c.peers.Live(node)
+		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: silent, Accuses: silent && c.peers.Accuses(node)})
 	}
 	return waits
 }

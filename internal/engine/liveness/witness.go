@@ -106,6 +106,9 @@ func (t *Table) Accuser() cluster.NodeID {
 	return 0
 }
 
+// Accuses reports whether a node's last packet showed such a mark.
+func (t *Table) Accuses(id cluster.NodeID) bool { return t.lookUp(id).accuses }
+
 // Dismiss forgets a peer's accusation, until it makes that again.
 func (t *Table) Dismiss(id cluster.NodeID) { t.peer(id).accuses = false }
 

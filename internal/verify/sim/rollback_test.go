@@ -498,7 +498,7 @@ func TestAccusedNodeGoesOnOnceAnOperatorDoesWithoutTheAccuser(t *testing.T) {
 
 		report := sound.process.core.Report()
 		s.Equal(copied.id, report.Accuser)
-		s.Equal([]cluster.Wait{{For: copied.id, Silent: true}}, report.Waits)
+		s.Equal([]cluster.Wait{{For: copied.id, Silent: true, Accuses: true}}, report.Waits)
 		s.False(sound.process.core.DoWithout(owner.id))
 		s.True(sound.process.core.DoWithout(copied.id))
 		s.until("it is ready", func() bool { return sound.process.core.Ready() == nil })

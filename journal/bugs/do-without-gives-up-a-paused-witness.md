@@ -1,0 +1,19 @@
+# do-without-gives-up-a-paused-witness
+
+**State.** Fixed, where anything shows that the node is there or has more.
+
+**Found by** an independent test of the fix of [witness-moved-once-waits](witness-moved-once-waits.md).
+
+**How it showed.** n2's disk has gone back, and n1 alone has the latest write. n1 is paused. `status` advised `do-without n1 --accept-loss`, and after that the total was 40 of 80. So it was if n1 was killed.
+
+**Cause.** A node that gave no report counted as gone for good, even if it had just shown that a waiting disk lacks something.
+
+**Fix.** A wait says whether the silent node has accused the waiting disk. `status` and `/readyz` then advise only to bring it back, and the command refuses. It also refuses a node whose port takes a connection
+and gives no report in 2 s (`admin/dowithout.go`). `--anyway` passes over both. In the other cases the advice now says that the command gives writes up.
+
+**Cost.** To go on without a stopped copy that has accused a node takes `--anyway`. So does a dead node behind a proxy that holds connections open.
+
+**Left.** A machine that is paused whole, cut off or down, and that the waiting nodes have not heard since they started, can't be told from one that is gone. That is the loss which `--accept-loss` accepts.
+`status` does not look for a paused process: only the command does.
+
+**Test.** `TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk` in `internal/control/admin`, `TestOnlyAPortThatTakesConnectionsAndStaysSilentHangs` in `internal/control/catalog`, and `TestCopyOfAStoppedNodeCondemnsNobody` in `test`.
