@@ -214,7 +214,7 @@ func TestARestoreKeepsWhatTheOldTimeWasBehind(t *testing.T) {
 		begin(t, nil, "backup", "--to", dir, c.addr()).succeeds()
 		from, err := bucket.Open(dir)
 		require.NoError(t, err)
-		all, err := archive.AllSeries(t.Context(), from)
+		all, err := archive.AllSeries(t.Context(), from, func(line string) { t.Log(line) })
 		require.NoError(t, err)
 		m, err = all[0].Latest(t.Context())
 		require.NoError(t, err)

@@ -8,7 +8,7 @@
 
 **Cause.** Every link counted as a cluster's folder.
 
-**Fix.** Only one that is named as a cluster's id does.
+**Fix.** Only one that is named as a cluster's id does. That [hid backups](named-link-hides-backups.md), so any other now counts for the series that only it leads to.
 
 **Cost.** None.
 

@@ -142,7 +142,7 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 	failure := r.check(ctx)
 	for err = failure; errors.Is(err, archive.ErrBroken); err = r.check(ctx) {
 		// Another series may hold the very same time.
-		series = slices.DeleteFunc(series, func(s archive.Series) bool { return s.Name == r.plan.Series.Name })
+		series = slices.DeleteFunc(series, func(s archive.Series) bool { return s.String() == r.plan.Series.String() })
 		if r.plan, err = archive.Choose(ctx, series, r.plan.Time); err != nil {
 			return failure
 		}
@@ -191,13 +191,17 @@ func (r *restorer) check(ctx context.Context) (err error) {
 
 // source returns the finished series of one cluster. It never guesses, as the newest may be a test's, or an empty replacement's.
 func (r *restorer) source(ctx context.Context) (series []archive.Series, err error) {
-	all, err := archive.AllSeries(ctx, r.From)
+	all, err := archive.AllSeries(ctx, r.From, r.Say)
 	if err != nil {
 		return nil, err
 	}
 	var clusters, latest []string
 	for _, s := range all {
-		if r.Cluster != "" && s.Cluster != r.Cluster {
+		id, err := s.ClusterID(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if r.Cluster != "" && r.Cluster != id && r.Cluster != s.Cluster {
 			continue
 		}
 		cuts, err := s.Cuts(ctx)
@@ -208,7 +212,7 @@ func (r *restorer) source(ctx context.Context) (series []archive.Series, err err
 			r.Say(fmt.Sprintf("passing over %v, which did not finish or has lost its manifest", s))
 			continue
 		}
-		series, clusters = append(series, s), append(clusters, s.Cluster)
+		series, clusters = append(series, s), append(clusters, id)
 		latest = append(latest, fmt.Sprintf("  %v, up to %s", s, archive.Describe(cuts[len(cuts)-1].Time)))
 	}
 	switch len(slices.Compact(clusters)) {

@@ -12,7 +12,7 @@ import (
 
 // Verify reads every backup in a bucket, and writes a line about each that is sound. It needs no cluster.
 func Verify(ctx context.Context, from bucket.Bucket, out io.Writer, say func(string)) (failures error) {
-	all, err := archive.AllSeries(ctx, from)
+	all, err := archive.AllSeries(ctx, from, say)
 	if err != nil {
 		return err
 	}

@@ -239,23 +239,43 @@ func (s Series) Latest(ctx context.Context) (*Manifest, error) {
 
 var clusterID = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 
+// ClusterID returns the id of the series' cluster. A folder that an operator has named does not tell it.
+func (s Series) ClusterID(ctx context.Context) (string, error) {
+	if clusterID.MatchString(s.Cluster) {
+		return s.Cluster, nil
+	}
+	m, err := s.Latest(ctx)
+	if m == nil {
+		return s.Cluster, err
+	}
+	return m.Cluster, nil
+}
+
 func deadLink(name string) error {
 	return fmt.Errorf("the link %s leads to no folder that can be read: bring its volume back, or remove it", name)
 }
 
-// AllSeries returns the series in a bucket, in order of name.
-func AllSeries(ctx context.Context, b bucket.Bucket) (all []Series, err error) {
-	clusters, err := b.List(ctx, "")
+// AllSeries returns the series in a bucket, in order of name. One that an operator's link leads to as well comes only once.
+func AllSeries(ctx context.Context, b bucket.Bucket, say func(string)) (all []Series, err error) {
+	top, err := b.List(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	for _, c := range clusters {
-		// Any other link is the operator's own name for something.
-		if c.Link && !clusterID.MatchString(c.Name) || !c.Link && !c.Folder {
-			continue
-		} else if !c.Folder {
+	var clusters, aliases []bucket.Item
+	for _, c := range top {
+		switch isAlias := c.Link && !clusterID.MatchString(c.Name); {
+		case isAlias && c.Folder:
+			aliases = append(aliases, c)
+		case isAlias:
+			say(fmt.Sprintf("passing over the link %s, which leads to no folder that can be read", c.Name))
+		case c.Folder:
+			clusters = append(clusters, c)
+		case c.Link:
 			return nil, deadLink(c.Name)
 		}
+	}
+	var seen []bucket.Item
+	for i, c := range slices.Concat(clusters, aliases) {
 		items, err := b.List(ctx, c.Name)
 		if err != nil {
 			return nil, err
@@ -263,8 +283,9 @@ func AllSeries(ctx context.Context, b bucket.Bucket) (all []Series, err error) {
 		for _, item := range items {
 			switch {
 			case item.Name != Following && stampOf(item.Name) == 0:
+			case i >= len(clusters) && slices.ContainsFunc(seen, item.Same):
 			case item.Folder:
-				all = append(all, Series{Bucket: b, Cluster: c.Name, Name: item.Name})
+				all, seen = append(all, Series{Bucket: b, Cluster: c.Name, Name: item.Name}), append(seen, item)
 			case item.Link:
 				return nil, deadLink(path.Join(c.Name, item.Name))
 			}

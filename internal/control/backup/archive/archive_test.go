@@ -21,13 +21,16 @@ func TestASeriesIsFoundThroughLinksAndOnce(t *testing.T) {
 	}
 	b, err := bucket.Open(dir)
 	require.NoError(t, err)
-	all, err := AllSeries(t.Context(), b)
+	var said string
+	say := func(line string) { said += line }
+	all, err := AllSeries(t.Context(), b, say)
 	require.NoError(t, err)
+	require.Contains(t, said, "stale")
 	require.Equal(t, []Series{{Bucket: b, Cluster: id, Name: Following}}, all)
 
 	for _, away := range []string{volume, cluster} {
 		require.NoError(t, os.RemoveAll(away))
-		_, err = AllSeries(t.Context(), b)
+		_, err = AllSeries(t.Context(), b, say)
 		require.ErrorContains(t, err, id, "a volume that is away is not passed over in silence")
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"strings"
 )
 
@@ -29,7 +31,12 @@ type Item struct {
 	// Link marks a symbolic link. Folder and Size are of what it leads to, if anything.
 	Link bool
 	Size int64
+	// file is nil but in a directory.
+	file fs.FileInfo
 }
+
+// Same reports whether two items are known to be one thing under two names.
+func (i Item) Same(other Item) bool { return os.SameFile(i.file, other.file) }
 
 // Open returns the bucket at a directory's path, or at s3://BUCKET/PREFIX.
 func Open(location string) (Bucket, error) {

@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+)
+
+func TestBackupsCountUnderAnyNameOfTheirFolder(t *testing.T) {
+	dir, id, other := t.TempDir(), rand.Text(), rand.Text()
+	backUp := func(dir, cluster string) (folder string) {
+		b, err := bucket.Open(dir)
+		require.NoError(t, err)
+		s := archive.Series{Bucket: b, Cluster: cluster, Name: archive.Following}
+		_, err = s.Commit(t.Context(), archive.Manifest{Cluster: cluster, Cut: 2}, 1)
+		require.NoError(t, err)
+		return filepath.Join(dir, cluster)
+	}
+	link := func(name, to string) { require.NoError(t, os.Symlink(to, filepath.Join(dir, name))) }
+	from, err := bucket.Open(dir)
+	require.NoError(t, err)
+	source := func(cluster string) (folders []string, err error) {
+		r := restorer{RestoreConfig: RestoreConfig{From: from, Cluster: cluster, Say: func(string) {}}}
+		series, err := r.source(t.Context())
+		for _, s := range series {
+			folders = append(folders, s.Cluster)
+		}
+		return folders, err
+	}
+	finds := func(cluster string, want ...string) {
+		t.Helper()
+		folders, err := source(cluster)
+		require.NoError(t, err)
+		require.Equal(t, want, folders)
+	}
+
+	link("0-alias", backUp(dir, id))
+	link("newer", backUp(t.TempDir(), id))
+	link("newest", "newer")
+	finds("", id, "newer")
+	finds(id, id, "newer")
+	finds("newer", "newer")
+
+	link("rehearsal", backUp(t.TempDir(), other))
+	_, err = source("")
+	require.ErrorContains(t, err, "several clusters")
+	finds(id, id, "newer")
+	finds(other, "rehearsal")
+}
