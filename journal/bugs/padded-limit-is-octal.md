@@ -8,7 +8,7 @@
 
 **Cause.** pflag reads whole numbers as Go's literals, in which a leading 0 means octal.
 
-**Fix.** Every whole-number flag of every verb drops leading zeros first, also when it comes from the environment (`cmd/waybill/decimal.go`).
+**Fix.** Every whole-number flag of every verb drops leading zeros first, also when it comes from the environment (`cmd/waybill/decimal.go`). The list of `bench --mix` was always read as decimal.
 
 **Cost.** None.
 

@@ -8,10 +8,10 @@
 
 **Cause.** The head had lost the trim, but the stores had dropped the events. An owner took a missing event for a fault of its own store, and stopped its node. All replicas had the same gap.
 
-**Fix.** The store says where the history goes on (`state.Gap`), and the read goes as if it were trimmed up to there (`readAfterGap`). One that names a position in the gap gets `TRIMMED`, and any other begins after it.
+**Fix.** The store says where the history goes on (`state.Gap`), and a read that would begin in the gap gets `TRIMMED` with that position (`gapRefusal`). At first one that named no position began after the gap, which [hid a loss](upgraded-record-loses-sound-events.md).
 A page that meets a gap on its way ends before it. Nothing is logged, so no replica changes, and none gives up events because another lacks them. A damaged block still fails the read and the node.
 
-**Cost.** A store drops whole stretches, so one owner may still show a few trimmed events that another does not. The rare gap that [1.0.0 leaves in one replica's lists](upgraded-record-swallows-new-events.md) is `TRIMMED` too,
-though another replica may have those events. So would be a gap from a new bug in the store; the simulator checks each `TRIMMED` against what was trimmed.
+**Cost.** A store drops whole stretches, so one owner may still show a few trimmed events that another does not. Events that nobody trimmed, and that [1.0.0 has lost from the lists](upgraded-record-loses-sound-events.md), are `TRIMMED` too.
+As a rule no replica has those. A gap from a new bug in the store would get the same answer; the simulator checks each `TRIMMED` against what was trimmed.
 
-**Test.** `TestEventsThatTheStoreLacksCountAsTrimmed` in `owner`, and `TestAGapSaysWhereTheHistoryGoesOn` in `store`.
+**Test.** `TestNoReadPassesOverEventsThatTheStoreLacks` in `owner`, and `TestAGapSaysWhereTheHistoryGoesOn` in `store`.

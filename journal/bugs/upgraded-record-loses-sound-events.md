@@ -1,13 +1,22 @@
 # upgraded-record-loses-sound-events
 
-**State.** Open. 1.0.0 does the damage, and no replica has the events by the upgrade.
+**State.** Open: 1.0.0 does the damage, and the events stay lost. No read passes over them in silence any more.
 
 **Found by** an independent test of the fix of [upgraded-record-fails-every-node](upgraded-record-fails-every-node.md).
 
-**How it showed.** In a history of over 32 events, 1.0.0 lost a write and gave its position out again after a checkpoint. All three replicas then lacked 30 other acknowledged events. After the upgrade, `from=33` answers `TRIMMED`, and `last=50` gives one event in silence. So such a gap need not be one replica's alone.
+**How it showed.** In a history of over 32 events, 1.0.0 [lost a write](same-size-patch-is-lost.md) and gave its position out again after a checkpoint. All three replicas then lacked 30 other acknowledged events.
+After the upgrade, `from=33` answered `TRIMMED`, and `last=50` gave one event with no sign of a gap.
 
-**Cause.** [same-size-patch-is-lost](same-size-patch-is-lost.md), in 1.0.0.
+**Cause.** A stretch of late events is listed under its last position. The new stretch ended where the lost write's did, and 1.0.0's checkpoint put it in that one's place. So went the other events of that stretch:
+those that came between the same two checkpoints, up to about 4 KiB. Every replica does that if it has a checkpoint between the two appends, which is usual. The silence was ours: a read that named no position took any gap for a lost trim.
 
-**Fix.** None was tried.
+**Tried.** Pebble keeps a replaced value until it compacts the key. A trial read all the tables at the start, and added such values to their keys. That brought the events back on all three replicas of an idle cluster.
+But where two other long histories had taken writes for two minutes before the upgrade, no replica had the value any more. It was not kept: it would help only a store that is all but idle, and it could bring back stretches whose texts were purged.
+The texts themselves stay in their pack, but bear only their write's id, and a completion record has no key. To give them to a history would be a guess, which might show one parcel's events as another's. That was not tried.
 
-**Test.** None yet.
+**Fix** of the silence. Every read that would begin in a gap, and `last` if it meets one, gets `TRIMMED` with the position at which the history goes on (`gapRefusal`). Any other page ends before the gap, and names it as `next`.
+A backup from before the second append has the events.
+
+**Cost.** Nothing tells such a gap from a lost trim. So a history that has only lost a trim now refuses reads without a position too, also in the console, until it is trimmed up to the position in the answer.
+
+**Test.** `test/known/upgraded-record-loses-sound-events`, which is expected to fail. For the silence, `TestNoReadPassesOverEventsThatTheStoreLacks` in `owner`.

@@ -14,7 +14,7 @@ A checkpoint listed a history's stretches as they came, and one that ended where
 A checkpoint sorts the stretches, and adds each to what its key already has, by Pebble's merge, so it reads nothing (`addLate`). 1.0.0 reads such lists, so there is no new format, and nothing new is logged.
 
 **Cost.** `BenchmarkLongHistories` went from 2.0–2.2 to 2.2–2.4 µs a write. A page from the middle of a long history looks at up to 411 more keys, which `BenchmarkOneHistory` does not show.
-The lost write stays lost. If 1.0.0 has already put one stretch in another's key, that replica lacks the other's earlier events, and [says so](upgraded-record-fails-every-node.md).
+The lost write stays lost. If 1.0.0 has already put one stretch in another's key, [the other's earlier events are lost too](upgraded-record-loses-sound-events.md), as a rule on every replica.
 
 **Test.** `TestTheNewestEventHasAPositionThatWasGivenOutTwice` in `store`. The way back was tried by hand, with the real 1.0.0.
 The planted bug `store-keeps-a-deleted-history` no longer changes what a read gets, so `TestADeletedHistoryLeavesTheDiskThoughItsSuccessorIsTrimmed`, which fails with it, has taken its place.

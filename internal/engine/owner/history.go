@@ -146,22 +146,17 @@ func (o *Owner) readPage(t *task, history sight, first, last uint64) {
 		case gap.First > first && request.Last == 0:
 			o.readPage(t, history, first, gap.First-1)
 		default:
-			o.readAfterGap(t, history, gap)
+			o.answer(t, gapRefusal(gap.First, min(gap.Next, history.Length+1)))
 		}
 	})
 }
 
-// readAfterGap is for events that the head has, and the store has not: 1.0.0 could lose a trim from the head alone.
-// The read goes as if the head knew of it. See journal/bugs/upgraded-record-fails-every-node.md.
-func (o *Owner) readAfterGap(t *task, history sight, gap *state.Gap) {
-	history.First = min(gap.Next, history.Length+1)
-	start, _ := t.call.History().Start()
-	if refusal := o.checkStart(start, history.History); refusal != nil {
-		refusal.Reason = fmt.Sprintf("the events from position %d were trimmed or lost under version 1.0.0, and the history goes on at %d", gap.First, history.First)
-		o.answer(t, refusal)
-	} else {
-		o.serveHistory(t, start, history)
-	}
+// gapRefusal is for events that the head has, and the store has not. 1.0.0 could lose a trim from the head, or events
+// from the store. Nothing tells which, so no read passes over them: journal/bugs/upgraded-record-loses-sound-events.md.
+func gapRefusal(first, next uint64) *api.Answer {
+	refusal := api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the events from position %d were trimmed or lost under version 1.0.0, and the history goes on at %d", first, next))
+	refusal.Position = next
+	return refusal
 }
 
 func (o *Owner) page(request *api.HistoryRequest, history sight, first uint64, events []*api.Event) *api.Response {

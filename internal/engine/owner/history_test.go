@@ -96,8 +96,8 @@ func (s gappedStore) Events(shard uint32, key, field string, first, last uint64)
 	return s.Reader.Events(shard, key, field, first, last)
 }
 
-// 1.0.0 could lose a trim from a head. A load that returns an error stops the node, and fails the rig.
-func TestEventsThatTheStoreLacksCountAsTrimmed(t *testing.T) {
+// 1.0.0 could lose a trim from a head, or events from a store. A load that returns an error stops the node, and fails the rig.
+func TestNoReadPassesOverEventsThatTheStoreLacks(t *testing.T) {
 	start4, middle, all := state.Gap{First: 1, Next: 4}, state.Gap{First: 3, Next: 5}, state.Gap{First: 1, Next: math.MaxUint64}
 	for i, c := range []struct {
 		gap           state.Gap
@@ -106,16 +106,20 @@ func TestEventsThatTheStoreLacksCountAsTrimmed(t *testing.T) {
 		next, trimmed uint64
 		waits         bool
 	}{
-		{gap: start4, request: &api.HistoryRequest{}, positions: []uint64{4, 5, 6}},
-		{gap: start4, request: &api.HistoryRequest{Limit: 2, Cursor: api.NewCursor}, positions: []uint64{4, 5}, next: 6},
-		{gap: start4, request: &api.HistoryRequest{Last: 5}, positions: []uint64{4, 5, 6}},
+		{gap: start4, request: &api.HistoryRequest{}, trimmed: 4},
+		{gap: start4, request: &api.HistoryRequest{Limit: 2, Cursor: api.NewCursor}, trimmed: 4},
+		{gap: start4, request: &api.HistoryRequest{Last: 5}, trimmed: 4},
 		{gap: start4, request: &api.HistoryRequest{From: 2}, trimmed: 4},
+		{gap: start4, request: &api.HistoryRequest{From: 4, Limit: 2, Cursor: api.NewCursor}, positions: []uint64{4, 5}, next: 6},
 		{gap: middle, request: &api.HistoryRequest{}, positions: []uint64{1, 2}, next: 3},
 		{gap: middle, request: &api.HistoryRequest{From: 3}, trimmed: 5},
-		{gap: middle, request: &api.HistoryRequest{Last: 6}, positions: []uint64{5, 6}},
-		{gap: all, request: &api.HistoryRequest{}},
+		{gap: middle, request: &api.HistoryRequest{Last: 6}, trimmed: 5},
+		{gap: middle, request: &api.HistoryRequest{Last: 3}, trimmed: 5},
+		{gap: middle, request: &api.HistoryRequest{Last: 2}, positions: []uint64{5, 6}},
+		{gap: all, request: &api.HistoryRequest{}, trimmed: 7},
 		{gap: all, request: &api.HistoryRequest{From: 6}, trimmed: 7},
-		{gap: all, request: &api.HistoryRequest{WaitMillis: 1000}, waits: true},
+		{gap: all, request: &api.HistoryRequest{WaitMillis: 1000}, trimmed: 7},
+		{gap: all, request: &api.HistoryRequest{From: 7, WaitMillis: 1000}, waits: true},
 	} {
 		r := newRig(t)
 		for n := range uint64(6) {
