@@ -295,6 +295,9 @@ func TestEmptyDiskTakesARebuiltMapOnlyWhereItsFlagsLead(t *testing.T) {
 	n2 := join(n1, "n2")
 	awaitRevision(n2.Map().Revision, n1)
 	n2.wipe()
+	// If n1 were still weighing n2's last map, it would rightly go back to that catalog, which works.
+	n1.stop()
+	start(n1)
 	require.NoError(t, n1.recharter(nil))
 	n2.cfg.Join = freeAddr(t)
 	n2.launch()
