@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
@@ -89,6 +90,12 @@ func TestRetiringNamesTheNodesThatMayNotKnow(t *testing.T) {
 		answer := try(node, "/v1/write", late)
 		require.Equal(t, "UNKNOWN", answer.Outcome)
 		require.Contains(t, answer.Reason, "retired")
+
+		// HTTP is turned away at the door. This one reaches the shard's owner, which must refuse it too.
+		rpc, owners := c.dialRPC(node), &api.Answer{}
+		request := &api.WriteRequest{Client: late.Client, Seq: late.Seq, Key: late.Key, Ops: []*api.Op{client.Add("cod_cents", 1)}}
+		require.NoError(t, rpc.Invoke(rpc.ctx, "/"+service+"/Write", request, owners))
+		require.Equal(t, api.Outcome_UNKNOWN, owners.Outcome)
 	}
 }
 
