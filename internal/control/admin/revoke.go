@@ -28,6 +28,8 @@ type Revoked struct {
 	Missed []string `json:"missed,omitempty"`
 	// Whole means that the node has heeded AnyDate and Made. One of 1.0.0 drops them.
 	Whole bool `json:"whole,omitempty"`
+	// ByDates lists the other nodes that run 1.0.0, or that did not answer and may run it.
+	ByDates []string `json:"by_dates,omitempty"`
 }
 
 // Revocations serves the list of revoked tokens, which is nil on a node without TLS.
@@ -74,11 +76,11 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 	}
 	// A replacement must work at once.
 	request.Made = slices.MinFunc([]time.Time{request.Made, request.Until, latest.Add(-token.MaxAhead)}, time.Time.Compare)
-	missed, err := spreader.Revoke(r.Context(), request)
+	missed, byDates, err := spreader.Revoke(r.Context(), request)
 	if errors.Is(err, revocation.ErrFull) {
 		err = refuse(http.StatusConflict, "%v", err)
 	}
-	return Revoked{Until: request.Until, Missed: missed, Whole: true}, err
+	return Revoked{Until: request.Until, Missed: missed, Whole: true, ByDates: byDates}, err
 }
 
 // Revoke revokes tokens on every node. It does not need the catalog.
