@@ -177,6 +177,7 @@ func TestRehearsedDiskOverrulesNobody(t *testing.T) {
 			os.RemoveAll(memory(node)), os.Rename(memory(node)+".real", memory(node)), node.Restart()))
 	}
 	c.decide("rehearsal", sound...)
+	c.awaitLogged(sound[0], "this node has halted") // And not that the cluster is retired.
 	c.collect(sound[0], parcel)
 	require.Equal(t, "12000", c.record(sound[1], parcel).Counters["cod_cents"])
 }

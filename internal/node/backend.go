@@ -57,6 +57,7 @@ func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Delay }
 
 var (
 	errMending = errors.New("this node's catalog member is rejoining")
+	errHalted  = errors.New("this node has halted, as another has a map with a recovery or a restore that is not confirmed")
 	errStuck   = errors.New("this node is stuck, and takes no part")
 )
 

@@ -97,6 +97,9 @@ func (n *Node) publishStatus() {
 	if is.ready == nil && !n.store.Checked() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking
+	} else if is.ready == cluster.ErrRetired && !n.catalog.Map().Retired {
+		// The core can't tell the two apart, but a restore takes those words for proof that this node will serve no more.
+		is.ready = errHalted
 	}
 	if now := n.core.Now(); now.Sure() {
 		mono := uint64(now.Mono.Microseconds())

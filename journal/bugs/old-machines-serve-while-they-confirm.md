@@ -10,7 +10,7 @@
 
 **Fix.** If the catalog has not answered within 0.1 s, the node halts for the rest of those tries (`confirm` in `catalog/rival.go`). That is kept only in memory, and ends with any answer of the catalog, or with the recovery's map.
 
-**Cost.** A sound node that hears of a recovery or a restore while its catalog is slow serves nobody until that answers. Meanwhile it says that the cluster is retired.
+**Cost.** A sound node that hears of a recovery or a restore while its catalog is slow serves nobody until that answers. Meanwhile it [says that it has halted](halted-node-says-retired.md).
 
 **Left.** Up to two writes were still lost in each run, and the answer to one may come a second after the halt. To halt at once would not end that, as a write may come just before the handshake, and it would halt all nodes in each recovery and restore.
 In the expected failure, the one lost write is acknowledged within 0.1 s of the cut's end. Until a handshake has told them, the old machines are a majority that can't know of the recovery.
