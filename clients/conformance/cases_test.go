@@ -59,6 +59,7 @@ var ruleCases = []testCase{
 	{"another-cluster", time.Hour, anotherCluster},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
 	{"refusal-unconfirmed", time.Hour, refusalUnconfirmed},
+	{"outbox-cancels-its-own", time.Hour, outboxCancelsItsOwn},
 	{"too-large-for-a-gateway", time.Hour, tooLargeForAGateway},
 	{"url-with-a-path", time.Hour, urlWithAPath},
 	{"bad-arguments", time.Hour, badArguments},

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"bytes"
 	"encoding/json"
 	"io"
 	"log"
@@ -150,6 +151,67 @@ func refusalUnconfirmed(t *testing.T, r *rig) {
 	d := r.start(settings)
 	requireApplied(t, d.wait(d.put(parcel, "sound")), collected(1)...)
 	r.requireStored(parcel, "sound")
+}
+
+// outboxCancelsItsOwn garbles sound writes, and kills the outbox before it hears that it has cancelled them. Only someone else's cancel is a decision.
+func outboxCancelsItsOwn(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	killInItsCancel := func(event string) {
+		r.network.setOnline(false)
+		d := r.start(settings)
+		number := d.put(parcel, event)
+		var garbled atomic.Bool
+		r.network.meddleWith(math.MaxInt64, http.MethodPost, func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path == "/v1/write" {
+				garbled.Store(true)
+				r.Body = http.NoBody
+			}
+			return false
+		})
+		r.network.change(func() {
+			r.network.onAnswer = func(path string, status int) {
+				if path == "/v1/cancel" && status == http.StatusConflict && garbled.Load() {
+					d.kill()
+				}
+			}
+		})
+		r.network.setOnline(true)
+		_, replied := d.try("wait", object{"number": number})
+		require.NotEqual(t, garbled.Load(), replied)
+		d.kill()
+		r.network.change(func() { r.network.meddle, r.network.onAnswer = nil, nil })
+	}
+
+	killInItsCancel("sound")
+	d := r.start(settings)
+	requireApplied(t, d.wait(1), collected(1)...)
+	d.kill()
+
+	// A person cancels the next write's second id.
+	killInItsCancel("unwanted")
+	var firstSeq atomic.Value
+	var cancelled atomic.Bool
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(_ http.ResponseWriter, request *http.Request) bool {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		var id writeID
+		if request.URL.Path != "/v1/write" || json.Unmarshal(body, &id) != nil || firstSeq.CompareAndSwap(nil, id.Seq) || firstSeq.Load() == id.Seq {
+			return false
+		}
+		for cancel, _ := json.Marshal(id); !cancelled.Load() && t.Context().Err() == nil; {
+			if response, err := r.network.send(t.Context(), r.cluster.Nodes()[0].URL()+"/v1/cancel", "Bearer "+r.token, cancel); err == nil {
+				cancelled.Store(response.StatusCode == http.StatusConflict)
+				response.Body.Close()
+			}
+		}
+		return false
+	})
+	if result := r.start(settings).wait(2); cancelled.Load() {
+		requireOutcome(t, result, "NOT_APPLIED", "CANCELLED")
+		r.requireStored(parcel, "sound")
+	} else { // The faults don't reach a stream.
+		r.requireStored(parcel, "sound", "unwanted")
+	}
 }
 
 // tooLargeForAGateway puts writes that no node would take, behind a gateway that keeps them from hearing so. The largest that a node does take must go.

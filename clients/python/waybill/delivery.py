@@ -43,11 +43,17 @@ class Courier:
 
     def deliver(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> None:
         """Returns once the result is on disk, or may_go has said no to the write's shard."""
+
+        def note_cancel() -> None:  # Its answer may be lost, and it must not pass for a person's.
+            entry["cancelling"] = True
+            self._save(number, entry)
+
         while "id" in entry or self._stamp(number, entry, may_go):
             id = WriteID(**entry["id"])
-            outcome = settle.impossible(id) or settle.send(self._transport, id, entry["write"], _patience())
+            outcome = settle.impossible(id) or settle.send(self._transport, id, entry["write"], _patience(), note_cancel)
+            own_cancel = ("CANCELLED",) if entry.pop("cancelling", False) else ()
             # Nothing else allows a new id: any other refusal is a decision.
-            if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED"):
+            if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED", *own_cancel):
                 entry["outcome"] = asdict(outcome) | {"kind": type(outcome).__name__}
                 self._save(number, entry)
                 return

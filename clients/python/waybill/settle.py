@@ -2,6 +2,7 @@
 
 import contextlib
 from dataclasses import asdict, replace
+from typing import Callable
 from urllib.parse import urlencode
 
 from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, MAX_SEQ, MIN_SEQ, fits
@@ -18,11 +19,12 @@ def impossible(id: WriteID) -> Invalid | None:
     return Invalid(id, "MALFORMED", "the id's client or key is empty or too long, or its seq is no time")
 
 
-def send(transport: Transport, id: WriteID, write: dict, patience: Patience) -> Outcome:
+def send(transport: Transport, id: WriteID, write: dict, patience: Patience, before_cancel: Callable[[], None] = lambda: None) -> Outcome:
     outcome = _post(transport, "/v1/write", id, write, patience)
     if not isinstance(outcome, Invalid) or outcome.cause == "ID_REUSED":
         return outcome
     # INVALID speaks of one copy, and a node of another version may have taken an earlier one.
+    before_cancel()
     cancelled = cancel(transport, id, patience)
     if not isinstance(cancelled, NotApplied) or cancelled.cause == "CONDITION_FAILED":
         return cancelled

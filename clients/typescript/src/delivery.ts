@@ -48,11 +48,17 @@ export class Courier {
 
   /** Returns once the result is on disk, or mayGo has said no to the write's shard. */
   async deliver(entry: Entry, mayGo: (shard?: number) => boolean): Promise<void> {
+    const noteCancel = () => { // Its answer may be lost, and it must not pass for a person's.
+      entry.cancelling = true;
+      this.save(entry);
+    };
     while (entry.id || (await this.#stamp(entry, mayGo))) {
       const id = entry.id!;
-      const answer = settle.impossible(id) ?? (await settle.send(this.transport, id, entry.write, this.#patience()));
+      const answer = settle.impossible(id) ?? (await settle.send(this.transport, id, entry.write, this.#patience(), noteCancel));
+      const ownCancel = entry.cancelling ? ["CANCELLED"] : [];
+      delete entry.cancelling;
       // Nothing else allows a new id: any other refusal is a decision.
-      if (answer.outcome !== "NOT_APPLIED" || !["NEVER_ARRIVED", "SUPERSEDED"].includes(answer.cause)) {
+      if (answer.outcome !== "NOT_APPLIED" || !["NEVER_ARRIVED", "SUPERSEDED", ...ownCancel].includes(answer.cause)) {
         entry.outcome = answer;
         return this.save(entry);
       }

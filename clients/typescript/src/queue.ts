@@ -17,6 +17,8 @@ export interface Entry {
   /** The least seq that its identity has left. */
   floor?: string;
   id?: WriteID;
+  /** The outbox has set out to cancel that id itself. */
+  cancelling?: true;
   outcome?: Outcome;
 }
 

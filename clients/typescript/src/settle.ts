@@ -20,12 +20,13 @@ export function unknown(id: WriteID): (error: Error) => Outcome {
   return (error) => ({ outcome: "UNKNOWN", id, cause: error instanceof Unavailable ? error.cause : "", reason: error.message });
 }
 
-export async function send(transport: Transport, id: WriteID, write: Content, patience: Patience): Promise<Outcome> {
+export async function send(transport: Transport, id: WriteID, write: Content, patience: Patience, beforeCancel?: () => void): Promise<Outcome> {
   const answer = await post(transport, "/v1/write", id, write, patience);
   if (answer.outcome !== "INVALID" || answer.cause === "ID_REUSED") {
     return answer;
   }
   // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
+  beforeCancel?.();
   const cancelled = await cancel(transport, id, patience);
   if (cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED") {
     return cancelled;

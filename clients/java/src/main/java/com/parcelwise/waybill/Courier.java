@@ -55,9 +55,11 @@ final class Courier {
     /** Returns once the result is on disk, or the gate has said no to the write's shard. */
     void deliver(Entry entry, Gate gate) throws IOException {
         while (entry.id != null || stamp(entry, gate)) {
-            Outcome outcome = Settle.send(transport, entry.id, entry.write, patience());
+            Outcome outcome = Settle.send(transport, entry.id, entry.write, patience(), () -> noteCancel(entry));
+            boolean ownCancel = entry.cancelling && outcome.kind == Kind.NOT_APPLIED && outcome.cause.equals("CANCELLED");
+            entry.cancelling = false;
             // Nothing else allows a new id: any other refusal is a decision.
-            if (outcome.kind != Kind.NOT_APPLIED || !outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED")) {
+            if (!ownCancel && (outcome.kind != Kind.NOT_APPLIED || !outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED"))) {
                 entry.outcome = outcome;
                 saver.save(entry);
                 return;
@@ -164,6 +166,12 @@ final class Courier {
 
     private WriteId idAt(Entry entry, long seq) {
         return new WriteId(entry.client, Math.max(seq, Math.max(entry.floor, Checks.MIN_SEQ)), entry.write.key);
+    }
+
+    /** The cancel's answer may be lost, and it must not pass for a person's. */
+    private void noteCancel(Entry entry) throws IOException {
+        entry.cancelling = true;
+        saver.save(entry);
     }
 
     private void saveId(Entry entry, WriteId id) throws IOException {

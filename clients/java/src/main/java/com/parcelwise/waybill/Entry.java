@@ -15,6 +15,8 @@ final class Entry {
     long floor;
     /** Null until it is about to be sent. */
     WriteId id;
+    /** The outbox has set out to cancel that id itself. */
+    boolean cancelling;
     /** Null until it is settled. */
     Outcome outcome;
 
@@ -22,6 +24,7 @@ final class Entry {
         try {
             JSONObject json = new JSONObject().put("write", new JSONObject(write.json)).put("note", note).put("client", client);
             json.putOpt("floor", floor == 0 ? null : Long.toString(floor)).putOpt("id", id == null ? null : id.addTo(new JSONObject()));
+            json.putOpt("cancelling", cancelling ? true : null);
             return json.putOpt("answer", outcome == null ? null : outcome.answer()).toString();
         } catch (JSONException e) {
             throw new IOException(e);
@@ -46,6 +49,7 @@ final class Entry {
             entry.client = json.optString("client");
             entry.floor = Json.number(json, "floor");
             entry.id = json.has("id") ? WriteId.from(json.getJSONObject("id")) : null;
+            entry.cancelling = json.optBoolean("cancelling");
             entry.outcome = json.has("answer") ? Outcome.from(entry.id, json.getJSONObject("answer")) : null;
             return entry;
         } catch (JSONException e) {

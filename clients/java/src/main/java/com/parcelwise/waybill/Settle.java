@@ -11,7 +11,11 @@ import org.json.JSONObject;
 final class Settle {
     private Settle() {}
 
-    static Outcome send(Transport transport, WriteId id, Write write, Patience patience) throws Unavailable {
+    interface Step<E extends Exception> {
+        void run() throws E;
+    }
+
+    static <E extends Exception> Outcome send(Transport transport, WriteId id, Write write, Patience patience, Step<E> beforeCancel) throws Unavailable, E {
         if (!id.isPossible()) {
             return Outcome.impossible(id);
         }
@@ -20,6 +24,7 @@ final class Settle {
             return outcome;
         }
         // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
+        beforeCancel.run();
         Outcome cancelled = cancel(transport, id, patience);
         if (cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED")) {
             return cancelled;
