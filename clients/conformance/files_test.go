@@ -322,6 +322,17 @@ func TestPythonForks(t *testing.T) {
 		"PYTHONPATH=site", "NODE="+r.network.urls()[0], "CA="+r.network.caFile, "TOKEN="+r.token)
 }
 
+func TestPythonTakesAnEnumByItsValue(t *testing.T) {
+	if !strings.Contains(*languages, "python") {
+		t.Skip("only Python's text can have a subclass")
+	}
+	t.Parallel()
+	dir, _ := install(t, "python")
+	r := newRig(t, "", patience, 1)
+	shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/enums.py",
+		"PYTHONPATH=site", "NODE="+r.network.urls()[0], "CA="+r.network.caFile, "TOKEN="+r.token)
+}
+
 func TestPythonPutIsInterrupted(t *testing.T) {
 	if !strings.Contains(*languages, "python") {
 		t.Skip("only Python runs a signal's handler in the midst of a call")

@@ -43,7 +43,7 @@ class Client:
     ):
         if not name or not fits(f"{text(name)}/{new_tag()}", MAX_CLIENT_BYTES):
             raise ValueError(f"a name has 1 to {MAX_CLIENT_BYTES - 1 - len(new_tag())} bytes")
-        self._name, self._nodes, self._tls, self._token = name, list(nodes), tls, Token(token, renew_token)
+        self._name, self._nodes, self._tls, self._token = text(name), list(nodes), tls, Token(token, renew_token)
         self._closed = False
         self._by_process: dict[int, _Parts] = {}
         self._parts()

@@ -14,8 +14,8 @@ class WriteID:
     key: str
 
     def __post_init__(self) -> None:
-        text(self.client)
-        text(self.key)
+        object.__setattr__(self, "client", text(self.client))
+        object.__setattr__(self, "key", text(self.key))
         # An id that was saved as JSON or in a table may come back with its seq as text.
         object.__setattr__(self, "seq", int(self.seq) if isinstance(self.seq, str) else integer(self.seq))
 
