@@ -54,9 +54,9 @@ Whatever part of the gap most wall clocks deny by then, if that is over 3 s, sta
 ## The price
 
 - After an outage of all nodes, a record whose deadline, or an id whose end, lies within the gap's length before now answers `UNKNOWN` until the delay is over, [as far as the gap came after its start](bugs/new-record-waits-for-old-outage.md). A write to such a record holds up its client's later ones to that shard, and a follow-up those behind it.
+- While half or more of the nodes are not heard, the same holds for the last eighth of that time, [without a bound](bugs/half-down-holds-follow-ups.md).
 - When running nodes jump, as at the end of a tie, the ids that they stamped have not aged. For a window, ids get their outcomes where `EXPIRED` may be owed, and for `--keep-outcomes`, outcomes are kept longer by the jump. [So are records](bugs/end-of-a-tie-erases-records-early.md) whose deadlines were set while the time may have been behind.
   A start of all counts as such a jump, as far as [the time may have been behind](bugs/start-after-a-tie-expires-ids-early.md) before it.
-- While under half of the nodes are heard, the same holds for the last eighth of that time.
 - A node that is paused for 2 s serves again only once a peer that is sure of the time, or a majority, is heard. A few that were
   [paused together](bugs/paused-pair-never-serves-again.md) go on after a second, if their pauses add up to a thirtieth of the window at most. [Longer ones stop them](bugs/long-pause-stops-a-minority.md). If it was a leap, their time is ahead by it until they hear the others. It counts as lead.
 - After a start on fast clocks that are then mended, new records outlive their time by what is left of the error. So they do if slow clocks are mended, the time jumps, and most then go back again: the nodes see the same.

@@ -6,6 +6,7 @@
 
 **How it showed.** All nodes were down, and a record's deadline passed meanwhile. Then one write had a follow-up for that record. For an eighth of the outage, and 10 minutes at most, no follow-up passed from that write's shard to the record's, whatever its client or key.
 Once their queue was full, writes with follow-ups for that shard got `UNKNOWN`, `QUEUE_FULL`.
+[The same happens, without a bound](half-down-holds-follow-ups.md), while half or more of the nodes are away.
 
 **Cause.** A record that has expired only by time in doubt is neither written nor erased (`owner/expiry.go`), so the whole delivery gets `RESTORING`. Follow-ups from one shard to another apply in order, and one mark says how far they have got, so the rest wait behind it.
 

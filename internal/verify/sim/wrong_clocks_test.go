@@ -84,6 +84,30 @@ func TestCutOffOwnersClocksGoWrongTogether(t *testing.T) {
 	}
 }
 
+// The two that are left of four are slewed. The record has had its second, but the deadline that its client was told has not come.
+func TestANewDeadlineWaitsForAllThatHalfMayHaveGained(t *testing.T) {
+	shape := calmShape(4)
+	shape.window = 2 * time.Minute
+	tellOn(t, shape, func(s script) {
+		owner, first, second := s.cast()
+		for _, m := range append(s.others(), second) {
+			m.stop(killed)
+		}
+		owner.slew(1.1)
+		first.slew(1.1)
+		s.runFor(30 * time.Second)
+		s.applyFor(owner, time.Second)
+		s.runFor(1500 * time.Millisecond)
+		s.Nil(s.read(owner).GetNotFound())
+
+		// The wait ends once most are heard.
+		second.start()
+		s.runFor(5 * time.Second)
+		s.NotNil(s.read(owner).GetNotFound())
+		s.startAll()
+	})
+}
+
 // Five of eleven are enough for a panel.
 func TestCutOffPanelsClocksGoWrongTogether(t *testing.T) {
 	for name, spoil := range map[string]func(script, *machine){
