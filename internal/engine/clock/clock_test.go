@@ -829,6 +829,37 @@ func TestAJumpOutlastsMeetingANodeThatWasCutOff(t *testing.T) {
 	}
 }
 
+func TestAStartTellsAPausedNodeOfAJump(t *testing.T) {
+	const right = noon + 100*second
+	for name, test := range map[string]struct{ jumps, byAnother bool }{
+		"after a stop in the tie":  {false, false},
+		"after a jump, and a stop": {true, false},
+		"through another node":     {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := inTie(right)
+			set, behind := r.Now().Cluster, right-r.time()
+			if test.jumps {
+				r.hear(3, right, wall(right))
+			}
+			const now = right + 20*second
+			r = r.restarted(t)
+			peer := wall(now)
+			if test.byAnother {
+				peer.Caveats, r = r.Read().Caveats, starting(clock.Saved{Reached: noon, Witnessed: noon})
+			}
+			r.listen(2*time.Second, 3, now, peer)
+			require.Equal(t, now, r.time())
+
+			paused, word := starting(clock.Saved{}), r.Read()
+			word.Wall, word.Cluster = now, now
+			paused.hear(1, now)
+			paused.hear(3, now, word)
+			require.InDelta(t, behind, paused.Now().Skip.Since(set), 1e6)
+		})
+	}
+}
+
 func TestAStartKeepsNoJumpThatMostHadNoPartIn(t *testing.T) {
 	const later = noon + 100*second
 	jump := clock.Jump{Length: int64(50 * second), Start: int64(noon - 60*second), End: int64(noon)}

@@ -89,7 +89,7 @@ func (c *Clock) Read() Reading {
 		r.Cluster = uint64(c.time())
 	}
 	if !c.sure {
-		r.Caveats = Caveats{Unsure: c.known, Nodes: c.nodes, Witnessed: c.saved.Witnessed, Believed: c.believed, Skip: c.saved.Skip, Behind: c.saved.Behind}
+		r.Caveats = Caveats{Unsure: c.known, Nodes: c.nodes, Witnessed: c.saved.Witnessed, Believed: c.believed, Skip: c.saved.Skip, Behind: c.saved.Behind, Shared: c.saved.Shared}
 		return r
 	}
 	r.Skip, r.Behind, r.Shared = c.skip, c.behind, c.isShared()

@@ -85,18 +85,24 @@ func (c *Clock) skipTo(offset int64) {
 
 // recallSkips follows a start of all. As much of its gap as the time may have been behind was no outage.
 // The time may still be behind, and then has been since before this start.
+// A node that was only paused may be part of the start, and keep its own time. It must be told of what most have jumped, before or now.
 func (c *Clock) recallSkips(heard *hearing) {
-	recall := func(skip Skip, behind Jump) {
+	var ofMost bool
+	recall := func(skip Skip, behind Jump, shared bool) {
 		if refutes(c.mono.Microseconds()+heard.median.high, behind) {
 			behind = Jump{}
 		}
 		c.behind = either(c.behind, behind)
 		behind.Length, behind.End = min(behind.Length, c.gap.Length), c.gap.End
 		c.skip = c.covering(c.skip, c.grown(skip, behind))
+		ofMost = ofMost || shared || behind.Length > 0
 	}
-	recall(c.saved.Skip, c.saved.Behind)
+	recall(c.saved.Skip, c.saved.Behind, c.saved.Shared)
 	for _, s := range heard.all {
-		recall(s.Skip, s.Behind)
+		recall(s.Skip, s.Behind, s.Shared)
+	}
+	if ofMost {
+		c.shared = c.skip
 	}
 }
 
