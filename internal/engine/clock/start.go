@@ -196,3 +196,6 @@ func (c *Clock) weighTie(heard *hearing) {
 	with := slices.DeleteFunc(slices.Clone(heard.sure), func(s sample) bool { return !isTied(s) || abs(s.cluster-c.offset) > tolerance })
 	c.mostTied = c.mostTied || c.panel(append(offsetsOf(with), c.offset)).exist()
 }
+
+// MostTied reports whether the node is in a tie, and has heard most be in it.
+func (c *Clock) MostTied() bool { return c.mostTied }

@@ -29,7 +29,11 @@ func (c *Core) adjustClock() {
 	if c.layout.Restore != nil {
 		c.clock.Inherit(c.layout.Restore.Skip, c.layout.Restore.Fence)
 	}
+	tied := c.clock.MostTied()
 	c.clock.Adjust(nodes)
+	if !tied && c.clock.MostTied() {
+		c.saveTimeAt = 0 // The disk must know of the tie no later than of a deadline that is set in it.
+	}
 	c.now = c.clock.Now()
 	c.clock.ToAsk(c.config.Self, nodes, c.peers.Suspect)
 }

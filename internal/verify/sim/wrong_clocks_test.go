@@ -384,6 +384,41 @@ func TestATieCostsNoRecordItsLife(t *testing.T) {
 	}
 }
 
+// stopInATie has two of three start in a tie, give a record 70 s to live, and stop so long after. One then returns to the third, which has run on.
+func (s script) stopInATie(after time.Duration) (right *machine) {
+	const apart = 52 * time.Second
+	slow, right, away := s.cast()
+	for _, m := range []*machine{slow, right} {
+		m.stop(killed)
+		s.cut(m, away, apart)
+		s.cut(away, m, apart)
+	}
+	healed := s.now + apart
+	s.runFor(40 * time.Second)
+	slow.setClock(-time.Hour)
+	slow.start()
+	right.start()
+	s.until("both run", func() bool { return right.process.hasSoundTime() && s.owner(0) != nil })
+	s.applyFor(s.owner(0), 70*time.Second)
+	s.runFor(after)
+	slow.stop(killed)
+	right.stop(killed)
+	s.runFor(healed - s.now)
+	right.start()
+	return right
+}
+
+func TestAShortTieCostsNoRecordItsLife(t *testing.T) {
+	tell(t, 3, func(s script) {
+		right := s.stopInATie(100 * time.Millisecond)
+		s.runFor(40 * time.Second)
+		s.NotNil(s.read(right).GetRecord())
+		s.runFor(40 * time.Second)
+		s.NotNil(s.read(right).GetNotFound())
+		s.startAll()
+	})
+}
+
 func TestSlightlySlowClocksCostNoRecordItsLife(t *testing.T) {
 	tell(t, 3, func(s script) {
 		m, _, _ := s.cast()
