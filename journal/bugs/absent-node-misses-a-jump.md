@@ -1,6 +1,6 @@
 # absent-node-misses-a-jump
 
-**State.** Fixed, unless [the only witness is restarted](restarted-witness-tells-no-jump.md).
+**State.** Fixed.
 
 **Found by** looking for [the forgotten jump](second-jump-forgets-the-first.md) elsewhere, and shown on real processes.
 
@@ -13,6 +13,6 @@
 That still erased the record if one of the two had stopped by then. So a node also tells whether it has heard most allow for its skip, and then its word alone is taken.
 To allow for any one node's skip while others are unheard was tried first. That put off deadlines for a minority's jump, in 8 seeds of 20,000.
 
-**Cost.** A byte more in a heartbeat that has doubts. A node that restarts [keeps that it has heard most](start-forgets-a-jump.md) if it takes the time of a peer that knows of no jump. If it goes by the wall clocks, and hears nobody else who jumped, its word is not taken.
+**Cost.** A byte more in a heartbeat that has doubts. A node that restarts [keeps that it has heard most](start-forgets-a-jump.md) if it takes the time of a peer that knows of no jump. It [does so too](restarted-witness-tells-no-jump.md) if it goes by the wall clocks.
 
 **Test.** `TestANodeLearnsOfAJumpThatMostMadeWithoutIt` and `TestOneNodeTellsOfAJumpThatItHasHeardMostMake` in `internal/engine/clock`. The simulator's checker now lets a node allow for jumps that most machines have made.

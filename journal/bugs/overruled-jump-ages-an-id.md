@@ -13,7 +13,7 @@ It took that peer's account of the jump, by which ids are spared for a window fr
 **Tried.** A node that follows a peer forward dated the jump and the gap anew. The seed then passes, and so did 3,000 others. It was not kept: it spares the id only while that node owns its shard,
 and a node whose clock keeps falling behind could renew the wait of all ids.
 
-Since [a node that is taken back stays in its tie](one-paused-machine-holds-time-back.md), the seed plays otherwise from just after the first jump, and passes. That was not traced, and a node that follows a peer
-forward still takes its account of the jump, so this stays open. None of 30,000 fresh seeds shows it.
+Since [a node that is taken back stays in its tie](one-paused-machine-holds-time-back.md), the seed plays otherwise, and passes. The cause is still there, and needs no suspension.
+A node is cut off in a tie, which one slow clock has caused, and the others jump without it. It goes on telling the old time. An id that is stamped with that loses as much of its window as the jump came before it, up to the lag.
 
-**Test.** `test/known/overruled-jump-ages-an-id`, which no longer shows it, and needs another seed.
+**Test.** `test/known/overruled-jump-ages-an-id` tells that story, and is expected to fail.

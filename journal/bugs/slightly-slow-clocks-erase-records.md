@@ -9,7 +9,7 @@
 **Cause.** A lag was dated from when most wall clocks last agreed with the time. Clocks that are slow by less than the outage set the time, so they agree with it until they are mended.
 
 **Fix.** Once most wall clocks are over 3 s ahead of the time, the lag is **undated**: nothing tells when it began, so every deadline from before the jump makes up for it (`clock/skip.go`).
-Any less may be one wrong clock's doing, and is dated as before. So a record may still lose up to 3 s.
+Any less may be one wrong clock's doing, and is dated as before. So a record may still lose up to 3 s. A lower bound was weighed, and not tried: one wrong clock could then put off every deadline.
 
 A restored cluster forgets the jumps that it made before its fence. They would put off all the restored deadlines, which were not made from its time.
 
@@ -17,3 +17,4 @@ A restored cluster forgets the jumps that it made before its fence. They would p
 The same goes for a lag that a suspension left, unseen by the monotonic clocks. The simulator's checker allows for this once it has itself seen most wall clocks 2.5 s ahead of a node's time, and most have been wrong or [one was left behind](one-paused-machine-puts-off-all-deadlines.md).
 
 **Test.** `TestMendedClocksMayHaveBeenSlowAllAlong` and `TestARestoredClustersOwnJumpsCountFromItsFence` in `internal/engine/clock`, and `TestSlightlySlowClocksCostNoRecordItsLife` in `internal/verify/sim`.
+`test/known/slightly-slow-clocks-erase-records` shows what is left, and is expected to fail.
