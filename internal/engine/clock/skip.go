@@ -87,19 +87,26 @@ func (c *Clock) skipTo(offset int64) {
 // The time may still be behind, and then has been since before this start.
 // A node that was only paused may be part of the start, and keep its own time. It must be told of what most have jumped, before or now.
 func (c *Clock) recallSkips(heard *hearing) {
+	accounts, lastJump := []Saved{c.saved}, c.saved.Skip.End
+	for _, s := range heard.all {
+		accounts = append(accounts, Saved{Witnessed: s.Witnessed, Behind: s.Behind, Skip: s.Skip, Shared: s.Shared, Tied: s.Gap.Tied})
+		lastJump = max(lastJump, s.Skip.End)
+	}
 	var ofMost bool
-	recall := func(skip Skip, behind Jump, shared bool) {
+	for _, a := range accounts {
+		behind := a.Behind
 		if refutes(c.mono.Microseconds()+heard.median.high, behind) {
 			behind = Jump{}
 		}
 		c.behind = either(c.behind, behind)
+		// One that was cut off from a tie has witnessed time that most have yet to jump over. Ids are spared for it, and nothing waits for it.
+		unseen := min(behind.Length, c.time()-int64(a.Witnessed)) - c.gap.Length
+		if a.Tied && unseen > tolerance && lastJump <= max(a.Skip.End+maxStray, behind.Start) {
+			c.gap.Length, c.gap.Believed, c.gap.End = c.gap.Length+unseen, c.gap.Believed+unseen, c.time()
+		}
 		behind.Length, behind.End = min(behind.Length, c.gap.Length), c.gap.End
-		c.skip = c.covering(c.skip, c.grown(skip, behind))
-		ofMost = ofMost || shared || behind.Length > 0
-	}
-	recall(c.saved.Skip, c.saved.Behind, c.saved.Shared)
-	for _, s := range heard.all {
-		recall(s.Skip, s.Behind, s.Shared)
+		c.skip = c.covering(c.skip, c.grown(a.Skip, behind))
+		ofMost = ofMost || a.Shared || behind.Length > 0
 	}
 	if ofMost {
 		c.shared = c.skip

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -417,6 +418,27 @@ func TestAShortTieCostsNoRecordItsLife(t *testing.T) {
 		s.NotNil(s.read(right).GetNotFound())
 		s.startAll()
 	})
+}
+
+func TestALoneWitnessHidesNoLag(t *testing.T) {
+	for first := range 3 {
+		t.Run(fmt.Sprintf("n%d starts first", first+1), func(t *testing.T) {
+			tell(t, 3, func(s script) {
+				right := s.stopInATie(3 * time.Second)
+				s.stopAll()
+				for _, m := range s.machines {
+					m.setClock(0)
+				}
+				s.machines[first].start()
+				s.runFor(2 * time.Second)
+				s.startAll()
+				s.runFor(40 * time.Second)
+				s.NotNil(s.read(right).GetRecord())
+				s.runFor(40 * time.Second)
+				s.NotNil(s.read(right).GetNotFound())
+			})
+		})
+	}
 }
 
 func TestSlightlySlowClocksCostNoRecordItsLife(t *testing.T) {
