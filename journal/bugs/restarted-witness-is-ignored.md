@@ -1,0 +1,15 @@
+# restarted-witness-is-ignored
+
+**State.** Open. Nothing was lost.
+
+**Found by** the simulator, in seed 11943.
+
+**How it showed.** n4, which holds no replica, is rolled back. Only n3 remembers the run that it has lost, and has restarted three times since n4's disk saw it. The two ignore each other for ever, so a shard that n3 owns never finishes its move to n4. It serves meanwhile.
+
+**Cause.** n4 is not in doubt when it hears n3's mark. Such a disk is condemned by one peer's mark of a run that it does not remember only if that peer has started at most once since (`weigh` in `liveness/witness.go`), as some rehearsals don't show otherwise. No second witness comes.
+
+**Tried.** Without that condition the seed passes. It was not kept: the condition keeps a rehearsal's disk from emptying sound nodes, as [a like one](old-disk-waits-for-a-new-one.md) does.
+
+**Way out.** [Start the rolled-back node on an empty disk](../../docs/operators/operations.md#after-a-reboot), and keep its directory.
+
+**Test.** `test/known/restarted-witness-is-ignored`, which is expected to fail.
