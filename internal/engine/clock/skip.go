@@ -99,10 +99,16 @@ func (c *Clock) recallSkips(heard *hearing) {
 			behind = Jump{}
 		}
 		c.behind = either(c.behind, behind)
-		// One that was cut off from a tie has witnessed time that most have yet to jump over. Ids are spared for it, and nothing waits for it.
-		unseen := min(behind.Length, c.time()-int64(a.Witnessed)) - c.gap.Length
-		if a.Tied && unseen > tolerance && lastJump <= max(a.Skip.End+maxStray, behind.Start) {
-			c.gap.Length, c.gap.Believed, c.gap.End = c.gap.Length+unseen, c.gap.Believed+unseen, c.time()
+		var jumped int64
+		if a.Shared && a.Skip.End > int64(a.Witnessed) {
+			jumped = a.Skip.Length
+		}
+		if a.Tied && lastJump <= max(a.Skip.End+maxStray, behind.Start) {
+			jumped += behind.Length
+		}
+		// One that was cut off may have witnessed time that most have jumped over, or do now. Ids are spared for that, and nothing waits for it.
+		if more := min(jumped, c.time()-int64(a.Witnessed)) - c.gap.Length; more > tolerance {
+			c.gap.Length, c.gap.Believed, c.gap.End = c.gap.Length+more, c.gap.Believed+more, c.time()
 		}
 		behind.Length, behind.End = min(behind.Length, c.gap.Length), c.gap.End
 		c.skip = c.covering(c.skip, c.grown(a.Skip, behind))

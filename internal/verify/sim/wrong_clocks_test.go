@@ -385,8 +385,8 @@ func TestATieCostsNoRecordItsLife(t *testing.T) {
 	}
 }
 
-// stopInATie has two of three start in a tie, give a record 70 s to live, and stop so long after. One then returns to the third, which has run on.
-func (s script) stopInATie(after time.Duration) (right *machine) {
+// tieWithoutOne has two of three start after an outage, one on a slow clock. The third runs on, cut off until healed.
+func (s script) tieWithoutOne() (slow, right *machine, healed time.Duration) {
 	const apart = 52 * time.Second
 	slow, right, away := s.cast()
 	for _, m := range []*machine{slow, right} {
@@ -394,11 +394,17 @@ func (s script) stopInATie(after time.Duration) (right *machine) {
 		s.cut(m, away, apart)
 		s.cut(away, m, apart)
 	}
-	healed := s.now + apart
+	healed = s.now + apart
 	s.runFor(40 * time.Second)
 	slow.setClock(-time.Hour)
 	slow.start()
 	right.start()
+	return slow, right, healed
+}
+
+// stopInATie has those two give a record 70 s to live, and stop so long after. One then returns to the third.
+func (s script) stopInATie(after time.Duration) (right *machine) {
+	slow, right, healed := s.tieWithoutOne()
 	s.until("both run", func() bool { return right.process.hasSoundTime() && s.owner(0) != nil })
 	s.applyFor(s.owner(0), 70*time.Second)
 	s.runFor(after)
@@ -439,6 +445,21 @@ func TestALoneWitnessHidesNoLag(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALoneWitnessAgesNoId(t *testing.T) {
+	tell(t, 3, func(s script) {
+		slow, right, healed := s.tieWithoutOne()
+		s.runFor(7 * time.Second)
+		wr := s.apply(right)
+		slow.setClock(0)
+		s.runFor(3 * time.Second)
+		s.stopAll()
+		s.runFor(healed - s.now)
+		s.startAll()
+		s.runFor(wr.stamp.sent + s.shape.window - time.Second - s.now)
+		s.replays(right, wr)
+	})
 }
 
 func TestSlightlySlowClocksCostNoRecordItsLife(t *testing.T) {
