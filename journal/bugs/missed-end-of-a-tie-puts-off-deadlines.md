@@ -12,4 +12,4 @@ So deadlines from the tie until its return are put off, by the fast clock's erro
 **Tried.** Only a tie that most were heard to be in counts, and not if the time is still short of what the clocks that were ahead showed. That leaves this one seed in 30,000.
 To tell the two apart, nodes would have to remember each tie that ended without a jump. That was not built.
 
-**Test.** `test/known/missed-end-of-a-tie-puts-off-deadlines`, which is expected to fail.
+**Test.** The seed now plays otherwise. `test/known/missed-end-of-a-tie-puts-off-deadlines` tells the story with three nodes, and is expected to fail.
