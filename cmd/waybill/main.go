@@ -21,7 +21,11 @@ func main() {
 	// The first signal asks for an orderly stop. A second one ends the process at once.
 	context.AfterFunc(ctx, stop)
 
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	cmd, err := newRootCommand().ExecuteContextC(ctx)
+	if err == nil {
+		err = helpInPlaceOfOutcome(cmd)
+	}
+	if err != nil {
 		if !errors.Is(err, errReported) {
 			fmt.Fprintln(os.Stderr, strings.TrimSpace(fmt.Sprintf("waybill: %v\n%s", err, adviceOn(err))))
 		}

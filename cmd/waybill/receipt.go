@@ -21,6 +21,18 @@ import (
 const exitStatusHelp = "\n\nThe exit status is 0 for APPLIED, 3 for NOT_APPLIED, 4 for UNKNOWN, 5 for EXPIRED,\n" +
 	"and 1 if the request was invalid or never sent."
 
+// helpInPlaceOfOutcome fails a verb whose status 0 means APPLIED, if it has only printed its help: the -h may have been a key or an event.
+func helpInPlaceOfOutcome(cmd *cobra.Command) error {
+	flags := cmd.Flags()
+	if !strings.Contains(cmd.Long, exitStatusHelp) || !flags.Changed("help") || flags.NArg()+flags.NFlag() == 1 {
+		return nil
+	}
+	if help, err := flags.GetBool("help"); !help {
+		return err
+	}
+	return errors.New("nothing was sent, as help was asked for. An argument that begins with - comes after --")
+}
+
 // writeFlags are common to the verbs that write, or that name a write.
 type writeFlags struct {
 	clientFlags
@@ -94,7 +106,7 @@ func (f *writeFlags) settle(cmd *cobra.Command, key string, request settler) err
 	if err := f.printAnswer(cmd.OutOrStdout(), id, answer); err != nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "waybill: the outcome is %v (%s), and printing it failed: %v\n", answer.Outcome, idFlags(id), err)
 	}
-	return failureOf(cmd.Name(), id, answer)
+	return failureOf(cmd, id, answer)
 }
 
 func (f *writeFlags) printAnswer(out io.Writer, id client.ID, answer *api.Answer) (err error) {
@@ -122,7 +134,8 @@ func answerOf(receipt client.Receipt, err error) *api.Answer {
 }
 
 // failureOf says what to do next about any outcome but APPLIED.
-func failureOf(verb string, id client.ID, answer *api.Answer) error {
+func failureOf(cmd *cobra.Command, id client.ID, answer *api.Answer) error {
+	verb := cmd.Name()
 	fail := func(status int, advice string) error {
 		return &exitError{status, fmt.Errorf("%v: %s\n%s", answer.Outcome, answer.Reason, advice)}
 	}
@@ -134,6 +147,9 @@ func failureOf(verb string, id client.ID, answer *api.Answer) error {
 	case api.Outcome_UNKNOWN:
 		if verb == "outcome" || verb == "cancel" {
 			return fail(4, "The write may have applied, or may yet. `waybill cancel` settles that for good.")
+		}
+		if cmd.ArgsLenAtDash() >= 0 {
+			return fail(4, "The write may have applied. To retry it safely, run the same command with, ahead of its --, "+idFlags(id))
 		}
 		return fail(4, "The write may have applied. To retry it safely, run the same command with "+idFlags(id))
 	case api.Outcome_EXPIRED:
