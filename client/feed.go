@@ -8,7 +8,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// Last reads the newest events of a history, up to count of them, oldest first.
+// Last reads the newest events of a history, up to count of them and 1,000 at most, oldest first.
 func (c *Client) Last(ctx context.Context, key, field string, count int) (*api.HistoryPage, error) {
 	request := &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents))}
 	page, err := c.readPage(ctx, request)

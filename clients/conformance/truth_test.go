@@ -291,3 +291,12 @@ func badArguments(t *testing.T, r *rig) {
 	require.NotEmpty(t, got.Error+got.Cause, "it read another key")
 	r.requireStored(parcel)
 }
+
+func TestTypeScriptRefusesThen(t *testing.T) {
+	if !strings.Contains(*languages, "typescript") {
+		t.Skip("only JavaScript takes an option that it does not know")
+	}
+	t.Parallel()
+	dir, _ := install(t, "typescript")
+	shell(t, dir, "cp $CLIENTS/conformance/testdata/then.mjs . && node then.mjs")
+}

@@ -82,11 +82,11 @@ class Client:
         return None if body is None else record_of(body)
 
     def history(self, key: str, field: str, *, start: int = 0, limit: int = 100, timeout: float | None = 30) -> Page:
-        """Reads one page of a history. Positions count from 1, and 0 means the first that is kept."""
+        """Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100."""
         return page_of(self._page(key, field, {"from": integer(start, 0), "limit": integer(limit, 0)}, _within(timeout)))
 
     def newest(self, key: str, field: str, count: int, *, timeout: float | None = 30) -> Page:
-        """Reads the newest events of a history, oldest first."""
+        """Reads the newest events of a history, 1,000 at most, oldest first."""
         count, patience = min(integer(count, 0), _MAX_PAGE_EVENTS), _within(timeout)
         events, query = [], {"last": count}
         while len(events) < count:  # A page that is full ends before the newest.

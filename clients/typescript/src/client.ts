@@ -50,7 +50,7 @@ export class Client {
 
   /** Applies ops to one record, all or none, and retries until it has a final answer or the signal comes. */
   async write(key: string, ops: readonly Op[], options: WriteOptions = {}): Promise<Outcome> {
-    return this.#writer.write(content(key, ops, options.followUps), signalOf(options));
+    return this.#writer.write(content(key, ops, options), signalOf(options));
   }
 
   /** Returns an id to save, and then give to retry. It ages from now on, so this waits while offline. */
@@ -64,7 +64,7 @@ export class Client {
   /** Sends a write under the given id, from any process, and returns its one true outcome. */
   async retry(id: WriteID, ops: readonly Op[], options: WriteOptions = {}): Promise<Outcome> {
     const own = copyOf(id);
-    return settle.impossible(own) ?? this.#writer.retry(own, content(own.key, ops, options.followUps), signalOf(options));
+    return settle.impossible(own) ?? this.#writer.retry(own, content(own.key, ops, options), signalOf(options));
   }
 
   /** Returns a write's result if it has applied, and otherwise makes sure that it never will. */
@@ -86,13 +86,13 @@ export class Client {
     return body && recordOf(body);
   }
 
-  /** Reads one page of a history. Positions count from 1, and it starts at the first that is kept. */
+  /** Reads one page of a history. Positions count from 1, and it starts at the first that is kept. A limit of 0 means 100. */
   async history(key: string, field: string, options: CallOptions & { from?: bigint; limit?: number } = {}): Promise<Page> {
     const query = { from: integer(options.from ?? 0, 0n), limit: integer(options.limit ?? 100, 0n) };
     return pageOf(await this.#page(key, field, query, signalOf(options)));
   }
 
-  /** Reads the newest events of a history, oldest first. */
+  /** Reads the newest events of a history, 1,000 at most, oldest first. */
   async newest(key: string, field: string, count: number, options: CallOptions = {}): Promise<Page> {
     const [wanted, signal] = [Math.min(Number(integer(count, 0n)), maxPageEvents), signalOf(options)];
     const events: Page["events"] = [];

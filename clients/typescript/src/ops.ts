@@ -68,7 +68,12 @@ function unchanged(_: string, value: unknown): unknown {
 }
 
 /** Returns a copy that the caller can no longer change. */
-export function content(key: string, ops: readonly Op[], then: readonly FollowUp[] = []): Content {
+export function content(key: string, ops: readonly Op[], options: { followUps?: readonly FollowUp[] }): Content {
+  // That is their name over HTTP, and no compiler stops it in plain JavaScript.
+  if ("then" in options) {
+    throw new TypeError("follow-ups go in the option followUps, not then");
+  }
+  const { followUps: then = [] } = options;
   const json = JSON.stringify({ key: text(key), ops, then }, unchanged);
   // A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
   if (!fits(key, maxKeyBytes) || Buffer.byteLength(json.replace(/\\u....|\\./g, "?")) > maxWriteBytes) {

@@ -59,8 +59,9 @@ export class Outbox {
    * Queues a write and returns its number, once it is on disk. The note comes back with its result.
    * If it throws anything but InDoubt, it has queued nothing.
    */
-  put(key: string, ops: readonly Op[], { note = "", followUps }: { note?: string; followUps?: readonly FollowUp[] } = {}): number {
-    const entry = { write: content(key, ops, followUps), note: text(note), client: this.#courier.newIdentity() };
+  put(key: string, ops: readonly Op[], options: { note?: string; followUps?: readonly FollowUp[] } = {}): number {
+    const { note = "" } = options;
+    const entry = { write: content(key, ops, options), note: text(note), client: this.#courier.newIdentity() };
     try {
       return this.#queue.add(entry, this.#maxWrites);
     } finally {

@@ -71,12 +71,12 @@ public final class Client implements Closeable {
         return body == null ? null : new StoredRecord(body);
     }
 
-    /** Reads one page of a history. Positions count from 1, and 0 means the first that is kept. */
+    /** Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100. */
     public Page history(String key, String field, long from, int limit) throws WaybillException {
         return new Page(page(key, field, "cursor=new&from=" + notNegative(from) + "&limit=" + notNegative(limit), deadline()), "");
     }
 
-    /** Reads the newest events of a history, oldest first. */
+    /** Reads the newest events of a history, 1,000 at most, oldest first. */
     public Page newest(String key, String field, int count) throws WaybillException {
         long wanted = Math.min(notNegative(count), MAX_PAGE_EVENTS), deadline = deadline();
         Page newest = new Page(new JSONObject(), "");
