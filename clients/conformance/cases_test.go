@@ -61,6 +61,7 @@ var ruleCases = []testCase{
 	{"refusal-unconfirmed", time.Hour, refusalUnconfirmed},
 	{"outbox-cancels-its-own", time.Hour, outboxCancelsItsOwn},
 	{"too-large-for-a-gateway", time.Hour, tooLargeForAGateway},
+	{"outbox-behind-a-refusal", window, outboxBehindARefusal},
 	{"url-with-a-path", time.Hour, urlWithAPath},
 	{"bad-arguments", time.Hour, badArguments},
 	{"outbox-refused-token", time.Hour, outboxRefusedToken},

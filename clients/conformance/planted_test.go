@@ -30,8 +30,8 @@ var plantedBugs = []struct {
 	{
 		"expired-write-issued-again", "delivery.py",
 		map[string]string{
-			"            # Nothing else allows": "            if self._transport.clock.now() > id.seq + 5e6:\n" +
-				"                outcome = NotApplied(None, 'NEVER_ARRIVED', '')\n            #",
+			"            if not self._drop_id(": "            if self._transport.clock.now() > id.seq + 5e6:\n" +
+				"                outcome = NotApplied(None, 'NEVER_ARRIVED', '')\n            if not self._drop_id(",
 		},
 		"outbox-offline", `"12000", "3"`,
 	},

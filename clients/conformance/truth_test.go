@@ -236,6 +236,26 @@ func tooLargeForAGateway(t *testing.T, r *rig) {
 	require.Equal(t, "APPLIED", d.wait(largest.Number).Outcome)
 }
 
+// outboxBehindARefusal has a gateway refuse a write, and pass all else. Its id must not grow old meanwhile, or in the end nobody would know that it never arrived.
+func outboxBehindARefusal(t *testing.T, r *rig) {
+	var first atomic.Value
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, r *http.Request) bool {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		var id writeID
+		if r.URL.Path != "/v1/write" || json.Unmarshal(body, &id) != nil {
+			return false
+		}
+		first.CompareAndSwap(nil, id)
+		return first.Load() == id && answerWith(http.StatusRequestEntityTooLarge, `{}`)(w, r)
+	})
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	d.put(parcel, "refused")
+	requireApplied(t, d.wait(d.put(parcel, "behind it")), collected(2)...)
+	r.requireStored(parcel, "refused", "behind it")
+}
+
 // urlWithAPath names a gateway's path, where its root may lead to another cluster. A library may refuse that, or keep to the path.
 func urlWithAPath(t *testing.T, r *rig) {
 	var strayed atomic.Bool

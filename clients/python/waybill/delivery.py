@@ -1,5 +1,6 @@
 """Takes one queued write to its result, by the steps of docs/clients/outbox.md."""
 
+import contextlib
 from dataclasses import asdict
 from typing import Callable
 
@@ -7,7 +8,7 @@ from . import settle
 from .checks import MAX_SEQ, MIN_SEQ
 from .clock import FRESH, uptime
 from .errors import Unavailable
-from .outcomes import NotApplied, WriteID
+from .outcomes import NotApplied, Outcome, WriteID, outcome_of
 from .response import Response
 from .transport import Patience, Transport
 from .writer import new_tag
@@ -20,6 +21,7 @@ _SLOW_DISK = 2.0
 _FIRST_REACH = 8 * 24 * 3600 * 10**6
 # So many halvings leave nothing of it.
 _MAX_LOOKS = 40
+_ONE_TRY = Patience(gives_up=lambda _: True)
 
 
 def _patience() -> Patience:
@@ -50,17 +52,18 @@ class Courier:
 
         while "id" in entry or self._stamp(number, entry, may_go):
             id = WriteID(**entry["id"])
-            outcome = settle.impossible(id) or settle.send(self._transport, id, entry["write"], _patience(), note_cancel)
-            own_cancel = ("CANCELLED",) if entry.pop("cancelling", False) else ()
-            # Nothing else allows a new id: any other refusal is a decision.
-            if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED", *own_cancel):
+            try:
+                outcome = settle.impossible(id) or settle.send(self._transport, id, entry["write"], _patience(), note_cancel)
+            except Unavailable as error:
+                if error.cause == "UNREACHABLE":  # A gateway may refuse this write alone, and for longer than its id's outcome is kept.
+                    with contextlib.suppress(Unavailable):
+                        self._drop_id(number, entry, outcome_of(id, settle.look_up(self._transport, id, _ONE_TRY).body))
+                raise
+            if not self._drop_id(number, entry, outcome):
+                entry.pop("cancelling", None)
                 entry["outcome"] = asdict(outcome) | {"kind": type(outcome).__name__}
                 self._save(number, entry)
                 return
-            if id.client == entry.get("client"):
-                entry["floor"] = id.seq + 1
-            del entry["id"]
-            self._save(number, entry)
 
     def explain(self, number: int, entry: dict, error: Unavailable) -> Unavailable:
         """A token for the device's new name can't send what its old one queued."""
@@ -68,6 +71,18 @@ class Courier:
         if error.cause != "FORBIDDEN" or name == self._name:
             return error
         return Unavailable(error.cause, f'write {number} was queued under the name "{name}", and waits for a token of that name: {error.reason}')
+
+    def _drop_id(self, number: int, entry: dict, outcome: Outcome) -> bool:
+        """Does so if the outcome allows a new id. Any other refusal is a decision."""
+        own_cancel = ("CANCELLED",) if entry.get("cancelling") else ()
+        if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED", *own_cancel):
+            return False
+        id = WriteID(**entry.pop("id"))
+        if id.client == entry.get("client"):
+            entry["floor"] = id.seq + 1
+        entry.pop("cancelling", None)
+        self._save(number, entry)
+        return True
 
     def _stamp(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> bool:
         clock, key, floor = self._transport.clock, entry["write"]["key"], entry.get("floor", MIN_SEQ)

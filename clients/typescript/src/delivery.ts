@@ -3,7 +3,7 @@
 import { maxSeq, minSeq } from "./checks.js";
 import { freshFor, uptime } from "./clock.js";
 import { Unavailable } from "./errors.js";
-import type { WriteID } from "./outcomes.js";
+import { outcomeOf, type Outcome, type WriteID } from "./outcomes.js";
 import type { Entry } from "./queue.js";
 import { nowOf, type Response } from "./response.js";
 import * as settle from "./settle.js";
@@ -54,19 +54,22 @@ export class Courier {
     };
     while (entry.id || (await this.#stamp(entry, mayGo))) {
       const id = entry.id!;
-      const answer = settle.impossible(id) ?? (await settle.send(this.transport, id, entry.write, this.#patience(), noteCancel));
-      const ownCancel = entry.cancelling ? ["CANCELLED"] : [];
-      delete entry.cancelling;
-      // Nothing else allows a new id: any other refusal is a decision.
-      if (answer.outcome !== "NOT_APPLIED" || !["NEVER_ARRIVED", "SUPERSEDED", ...ownCancel].includes(answer.cause)) {
+      let answer: Outcome;
+      try {
+        answer = settle.impossible(id) ?? (await settle.send(this.transport, id, entry.write, this.#patience(), noteCancel));
+      } catch (error) {
+        // A gateway may refuse this write alone, and for longer than its id's outcome is kept.
+        if (error instanceof Unavailable && error.cause === "UNREACHABLE") {
+          const lookUp = settle.lookUp(this.transport, id, { signal: this.transport.closed, givesUp: () => true });
+          this.#dropID(entry, await lookUp.then(({ body }) => outcomeOf(id, body), settle.unknown(id)));
+        }
+        throw error;
+      }
+      if (!this.#dropID(entry, answer)) {
+        delete entry.cancelling;
         entry.outcome = answer;
         return this.save(entry);
       }
-      if (id.client === entry.client) {
-        entry.floor = String(BigInt(id.seq) + 1n);
-      }
-      delete entry.id;
-      this.save(entry);
     }
   }
 
@@ -77,6 +80,22 @@ export class Courier {
       return error;
     }
     return new Unavailable(error.cause, `write ${entry.number} was queued under the name "${name}", and waits for a token of that name: ${error.message}`);
+  }
+
+  /** Does so if the answer allows a new id. Any other refusal is a decision. */
+  #dropID(entry: Entry, answer: Outcome): boolean {
+    const ownCancel = entry.cancelling ? ["CANCELLED"] : [];
+    if (answer.outcome !== "NOT_APPLIED" || !["NEVER_ARRIVED", "SUPERSEDED", ...ownCancel].includes(answer.cause)) {
+      return false;
+    }
+    const id = entry.id!;
+    if (id.client === entry.client) {
+      entry.floor = String(BigInt(id.seq) + 1n);
+    }
+    delete entry.id;
+    delete entry.cancelling;
+    this.save(entry);
+    return true;
   }
 
   async #stamp(entry: Entry, mayGo: (shard?: number) => boolean): Promise<boolean> {

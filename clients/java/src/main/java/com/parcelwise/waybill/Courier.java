@@ -55,19 +55,21 @@ final class Courier {
     /** Returns once the result is on disk, or the gate has said no to the write's shard. */
     void deliver(Entry entry, Gate gate) throws IOException {
         while (entry.id != null || stamp(entry, gate)) {
-            Outcome outcome = Settle.send(transport, entry.id, entry.write, patience(), () -> noteCancel(entry));
-            boolean ownCancel = entry.cancelling && outcome.kind == Kind.NOT_APPLIED && outcome.cause.equals("CANCELLED");
-            entry.cancelling = false;
-            // Nothing else allows a new id: any other refusal is a decision.
-            if (!ownCancel && (outcome.kind != Kind.NOT_APPLIED || !outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED"))) {
+            Outcome outcome;
+            try {
+                outcome = Settle.send(transport, entry.id, entry.write, patience(), () -> noteCancel(entry));
+            } catch (Unavailable e) {
+                if (e.code.equals("UNREACHABLE")) { // A gateway may refuse this write alone, and for longer than its id's outcome is kept.
+                    dropId(entry, lookUpOnce(entry.id));
+                }
+                throw e;
+            }
+            if (!dropId(entry, outcome)) {
+                entry.cancelling = false;
                 entry.outcome = outcome;
                 saver.save(entry);
                 return;
             }
-            if (entry.id.client.equals(entry.client)) {
-                entry.floor = entry.id.seq + 1;
-            }
-            saveId(entry, null);
         }
     }
 
@@ -78,6 +80,34 @@ final class Courier {
             return e;
         }
         return new Unavailable(e.code, "write " + entry.number + " was queued under the name \"" + its + "\", and waits for a token of that name: " + e.getMessage());
+    }
+
+    /** Does so if the outcome allows a new id. Any other refusal is a decision. */
+    private boolean dropId(Entry entry, Outcome outcome) throws IOException {
+        boolean ownCancel = entry.cancelling && outcome.cause.equals("CANCELLED");
+        if (outcome.kind != Kind.NOT_APPLIED || !(ownCancel || outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED"))) {
+            return false;
+        }
+        if (entry.id.client.equals(entry.client)) {
+            entry.floor = entry.id.seq + 1;
+        }
+        entry.cancelling = false;
+        saveId(entry, null);
+        return true;
+    }
+
+    private Outcome lookUpOnce(WriteId id) {
+        Patience oneTry = new Patience(Monitor.NEVER) {
+            @Override
+            boolean givesUp(Response last) {
+                return true;
+            }
+        };
+        try {
+            return Outcome.from(id, Settle.lookUp(transport, id, oneTry).body);
+        } catch (Unavailable e) {
+            return Outcome.unknown(id, e);
+        }
     }
 
     private boolean stamp(Entry entry, Gate gate) throws IOException {
