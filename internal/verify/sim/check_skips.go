@@ -22,6 +22,10 @@ const timeError = time.Second
 
 // checkSkip sees a node that is sure of a time, which is so far ahead of true time.
 func (w *world) checkSkip(p *process, skip clock.Skip, ahead time.Duration) {
+	// A deadline that was set before a jump is excused by its Undated, so that is held to the same measure.
+	if skip.Undated > skip.Length || skip.Earlier.Undated > skip.Earlier.Length {
+		w.violate(OnTime, "%v has more undated than it has jumped: %+v", p.machine, skip)
+	}
 	c, length := p.machine.course, time.Duration(skip.Length+skip.Earlier.Length)*time.Microsecond
 	if p.justFoundTime() || c.slept > 0 || (ahead-c.ahead).Abs() > time.Second/10 {
 		for _, m := range w.machines {
