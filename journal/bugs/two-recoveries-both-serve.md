@@ -16,6 +16,6 @@ All four nodes had stopped 0.3 to 0.5 s after the second pair was started, where
 **Cost.** Both sides stop until an operator keeps one, and the other's writes are given up. A disk from a rehearsed recovery now also stops a cluster that has been recovered, retired or finalized since the copy was made.
 A node also asks a peer that is only behind it for its map, if that peer's has any recovery.
 
-**Left.** Nodes of 1.0.0 dispute nothing. Two sides that recovered the very same shards in the same minute may have the same generations, and then neither sees a recovery that it lacks. That was not tried.
+**Left.** Nodes of 1.0.0 dispute nothing. Two sides that have the very same generations are [told apart by their charters](two-recoveries-in-one-minute.md).
 
 **Test.** Two stories in `TestStoriesOfRivalMaps`, and `TestOnlyOneOfTwoRecoveredSidesGoesOn`, in `internal/control/catalog`. `TestHandshakeTellsOfOtherRecoveries` in `internal/transport/peer`.

@@ -1,10 +1,5 @@
 package cluster
 
-import (
-	"encoding/binary"
-	"hash/fnv"
-)
-
 // Generation returns a shard's present generation. A restore or a forced recovery
 // founds a shard anew under a higher one, and no earlier replica takes part again.
 func (m *Map) Generation(shard uint32) uint64 {
@@ -34,14 +29,4 @@ func (m *Map) Restoring() bool { return m.Restore != nil && m.Restore.Fence == 0
 // Fenced reports whether a restore keeps the cluster from serving at a cluster time.
 func (m *Map) Fenced(now uint64) bool {
 	return m.Restoring() || m.Restore != nil && now < m.Restore.Fence
-}
-
-// SumGenerations returns a digest of all shards' generations, or 0 if none was ever recovered or restored.
-func (m *Map) SumGenerations() uint64 {
-	if len(m.Generations) == 0 {
-		return 0
-	}
-	sum := fnv.New64a()
-	_ = binary.Write(sum, binary.LittleEndian, m.Generations) // A hash takes all.
-	return sum.Sum64()
 }

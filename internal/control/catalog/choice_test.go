@@ -179,6 +179,16 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.settle()
 			w.require(n1.disputes() && n3.disputes(), "both sides serve")
 		},
+		"two-recoveries-in-one-minute": func(w *world, n1, n2, n3 *machine) {
+			w.stop(append(w.recover(n3, "", n1, n2), n3)...)
+			w.start(n1)
+			w.recharter(n1)
+			w.edit(n1, "recover the same shard", func(s *State) { s.NewGeneration([]uint32{0}, n3.state.Generation(0)-1) })
+			w.require(n1.state.SumGenerations() != n3.state.SumGenerations(), "a handshake tells of nothing")
+			w.start(n3)
+			w.settle()
+			w.require(n1.disputes() && n3.disputes(), "both sides serve")
+		},
 		"old machines that have finalized an upgrade": func(w *world, n1, n2, n3 *machine) {
 			w.stop(append(w.recover(n3, "", n1, n2), n3)...)
 			w.start(n1, n2)

@@ -43,9 +43,21 @@ func (s *State) undoes(ours *State) bool {
 }
 
 // hasEarlierGeneration reports whether s is from before a recovery or a restore that another map has.
+// If two charters have given a shard the same number, each is from before the other's.
 func (s *State) hasEarlierGeneration(other *State) bool {
 	for shard := range uint32(other.Shards) {
-		if s.Generation(shard) < other.Generation(shard) {
+		ours, theirs := s.Generation(shard), other.Generation(shard)
+		if by, alsoBy := s.Issuers[ours], other.Issuers[theirs]; ours < theirs || ours == theirs && by != "" && alsoBy != "" && by != alsoBy {
+			return true
+		}
+	}
+	return false
+}
+
+// sharesNumberWith reports whether another map has one of our generations from another charter.
+func (s *State) sharesNumberWith(other *State) bool {
+	for generation, by := range s.Issuers {
+		if alsoBy, known := other.Issuers[generation]; known && alsoBy != by {
 			return true
 		}
 	}

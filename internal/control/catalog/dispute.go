@@ -79,6 +79,12 @@ func (c *Catalog) Halted() bool {
 	return s != nil && s.overrules(c.State()) || c.Disputed() != nil
 }
 
+// Confusable reports whether the node disputes a map whose replicas would pass for its own, and could replace them. It must then hear no peer.
+func (c *Catalog) Confusable() bool {
+	rival := c.dispute.Load().Rival
+	return rival != nil && rival.sharesNumberWith(c.State()) && c.Disputed() != nil
+}
+
 // openDispute is for the holder of weighing.
 func (c *Catalog) openDispute(rival *State, why disputed) {
 	was := c.dispute.Load()

@@ -518,6 +518,23 @@ func TestWhatARivalMapKeepsAndUndoes(t *testing.T) {
 	}
 }
 
+func TestOneRecoveryIsNotTakenForTwo(t *testing.T) {
+	first := &State{Charter: Charter{ID: "a"}}
+	first.Shards = 2
+	first.NewGeneration([]uint32{0}, 0)
+	rebuilt, byOldProgram := first.draft(), first.draft()
+	rebuilt.Charter.ID, byOldProgram.Issuers = "b", nil
+	for _, same := range []*State{rebuilt, byOldProgram} {
+		require.False(t, same.overrules(first) || first.overrules(same))
+	}
+	for range 2 {
+		rebuilt.NewGeneration([]uint32{1}, 0)
+	}
+	require.False(t, first.overrules(rebuilt))
+	require.Equal(t, map[uint64]string{1: "a", 3: "b"}, rebuilt.Issuers)
+	require.Len(t, first.Issuers, 1)
+}
+
 func TestRecoveryIsDisputedUntilOurOwnCatalogConfirmsIt(t *testing.T) {
 	for _, refuted := range []bool{false, true} {
 		t.Run(fmt.Sprint("refuted ", refuted), func(t *testing.T) {

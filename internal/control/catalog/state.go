@@ -1,7 +1,10 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"hash/fnv"
 	"maps"
 	"slices"
 
@@ -23,6 +26,8 @@ type State struct {
 	Charter Charter           `json:"charter"`
 	// LastCut is the cluster time of the latest backup that has said so.
 	LastCut uint64 `json:"last_cut,omitempty"`
+	// Issuers has the charter that issued each generation in use, as two may issue the same number. An edit by 1.0.0 empties it.
+	Issuers map[uint64]string `json:"issuers,omitempty"`
 
 	encoded []byte
 }
@@ -55,8 +60,25 @@ func (s *State) NewGeneration(shards []uint32, floor uint64) uint64 {
 	for _, shard := range shards {
 		generations[shard] = next
 	}
-	s.Generations = generations
+	issuers := map[uint64]string{next: s.Charter.ID}
+	for generation, charter := range s.Issuers {
+		if slices.Contains(generations, generation) {
+			issuers[generation] = charter
+		}
+	}
+	s.Generations, s.Issuers = generations, issuers
 	return next
+}
+
+// SumGenerations returns a digest of all shards' generations and their issuers, or 0 if none was ever recovered or restored.
+func (s *State) SumGenerations() uint64 {
+	if len(s.Generations) == 0 {
+		return 0
+	}
+	sum := fnv.New64a()
+	_ = binary.Write(sum, binary.LittleEndian, s.Generations) // A hash takes all.
+	fmt.Fprint(sum, s.Issuers)
+	return sum.Sum64()
 }
 
 // Seated reports whether a node should run an etcd member.
