@@ -6,12 +6,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Open
 
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
-- [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
 - [expired-record-holds-follow-ups](expired-record-holds-follow-ups.md)
+- [fast-clock-makes-an-outage-a-jump](fast-clock-makes-an-outage-a-jump.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
+- [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [full-queues-stop-go-outbox](full-queues-stop-go-outbox.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
+- [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
@@ -27,7 +29,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
-- [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
+- [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
@@ -37,7 +39,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Fixed in part
 
-- [absent-node-misses-a-jump](absent-node-misses-a-jump.md). Fixed, unless [the only witness is restarted](restarted-witness-tells-no-jump.md).
 - [accusation-outlives-its-copy](accusation-outlives-its-copy.md). Fixed in part: `status` names the wait, and `do-without` ends it. It does not end by itself, as that would not be safe.
 - [all-suspended-then-restarted](all-suspended-then-restarted.md). Fixed, but for late expiry after a pause that no clock of the machine counts, where no fix is possible. 1.0.0 has it.
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
@@ -64,13 +65,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
-- [two-recoveries-both-serve](two-recoveries-both-serve.md). Fixed, but for the seconds until the side with the later recovery asks the other.
+- [two-recoveries-both-serve](two-recoveries-both-serve.md). Fixed, but for [the round trips after the first handshake](old-machines-serve-while-they-confirm.md), as with one recovery.
 - [two-rehearsed-disks-overrule-most-nodes](two-rehearsed-disks-overrule-most-nodes.md). Fixed, but for what the two disks themselves answer. They see just what the survivors of a real recovery see when old machines return.
 - [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
 - [witness-moved-once-waits](witness-moved-once-waits.md). Fixed in part: the advice that lost a write is, and the wait is open.
 
 ## Fixed
 
+- [absent-node-misses-a-jump](absent-node-misses-a-jump.md)
 - [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
 - [all-at-once-deadlocks](all-at-once-deadlocks.md)
 - [all-clear-on-two-seats](all-clear-on-two-seats.md)
@@ -109,6 +111,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
 - [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
+- [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
+- [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
 - [doubted-records-stop-go-client](doubted-records-stop-go-client.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drained-node-loses-a-needed-seat](drained-node-loses-a-needed-seat.md)
@@ -150,6 +154,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md)
 - [full-queue-stops-go-client](full-queue-stops-go-client.md)
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
+- [gateway-expires-queued-write](gateway-expires-queued-write.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
@@ -158,8 +163,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
+- [halted-node-says-retired](halted-node-says-retired.md)
 - [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
+- [help-exits-as-applied](help-exits-as-applied.md)
 - [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
 - [history-mixes-two-histories](history-mixes-two-histories.md)
 - [id-outlives-its-window](id-outlives-its-window.md)
@@ -167,6 +174,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [interrupted-put-applies](interrupted-put-applies.md)
 - [interrupted-restore-opens](interrupted-restore-opens.md)
 - [issued-until-misses-a-replacement](issued-until-misses-a-replacement.md)
+- [issued-until-spares-tokens-on-old-nodes](issued-until-spares-tokens-on-old-nodes.md)
 - [issued-until-through-an-old-node](issued-until-through-an-old-node.md)
 - [java-changes-broken-text](java-changes-broken-text.md)
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
@@ -197,6 +205,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
+- [lone-witness-ages-an-id](lone-witness-ages-an-id.md)
+- [lone-witness-hides-a-lag](lone-witness-hides-a-lag.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
@@ -212,6 +222,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
+- [named-link-hides-backups](named-link-hides-backups.md)
 - [new-clients-keep-to-a-retired-cluster](new-clients-keep-to-a-retired-cluster.md)
 - [new-disk-ready-while-shard-is-ownerless](new-disk-ready-while-shard-is-ownerless.md)
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
@@ -250,6 +261,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outage-stops-go-clients](outage-stops-go-clients.md)
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
 - [outbox-crawls-after-a-new-token](outbox-crawls-after-a-new-token.md)
+- [outbox-drops-a-write-it-cancelled](outbox-drops-a-write-it-cancelled.md)
 - [outbox-gives-its-room-away](outbox-gives-its-room-away.md)
 - [outbox-lock-lost-by-a-read](outbox-lock-lost-by-a-read.md)
 - [outbox-locks-lost](outbox-locks-lost.md)
@@ -268,6 +280,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [polled-feeds-starve-writes](polled-feeds-starve-writes.md)
 - [pong-overtakes-refusals](pong-overtakes-refusals.md)
+- [python-enum-reads-another-name](python-enum-reads-another-name.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
@@ -314,6 +327,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
+- [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
 - [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
 - [restore-forgets-a-tie](restore-forgets-a-tie.md)
@@ -397,8 +411,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
+- [two-recoveries-in-one-minute](two-recoveries-in-one-minute.md)
 - [two-restores-never-end](two-restores-never-end.md)
 - [two-targets-take-the-reserve](two-targets-take-the-reserve.md)
+- [typescript-drops-then](typescript-drops-then.md)
 - [typescript-retry-keeps-callers-id](typescript-retry-keeps-callers-id.md)
 - [typescript-silent-node-costs-40s](typescript-silent-node-costs-40s.md)
 - [unchecked-input](unchecked-input.md)
