@@ -8,8 +8,9 @@
 
 **Cause.** `balancer/seats.go` waited for any silent node that had a seat, even if that had no vote.
 
-**Fix.** A silent node keeps its seat only if it votes. The seat then goes to another node, or back to the draining one.
+**Fix.** The seat of a silent node that has no vote does not count, so the draining node gets its own back. Once all votes are there without it, it goes to another node.
+To take it away at once was [tried first](unseated-node-is-ready-without-a-vote.md).
 
-**Cost.** A node whose member is new, or is being replaced, loses its seat if it misses one survey before it votes. If it is given one again, its member starts afresh.
+**Cost.** The successor of a node that still votes loses its seat if it misses one survey before it votes. If it is given one again, its member starts afresh.
 
 **Test.** `TestSuccessorThatDiesBeforeItVotesMakesRoom` in `internal/control/balancer`.

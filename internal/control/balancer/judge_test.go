@@ -260,6 +260,15 @@ func TestSuccessorThatDiesBeforeItVotesMakesRoom(t *testing.T) {
 	}
 }
 
+// Without its seat it would be ready as soon as it is back, and an operator would take down one of two voters.
+func TestNodeThatIsRestartedBeforeItsNewMemberVotesKeepsItsSeat(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		w := newWorld(nodes)
+		w.slow, w.dead = []cluster.NodeID{3}, []cluster.NodeID{3}
+		require.Zero(t, w.run(59*time.Second))
+	}
+}
+
 func TestOperatorsMoveStandsForAWhile(t *testing.T) {
 	w := newWorld(6)
 	sameZone := []cluster.NodeID{1, 4, 2}

@@ -12,18 +12,24 @@ import (
 // nextSeats takes one step towards the right nodes running the catalog, or
 // returns nil. A live member gives up its seat only once its successor votes.
 func nextSeats(state *catalog.State, nodes []placement.Node, seen *survey.Survey, voters []cluster.NodeID) []cluster.NodeID {
-	var candidates []cluster.Node
-	for i, n := range nodes {
-		// A silent node is waited for only if it votes. Otherwise its seat is empty, and keeps others out.
-		if n.Status == placement.Up || n.Status == placement.Down && state.Seated(n.ID) && slices.Contains(voters, n.ID) {
-			candidates = append(candidates, state.Nodes[i])
-		}
-	}
-	wanted := placement.Seats(candidates, state.Seats, placement.SeatCount(state.Replicas))
-	missing, surplus := without(wanted, state.Seats...), without(state.Seats, wanted...)
 	live := func(ids []cluster.NodeID) []cluster.NodeID {
 		return slices.DeleteFunc(slices.Clone(ids), func(id cluster.NodeID) bool { return !seen.Answered(id) })
 	}
+	count := placement.SeatCount(state.Replicas)
+	// These seats are empty, and keep others out. They stay while a vote is lacking, as only a node with a seat waits for its vote before it is ready.
+	empty := without(state.Seats, slices.Concat(voters, live(state.Seats))...)
+	awaited := state.Seats
+	if len(live(voters)) >= count {
+		awaited = without(awaited, empty...)
+	}
+	var candidates []cluster.Node
+	for i, n := range nodes {
+		if n.Status == placement.Up || n.Status == placement.Down && slices.Contains(awaited, n.ID) {
+			candidates = append(candidates, state.Nodes[i])
+		}
+	}
+	wanted := placement.Seats(candidates, state.Seats, count)
+	missing, surplus := without(wanted, state.Seats...), without(state.Seats, wanted...)
 
 	// The last step must have been carried out.
 	if len(without(voters, state.Seats...)) > 0 {
@@ -42,7 +48,7 @@ func nextSeats(state *catalog.State, nodes []placement.Node, seen *survey.Survey
 	needed := placement.SeatsNeeded(&state.Map)
 	// A seat that no other node can take goes to a draining one, which may have lost it by a short silence.
 	for _, n := range state.Nodes {
-		if len(state.Seats) < needed && n.Draining && seen.Answered(n.ID) && !state.Seated(n.ID) {
+		if len(state.Seats)-len(empty) < needed && n.Draining && seen.Answered(n.ID) && !state.Seated(n.ID) {
 			return append(slices.Clone(state.Seats), n.ID)
 		}
 	}
