@@ -201,7 +201,7 @@ func (r *restorer) source(ctx context.Context) (series []archive.Series, err err
 		if err != nil {
 			return nil, err
 		}
-		if r.Cluster != "" && r.Cluster != id && r.Cluster != s.Cluster {
+		if r.Cluster != "" && id != "" && r.Cluster != id && r.Cluster != s.Cluster {
 			continue
 		}
 		cuts, err := s.Cuts(ctx)
@@ -212,13 +212,19 @@ func (r *restorer) source(ctx context.Context) (series []archive.Series, err err
 			r.Say(fmt.Sprintf("passing over %v, which did not finish or has lost its manifest", s))
 			continue
 		}
-		series, clusters = append(series, s), append(clusters, id)
+		if id == "" && r.Cluster != "" {
+			// Nothing can be restored from it, but if it is the latest it must stop the restore.
+			r.Say(fmt.Sprintf("%v has no sound manifest to tell whose it is, so it counts as this cluster's", s))
+		} else {
+			clusters = append(clusters, id)
+		}
+		series = append(series, s)
 		latest = append(latest, fmt.Sprintf("  %v, up to %s", s, archive.Describe(cuts[len(cuts)-1].Time)))
 	}
-	switch len(slices.Compact(clusters)) {
-	case 0:
+	switch {
+	case len(series) == 0:
 		return nil, errNoBackup
-	case 1:
+	case len(slices.Compact(clusters)) <= 1:
 		return series, nil
 	}
 	return nil, fmt.Errorf("there are backups of several clusters. Name one with --cluster:\n%s", strings.Join(latest, "\n"))

@@ -52,4 +52,13 @@ func TestBackupsCountUnderAnyNameOfTheirFolder(t *testing.T) {
 	require.ErrorContains(t, err, "several clusters")
 	finds(id, id, "newer")
 	finds(other, "rehearsal")
+
+	manifests, err := filepath.Glob(filepath.Join(dir, "newer", archive.Following, "cuts", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(manifests[0], []byte("damaged"), 0o600))
+	finds(id, id, "newer")
+	finds("newer", "newer")
+	require.NoError(t, os.Remove(filepath.Join(dir, "rehearsal")))
+	_, err = source("")
+	require.ErrorContains(t, err, "several clusters", "the damaged one may be the real cluster's, and the sound one a test's")
 }

@@ -239,14 +239,15 @@ func (s Series) Latest(ctx context.Context) (*Manifest, error) {
 
 var clusterID = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 
-// ClusterID returns the id of the series' cluster. A folder that an operator has named does not tell it.
+// ClusterID returns the id of the series' cluster. A folder that an operator has named does not tell it,
+// so there it is "" if no manifest is sound.
 func (s Series) ClusterID(ctx context.Context) (string, error) {
 	if clusterID.MatchString(s.Cluster) {
 		return s.Cluster, nil
 	}
 	m, err := s.Latest(ctx)
 	if m == nil {
-		return s.Cluster, err
+		return "", err
 	}
 	return m.Cluster, nil
 }
@@ -283,6 +284,9 @@ func AllSeries(ctx context.Context, b bucket.Bucket, say func(string)) (all []Se
 		for _, item := range items {
 			switch {
 			case item.Name != Following && stampOf(item.Name) == 0:
+				if item.Link || clusterID.MatchString(item.Name) {
+					say(fmt.Sprintf("passing over %s, which is not named as a series is", path.Join(c.Name, item.Name)))
+				}
 			case i >= len(clusters) && slices.ContainsFunc(seen, item.Same):
 			case item.Folder:
 				all, seen = append(all, Series{Bucket: b, Cluster: c.Name, Name: item.Name}), append(seen, item)

@@ -26,6 +26,7 @@ func TestASeriesIsFoundThroughLinksAndOnce(t *testing.T) {
 	all, err := AllSeries(t.Context(), b, say)
 	require.NoError(t, err)
 	require.Contains(t, said, "stale")
+	require.Contains(t, said, "latest")
 	require.Equal(t, []Series{{Bucket: b, Cluster: id, Name: Following}}, all)
 
 	for _, away := range []string{volume, cluster} {
