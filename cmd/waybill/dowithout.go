@@ -17,7 +17,8 @@ func newDoWithoutCommand() *cobra.Command {
 			"This lets those that wait now for the named nodes go on. If their disks are sound, nothing is lost. If one is an old copy,\n" +
 			"or has undone its last writes, the acknowledged writes that only it and an absent node had are gone.\n" +
 			"It refuses a node that is up, but is ignored, is cut off or takes no part. If that one is on a wrong disk, stop it first.\n" +
-			"Without --anyway it also refuses one that seems paused, or that remembers more of a waiting disk than that does.\n\n" +
+			"Without --anyway it also refuses one that remembers more of a waiting disk than that does, or whose address gives no answer.\n" +
+			"So a machine that is down takes --anyway too, as it looks like one that is paused or cut off. Try without it first.\n\n" +
 			"Without --accept-loss it only says who waits.",
 		Args: someArgs("node"),
 	}
@@ -27,7 +28,7 @@ func newDoWithoutCommand() *cobra.Command {
 	// Give it when the node will not be back soon enough, and no disk was put back: journal/old-disks.md.
 	accept := cmd.Flags().Bool("accept-loss", false, "do it, and give up any write that only those nodes still have")
 	_ = cmd.Flags().SetAnnotation("accept-loss", onlyTyped, nil) // It fails only for an unknown flag.
-	anyway := cmd.Flags().Bool("anyway", false, "also if a node seems paused, or is likely to have writes that the waiting ones lack")
+	anyway := cmd.Flags().Bool("anyway", false, "also if a node may be paused or cut off, or is likely to have writes that the waiting ones lack")
 	_ = cmd.Flags().SetAnnotation("anyway", onlyTyped, nil)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		found, err := client.DoWithout(cmd.Context(), admin.DoWithoutRequest{Nodes: names, AcceptLoss: *accept, Anyway: *anyway})

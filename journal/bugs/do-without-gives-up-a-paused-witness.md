@@ -13,7 +13,8 @@ and gives no report in 2 s (`admin/dowithout.go`). `--anyway` passes over both. 
 
 **Cost.** To go on without a stopped copy that has accused a node takes `--anyway`. So does a dead node behind a proxy that holds connections open.
 
-**Left.** A machine that is paused whole, cut off or down, and that the waiting nodes have not heard since they started, can't be told from one that is gone. That is the loss which `--accept-loss` accepts.
+**Left.** A node that was killed, and that the waiting nodes have not heard since they started, can't be told from one that is gone. That is the loss which `--accept-loss` accepts.
+One that takes no connections was [mended later](long-paused-node-passes-for-dead.md).
 `status` does not look for a paused process: only the command does.
 
-**Test.** `TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk` in `internal/control/admin`, `TestOnlyAPortThatTakesConnectionsAndStaysSilentHangs` in `internal/control/catalog`, and `TestCopyOfAStoppedNodeCondemnsNobody` in `test`.
+**Test.** `TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk` in `internal/control/admin`, `TestOnlyARefusalShowsThatASilentNodeIsGone` in `internal/control/catalog`, and `TestCopyOfAStoppedNodeCondemnsNobody` in `test`.

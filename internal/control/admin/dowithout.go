@@ -19,7 +19,7 @@ import (
 type DoWithoutRequest struct {
 	Nodes      []string `json:"nodes"`
 	AcceptLoss bool     `json:"accept_loss"`
-	// Anyway passes over the signs that a node is only paused, or has writes that the waiting ones lack.
+	// Anyway passes over the signs that a node may only be paused or cut off, or has writes that the waiting ones lack.
 	Anyway bool `json:"anyway,omitempty"`
 }
 
@@ -49,8 +49,13 @@ func (h *handler) doWithout(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if !req.Anyway {
-		hangs := func(node cluster.Node) bool { return h.catalog.Hangs(r.Context(), node) }
-		if err := checkNoneWorthWaitingFor(state, seen, req.Nodes, hangs); err != nil {
+		checkGone := func(node cluster.Node) error {
+			if !req.AcceptLoss {
+				return nil // To ask who waits for a dead machine must not take --anyway.
+			}
+			return h.catalog.CheckGone(r.Context(), node)
+		}
+		if err := checkNoneWorthWaitingFor(state, seen, req.Nodes, checkGone); err != nil {
 			return nil, err
 		}
 	}
@@ -99,23 +104,27 @@ func checkNoneRunsUnheard(state *catalog.State, seen *survey.Survey, absent []st
 	return nil
 }
 
-// checkNoneWorthWaitingFor refuses to do without a node that gives no report, if it has spoken against a waiting disk, or is still there.
-func checkNoneWorthWaitingFor(state *catalog.State, seen *survey.Survey, absent []string, hangs func(cluster.Node) bool) error {
+// checkNoneWorthWaitingFor refuses to do without a node that gives no report, if it has spoken against a waiting disk, or may still be there.
+// The first is always the one that is told, as --anyway passes over both.
+func checkNoneWorthWaitingFor(state *catalog.State, seen *survey.Survey, absent []string, checkGone func(cluster.Node) error) error {
+	waits := slices.DeleteFunc(allWaits(seen), func(w cluster.Wait) bool { return !slices.Contains(absent, state.NameOf(w.For)) })
+	for _, w := range waits {
+		if w.Accuses {
+			return refuse(http.StatusConflict, "%s remembers more of a waiting node's disk than that does, so nothing was changed: it is likely to have acknowledged writes "+
+				"that no other node has. Start or resume it. Give --anyway only if it is from a copy of the cluster, or its disk is gone for good", state.NameOf(w.For))
+		}
+	}
 	var checks errgroup.Group
 	checks.SetLimit(64)
-	for _, w := range allWaits(seen) {
-		name := state.NameOf(w.For)
-		if !slices.Contains(absent, name) {
+	for _, w := range waits {
+		node, listed := state.Node(w.For)
+		if !listed || seen.Answered(w.For) {
 			continue
 		}
 		checks.Go(func() error {
-			if w.Accuses {
-				return refuse(http.StatusConflict, "%s remembers more of a waiting node's disk than that does, so nothing was changed: it is likely to have acknowledged writes "+
-					"that no other node has. Start or resume it. Give --anyway only if it is from a copy of the cluster, or its disk is gone for good", name)
-			}
-			if node, listed := state.Node(w.For); listed && !seen.Answered(w.For) && hangs(node) {
-				return refuse(http.StatusConflict, "%s takes connections and does not answer, so nothing was changed: it may be paused or starting, with writes "+
-					"that no other node has. Resume it, or wait. If its disk has failed, stop it first, or give --anyway", name)
+			if err := checkGone(node); err != nil {
+				return refuse(http.StatusConflict, "%s may be paused, starting or cut off (%v), so nothing was changed: it may have writes that no other node has. "+
+					"Bring it back if you can. If you know that its machine is down or its disk has failed, run this again with --anyway as well", node.Name, err)
 			}
 			return nil
 		})

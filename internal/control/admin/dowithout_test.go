@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,13 +28,19 @@ func TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk(t *testin
 		3: {Node: 3, Waits: []cluster.Wait{{For: 1, Silent: true}}},
 	}}
 	check := func(name string, hangs bool) error {
-		return checkNoneWorthWaitingFor(state, seen, []string{name}, func(cluster.Node) bool { return hangs })
+		return checkNoneWorthWaitingFor(state, seen, []string{name}, func(cluster.Node) error {
+			if hangs {
+				return os.ErrDeadlineExceeded
+			}
+			return nil
+		})
 	}
 	require.NoError(t, check("n1", false))
 	require.ErrorContains(t, check("n1", true), "paused")
 
 	seen.Reports[2].Waits[0].Accuses = true
 	require.ErrorContains(t, check("n1", false), "n1 remembers more")
+	require.ErrorContains(t, check("n1", true), "n1 remembers more")
 	require.NoError(t, check("n2", true))
 	require.NotContains(t, describeWaits(state, seen), "--accept-loss")
 	require.Contains(t, describeWaits(state, seen), "likely to lose acknowledged writes")

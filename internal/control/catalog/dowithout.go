@@ -2,23 +2,30 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
+	"syscall"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// Hangs reports whether a node's port takes connections, and gives no report in time. So it is with a paused process, and not with a dead one.
-func (c *Catalog) Hangs(ctx context.Context, node cluster.Node) bool {
+// CheckGone returns nil if something at a silent node's address shows that the node is not there, and otherwise what was found.
+// To get no connection shows nothing: a process that has been paused for long takes none, as its queue of them is full.
+func (c *Catalog) CheckGone(ctx context.Context, node cluster.Node) error {
 	conn, err := (&net.Dialer{Timeout: callTimeout}).DialContext(ctx, "tcp", node.PeerAddr)
-	if err != nil {
-		return false
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	defer conn.Close()
-	_, err = c.Report(ctx, node)
-	return isTimeout(err)
+	if _, err = c.Report(ctx, node); isTimeout(err) {
+		return errors.New("it takes connections and does not answer")
+	}
+	return nil
 }
 
 // DoWithout lets a node that waits for an absent one's word go on. It makes no edit, as the catalog may be down for the same reason.

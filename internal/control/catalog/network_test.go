@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"encoding/json"
 	"net"
 	"net/http"
@@ -13,16 +14,20 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
-func TestOnlyAPortThatTakesConnectionsAndStaysSilentHangs(t *testing.T) {
+func TestOnlyARefusalShowsThatASilentNodeIsGone(t *testing.T) {
 	t.Parallel()
 	c, node := unstarted(t, "first"), cluster.Node{ClientAddr: freeAddr(t)}
 	node.PeerAddr = withPort(node.ClientAddr, peerPort)
-	require.False(t, c.Hangs(t.Context(), node))
+	require.NoError(t, c.CheckGone(t.Context(), node))
+
+	late, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	require.True(t, isTimeout(c.CheckGone(late, node)), "a dial also times out if a paused process's queue is full")
 
 	l, err := net.Listen("tcp", node.PeerAddr)
 	require.NoError(t, err)
 	defer l.Close()
-	require.True(t, c.Hangs(t.Context(), node))
+	require.ErrorContains(t, c.CheckGone(t.Context(), node), "does not answer")
 }
 
 func TestStrangerDoesNotAnswerForANode(t *testing.T) {
