@@ -1,6 +1,6 @@
 # copy-of-a-stopped-node-condemns-sound-ones
 
-**State.** Fixed. 1.0.0 has it.
+**State.** Fixed, but for the cases under Left. 1.0.0 has it.
 
 **Found by** an independent test of the fixes to maps.
 
@@ -27,3 +27,4 @@ if the witness has been moved since, or if that has rebooted and most nodes are 
 **Left.** A sound disk that is itself in doubt still believes the copy before format 4, or if that was of volumes and left most of the nodes out. A copy that is connected to the cluster during its first run is believed before format 4.
 
 **Test.** `TestCopyOfAStoppedNodeCondemnsNobody` in `test` and in `internal/verify/sim`, the planted bug `witness-that-passes-believed`, `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`, and `TestWhichRunsMayHaveBeenAmongCopies` in `internal/storage/identity`.
+`test/known/copy-of-a-stopped-node-condemns-sound-ones` shows what is left, and is expected to fail.

@@ -18,3 +18,4 @@ One that takes no connections was [mended later](long-paused-node-passes-for-dea
 `status` does not look for a paused process: only the command does.
 
 **Test.** `TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk` in `internal/control/admin`, `TestOnlyARefusalShowsThatASilentNodeIsGone` in `internal/control/catalog`, and `TestCopyOfAStoppedNodeCondemnsNobody` in `test`.
+`test/known/do-without-gives-up-a-paused-witness` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # gateway-expires-queued-write
 
-**State.** Fixed.
+**State.** Fixed, but for what is left.
 
 **Found by** an independent test of the clients, by reading.
 
@@ -15,5 +15,7 @@ Go's outbox sends writes and look-ups on one stream, where a gateway can't tell 
 **Cost.** That look-up, which on a silent link puts off `trouble` by up to 10 s, and two commits in each window.
 
 **What is left.** The outbox still [waits at such a write](oversize-put-wedges-outbox.md). One that has applied, and whose every answer is kept from it for as long, still ends as `EXPIRED`.
+In Python it did so even though the look-up had found it applied, as that is used only to drop an id.
 
 **Test.** `outbox-behind-a-refusal` in `clients/conformance`.
+`test/known/gateway-expires-queued-write` shows what is left, and is expected to fail.

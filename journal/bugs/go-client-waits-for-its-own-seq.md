@@ -18,3 +18,4 @@ If an owner refuses such a `seq` though it is within the grace, that write and t
 So does one that was told a time which the cluster has since gone back on, as that may be a leap: in Go for up to 70 s, by default.
 
 **Test.** `TestAnIDFromBeforeTimeStoodStillHoldsUpOnlyItsShard` in `client`, and `TestANewIdentityKeepsAboveALeap` in `client/session`.
+`test/known/go-client-waits-for-its-own-seq` shows what is left, and is expected to fail.

@@ -22,3 +22,4 @@
 A disk that its own shards' writes fill still makes its node fail.
 
 **Test.** `room_test.go` in `store`, `node` and `placement`, and `TestCopyLeavesTheLastOfADiskAndItsMoveWaits` in `test`, which needs root.
+`test/known/move-waits-for-a-full-disk` shows what is left, and is expected to fail.

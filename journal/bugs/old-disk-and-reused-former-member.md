@@ -21,3 +21,4 @@ See [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md). An operator who
 
 **Test.** `TestDiskGoesBackAndAFormerMemberIsEmpty`, `TestDiskGoesBackToAMapThatLacksTheHolder` and `TestAllRebootAndOneDiskIsEmptyWhileAStrangerIsDown` in `internal/verify/sim`,
 and the planted bugs `reboot-trusts-its-old-placement` and `reboot-takes-a-new-node-for-removed`.
+`test/known/old-disk-and-reused-former-member` shows what is left, and is expected to fail.

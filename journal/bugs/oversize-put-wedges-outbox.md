@@ -15,3 +15,4 @@ Taking a gateway's 413 for `INVALID` was not done: one that is set wrongly for a
 **Cost.** A direct write of that size gets an error at the call, where it ended as invalid. A gateway must still pass what a node would take, or the outbox waits until it does. So does a write that was too large and is already in a file.
 
 **Test.** `too-large-for-a-gateway` in `clients/conformance`.
+`test/known/oversize-put-wedges-outbox` shows what is left, and is expected to fail.

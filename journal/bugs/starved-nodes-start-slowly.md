@@ -16,4 +16,4 @@ Pauses of over 2 s also made each node [lose the time](../wrong-clocks.md), for 
 
 **Fix.** None. We did not profile it.
 
-**Test.** `test/known/overload-loses-goodput` has a recovery that is short of processors, and is expected to fail.
+**Test.** `test/known/starved-nodes-start-slowly` shows a slow start with no load, and `test/known/overload-loses-goodput` a recovery that is short of processors. Both are expected to fail.

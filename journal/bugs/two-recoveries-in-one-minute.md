@@ -14,6 +14,8 @@ So a node hears no peer while it disputes such a map (`Confusable` in `catalog/d
 
 **Cost.** Both sides stop until an operator keeps one. That is also so if a recovery broke off just after its edit, was made again in that minute on a catalog that was rebuilt without the edit, and a node that had it returns.
 
-**Left.** The sides hear each other for [the round trips until they halt](old-machines-serve-while-they-confirm.md). Nodes of 1.0.0 note no issuer, and their edits drop the notes. Copies of a cluster that both recover on the same charter still look alike. That was not tried.
+**Left.** The sides hear each other for [the round trips until they halt](old-machines-serve-while-they-confirm.md). Nodes of 1.0.0 note no issuer, and their edits drop the notes. Copies of a cluster that both recover on the same charter still look alike.
+Two disks of such a copy, started in the real cluster, led its survivor to their data: all nodes were ready, and a strong read at the survivor gave 40 for 4040.
 
 **Test.** A story in `TestStoriesOfRivalMaps`, and `TestOneRecoveryIsNotTakenForTwo`, in `internal/control/catalog`. `TestNoPeerIsHeardWhileARivalHasTheSameGeneration` in `internal/node`.
+`test/known/two-recoveries-in-one-minute` shows what is left, and is expected to fail.

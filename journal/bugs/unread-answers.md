@@ -18,3 +18,4 @@ Without tokens, each stream or request counts as a name.
 six hostile names can hold three quarters that way ([slow-stream-closed-for-others](slow-stream-closed-for-others.md)) and keep out the largest pages, and about a hundred all but the smallest.
 
 **Test.** `TestUnreadAnswersLeaveRoomForANewcomer` in `internal/transport/server`, with up to 1,000 names.
+`test/known/unread-answers` shows what is left, and is expected to fail.
