@@ -153,6 +153,30 @@ func TestRecoveryListsTheWritesInDoubtAndCanDropThem(t *testing.T) {
 	require.Equal(t, "4000", c.record(owner, "parcel").Counters["cod_cents"])
 }
 
+// Each refusal is only in the old owner's log. The lost disks have applied its id since, and said so.
+func TestRecoveryKeepsNoRefusalInDoubt(t *testing.T) {
+	for name, path := range map[string]string{"a failed condition": "/v1/write", "a cancel": "/v1/cancel"} {
+		t.Run(name, func(t *testing.T) {
+			deliver := []op{move("out", "delivered")}
+			first := deliver
+			if path == "/v1/cancel" {
+				first = nil
+			}
+			c, owner, others, id := logOnOwnerAlone(t, path, first)
+			load := write{Client: "hub", Seq: c.now(others[0]), Key: "parcel", Ops: []op{{"set": {"field": "state", "to": "out"}}}}
+			require.Equal(t, "APPLIED", c.settle(others[0], "/v1/write", load).Outcome)
+			id.Ops = deliver
+			require.Equal(t, "APPLIED", c.settle(others[0], "/v1/write", id).Outcome)
+			c.loseDisks(others)
+
+			said := begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+			require.Equal(t, "LOST", c.settle(owner, outcomePath(id), nil).Cause)
+			require.Equal(t, "LOST", c.settle(owner, "/v1/write", id).Cause)
+			require.Contains(t, said, fmt.Sprintf(`given up as lost: client "scanner", seq %d`, id.Seq))
+		})
+	}
+}
+
 // An owner's log does not say that its last write has committed, and yet that was acknowledged.
 func TestRecoveryKeepsWhatItsOwnerAnsweredLast(t *testing.T) {
 	effort.SkipUnlessThorough(t)
@@ -309,20 +333,27 @@ func (c cluster) loseDisks(of []*devcluster.Node) {
 
 // An owner logs a write that never commits, and the other two refuse its id before their disks are lost.
 func refuseBehindAnOwnersBack(t *testing.T) (c cluster, owner *devcluster.Node, id write) {
+	c, owner, others, id := logOnOwnerAlone(t, "/v1/write", []op{add(4000)})
+	require.Equal(t, "NOT_APPLIED", c.settle(others[0], "/v1/cancel", id).Outcome)
+	c.loseDisks(others)
+	return c, owner, id
+}
+
+// logOnOwnerAlone has an owner log its verdict on a request, and die. The others run on without that entry.
+func logOnOwnerAlone(t *testing.T, path string, ops []op) (c cluster, owner *devcluster.Node, others []*devcluster.Node, id write) {
 	effort.SkipUnlessThorough(t)
 	c = start(t, devcluster.Config{Shards: 1, Window: shortWindow})
 	c.collect(c.Node("n1"), "parcel")
 	clusterID := c.whereabouts().Cluster
-	var others []*devcluster.Node
 	for tries := 1; ; tries++ {
 		owner, others = c.roles("parcel")
 		id = write{Client: "scanner", Seq: max(c.now(owner), id.Seq+1), Key: "parcel"}
-		refused := id
-		refused.Ops = []op{add(4000)}
+		request := id
+		request.Ops = ops
 		for _, node := range others {
 			c.freeze(node)
 		}
-		require.Equal(t, "UNKNOWN", try(owner, "/v1/write", refused).Outcome)
+		require.Equal(t, "UNKNOWN", try(owner, path, request).Outcome)
 		var held feed.Held
 		response, err := http.Get(owner.URL() + admin.Prefix + feed.RemainsPath + "?cluster=" + clusterID)
 		require.NoError(t, err)
@@ -339,7 +370,5 @@ func refuseBehindAnOwnersBack(t *testing.T) (c cluster, owner *devcluster.Node, 
 	for _, node := range others {
 		require.NoError(t, node.Restart())
 	}
-	require.Equal(t, "NOT_APPLIED", c.settle(others[0], "/v1/cancel", id).Outcome)
-	c.loseDisks(others)
-	return c, owner, id
+	return c, owner, others, id
 }

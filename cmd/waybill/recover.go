@@ -104,6 +104,10 @@ func printDoubts(w io.Writer, losses []backup.Loss, inDoubt backup.InDoubt) {
 	count := 0
 	for _, loss := range losses {
 		for _, d := range loss.Unsure {
+			if d.Refused {
+				fmt.Fprintf(w, "shard %d: a refusal in doubt is given up as lost: client %q, seq %d\n", loss.Shard, d.Client, d.Seq)
+				continue
+			}
 			count++
 			fmt.Fprintf(w, "shard %d: in doubt: client %q, seq %d, key %q\n", loss.Shard, d.Client, d.Seq, d.Key)
 		}
@@ -113,6 +117,6 @@ func printDoubts(w io.Writer, losses []backup.Loss, inDoubt backup.InDoubt) {
 	case inDoubt == backup.Drop:
 		fmt.Fprintf(w, "%d writes are in doubt. They are given up as lost, though they may have been acknowledged\n", count)
 	default:
-		fmt.Fprintf(w, "%d writes are in doubt. They are kept, though one may have been refused since; --drop-in-doubt gives them up\n", count)
+		fmt.Fprintf(w, "%d writes are in doubt. They are kept, though one may since have been refused, or have got other results; --drop-in-doubt gives them up\n", count)
 	}
 }

@@ -44,7 +44,7 @@ func (t *transfer) revive() error {
 	if err != nil {
 		return err
 	}
-	through := uint64(shard.WholeLog)
+	committed, through := t.number(feed.Committed), uint64(shard.WholeLog)
 	if t.query(feed.DropAfter) != "" {
 		through = t.number(feed.DropAfter)
 	}
@@ -52,7 +52,7 @@ func (t *transfer) revive() error {
 	survivor := func(c *core.Core) *shard.Replica {
 		replica := c.Survivor(id, generation)
 		if replica != nil {
-			tail = replica.Tail(generation, through)
+			tail = replica.Tail(generation, committed, through)
 		}
 		return replica
 	}

@@ -43,7 +43,7 @@ type Loss struct {
 type InDoubt bool
 
 const (
-	// Keep applies them, though one may have been refused since.
+	// Keep applies them, though one may since have been refused, or have got other results. Refusals in doubt are never kept.
 	Keep InDoubt = false
 	// Drop gives them up as lost, though most have been acknowledged.
 	Drop InDoubt = true
@@ -251,6 +251,7 @@ func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, was
 		group.Go(func() error {
 			query := shardQuery(loss.Shard)
 			query.Set("generation", fmt.Sprint(issued.Generation))
+			query.Set(feed.Committed, fmt.Sprint(loss.committed))
 			if inDoubt == Drop {
 				query.Set(feed.DropAfter, fmt.Sprint(loss.committed))
 			}

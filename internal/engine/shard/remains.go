@@ -4,8 +4,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
@@ -30,11 +32,13 @@ type Remains struct {
 }
 
 // An UnsureWrite is one that a replica has logged, and does not know to have committed.
-// It may have been acknowledged, or a later owner may have dropped it and refused its id.
+// It may have been acknowledged, or a later owner may have dropped it and decided its id anew.
 type UnsureWrite struct {
 	Index, Time uint64
 	Client, Key string
 	Seq         uint64
+	// Refused means that it failed its condition, or was cancelled. Its key is then not logged.
+	Refused bool
 }
 
 // Remains describes the replica.
@@ -53,7 +57,9 @@ func (r *Replica) Remains() Remains {
 		remains.Time = reader.Times.Time
 		for w := new(entry.Write); reader.Next(w); {
 			if w.Seq != 0 && w.Completes() && !w.IsNote() {
-				remains.Unsure = append(remains.Unsure, UnsureWrite{Index: e.Index, Time: remains.Time, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq})
+				remains.Unsure = append(remains.Unsure, UnsureWrite{
+					Index: e.Index, Time: remains.Time, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq, Refused: isRefusal(w),
+				})
 			}
 		}
 	}
@@ -66,14 +72,34 @@ func hasWrites(e raftlog.Entry) bool { return !e.ChangesMembers() && len(e.Data)
 const WholeLog = math.MaxUint64
 
 // Tail returns the entries of writes that are not applied, up to an index, as a later generation takes them.
-func (r *Replica) Tail(generation, through uint64) (tail [][]byte) {
+// Those after the index committed lose their refusals: a later owner may have applied such an id, so it must get LOST.
+func (r *Replica) Tail(generation, committed, through uint64) (tail [][]byte) {
 	unsure := record.Tail{Lineage: r.roster.lineage(generation)}
 	for _, e := range r.Log().Unapplied() {
 		if hasWrites(e) && e.Index <= through {
+			if e.Index > committed {
+				e.Data = withoutRefusals(e.Data)
+			}
 			tail = append(tail, unsure.Rewrite(e.Data))
 		}
 	}
 	return tail
+}
+
+func withoutRefusals(data []byte) []byte {
+	reader := entry.Read(data)
+	rest := entry.AppendTimes(nil, reader.Times)
+	for w := new(entry.Write); reader.Next(w); {
+		if !isRefusal(w) {
+			rest = entry.AppendWrite(rest, w)
+		}
+	}
+	return rest
+}
+
+// isRefusal looks at the answer, as a write may also apply and have no effect of its own.
+func isRefusal(w *entry.Write) bool {
+	return len(w.Key) == 0 && w.Completes() && !w.IsNote() && call.DecodeAnswer(w.Answer).Outcome == api.Outcome_NOT_APPLIED
 }
 
 // Survivor judges one shard by the remains on all of the cluster's nodes. If the shard can never

@@ -205,6 +205,8 @@ func (w *world) rewind(l, was *ledger, kept [][]byte) {
 		switch applied := old.recorded != nil && old.recorded.answer.Outcome == api.Outcome_APPLIED; {
 		case wr.recorded != nil && old.recorded == nil:
 			w.reach(TailKept)
+		case wr.recorded != nil && applied && wr.recorded.answer.Outcome != api.Outcome_APPLIED:
+			w.violate(TrueRefusals, "%v had applied, and a recovery records it as %v", wr, wr.recorded.answer)
 		case wr.recorded != nil:
 			if agree(wr.recorded.answer, old.recorded.answer) {
 				wr.final, wr.expired = old.final, old.expired

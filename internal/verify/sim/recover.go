@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -114,8 +115,9 @@ func (w *world) recoverLost() {
 		w.checkNotInDoubt(was, all, best)
 		survivor := m.process.core.Survivor(id, generation)
 		c := copyOf(m, survivor)
-		c.entries = survivor.Tail(generation, shard.WholeLog)
-		held := w.heldBySurvivors(was)
+		_, committed := shard.Surest(all, best)
+		c.entries = survivor.Tail(generation, committed, shard.WholeLog)
+		held := w.heldBySurvivors(was, committed)
 		w.refound(m, c, was, generation, true)
 		for _, wr := range held {
 			if wr.recorded == nil {
@@ -142,9 +144,13 @@ func (w *world) checkNotInDoubt(l *ledger, all []shard.Remains, best int) {
 }
 
 // heldBySurvivors returns the answered writes that are in the log or the store of any replica that is left.
-func (w *world) heldBySurvivors(l *ledger) (held []*write) {
+// It leaves out the refusals that none knows to have committed, as nothing tells those from ones that were overturned.
+func (w *world) heldBySurvivors(l *ledger, committed uint64) (held []*write) {
 	for _, id := range l.ids {
 		wr := w.writes[id]
+		if wr.recorded.answer.Outcome == api.Outcome_NOT_APPLIED && wr.recorded.entry.index > committed {
+			continue
+		}
 		e := raftlog.EntryID{Index: wr.recorded.entry.index, Term: wr.recorded.entry.term}
 		holds := func(m *machine) bool {
 			r := m.process.core.Replica(l.shard)

@@ -25,6 +25,8 @@ const (
 	RemainsPath = Prefix + "remains"
 	// RevivePath founds a generation from the node's own replica. Its answer is whole if that is done.
 	RevivePath = Prefix + "revive"
+	// Committed in its query is the last index that is not in doubt. Without it, all that the replica has not applied is.
+	Committed = "committed"
 	// DropAfter in its query is an index. The replica's later entries are then left out.
 	DropAfter = "drop-after"
 	// WasAhead in its query is the operator's word for how far the lost time was ahead of the wall clocks, in nanoseconds.
