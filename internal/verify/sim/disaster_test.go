@@ -55,6 +55,11 @@ var plantedDisasterBugs = []plantedBug{
 		old:  "tail = append(tail, unsure.Rewrite(e.Data))", new: "_ = unsure.Rewrite(e.Data)",
 	},
 	{
+		name: "recovery-keeps-refusals-in-doubt", breaks: TrueRefusals, seeds: RecoveredFollowUpSeeds,
+		file: "engine/shard/remains.go",
+		old:  "if e.Index > committed {", new: "if false {",
+	},
+	{
 		name: "recovery-doubts-nothing-of-an-owners", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/shard/remains.go",
 		old:  "min(led.Index, r.Last.Index)", new: "r.Last.Index",

@@ -235,9 +235,12 @@ func (w *world) checkOnce(wr *write, answer *api.Answer) {
 // checkOrder allows a write to pass its predecessor only if that has expired. A cancel need not wait.
 func (w *world) checkOrder(l *ledger, e *loggedEntry, wr *write, answer *api.Answer) {
 	latest, after := l.latest[wr.request.Client], wr.request.After
+	predecessor := w.writes[writeID{wr.request.Client, after}]
 	switch {
 	case latest > wr.request.Seq:
 		w.violate(IssueOrder, "%v is decided after a later write of its client", wr)
+	case e.index == 0 && predecessor != nil && predecessor.givenUp:
+		// The entry is inherited from a log that had its predecessor's refusal.
 	case latest < after && after >= max(e.times.Horizon, e.times.Fence) && answer.Cause != api.Cause_CANCELLED:
 		w.violate(IssueOrder, "%v is decided before the write that it follows", wr)
 	}

@@ -117,6 +117,11 @@ func (w *world) recoverLost() {
 		c := copyOf(m, survivor)
 		_, committed := shard.Surest(all, best)
 		c.entries = survivor.Tail(generation, committed, shard.WholeLog)
+		for _, unsure := range all[best].Unsure {
+			if unsure.Refused && unsure.Index > committed {
+				w.writes[writeID{unsure.Client, unsure.Seq}].givenUp = true
+			}
+		}
 		held := w.heldBySurvivors(was, committed)
 		w.refound(m, c, was, generation, true)
 		for _, wr := range held {
