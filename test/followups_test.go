@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 	"github.com/parcelwise/waybill/internal/verify/load"
 	"github.com/parcelwise/waybill/internal/verify/load/ledger"
 )
@@ -64,6 +66,43 @@ func keyIn(shard uint32, shards int, prefix string) string {
 			return key
 		}
 	}
+}
+
+func TestARecoveryCountsLostFollowUpsThoughAShardIsGone(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Nodes: 6, Shards: 3, Window: shortWindow})
+	// Shard 2 stays where it began, so no other disk has ever had it.
+	var lost, left []*devcluster.Node
+	began := c.whereabouts()
+	for id, name := range began.Names {
+		if slices.Contains(began.Shards[2].Placement, id) {
+			lost = append(lost, c.Node(name))
+		} else {
+			left = append(left, c.Node(name))
+		}
+	}
+	survivor, asked := left[0], left[1]
+	do := func(args ...string) *verb { return begin(t, nil, append(args, "--addr", asked.Listen)...) }
+	move := func(shard string, to ...*devcluster.Node) {
+		do("shard", "move", shard, "--to", to[0].Name+","+to[1].Name+","+to[2].Name).succeeds()
+	}
+	move("2", lost...)
+	move("0", lost[0], lost[1], survivor)
+	move("1", asked, left[2], survivor)
+	library, err := client.Dial(t.Context(), client.Config{Name: "scanner", Addrs: []string{asked.Listen}})
+	require.NoError(t, err)
+	defer library.Close()
+
+	survivor.Kill()
+	driver := keyIn(1, 3, "driver/")
+	_, err = library.WriteThen(t.Context(), keyIn(0, 3, "parcel/"), []client.Op{client.Add("cod_cents", 1)}, client.Then(driver, client.Add("cash", 1)))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return c.record(asked, driver).Counters["cash"] == "1" }, patience, 10*time.Millisecond)
+	c.loseDisks(lost)
+
+	recovery := do("shard", "recover", "--accept-loss")
+	recovery.fails("1 shards have no replica left, such as shard 2")
+	recovery.says("0 have lost their effects, 1 have lost their writes")
 }
 
 func TestARecoveryListsTheFollowUpsThatItCost(t *testing.T) {

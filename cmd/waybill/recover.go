@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
@@ -57,10 +58,14 @@ func newShardRecoverCommand() *cobra.Command {
 		if !*accept {
 			return nil
 		}
-		if err := backup.Recover(cmd.Context(), client, inDoubt, wasAhead, sayTo(cmd)); err != nil {
+		err = backup.Recover(cmd.Context(), client, inDoubt, wasAhead, sayTo(cmd))
+		if gone, some := errors.AsType[backup.Gone](err); some {
+			return errors.Join(gone, reconcileTheRest(cmd, client, gone))
+		}
+		if err != nil {
 			return err
 		}
-		lost, err := backup.Reconcile(cmd.Context(), client, sayTo(cmd))
+		lost, err := backup.Reconcile(cmd.Context(), client, nil, sayTo(cmd))
 		if errors.Is(err, backup.ErrRetired) {
 			fmt.Fprintln(out, "all shards are whole, and the cluster stays retired. If you open it, run this again to list the follow-ups that were lost")
 			return nil
@@ -70,12 +75,23 @@ func newShardRecoverCommand() *cobra.Command {
 			return fmt.Errorf("%w\nSome follow-ups that were lost may not be listed yet: run this again", err)
 		}
 		if lost != (backup.LostFollowUps{}) {
-			fmt.Fprintf(out, "follow-ups: %d have lost their effects, %d have lost their writes, and %d are in doubt. See `waybill refused list`\n",
-				lost.Effects, lost.Writes, lost.InDoubt)
+			fmt.Fprintf(out, "follow-ups: %v. See `waybill refused list`\n", lost)
 		}
 		return nil
 	}
 	return cmd
+}
+
+// reconcileTheRest counts what the revived shards have lost, though others can't be revived.
+func reconcileTheRest(cmd *cobra.Command, client *admin.Client, gone backup.Gone) error {
+	lost, err := backup.Reconcile(cmd.Context(), client, gone, sayTo(cmd))
+	if err != nil {
+		return fmt.Errorf("the follow-ups that the other shards have lost are not counted: %w", err)
+	}
+	if lost != (backup.LostFollowUps{}) {
+		fmt.Fprintf(cmd.OutOrStdout(), "follow-ups among the shards that serve: %v\n", lost)
+	}
+	return nil
 }
 
 // wasAheadFlag adds what a fence needs to know of clocks that were mended unseen: journal/bugs/recovery-on-mended-clocks.md.

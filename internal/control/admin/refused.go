@@ -100,11 +100,13 @@ func (c *Client) Refused(ctx context.Context, shard int) (list []*api.RefusedFol
 	return list, used, nil
 }
 
-// AllRefused asks every shard, as the counts in a survey leave out those that are changing owners. Its results are by shard.
-func (c *Client) AllRefused(ctx context.Context, shards int) (lists [][]*api.RefusedFollowUp, used []bool, _ error) {
+// AllRefused asks every shard but the excepted, as the counts in a survey leave out those that are changing owners. Its results are by shard.
+func (c *Client) AllRefused(ctx context.Context, shards int, except ...int) (lists [][]*api.RefusedFollowUp, used []bool, _ error) {
 	lists, used = make([][]*api.RefusedFollowUp, shards), make([]bool, shards)
 	return lists, used, c.eachShard(ctx, shards, func(ctx context.Context, c *Client, shard int) (err error) {
-		lists[shard], used[shard], err = c.Refused(ctx, shard)
+		if !slices.Contains(except, shard) {
+			lists[shard], used[shard], err = c.Refused(ctx, shard)
+		}
 		return err
 	})
 }

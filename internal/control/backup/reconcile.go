@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -15,12 +16,16 @@ type LostFollowUps struct {
 	Effects, Writes, InDoubt int
 }
 
+func (l LostFollowUps) String() string {
+	return fmt.Sprintf("%d have lost their effects, %d have lost their writes, and %d are in doubt", l.Effects, l.Writes, l.InDoubt)
+}
+
 // ErrRetired means that the shards answer no calls, and so can't compare their follow-ups.
 var ErrRetired = errors.New("the cluster is retired")
 
 // Reconcile follows Recover. It has the recovered shards and all others compare their follow-ups, which
-// a pair does by itself only with its next delivery. So when it returns, the shards' lists are whole.
-func Reconcile(ctx context.Context, client *admin.Client, say func(string)) (lost LostFollowUps, _ error) {
+// a pair does by itself only with its next delivery. So when it returns, the shards' lists are whole, but for what they had with those that are gone.
+func Reconcile(ctx context.Context, client *admin.Client, gone Gone, say func(string)) (lost LostFollowUps, _ error) {
 	r, err := connect(ctx, client)
 	if err != nil {
 		return lost, err
@@ -34,7 +39,7 @@ func Reconcile(ctx context.Context, client *admin.Client, say func(string)) (los
 		return lost, ErrRetired
 	}
 	defer showProgress(say, func() string { return "the shards are comparing their follow-ups" })()
-	_, used, err := r.client.AllRefused(ctx, len(view.Shards))
+	_, used, err := r.client.AllRefused(ctx, len(view.Shards), gone...)
 	if err != nil {
 		return lost, err
 	}
@@ -44,12 +49,12 @@ func Reconcile(ctx context.Context, client *admin.Client, say func(string)) (los
 	}
 	// A recovered shard may have lost all that showed it to have had follow-ups. The other of the pair then shows it.
 	err = r.client.Reconcile(ctx, len(used), func(source, target int) bool {
-		return recovered(source) && used[target] || recovered(target) && used[source]
+		return (recovered(source) && used[target] || recovered(target) && used[source]) && !gone.has(source) && !gone.has(target)
 	})
 	if err != nil {
 		return lost, err
 	}
-	lists, _, err := r.client.AllRefused(ctx, len(used))
+	lists, _, err := r.client.AllRefused(ctx, len(used), gone...)
 	for _, list := range lists {
 		for _, listed := range list {
 			lost.add(listed)

@@ -112,11 +112,11 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 			silent = append(silent, view.Names[node])
 		}
 	}
-	unaccounted := func(name string) bool { return !slices.Contains(view.Moving, name) }
-	if len(silent) > 0 && !slices.ContainsFunc(silent, unaccounted) {
-		return nil, fmt.Errorf("%s %w", strings.Join(silent, ", "), ErrMoving)
-	}
 	if len(silent) > 0 {
+		movers := r.movers(ctx, view)
+		if !slices.ContainsFunc(silent, func(name string) bool { return !slices.Contains(movers, name) }) {
+			return nil, fmt.Errorf("%s %w", strings.Join(silent, ", "), ErrMoving)
+		}
 		return nil, fmt.Errorf("no answer from %s. Every node must say what it holds: if its disk is gone, start it on an empty directory, "+
 			"also on another machine. If it runs, see its log", strings.Join(silent, ", "))
 	}
@@ -170,6 +170,18 @@ func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([]
 	return remains, group.Wait()
 }
 
+// Gone has the shards with no replica left, in order. Recover fails with it once all others serve.
+type Gone []int
+
+func (g Gone) has(shard int) bool {
+	_, found := slices.BinarySearch(g, shard)
+	return found
+}
+
+func (g Gone) Error() string {
+	return fmt.Sprintf("%d shards have no replica left, such as shard %d. Only a backup has their data", len(g), g[0])
+}
+
 // Recover revives each lost shard that has a survivor, and returns when they serve.
 // If it is interrupted, calling it again goes on from there. WasAhead is as in RestoreConfig.
 func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhead *time.Duration, say func(string)) error {
@@ -178,7 +190,6 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhea
 		return err
 	}
 	defer r.close()
-	var hopeless []Loss
 	var toCopy, waiting atomic.Int64
 	defer showProgress(say, func() string {
 		if left := toCopy.Load(); left > 0 {
@@ -197,7 +208,12 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhea
 		if err != nil {
 			return false, err
 		}
-		hopeless = slices.DeleteFunc(slices.Clone(losses), func(l Loss) bool { return l.Survivor != "" })
+		var hopeless Gone
+		for _, loss := range losses {
+			if loss.Survivor == "" {
+				hopeless = append(hopeless, int(loss.Shard))
+			}
+		}
 		losses = slices.DeleteFunc(losses, func(l Loss) bool { return l.Survivor == "" })
 		count := -len(hopeless)
 		for _, s := range view.Shards {
@@ -213,7 +229,7 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhea
 			return false, err
 		}
 		if count == 0 && len(hopeless) > 0 {
-			return false, final{fmt.Errorf("%d shards have no replica left, such as shard %d. Only a backup has their data", len(hopeless), hopeless[0].Shard)}
+			return false, final{hopeless}
 		}
 		return count == 0, nil
 	})

@@ -64,11 +64,6 @@ func (r *remote) askOthers(ctx context.Context, asked string, seen *admin.Wherea
 	others := slices.DeleteFunc(r.addresses(), func(addr string) bool { return addr == asked })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	others = others[:min(len(others), atOnce)]
-	for _, seat := range seen.Seats {
-		if addr, answered := seen.Addrs[seat]; answered && r.scheme+addr != asked && !slices.Contains(others, r.scheme+addr) {
-			others = append(others, r.scheme+addr)
-		}
-	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -95,6 +90,19 @@ func (r *remote) askOthers(ctx context.Context, asked string, seen *admin.Wherea
 	return seen
 }
 
+// movers names the nodes that wait at new addresses. Only the catalog's seats hear of that.
+func (r *remote) movers(ctx context.Context, view *admin.Whereabouts) []string {
+	names := slices.Clone(view.Moving)
+	for _, seat := range view.Seats {
+		var its admin.Whereabouts
+		addr, answered := view.Addrs[seat]
+		if answered && r.callNode(ctx, r.scheme+addr, "GET", "whereabouts", timeout.Extract, nil, &its) == nil && its.Cluster == view.Cluster {
+			names = append(names, its.Moving...)
+		}
+	}
+	return names
+}
+
 // merge returns the view with the later map, or else with more nodes, and fills its gaps from the other.
 func merge(a, b *admin.Whereabouts) *admin.Whereabouts {
 	if b.Revision > a.Revision || b.Revision == a.Revision && len(b.Addrs) > len(a.Addrs) {
@@ -105,7 +113,6 @@ func merge(a, b *admin.Whereabouts) *admin.Whereabouts {
 			a.Addrs[node] = addr
 		}
 	}
-	a.Moving = append(a.Moving, b.Moving...)
 	for i, s := range b.Shards {
 		if to := &a.Shards[i]; s.Generation == to.Generation && !to.Serves && (s.Serves || to.Owner == 0) {
 			s.Placement, s.Whole = to.Placement, s.Whole && a.Revision == b.Revision

@@ -59,6 +59,28 @@ func TestTheViewIsNotThatOfANodeWhichIsCutOff(t *testing.T) {
 }
 
 func TestTheViewHasTheMoversThatOnlyASeatKnowsOf(t *testing.T) {
-	asked, seat := &admin.Whereabouts{}, &admin.Whereabouts{Moving: []string{"n1", "n2"}}
-	require.Equal(t, []string{"n1", "n2"}, merge(asked, seat).Moving)
+	for name, serves := range map[string]bool{"a shard is lost": false, "only the catalog is lost": true} {
+		t.Run(name, func(t *testing.T) {
+			addrs := map[cluster.NodeID]string{}
+			var servers []*httptest.Server
+			for node, moving := range map[cluster.NodeID][]string{1: nil, 2: {"n3"}} {
+				server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+					admin.Respond(w, admin.Whereabouts{
+						Cluster: "c", Names: map[cluster.NodeID]string{1: "n1", 2: "n2", 3: "n3"}, Addrs: addrs,
+						Seats: []cluster.NodeID{2, 3}, Moving: moving, Shards: []admin.ShardWhereabouts{{Serves: serves}},
+					}, nil)
+				}))
+				t.Cleanup(server.Close)
+				addrs[node], servers = server.Listener.Addr().String(), append(servers, server)
+			}
+			for _, server := range servers {
+				server.Start()
+			}
+			r, err := connect(t.Context(), &admin.Client{Addr: addrs[1]})
+			require.NoError(t, err)
+			defer r.close()
+			_, err = r.losses(t.Context(), Keep)
+			require.ErrorIs(t, err, ErrMoving)
+		})
+	}
 }
