@@ -10,7 +10,7 @@ A plain `shard recover --accept-loss` threw the write away, though the survivor'
 **Cause.** An attempt at [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md) cut a former owner's log at the last entry that it had answered for. But what one owner never answered, the next may have.
 The simulator's check that a recovery keeps all that a survivor holds had been narrowed to excuse just that. In its 3,461 recoveries of a shard, the attempt lost 56 more acknowledged writes, to save 5 refusals and 16 results.
 
-**Fix.** The attempt is undone, and the check is as it was. A recovery keeps the longest log, all of it. Only `--drop-in-doubt` gives anything up.
+**Fix.** The attempt is undone, and the check is as it was. A recovery keeps the longest log, all of it. Only `--drop-in-doubt` gives up a write that has applied.
 
 **Cost.** That bug is open again for a surviving owner too.
 

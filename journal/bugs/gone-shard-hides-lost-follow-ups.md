@@ -1,0 +1,17 @@
+# gone-shard-hides-lost-follow-ups
+
+**State.** Fixed.
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** One shard had no replica left. `shard recover --accept-loss` revived the others, and failed without counting the follow-ups that they had lost.
+
+**Cause.** It ended at that error, before the shards had compared their follow-ups. That step also asked every shard.
+
+**Fix.** The shards that serve compare theirs, and the verb prints the count before it fails (`backup.Gone`).
+
+**Left.** What a shard had with one that is gone can't be compared. `waybill refused list` needs every shard, so each list must be read from `GET /v1/admin/refused/SHARD`.
+
+**Cost.** None.
+
+**Test.** `TestARecoveryCountsLostFollowUpsThoughAShardIsGone` in `test`, with `-tags thorough`.
