@@ -27,6 +27,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [overruled-jump-ages-an-id](overruled-jump-ages-an-id.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
+- [recovery-changes-a-result](recovery-changes-a-result.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
@@ -44,7 +45,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
+- [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). Fixed, but for the cases under Left. 1.0.0 has it.
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) still delay the others.
+- [gateway-expires-queued-write](gateway-expires-queued-write.md). Fixed, but for what is left.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
@@ -98,11 +101,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [consumer-slow-link](consumer-slow-link.md)
 - [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
 - [copy-map-takes-over](copy-map-takes-over.md)
-- [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
 - [copy-restored-in-place](copy-restored-in-place.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
+- [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
 - [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
 - [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
@@ -154,13 +157,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md)
 - [full-queue-stops-go-client](full-queue-stops-go-client.md)
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
-- [gateway-expires-queued-write](gateway-expires-queued-write.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
 - [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
+- [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
 - [halted-node-says-retired](halted-node-says-retired.md)
@@ -207,6 +210,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
 - [lone-witness-ages-an-id](lone-witness-ages-an-id.md)
 - [lone-witness-hides-a-lag](lone-witness-hides-a-lag.md)
+- [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
@@ -295,6 +299,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rebuilt-catalog-never-followed](rebuilt-catalog-never-followed.md)
 - [recover-fails-through-a-new-machine](recover-fails-through-a-new-machine.md)
 - [recover-gives-up-after-its-rebuild](recover-gives-up-after-its-rebuild.md)
+- [recover-misses-a-moved-seat](recover-misses-a-moved-seat.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
 - [recovery-elsewhere-needs-a-seat](recovery-elsewhere-needs-a-seat.md)
@@ -302,6 +307,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
+- [recovery-refuses-an-applied-write](recovery-refuses-an-applied-write.md)
 - [recovery-waits-for-its-own-survivor](recovery-waits-for-its-own-survivor.md)
 - [refill-on-a-full-disk](refill-on-a-full-disk.md)
 - [refusals-keep-a-token-overdue](refusals-keep-a-token-overdue.md)
@@ -424,6 +430,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [unreadable-block-never-mended](unreadable-block-never-mended.md)
 - [unreadable-folder-never-mended](unreadable-folder-never-mended.md)
 - [unreadable-tail-loses-writes](unreadable-tail-loses-writes.md)
+- [unseated-node-is-ready-without-a-vote](unseated-node-is-ready-without-a-vote.md)
 - [unsynced-id-applies-twice](unsynced-id-applies-twice.md)
 - [unusable-node-breaks-the-form](unusable-node-breaks-the-form.md)
 - [upgraded-go-outbox-sends-nothing](upgraded-go-outbox-sends-nothing.md)
