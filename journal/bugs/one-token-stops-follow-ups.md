@@ -21,3 +21,4 @@ A name could still keep a source's queue full, by writing faster than it drains.
 The reserve is for small follow-ups. Some hundreds of hostile names could use it up, for as long as they write faster than the queue drains.
 
 **Test.** `TestRefusedFollowUpsHoldUpNoOthers` and `TestNamesThatFillTheQueueLeaveRoomForOthers` in `internal/engine/owner`. The simulator's seeds with follow-ups shrink the ring to 1 or 3, and so go beyond it.
+`test/known/one-token-stops-follow-ups` has 470 names use up the reserve, and is expected to fail.

@@ -18,3 +18,4 @@ A load balancer that asks plain `/readyz`, or gRPC's health check, has no node f
 The search reads as fast as the disk and the budget for background work allow. What that costs writes on a large, loaded node has not been measured.
 
 **Test.** `TestStoreIsNotCheckedBeforeItsTablesAreRead` in `internal/storage/store`, `TestStatusAndTheListAgreeOnWhatIsSafe` in `internal/control/admin`, and `TestOneZoneThatSearchesIsNotExcused` and `TestNodeThatSearchesIsNeverReady` in `internal/node`.
+`test/known/ready-with-a-store-unchecked` shows what `/readyz?traffic` says, and is expected to fail.

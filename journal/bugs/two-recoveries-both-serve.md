@@ -19,3 +19,4 @@ A node also asks a peer that is only behind it for its map, if that peer's has a
 **Left.** Nodes of 1.0.0 dispute nothing. Two sides that have the very same generations are [told apart by their charters](two-recoveries-in-one-minute.md).
 
 **Test.** Two stories in `TestStoriesOfRivalMaps`, and `TestOnlyOneOfTwoRecoveredSidesGoesOn`, in `internal/control/catalog`. `TestHandshakeTellsOfOtherRecoveries` in `internal/transport/peer`.
+`test/known/old-machines-serve-while-they-confirm` shows those round trips, with one recovery, and is expected to fail.

@@ -15,3 +15,4 @@ A page that meets a gap on its way ends before it. Nothing is logged, so no repl
 As a rule no replica has those. A gap from a new bug in the store would get the same answer; the simulator checks each `TRIMMED` against what was trimmed.
 
 **Test.** `TestNoReadPassesOverEventsThatTheStoreLacks` in `owner`, and `TestAGapSaysWhereTheHistoryGoesOn` in `store`.
+`test/known/rolling-upgrade-loses-writes` and `test/known/upgraded-record-loses-sound-events` show the losses behind such a gap, and are expected to fail.
