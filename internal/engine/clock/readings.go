@@ -41,7 +41,7 @@ type Caveats struct {
 	// Lead is how far its cluster time may be ahead, in milliseconds, if that is more than between any two heartbeats.
 	// Paused is the part of that which came of pauses that nobody has borne out. It is rounded up, or peers would wear it down between them.
 	Lead, Paused uint64
-	// From a node that is not sure of the time, Gap has only Saved's Tied.
+	// From a node that is not sure of the time, Gap has only Saved's Tied, and with a shared skip the Length that it had.
 	Gap Gap
 	// Believed is Saved's. It comes from a node that has a gap, or is not sure of the time.
 	Believed uint64
@@ -91,7 +91,9 @@ func (c *Clock) Read() Reading {
 	}
 	if !c.sure {
 		r.Caveats = Caveats{Unsure: c.known, Nodes: c.nodes, Witnessed: c.saved.Witnessed, Believed: c.believed, Skip: c.saved.Skip, Behind: c.saved.Behind, Shared: c.saved.Shared}
-		r.Gap.Tied = c.saved.Tied
+		if r.Gap.Tied = c.saved.Tied; r.Shared {
+			r.Gap.Length = int64(c.saved.Reached - c.saved.Witnessed)
+		}
 		return r
 	}
 	r.Skip, r.Behind, r.Shared = c.skip, c.behind, c.isShared()

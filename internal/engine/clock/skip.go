@@ -89,9 +89,13 @@ func (c *Clock) skipTo(offset int64) {
 func (c *Clock) recallSkips(heard *hearing) {
 	accounts, lastJump := []Saved{c.saved}, c.saved.Skip.End
 	for _, s := range heard.all {
-		accounts = append(accounts, Saved{Witnessed: s.Witnessed, Behind: s.Behind, Skip: s.Skip, Shared: s.Shared, Tied: s.Gap.Tied})
+		accounts = append(accounts, Saved{
+			Reached: s.Witnessed + uint64(s.Gap.Length), Witnessed: s.Witnessed, Behind: s.Behind, Skip: s.Skip, Shared: s.Shared, Tied: s.Gap.Tied,
+		})
 		lastJump = max(lastJump, s.Skip.End)
 	}
+	// Ids from before a jump that ended by then have had their window.
+	longAgo := c.time() - c.gap.Length - (c.window + c.window/15).Microseconds()
 	var ofMost bool
 	for _, a := range accounts {
 		behind := a.Behind
@@ -100,8 +104,8 @@ func (c *Clock) recallSkips(heard *hearing) {
 		}
 		c.behind = either(c.behind, behind)
 		var jumped int64
-		if a.Shared && a.Skip.End > int64(a.Witnessed) {
-			jumped = a.Skip.Length
+		if a.Shared && a.Skip.End > longAgo {
+			jumped = min(a.Skip.Length, int64(a.Reached-a.Witnessed))
 		}
 		if a.Tied && lastJump <= max(a.Skip.End+maxStray, behind.Start) {
 			jumped += behind.Length

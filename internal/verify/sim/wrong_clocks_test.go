@@ -462,6 +462,72 @@ func TestALoneWitnessAgesNoId(t *testing.T) {
 	})
 }
 
+func TestALoneWitnessAgesNoIdLongAfterTheJump(t *testing.T) {
+	const outage, apart = 6 * time.Second, 32 * time.Second
+	for first := range 3 {
+		t.Run(fmt.Sprintf("n%d starts first", first+1), func(t *testing.T) {
+			tell(t, 3, func(s script) {
+				slow, right, away := s.cast()
+				for _, m := range []*machine{slow, right} {
+					m.stop(killed)
+					s.cut(m, away, apart)
+					s.cut(away, m, apart)
+				}
+				healed := s.now + apart
+				s.runFor(outage)
+				slow.setClock(-time.Hour)
+				slow.start()
+				right.start()
+				s.runFor(7 * time.Second)
+				wr := s.apply(right)
+				slow.setClock(0)
+				s.runFor(healed - s.now)
+				s.stopAll()
+				s.machines[first].start()
+				s.runFor(time.Second / 2)
+				s.startAll()
+				s.runFor(wr.stamp.sent + s.shape.window - time.Second - s.now)
+				s.replays(right, wr)
+			})
+		})
+	}
+}
+
+// Three of five are in a tie, while two run on, cut off. At a start of all, the only one that tells of it is one that stopped two windows before its end.
+func TestATieThatWentOnAgesNoId(t *testing.T) {
+	tell(t, 5, func(s script) {
+		const apart = 100 * time.Second
+		slow, right, first := s.cast()
+		for _, m := range []*machine{slow, right, first} {
+			m.stop(killed)
+			for _, away := range s.others() {
+				s.cut(m, away, apart)
+				s.cut(away, m, apart)
+			}
+		}
+		healed := s.now + apart
+		s.runFor(25 * time.Second)
+		slow.setClock(-time.Hour)
+		s.startAll()
+		s.runFor(8 * time.Second)
+		first.stop(killed)
+		s.runFor(healed - s.now - time.Second)
+		wr := s.apply(right)
+		others := s.others()
+		s.stopAll()
+		slow.setClock(0)
+		s.runFor(time.Second)
+		first.start()
+		for _, m := range others {
+			m.start()
+		}
+		s.runFor(5 * time.Second)
+		s.startAll()
+		s.runFor(wr.stamp.sent + s.shape.window - time.Second - s.now)
+		s.replays(right, wr)
+	})
+}
+
 func TestSlightlySlowClocksCostNoRecordItsLife(t *testing.T) {
 	tell(t, 3, func(s script) {
 		m, _, _ := s.cast()
