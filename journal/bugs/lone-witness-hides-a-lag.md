@@ -11,6 +11,6 @@
 **Fix.** If a node stopped in a tie that most were in, and nobody knows of a jump since, its lag counts from what it had itself witnessed (`recallSkips` in `clock/skip.go`). That is the rule for [a node that returns to a running one](healed-cut-ends-a-lag-unseen.md).
 A node that is without the time tells its peers of such a tie.
 
-**Cost.** That rule's: a node that [missed the end of a tie](missed-end-of-a-tie-puts-off-deadlines.md), which one fast clock had caused, may put off deadlines at a start of all too.
+**Cost.** That rule's: a node that [missed the end of a tie](missed-end-of-a-tie-puts-off-deadlines.md), which one fast clock had caused, may put off deadlines at a start of all too, and [revive ids](old-tie-revives-ids.md).
 
 **Test.** `TestALoneWitnessHidesNoLag` in `internal/verify/sim`.

@@ -8,8 +8,9 @@
 
 **Cause.** Its last note of the time was from a tie, and its peers knew of no jump since. Either the tie had ended without one, or they had been cut off from it. It assumes the second (`keepSkip` in `clock/skip.go`).
 So deadlines from the tie until its return are put off, by the fast clock's error or by its absence, whichever is less.
+A start of all does the same (`recallSkips`), and either can [revive ids](old-tie-revives-ids.md).
 
 **Tried.** Only a tie that most were heard to be in counts, and not if the time is still short of what the clocks that were ahead showed. That leaves this one seed in 30,000.
 To tell the two apart, nodes would have to remember each tie that ended without a jump. That was not built.
 
-**Test.** The seed now plays otherwise. `test/known/missed-end-of-a-tie-puts-off-deadlines` tells the story with three nodes, and is expected to fail.
+**Test.** The seed now plays otherwise. `test/known/missed-end-of-a-tie-puts-off-deadlines` tells the story with three nodes, for both kinds of return, and is expected to fail.

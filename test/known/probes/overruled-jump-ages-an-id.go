@@ -26,8 +26,8 @@ func TestAJumpThatIsMadeLate(t *testing.T) {
 		s.runFor(apart - time.Second)
 		wr := s.stamped(late)
 		s.runFor(20 * time.Second)
-		if s.ask(late, wr.copy(), wr).Outcome == api.Outcome_EXPIRED {
-			s.violate(FullWindow, "an id is EXPIRED after 20 s of its window of %v", s.shape.window)
+		if outcome := s.ask(late, wr.copy(), wr).Outcome; outcome != api.Outcome_APPLIED {
+			s.violate(FullWindow, "an id is %v after 20 s of its window of %v", outcome, s.shape.window)
 		}
 	})
 }
