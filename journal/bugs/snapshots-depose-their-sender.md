@@ -19,3 +19,4 @@ To excuse every node that sends a snapshot would have let one with a bad link ke
 A snapshot that a majority needs never waits, and may still depose its sender. So may others, on a link that takes over 4.5 s to carry what they have queued.
 
 **Test.** `TestSnapshotsWaitBeforeTheirSenderIsBlamed` (`liveness`) and `TestAHeldStreamWaitsUntilItIsLetGoOrHurried` (`node`).
+What is left has no script, as it does not show reliably. With the same six snapshots, at 0.5 to 2 Mbit/s and through queues of 4 to 20 s, a sender called itself slow in 5 of 19 runs, and in none of 5 on other links. A snapshot that a majority needs was not tried.
