@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -50,6 +51,19 @@ func TestIssuedUntilEndsTheTokensThatWereDatedAhead(t *testing.T) {
 		require.False(t, list.Revoked(issueToken(t, keys, "van")))
 		require.False(t, list.Revoked(issueToken(t, keys, "van", "--replace")))
 	}
+}
+
+func TestTheIssuedUntilOfAnOldCommandEndsAReplacement(t *testing.T) {
+	keys := t.TempDir()
+	_, err := pki.OpenAuthority(keys)
+	require.NoError(t, err)
+	list := revocation.Open(filepath.Join(keys, "revocations"), slog.Default())
+	node := admin.Revocations(&revocation.Spreader{List: list, Others: func() []cluster.Node { return nil }}, new(token.Checker))
+	replacement := issueToken(t, keys, "van", "--replace")
+
+	request := fmt.Sprintf(`{"name":"van","until":%q}`, time.Now().Format(time.RFC3339))
+	node.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("POST", admin.RevocationsPath, strings.NewReader(request)))
+	require.True(t, list.Revoked(replacement))
 }
 
 func TestIssuedUntilFailsThroughANodeThatGoesByDatesAlone(t *testing.T) {

@@ -69,6 +69,8 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 	}
 	if request.Until.IsZero() {
 		request.Until = latest
+	} else if request.Made.IsZero() && !request.AnyDate && !request.DatesOnly {
+		request.Made = request.Until // That is the --issued-until of 1.0.0.
 	}
 	// Nothing undoes a revocation, so one in the future would lock the name out until then.
 	if request.Until.After(latest) {

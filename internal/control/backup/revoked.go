@@ -135,6 +135,7 @@ func (r *restorer) revoke(ctx context.Context, entries []revocation.Revocation) 
 	for i, entry := range entries {
 		r.show(func() string { return fmt.Sprintf("revoked %d of %d names again", i, len(entries)) })
 		name, until := entry.Name, entry.Until
+		entry.DatesOnly = entry.Made.IsZero()
 		err := send(entry)
 		if refusedWith(err, http.StatusBadRequest) {
 			// The old cluster's clocks were ahead of these. Without a date, it covers all the tokens that work here.

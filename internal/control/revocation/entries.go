@@ -31,6 +31,8 @@ type Revocation struct {
 	AnyDate bool `json:"any_date,omitempty"`
 	// Made, which is no later than Until, also ends those that are dated later, and say that they were made up to then.
 	Made time.Time `json:"made,omitzero"`
+	// DatesOnly says in a request that Made is left out on purpose. A node otherwise takes Until for it.
+	DatesOnly bool `json:"dates_only,omitempty"`
 }
 
 // Entries returns the list of r alone.
