@@ -136,7 +136,9 @@ func (c cluster) decide(word string, nodes ...*devcluster.Node) {
 	}
 	begin(c.t, nil, "shard", "recover", "--accept-loss", "--addr", nodes[0].Listen).fails("waybill catalog decide")
 	for _, node := range nodes {
-		require.Equal(c.t, http.StatusServiceUnavailable, try(node, "/v1/record?key="+parcel, nil).Status)
+		refusal := try(node, "/v1/record?key="+parcel, nil)
+		require.Equal(c.t, http.StatusServiceUnavailable, refusal.Status)
+		require.Equal(c.t, "NOT_SERVING", refusal.Cause) // Clients then try other nodes.
 		c.givesNoCopy(node)
 	}
 	var status admin.Status

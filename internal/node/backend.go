@@ -81,6 +81,9 @@ func (n *Node) Ready() error {
 	return err
 }
 
+// Halted reports whether the node disputes another's map, or can't confirm it.
+func (n *Node) Halted() bool { return n.catalog.Halted() }
+
 // Map returns the cluster's nodes and, if asked, this node's best guess at each shard's owner.
 func (n *Node) Map(owners bool) *api.ShardMap {
 	if !n.running.Load() {

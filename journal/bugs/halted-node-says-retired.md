@@ -11,6 +11,6 @@ By reading, `restore` would have taken those words from a node with other keys f
 
 **Fix.** A node says so only if its real map is retired, and otherwise that it has halted (`publishStatus` in `node/rounds.go`). `/readyz`, the log, the verbs and `restore` all go by that one reason.
 
-**Cost.** A halted node no longer sends its clients away at the door, as a retired one does. Its shards refuse them, as in a dispute, so a client may stay with it for those 6 s.
+**Cost.** A halted node [no longer sent its clients away](clients-stay-on-a-halted-node.md), which is fixed too.
 
 **Test.** `TestRehearsedDiskOverrulesNobody` in `test`, by the log of a node that a dispute has halted.

@@ -46,7 +46,7 @@ type fakeBackend struct {
 	starting, searching atomic.Bool
 	unfounded, retired  atomic.Bool
 	gather              atomic.Int64
-	overloaded          atomic.Bool
+	overloaded, halted  atomic.Bool
 }
 
 func (b *fakeBackend) Submit(calls ...*call.Call) {
@@ -162,7 +162,7 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
 	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens, HostNames: []string{"store.example"}}
 	config.Gather = func() time.Duration { return time.Duration(r.backend.gather.Load()) }
-	config.Overloaded = r.backend.overloaded.Load
+	config.Overloaded, config.Halted = r.backend.overloaded.Load, r.backend.halted.Load
 	if via.secure {
 		config.TLS, r.tls = testCertificate()
 	}

@@ -63,9 +63,9 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 // forThisCluster names the cluster and its window, and turns away a request that names another. Its client has an address that was given away.
 func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if s.retired() {
+		if why := s.shut(); why != nil {
 			// As if it had stopped: a new client would take this cluster for its own, and make ids from its time.
-			writeResponse(w, retiredRefusal().Response())
+			writeResponse(w, shutRefusal(why).Response())
 			return
 		}
 		cluster := s.backend.Cluster()
@@ -215,8 +215,10 @@ func (c *httpCall) count(sign int64) {
 
 // conclude gives a response the time, if it lacks that, and counts it.
 func (s *Server) conclude(k kind, response *api.Response) *api.Response {
-	if response.GetAnswer().GetCause() == api.Cause_RESTORING && s.retired() {
-		response = s.stamp(retiredRefusal().Response())
+	if response.GetAnswer().GetCause() == api.Cause_RESTORING {
+		if why := s.shut(); why != nil {
+			response = s.stamp(shutRefusal(why).Response())
+		}
 	}
 	if response.Now == 0 {
 		response.Now = s.awaitTime()

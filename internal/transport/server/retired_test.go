@@ -24,6 +24,21 @@ func TestARetiredNodeSendsCallsElsewhere(t *testing.T) {
 	r.await("gRPC's connection is closed", func() bool { return r.connections.Load() == 0 })
 }
 
+func TestAHaltedNodeSendsCallsElsewhere(t *testing.T) {
+	r := startRig(t, transports[0], restoring)
+	p := r.dialRPC()
+	r.dial()
+	r.backend.halted.Store(true)
+	for _, answer := range []*api.Answer{r.fetch("/v1/write", goodWrite).answer(t), p.write(t.Context(), write(1, "k").GetWrite())} {
+		require.Equal(t, api.Cause_NOT_SERVING, answer.Cause)
+		require.NotContains(t, answer.Reason, "retired")
+	}
+	r.await("the stream and gRPC's connection are closed", func() bool { return r.connections.Load() == 0 })
+
+	r.backend.halted.Store(false)
+	r.dial()
+}
+
 func TestARetiredNodeKeepsNoStream(t *testing.T) {
 	eachTransport(t, func(t *testing.T, via transport) {
 		calls := make(chan *call.Call, 1)

@@ -61,7 +61,7 @@ func newRPCService(s *Server) *rpcService {
 }
 
 func (service *rpcService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if service.server.retired() {
+	if service.server.shut() != nil {
 		w.Header().Set("Connection", "close")
 	}
 	service.serve(w, r, nil)

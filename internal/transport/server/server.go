@@ -46,6 +46,8 @@ type Config struct {
 	Gather func() time.Duration
 	// Overloaded, if set, reports whether calls are queueing. Copies then get less: see turn.go.
 	Overloaded func() bool
+	// Halted, if set, reports whether the node serves nobody because of another's map. Clients are then sent away: see retired.go.
+	Halted func() bool
 	// Room, if set, says how much work may be open, where that is less than CallMemory allows: see quota.go.
 	Room   func() int
 	Logger *slog.Logger
@@ -72,6 +74,7 @@ type Server struct {
 	metrics    *metrics
 	calls      openWork
 	overloaded func() bool
+	halted     func() bool
 	door       *door
 	rpc        *rpcService
 	http       *http.Server
@@ -109,6 +112,7 @@ func New(config Config) *Server {
 		backend:        config.Backend,
 		gather:         config.Gather,
 		overloaded:     config.Overloaded,
+		halted:         config.Halted,
 		tls:            WithProtocols(config.TLS),
 		tokens:         config.Tokens,
 		hostNames:      config.HostNames,
@@ -236,8 +240,8 @@ func (s *Server) keepHouse() {
 		select {
 		case now := <-watch.C:
 			s.eachStream(func(st *stream) { st.watch(now) })
-			if s.retired() {
-				s.eachStream((*stream).sendAway)
+			if why := s.shut(); why != nil {
+				s.eachStream(func(st *stream) { st.sendAway(why) })
 			}
 			s.dropHoarders()
 			s.accounts.sweep()

@@ -26,8 +26,8 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 			`this path is for the client library, and needs the header "Upgrade: `+api.StreamProtocol+`"`))
 		return
 	}
-	if s.retired() {
-		writeResponse(w, s.stamp(retiredRefusal().Response()))
+	if why := s.shut(); why != nil {
+		writeResponse(w, s.stamp(shutRefusal(why).Response()))
 		return
 	}
 	cluster := s.backend.Cluster()
