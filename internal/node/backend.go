@@ -57,6 +57,7 @@ func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Delay }
 
 var (
 	errMending = errors.New("this node's catalog member is rejoining")
+	errGrowing = errors.New("this node has moved the catalog, and the other members are rejoining")
 	errHalted  = errors.New("this node has halted, as another has a map with a recovery or a restore that is not confirmed")
 	errStuck   = errors.New("this node is stuck, and takes no part")
 )
@@ -75,6 +76,8 @@ func (n *Node) Ready() error {
 		return errMissed
 	case n.catalog.Mending():
 		return errMending
+	case n.catalog.Growing():
+		return errGrowing
 	case err != nil && n.searchExcused.Load():
 		return cluster.ErrMostSearch
 	}

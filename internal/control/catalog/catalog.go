@@ -64,6 +64,8 @@ type Catalog struct {
 	// vacated is true once a displaced node has found nobody at its old address.
 	vacated atomic.Bool
 	movers  movers
+	// growing is true from when this node moves the catalog until that has its votes.
+	growing atomic.Bool
 	// started is true once the node has its place in the map.
 	started atomic.Bool
 	// rebuilt signals that this node has rebuilt the catalog, and news has the address of another that has, or that knows of a recovery.

@@ -150,6 +150,45 @@ func TestClusterMoves(t *testing.T) {
 	}
 }
 
+func TestNodeThatMovesTheCatalogWaitsForItsVotes(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	nodes := found(t, 3)
+	mover := nodes[0]
+	awaitRevision(mover.touch(), nodes...)
+	require.False(t, mover.Growing())
+	stop(nodes...)
+	for _, n := range nodes {
+		n.cfg.Listen = freeAddr(t)
+	}
+	refound(nodes...)
+	for _, n := range nodes {
+		n.launch()
+	}
+	awaitStarted(mover)
+	require.True(t, mover.Growing())
+	awaitStarted(nodes[1:]...)
+
+	// No balancer runs here to give out the seats.
+	mover.voterID()
+	for _, n := range nodes[1:] {
+		require.False(t, mover.hasAllVotes(t.Context()))
+		require.False(t, n.Growing())
+		me, _ := n.self(n.State())
+		eventually(t, func(c *assert.CollectT) {
+			_, err := mover.Edit(t.Context(), func(s *State) error {
+				if !s.Seated(me.ID) {
+					s.Seats = append(s.Seats, me.ID)
+				}
+				return nil
+			})
+			require.NoError(c, err)
+		})
+		n.voterID()
+	}
+	eventually(t, func(c *assert.CollectT) { require.True(c, mover.hasAllVotes(t.Context()) && !mover.Growing()) })
+}
+
 func TestClusterMovesWithoutAFounderOnlyOnAnOperatorsWord(t *testing.T) {
 	t.Parallel()
 	nodes := found(t, 3)
