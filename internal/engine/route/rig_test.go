@@ -77,6 +77,32 @@ func (r *rig) losePacket(from cluster.NodeID) {
 	r.NoError(err)
 }
 
+// overrun has this node's rounds run late beside those of two busy peers, until it sends clients away.
+func (r *rig) overrun() {
+	own, sound := r.env.Peers, liveness.Condition{Fit: true, Ready: true}
+	own.Watch([]cluster.NodeID{2, 3})
+	var peers []*liveness.Table
+	for _, node := range []cluster.NodeID{2, 3} {
+		id := identity.New()
+		r.NoError(id.Begin(uint64(node), 0))
+		peers = append(peers, liveness.New(node, id))
+	}
+	for range 100 {
+		r.env.Now.Mono += timeout.Heartbeat
+		now := r.env.Now.Mono
+		own.Advance(now, sound, liveness.Pace{Round: 100 * time.Millisecond})
+		for i, peer := range peers {
+			node := cluster.NodeID(2 + i)
+			peer.Advance(now, sound, liveness.Pace{Work: 100})
+			_, err := peer.Receive(1, new(own.Heartbeat(node, 0)), now)
+			r.NoError(err)
+			_, err = own.Receive(node, new(peer.Heartbeat(1, 0)), now)
+			r.NoError(err)
+		}
+	}
+	r.True(own.Overrun())
+}
+
 // sent takes all that was sent to a node, and returns the messages of one kind.
 func (r *rig) sent(to cluster.NodeID, kind wire.Kind) (messages []wire.Message) {
 	packet, err := wire.Unpack(wire.Pack(to, &liveness.Heartbeat{}, r.outboxes[:]))

@@ -119,7 +119,7 @@ func (r *Router) dispatch(c *call.Call) bool {
 	}
 	owner, known := r.owner()
 	switch {
-	case (known || r.env.Peers.Remote()) && !c.Forwarded && r.othersDoBetter(owner):
+	case (known || r.env.Peers.Remote()) && !c.Forwarded && r.othersDoBetter(owner) && !(known && r.deliversAnyway(c, owner)):
 		r.refuse(c, api.Cause_NO_OWNER, "this node is much slower than the others: try another")
 	case known && !c.Forwarded:
 		if !r.env.MayForward(r.shard, owner) {
@@ -147,6 +147,11 @@ func (r *Router) dispatch(c *call.Call) bool {
 // forwards what they carry, as some clients may know of no other.
 func (r *Router) othersDoBetter(owner cluster.NodeID) bool {
 	return r.env.Peers.Overrun() || r.env.Peers.Remote() && !r.env.HasRoom(owner)
+}
+
+// deliversAnyway reports whether c is this node's own delivery, which can try no other node, and its link has room.
+func (r *Router) deliversAnyway(c *call.Call, owner cluster.NodeID) bool {
+	return mayRelay(c) && r.env.HasRoom(owner)
 }
 
 // owner returns another node that is worth forwarding to.

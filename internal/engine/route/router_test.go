@@ -226,6 +226,24 @@ func testIsolated(t *testing.T, owner cluster.NodeID) {
 	}
 }
 
+func TestSlowNodeSendsClientsAwayButDeliversItsFollowUps(t *testing.T) {
+	r := newRig(t)
+	r.follow(2, 1)
+	r.overrun()
+	requireRefused := func(got *replies) {
+		r.Len(*got, 1)
+		r.Equal(api.Cause_NO_OWNER, (*got)[0].GetAnswer().Cause)
+	}
+	delivery := &api.Request{Request: &api.Request_Delivery{Delivery: &api.Delivery{Source: 1}}}
+	requireRefused(r.submit(write(1, 1)))
+	r.Empty(*r.submit(delivery))
+	r.Len(r.sent(2, wire.Forward), 1)
+
+	// Its owner sends it again, so it need not wait here, ahead of clients.
+	r.linksFull = true
+	requireRefused(r.submit(delivery))
+}
+
 func TestFullLinkGetsNoCallsCopiesOrOvertaking(t *testing.T) {
 	r := newRig(t)
 	r.follow(2, 1)
