@@ -214,6 +214,83 @@ func outboxCancelsItsOwn(t *testing.T, r *rig) {
 	}
 }
 
+// postAside sends a body past the network's faults, until a node decides it.
+func (r *rig) postAside(t *testing.T, path string, body []byte) {
+	for t.Context().Err() == nil {
+		if response, err := r.network.send(t.Context(), r.cluster.Nodes()[0].URL()+path, "Bearer "+r.token, body); err == nil {
+			response.Body.Close()
+			if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusConflict {
+				return
+			}
+		}
+	}
+}
+
+// garbleOneWrite empties the next copy of a write, after it has shown it to before.
+func (r *rig) garbleOneWrite(before func(body []byte)) (garbled *atomic.Bool) {
+	garbled = new(atomic.Bool)
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path == "/v1/write" && !garbled.Swap(true) {
+			body, _ := io.ReadAll(request.Body)
+			before(body)
+			request.Body = http.NoBody
+		}
+		return false
+	})
+	return garbled
+}
+
+// outboxHeedsACancel has a person cancel an id just before the outbox does. That holds, also if the outbox is killed in between.
+func outboxHeedsACancel(t *testing.T, r *rig) {
+	for _, killed := range []bool{false, true} {
+		settings, _ := withOutbox(t)
+		r.network.setOnline(false)
+		d := r.start(settings)
+		number := d.put(parcel, "unwanted")
+		garbled := r.garbleOneWrite(func(body []byte) {
+			var id writeID
+			json.Unmarshal(body, &id)
+			cancel, _ := json.Marshal(id)
+			r.postAside(t, "/v1/cancel", cancel)
+		})
+		r.network.change(func() {
+			r.network.onAnswer = func(path string, _ int) {
+				if killed && path == "/v1/cancel" && garbled.Load() {
+					d.kill()
+				}
+			}
+		})
+		r.network.setOnline(true)
+		d.try("wait", object{"number": number})
+		d.kill()
+		r.network.change(func() { r.network.onAnswer = nil })
+		if !garbled.Load() { // The faults don't reach a stream.
+			return
+		}
+		requireOutcome(t, r.start(settings).wait(number), "NOT_APPLIED", "CANCELLED")
+	}
+}
+
+// outboxCancelsTooLate garbles a copy of a write that has applied. What the outbox does about that must not hide the result from its backup.
+func outboxCancelsTooLate(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	r.network.setOnline(false)
+	d := r.start(settings)
+	number := d.put(parcel, "sound")
+	d.kill()
+	_, restore := saveFolder(t, path)
+
+	r.garbleOneWrite(func(body []byte) { r.postAside(t, "/v1/write", body) })
+	r.network.setOnline(true)
+	d = r.start(settings)
+	requireApplied(t, d.wait(number), collected(1)...)
+	d.kill()
+
+	restore()
+	requireApplied(t, r.start(settings).wait(number), collected(1)...)
+	r.requireStored(parcel, "sound")
+}
+
 // tooLargeForAGateway puts writes that no node would take, behind a gateway that keeps them from hearing so. The largest that a node does take must go.
 func tooLargeForAGateway(t *testing.T, r *rig) {
 	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, r *http.Request) bool {
@@ -254,6 +331,22 @@ func outboxBehindARefusal(t *testing.T, r *rig) {
 	d.put(parcel, "refused")
 	requireApplied(t, d.wait(d.put(parcel, "behind it")), collected(2)...)
 	r.requireStored(parcel, "refused", "behind it")
+}
+
+// outboxGetsNoAnswer has a gateway pass a write on, and lose every answer to it. A look-up must end it.
+func outboxGetsNoAnswer(t *testing.T, r *rig) {
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path != "/v1/write" {
+			return false
+		}
+		body, _ := io.ReadAll(request.Body)
+		r.postAside(t, "/v1/write", body)
+		return answerWith(http.StatusBadGateway, `{}`)(w, request)
+	})
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	requireApplied(t, d.wait(d.put(parcel, "unanswered")), collected(1)...)
+	r.requireStored(parcel, "unanswered")
 }
 
 // urlWithAPath names a gateway's path, where its root may lead to another cluster. A library may refuse that, or keep to the path.

@@ -1,6 +1,6 @@
 # gateway-expires-queued-write
 
-**State.** Fixed, but for what is left.
+**State.** Fixed.
 
 **Found by** an independent test of the clients, by reading.
 
@@ -10,12 +10,11 @@ It never applied, though the device had been in touch with the cluster all along
 **Cause.** A gateway's refusal counts as silence, and an outbox looked an id up only after a node had answered a copy. By then no node knew that it had never arrived.
 
 **Fix.** After each 30 s in which its copies get no answer, an outbox tries one look-up. If that allows a new id, by the same rule as after `EXPIRED`, it drops the old one. So the id is never much older than the window.
+If the look-up finds the write applied, or finally refused, that is its result. At first that was thrown away, so a write whose answers a gateway lost for as long ended as `EXPIRED`, though it had applied.
 Go's outbox sends writes and look-ups on one stream, where a gateway can't tell them apart.
 
 **Cost.** That look-up, which on a silent link puts off `trouble` by up to 10 s, and two commits in each window.
 
-**What is left.** The outbox still [waits at such a write](oversize-put-wedges-outbox.md). One that has applied, and whose every answer is kept from it for as long, still ends as `EXPIRED`.
-In Python it did so even though the look-up had found it applied, as that is used only to drop an id.
+**What is left.** The outbox still [waits at such a write](oversize-put-wedges-outbox.md).
 
-**Test.** `outbox-behind-a-refusal` in `clients/conformance`.
-`test/known/gateway-expires-queued-write` shows what is left, and is expected to fail.
+**Test.** `outbox-behind-a-refusal` and `outbox-gets-no-answer` in `clients/conformance`.

@@ -9,9 +9,9 @@ or the link failed for over 30 s. The write ended as `CANCELLED`, as if by a per
 
 **Cause.** That the cancel was the outbox's own was known only inside one call.
 
-**Fix.** The outbox notes it in the write's entry, on disk, before the cancel leaves. With that note `CANCELLED` allows a new id, and the note goes with the old one.
+**Fix.** The outbox notes it in the write's entry, on disk, before the cancel leaves. At first `CANCELLED` allowed a new id with that note, which [overruled a person's cancel](outbox-reissues-a-persons-cancel.md). Now the outbox's own cancel leaves the id `SUPERSEDED`.
 Go's outbox needs none: the stream's checksum keeps a garbled copy from being `INVALID`.
 
-**Cost.** One more commit for a write that gets `INVALID`. The cluster does not say whose cancel came first, so a person's cancel of that same id is taken for the outbox's, as it already was within the call.
+**Cost.** One more commit for a write that gets `INVALID`.
 
 **Test.** The conformance case `outbox-cancels-its-own`.

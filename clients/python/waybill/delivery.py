@@ -1,14 +1,14 @@
 """Takes one queued write to its result, by the steps of docs/clients/outbox.md."""
 
 import contextlib
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from typing import Callable
 
 from . import settle
 from .checks import MAX_SEQ, MIN_SEQ
 from .clock import FRESH, uptime
 from .errors import Unavailable
-from .outcomes import NotApplied, Outcome, WriteID, outcome_of
+from .outcomes import Applied, NotApplied, Outcome, WriteID, outcome_of
 from .response import Response
 from .transport import Patience, Transport
 from .writer import new_tag
@@ -46,19 +46,22 @@ class Courier:
     def deliver(self, number: int, entry: dict, may_go: Callable[[int | None], bool]) -> None:
         """Returns once the result is on disk, or may_go has said no to the write's shard."""
 
-        def note_cancel() -> None:  # Its answer may be lost, and it must not pass for a person's.
+        def shut_out() -> None:  # A cancel of the next seq leaves the id SUPERSEDED, which can't be mistaken for a person's cancel.
             entry["cancelling"] = True
             self._save(number, entry)
+            settle.cancel(self._transport, replace(id, seq=id.seq + 1), _patience())
 
         while "id" in entry or self._stamp(number, entry, may_go):
             id = WriteID(**entry["id"])
             try:
-                outcome = settle.impossible(id) or settle.send(self._transport, id, entry["write"], _patience(), note_cancel)
+                outcome = settle.impossible(id) or settle.send(self._transport, id, entry["write"], _patience(), shut_out)
             except Unavailable as error:
+                outcome = None
                 if error.cause == "UNREACHABLE":  # A gateway may refuse this write alone, and for longer than its id's outcome is kept.
                     with contextlib.suppress(Unavailable):
-                        self._drop_id(number, entry, outcome_of(id, settle.look_up(self._transport, id, _ONE_TRY).body))
-                raise
+                        outcome = outcome_of(id, settle.look_up(self._transport, id, _ONE_TRY).body)
+                if not isinstance(outcome, (Applied, NotApplied)) or self._drop_id(number, entry, outcome):
+                    raise
             if not self._drop_id(number, entry, outcome):
                 entry.pop("cancelling", None)
                 entry["outcome"] = asdict(outcome) | {"kind": type(outcome).__name__}
@@ -74,12 +77,11 @@ class Courier:
 
     def _drop_id(self, number: int, entry: dict, outcome: Outcome) -> bool:
         """Does so if the outcome allows a new id. Any other refusal is a decision."""
-        own_cancel = ("CANCELLED",) if entry.get("cancelling") else ()
-        if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED", *own_cancel):
+        if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED"):
             return False
         id = WriteID(**entry.pop("id"))
         if id.client == entry.get("client"):
-            entry["floor"] = id.seq + 1
+            entry["floor"] = id.seq + (2 if entry.get("cancelling") else 1)
         entry.pop("cancelling", None)
         self._save(number, entry)
         return True
@@ -95,7 +97,8 @@ class Courier:
             if not may_go(found.shard):
                 return False
             if not _never_sent(found):  # The file has gone back in time, or is a copy.
-                entry["id"] = asdict(WriteID(client, named, key) if (named := _named(found)) else self._recall(client, key, since))
+                latest = WriteID(client, named, key) if (named := _named(found)) else self._recall(client, key, since)
+                entry["id"] = asdict(self._before_own_cancel(latest))
                 self._save(number, entry)
                 return True
             # An id that is made in a token's last moments may find it ended, and then ages until the next one comes.
@@ -151,6 +154,13 @@ class Courier:
             else:
                 return WriteID(client, middle, key)
         return WriteID(client, low, key)
+
+    def _before_own_cancel(self, latest: WriteID) -> WriteID:
+        """The latest record may be the cancel that was to shut out an id, and came too late. Then that id has the write's outcome."""
+        if settle.look_up(self._transport, latest, _patience()).cause != "CANCELLED":
+            return latest
+        before = replace(latest, seq=latest.seq - 1)
+        return latest if settle.look_up(self._transport, before, _patience()).cause == "SUPERSEDED" else before
 
 
 def _named(found: Response) -> int:

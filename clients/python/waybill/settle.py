@@ -19,14 +19,16 @@ def impossible(id: WriteID) -> Invalid | None:
     return Invalid(id, "MALFORMED", "the id's client or key is empty or too long, or its seq is no time")
 
 
-def send(transport: Transport, id: WriteID, write: dict, patience: Patience, before_cancel: Callable[[], None] = lambda: None) -> Outcome:
+def send(transport: Transport, id: WriteID, write: dict, patience: Patience, shut_out: Callable[[], None] | None = None) -> Outcome:
+    """shut_out closes the id by other means than its cancel, so that CANCELLED is someone else's decision."""
     outcome = _post(transport, "/v1/write", id, write, patience)
     if not isinstance(outcome, Invalid) or outcome.cause == "ID_REUSED":
         return outcome
     # INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-    before_cancel()
+    if shut_out:
+        shut_out()
     cancelled = cancel(transport, id, patience)
-    if not isinstance(cancelled, NotApplied) or cancelled.cause == "CONDITION_FAILED":
+    if not isinstance(cancelled, NotApplied) or cancelled.cause == "CONDITION_FAILED" or (shut_out and cancelled.cause == "CANCELLED"):
         return cancelled
     # The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
     with contextlib.suppress(Unavailable):

@@ -48,22 +48,26 @@ export class Courier {
 
   /** Returns once the result is on disk, or mayGo has said no to the write's shard. */
   async deliver(entry: Entry, mayGo: (shard?: number) => boolean): Promise<void> {
-    const noteCancel = () => { // Its answer may be lost, and it must not pass for a person's.
+    const shutOut = () => { // A cancel of the next seq leaves the id SUPERSEDED, which can't be mistaken for a person's cancel.
       entry.cancelling = true;
       this.save(entry);
+      return settle.cancel(this.transport, { ...entry.id!, seq: String(BigInt(entry.id!.seq) + 1n) }, this.#patience());
     };
     while (entry.id || (await this.#stamp(entry, mayGo))) {
       const id = entry.id!;
       let answer: Outcome;
       try {
-        answer = settle.impossible(id) ?? (await settle.send(this.transport, id, entry.write, this.#patience(), noteCancel));
+        answer = settle.impossible(id) ?? (await settle.send(this.transport, id, entry.write, this.#patience(), shutOut));
       } catch (error) {
-        // A gateway may refuse this write alone, and for longer than its id's outcome is kept.
-        if (error instanceof Unavailable && error.cause === "UNREACHABLE") {
-          const lookUp = settle.lookUp(this.transport, id, { signal: this.transport.closed, givesUp: () => true });
-          this.#dropID(entry, await lookUp.then(({ body }) => outcomeOf(id, body), settle.unknown(id)));
+        if (!(error instanceof Unavailable) || error.cause !== "UNREACHABLE") {
+          throw error;
         }
-        throw error;
+        // A gateway may refuse this write alone, and for longer than its id's outcome is kept.
+        const lookUp = settle.lookUp(this.transport, id, { signal: this.transport.closed, givesUp: () => true });
+        answer = await lookUp.then(({ body }) => outcomeOf(id, body), settle.unknown(id));
+        if (!["APPLIED", "NOT_APPLIED"].includes(answer.outcome) || this.#dropID(entry, answer)) {
+          throw error;
+        }
       }
       if (!this.#dropID(entry, answer)) {
         delete entry.cancelling;
@@ -84,13 +88,12 @@ export class Courier {
 
   /** Does so if the answer allows a new id. Any other refusal is a decision. */
   #dropID(entry: Entry, answer: Outcome): boolean {
-    const ownCancel = entry.cancelling ? ["CANCELLED"] : [];
-    if (answer.outcome !== "NOT_APPLIED" || !["NEVER_ARRIVED", "SUPERSEDED", ...ownCancel].includes(answer.cause)) {
+    if (answer.outcome !== "NOT_APPLIED" || !["NEVER_ARRIVED", "SUPERSEDED"].includes(answer.cause)) {
       return false;
     }
     const id = entry.id!;
     if (id.client === entry.client) {
-      entry.floor = String(BigInt(id.seq) + 1n);
+      entry.floor = String(BigInt(id.seq) + (entry.cancelling ? 2n : 1n));
     }
     delete entry.id;
     delete entry.cancelling;
@@ -111,7 +114,7 @@ export class Courier {
         return false;
       }
       if (!neverSent(found)) { // The file has gone back in time, or is a copy.
-        entry.id = named(found) ? idAt(named(found)) : await this.#recall(idAt, since);
+        entry.id = await this.#beforeOwnCancel(named(found) ? idAt(named(found)) : await this.#recall(idAt, since));
         this.save(entry);
         return true;
       }
@@ -179,6 +182,13 @@ export class Courier {
       }
     }
     return idAt(low);
+  }
+
+  /** The latest record may be the cancel that was to shut out an id, and came too late. Then that id has the write's outcome. */
+  async #beforeOwnCancel(latest: WriteID): Promise<WriteID> {
+    const causeOf = async (id: WriteID) => (await settle.lookUp(this.transport, id, this.#patience())).body.cause;
+    const before = { ...latest, seq: String(BigInt(latest.seq) - 1n) };
+    return (await causeOf(latest)) === "CANCELLED" && (await causeOf(before)) !== "SUPERSEDED" ? before : latest;
   }
 
   #patience(): Patience {

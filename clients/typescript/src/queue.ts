@@ -17,7 +17,7 @@ export interface Entry {
   /** The least seq that its identity has left. */
   floor?: string;
   id?: WriteID;
-  /** The outbox has set out to cancel that id itself. */
+  /** The outbox has set out to shut that id out, by a cancel of the next seq. */
   cancelling?: true;
   outcome?: Outcome;
 }

@@ -20,15 +20,16 @@ export function unknown(id: WriteID): (error: Error) => Outcome {
   return (error) => ({ outcome: "UNKNOWN", id, cause: error instanceof Unavailable ? error.cause : "", reason: error.message });
 }
 
-export async function send(transport: Transport, id: WriteID, write: Content, patience: Patience, beforeCancel?: () => void): Promise<Outcome> {
+/** shutOut closes the id by other means than its cancel, so that CANCELLED is someone else's decision. */
+export async function send(transport: Transport, id: WriteID, write: Content, patience: Patience, shutOut?: () => Promise<unknown>): Promise<Outcome> {
   const answer = await post(transport, "/v1/write", id, write, patience);
   if (answer.outcome !== "INVALID" || answer.cause === "ID_REUSED") {
     return answer;
   }
   // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-  beforeCancel?.();
+  await shutOut?.();
   const cancelled = await cancel(transport, id, patience);
-  if (cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED") {
+  if (cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED" || (shutOut && cancelled.cause === "CANCELLED")) {
     return cancelled;
   }
   // The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.

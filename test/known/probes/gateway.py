@@ -1,17 +1,14 @@
-"""Prints how a write ends in an outbox behind a gateway that refuses large bodies ("refuses"), or that loses the answers to writes ("loses")."""
+"""Prints how a write ends in an outbox behind a gateway that refuses large bodies."""
 
 import http.client
 import http.server
 import os
-import sys
 import threading
-import time
 
 import waybill
 
-fault, port, control = sys.argv[1], int(os.environ["PORT"]), os.environ["CONTROL"]
-limit = 32 << 10 if fault == "refuses" and not control else 1 << 20
-loses_until = time.monotonic() + (5 if control else 45) if fault == "loses" else 0
+port, control = int(os.environ["PORT"]), os.environ["CONTROL"]
+limit = 1 << 20 if control else 32 << 10
 
 
 class Gateway(http.server.BaseHTTPRequestHandler):
@@ -26,8 +23,6 @@ class Gateway(http.server.BaseHTTPRequestHandler):
             response = node.getresponse()
             status, headers, answer = response.status, response.getheaders(), response.read()
             node.close()
-        if self.path == "/v1/write" and time.monotonic() < loses_until:
-            status, headers, answer = 502, [], b""
         self.send_response_only(status)
         for name, value in headers:
             if name.startswith("Waybill-"):
@@ -43,10 +38,9 @@ gateway = http.server.ThreadingHTTPServer(("127.0.0.1", port + 95), Gateway)
 gateway.handle_error = lambda *_: None  # The outbox hangs up as it closes.
 threading.Thread(target=gateway.serve_forever, daemon=True).start()
 with waybill.Outbox(f"{os.environ['T']}/outbox.db", waybill.Client("scanner", [f"http://127.0.0.1:{port + 95}"])) as outbox:
-    if fault == "refuses":
-        outbox.put("photo", [waybill.append("history", "x" * 60_000)])
+    outbox.put("photo", [waybill.append("history", "x" * 60_000)])
     try:
-        outcome = outbox.wait(outbox.put("parcel", [waybill.add("cod", 4000)]), timeout=15 if fault == "refuses" else 90).outcome
+        outcome = outbox.wait(outbox.put("parcel", [waybill.add("cod", 4000)]), timeout=15).outcome
         print(type(outcome).__name__)
     except TimeoutError:
         print("Waiting")

@@ -57,12 +57,15 @@ final class Courier {
         while (entry.id != null || stamp(entry, gate)) {
             Outcome outcome;
             try {
-                outcome = Settle.send(transport, entry.id, entry.write, patience(), () -> noteCancel(entry));
+                outcome = Settle.send(transport, entry.id, entry.write, patience(), () -> shutOut(entry));
             } catch (Unavailable e) {
-                if (e.code.equals("UNREACHABLE")) { // A gateway may refuse this write alone, and for longer than its id's outcome is kept.
-                    dropId(entry, lookUpOnce(entry.id));
+                if (!e.code.equals("UNREACHABLE")) {
+                    throw e;
                 }
-                throw e;
+                outcome = lookUpOnce(entry.id); // A gateway may refuse this write alone, and for longer than its id's outcome is kept.
+                if ((outcome.kind != Kind.APPLIED && outcome.kind != Kind.NOT_APPLIED) || dropId(entry, outcome)) {
+                    throw e;
+                }
             }
             if (!dropId(entry, outcome)) {
                 entry.cancelling = false;
@@ -84,12 +87,11 @@ final class Courier {
 
     /** Does so if the outcome allows a new id. Any other refusal is a decision. */
     private boolean dropId(Entry entry, Outcome outcome) throws IOException {
-        boolean ownCancel = entry.cancelling && outcome.cause.equals("CANCELLED");
-        if (outcome.kind != Kind.NOT_APPLIED || !(ownCancel || outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED"))) {
+        if (outcome.kind != Kind.NOT_APPLIED || !outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED")) {
             return false;
         }
         if (entry.id.client.equals(entry.client)) {
-            entry.floor = entry.id.seq + 1;
+            entry.floor = entry.id.seq + (entry.cancelling ? 2 : 1);
         }
         entry.cancelling = false;
         saveId(entry, null);
@@ -124,7 +126,7 @@ final class Courier {
                 return false;
             }
             if (!neverSent(look.found)) { // The file has gone back in time, or is a copy.
-                saveId(entry, named(look.found) != 0 ? idAt(entry, named(look.found)) : recall(entry, look.since));
+                saveId(entry, beforeOwnCancel(named(look.found) != 0 ? idAt(entry, named(look.found)) : recall(entry, look.since)));
                 return true;
             }
             // An id that is made in a token's last moments may find it ended, and then ages until the next one comes.
@@ -198,10 +200,20 @@ final class Courier {
         return new WriteId(entry.client, Math.max(seq, Math.max(entry.floor, Checks.MIN_SEQ)), entry.write.key);
     }
 
-    /** The cancel's answer may be lost, and it must not pass for a person's. */
-    private void noteCancel(Entry entry) throws IOException {
+    /** A cancel of the next seq leaves the id SUPERSEDED, which can't be mistaken for a person's cancel. */
+    private void shutOut(Entry entry) throws IOException {
         entry.cancelling = true;
         saver.save(entry);
+        Settle.cancel(transport, new WriteId(entry.id.client, entry.id.seq + 1, entry.id.key), patience());
+    }
+
+    /** The latest record may be the cancel that was to shut out an id, and came too late. Then that id has the write's outcome. */
+    private WriteId beforeOwnCancel(WriteId latest) throws Unavailable {
+        if (!Settle.lookUp(transport, latest, patience()).cause.equals("CANCELLED")) {
+            return latest;
+        }
+        WriteId before = new WriteId(latest.client, latest.seq - 1, latest.key);
+        return Settle.lookUp(transport, before, patience()).cause.equals("SUPERSEDED") ? latest : before;
     }
 
     private void saveId(Entry entry, WriteId id) throws IOException {

@@ -15,7 +15,7 @@ final class Entry {
     long floor;
     /** Null until it is about to be sent. */
     WriteId id;
-    /** The outbox has set out to cancel that id itself. */
+    /** The outbox has set out to shut that id out, by a cancel of the next seq. */
     boolean cancelling;
     /** Null until it is settled. */
     Outcome outcome;

@@ -15,7 +15,8 @@ final class Settle {
         void run() throws E;
     }
 
-    static <E extends Exception> Outcome send(Transport transport, WriteId id, Write write, Patience patience, Step<E> beforeCancel) throws Unavailable, E {
+    /** closeId, unless null, does so by other means than its cancel, so that CANCELLED is someone else's decision. */
+    static <E extends Exception> Outcome send(Transport transport, WriteId id, Write write, Patience patience, Step<E> closeId) throws Unavailable, E {
         if (!id.isPossible()) {
             return Outcome.impossible(id);
         }
@@ -24,9 +25,11 @@ final class Settle {
             return outcome;
         }
         // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-        beforeCancel.run();
+        if (closeId != null) {
+            closeId.run();
+        }
         Outcome cancelled = cancel(transport, id, patience);
-        if (cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED")) {
+        if (cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED") || (closeId != null && cancelled.cause.equals("CANCELLED"))) {
             return cancelled;
         }
         // The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.

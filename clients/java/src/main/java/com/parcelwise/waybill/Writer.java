@@ -119,7 +119,7 @@ final class Writer {
         doubts.putIfAbsent(id, false);
         Patience patience = patience(id, deadline);
         try {
-            Outcome outcome = doubts.get(id) ? Settle.cancel(transport, id, patience) : Settle.send(transport, id, write, patience, () -> {});
+            Outcome outcome = doubts.get(id) ? Settle.cancel(transport, id, patience) : Settle.send(transport, id, write, patience, null);
             for (WriteId earlier : doubts.keySet()) {
                 if (earlier.client.equals(id.client) && earlier.key.equals(id.key) && earlier.seq <= id.seq) {
                     doubts.remove(earlier);
