@@ -22,10 +22,15 @@ func (c *Catalog) CheckGone(ctx context.Context, node cluster.Node) error {
 		return err
 	}
 	defer conn.Close()
-	if _, err = c.Report(ctx, node); isTimeout(err) {
+	switch _, err = c.Report(ctx, node); {
+	case errors.Is(err, errStranger):
+		return nil
+	case isTimeout(err):
 		return errors.New("it takes connections and does not answer")
+	case err != nil:
+		return fmt.Errorf("it takes connections: %w", err)
 	}
-	return nil
+	return errors.New("it answers")
 }
 
 // DoWithout lets a node that waits for an absent one's word go on. It makes no edit, as the catalog may be down for the same reason.

@@ -175,6 +175,8 @@ func isTimeout(err error) bool {
 	return ok && timeout.Timeout()
 }
 
+var errStranger = errors.New("another node is at that address")
+
 // Report asks a node what it holds and owns.
 func (c *Catalog) Report(ctx context.Context, node cluster.Node) (cluster.Report, error) {
 	var report cluster.Report
@@ -182,7 +184,7 @@ func (c *Catalog) Report(ctx context.Context, node cluster.Node) (cluster.Report
 		return cluster.Report{}, err
 	}
 	if report.Node != node.ID {
-		return cluster.Report{}, fmt.Errorf("%s answered as node %d, not %d", node.PeerAddr, report.Node, node.ID)
+		return cluster.Report{}, fmt.Errorf("%w: %s answered as node %d, not %d", errStranger, node.PeerAddr, report.Node, node.ID)
 	}
 	if report.Cluster == "" {
 		// 1.0.0 names its cluster only when it is greeted.
@@ -193,7 +195,7 @@ func (c *Catalog) Report(ctx context.Context, node cluster.Node) (cluster.Report
 		report.Cluster = h.Cluster
 	}
 	if report.Cluster != c.State().ID {
-		return cluster.Report{}, fmt.Errorf("%s answered for another cluster", node.PeerAddr)
+		return cluster.Report{}, fmt.Errorf("%w: %s answered for another cluster", errStranger, node.PeerAddr)
 	}
 	return report, nil
 }

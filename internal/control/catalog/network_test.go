@@ -28,6 +28,13 @@ func TestOnlyARefusalShowsThatASilentNodeIsGone(t *testing.T) {
 	require.NoError(t, err)
 	defer l.Close()
 	require.ErrorContains(t, c.CheckGone(t.Context(), node), "does not answer")
+
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			conn.Close()
+		}
+	}()
+	require.Error(t, c.CheckGone(t.Context(), node), "a node whose certificate has expired hangs up too")
 }
 
 func TestStrangerDoesNotAnswerForANode(t *testing.T) {
@@ -48,6 +55,7 @@ func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 		require.NoError(t, err)
 		_, err = ours.Report(t.Context(), stranger.Map().Nodes[0])
 		require.ErrorContains(t, err, "another cluster")
+		require.NoError(t, ours.CheckGone(t.Context(), stranger.Map().Nodes[0]))
 
 		mistaken := &Catalog{net: ours.net}
 		s := ours.State().draft()
