@@ -23,9 +23,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
 - [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-outbox-backup](old-outbox-backup.md)
+- [old-tie-revives-ids](old-tie-revives-ids.md)
 - [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [overruled-jump-ages-an-id](overruled-jump-ages-an-id.md)
+- [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [recovery-changes-a-result](recovery-changes-a-result.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
@@ -92,6 +94,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
+- [clients-stay-on-a-halted-node](clients-stay-on-a-halted-node.md)
 - [clients-stay-on-retired-cluster](clients-stay-on-retired-cluster.md)
 - [close-in-handler-hangs-python](close-in-handler-hangs-python.md)
 - [close-in-handler-loses-python-put](close-in-handler-loses-python-put.md)
@@ -129,6 +132,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [empty-start-erases-witness](empty-start-erases-witness.md)
 - [end-of-a-tie-drops-outcomes-early](end-of-a-tie-drops-outcomes-early.md)
 - [end-of-a-tie-erases-records-early](end-of-a-tie-erases-records-early.md)
+- [expired-node-passes-for-dead](expired-node-passes-for-dead.md)
 - [expiry-of-long-histories](expiry-of-long-histories.md)
 - [expiry-of-many-histories](expiry-of-many-histories.md)
 - [export-gives-up-at-second-failover](export-gives-up-at-second-failover.md)
@@ -176,6 +180,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [idle-readers](idle-readers.md)
 - [interrupted-put-applies](interrupted-put-applies.md)
 - [interrupted-restore-opens](interrupted-restore-opens.md)
+- [issued-until-from-an-old-command](issued-until-from-an-old-command.md)
 - [issued-until-misses-a-replacement](issued-until-misses-a-replacement.md)
 - [issued-until-spares-tokens-on-old-nodes](issued-until-spares-tokens-on-old-nodes.md)
 - [issued-until-through-an-old-node](issued-until-through-an-old-node.md)
@@ -209,6 +214,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
 - [lone-witness-ages-an-id](lone-witness-ages-an-id.md)
+- [lone-witness-ages-an-id-later](lone-witness-ages-an-id-later.md)
 - [lone-witness-hides-a-lag](lone-witness-hides-a-lag.md)
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
@@ -288,6 +294,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
+- [ready-before-a-moved-catalog-has-grown](ready-before-a-moved-catalog-has-grown.md)
 - [ready-before-catalog-member](ready-before-catalog-member.md)
 - [ready-while-far-behind](ready-while-far-behind.md)
 - [ready-while-its-shard-moves-away](ready-while-its-shard-moves-away.md)
@@ -386,6 +393,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-link](slow-link.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
 - [slow-node-fills-the-window](slow-node-fills-the-window.md)
+- [slow-node-sends-no-follow-ups](slow-node-sends-no-follow-ups.md)
 - [slow-stream-closed-for-others](slow-stream-closed-for-others.md)
 - [small-node-never-restores](small-node-never-restores.md)
 - [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
