@@ -23,7 +23,7 @@ func main() {
 
 	cmd, err := newRootCommand().ExecuteContextC(ctx)
 	if err == nil {
-		err = helpInPlaceOfOutcome(cmd)
+		err = helpInPlaceOfOutcome(cmd, os.Args)
 	}
 	if err != nil {
 		if !errors.Is(err, errReported) {

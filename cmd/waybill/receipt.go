@@ -22,9 +22,10 @@ const exitStatusHelp = "\n\nThe exit status is 0 for APPLIED, 3 for NOT_APPLIED,
 	"and 1 if the request was invalid or never sent."
 
 // helpInPlaceOfOutcome fails a verb whose status 0 means APPLIED, if it has only printed its help: the -h may have been a key or an event.
-func helpInPlaceOfOutcome(cmd *cobra.Command) error {
+func helpInPlaceOfOutcome(cmd *cobra.Command, argv []string) error {
 	flags := cmd.Flags()
-	if !strings.Contains(cmd.Long, exitStatusHelp) || !flags.Changed("help") || flags.NArg()+flags.NFlag() == 1 {
+	alone := len(argv) == len(strings.Fields(cmd.CommandPath()))+1
+	if !strings.Contains(cmd.Long, exitStatusHelp) || !flags.Changed("help") || alone {
 		return nil
 	}
 	if help, err := flags.GetBool("help"); !help {

@@ -9,7 +9,7 @@ Also, the advice to run the same command with `--client` and `--seq` failed if t
 
 **Cause.** Flags may stand among the arguments, and cobra takes help for a success.
 
-**Fix.** Those verbs exit 1, "never sent", if help comes with any argument or other flag. After a command with `--`, the advice says where the flags go.
+**Fix.** Those verbs exit 1, "never sent", if help comes with any argument or other flag, even a second `-h`. After a command with `--`, the advice says where the flags go.
 
 **Cost.** `waybill add parcel --help` prints the help as before, and exits 1. A script must still put `--` ahead of arguments that may begin with `-`.
 
