@@ -32,7 +32,7 @@ func (h *handler) recover(r *http.Request) (any, error) {
 			}
 			shards = append(shards, shard)
 		}
-		issued.Generation = s.NewGeneration(shards, generationAt(seen.Now()))
+		issued.Generation = s.NewRecovery(shards, generationAt(seen.Now()), seen.Now())
 		return nil
 	})
 	return issued, err

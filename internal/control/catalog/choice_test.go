@@ -189,6 +189,17 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.settle()
 			w.require(n1.disputes() && n3.disputes(), "both sides serve")
 		},
+		"repeated-recovery-overrules-a-later-one": func(w *world, n1, n2, n3 *machine) {
+			first := append(w.recover(n3, "", n1, n2), n3)
+			w.edit(n3, "try again", func(s *State) { s.NewRecovery([]uint32{0}, 0, 1) })
+			w.stop(first...)
+			w.start(n1)
+			w.recharter(n1)
+			w.edit(n1, "recover the same shard", func(s *State) { s.NewRecovery([]uint32{0}, 0, 2) })
+			w.start(first[1:]...)
+			w.settle()
+			w.require(n1.disputes() && n3.disputes(), "a side serves")
+		},
 		"old machines that have finalized an upgrade": func(w *world, n1, n2, n3 *machine) {
 			w.stop(append(w.recover(n3, "", n1, n2), n3)...)
 			w.start(n1, n2)

@@ -43,21 +43,33 @@ func (s *State) undoes(ours *State) bool {
 }
 
 // hasEarlierGeneration reports whether s is from before a recovery or a restore that another map has.
-// If two charters have given a shard the same number, each is from before the other's.
+// If two charters have given a shard the same number, each is from before the other's. So too if the later recovery has the lower number.
 func (s *State) hasEarlierGeneration(other *State) bool {
 	for shard := range uint32(other.Shards) {
 		ours, theirs := s.Generation(shard), other.Generation(shard)
-		if by, alsoBy := s.Issuers[ours], other.Issuers[theirs]; ours < theirs || ours == theirs && by != "" && alsoBy != "" && by != alsoBy {
+		by, alsoBy := s.Issuers[ours], other.Issuers[theirs]
+		switch {
+		case ours < theirs:
+			return true
+		case ours == theirs && by.Charter != "" && alsoBy.Charter != "" && by.Charter != alsoBy.Charter:
+			return true
+		case ours > theirs && by.Time != 0 && by.Time < alsoBy.Time && s.forkedWithout(alsoBy):
+			// Each try of a recovery takes a number, so ours has outrun the minutes.
 			return true
 		}
 	}
 	return false
 }
 
+// forkedWithout reports whether an edit is of another charter, and no part of the history of s.
+func (s *State) forkedWithout(edit Issuer) bool {
+	return edit.Charter != s.Charter.ID && s.Charter.Earlier[edit.Charter] < edit.Revision
+}
+
 // sharesNumberWith reports whether another map has one of our generations from another charter.
 func (s *State) sharesNumberWith(other *State) bool {
 	for generation, by := range s.Issuers {
-		if alsoBy, known := other.Issuers[generation]; known && alsoBy != by {
+		if alsoBy, known := other.Issuers[generation]; known && alsoBy.Charter != by.Charter {
 			return true
 		}
 	}

@@ -531,8 +531,32 @@ func TestOneRecoveryIsNotTakenForTwo(t *testing.T) {
 		rebuilt.NewGeneration([]uint32{1}, 0)
 	}
 	require.False(t, first.overrules(rebuilt))
-	require.Equal(t, map[uint64]string{1: "a", 3: "b"}, rebuilt.Issuers)
+	require.Equal(t, map[uint64]Issuer{1: {Charter: "a", Revision: 1}, 3: {Charter: "b", Revision: 1}}, rebuilt.Issuers)
 	require.Len(t, first.Issuers, 1)
+}
+
+func TestHigherGenerationOverrulesNoLaterRecoveryThatItLacks(t *testing.T) {
+	const at = 100
+	lower := &State{Charter: Charter{ID: "a"}}
+	lower.Shards, lower.Revision = 1, 5
+	lower.NewRecovery([]uint32{0}, 0, at)
+	lower.Revision = 9
+	for name, test := range map[string]struct {
+		forked, time uint64
+		clash        bool
+	}{
+		"an earlier recovery":                {5, at - 1, true},
+		"a later recovery":                   {5, at + 1, false},
+		"a restore":                          {5, 0, false},
+		"the next, on clocks that went back": {6, at - 1, false},
+	} {
+		higher := &State{Charter: Charter{ID: "b", Earlier: map[string]uint64{"a": test.forked}}}
+		higher.Shards = 1
+		higher.NewRecovery([]uint32{0}, 7, test.time)
+		require.True(t, higher.overrules(lower), name)
+		require.Equal(t, test.clash, lower.clashesWith(higher), name)
+		require.Equal(t, test.clash, higher.clashesWith(lower), name)
+	}
 }
 
 func TestRecoveryIsDisputedUntilOurOwnCatalogConfirmsIt(t *testing.T) {

@@ -26,10 +26,18 @@ type State struct {
 	Charter Charter           `json:"charter"`
 	// LastCut is the cluster time of the latest backup that has said so.
 	LastCut uint64 `json:"last_cut,omitempty"`
-	// Issuers has the charter that issued each generation in use, as two may issue the same number. An edit by 1.0.0 empties it.
-	Issuers map[uint64]string `json:"issuers,omitempty"`
+	// Issuers has the edit that issued each generation in use, as numbers alone don't order those of two charters. An edit by 1.0.0 empties it.
+	Issuers map[uint64]Issuer `json:"issuers,omitempty"`
 
 	encoded []byte
+}
+
+// Issuer is an edit that issued a generation.
+type Issuer struct {
+	Charter  string `json:"charter"`
+	Revision uint64 `json:"revision"`
+	// Time is the cluster time of a recovery, and 0 for a restore.
+	Time uint64 `json:"time,omitempty"`
 }
 
 // Charter is how the etcd cluster began.
@@ -60,13 +68,22 @@ func (s *State) NewGeneration(shards []uint32, floor uint64) uint64 {
 	for _, shard := range shards {
 		generations[shard] = next
 	}
-	issuers := map[uint64]string{next: s.Charter.ID}
-	for generation, charter := range s.Issuers {
+	issuers := map[uint64]Issuer{next: {Charter: s.Charter.ID, Revision: s.Revision + 1}}
+	for generation, issuer := range s.Issuers {
 		if slices.Contains(generations, generation) {
-			issuers[generation] = charter
+			issuers[generation] = issuer
 		}
 	}
 	s.Generations, s.Issuers = generations, issuers
+	return next
+}
+
+// NewRecovery is NewGeneration for a recovery, which is made at the cluster time now.
+func (s *State) NewRecovery(shards []uint32, floor, now uint64) uint64 {
+	next := s.NewGeneration(shards, floor)
+	issuer := s.Issuers[next]
+	issuer.Time = now
+	s.Issuers[next] = issuer
 	return next
 }
 
