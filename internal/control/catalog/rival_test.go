@@ -329,11 +329,17 @@ func TestMapIsNotTakenFromARefutedDisk(t *testing.T) {
 	nodes[1].launch()
 	nodes[0].found()
 	awaitStarted(nodes...)
-	_, err := nodes[0].fetch(t.Context(), nodes[1].cfg.Listen, nil, 0)
-	require.NoError(t, err)
+	// On a busy machine a call can time out, which is no answer.
+	fetch := func() (err error) {
+		eventually(t, func(c *assert.CollectT) {
+			_, err = nodes[0].fetch(t.Context(), nodes[1].cfg.Listen, nil, 0)
+			require.False(c, isTimeout(err))
+		})
+		return err
+	}
+	require.NoError(t, fetch())
 	refute(nodes[1], nodes[0])
-	_, err = nodes[0].fetch(t.Context(), nodes[1].cfg.Listen, nil, 0)
-	require.ErrorIs(t, err, errRefuted)
+	require.ErrorIs(t, fetch(), errRefuted)
 }
 
 func TestDiskFromARunningCopyDoesNotJoinIt(t *testing.T) {
