@@ -49,7 +49,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). Fixed, but for the cases under Left. 1.0.0 has it.
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) still delay the others.
-- [gateway-expires-queued-write](gateway-expires-queued-write.md). Fixed, but for what is left.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
@@ -161,6 +160,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md)
 - [full-queue-stops-go-client](full-queue-stops-go-client.md)
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
+- [gateway-expires-queued-write](gateway-expires-queued-write.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
@@ -277,6 +277,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-locks-lost](outbox-locks-lost.md)
 - [outbox-path-through-a-link](outbox-path-through-a-link.md)
 - [outbox-refuses-a-covered-name](outbox-refuses-a-covered-name.md)
+- [outbox-reissues-a-persons-cancel](outbox-reissues-a-persons-cancel.md)
 - [outbox-rests-after-an-outage](outbox-rests-after-an-outage.md)
 - [outbox-room-leaks](outbox-room-leaks.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
@@ -338,6 +339,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
+- [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
 - [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
