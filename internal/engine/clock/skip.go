@@ -104,7 +104,8 @@ func (c *Clock) recallSkips(heard *hearing) {
 		}
 		c.behind = either(c.behind, behind)
 		var jumped int64
-		if a.Shared && a.Skip.End > longAgo {
+		// The skip's end is in that node's time, which may still have been behind.
+		if a.Shared && a.Skip.End+behind.Length > longAgo {
 			jumped = min(a.Skip.Length, int64(a.Reached-a.Witnessed))
 		}
 		if a.Tied && lastJump <= max(a.Skip.End+maxStray, behind.Start) {

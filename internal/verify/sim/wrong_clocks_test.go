@@ -493,6 +493,59 @@ func TestALoneWitnessAgesNoIdLongAfterTheJump(t *testing.T) {
 	}
 }
 
+// The time jumps, and is still over a window behind. By the clock of the one that ran on, that jump ended long ago.
+func TestAHalfMendedClockAgesNoId(t *testing.T) {
+	tell(t, 3, func(s script) {
+		const outage, apart = 80 * time.Second, 92 * time.Second
+		slow, right, away := s.cast()
+		for _, m := range []*machine{slow, right} {
+			m.stop(killed)
+			s.cut(m, away, apart)
+			s.cut(away, m, apart)
+		}
+		healed := s.now + apart
+		s.runFor(outage)
+		slow.setClock(-time.Hour)
+		s.startAll()
+		s.runFor(7 * time.Second)
+		wr := s.apply(right)
+		slow.setClock(-55 * time.Second)
+		s.runFor(healed - s.now)
+		s.stopAll()
+		slow.setClock(0)
+		away.start()
+		right.start()
+		s.runFor(3 * time.Second)
+		s.startAll()
+		s.runFor(wr.stamp.sent + s.shape.window - time.Second - s.now)
+		s.replays(right, wr)
+	})
+}
+
+// One node stops just after a jump, and tells of it at a start of all, over two windows later.
+// Its clock is still slow, so that start ends in a short jump. Ids are spared for that one alone.
+func TestAnOldJumpRevivesNoId(t *testing.T) {
+	tell(t, 3, func(s script) {
+		_, slow, right := s.applyBehind(40 * time.Second)
+		s.startAll()
+		s.runFor(3 * time.Second)
+		slow.stop(killed)
+		s.runFor(s.shape.window)
+		wr := s.apply(right)
+		s.runFor(s.shape.window * 3 / 2)
+		s.Equal(api.Outcome_EXPIRED, s.ask(right, wr.copy(), wr).Outcome)
+		s.stopAll()
+		slow.start()
+		right.start()
+		s.awaitOwner()
+		s.runFor(2 * time.Second)
+		s.startAll()
+		s.runFor(3 * time.Second)
+		s.rest()
+		s.Equal(api.Outcome_EXPIRED, s.ask(right, wr.copy(), wr).Outcome)
+	})
+}
+
 // Three of five are in a tie, while two run on, cut off. At a start of all, the only one that tells of it is one that stopped two windows before its end.
 func TestATieThatWentOnAgesNoId(t *testing.T) {
 	tell(t, 5, func(s script) {
